@@ -1,0 +1,24 @@
+function(dfamin_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS "${parent}/*/CMakeLists.txt")
+  foreach(list_file IN LISTS list_files)
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory("${directory}")
+  endforeach()
+endfunction()
+
+# dfamin_add_library(NAME SOURCES ... LIBRARIES ...) defines the static library dfamin_NAME.
+function(dfamin_add_library name)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "SOURCES;LIBRARIES")
+  add_library(dfamin_${name} STATIC ${ARG_SOURCES})
+  target_include_directories(dfamin_${name} PUBLIC "${PROJECT_SOURCE_DIR}/src")
+  target_link_libraries(dfamin_${name} PUBLIC ${ARG_LIBRARIES})
+endfunction()
+
+# dfamin_add_test(NAME SOURCES ... LIBRARIES ...) defines the GoogleTest program NAME_test.
+function(dfamin_add_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "SOURCES;LIBRARIES")
+  add_executable(${name}_test ${ARG_SOURCES})
+  target_include_directories(${name}_test PRIVATE "${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_test PRIVATE ${ARG_LIBRARIES} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()

@@ -1,0 +1,47 @@
+// Rows coded as differences from a similar earlier row, which is how the rows of compiled automata differ.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "automaton/row_ops.h"
+#include "automaton/types.h"
+
+namespace dfamin {
+
+/// The symbols `first_symbol + i` for every bit i of `mask`. `first_symbol` is a multiple of 64.
+struct SymbolSet {
+  SymbolMask mask = 0;
+  std::uint64_t first_symbol = 0;
+};
+
+/// Up to 4,096 rows. Row i is a copy of row `references[i]` with patches applied; a patch sets the target of
+/// a set of symbols. `references[i] <= i`, and a row that refers to itself is defined by its patches alone.
+/// The patches of a row are disjoint and not empty. So every patch target is a target of its row, and the
+/// first row that has some target has it in a patch: work on targets needs to visit only the patches.
+struct PackedRows {
+  std::uint32_t symbol_count = 0;
+  Buffer<Label> labels;
+  Buffer<std::uint16_t> references;
+  Buffer<std::uint32_t> patch_offsets;  ///< Row i has the patches [patch_offsets[i], patch_offsets[i + 1]).
+  Buffer<StateId> patch_targets;
+  /// A value v < `symbol_count` is the single symbol v. Any other is `symbol_sets[v - symbol_count]`.
+  Buffer<std::uint16_t> patch_symbols;
+  Buffer<SymbolSet> symbol_sets;
+
+  std::size_t get_row_count() const { return labels.size(); }
+};
+
+// The functions below overwrite their output parameter and reuse its memory.
+
+void pack_rows(const DenseRows& rows, PackedRows& packed);
+
+/// Expands `packed`, with `patch_values[i]` in place of `packed.patch_targets[i]`. This applies a function
+/// to every target at the cost of one evaluation per patch.
+void unpack_rows(const PackedRows& packed, std::span<const StateId> patch_values, DenseRows& rows);
+
+inline void unpack_rows(const PackedRows& packed, DenseRows& rows) {
+  unpack_rows(packed, packed.patch_targets, rows);
+}
+
+}  // namespace dfamin

@@ -1,0 +1,15 @@
+// The stored form of PackedRows.
+#pragma once
+
+#include "automaton/packed_rows.h"
+
+namespace dfamin {
+
+/// With `compress`, minimizes bytes, for disks and networks. Without, minimizes time, for memory.
+Bytes encode_rows(const PackedRows& packed, bool compress);
+
+/// Decodes either form into `packed`. Throws CorruptDataError unless the result has `symbol_count` symbols
+/// and satisfies every invariant of PackedRows. Does not check the range of the targets.
+void decode_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed);
+
+}  // namespace dfamin

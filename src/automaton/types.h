@@ -1,0 +1,61 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <limits>
+#include <span>
+
+#include "base/buffer.h"
+
+namespace dfamin {
+
+using StateId = std::uint32_t;
+using Label = std::uint32_t;
+
+inline constexpr StateId kNoState = std::numeric_limits<StateId>::max();
+inline constexpr StateId kMaxStateCount = kNoState - 1;
+inline constexpr std::uint32_t kMaxSymbolCount = 4096;
+
+/// The header fields that all parts of an automaton share.
+struct Shape {
+  StateId state_count = 0;
+  std::uint32_t symbol_count = 0;
+  StateId start_state = 0;
+
+  bool operator==(const Shape&) const = default;
+};
+
+inline constexpr unsigned kMaxChunkBits = 12;
+
+/// A chunk is an aligned range of 2^chunk_bits states: the unit of placement and of compression. It has
+/// 4,096 states, or fewer if that would leave under 64 chunks or exceed 2^20 transitions.
+constexpr unsigned get_chunk_bits(const Shape& shape) {
+  const int state_limit = static_cast<int>(std::bit_width(shape.state_count)) - 7;
+  const int transition_limit = 20 - static_cast<int>(std::bit_width(shape.symbol_count - 1));
+  return std::clamp(std::min(state_limit, transition_limit), 1, int{kMaxChunkBits});
+}
+
+/// The uncompressed rows of consecutive states.
+struct DenseRows {
+  std::uint32_t symbol_count = 0;
+  Buffer<Label> labels;     ///< One per row.
+  Buffer<StateId> targets;  ///< `symbol_count` per row.
+
+  std::size_t get_row_count() const { return labels.size(); }
+  std::span<const StateId> get_row(std::size_t row) const {
+    return {targets.data() + row * symbol_count, symbol_count};
+  }
+  std::span<StateId> get_row(std::size_t row) { return {targets.data() + row * symbol_count, symbol_count}; }
+  bool operator==(const DenseRows&) const = default;
+};
+
+/// A whole automaton in memory, for text formats and tests.
+struct Automaton {
+  Shape shape;
+  DenseRows rows;
+
+  bool operator==(const Automaton&) const = default;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,38 @@
+// The exception types that callers tell apart. Any other failure is a std::exception.
+#pragma once
+
+#include <stdexcept>
+
+namespace dfamin {
+
+/// Bad usage or bad user input. Commands exit with 2. The message names the file and the state or line.
+class InvalidInputError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Stored or received bytes do not have the expected format or checksum.
+class CorruptDataError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// A peer, a segment or etcd cannot be reached now. A write that fails this way has an unknown outcome.
+class UnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// A blocking operation was interrupted because its epoch ended or another rank failed.
+class AbortedError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// The output is not the minimal automaton of the input.
+class VerificationError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,12 @@
+find_package(CLI11 REQUIRED)
+
+add_executable(dfamin
+  main.cpp
+)
+target_link_libraries(dfamin PRIVATE
+  CLI11::CLI11
+  spdlog::spdlog
+)
+target_include_directories(dfamin PRIVATE "${PROJECT_SOURCE_DIR}/src")
+target_compile_definitions(dfamin PRIVATE DFAMIN_VERSION="${PROJECT_VERSION}")
+set_target_properties(dfamin PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")

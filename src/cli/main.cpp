@@ -1,0 +1,41 @@
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdlib>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+
+namespace {
+
+constexpr int kBadInputExitCode = 2;
+
+int run_command(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("dfamin"));
+
+  CLI::App app("Minimizes deterministic automata, in one process or on a cluster.", "dfamin");
+  app.set_version_flag("--version", "dfamin " DFAMIN_VERSION);
+  app.require_subcommand(1);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kBadInputExitCode;
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    return run_command(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "dfamin: {}\n", error.what());
+    return dynamic_cast<const dfamin::InvalidInputError*>(&error) != nullptr ? kBadInputExitCode
+                                                                             : EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,33 @@
+// The whole computation of one rank: refinement, then verification. Clusters and `dfamin minimize` run it.
+#pragma once
+
+#include <memory>
+
+#include "refine/checkpoint.h"
+#include "refine/options.h"
+#include "shard/shard.h"
+
+namespace dfamin {
+
+/// What a rank keeps across the epochs of one attempt: its input pieces and edge index. With it, a survivor
+/// loads only the chunks that it takes over. Used by one rank at a time, under any placement.
+struct ShardCache;
+std::shared_ptr<ShardCache> create_shard_cache();
+
+/// Collective. Continues from `checkpoint`; a new job has a checkpoint with only `input` and
+/// `input_checksum`. Returns the checkpoint of Phase::kDone, which is not passed to `sink`: the caller
+/// records completion. `checkpoint`, `sink` and the result are used on rank 0 only.
+/// Throws VerificationError on every rank, or the errors of the communicator and the store on some.
+Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOptions& options,
+                      ProgressSink& sink, ShardCache& cache);
+
+/// Upper estimates for all ranks together, before erasure coding.
+struct ResourceEstimate {
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t storage_bytes = 0;  ///< In addition to the input.
+};
+
+/// `patch_count` is the total over the input's PackedRows, and `input_bytes` the size of its segments.
+ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_count, std::uint64_t input_bytes);
+
+}  // namespace dfamin

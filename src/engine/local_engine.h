@@ -1,0 +1,21 @@
+#pragma once
+
+#include <functional>
+
+#include "refine/checkpoint.h"
+#include "refine/options.h"
+
+namespace dfamin {
+
+struct LocalResult {
+  Checkpoint checkpoint;  ///< Of Phase::kDone.
+  std::uint32_t attempt = 1;
+};
+
+/// Minimizes and verifies `input` on up to `thread_count` threads of this process. A failed verification
+/// gets one more attempt with the next seed; a second one throws VerificationError.
+LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& input,
+                                std::uint64_t input_checksum, unsigned thread_count, RefineOptions options,
+                                const std::function<void(const Progress&)>& report_progress);
+
+}  // namespace dfamin

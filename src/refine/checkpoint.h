@@ -1,0 +1,77 @@
+// The durable progress of a job, and the interface through which the engine reports it.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "automaton/certificate.h"
+
+namespace dfamin {
+
+enum class Phase : std::uint32_t { kLoad, kReachability, kIndex, kRounds, kOutput, kVerification, kDone };
+
+/// Returns "load", "reachability", "index", "rounds", "output", "verification" or "done".
+std::string_view get_phase_name(Phase phase);
+
+struct Progress {
+  Phase phase = Phase::kLoad;
+  std::uint32_t round = 0;  ///< The number of finished rounds.
+  std::uint64_t block_count = 1;
+  std::uint64_t numbering_digest = 0;
+};
+
+/// The (state, block) changes of some ranks in some rounds.
+struct LogSegment {
+  SegmentRef segment;
+  std::uint64_t first_state = 0;  ///< Of the first change. Its owner probably owns the other states too.
+};
+
+/// When the next jump is considered. A function of the input alone.
+struct JumpSchedule {
+  std::uint32_t next_check_round = 0;
+  std::uint32_t last_jump_round = 0;
+  std::array<std::uint32_t, 2> earliest_rounds{};  ///< Indexed by JumpRule.
+};
+
+/// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.
+struct Checkpoint {
+  StoredAutomaton input;
+  std::uint64_t input_checksum = 0;  ///< The transition checksum, computed from the user's files.
+
+  Progress progress;
+  std::vector<LogSegment> log;
+  std::vector<StateId> block_counts;  ///< After each finished round.
+  JumpSchedule jump_schedule;
+  Quotient quotient;                     ///< Filled in as the phases finish.
+  std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.
+  Bytes verification_progress;
+  std::uint64_t digest = 0;  ///< Of the verified output, in Phase::kDone.
+};
+
+Bytes encode_checkpoint(const Checkpoint& checkpoint);
+
+/// Throws CorruptDataError.
+Checkpoint decode_checkpoint(ByteSpan encoded);
+
+/// The engine's only access to time and to the job record. Called on rank 0 only. No call may block.
+class ProgressSink {
+ public:
+  virtual ~ProgressSink() = default;
+
+  /// Called at the start of each phase and after each round. A resumed job passes through kLoad and kIndex
+  /// again, with the `round` of its checkpoint.
+  virtual void report_progress(const Progress& progress) = 0;
+
+  /// Polled once per round or search level: whether the work since the last checkpoint should be saved now.
+  /// Returning true restarts the interval.
+  virtual bool poll_checkpoint_timer() = 0;
+
+  /// Commits `checkpoint` in the background. A later checkpoint supersedes one that is not yet committed.
+  virtual void commit_checkpoint(const Checkpoint& checkpoint) = 0;
+
+  /// Whether checkpoints can be resumed from. If not, the engine keeps no round log.
+  virtual bool is_resumable() const = 0;
+};
+
+}  // namespace dfamin

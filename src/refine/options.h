@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+namespace dfamin {
+
+enum class JumpMode : std::uint32_t {
+  kAutomatic,
+  /// For measuring what jumps gain or cost (journal/jump-rounds.md). A deep input then takes one round per
+  /// level, so this is never the default.
+  kOff,
+  /// Jumps in every other round, however little that gains. For tests.
+  kForced,
+};
+
+/// No option changes the result. Only `seed` and `jump_mode` change the block numbering; the limits exist so
+/// that tests reach every path with small automata.
+struct RefineOptions {
+  std::uint32_t seed = 1;  ///< Of the fingerprints: the number of the attempt.
+  JumpMode jump_mode = JumpMode::kAutomatic;
+  /// A rank sends about this many records in one exchange, at most.
+  std::uint32_t batch_record_count = 1U << 21;
+  /// The keys of a block that was born with at least this many members may be spread over all ranks.
+  std::uint32_t heavy_block_size = 1U << 14;
+  /// Heavy blocks are spread in rounds in which a rank has more keys than this for them.
+  std::uint32_t spread_key_count = 2048;
+  /// A round takes the tree path if the last one touched at most this many states per rank. 0 disables it.
+  std::uint32_t narrow_state_count = 32;
+};
+
+}  // namespace dfamin

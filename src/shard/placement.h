@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "automaton/types.h"
+#include "comm/communicator.h"
+
+namespace dfamin {
+
+inline constexpr Rank kNoRank = std::numeric_limits<Rank>::max();
+inline constexpr Rank kMaxRankCount = 16384;
+
+/// The index of a state in the per-state arrays of the rank that owns it. It ascends with the state.
+using LocalIndex = StateId;
+
+struct StateLocation {
+  Rank rank = 0;
+  LocalIndex index = 0;
+};
+
+/// Assigns the chunks of an automaton to ranks. Immutable, so the ranks of a node share one instance.
+///
+/// Chunks are dealt to shards in cycles, and a job starts with one shard per rank. When a rank is lost its
+/// shard becomes vacant, and the chunks of vacant shards are spread over all others by hashing. So a
+/// survivor keeps every chunk that it had, and the lost work spreads over all survivors.
+class Placement {
+ public:
+  /// `shard_ranks[s]` is the rank of shard s, or kNoRank if it is vacant. Each rank occurs exactly once.
+  Placement(const Shape& shape, std::span<const Rank> shard_ranks);
+  /// Assigns shard r to rank r.
+  Placement(const Shape& shape, Rank rank_count);
+
+  const Shape& get_shape() const { return shape_; }
+  unsigned get_chunk_bits() const { return chunk_bits_; }
+  std::uint32_t get_chunk_count() const { return static_cast<std::uint32_t>(chunk_locations_.size()); }
+
+  StateLocation locate_state(StateId state) const {
+    const StateLocation chunk = chunk_locations_[state >> chunk_bits_];
+    return {chunk.rank, chunk.index + (state & ((StateId{1} << chunk_bits_) - 1))};
+  }
+
+ private:
+  Shape shape_;
+  unsigned chunk_bits_;
+  std::vector<StateLocation> chunk_locations_;  ///< The location of the first state of each chunk.
+};
+
+}  // namespace dfamin

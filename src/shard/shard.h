@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/segment_store.h"
+#include "comm/collectives.h"
+#include "shard/placement.h"
+
+namespace dfamin {
+
+/// One chunk that a rank owns.
+struct Chunk {
+  StateId first_state = 0;
+  StateId state_count = 0;
+  LocalIndex first_index = 0;  ///< Its index in Shard::chunks, times the chunk size.
+};
+
+/// One rank's share of a job: the input states that it owns, and its access to other ranks and to storage.
+struct Shard {
+  Shard(Communicator& communicator, SegmentStore& store, const Placement& placement);
+
+  StateId get_state(LocalIndex index) const {
+    const Chunk& chunk = chunks[index >> chunk_bits];
+    return chunk.first_state + (index - chunk.first_index);
+  }
+
+  Communicator& communicator;
+  SegmentStore& store;
+  const Placement& placement;
+  Shape shape;
+  Rank rank;
+  Rank rank_count;
+  unsigned chunk_bits;
+  std::vector<Chunk> chunks;  ///< Ascending. May be empty.
+  LocalIndex local_state_count = 0;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,44 @@
+// Collective reads and writes of datasets. A Dataset argument or result is meaningful on rank 0 only.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "automaton/dataset.h"
+#include "shard/shard.h"
+
+namespace dfamin {
+
+/// Sends the location of each piece of `dataset` to the rank `get_rank(piece)`. Returns this rank's pieces
+/// in ascending order. Each directory is read by one rank.
+std::vector<PieceLocation> distribute_pieces(const Shard& shard, const Dataset& dataset,
+                                             const std::function<Rank(const PieceLocation&)>& get_rank);
+
+/// Returns the pieces of this rank's chunks in a dataset that is indexed by input state. Throws
+/// CorruptDataError unless they cover those chunks exactly.
+std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset);
+
+/// Returns the encoded bytes of `pieces`. Not collective.
+std::vector<SharedBytes> read_pieces(SegmentStore& store, std::span<const PieceLocation> pieces);
+
+/// Waits for every rank's `writer`, and appends the new segments to `dataset`.
+void collect_segments(const Shard& shard, DatasetWriter& writer, Dataset& dataset);
+
+Bytes read_column_bytes(const Shard& shard, const Dataset& dataset, std::size_t record_size);
+Dataset write_column_bytes(const Shard& shard, ByteSpan records, std::size_t record_size,
+                           Retention retention);
+
+/// Returns the records of this rank's states, by LocalIndex. Throws CorruptDataError.
+template <Serializable Record>
+Buffer<Record> read_column(const Shard& shard, const Dataset& dataset) {
+  return read_column_bytes(shard, dataset, sizeof(Record)).template reinterpret_as<Record>();
+}
+
+/// Durably stores one record per input state. `records` is indexed by LocalIndex.
+template <Serializable Record>
+Dataset write_column(const Shard& shard, std::span<const Record> records, Retention retention) {
+  return write_column_bytes(shard, std::as_bytes(records), sizeof(Record), retention);
+}
+
+}  // namespace dfamin

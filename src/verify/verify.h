@@ -1,0 +1,28 @@
+// Proves, from stored bytes, that an output is the minimal automaton of an input. Uses nothing of refine/.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "automaton/certificate.h"
+#include "shard/shard.h"
+
+namespace dfamin {
+
+/// The datasets are meaningful on rank 0 only. All other fields are equal on all ranks.
+struct VerificationTask {
+  const StoredAutomaton& input;
+  std::uint64_t input_checksum;  ///< The transition checksum, computed from the user's files.
+  const Quotient& quotient;
+  /// The last value that an interrupted run passed to `save_progress`, or empty. That run may have had
+  /// another placement.
+  ByteSpan saved_progress;
+  /// Called on rank 0 after each few seconds' worth of checks. Does not block.
+  std::function<void(Bytes)> save_progress;
+};
+
+/// Collective. Returns the digest of the output on every rank. If any check fails, throws VerificationError
+/// on every rank.
+std::uint64_t verify_quotient(const Shard& shard, const VerificationTask& task);
+
+}  // namespace dfamin
