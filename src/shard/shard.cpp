@@ -1,0 +1,24 @@
+#include "shard/shard.h"
+
+#include <algorithm>
+
+namespace dfamin {
+
+Shard::Shard(Communicator& communicator, SegmentStore& store, const Placement& placement)
+    : communicator(communicator),
+      store(store),
+      placement(placement),
+      shape(placement.get_shape()),
+      rank(communicator.get_rank()),
+      rank_count(communicator.get_rank_count()),
+      chunk_bits(placement.get_chunk_bits()) {
+  for (std::uint32_t chunk = 0; chunk < placement.get_chunk_count(); ++chunk) {
+    const StateId first_state = chunk << chunk_bits;
+    if (placement.locate_state(first_state).rank != rank) continue;
+    const StateId state_count = std::min(StateId{1} << chunk_bits, shape.state_count - first_state);
+    chunks.push_back({first_state, state_count, local_state_count});
+    local_state_count += state_count;
+  }
+}
+
+}  // namespace dfamin

@@ -1,0 +1,95 @@
+#include "shard/shard_io.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/record_codec.h"
+
+namespace dfamin {
+
+std::vector<PieceLocation> distribute_pieces(const Shard& shard, const Dataset& dataset,
+                                             const std::function<Rank(const PieceLocation&)>& get_rank) {
+  Outbox<DatasetSegment> assignments(shard.rank_count);
+  if (shard.rank == 0) {
+    for (std::size_t index = 0; index < dataset.size(); ++index) {
+      assignments[index * shard.rank_count / dataset.size()].push_back(dataset[index]);
+    }
+  }
+  const Delivery<DatasetSegment> assigned = exchange_records(shard.communicator, assignments);
+
+  Outbox<PieceLocation> outbox(shard.rank_count);
+  for (const PieceLocation& piece : read_piece_locations(shard.store, assigned.messages[0])) {
+    outbox.at(get_rank(piece)).push_back(piece);
+  }
+  std::vector<PieceLocation> pieces;
+  for (const Buffer<PieceLocation>& message : exchange_records(shard.communicator, outbox).messages) {
+    pieces.insert(pieces.end(), message.begin(), message.end());
+  }
+  std::ranges::sort(pieces, {}, &PieceLocation::first_state);
+  return pieces;
+}
+
+std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset) {
+  std::vector<PieceLocation> pieces = distribute_pieces(shard, dataset, [&](const PieceLocation& piece) {
+    // The last owner rejects a piece beyond the last state, after the collective part.
+    return shard.placement.locate_state(std::min(piece.first_state, shard.shape.state_count - 1)).rank;
+  });
+  auto piece = pieces.begin();
+  for (const Chunk& chunk : shard.chunks) {
+    const StateId end_state = chunk.first_state + chunk.state_count;
+    for (StateId state = chunk.first_state; state < end_state; state += (piece++)->row_count) {
+      if (piece == pieces.end() || piece->first_state != state || piece->row_count > end_state - state) {
+        throw CorruptDataError(fmt::format("dataset has no valid piece that starts at state {}", state));
+      }
+    }
+  }
+  if (piece != pieces.end()) {
+    throw CorruptDataError(fmt::format("dataset has an extra piece at state {}", piece->first_state));
+  }
+  return pieces;
+}
+
+std::vector<SharedBytes> read_pieces(SegmentStore& store, std::span<const PieceLocation> pieces) {
+  std::vector<SegmentRange> ranges(pieces.size());
+  std::ranges::transform(pieces, ranges.begin(), &PieceLocation::range);
+  return store.read_ranges(ranges);
+}
+
+void collect_segments(const Shard& shard, DatasetWriter& writer, Dataset& dataset) {
+  const Buffer<DatasetSegment> segments =
+      gather_records<DatasetSegment>(shard.communicator, writer.take_segments());
+  dataset.insert(dataset.end(), segments.begin(), segments.end());
+}
+
+Bytes read_column_bytes(const Shard& shard, const Dataset& dataset, std::size_t record_size) {
+  const std::vector<PieceLocation> pieces = locate_owned_pieces(shard, dataset);
+  const std::vector<SharedBytes> encoded = read_pieces(shard.store, pieces);
+  Bytes column;
+  column.reserve(shard.local_state_count * record_size);
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    const Bytes records = decode_records(encoded[index].bytes);
+    if (records.size() != pieces[index].row_count * record_size) {
+      throw CorruptDataError(fmt::format("column piece at state {} has {} bytes, expected {} records of {}",
+                                         pieces[index].first_state, records.size(), pieces[index].row_count,
+                                         record_size));
+    }
+    column.append(records);
+  }
+  return column;
+}
+
+Dataset write_column_bytes(const Shard& shard, ByteSpan records, std::size_t record_size,
+                           Retention retention) {
+  DatasetWriter writer(shard.store, retention);
+  for (const Chunk& chunk : shard.chunks) {
+    const ByteSpan piece = records.subspan(chunk.first_index * record_size, chunk.state_count * record_size);
+    writer.add_piece(chunk.first_state, chunk.state_count,
+                     encode_records(piece, record_size / sizeof(std::uint32_t)));
+  }
+  Dataset dataset;
+  collect_segments(shard, writer, dataset);
+  return dataset;
+}
+
+}  // namespace dfamin
