@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <mutex>
+#include <string>
+
+#include "comm/communicator.h"
+
+namespace dfamin {
+
+inline constexpr std::size_t kCacheLineSize = 64;
+
+/// A reusable barrier for the ranks of one node. Unlike std::barrier it can be aborted, and any thread may
+/// release it some time after the last arrival, which lets an I/O thread wake all ranks with one system call.
+class RankBarrier {
+ public:
+  explicit RankBarrier(Rank rank_count);
+
+  /// Blocks until release_ranks is called. The last rank to arrive first calls `on_last_arrival`, which sees
+  /// the writes of all ranks and must cause that release. Throws AbortedError.
+  template <typename Callback>
+  void arrive_and_wait(const Callback& on_last_arrival) {
+    const std::uint32_t state = state_.load(std::memory_order_acquire);
+    if ((state & kAbortedFlag) != 0) throw AbortedError(abort_reason_);
+    if (arrival_count_.fetch_add(1, std::memory_order_acq_rel) + 1 == rank_count_) {
+      arrival_count_.store(0, std::memory_order_relaxed);
+      on_last_arrival();
+    }
+    wait_for_release(state);
+  }
+
+  void release_ranks();
+
+  /// Wakes all ranks. The first `reason` becomes the message of their exceptions.
+  void abort(const std::string& reason);
+
+ private:
+  static constexpr std::uint32_t kAbortedFlag = 1;
+  static constexpr std::uint32_t kGenerationIncrement = 2;
+
+  void wait_for_release(std::uint32_t arrival_state);
+  bool spin_until_changed(std::uint32_t arrival_state) const;
+  void wake_sleepers();
+
+  alignas(kCacheLineSize) std::atomic<Rank> arrival_count_{0};
+  const Rank rank_count_;
+  std::once_flag abort_once_;
+  std::string abort_reason_;  ///< Written once, before kAbortedFlag is set.
+
+  alignas(kCacheLineSize) std::atomic<std::uint32_t> state_{0};  ///< The futex word: generation and flag.
+  std::atomic<Rank> sleeper_count_{0};
+  const std::chrono::nanoseconds spin_duration_;
+};
+
+}  // namespace dfamin
