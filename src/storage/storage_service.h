@@ -1,0 +1,122 @@
+// Erasure-coded, checksummed, immutable segments on the disks of a cluster. See docs/storage.md.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/segment_store.h"
+#include "comm/transport.h"
+
+namespace dfamin {
+
+struct StorageMember {
+  NodeId node = 0;
+  std::string host;
+  std::string zone;
+  bool is_healthy = true;   ///< A hint: other nodes are tried first. A wrong value costs only time.
+  bool is_removed = false;  ///< Its fragments are rebuilt elsewhere. It is still read while it is healthy.
+};
+
+/// One linearizable, durable value that all nodes share. It takes 24 bytes per node that ever joined or left.
+/// A node loads it about twice a minute; it is written only after a membership change. Both methods may
+/// block for a few seconds and may throw.
+class PlacementRegister {
+ public:
+  struct Snapshot {
+    std::string value;         ///< Binary. Empty before the first write.
+    std::int64_t version = 0;  ///< For example etcd's mod_revision, which is 0 for a missing key.
+  };
+
+  virtual ~PlacementRegister() = default;
+  virtual Snapshot load_value() = 0;
+  /// Writes `value` and returns true if the version is still `expected_version`.
+  virtual bool compare_and_swap(std::int64_t expected_version, const std::string& value) = 0;
+};
+
+/// Segments that are deleted together.
+struct SegmentGroup {
+  std::uint64_t job_id = 0;
+  Retention retention = Retention::kInput;
+
+  auto operator<=>(const SegmentGroup&) const = default;
+};
+
+/// One consistent snapshot of the job records. A stale snapshot is safe: it deletes less.
+struct LiveGroups {
+  /// Every job created after the snapshot has at least this ID; the groups of such jobs are kept.
+  std::uint64_t job_id_limit = 0;
+  /// Every group that a job of the snapshot needs now *or will write later*.
+  std::set<SegmentGroup> groups;
+};
+
+struct StorageOptions {
+  std::filesystem::path directory;  ///< Created if missing, and used by nothing else.
+  /// Writes are refused while they would leave less free space. The remainder is for etcd and logs.
+  std::uint64_t reserved_disk_bytes = std::uint64_t{1} << 30;
+  /// A write or read that makes no progress for this long throws UnavailableError.
+  std::chrono::milliseconds operation_timeout{20'000};
+  /// The fragments of a node that has been unhealthy for this long are rebuilt on other nodes.
+  std::chrono::milliseconds replacement_delay = std::chrono::minutes(30);
+  /// The time between comparisons of this node's fragments with those of its stripe peers.
+  std::chrono::milliseconds repair_interval{30'000};
+  std::chrono::milliseconds scrub_interval = std::chrono::hours(24);
+  /// Limits on the bytes that repair and scrub read, while the node serves a job and otherwise.
+  std::uint64_t busy_repair_bytes_per_second = std::uint64_t{4} << 20;
+  std::uint64_t idle_repair_bytes_per_second = std::uint64_t{100} << 20;
+};
+
+struct StorageStatus {
+  std::uint64_t used_bytes = 0;  ///< Fragments on this node. A segment takes about twice its size in total.
+  std::uint64_t free_bytes = 0;  ///< Beyond `reserved_disk_bytes`.
+  bool is_disk_full = false;
+  /// This node holds every fragment assigned to it, and none is assigned to an unhealthy or removed node.
+  /// The cluster has full redundancy when every healthy node reports this.
+  bool is_fully_redundant = false;
+  std::uint64_t missing_fragment_count = 0;   ///< Known to await repair on this node.
+  std::uint64_t repaired_fragment_count = 0;  ///< Since the process started.
+  std::uint64_t corrupt_fragment_count = 0;   ///< Detected since the process started.
+};
+
+/// A view of one job's segments. Cheap to open; must not outlive its service.
+class JobStore : public SegmentStore {
+ public:
+  /// Makes the pending and future operations of this view throw AbortedError. Does not block.
+  virtual void abort_operations() = 0;
+  /// The fragment bytes that this view sent to other nodes, and that other nodes sent to it.
+  virtual std::uint64_t get_bytes_sent() const = 0;
+  virtual std::uint64_t get_bytes_received() const = 0;
+};
+
+/// One per node: serves the fragments in `options.directory`, and repairs them in the background.
+/// Thread-safe. `transport` and `placement_register` must outlive it.
+class StorageService {
+ public:
+  StorageService(StorageOptions options, Transport& transport, PlacementRegister& placement_register);
+  ~StorageService();
+  StorageService(const StorageService&) = delete;
+  StorageService& operator=(const StorageService&) = delete;
+
+  /// Call at start and after each change, with *every configured* node, also those that have never started.
+  /// A node that is no longer listed counts as removed. Does not block.
+  void set_members(std::vector<StorageMember> members);
+
+  /// `job_id` is never reused, and later jobs have larger IDs. A SegmentRef is valid on every node, in any
+  /// store with the same `job_id`.
+  std::shared_ptr<JobStore> open_store(std::uint64_t job_id);
+
+  /// Deletes this node's fragments of all other groups in the background. Call it on every node.
+  void retain_groups(LiveGroups live_groups);
+
+  StorageStatus get_status() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace dfamin
