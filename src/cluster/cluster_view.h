@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/config.h"
+#include "cluster/etcd_client.h"
+
+namespace dfamin {
+
+/// A node that has registered at least once.
+struct NodeInfo {
+  NodeAddress address;
+  std::string zone;
+  unsigned thread_count = 0;
+  std::uint64_t memory_limit_bytes = 0;
+  /// Random for each process. A node that only lost its lease returns with the same value.
+  std::uint64_t incarnation = 0;
+  /// The process holds its lease. A removed node may be alive: it then serves reads until it is drained.
+  bool alive = false;
+  /// An operator removed the node for good. It gets no new work or data, and its data must move elsewhere.
+  bool removed = false;
+  /// The node runs an etcd member. With hundreds of nodes that takes a noticeable share of a core.
+  bool voter = false;
+
+  bool is_healthy() const { return alive && !removed; }
+  bool operator==(const NodeInfo&) const = default;
+};
+
+/// One term of a coordinator.
+struct Coordinator {
+  NodeId node_id = 0;
+  Revision fencing_token = 0;  ///< Increases with each term.
+
+  /// A transaction with this condition fails once the term has ended.
+  Compare get_fence() const;
+  bool operator==(const Coordinator&) const = default;
+};
+
+/// The membership at one etcd revision.
+struct ClusterView {
+  Revision revision = 0;  ///< 0 until the node has reached etcd.
+  std::map<NodeId, NodeInfo> nodes;
+  std::optional<Coordinator> coordinator;
+
+  /// In increasing order.
+  std::vector<NodeId> get_healthy_node_ids() const;
+  bool is_healthy(NodeId node_id) const;
+};
+
+/// Values that change too often to be part of the view.
+struct NodeUsage {
+  std::uint64_t free_disk_bytes = 0;  ///< Of the data directory's file system, divided by nodes_per_host.
+  std::uint64_t resident_bytes = 0;
+  double cpu_load = 0;  ///< Cores that the node process used, averaged since its previous report.
+};
+
+}  // namespace dfamin

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <thread>
+
+#include "cluster/etcd_client.h"
+
+namespace dfamin {
+
+/// Follows the keys under a prefix on a thread of its own: one range read, then a watch that resumes after
+/// failovers and compactions. Costs etcd nothing while the keys do not change, but each change costs a
+/// message per mirror: keep frequently written keys out of prefixes that all nodes mirror.
+class PrefixMirror {
+ public:
+  using Entries = std::map<std::string, KeyValue>;
+  /// Runs on the mirror's thread after the first read and after changes. `entries` is the whole prefix at
+  /// `revision`, which increases from call to call. Intermediate states may be skipped.
+  using Callback = std::function<void(const Entries& entries, Revision revision)>;
+
+  /// Does not wait for etcd. The destructor waits for a running callback.
+  PrefixMirror(EtcdClient& etcd, std::string prefix, Callback callback);
+
+ private:
+  void follow_prefix(const std::stop_token& stop_token);
+  bool is_current();
+  void reload_entries();
+  void apply_events(std::vector<WatchEvent> events);
+
+  EtcdClient& etcd_;
+  const std::string prefix_;
+  const Callback callback_;
+  Entries entries_;  // Only thread_ uses entries_ and revision_.
+  Revision revision_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace dfamin
