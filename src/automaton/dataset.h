@@ -6,12 +6,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <future>
 #include <span>
 #include <vector>
 
 #include "automaton/types.h"
 #include "base/segment_store.h"
+#include "base/serialization.h"
 
 namespace dfamin {
 
@@ -40,11 +42,46 @@ struct StoredAutomaton {
 std::vector<PieceLocation> read_piece_locations(SegmentStore& store,
                                                 std::span<const DatasetSegment> segments);
 
+struct Piece {
+  StateId first_state = 0;
+  StateId row_count = 0;
+  SharedBytes encoded;
+};
+
+/// Passes the pieces of `segments` to `visit` in order of `first_state`, reading a few MiB at a time.
+void visit_pieces(SegmentStore& store, std::span<const DatasetSegment> segments,
+                  const std::function<void(const Piece&)>& visit);
+
+/// Returns views of the pieces of a whole segment. Throws CorruptDataError unless the directory is valid.
+std::vector<Piece> parse_segment(const SharedBytes& segment);
+
+/// Builds the bytes of one segment at a time.
+class SegmentBuilder {
+ public:
+  /// Requires that `first_state` ascends between calls.
+  void add_piece(StateId first_state, StateId row_count, ByteSpan encoded);
+
+  /// Describes the added pieces. `segment` is not set.
+  const DatasetSegment& get_extent() const { return extent_; }
+
+  /// Whether the pieces have 4 MiB. A segment that is taken then is at most kMaxSegmentBytes long.
+  bool is_full() const;
+
+  /// Returns the segment and starts an empty one.
+  Bytes take_segment();
+
+ private:
+  DatasetSegment extent_;
+  ByteWriter directory_;
+  Bytes payload_;
+};
+
+inline constexpr std::size_t kMaxSegmentBytes = 16 << 20;
+
 /// Collects pieces into segments of a few MiB and stores those in the background. Not thread-safe.
 class DatasetWriter {
  public:
-  DatasetWriter(SegmentStore& store, Retention retention);
-  ~DatasetWriter();
+  DatasetWriter(SegmentStore& store, Retention retention) : store_(store), retention_(retention) {}
 
   /// Requires that `first_state` ascends between calls.
   void add_piece(StateId first_state, StateId row_count, ByteSpan encoded);
@@ -56,8 +93,11 @@ class DatasetWriter {
   Dataset take_segments();
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  SegmentStore& store_;
+  Retention retention_;
+  SegmentBuilder builder_;
+  Dataset segments_;
+  std::vector<std::future<SegmentRef>> writes_;  ///< One per element of `segments_`.
 };
 
 }  // namespace dfamin

@@ -1,10 +1,12 @@
 // Order-independent sums over an automaton. The sums of disjoint ranges add up modulo 2^64.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 
 #include "automaton/types.h"
+#include "base/hash.h"
 
 namespace dfamin {
 
@@ -15,6 +17,24 @@ std::uint64_t digest_rows(StateId first_state, const DenseRows& rows);
 /// The transition checksum of `rows`, labels included. Part readers compute the same sum from the records of
 /// the user's file, before any conversion, and the verifier compares the two.
 std::uint64_t checksum_rows(StateId first_state, const DenseRows& rows);
+
+/// The same sums over `table`, which holds rows as in a table part: a label, then `symbol_count` targets.
+std::uint64_t digest_table(StateId first_state, std::uint32_t symbol_count,
+                           std::span<const std::uint32_t> table);
+std::uint64_t checksum_table(StateId first_state, std::uint32_t symbol_count,
+                             std::span<const std::uint32_t> table);
+
+/// Odd pseudo-random numbers: one for the label, then one per symbol.
+extern const std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumWeights;
+
+/// The terms of the transition checksum. The factors are odd, so that any single wrong value changes the sum.
+inline std::uint64_t get_checksum_factor(StateId state) { return mix_bits(state) | 1; }
+inline std::uint64_t checksum_label(StateId state, Label label) {
+  return get_checksum_factor(state) * kChecksumWeights[0] * (label + 1);
+}
+inline std::uint64_t checksum_transition(StateId source, std::uint32_t symbol, StateId target) {
+  return get_checksum_factor(source) * kChecksumWeights[1 + symbol] * (target + 1);
+}
 
 /// Returns 16 lower-case hexadecimal digits.
 std::string format_digest(std::uint64_t digest);

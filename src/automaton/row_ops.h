@@ -2,6 +2,7 @@
 // for element i. No function reads past `count` elements.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "automaton/types.h"
@@ -10,6 +11,11 @@ namespace dfamin {
 
 using SymbolMask = std::uint64_t;
 inline constexpr std::uint32_t kSymbolsPerMask = 64;
+
+/// Returns the mask of the indexes below `count`.
+constexpr SymbolMask get_full_mask(std::uint32_t count) {
+  return count >= kSymbolsPerMask ? ~SymbolMask{0} : (SymbolMask{1} << count) - 1;
+}
 
 /// Returns the mask of the indexes at which `left` and `right` differ.
 SymbolMask find_differences(const StateId* left, const StateId* right, std::uint32_t count);

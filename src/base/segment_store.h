@@ -32,6 +32,11 @@ struct SharedBytes {
   ByteSpan bytes;
 };
 
+inline SharedBytes share_bytes(Bytes bytes) {
+  const auto owner = std::make_shared<const Bytes>(std::move(bytes));
+  return {owner, *owner};
+}
+
 /// Decides when a segment is deleted.
 enum class Retention : std::uint8_t {
   kInput,    ///< Uploaded rows.

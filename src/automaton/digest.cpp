@@ -1,0 +1,91 @@
+#include "automaton/digest.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>
+#endif
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "automaton/digest.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace dfamin::HWY_NAMESPACE {
+
+/// Returns the checksum terms of `values`, whose rows have one value per weight. The compiler vectorizes it.
+std::uint64_t checksum_columns(StateId state, std::span<const std::uint32_t> values,
+                               std::span<const std::uint32_t> weights) {
+  std::uint64_t checksum = 0;
+  for (std::size_t offset = 0; offset < values.size(); offset += weights.size()) {
+    std::uint64_t row_sum = 0;
+    for (std::size_t column = 0; column < weights.size(); ++column) {
+      row_sum += std::uint64_t{weights[column]} * (values[offset + column] + 1);
+    }
+    checksum += get_checksum_factor(state++) * row_sum;
+  }
+  return checksum;
+}
+
+}  // namespace dfamin::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dfamin {
+
+HWY_EXPORT(checksum_columns);
+
+constexpr std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumWeights = [] {
+  std::array<std::uint32_t, 1 + kMaxSymbolCount> weights{};
+  for (std::size_t index = 0; index < weights.size(); ++index) weights[index] = mix_bits(~index) | 1;
+  return weights;
+}();
+
+std::uint64_t digest_shape(const Shape& shape) {
+  const std::array<std::uint32_t, 5> header_words = {shape.symbol_count, shape.state_count, 0,
+                                                     shape.start_state, 0};
+  return XXH3_64bits(header_words.data(), sizeof header_words);
+}
+
+std::uint64_t digest_table(StateId first_state, std::uint32_t symbol_count,
+                           std::span<const std::uint32_t> table) {
+  std::uint64_t digest = 0;
+  for (std::size_t offset = 0; offset < table.size(); offset += 1 + symbol_count) {
+    digest += XXH3_64bits_withSeed(&table[offset], (1 + symbol_count) * sizeof(std::uint32_t), first_state++);
+  }
+  return digest;
+}
+
+std::uint64_t digest_rows(StateId first_state, const DenseRows& rows) {
+  // Hashing a row right after copying it would stall on store forwarding.
+  constexpr std::size_t kBatchRowCount = 32;
+  Buffer<std::uint32_t> table;
+  std::uint64_t digest = 0;
+  for (std::size_t first = 0; first < rows.get_row_count(); first += kBatchRowCount) {
+    table.clear();
+    for (std::size_t row = first; row < std::min(first + kBatchRowCount, rows.get_row_count()); ++row) {
+      table.push_back(rows.labels[row]);
+      table.append(rows.get_row(row));
+    }
+    digest += digest_table(first_state + first, rows.symbol_count, table);
+  }
+  return digest;
+}
+
+std::uint64_t checksum_table(StateId first_state, std::uint32_t symbol_count,
+                             std::span<const std::uint32_t> table) {
+  return HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, table,
+                                                std::span(kChecksumWeights).first(1 + symbol_count));
+}
+
+std::uint64_t checksum_rows(StateId first_state, const DenseRows& rows) {
+  const auto weights = std::span(kChecksumWeights).subspan(1, rows.symbol_count);
+  return checksum_table(first_state, 0, rows.labels) +
+         HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, rows.targets, weights);
+}
+
+std::string format_digest(std::uint64_t digest) { return fmt::format("{:016x}", digest); }
+
+}  // namespace dfamin
+#endif

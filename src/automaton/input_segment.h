@@ -1,0 +1,37 @@
+// Segments of input rows: what a client makes of a part file, and what a server checks before storing it.
+#pragma once
+
+#include <functional>
+
+#include "automaton/dataset.h"
+#include "automaton/part_reader.h"
+
+namespace dfamin {
+
+/// Describes a segment whose pieces cover `range` without gaps.
+struct SegmentSummary {
+  StateRange range;
+  std::uint64_t piece_count = 0;
+  std::uint64_t patch_count = 0;
+  std::uint64_t checksum = 0;  ///< The transition checksum.
+
+  bool operator==(const SegmentSummary&) const = default;
+};
+
+struct InputSegment {
+  SegmentSummary summary;  ///< Its checksum comes from the records of the file.
+  Bytes content;           ///< At most kMaxSegmentBytes.
+};
+
+/// Validates `part`, and passes its segments to `consume` in state order, on the calling thread. Within one
+/// release, their bytes depend only on the part's header and rows and on `compress` (see encode_rows).
+/// Throws InvalidInputError, possibly after the last segment: a part is valid only if this function returns.
+void read_input_segments(const Part& part, const ReadOptions& options, bool compress,
+                         const std::function<void(InputSegment)>& consume);
+
+/// Decodes an untrusted segment, and returns its summary, for comparison with that of the sender. Throws
+/// CorruptDataError unless it is a valid input segment, targets included, of an automaton of `shape`.
+/// Requires a valid `shape`.
+SegmentSummary validate_input_segment(ByteSpan content, const Shape& shape);
+
+}  // namespace dfamin

@@ -1,0 +1,59 @@
+// Output files. Each appears atomically on commit_file, and not at all if its writer is destroyed before.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "automaton/dataset.h"
+#include "automaton/packed_rows.h"
+#include "automaton/part.h"
+#include "base/file.h"
+#include "base/ordered_pipeline.h"
+
+namespace dfamin {
+
+/// Writes the states `range` of an automaton as one part, expanding and compressing rows on `thread_count`
+/// threads. The extension of `path` selects the format; an unknown one means a table. Not thread-safe.
+class PartWriter {
+ public:
+  /// Sets all labels and targets of `rows`, which is already sized. Called concurrently with others.
+  using RowProducer = std::function<void(StateId first_state, DenseRows& rows)>;
+
+  PartWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count);
+  ~PartWriter();
+
+  /// Appends the next `row_count` rows, which should be about one chunk.
+  void add_rows(StateId row_count, RowProducer produce);
+
+  /// Appends those rows of `piece`, encoded by encode_rows, that are in the range. Throws CorruptDataError
+  /// if they are not the next rows.
+  void add_piece(const Piece& piece);
+
+  /// Returns digest_shape plus the digest of the written rows, which for the whole range is the digest of
+  /// the automaton. Throws CorruptDataError if rows are missing or that is not `expected_digest`.
+  std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest = std::nullopt);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+/// Writes the entries of a state map for the input states `range`.
+class StateMapWriter {
+ public:
+  StateMapWriter(const std::string& path, StateRange range)
+      : file_(path), range_(range), next_state_(range.first_state) {}
+
+  /// As PartWriter::add_piece, for a piece that is encoded by encode_records.
+  void add_piece(const Piece& piece);
+
+  /// Throws CorruptDataError if entries are missing.
+  void commit_file();
+
+ private:
+  AtomicFile file_;
+  StateRange range_;
+  StateId next_state_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,59 @@
+#include "automaton/stored_automaton.h"
+
+#include <fmt/core.h>
+
+#include "automaton/row_codec.h"
+#include "base/record_codec.h"
+
+namespace dfamin {
+namespace {
+
+void require_row_count(std::size_t actual, std::size_t expected) {
+  if (actual != expected) {
+    throw CorruptDataError(fmt::format("dataset has {} rows before state {}", actual, expected));
+  }
+}
+
+}  // namespace
+
+StoredAutomaton store_automaton(SegmentStore& store, const Automaton& automaton) {
+  const Shape& shape = automaton.shape;
+  const std::size_t chunk_size = std::size_t{1} << get_chunk_bits(shape);
+  DatasetWriter writer(store, Retention::kInput);
+  PackedRows packed;
+  for (std::size_t first = 0; first < shape.state_count; first += chunk_size) {
+    const std::size_t row_count = std::min(chunk_size, shape.state_count - first);
+    const DenseRows rows{
+        shape.symbol_count, Buffer<Label>(std::span(&automaton.rows.labels[first], row_count)),
+        Buffer<StateId>(std::span(automaton.rows.get_row(first).data(), row_count * shape.symbol_count))};
+    pack_rows(rows, packed);
+    writer.add_piece(first, row_count, encode_rows(packed, store.is_remote()));
+  }
+  return {shape, writer.take_segments()};
+}
+
+Automaton load_automaton(SegmentStore& store, const StoredAutomaton& stored) {
+  Automaton automaton{stored.shape, {.symbol_count = stored.shape.symbol_count}};
+  PackedRows packed;
+  DenseRows rows;
+  visit_pieces(store, stored.rows, [&](const Piece& piece) {
+    require_row_count(automaton.rows.get_row_count(), piece.first_state);
+    decode_rows(piece.encoded.bytes, stored.shape.symbol_count, packed);
+    unpack_rows(packed, rows);
+    automaton.rows.labels.append(rows.labels);
+    automaton.rows.targets.append(rows.targets);
+  });
+  require_row_count(automaton.rows.get_row_count(), stored.shape.state_count);
+  return automaton;
+}
+
+Bytes load_column_bytes(SegmentStore& store, const Dataset& column, std::size_t record_size) {
+  Bytes records;
+  visit_pieces(store, column, [&](const Piece& piece) {
+    require_row_count(records.size() / record_size, piece.first_state);
+    records.append(decode_records(piece.encoded.bytes));
+  });
+  return records;
+}
+
+}  // namespace dfamin

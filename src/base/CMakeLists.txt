@@ -1,0 +1,7 @@
+dfamin_add_library(base
+  SOURCES
+    file.cpp
+    memory_store.cpp
+    record_codec.cpp
+  LIBRARIES fmt::fmt Threads::Threads
+)

@@ -1,0 +1,145 @@
+#include "base/file.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <random>
+#include <system_error>
+
+#include "base/serialization.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kWritebackBytes = 4 << 20;
+
+/// Follows symbolic links, so that the rename replaces the target of a link.
+fs::path resolve_output_path(const fs::path& path) {
+  if (fs::exists(path) && !fs::is_regular_file(path)) {
+    throw InvalidInputError(fmt::format("{}: output exists and is not a regular file", path.string()));
+  }
+  fs::path resolved = fs::weakly_canonical(fs::absolute("." / path));
+  if (!path.has_filename() || !fs::is_directory(resolved.parent_path())) {
+    throw InvalidInputError(fmt::format("{}: output is not a file in an existing directory", path.string()));
+  }
+  return resolved;
+}
+
+/// A file without a name leaves nothing behind if the process is killed. NFS does not support such files.
+File create_temporary_file(const fs::path& path, mode_t mode) {
+  try {
+    return {path.parent_path(), O_TMPFILE | O_WRONLY, mode};
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::operation_not_supported) throw;
+    return {path, O_CREAT | O_EXCL | O_WRONLY, mode};
+  }
+}
+
+}  // namespace
+
+void throw_file_error(std::string_view operation, const fs::path& path) {
+  const int code = errno;
+  throw std::system_error(code, std::generic_category(),
+                          fmt::format("cannot {} {}", operation, path.string()));
+}
+
+File::File(fs::path path, int flags, mode_t mode)
+    : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, mode)) {
+  if (descriptor_ < 0) throw_file_error("open", path_);
+}
+
+File::~File() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+std::uint64_t File::get_size() const {
+  struct stat status {};
+  if (fstat(descriptor_, &status) != 0) throw_file_error("stat", path_);
+  return status.st_size;
+}
+
+std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> bytes) const {
+  std::size_t total = 0;
+  while (total < bytes.size()) {
+    const ssize_t count =
+        pread(descriptor_, &bytes[total], bytes.size() - total, static_cast<off_t>(offset + total));
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) throw_file_error("read", path_);
+    total += std::max<ssize_t>(count, 0);
+  }
+  return total;
+}
+
+void File::write_at(std::uint64_t offset, ByteSpan bytes) const {
+  for (std::size_t total = 0; total < bytes.size();) {
+    const ssize_t count =
+        pwrite(descriptor_, &bytes[total], bytes.size() - total, static_cast<off_t>(offset + total));
+    if (count < 0 && errno != EINTR) throw_file_error("write to", path_);
+    total += std::max<ssize_t>(count, 0);
+  }
+}
+
+void File::sync_to_disk() const {
+  if (fsync(descriptor_) != 0) throw_file_error("sync", path_);
+}
+
+AtomicFile::AtomicFile(const fs::path& path, mode_t mode)
+    : path_(resolve_output_path(path)),
+      temporary_path_(make_temporary_path(path_.parent_path() / ".dfamin")),
+      file_(create_temporary_file(temporary_path_, mode)) {}
+
+AtomicFile::~AtomicFile() { unlink(temporary_path_.c_str()); }
+
+void AtomicFile::append_bytes(ByteSpan bytes) {
+  file_.write_at(size_, bytes);
+  size_ += bytes.size();
+  const std::uint64_t end_offset = size_ / kWritebackBytes * kWritebackBytes;
+  if (end_offset > writeback_offset_) {
+    // The sync in commit_file reports any failure.
+    sync_file_range(file_.get_descriptor(), static_cast<off_t>(writeback_offset_),
+                    static_cast<off_t>(end_offset - writeback_offset_), SYNC_FILE_RANGE_WRITE);
+    writeback_offset_ = end_offset;
+  }
+}
+
+void AtomicFile::commit_file() {
+  file_.sync_to_disk();
+  if (file_.get_path() != temporary_path_) {
+    const std::string source = fmt::format("/proc/self/fd/{}", file_.get_descriptor());
+    if (linkat(AT_FDCWD, source.c_str(), AT_FDCWD, temporary_path_.c_str(), AT_SYMLINK_FOLLOW) != 0) {
+      throw_file_error("create", temporary_path_);
+    }
+  }
+  if (rename(temporary_path_.c_str(), path_.c_str()) != 0) throw_file_error("create", path_);
+  sync_directory(path_.parent_path());
+}
+
+fs::path make_temporary_path(const fs::path& prefix) {
+  std::random_device random;
+  return fmt::format("{}-{:08x}{:08x}.tmp", prefix.string(), random(), random());
+}
+
+void sync_directory(const fs::path& directory) { File(directory, O_RDONLY | O_DIRECTORY).sync_to_disk(); }
+
+std::string read_file(const fs::path& path) {
+  const File file(path, O_RDONLY);
+  std::string content;
+  std::array<std::byte, 16384> block{};
+  while (const std::size_t size = file.read_at(content.size(), block)) {
+    content += view_as_text(std::span(block).first(size));
+  }
+  return content;
+}
+
+void write_file_atomically(const fs::path& path, std::string_view content, mode_t mode) {
+  AtomicFile file(path, mode);
+  file.append_bytes(view_as_bytes(content));
+  file.commit_file();
+}
+
+}  // namespace dfamin

@@ -1,0 +1,76 @@
+// POSIX files. A failure throws std::system_error with a message that names the path.
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/buffer.h"
+
+namespace dfamin {
+
+/// The umask applies to both.
+inline constexpr mode_t kDefaultFileMode = 0666;
+inline constexpr mode_t kPrivateFileMode = 0600;
+
+/// Throws std::system_error for `errno`, with the message "cannot `operation` `path`".
+[[noreturn]] void throw_file_error(std::string_view operation, const std::filesystem::path& path);
+
+/// Owns a file descriptor. The const functions may be called concurrently.
+class File {
+ public:
+  /// `flags` and `mode` are those of open(2). O_CLOEXEC is implied.
+  File(std::filesystem::path path, int flags, mode_t mode = kDefaultFileMode);
+  File(File&& other) noexcept
+      : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+  ~File();
+
+  int get_descriptor() const { return descriptor_; }
+  const std::filesystem::path& get_path() const { return path_; }
+  std::uint64_t get_size() const;
+
+  /// Returns the number of bytes read, which is less than `bytes.size()` only at the end of the file.
+  std::size_t read_at(std::uint64_t offset, std::span<std::byte> bytes) const;
+  void write_at(std::uint64_t offset, ByteSpan bytes) const;
+  void sync_to_disk() const;
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+/// An output file that appears, or replaces an existing one, only when it is complete and durable.
+class AtomicFile {
+ public:
+  /// Throws InvalidInputError if `path` has no parent directory, or exists and is not a regular file.
+  explicit AtomicFile(const std::filesystem::path& path, mode_t mode = kDefaultFileMode);
+  ~AtomicFile();
+
+  /// Also starts the writeback of large files, which shortens the wait in commit_file.
+  void append_bytes(ByteSpan bytes);
+
+  /// Syncs the file, gives it its name, and syncs the directory.
+  void commit_file();
+
+ private:
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;
+  File file_;
+  std::uint64_t size_ = 0;
+  std::uint64_t writeback_offset_ = 0;
+};
+
+/// Returns `prefix` with a random suffix.
+std::filesystem::path make_temporary_path(const std::filesystem::path& prefix);
+
+/// Makes the creation, renaming and removal of the entries of `directory` durable.
+void sync_directory(const std::filesystem::path& directory);
+
+std::string read_file(const std::filesystem::path& path);
+void write_file_atomically(const std::filesystem::path& path, std::string_view content,
+                           mode_t mode = kDefaultFileMode);
+
+}  // namespace dfamin
