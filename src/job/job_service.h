@@ -57,8 +57,6 @@ struct MetricSample {
 /// Thread-safe. Calls block. Besides the errors above they throw InvalidInputError, and UnavailableError if
 /// etcd has no quorum or storage is unreachable; then the same request may be repeated on any node. Answers
 /// are linearizable: a node that cannot confirm that its view is current throws instead of answering.
-///
-/// A job name has 1 to 128 characters of [A-Za-z0-9._-] and starts with a letter or digit.
 class JobService {
  public:
   virtual ~JobService() = default;
@@ -97,8 +95,8 @@ class JobService {
   /// Returns an array of all statuses in order of creation, without `blocks_by_round` and `workers`.
   virtual nlohmann::json list_jobs() = 0;
 
-  /// Returns the new status. A job that has already ended keeps its state.
-  virtual nlohmann::json cancel_job(const std::string& name) = 0;
+  /// Returns the new status. A job that has already ended keeps its state. `job_id` is 0 or its ID.
+  virtual nlohmann::json cancel_job(const std::string& name, JobId job_id) = 0;
 
   /// Stops the job and frees its name and storage. Does nothing if there is no such job, or if `job_id` is
   /// neither 0 nor its ID: with the ID, a repeated request cannot delete a new job of the same name.
@@ -113,6 +111,9 @@ class JobService {
   virtual nlohmann::json get_cluster_status() = 0;
 
   virtual std::vector<MetricSample> collect_metrics() = 0;
+
+  /// Whether this node believes that it is the coordinator. Does not block.
+  virtual bool is_coordinator() const = 0;
 };
 
 }  // namespace dfamin
