@@ -2,9 +2,19 @@ dfamin_add_library(automaton
   SOURCES
     dataset.cpp
     digest.cpp
+    edge_list_reader.cpp
+    edge_partition.cpp
+    input_segment.cpp
     packed_rows.cpp
+    part.cpp
+    part_reader.cpp
+    part_stream.cpp
+    part_writer.cpp
     row_codec.cpp
     row_ops.cpp
+    row_streams.cpp
     stored_automaton.cpp
+    table_reader.cpp
+    zstd_frame.cpp
   LIBRARIES dfamin_base PkgConfig::highway PkgConfig::xxhash PkgConfig::zstd
 )

@@ -8,7 +8,6 @@
 #include "automaton/packed_rows.h"
 #include "automaton/part.h"
 #include "base/file.h"
-#include "base/ordered_pipeline.h"
 
 namespace dfamin {
 

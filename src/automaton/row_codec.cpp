@@ -1,29 +1,187 @@
+// A piece is a form byte and six streams: labels, references, patch counts, symbol sets, patch symbols and
+// patch targets. A *literal* row has one patch per symbol, in symbol order, and its symbols are not stored.
+// The plain form stores each stream as an array. The compressed form turns each into small numbers, writes
+// those as varints and compresses them with zstd; targets without such structure are bit-packed instead.
 #include "automaton/row_codec.h"
 
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "automaton/row_streams.h"
 #include "base/serialization.h"
 
 namespace dfamin {
+namespace {
 
-Bytes encode_rows(const PackedRows& packed, bool /*compress*/) {
+enum class Form : std::uint8_t { kPlain = 1, kCompressed = 2 };
+
+constexpr auto kLiteralSymbols = [] {
+  std::array<std::uint16_t, kMaxSymbolCount> symbols{};
+  std::iota(symbols.begin(), symbols.end(), 0);
+  return symbols;
+}();
+
+void require(bool condition, std::string_view reason) {
+  if (!condition) throw CorruptDataError(fmt::format("encoded rows are invalid: {}", reason));
+}
+
+/// The stored form of `patch_offsets` and `patch_symbols`.
+struct PatchList {
+  Buffer<std::uint16_t> counts;  ///< Per row; `symbol_count` + 1 for a literal row.
+  Buffer<std::uint16_t> symbols;
+};
+
+PatchList list_patches(const PackedRows& packed) {
+  const std::span<const std::uint16_t> symbols = packed.patch_symbols;
+  PatchList list{Buffer<std::uint16_t>(packed.get_row_count())};
+  std::size_t first_unlisted = 0;
+  for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
+    const std::size_t offset = packed.patch_offsets[row];
+    const std::size_t count = packed.patch_offsets[row + 1] - offset;
+    list.counts[row] = count;
+    if (count == packed.symbol_count &&
+        std::equal(&symbols[offset], &symbols[offset] + count, kLiteralSymbols.data())) {
+      ++list.counts[row];
+      list.symbols.append(symbols.subspan(first_unlisted, offset - first_unlisted));
+      first_unlisted = offset + count;
+    }
+  }
+  list.symbols.append(symbols.subspan(first_unlisted));
+  return list;
+}
+
+void expand_patches(const PatchList& list, PackedRows& packed) {
+  const std::size_t row_count = packed.get_row_count();
+  const std::uint32_t symbol_count = packed.symbol_count;
+  require(row_count <= kMaxPieceRowCount && list.counts.size() == row_count &&
+              packed.references.size() == row_count,
+          "row counts disagree");
+  packed.patch_offsets.resize(row_count + 1);
+  packed.patch_offsets[0] = 0;
+  packed.patch_symbols.clear();
+  std::span<const std::uint16_t> remaining = list.symbols;
+  const auto copy_symbols = [&](std::size_t end_offset) {
+    const std::size_t count = end_offset - packed.patch_symbols.size();
+    require(count <= remaining.size(), "patch symbols are missing");
+    packed.patch_symbols.append(remaining.first(count));
+    remaining = remaining.subspan(count);
+  };
+  std::uint32_t offset = 0;
+  for (std::size_t row = 0; row < row_count; ++row) {
+    if (list.counts[row] > symbol_count) {
+      copy_symbols(offset);
+      packed.patch_symbols.append(std::span(kLiteralSymbols).first(symbol_count));
+    }
+    packed.patch_offsets[row + 1] = offset += std::min<std::uint32_t>(list.counts[row], symbol_count);
+  }
+  copy_symbols(offset);
+  require(remaining.empty(), "patch symbols belong to no row");
+}
+
+void validate_symbols(const PatchList& list, const PackedRows& packed) {
+  for (const SymbolSet& set : packed.symbol_sets) {
+    require(set.mask != 0 && set.first_symbol % kSymbolsPerMask == 0 &&
+                set.first_symbol < packed.symbol_count &&
+                set.mask <= get_full_mask(packed.symbol_count - set.first_symbol),
+            "a symbol set is empty or out of range");
+  }
+  std::uint16_t max_symbol = 0;
+  for (const std::uint16_t symbol : list.symbols) max_symbol = std::max(max_symbol, symbol);
+  require(max_symbol < packed.symbol_count + packed.symbol_sets.size(), "a patch symbol is out of range");
+}
+
+/// Requires validate_symbols.
+void validate_rows(const PatchList& list, const PackedRows& packed) {
+  const std::uint32_t symbol_count = packed.symbol_count;
+  Buffer<SymbolSet> sets(symbol_count);
+  for (std::size_t symbol = 0; symbol < symbol_count; ++symbol) {
+    sets[symbol] = {SymbolMask{1} << (symbol % kSymbolsPerMask), symbol - symbol % kSymbolsPerMask};
+  }
+  sets.append(packed.symbol_sets);
+
+  std::array<SymbolMask, kMaxSymbolCount / kSymbolsPerMask> patched{};
+  SymbolMask overlap = 0;
+  SymbolMask undefined = 0;
+  for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
+    require(packed.references[row] <= row, "a row refers to a later row");
+    if (list.counts[row] > symbol_count) continue;
+    for (std::size_t patch = packed.patch_offsets[row]; patch < packed.patch_offsets[row + 1]; ++patch) {
+      const SymbolSet set = sets[packed.patch_symbols[patch]];
+      SymbolMask& mask = patched[set.first_symbol / kSymbolsPerMask];
+      overlap |= mask & set.mask;
+      mask |= set.mask;
+    }
+    for (std::uint32_t first = 0; first < symbol_count; first += kSymbolsPerMask) {
+      const SymbolMask mask = std::exchange(patched[first / kSymbolsPerMask], 0);
+      if (packed.references[row] == row) undefined |= mask ^ get_full_mask(symbol_count - first);
+    }
+  }
+  require(overlap == 0, "patches of a row overlap");
+  require(undefined == 0, "a row without a reference has an undefined target");
+}
+
+template <typename T>
+void read_into(ByteReader& reader, Buffer<T>& values) {
+  const auto count = reader.read_value<std::uint64_t>();
+  require(count <= reader.get_remaining().size() / sizeof(T), "an array is truncated");
+  values.resize(count);
+  std::ranges::copy(reader.read_bytes(count * sizeof(T)), reinterpret_cast<std::byte*>(values.data()));
+}
+
+}  // namespace
+
+Bytes encode_rows(const PackedRows& packed, bool compress) {
+  const PatchList list = list_patches(packed);
   ByteWriter writer;
-  writer.write_array(packed.labels);
-  writer.write_array(packed.references);
-  writer.write_array(packed.patch_offsets);
-  writer.write_array(packed.patch_targets);
-  writer.write_array(packed.patch_symbols);
-  writer.write_array(packed.symbol_sets);
+  writer.write_value(compress ? Form::kCompressed : Form::kPlain);
+  if (compress) {
+    compress_labels(packed, writer);
+    compress_references(packed, writer);
+    compress_symbol_sets(packed, writer);
+    compress_numbers(list.counts, writer);
+    compress_symbols(list.symbols, packed.symbol_count, writer);
+    compress_targets(packed, writer);
+  } else {
+    writer.write_array(packed.labels);
+    writer.write_array(packed.references);
+    writer.write_array(packed.symbol_sets);
+    writer.write_array(list.counts);
+    writer.write_array(list.symbols);
+    writer.write_array(packed.patch_targets);
+  }
   return writer.take_bytes();
 }
 
 void decode_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
   ByteReader reader(encoded);
+  const auto form = reader.read_value<Form>();
+  require(form == Form::kPlain || form == Form::kCompressed, "the form is unknown");
   packed.symbol_count = symbol_count;
-  packed.labels = reader.read_array<Buffer<Label>>();
-  packed.references = reader.read_array<Buffer<std::uint16_t>>();
-  packed.patch_offsets = reader.read_array<Buffer<std::uint32_t>>();
-  packed.patch_targets = reader.read_array<Buffer<StateId>>();
-  packed.patch_symbols = reader.read_array<Buffer<std::uint16_t>>();
-  packed.symbol_sets = reader.read_array<Buffer<SymbolSet>>();
+  PatchList list;
+  if (form == Form::kCompressed) {
+    decompress_labels(reader, packed);
+    decompress_references(reader, packed);
+    decompress_symbol_sets(reader, packed);
+    list.counts = decompress_numbers(reader, packed.get_row_count());
+    list.symbols = decompress_symbols(reader, symbol_count, packed.get_row_count() * symbol_count);
+  } else {
+    read_into(reader, packed.labels);
+    read_into(reader, packed.references);
+    read_into(reader, packed.symbol_sets);
+    read_into(reader, list.counts);
+    read_into(reader, list.symbols);
+  }
+  expand_patches(list, packed);
+  validate_symbols(list, packed);
+  validate_rows(list, packed);
+  if (form == Form::kCompressed) {
+    decompress_targets(reader, packed);
+  } else {
+    read_into(reader, packed.patch_targets);
+  }
+  require(packed.patch_targets.size() == packed.patch_symbols.size(), "patch counts disagree");
+  require(reader.get_remaining().empty(), "bytes follow the last stream");
 }
 
 }  // namespace dfamin

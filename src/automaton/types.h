@@ -47,6 +47,12 @@ struct DenseRows {
     return {targets.data() + row * symbol_count, symbol_count};
   }
   std::span<StateId> get_row(std::size_t row) { return {targets.data() + row * symbol_count, symbol_count}; }
+  /// New labels and targets are uninitialized.
+  void resize_rows(std::size_t row_count, std::uint32_t new_symbol_count) {
+    symbol_count = new_symbol_count;
+    labels.resize(row_count);
+    targets.resize(row_count * symbol_count);
+  }
   bool operator==(const DenseRows&) const = default;
 };
 

@@ -95,16 +95,19 @@ AtomicFile::AtomicFile(const fs::path& path, mode_t mode)
 
 AtomicFile::~AtomicFile() { unlink(temporary_path_.c_str()); }
 
-void AtomicFile::append_bytes(ByteSpan bytes) {
-  file_.write_at(size_, bytes);
-  size_ += bytes.size();
-  const std::uint64_t end_offset = size_ / kWritebackBytes * kWritebackBytes;
-  if (end_offset > writeback_offset_) {
+void AtomicFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
+  file_.write_at(offset, bytes);
+  const auto first_offset = static_cast<off_t>(offset / kWritebackBytes * kWritebackBytes);
+  const auto end_offset = static_cast<off_t>((offset + bytes.size()) / kWritebackBytes * kWritebackBytes);
+  if (end_offset > first_offset) {
     // The sync in commit_file reports any failure.
-    sync_file_range(file_.get_descriptor(), static_cast<off_t>(writeback_offset_),
-                    static_cast<off_t>(end_offset - writeback_offset_), SYNC_FILE_RANGE_WRITE);
-    writeback_offset_ = end_offset;
+    sync_file_range(file_.get_descriptor(), first_offset, end_offset - first_offset, SYNC_FILE_RANGE_WRITE);
   }
+}
+
+void AtomicFile::append_bytes(ByteSpan bytes) {
+  write_at(append_offset_, bytes);
+  append_offset_ += bytes.size();
 }
 
 void AtomicFile::commit_file() {
@@ -122,6 +125,12 @@ void AtomicFile::commit_file() {
 fs::path make_temporary_path(const fs::path& prefix) {
   std::random_device random;
   return fmt::format("{}-{:08x}{:08x}.tmp", prefix.string(), random(), random());
+}
+
+File create_scratch_file(const fs::path& directory) {
+  File file(make_temporary_path(directory / ".dfamin"), O_CREAT | O_EXCL | O_RDWR, kPrivateFileMode);
+  fs::remove(file.get_path());
+  return file;
 }
 
 void sync_directory(const fs::path& directory) { File(directory, O_RDONLY | O_DIRECTORY).sync_to_disk(); }

@@ -50,6 +50,9 @@ class AtomicFile {
   ~AtomicFile();
 
   /// Also starts the writeback of large files, which shortens the wait in commit_file.
+  void write_at(std::uint64_t offset, ByteSpan bytes) const;
+
+  /// Writes after the bytes of the previous call.
   void append_bytes(ByteSpan bytes);
 
   /// Syncs the file, gives it its name, and syncs the directory.
@@ -59,12 +62,14 @@ class AtomicFile {
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;
   File file_;
-  std::uint64_t size_ = 0;
-  std::uint64_t writeback_offset_ = 0;
+  std::uint64_t append_offset_ = 0;
 };
 
 /// Returns `prefix` with a random suffix.
 std::filesystem::path make_temporary_path(const std::filesystem::path& prefix);
+
+/// Returns an empty private file on the file system of `directory`, which is deleted when it is closed.
+File create_scratch_file(const std::filesystem::path& directory);
 
 /// Makes the creation, renaming and removal of the entries of `directory` durable.
 void sync_directory(const std::filesystem::path& directory);

@@ -1,0 +1,296 @@
+// If the records are sorted by source and have no duplicates, those of each chunk are at a known offset, and
+// one pass suffices. The reader assumes so until a chunk turns out to be incomplete or records remain. It
+// then partitions the whole file by source, checks all rows again, and emits the pieces that are still
+// outstanding.
+#include <fmt/core.h>
+
+#include "automaton/digest.h"
+#include "automaton/edge_partition.h"
+#include "automaton/part_layouts.h"
+#include "base/ordered_pipeline.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::size_t kPartitionBatchBytes = (256 << 10) * sizeof(EdgeRecord);
+
+std::uint64_t get_labels_size(StateRange range) { return range.row_count * sizeof(Label); }
+
+[[noreturn]] void reject_record(const Part& part, const EdgeRecord& record) {
+  if (record.source - part.range.first_state >= part.range.row_count) {
+    reject_state(part, record.source,
+                 fmt::format("source is outside the part, which has first_state {} and row_count {}",
+                             part.range.first_state, part.range.row_count));
+  }
+  if (record.symbol >= part.shape.symbol_count) {
+    reject_state(part, record.source,
+                 fmt::format("symbol is {}, expected less than symbol_count {}", record.symbol,
+                             part.shape.symbol_count));
+  }
+  reject_target(part, record.source, record.symbol, record.target);
+}
+
+[[noreturn]] void reject_conflict(const Part& part, EdgeRecord record, StateId other_target) {
+  reject_state(part, record.source,
+               fmt::format("conflicting transitions on symbol {}, to {} and to {}", record.symbol,
+                           other_target, record.target));
+}
+
+void validate_records(const Part& part, std::span<const EdgeRecord> records) {
+  for (const EdgeRecord& record : records) {
+    if (record.source - part.range.first_state >= part.range.row_count ||
+        record.symbol >= part.shape.symbol_count || record.target >= part.shape.state_count) {
+      reject_record(part, record);
+    }
+  }
+}
+
+struct Scratch {
+  Bytes block;
+  Buffer<EdgeRecord> records;
+  Buffer<StateId> table;
+  DenseRows rows;
+  PackedRows packed;
+};
+
+/// Fills the rows `range`, which may span several chunks, from edge records.
+class RowAssembler {
+ public:
+  RowAssembler(const Part& part, StateRange range, Scratch& scratch)
+      : part_(part),
+        range_(range),
+        chunk_bits_(get_chunk_bits(part.shape)),
+        scratch_(scratch),
+        checksums_(get_chunk_index(range.get_end_state()) + 1) {
+    scratch.table.assign(std::size_t{range.row_count} * part.shape.symbol_count, kNoState);
+  }
+
+  /// Returns false at the first record that is invalid or has a source outside the range.
+  bool add_records(std::span<const EdgeRecord> records) {
+    // Local copies stay in registers, although the stores to `table` could alias the members.
+    const Shape shape = part_.shape;
+    const StateRange range = range_;
+    const unsigned chunk_bits = chunk_bits_;
+    StateId* table = scratch_.table.data();
+    for (const auto [source, symbol, target] : records) {
+      const std::size_t row = source - range.first_state;
+      if (row >= range.row_count || symbol >= shape.symbol_count || target >= shape.state_count) return false;
+      const StateId previous = std::exchange(table[row * shape.symbol_count + symbol], target);
+      if (previous == kNoState) [[likely]] {
+        checksums_[(source >> chunk_bits) - (range.first_state >> chunk_bits)] +=
+            checksum_transition(source, symbol, target);
+      } else if (previous == target) {
+        ++duplicate_count_;
+      } else {
+        reject_conflict(part_, {source, symbol, target}, previous);
+      }
+    }
+    record_count_ += records.size();
+    return true;
+  }
+
+  bool is_complete() const { return record_count_ - duplicate_count_ == scratch_.table.size(); }
+
+  /// Returns the pieces that start at `first_state` or later. `labels` are those of the range.
+  std::vector<InputPiece> encode_pieces(StateId first_state, const StreamSlice& labels,
+                                        const PieceEncoder& encode) {
+    const std::uint32_t symbol_count = part_.shape.symbol_count;
+    if (!is_complete()) {
+      const std::size_t index = std::ranges::find(scratch_.table, kNoState) - scratch_.table.begin();
+      reject_state(part_, range_.first_state + index / symbol_count,
+                   fmt::format("missing transition on symbol {}", index % symbol_count));
+    }
+    std::vector<InputPiece> pieces;
+    DenseRows& rows = scratch_.rows;
+    for (StateId state = std::max(first_state, range_.first_state); state < range_.get_end_state();) {
+      const StateRange range = get_aligned_range(part_, state, chunk_bits_);
+      const std::size_t first_row = state - range_.first_state;
+      rows.resize_rows(range.row_count, symbol_count);
+      std::ranges::copy(labels.read_elements<Label>(first_row, range.row_count, scratch_.block),
+                        rows.labels.data());
+      std::copy_n(&scratch_.table[first_row * symbol_count], rows.targets.size(), rows.targets.data());
+      pieces.push_back({range, checksums_[get_chunk_index(state)]});
+      encode(rows, scratch_.packed, pieces.back());
+      state = range.get_end_state();
+    }
+    return pieces;
+  }
+
+ private:
+  std::size_t get_chunk_index(StateId state) const {
+    return (state >> chunk_bits_) - (range_.first_state >> chunk_bits_);
+  }
+
+  const Part& part_;
+  StateRange range_;
+  unsigned chunk_bits_;
+  Scratch& scratch_;
+  std::vector<std::uint64_t> checksums_;  ///< One per chunk.
+  std::size_t record_count_ = 0;
+  std::size_t duplicate_count_ = 0;
+};
+
+/// The labels and the records of a part, read independently.
+class EdgeListStream {
+ public:
+  explicit EdgeListStream(const Part& part) : part_(part), labels_(part.path), records_(part.path) {
+    labels_.skip_bytes(kPartHeaderSize);
+    records_.skip_bytes(kPartHeaderSize);
+    size_ += records_.skip_bytes(get_labels_size(part.range));
+    validate_edge_list_size(part, size_, /*is_truncated=*/false);
+  }
+
+  StreamSlice take_labels(StateRange range) {
+    StreamSlice slice = labels_.take_slice(get_labels_size(range));
+    if (slice.get_size() < get_labels_size(range))
+      reject_state(part_, range.first_state, "file shrank while it was read");
+    return slice;
+  }
+
+  /// Returns `size` bytes, or at the end of the file fewer whole records.
+  StreamSlice take_records(std::size_t size) {
+    StreamSlice slice = records_.take_slice(size);
+    size_ += slice.get_size();
+    if (slice.get_size() < size) validate_edge_list_size(part_, size_, records_.is_truncated());
+    return slice;
+  }
+
+ private:
+  const Part& part_;
+  PartStream labels_;
+  PartStream records_;
+  std::uint64_t size_ = 0;
+};
+
+class EdgeListReader {
+ public:
+  EdgeListReader(const Part& part, const ReadOptions& options, const PieceEncoder& encode,
+                 const PieceConsumer& consume)
+      : part_(part),
+        options_(options),
+        encode_(encode),
+        consume_(consume),
+        next_state_(part.range.first_state) {}
+
+  void read_records() {
+    if (read_sorted_records()) return;
+    EdgeListStream stream(part_);
+    EdgePartition partition(part_, options_.partition_memory_bytes);
+    partition_records(stream, partition);
+    assemble_buckets(stream, partition);
+  }
+
+ private:
+  using Pieces = std::vector<InputPiece>;
+  using Pipeline = OrderedPipeline<Scratch, Pieces>;
+
+  void emit_pieces(Pieces pieces) {
+    for (InputPiece& piece : pieces) {
+      next_state_ = piece.range.get_end_state();
+      consume_(std::move(piece));
+    }
+  }
+
+  /// Returns no piece unless `records` are exactly the transitions of `range`.
+  Pieces assemble_chunk(StateRange range, const StreamSlice& labels, const StreamSlice& records,
+                        Scratch& scratch) const {
+    constexpr std::size_t kBlockRecordCount = kReadBlockBytes / sizeof(EdgeRecord);
+    const std::size_t record_count = records.get_size() / sizeof(EdgeRecord);
+    RowAssembler assembler(part_, range, scratch);
+    for (std::size_t first = 0; first < record_count; first += kBlockRecordCount) {
+      const auto block = records.read_elements<EdgeRecord>(
+          first, std::min(kBlockRecordCount, record_count - first), scratch.block);
+      if (!assembler.add_records(block)) {
+        validate_records(part_, block);
+        return {};
+      }
+    }
+    return assembler.is_complete() ? assembler.encode_pieces(range.first_state, labels, encode_) : Pieces();
+  }
+
+  /// Returns whether all pieces were emitted and no record remains.
+  bool read_sorted_records() {
+    EdgeListStream stream(part_);
+    bool is_sorted = true;
+    Pipeline pipeline(options_.thread_count, [&](Pieces pieces) {
+      is_sorted = is_sorted && !pieces.empty();
+      if (is_sorted) emit_pieces(std::move(pieces));
+    });
+    for (StateId state = part_.range.first_state; is_sorted && state < part_.range.get_end_state();) {
+      const StateRange range = get_aligned_range(part_, state, get_chunk_bits(part_.shape));
+      const std::size_t size = sizeof(EdgeRecord) * range.row_count * part_.shape.symbol_count;
+      pipeline.submit_task([this, range, labels = stream.take_labels(range),
+                            records = stream.take_records(size)](Scratch& scratch) {
+        return assemble_chunk(range, labels, records, scratch);
+      });
+      state = range.get_end_state();
+    }
+    pipeline.drain_results();
+    return is_sorted && stream.take_records(sizeof(EdgeRecord)).get_size() == 0;
+  }
+
+  void partition_records(EdgeListStream& stream, EdgePartition& partition) const {
+    Pipeline pipeline(options_.thread_count, [](const Pieces& /*pieces*/) {});
+    for (bool has_more = true; has_more;) {
+      StreamSlice slice = stream.take_records(kPartitionBatchBytes);
+      has_more = slice.get_size() == kPartitionBatchBytes;
+      pipeline.submit_task([&, slice = std::move(slice)](Scratch& scratch) {
+        const auto records =
+            slice.read_elements<EdgeRecord>(0, slice.get_size() / sizeof(EdgeRecord), scratch.block);
+        validate_records(part_, records);
+        partition.add_records(records, scratch.records);
+        return Pieces();
+      });
+    }
+    pipeline.drain_results();
+  }
+
+  void assemble_buckets(EdgeListStream& stream, EdgePartition& partition) {
+    const StateId resume_state = next_state_;
+    Pipeline pipeline(options_.thread_count, [this](Pieces pieces) { emit_pieces(std::move(pieces)); });
+    for (StateId state = part_.range.first_state; state < part_.range.get_end_state();) {
+      const StateRange range = get_aligned_range(part_, state, partition.get_bucket_bits());
+      pipeline.submit_task([&, range, labels = stream.take_labels(range)](Scratch& scratch) {
+        RowAssembler assembler(part_, range, scratch);
+        partition.drain_bucket(range.first_state,
+                               [&](std::span<const EdgeRecord> records) { assembler.add_records(records); });
+        return assembler.encode_pieces(resume_state, labels, encode_);
+      });
+      state = range.get_end_state();
+    }
+    pipeline.drain_results();
+  }
+
+  const Part& part_;
+  const ReadOptions& options_;
+  const PieceEncoder& encode_;
+  const PieceConsumer& consume_;
+  StateId next_state_;  ///< The first state that is not yet emitted.
+};
+
+}  // namespace
+
+void validate_edge_list_size(const Part& part, std::uint64_t size, bool is_truncated) {
+  const std::uint64_t labels_size = get_labels_size(part.range);
+  if (size < labels_size) {
+    reject_state(part, part.range.first_state + size / sizeof(Label), "file is truncated in the labels");
+  }
+  const std::uint64_t record_count = (size - labels_size) / sizeof(EdgeRecord);
+  if (!is_truncated && size == labels_size + record_count * sizeof(EdgeRecord)) return;
+  if (record_count == 0) reject_state(part, part.range.first_state, "file is truncated in the first record");
+  PartStream stream(part.path);
+  stream.skip_bytes(kPartHeaderSize + labels_size + (record_count - 1) * sizeof(EdgeRecord));
+  const StreamSlice source = stream.take_slice(sizeof(StateId));
+  Bytes scratch;
+  reject_state(part,
+               source.get_size() == sizeof(StateId) ? source.read_elements<StateId>(0, 1, scratch)[0]
+                                                    : part.range.first_state,
+               fmt::format("file is truncated after record {}, which has this source", record_count - 1));
+}
+
+void read_edge_list(const Part& part, const ReadOptions& options, const PieceEncoder& encode,
+                    const PieceConsumer& consume) {
+  EdgeListReader(part, options, encode, consume).read_records();
+}
+
+}  // namespace dfamin

@@ -1,0 +1,65 @@
+#include "automaton/input_segment.h"
+
+#include <fmt/core.h>
+
+#include "automaton/digest.h"
+#include "automaton/row_codec.h"
+
+namespace dfamin {
+namespace {
+
+void add_to_summary(SegmentSummary& summary, const InputPiece& piece) {
+  if (summary.piece_count++ == 0) summary.range.first_state = piece.range.first_state;
+  summary.range.row_count += piece.range.row_count;
+  summary.patch_count += piece.patch_count;
+  summary.checksum += piece.checksum;
+}
+
+}  // namespace
+
+void read_input_segments(const Part& part, const ReadOptions& options, bool compress,
+                         const std::function<void(InputSegment)>& consume) {
+  SegmentBuilder builder;
+  SegmentSummary summary;
+  const auto flush_segment = [&] { consume({std::exchange(summary, {}), builder.take_segment()}); };
+  const auto encode_piece = [compress](const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
+    pack_rows(rows, packed);
+    piece.patch_count = packed.patch_targets.size();
+    piece.encoded = encode_rows(packed, compress);
+  };
+  read_part(part, options, encode_piece, [&](const InputPiece& piece) {
+    if (builder.is_full()) flush_segment();
+    builder.add_piece(piece.range.first_state, piece.range.row_count, piece.encoded);
+    add_to_summary(summary, piece);
+  });
+  if (summary.piece_count > 0) flush_segment();
+}
+
+SegmentSummary validate_input_segment(ByteSpan content, const Shape& shape) {
+  const unsigned chunk_bits = get_chunk_bits(shape);
+  SegmentSummary summary;
+  PackedRows packed;
+  DenseRows rows;
+  for (const Piece& piece : parse_segment({.bytes = content})) {
+    const auto require = [&](bool condition, std::string_view reason) {
+      if (!condition) throw CorruptDataError(fmt::format("piece at state {} {}", piece.first_state, reason));
+    };
+    const StateRange range{piece.first_state, piece.row_count};
+    require(summary.piece_count == 0 || range.first_state == summary.range.get_end_state(), "follows a gap");
+    require(range.get_end_state() <= shape.state_count, "ends after state_count");
+    require(range.first_state >> chunk_bits == (range.get_end_state() - 1) >> chunk_bits,
+            "crosses a chunk boundary");
+    decode_rows(piece.encoded.bytes, shape.symbol_count, packed);
+    require(packed.get_row_count() == range.row_count, "has another row count than its directory entry");
+    require(std::ranges::max(packed.patch_targets) < shape.state_count,
+            "has a target that is not less than state_count");
+    unpack_rows(packed, rows);
+    add_to_summary(summary, {.range = range,
+                             .checksum = checksum_rows(range.first_state, rows),
+                             .patch_count = packed.patch_targets.size()});
+  }
+  if (summary.piece_count == 0) throw CorruptDataError("segment has no piece");
+  return summary;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,214 @@
+#include "automaton/part.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "automaton/part_layouts.h"
+#include "base/serialization.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+
+using Magic = std::array<char, 8>;
+constexpr Magic kTableMagic = {'D', 'F', 'A', 'T', 'A', 'B', 'L', 'E'};
+constexpr Magic kEdgeListMagic = {'D', 'F', 'A', 'E', 'D', 'G', 'E', 'S'};
+constexpr std::uint32_t kPartVersion = 1;
+
+struct Header {
+  Magic magic;
+  std::uint32_t version;
+  std::uint32_t symbol_count;
+  std::uint64_t state_count;
+  std::uint64_t start_state;
+  std::uint64_t first_state;
+  std::uint64_t row_count;
+  std::array<std::uint64_t, 2> reserved;
+};
+static_assert(sizeof(Header) == kPartHeaderSize);
+
+Header make_header(const Part& part) {
+  return {.magic = part.format.layout == PartLayout::kTable ? kTableMagic : kEdgeListMagic,
+          .version = kPartVersion,
+          .symbol_count = part.shape.symbol_count,
+          .state_count = part.shape.state_count,
+          .start_state = part.shape.start_state,
+          .first_state = part.range.first_state,
+          .row_count = part.range.row_count};
+}
+
+void validate_header(const std::string& path, const Header& header) {
+  const auto require_range = [&](std::string_view field, std::uint64_t value, std::uint64_t minimum,
+                                 std::uint64_t maximum) {
+    if (value < minimum || value > maximum) {
+      throw InvalidInputError(
+          fmt::format("{}: {} is {}, expected {} to {}", path, field, value, minimum, maximum));
+    }
+  };
+  if (header.magic != kTableMagic && header.magic != kEdgeListMagic) {
+    throw InvalidInputError(
+        fmt::format("{}: not a part file, expected the magic DFATABLE or DFAEDGES", path));
+  }
+  if (header.version != kPartVersion) {
+    throw InvalidInputError(
+        fmt::format("{}: version is {}, expected {}", path, header.version, kPartVersion));
+  }
+  require_range("symbol_count", header.symbol_count, 1, kMaxSymbolCount);
+  require_range("state_count", header.state_count, 1, kMaxStateCount);
+  require_range("start_state", header.start_state, 0, header.state_count - 1);
+  require_range("first_state", header.first_state, 0, header.state_count);
+  require_range("row_count", header.row_count, 0, header.state_count - header.first_state);
+  if (header.reserved != decltype(header.reserved){}) {
+    throw InvalidInputError(fmt::format("{}: reserved header bytes 48 to 63 are not zero", path));
+  }
+}
+
+Part open_part(const std::string& path) {
+  PartStream stream(path);
+  const StreamSlice slice = stream.take_slice(sizeof(Header));
+  if (slice.get_size() < sizeof(Header)) {
+    throw InvalidInputError(fmt::format("{}: header is truncated to {} bytes, expected {}", path,
+                                        slice.get_size(), sizeof(Header)));
+  }
+  Bytes scratch;
+  const Header header = slice.read_elements<Header>(0, 1, scratch)[0];
+  validate_header(path, header);
+  Part part{
+      path,
+      {static_cast<StateId>(header.state_count), header.symbol_count,
+       static_cast<StateId>(header.start_state)},
+      {static_cast<StateId>(header.first_state), static_cast<StateId>(header.row_count)},
+      {header.magic == kTableMagic ? PartLayout::kTable : PartLayout::kEdgeList, stream.is_compressed()}};
+  if (!stream.is_compressed()) {
+    const auto validate_size = header.magic == kTableMagic ? validate_table_size : validate_edge_list_size;
+    validate_size(part, stream.skip_bytes(UINT64_MAX), /*is_truncated=*/false);
+  }
+  return part;
+}
+
+std::vector<std::string> list_part_files(const std::string& directory) {
+  std::vector<std::string> paths;
+  try {
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+      const bool is_hidden = entry.path().filename().string().starts_with('.');
+      if (!is_hidden && find_part_format(entry.path())) paths.push_back(entry.path());
+    }
+  } catch (const fs::filesystem_error& error) {
+    throw InvalidInputError(fmt::format("cannot list {}: {}", directory, error.code().message()));
+  }
+  if (paths.empty()) {
+    throw InvalidInputError(
+        fmt::format("{}: directory has no .dfa, .edges, .dfa.zst or .edges.zst file", directory));
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+std::string format_shape(const Shape& shape) {
+  return fmt::format("state_count {}, symbol_count {}, start_state {}", shape.state_count, shape.symbol_count,
+                     shape.start_state);
+}
+
+void sort_parts(std::vector<Part>& parts) {
+  std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.range.first_state; });
+}
+
+std::vector<Part> sort_non_empty_parts(std::span<const Part> parts) {
+  std::vector<Part> sorted(parts.begin(), parts.end());
+  std::erase_if(sorted, [](const Part& part) { return part.range.row_count == 0; });
+  sort_parts(sorted);
+  return sorted;
+}
+
+std::optional<std::uint32_t> parse_number(std::string_view text) {
+  std::uint32_t value = 0;
+  const std::from_chars_result result = std::from_chars(text.begin(), text.end(), value);
+  return result.ec == std::errc() && result.ptr == text.end() ? std::optional(value) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<PartFormat> find_part_format(const fs::path& path) {
+  const bool is_compressed = path.extension() == ".zst";
+  const fs::path extension = is_compressed ? path.stem().extension() : path.extension();
+  if (extension == ".dfa") return PartFormat{PartLayout::kTable, is_compressed};
+  if (extension == ".edges") return PartFormat{PartLayout::kEdgeList, is_compressed};
+  return std::nullopt;
+}
+
+StateRange select_part_range(std::string_view selector, StateId state_count) {
+  const std::size_t slash = selector.find('/');
+  const std::optional<std::uint32_t> index = parse_number(selector.substr(0, slash));
+  const std::optional<std::uint32_t> count =
+      slash == std::string_view::npos ? std::nullopt : parse_number(selector.substr(slash + 1));
+  if (!index || !count || *index >= *count) {
+    throw InvalidInputError(fmt::format("part is \"{}\", expected I/N with 0 <= I < N", selector));
+  }
+  const auto get_first_state = [&](std::uint64_t part_index) {
+    return static_cast<StateId>(part_index * state_count / *count);
+  };
+  return {get_first_state(*index), get_first_state(*index + 1) - get_first_state(*index)};
+}
+
+Bytes encode_part_header(const Part& part) {
+  ByteWriter writer;
+  writer.write_value(make_header(part));
+  return writer.take_bytes();
+}
+
+std::vector<Part> open_parts(std::span<const std::string> inputs) {
+  if (inputs.empty()) throw InvalidInputError("no input file is given");
+  std::vector<Part> parts;
+  for (const std::string& input : inputs) {
+    std::error_code ignored;
+    for (const std::string& path :
+         fs::is_directory(input, ignored) ? list_part_files(input) : std::vector{input}) {
+      parts.push_back(open_part(path));
+    }
+  }
+  sort_parts(parts);
+  validate_parts(parts);
+  return parts;
+}
+
+void validate_parts(std::span<const Part> parts) {
+  for (const Part& part : parts) {
+    validate_header(part.path, make_header(part));
+    if (part.shape != parts[0].shape) {
+      throw InvalidInputError(fmt::format("{}: header has {}, but that of {} has {}", part.path,
+                                          format_shape(part.shape), parts[0].path,
+                                          format_shape(parts[0].shape)));
+    }
+  }
+  const std::vector<Part> sorted = sort_non_empty_parts(parts);
+  for (std::size_t index = 1; index < sorted.size(); ++index) {
+    const StateId state = sorted[index].range.first_state;
+    if (state < sorted[index - 1].range.get_end_state()) {
+      reject_state(sorted[index], state, fmt::format("part overlaps {}", sorted[index - 1].path));
+    }
+  }
+}
+
+void validate_coverage(std::span<const Part> parts) {
+  if (parts.empty()) throw InvalidInputError("input has no part");
+  validate_parts(parts);
+  const auto require_no_gap = [](const Part& neighbor, StateId state, StateId end_state) {
+    if (state < end_state) {
+      reject_state(neighbor, state,
+                   fmt::format("gap next to this part: states {} to {} are missing", state, end_state - 1));
+    }
+  };
+  const std::vector<Part> sorted = sort_non_empty_parts(parts);
+  StateId state = 0;
+  for (const Part& part : sorted) {
+    require_no_gap(part, state, part.range.first_state);
+    state = part.range.get_end_state();
+  }
+  require_no_gap(sorted.empty() ? parts[0] : sorted.back(), state, parts[0].shape.state_count);
+}
+
+}  // namespace dfamin

@@ -1,0 +1,85 @@
+#include "automaton/part_stream.h"
+
+#include <fmt/core.h>
+
+#include <system_error>
+
+namespace dfamin {
+namespace {
+
+File open_input_file(const std::string& path) {
+  try {
+    if (std::filesystem::exists(path) && !std::filesystem::is_regular_file(path)) {
+      throw InvalidInputError(fmt::format("{}: input is not a regular file", path));
+    }
+    return {path, O_RDONLY};
+  } catch (const std::system_error& error) {
+    throw InvalidInputError(error.what());
+  }
+}
+
+}  // namespace
+
+const std::byte* StreamSlice::read_bytes(std::size_t offset, std::size_t size, Bytes& scratch) const {
+  assert(offset + size <= size_);
+  if (file_ == nullptr) return content_.data() + offset;
+  scratch.resize(size);
+  if (file_->read_at(offset_ + offset, scratch) != size) {
+    throw InvalidInputError(fmt::format("{}: file shrank while it was read", file_->get_path().string()));
+  }
+  return scratch.data();
+}
+
+PartStream::PartStream(const std::string& path) : file_(open_input_file(path)), file_size_(file_.get_size()) {
+  std::uint32_t magic = 0;
+  file_.read_at(0, std::as_writable_bytes(std::span(&magic, 1)));
+  if (magic == ZSTD_MAGICNUMBER || (magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
+    context_.reset(ZSTD_createDCtx());
+    if (!context_) throw std::bad_alloc();
+    ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax,
+                           ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
+    input_storage_.resize(ZSTD_DStreamInSize());
+  }
+}
+
+StreamSlice PartStream::take_slice(std::size_t size) {
+  if (is_compressed()) return StreamSlice(decompress_bytes(size));
+  const std::uint64_t offset = file_offset_;
+  return {file_, offset, skip_bytes(size)};
+}
+
+std::uint64_t PartStream::skip_bytes(std::uint64_t size) {
+  if (!is_compressed()) {
+    size = std::min(size, file_size_ - file_offset_);
+    file_offset_ += size;
+    return size;
+  }
+  std::uint64_t skipped = 0;
+  while (const std::size_t count = decompress_bytes(std::min(size - skipped, kReadBlockBytes)).size())
+    skipped += count;
+  return skipped;
+}
+
+Bytes PartStream::decompress_bytes(std::size_t size) {
+  Bytes content(size);
+  ZSTD_outBuffer output{content.data(), size, 0};
+  while (output.pos < size) {
+    if (input_.pos == input_.size) {
+      input_ = {input_storage_.data(), file_.read_at(file_offset_, input_storage_), 0};
+      file_offset_ += input_.size;
+    }
+    const std::size_t previous_size = output.pos;
+    const std::size_t status = ZSTD_decompressStream(context_.get(), &output, &input_);
+    if (ZSTD_isError(status) != 0) {
+      throw InvalidInputError(fmt::format("{}: zstd stream is corrupt before byte {}: {}",
+                                          file_.get_path().string(), file_offset_,
+                                          ZSTD_getErrorName(status)));
+    }
+    if (input_.size == 0 && output.pos == previous_size) break;
+    is_inside_frame_ = status != 0;
+  }
+  content.resize(output.pos);
+  return content;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,69 @@
+// The uncompressed content of a part file, read in order.
+#pragma once
+
+#include <zstd.h>
+
+#include <memory>
+#include <string>
+
+#include "base/file.h"
+
+namespace dfamin {
+
+/// Consecutive bytes of a PartStream, which must outlive it. The bytes of an uncompressed file are read only
+/// on access, so that slices are read in parallel and into the cache of the thread that processes them.
+class StreamSlice {
+ public:
+  StreamSlice(const File& file, std::uint64_t offset, std::size_t size)
+      : file_(&file), offset_(offset), size_(size) {}
+  explicit StreamSlice(Bytes content) : size_(content.size()), content_(std::move(content)) {}
+
+  std::size_t get_size() const { return size_; }
+
+  /// Returns `count` elements from index `first`, which may be stored in `scratch`.
+  template <typename T>
+  std::span<const T> read_elements(std::size_t first, std::size_t count, Bytes& scratch) const {
+    return {reinterpret_cast<const T*>(read_bytes(first * sizeof(T), count * sizeof(T), scratch)), count};
+  }
+
+ private:
+  const std::byte* read_bytes(std::size_t offset, std::size_t size, Bytes& scratch) const;
+
+  const File* file_ = nullptr;
+  std::uint64_t offset_ = 0;
+  std::size_t size_;
+  Bytes content_;
+};
+
+/// A size for read_elements that amortizes the system call and stays in the second-level cache.
+inline constexpr std::size_t kReadBlockBytes = 128 << 10;
+
+/// Throws InvalidInputError if the file is not a readable regular file or its zstd stream is corrupt.
+class PartStream {
+ public:
+  explicit PartStream(const std::string& path);
+
+  bool is_compressed() const { return context_ != nullptr; }
+
+  /// Consumes `size` bytes, or as many as remain.
+  StreamSlice take_slice(std::size_t size);
+
+  /// Returns the number of bytes skipped.
+  std::uint64_t skip_bytes(std::uint64_t size);
+
+  /// After the end was reached: whether it is inside a zstd frame.
+  bool is_truncated() const { return is_inside_frame_; }
+
+ private:
+  Bytes decompress_bytes(std::size_t size);
+
+  File file_;
+  std::uint64_t file_size_;
+  std::uint64_t file_offset_ = 0;
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{nullptr, ZSTD_freeDCtx};
+  Bytes input_storage_;
+  ZSTD_inBuffer input_{};
+  bool is_inside_frame_ = false;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,206 @@
+#include "automaton/part_writer.h"
+
+#include <fmt/core.h>
+
+#include "automaton/digest.h"
+#include "automaton/part_layouts.h"
+#include "automaton/row_codec.h"
+#include "automaton/zstd_frame.h"
+#include "base/ordered_pipeline.h"
+#include "base/record_codec.h"
+
+namespace dfamin {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+
+/// Returns the states of `piece` in `range`. Throws CorruptDataError unless there is none or they start at
+/// `next_state`.
+StateRange clip_piece(const Piece& piece, StateRange range, StateId next_state) {
+  const StateId first_state = std::max(piece.first_state, range.first_state);
+  const StateId end_state =
+      std::min<std::uint64_t>(std::uint64_t{piece.first_state} + piece.row_count, range.get_end_state());
+  if (first_state >= end_state) return {};
+  if (first_state != next_state) {
+    throw CorruptDataError(
+        fmt::format("next piece starts at state {}, expected {}", first_state, next_state));
+  }
+  return {first_state, end_state - first_state};
+}
+
+void require_piece_size(const Piece& piece, bool has_expected_size) {
+  if (!has_expected_size) {
+    throw CorruptDataError(
+        fmt::format("piece at state {} does not have {} rows", piece.first_state, piece.row_count));
+  }
+}
+
+void require_complete_range(StateRange range, StateId next_state) {
+  if (next_state != range.get_end_state()) {
+    throw CorruptDataError(
+        fmt::format("output ends before state {}, expected {}", next_state, range.get_end_state()));
+  }
+}
+
+struct Scratch {
+  PackedRows packed;
+  DenseRows rows;
+};
+
+/// The bytes that some rows contribute to a file. In a compressed file, each is a frame of its own.
+struct FormattedRows {
+  Bytes rows;  ///< Table rows, or the labels of an edge list.
+  Bytes records;
+  std::uint64_t digest = 0;
+};
+
+Bytes format_records(const DenseRows& rows, std::size_t first_row, StateRange range) {
+  Buffer<EdgeRecord> records(std::size_t{range.row_count} * rows.symbol_count);
+  EdgeRecord* record = records.data();
+  for (StateId row = 0; row < range.row_count; ++row) {
+    std::uint32_t symbol = 0;
+    for (const StateId target : rows.get_row(first_row + row))
+      *record++ = {range.first_state + row, symbol++, target};
+  }
+  return std::move(records).reinterpret_as<std::byte>();
+}
+
+/// The states `range` are the rows of `rows` from `first_row`.
+FormattedRows format_rows(PartFormat format, const DenseRows& rows, std::size_t first_row, StateRange range) {
+  Buffer<std::uint32_t> table(std::size_t{range.row_count} * (1 + rows.symbol_count));
+  std::uint32_t* word = table.data();
+  for (std::size_t row = first_row; row < first_row + range.row_count; ++row) {
+    *word++ = rows.labels[row];
+    word = std::ranges::copy(rows.get_row(row), word).out;
+  }
+  FormattedRows formatted{.digest = digest_table(range.first_state, rows.symbol_count, table)};
+  if (format.layout == PartLayout::kTable) {
+    formatted.rows = std::move(table).reinterpret_as<std::byte>();
+  } else {
+    formatted.rows.append(std::as_bytes(std::span(rows.labels).subspan(first_row, range.row_count)));
+    formatted.records = format_records(rows, first_row, range);
+  }
+  for (Bytes* bytes : {&formatted.rows, &formatted.records}) {
+    if (format.is_compressed && !bytes->empty())
+      compress_frame(std::exchange(*bytes, {}), kCompressionLevel, *bytes);
+  }
+  return formatted;
+}
+
+}  // namespace
+
+class PartWriter::Implementation {
+ public:
+  Implementation(Part part, unsigned thread_count)
+      : part_(std::move(part)),
+        file_(part_.path),
+        next_state_(part_.range.first_state),
+        digest_(digest_shape(part_.shape)),
+        pipeline_(limit_thread_count(part_, thread_count),
+                  [this](const FormattedRows& formatted) { write_rows(formatted); }) {
+    Bytes header = encode_part_header(part_);
+    if (part_.format.is_compressed) compress_frame(std::exchange(header, {}), kCompressionLevel, header);
+    file_.append_bytes(header);
+    if (part_.format.is_compressed && part_.format.layout == PartLayout::kEdgeList) {
+      record_file_.emplace(create_scratch_file(std::filesystem::absolute(part_.path).parent_path()));
+    }
+  }
+
+  void add_rows(StateId row_count, RowProducer produce) {
+    const StateRange range{next_state_, row_count};
+    next_state_ += row_count;
+    pipeline_.submit_task([this, range, produce = std::move(produce)](Scratch& scratch) {
+      scratch.rows.resize_rows(range.row_count, part_.shape.symbol_count);
+      produce(range.first_state, scratch.rows);
+      return format_rows(part_.format, scratch.rows, 0, range);
+    });
+  }
+
+  void add_piece(const Piece& piece) {
+    const StateRange range = clip_piece(piece, part_.range, next_state_);
+    if (range.row_count == 0) return;
+    next_state_ += range.row_count;
+    pipeline_.submit_task([this, range, piece](Scratch& scratch) {
+      decode_rows(piece.encoded.bytes, part_.shape.symbol_count, scratch.packed);
+      require_piece_size(piece, scratch.packed.get_row_count() == piece.row_count);
+      unpack_rows(scratch.packed, scratch.rows);
+      return format_rows(part_.format, scratch.rows, range.first_state - piece.first_state, range);
+    });
+  }
+
+  std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest) {
+    pipeline_.drain_results();
+    require_complete_range(part_.range, next_state_);
+    if (expected_digest && digest_ != *expected_digest) {
+      throw CorruptDataError(fmt::format("{}: digest is {}, expected {}", part_.path, format_digest(digest_),
+                                         format_digest(*expected_digest)));
+    }
+    if (record_file_) append_record_file(*record_file_);
+    file_.commit_file();
+    return digest_;
+  }
+
+ private:
+  void write_rows(const FormattedRows& formatted) {
+    digest_ += formatted.digest;
+    file_.append_bytes(formatted.rows);
+    if (record_file_) {
+      record_file_->write_at(records_size_, formatted.records);
+    } else {
+      file_.write_at(kPartHeaderSize + part_.range.row_count * sizeof(Label) + records_size_,
+                     formatted.records);
+    }
+    records_size_ += formatted.records.size();
+  }
+
+  void append_record_file(const File& record_file) {
+    Bytes block(kReadBlockBytes);
+    for (std::uint64_t offset = 0; offset < records_size_; offset += block.size()) {
+      file_.append_bytes({block.data(), record_file.read_at(offset, block)});
+    }
+  }
+
+  Part part_;
+  AtomicFile file_;
+  /// Holds the records of a compressed edge list until the size of the labels before them is known.
+  std::optional<File> record_file_;
+  std::uint64_t records_size_ = 0;
+  StateId next_state_;
+  std::uint64_t digest_;
+  OrderedPipeline<Scratch, FormattedRows> pipeline_;
+};
+
+PartWriter::PartWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count)
+    : implementation_(std::make_unique<Implementation>(
+          Part{path, shape, range,
+               find_part_format(path).value_or(PartFormat{.is_compressed = path.ends_with(".zst")})},
+          thread_count)) {}
+
+PartWriter::~PartWriter() = default;
+
+void PartWriter::add_rows(StateId row_count, RowProducer produce) {
+  implementation_->add_rows(row_count, std::move(produce));
+}
+
+void PartWriter::add_piece(const Piece& piece) { implementation_->add_piece(piece); }
+
+std::uint64_t PartWriter::commit_file(std::optional<std::uint64_t> expected_digest) {
+  return implementation_->commit_file(expected_digest);
+}
+
+void StateMapWriter::add_piece(const Piece& piece) {
+  const StateRange range = clip_piece(piece, range_, next_state_);
+  if (range.row_count == 0) return;
+  next_state_ += range.row_count;
+  const Buffer<StateId> entries = decode_records(piece.encoded.bytes).reinterpret_as<StateId>();
+  require_piece_size(piece, entries.size() == piece.row_count);
+  file_.append_bytes(
+      std::as_bytes(std::span(entries).subspan(range.first_state - piece.first_state, range.row_count)));
+}
+
+void StateMapWriter::commit_file() {
+  require_complete_range(range_, next_state_);
+  file_.commit_file();
+}
+
+}  // namespace dfamin

@@ -1,0 +1,177 @@
+#include "automaton/row_streams.h"
+
+#include "automaton/zstd_frame.h"
+#include "base/record_codec.h"
+#include "base/varint.h"
+
+namespace dfamin {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+constexpr std::size_t kMaxSymbolSetCount = 1 << 16;
+/// Rows with more patches than this on average have too little structure for TargetModel.
+constexpr std::size_t kMaxModeledPatchCount = 24;
+
+enum class TargetCoding : std::uint8_t { kModeled, kBitPacked };
+
+void write_stream(ByteSpan stream, ByteWriter& writer) {
+  writer.write_value<std::uint32_t>(stream.size());
+  writer.write_bytes(stream);
+}
+
+ByteSpan read_stream(ByteReader& reader) { return reader.read_bytes(reader.read_value<std::uint32_t>()); }
+
+Bytes compress_bytes(ByteSpan bytes) {
+  Bytes frame;
+  compress_frame(bytes, kCompressionLevel, frame);
+  return frame;
+}
+
+/// `get_code(index)` is called in order, and returns at most 35 bits.
+template <typename GetCode>
+Bytes compress_varints(std::size_t count, GetCode get_code) {
+  Bytes varints(count * kMaxVarint32Size);
+  std::byte* end = varints.data();
+  for (std::size_t index = 0; index < count; ++index) end = write_varint(get_code(index), end);
+  return compress_bytes({varints.data(), end});
+}
+
+/// Sets `values[index]` to `get_value(index, code)`, in order.
+template <typename T, typename GetValue>
+void decompress_varints(ByteSpan frame, std::size_t max_count, Buffer<T>& values, GetValue get_value) {
+  const Bytes varints = decompress_frame(frame, max_count * kMaxVarint32Size);
+  ByteReader reader(varints);
+  values.resize(std::min(max_count, varints.size()));
+  std::size_t count = 0;
+  for (; !reader.get_remaining().empty(); ++count) {
+    if (count == max_count) throw CorruptDataError("stream of encoded rows has too many values");
+    values[count] = get_value(count, read_varint(reader));
+  }
+  values.resize(count);
+}
+
+/// Codes a target as its difference from the nearest of two predictions.
+class TargetModel {
+ public:
+  explicit TargetModel(const PackedRows& packed)
+      : last_targets_(packed.symbol_count + packed.symbol_sets.size(), 0) {}
+
+  std::uint64_t encode_target(std::uint16_t symbol, StateId target) {
+    const std::uint64_t code =
+        std::min(std::uint64_t{encode_zigzag(target - max_target_)} << 1,
+                 std::uint64_t{encode_zigzag(target - last_targets_[symbol])} << 1 | 1);
+    record_target(symbol, target, code);
+    return code;
+  }
+
+  StateId decode_target(std::uint16_t symbol, std::uint64_t code) {
+    const StateId target = decode_zigzag(code >> 1) + ((code & 1) != 0 ? last_targets_[symbol] : max_target_);
+    record_target(symbol, target, code);
+    return target;
+  }
+
+ private:
+  void record_target(std::uint16_t symbol, StateId target, std::uint64_t code) {
+    if ((code & 1) != 0) last_targets_[symbol] = target;
+    max_target_ = std::max(max_target_, target);
+  }
+
+  Buffer<StateId> last_targets_;
+  StateId max_target_ = 0;
+};
+
+}  // namespace
+
+void compress_numbers(std::span<const std::uint16_t> numbers, ByteWriter& writer) {
+  write_stream(compress_varints(numbers.size(), [&](std::size_t index) { return numbers[index]; }), writer);
+}
+
+Buffer<std::uint16_t> decompress_numbers(ByteReader& reader, std::size_t max_count) {
+  Buffer<std::uint16_t> numbers;
+  decompress_varints(read_stream(reader), max_count, numbers,
+                     [](std::size_t /*index*/, std::uint64_t code) { return code; });
+  return numbers;
+}
+
+// pack_rows numbers symbol sets in order of their first use. Code 0 stands for the next unused one.
+void compress_symbols(std::span<const std::uint16_t> symbols, std::uint32_t symbol_count,
+                      ByteWriter& writer) {
+  const auto get_code = [&, next_set = symbol_count](std::size_t index) mutable {
+    const bool is_next_set = symbols[index] == next_set;
+    next_set += is_next_set ? 1 : 0;
+    return is_next_set ? 0 : symbols[index] + 1;
+  };
+  write_stream(compress_varints(symbols.size(), get_code), writer);
+}
+
+Buffer<std::uint16_t> decompress_symbols(ByteReader& reader, std::uint32_t symbol_count,
+                                         std::size_t max_count) {
+  const auto get_symbol = [next_set = symbol_count](std::size_t /*index*/, std::uint64_t code) mutable {
+    return code == 0 ? next_set++ : code - 1;
+  };
+  Buffer<std::uint16_t> symbols;
+  decompress_varints(read_stream(reader), max_count, symbols, get_symbol);
+  return symbols;
+}
+
+void compress_labels(const PackedRows& packed, ByteWriter& writer) {
+  write_stream(compress_varints(packed.get_row_count(), [&](std::size_t row) { return packed.labels[row]; }),
+               writer);
+}
+
+void decompress_labels(ByteReader& reader, PackedRows& packed) {
+  decompress_varints(read_stream(reader), kMaxPieceRowCount, packed.labels,
+                     [](std::size_t /*row*/, std::uint64_t code) { return code; });
+}
+
+void compress_references(const PackedRows& packed, ByteWriter& writer) {
+  write_stream(compress_varints(
+                   packed.get_row_count(),
+                   [&](std::size_t row) { return static_cast<std::uint16_t>(row - packed.references[row]); }),
+               writer);
+}
+
+void decompress_references(ByteReader& reader, PackedRows& packed) {
+  decompress_varints(read_stream(reader), kMaxPieceRowCount, packed.references,
+                     [](std::size_t row, std::uint64_t distance) { return row - distance; });
+}
+
+void compress_symbol_sets(const PackedRows& packed, ByteWriter& writer) {
+  write_stream(compress_bytes(std::as_bytes(std::span(packed.symbol_sets))), writer);
+}
+
+void decompress_symbol_sets(ByteReader& reader, PackedRows& packed) {
+  packed.symbol_sets = decompress_frame(read_stream(reader), kMaxSymbolSetCount * sizeof(SymbolSet))
+                           .reinterpret_as<SymbolSet>();
+}
+
+void compress_targets(const PackedRows& packed, ByteWriter& writer) {
+  const Bytes bit_packed = encode_records(std::as_bytes(std::span(packed.patch_targets)), 1);
+  if (packed.patch_targets.size() <= kMaxModeledPatchCount * packed.get_row_count()) {
+    TargetModel model(packed);
+    const Bytes modeled = compress_varints(packed.patch_targets.size(), [&](std::size_t patch) {
+      return model.encode_target(packed.patch_symbols[patch], packed.patch_targets[patch]);
+    });
+    if (modeled.size() < bit_packed.size()) {
+      writer.write_value(TargetCoding::kModeled);
+      write_stream(modeled, writer);
+      return;
+    }
+  }
+  writer.write_value(TargetCoding::kBitPacked);
+  write_stream(bit_packed, writer);
+}
+
+void decompress_targets(ByteReader& reader, PackedRows& packed) {
+  if (reader.read_value<TargetCoding>() == TargetCoding::kBitPacked) {
+    packed.patch_targets = decode_records(read_stream(reader)).reinterpret_as<StateId>();
+    return;
+  }
+  TargetModel model(packed);
+  decompress_varints(read_stream(reader), packed.patch_symbols.size(), packed.patch_targets,
+                     [&](std::size_t patch, std::uint64_t code) {
+                       return model.decode_target(packed.patch_symbols[patch], code);
+                     });
+}
+
+}  // namespace dfamin
