@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <variant>
+
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
+#include "base/ordered_pipeline.h"
 
 namespace dfamin {
 namespace {
@@ -33,6 +36,40 @@ void read_input_segments(const Part& part, const ReadOptions& options, bool comp
     add_to_summary(summary, piece);
   });
   if (summary.piece_count > 0) flush_segment();
+}
+
+StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const ReadOptions& options) {
+  struct PendingSegment {
+    SegmentSummary summary;
+    std::future<SegmentRef> write;
+  };
+  StoredInput input{{parts[0].shape}};
+  // Only one thread can decompress a part, so compressed parts are read side by side.
+  const unsigned reader_count = std::clamp<std::size_t>(
+      std::ranges::count_if(parts, [](const Part& part) { return part.format.is_compressed; }), 1,
+      (options.thread_count + 1) / 2);
+  const ReadOptions part_options{options.thread_count / reader_count,
+                                 options.partition_memory_bytes / reader_count};
+  OrderedPipeline<std::monostate, std::vector<PendingSegment>> pipeline(
+      reader_count, [&](std::vector<PendingSegment> segments) {
+        for (auto& [summary, write] : segments) {
+          input.automaton.rows.push_back(
+              {write.get(), summary.range.first_state, summary.range.get_end_state(), summary.piece_count});
+          input.checksum += summary.checksum;
+        }
+      });
+  for (const Part& part : parts) {
+    pipeline.submit_task([&](std::monostate& /*scratch*/) {
+      std::vector<PendingSegment> segments;
+      read_input_segments(part, part_options, store.is_remote(), [&](InputSegment segment) {
+        segments.push_back(
+            {segment.summary, store.put_segment(std::move(segment.content), Retention::kInput)});
+      });
+      return segments;
+    });
+  }
+  pipeline.drain_results();
+  return input;
 }
 
 SegmentSummary validate_input_segment(ByteSpan content, const Shape& shape) {

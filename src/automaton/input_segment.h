@@ -29,6 +29,14 @@ struct InputSegment {
 void read_input_segments(const Part& part, const ReadOptions& options, bool compress,
                          const std::function<void(InputSegment)>& consume);
 
+struct StoredInput {
+  StoredAutomaton automaton;
+  std::uint64_t checksum = 0;
+};
+
+/// Validates and stores `parts`. Requires that they passed validate_coverage.
+StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const ReadOptions& options);
+
 /// Decodes an untrusted segment, and returns its summary, for comparison with that of the sender. Throws
 /// CorruptDataError unless it is a valid input segment, targets included, of an automaton of `shape`.
 /// Requires a valid `shape`.

@@ -49,6 +49,9 @@ class AtomicFile {
   explicit AtomicFile(const std::filesystem::path& path, mode_t mode = kDefaultFileMode);
   ~AtomicFile();
 
+  /// Absolute, and without symbolic links.
+  const std::filesystem::path& get_path() const { return path_; }
+
   /// Also starts the writeback of large files, which shortens the wait in commit_file.
   void write_at(std::uint64_t offset, ByteSpan bytes) const;
 

@@ -1,10 +1,14 @@
 find_package(CLI11 REQUIRED)
 
 add_executable(dfamin
+  convert.cpp
+  info.cpp
+  local_commands.cpp
   main.cpp
 )
 target_link_libraries(dfamin PRIVATE
   CLI11::CLI11
+  dfamin_automaton
   spdlog::spdlog
 )
 target_include_directories(dfamin PRIVATE "${PROJECT_SOURCE_DIR}/src")

@@ -7,6 +7,8 @@ class App;
 
 namespace dfamin {
 
-// One declaration per file of this directory, for example: void add_info_command(CLI::App& app);
+void add_info_command(CLI::App& app);
+void add_convert_command(CLI::App& app);
+void add_minimize_command(CLI::App& app);
 
 }  // namespace dfamin

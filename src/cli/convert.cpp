@@ -1,0 +1,52 @@
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "automaton/digest.h"
+#include "automaton/part_reader.h"
+#include "automaton/part_writer.h"
+#include "automaton/row_codec.h"
+#include "cli/local_commands.h"
+
+namespace dfamin {
+namespace {
+
+struct ConvertOptions : LocalOptions {
+  std::string output;
+};
+
+void run_convert(const ConvertOptions& options) {
+  const std::vector<Part> parts = open_automaton(options.inputs);
+  const Shape shape = parts[0].shape;
+  PartWriter writer(options.output, shape, {0, shape.state_count}, options.thread_count);
+  std::uint64_t digest = digest_shape(shape);
+  const auto encode_piece = [](const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
+    piece.digest = digest_rows(piece.range.first_state, rows);
+    pack_rows(rows, packed);
+    piece.encoded = encode_rows(packed, /*compress=*/false);
+  };
+  for (const Part& part : parts) {
+    read_part(part, {options.thread_count}, encode_piece, [&](InputPiece piece) {
+      digest += piece.digest;
+      writer.add_piece(
+          {piece.range.first_state, piece.range.row_count, share_bytes(std::move(piece.encoded))});
+    });
+  }
+  writer.commit_file(digest);
+  print_report({{"state_count", shape.state_count},
+                {"symbol_count", shape.symbol_count},
+                {"digest", format_digest(digest)}},
+               options.is_json);
+}
+
+}  // namespace
+
+void add_convert_command(CLI::App& app) {
+  const auto options = std::make_shared<ConvertOptions>();
+  CLI::App* command = app.add_subcommand("convert", "Write an automaton as one file in another format");
+  add_local_options(*command, *options);
+  command->add_option("-o,--output", options->output, "Output file; its extension selects the format")
+      ->required();
+  command->callback([options] { run_convert(*options); });
+}
+
+}  // namespace dfamin

@@ -1,0 +1,28 @@
+// What the commands that work on files in this process have in common.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "automaton/part.h"
+#include "cli/commands.h"
+
+namespace dfamin {
+
+struct LocalOptions {
+  std::vector<std::string> inputs;
+  unsigned thread_count = 1;
+  bool is_json = false;
+};
+
+/// Adds `--threads`, `--json`, and the list of inputs under `input_option`.
+void add_local_options(CLI::App& command, LocalOptions& options, const std::string& input_option = "INPUT");
+
+/// Returns the parts of the one whole automaton that `inputs` hold. Throws InvalidInputError.
+std::vector<Part> open_automaton(const std::vector<std::string>& inputs);
+
+/// Prints the object `report` to standard output, as JSON or as one "name: value" line per field.
+void print_report(const nlohmann::ordered_json& report, bool is_json);
+
+}  // namespace dfamin

@@ -1,0 +1,124 @@
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+#include <nlohmann/json.hpp>
+
+#include "automaton/digest.h"
+#include "automaton/input_segment.h"
+#include "automaton/part_writer.h"
+#include "base/memory_store.h"
+#include "cli/local_commands.h"
+#include "engine/local_engine.h"
+
+namespace dfamin {
+namespace {
+
+struct MinimizeOptions : LocalOptions {
+  std::string output;
+  std::string state_map;
+  std::string jumps = "auto";
+};
+
+std::map<std::string, JumpMode> get_jump_modes() {
+  return {{"auto", JumpMode::kAutomatic}, {"off", JumpMode::kOff}, {"forced", JumpMode::kForced}};
+}
+
+/// Sums the wall time of each phase, and logs the progress of long runs.
+class PhaseTimer {
+ public:
+  void start_phase(std::string_view phase) {
+    if (phase == phase_) return;
+    const Clock::time_point now = Clock::now();
+    const auto elapsed = std::chrono::round<std::chrono::microseconds>(now - phase_start_);
+    phase_seconds_[phase_] =
+        phase_seconds_.value(phase_, 0.0) + std::chrono::duration<double>(elapsed).count();
+    phase_ = phase;
+    phase_start_ = now;
+  }
+
+  void report_progress(const Progress& progress) {
+    start_phase(progress.phase == Phase::kDone ? phase_ : get_phase_name(progress.phase));
+    if (Clock::now() < last_log_time_ + kLogInterval) return;
+    last_log_time_ = Clock::now();
+    spdlog::info("phase={} round={} block_count={}", phase_, progress.round, progress.block_count);
+  }
+
+  const nlohmann::ordered_json& get_phase_seconds() const { return phase_seconds_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  static constexpr std::chrono::seconds kLogInterval{2};
+
+  std::string phase_ = "read";
+  Clock::time_point phase_start_ = Clock::now();
+  Clock::time_point last_log_time_ = phase_start_;
+  nlohmann::ordered_json phase_seconds_ = nlohmann::ordered_json::object();
+};
+
+/// Finds an unusable output path before the work instead of after it.
+void validate_output_paths(const MinimizeOptions& options) {
+  const AtomicFile output(options.output);
+  if (!options.state_map.empty() && AtomicFile(options.state_map).get_path() == output.get_path()) {
+    throw InvalidInputError(fmt::format("{}: --output and --state-map name the same file", options.output));
+  }
+}
+
+void write_result(SegmentStore& store, const Checkpoint& result, const MinimizeOptions& options) {
+  const StoredAutomaton& output = result.quotient.output;
+  PartWriter writer(options.output, output.shape, {0, output.shape.state_count}, options.thread_count);
+  visit_pieces(store, output.rows, [&](const Piece& piece) { writer.add_piece(piece); });
+  std::optional<StateMapWriter> map_writer;
+  if (!options.state_map.empty()) {
+    map_writer.emplace(options.state_map, StateRange{0, result.input.shape.state_count});
+    visit_pieces(store, result.quotient.state_map, [&](const Piece& piece) { map_writer->add_piece(piece); });
+  }
+  writer.commit_file(result.digest);
+  if (map_writer) map_writer->commit_file();
+}
+
+void run_minimize(const MinimizeOptions& options) {
+  PhaseTimer timer;
+  const std::vector<Part> parts = open_automaton(options.inputs);
+  validate_output_paths(options);
+  MemoryStore store;
+  const StoredInput input = store_parts(store, parts, {options.thread_count});
+  const auto [result, attempt] =
+      minimize_in_process(store, input.automaton, input.checksum, options.thread_count,
+                          {.jump_mode = get_jump_modes().at(options.jumps)},
+                          [&](const Progress& progress) { timer.report_progress(progress); });
+  timer.start_phase("write");
+  write_result(store, result, options);
+  timer.start_phase(get_phase_name(Phase::kDone));
+  print_report({{"state", "complete"},
+                {"phase", get_phase_name(Phase::kDone)},
+                {"phase_seconds", timer.get_phase_seconds()},
+                {"round", result.progress.round},
+                {"attempt", attempt},
+                {"state_count", input.automaton.shape.state_count},
+                {"symbol_count", input.automaton.shape.symbol_count},
+                {"block_count", result.progress.block_count},
+                {"minimal_state_count", result.quotient.output.shape.state_count},
+                {"digest", format_digest(result.digest)},
+                {"numbering_digest", format_digest(result.progress.numbering_digest)}},
+               options.is_json);
+}
+
+}  // namespace
+
+void add_minimize_command(CLI::App& app) {
+  const auto options = std::make_shared<MinimizeOptions>();
+  CLI::App* command = app.add_subcommand("minimize", "Minimize and verify an automaton in this process");
+  add_local_options(*command, *options);
+  command->add_option("-o,--output", options->output, "Output file; its extension selects the format")
+      ->required();
+  command->add_option("--state-map", options->state_map, "File for the output state of each input state");
+  command
+      ->add_option("--jumps", options->jumps,
+                   "When to skip rounds; off and forced are for measurements and tests")
+      ->check(CLI::IsMember(get_jump_modes()))
+      ->capture_default_str();
+  command->callback([options] { run_minimize(*options); });
+}
+
+}  // namespace dfamin
