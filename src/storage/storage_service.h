@@ -22,7 +22,7 @@ struct StorageMember {
   bool is_removed = false;  ///< Its fragments are rebuilt elsewhere. It is still read while it is healthy.
 };
 
-/// One linearizable, durable value that all nodes share. It takes 24 bytes per node that ever joined or left.
+/// One linearizable, durable value that all nodes share. It takes 20 bytes per node that ever joined or left.
 /// A node loads it about twice a minute; it is written only after a membership change. Both methods may
 /// block for a few seconds and may throw.
 class PlacementRegister {
@@ -77,6 +77,11 @@ struct StorageStatus {
   /// This node holds every fragment assigned to it, and none is assigned to an unhealthy or removed node.
   /// The cluster has full redundancy when every healthy node reports this.
   bool is_fully_redundant = false;
+  /// The removed members that this node has nothing left to rebuild from. A node may be turned off when every
+  /// healthy node that is not removed lists it.
+  std::vector<NodeId> drained_nodes;
+  /// Fragments with too few reachable sources to rebuild: of interrupted writes, or beyond the tolerance.
+  std::uint64_t unrecoverable_fragment_count = 0;
   std::uint64_t missing_fragment_count = 0;   ///< Known to await repair on this node.
   std::uint64_t repaired_fragment_count = 0;  ///< Since the process started.
   std::uint64_t corrupt_fragment_count = 0;   ///< Detected since the process started.

@@ -1,0 +1,105 @@
+#include "storage/fragment_record.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include "base/hash.h"
+#include "base/serialization.h"
+#include "storage/erasure_code.h"
+
+namespace dfamin::storage {
+namespace {
+
+/// The last character is the format version.
+constexpr std::array<char, 8> kMagic = {'D', 'F', 'A', 'F', 'R', 'A', 'G', '1'};
+
+struct RecordHeader {
+  std::array<char, 8> magic = kMagic;
+  FragmentId fragment;
+  std::uint64_t checksum = 0;
+};
+static_assert(sizeof(RecordHeader) == kRecordHeaderSize && Serializable<RecordHeader>);
+
+std::uint64_t hash_identity(const FragmentId& fragment) { return XXH3_64bits(&fragment, sizeof fragment); }
+
+Bytes compute_checksums(const FragmentId& fragment, std::uint64_t first_block, ByteSpan blocks) {
+  const std::uint64_t identity = hash_identity(fragment);
+  ByteWriter writer;
+  for (std::uint64_t block = first_block; !blocks.empty(); ++block) {
+    const std::size_t size = std::min(blocks.size(), kBlockSize);
+    writer.write_value(XXH3_64bits_withSeed(blocks.data(), size, identity ^ mix_bits(block)));
+    blocks = blocks.subspan(size);
+  }
+  return writer.take_bytes();
+}
+
+/// Fills in the header and checksums of a record whose payload is complete.
+void seal_record(const FragmentId& fragment, Bytes& record) {
+  const RecordHeader header{.fragment = fragment, .checksum = hash_identity(fragment)};
+  std::memcpy(record.data(), &header, sizeof header);
+  const ByteSpan payload = ByteSpan(record).subspan(get_payload_offset(fragment.segment));
+  std::ranges::copy(compute_checksums(fragment, 0, payload), record.data() + sizeof header);
+}
+
+}  // namespace
+
+void validate_range(std::uint64_t offset, std::uint64_t size, std::uint64_t total_size) {
+  if (offset > total_size || size > total_size - offset) {
+    throw CorruptDataError(
+        fmt::format("range of {} bytes at offset {} exceeds the stored size {}", size, offset, total_size));
+  }
+}
+
+std::uint64_t get_payload_offset(const SegmentRef& segment) {
+  return kRecordHeaderSize + kChecksumSize * count_blocks(get_fragment_size(segment));
+}
+
+std::uint64_t get_record_size(const SegmentRef& segment) {
+  return get_payload_offset(segment) + get_fragment_size(segment);
+}
+
+Bytes make_record(const FragmentId& fragment, ByteSpan payload) {
+  Bytes record(get_payload_offset(fragment.segment));
+  record.append(payload);
+  seal_record(fragment, record);
+  return record;
+}
+
+std::vector<Bytes> encode_segment(std::uint64_t job_id, const SegmentRef& segment, ByteSpan content) {
+  const Locator locator = get_locator(segment);
+  const std::uint64_t fragment_size = get_fragment_size(segment);
+  std::vector<Bytes> records(locator.fragment_count);
+  std::vector<SourceFragment> data;
+  std::vector<TargetFragment> parity;
+  for (std::uint32_t index = 0; index < records.size(); ++index) {
+    records[index].resize(get_record_size(segment));
+    std::byte* payload = records[index].data() + get_payload_offset(segment);
+    if (index < locator.data_count) {
+      const std::size_t size = std::min(content.size(), fragment_size);
+      std::fill(std::copy_n(content.data(), size, payload), payload + fragment_size, std::byte{0});
+      content = content.subspan(size);
+      data.push_back({index, payload});
+    } else {
+      parity.push_back({index, payload});
+    }
+  }
+  compute_fragments(data, parity, fragment_size);
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    seal_record({job_id, segment, index}, records[index]);
+  }
+  return records;
+}
+
+std::optional<FragmentId> parse_record_header(ByteSpan bytes) {
+  if (bytes.size() < kRecordHeaderSize) return std::nullopt;
+  const auto header = ByteReader(bytes).read_value<RecordHeader>();
+  if (header.magic != kMagic || header.checksum != hash_identity(header.fragment)) return std::nullopt;
+  return header.fragment;
+}
+
+bool verify_blocks(const FragmentId& fragment, std::uint64_t first_block, ByteSpan blocks,
+                   ByteSpan checksums) {
+  return std::ranges::equal(compute_checksums(fragment, first_block, blocks), checksums);
+}
+
+}  // namespace dfamin::storage

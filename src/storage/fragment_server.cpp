@@ -1,0 +1,124 @@
+#include "storage/fragment_server.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/post.hpp>
+
+#include "base/serialization.h"
+#include "storage/inventory.h"
+
+namespace dfamin::storage {
+namespace {
+
+/// Bounds the unsynced data of a node, and so the delay of an fsync of etcd on the same disk.
+constexpr std::uint64_t kMaxBatchBytes = 8 << 20;
+/// Bounds the memory of a node whose disk is slower than the quorums that writers wait for.
+constexpr std::uint64_t kMaxQueuedBytes = 256 << 20;
+
+}  // namespace
+
+FragmentServer::FragmentServer(Transport& transport, FragmentDisk& disk, const PlacementTracker& tracker)
+    : transport_(transport), disk_(disk) {
+  transport_.register_handler(kWriteFragment, [this](NodeId, Bytes request, Responder responder) {
+    enqueue_write(std::move(request), std::move(responder));
+  });
+  serve_method(kReadFragments, read_pool_,
+               [this](NodeId, ByteSpan request) { return read_fragments(request); });
+  serve_method(kCompareInventory, maintenance_pool_, [this, &tracker](NodeId source, ByteSpan request) {
+    const Inventory inventory(*tracker.get_view()->placement, disk_.list_fragments());
+    return inventory.answer_request(source, request);
+  });
+}
+
+FragmentServer::~FragmentServer() {
+  for (const MethodId method : {kWriteFragment, kReadFragments, kCompareInventory}) {
+    transport_.unregister_handler(method);
+  }
+}
+
+void FragmentServer::retain_groups(LiveGroups live_groups) {
+  asio::post(maintenance_pool_, [this, live_groups = std::move(live_groups)] {
+    try {
+      disk_.retain_groups(live_groups);
+    } catch (const std::exception& error) {
+      spdlog::warn("deletion of fragments failed: {}", error.what());
+    }
+  });
+}
+
+void FragmentServer::serve_method(MethodId method, asio::thread_pool& pool,
+                                  std::function<Bytes(NodeId, ByteSpan)> compute_reply) {
+  transport_.register_handler(method, [&pool, compute_reply = std::move(compute_reply)](
+                                          NodeId source, Bytes request, Responder responder) {
+    asio::post(pool, [compute_reply, source, request = std::move(request), responder = std::move(responder)] {
+      try {
+        responder.send_reply(compute_reply(source, request));
+      } catch (const std::exception& error) {
+        responder.send_error(error.what());
+      }
+    });
+  });
+}
+
+Bytes FragmentServer::read_fragments(ByteSpan request) {
+  const Buffer<FragmentRange> ranges = Bytes(request).reinterpret_as<FragmentRange>();
+  std::uint64_t reply_size = 0;
+  for (const FragmentRange& range : ranges) {
+    validate_range(++reply_size, range.size, kMaxMessageSize);
+    reply_size += range.size;
+  }
+  Bytes reply;
+  reply.reserve(reply_size);
+  for (const FragmentRange& range : ranges) {
+    reply.push_back(std::byte{1});
+    if (!disk_.read_range(range, reply)) reply.back() = std::byte{0};
+  }
+  return reply;
+}
+
+void FragmentServer::enqueue_write(Bytes record, Responder responder) {
+  const std::optional<FragmentId> fragment = parse_record_header(record);
+  if (!fragment || record.size() != get_record_size(fragment->segment)) {
+    throw CorruptDataError(fmt::format("fragment record of {} bytes is malformed", record.size()));
+  }
+  last_write_time_ = Clock::now();
+  const std::scoped_lock lock(mutex_);
+  if (queued_bytes_ > kMaxQueuedBytes) {
+    throw UnavailableError(fmt::format("disk is overloaded: {} bytes are queued", queued_bytes_));
+  }
+  queued_bytes_ += record.size();
+  queued_writes_.push_back({fragment->get_group(), std::move(record), std::move(responder)});
+  asio::post(write_pool_, [this] { commit_batch(); });
+}
+
+void FragmentServer::commit_batch() {
+  std::unique_lock lock(mutex_);
+  if (queued_writes_.empty()) return;
+  const SegmentGroup group = queued_writes_.front().group;
+  std::vector<Bytes> records;
+  std::vector<Responder> responders;
+  std::uint64_t batch_bytes = 0;
+  for (auto write = queued_writes_.begin(); write != queued_writes_.end() && batch_bytes < kMaxBatchBytes;) {
+    if (write->group != group) {
+      ++write;
+      continue;
+    }
+    batch_bytes += write->record.size();
+    records.push_back(std::move(write->record));
+    responders.push_back(std::move(write->responder));
+    write = queued_writes_.erase(write);
+  }
+  queued_bytes_ -= batch_bytes;
+  lock.unlock();
+
+  try {
+    disk_.append_records(group, records);
+  } catch (const std::exception& error) {
+    for (const Responder& responder : responders) responder.send_error(error.what());
+    return;
+  }
+  for (const Responder& responder : responders) responder.send_reply({});
+}
+
+}  // namespace dfamin::storage

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <asio/thread_pool.hpp>
+#include <atomic>
+#include <list>
+#include <mutex>
+
+#include "storage/fragment_disk.h"
+#include "storage/placement_tracker.h"
+#include "storage/protocol.h"
+
+namespace dfamin::storage {
+
+/// Serves a node's disk to the cluster, on its own threads.
+class FragmentServer {
+ public:
+  FragmentServer(Transport& transport, FragmentDisk& disk, const PlacementTracker& tracker);
+  ~FragmentServer();
+
+  /// Runs FragmentDisk::retain_groups in the background.
+  void retain_groups(LiveGroups live_groups);
+
+  /// The arrival time of the last write, which indicates a running job.
+  Clock::time_point get_last_write_time() const { return last_write_time_; }
+
+ private:
+  struct QueuedWrite {
+    SegmentGroup group;
+    Bytes record;
+    Responder responder;
+  };
+
+  void serve_method(MethodId method, asio::thread_pool& pool,
+                    std::function<Bytes(NodeId, ByteSpan)> compute_reply);
+  Bytes read_fragments(ByteSpan request);
+  void enqueue_write(Bytes record, Responder responder);
+  /// Group commit: stores the oldest queued write together with others of its group.
+  void commit_batch();
+
+  Transport& transport_;
+  FragmentDisk& disk_;
+  std::atomic<Clock::time_point> last_write_time_{};
+  std::mutex mutex_;  ///< Guards the next two members.
+  std::list<QueuedWrite> queued_writes_;
+  std::uint64_t queued_bytes_ = 0;
+  asio::thread_pool write_pool_{1};
+  asio::thread_pool read_pool_{2};
+  asio::thread_pool maintenance_pool_{1};
+};
+
+}  // namespace dfamin::storage

@@ -1,0 +1,68 @@
+// The choice of a segment's code and holders, and its encoding in a SegmentRef.
+#pragma once
+
+#include <bit>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "base/segment_store.h"
+#include "storage/placement_log.h"
+
+namespace dfamin::storage {
+
+/// Segments up to this size are replicated: a message costs as much as about 20 KB of payload.
+inline constexpr std::uint64_t kMaxReplicatedSize = 32 << 10;
+
+/// The content of SegmentRef::locator. Fragments 0, 1, ... belong to the slots in `preferred_slots`, in
+/// cyclic order from `first_slot`, and then to the other slots in the same order.
+struct Locator {
+  std::uint64_t segment_id = 0;
+  std::uint32_t placement_version = 0;
+  std::uint32_t stripe_index = 0;
+  std::uint32_t preferred_slots = 0;  ///< A bit mask of the slots whose holders were usable at the write.
+  std::uint8_t first_slot = 0;
+  std::uint8_t data_count = 0;      ///< Any `data_count` fragments determine the segment.
+  std::uint8_t fragment_count = 0;  ///< Data and parity.
+  Retention retention = Retention::kInput;
+};
+
+inline Locator get_locator(const SegmentRef& segment) { return std::bit_cast<Locator>(segment.locator); }
+
+/// Data fragment `i` is the segment's bytes from `i` times this size, padded with zeros.
+/// Throws CorruptDataError if `segment` is not a reference of this store.
+std::uint64_t get_fragment_size(const SegmentRef& segment);
+
+struct FragmentHolders {
+  std::uint32_t fragment_index = 0;
+  std::span<const NodeId> holders;  ///< As in Stripe::slots. Points into the placement log.
+};
+
+/// Lists the fragments of `segment` that full redundancy requires, by ascending index. The result is empty
+/// if `placement` is older than the segment.
+std::vector<FragmentHolders> locate_fragments(const PlacementLog& placement, const SegmentRef& segment);
+
+struct WriteRequest {
+  /// Consecutive IDs rotate over the stripes and their slots, which balances stored and served bytes.
+  std::uint64_t segment_id = 0;
+  std::uint64_t size = 0;
+  Retention retention = Retention::kInput;
+  /// Includes the nodes that have left the placement log only because they are unhealthy.
+  std::size_t cluster_size = 0;
+  std::function<bool(NodeId)> is_usable;
+};
+
+struct WritePlan {
+  SegmentRef segment;
+  std::vector<NodeId> holders;  ///< By fragment index.
+  unsigned usable_count = 0;    ///< The length of the prefix of `holders` that is usable.
+  unsigned quorum = 0;          ///< The durable fragments that an acknowledgment requires.
+
+  bool is_feasible() const { return usable_count >= quorum; }
+};
+
+/// Each unusable holder costs one data fragment and no parity, so a degraded write tolerates as many further
+/// losses as a normal one while enough holders remain. Requires a non-empty `placement`.
+WritePlan plan_write(const PlacementLog& placement, const WriteRequest& request);
+
+}  // namespace dfamin::storage

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/stripe.h"
+
+namespace dfamin::storage {
+
+struct PlacementEvent {
+  enum class Kind : std::uint32_t { kJoin, kLeave };
+
+  std::uint32_t version = 0;  ///< From 1. The events of one membership change have the same version.
+  Kind kind = Kind::kJoin;
+  NodeId node = 0;
+  FailureDomains domains;
+};
+
+/// The history of the nodes that store fragments, and the only shared metadata of storage. Each version has
+/// its own stripes, which later versions adapt, so that a version and a stripe index locate a segment
+/// forever. Immutable and thread-safe.
+class PlacementLog {
+ public:
+  /// Parses a result of encode_extended, or the empty string as version 0. Throws CorruptDataError.
+  explicit PlacementLog(std::string_view encoded = {});
+
+  /// Returns the encoding of this log followed by `events` as the next version.
+  std::string encode_extended(std::span<const PlacementEvent> events) const;
+
+  std::uint32_t get_version() const { return events_.empty() ? 0 : events_.back().version; }
+  const Topology& get_topology() const { return topology_; }
+  bool has_ever_joined(NodeId node) const;
+
+  /// The stripes of `version` with their current holders. Requires 1 <= `version` <= get_version().
+  const std::vector<Stripe>& get_stripes(std::uint32_t version) const;
+
+ private:
+  std::vector<Stripe> replay_events(std::uint32_t version) const;
+
+  std::vector<PlacementEvent> events_;
+  Topology topology_;
+  mutable std::mutex mutex_;  ///< Guards `stripe_cache_`.
+  mutable std::map<std::uint32_t, std::vector<Stripe>> stripe_cache_;
+};
+
+}  // namespace dfamin::storage

@@ -1,0 +1,135 @@
+#include "storage/placement_tracker.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+namespace dfamin::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Clock::duration kMinReloadInterval = 50ms;
+constexpr Clock::duration kMaxRetryInterval = 3s;
+
+std::uint32_t hash_name(const std::string& name) { return XXH32(name.data(), name.size(), 0); }
+
+bool is_active(const StorageMember& member) { return member.is_healthy && !member.is_removed; }
+
+}  // namespace
+
+PlacementTracker::PlacementTracker(NodeId node, const StorageOptions& options,
+                                   PlacementRegister& placement_register)
+    : node_(node),
+      options_(options),
+      register_(placement_register),
+      thread_([this](std::stop_token stop_token) { run_loop(std::move(stop_token)); }) {}
+
+void PlacementTracker::set_members(std::vector<StorageMember> members) {
+  const std::scoped_lock lock(mutex_);
+  members_ = std::move(members);
+  for (const StorageMember& member : members_) {
+    if (member.is_healthy) {
+      recovery_count_ += unhealthy_since_.erase(member.node);
+    } else {
+      unhealthy_since_.try_emplace(member.node, Clock::now());
+    }
+  }
+  publish_view(view_->placement);
+}
+
+std::shared_ptr<const PlacementView> PlacementTracker::get_view() const {
+  const std::scoped_lock lock(mutex_);
+  return view_;
+}
+
+void PlacementTracker::request_reload() {
+  const std::scoped_lock lock(mutex_);
+  is_reload_requested_ = true;
+  reload_requested_.notify_one();
+}
+
+void PlacementTracker::run_loop(std::stop_token stop_token) {
+  const auto needs_reload = [&] { return is_reload_requested_ || (!members_.empty() && !view_->is_settled); };
+  Clock::duration backoff = kMinReloadInterval;
+  std::unique_lock lock(mutex_);
+  while (!stop_token.stop_requested()) {
+    is_reload_requested_ = false;
+    lock.unlock();
+    try {
+      synchronize_log();
+    } catch (const std::exception& error) {
+      spdlog::warn("placement log is unavailable: {}", error.what());
+    }
+    lock.lock();
+    reload_requested_.wait_for(lock, stop_token, backoff, [] { return false; });
+    backoff = needs_reload() ? std::min(2 * backoff, kMaxRetryInterval) : kMinReloadInterval;
+    reload_requested_.wait_for(lock, stop_token, options_.repair_interval, needs_reload);
+  }
+}
+
+void PlacementTracker::synchronize_log() {
+  const PlacementRegister::Snapshot snapshot = register_.load_value();
+  auto placement = std::make_shared<const PlacementLog>(snapshot.value);
+  std::unique_lock lock(mutex_);
+  // An unchanged log keeps its cached stripes.
+  publish_view(placement->get_version() == view_->placement->get_version() ? view_->placement : placement);
+  const std::vector<PlacementEvent> events = propose_events(*placement);
+  if (events.empty() || (placement->get_version() > 0 && !is_log_writer())) return;
+  lock.unlock();
+
+  const std::string extended = placement->encode_extended(events);
+  if (!register_.compare_and_swap(snapshot.version, extended)) return;
+  placement = std::make_shared<const PlacementLog>(extended);
+  spdlog::info("storage placement changed: version={} node_count={}", placement->get_version(),
+               placement->get_topology().size());
+  lock.lock();
+  publish_view(placement);
+}
+
+void PlacementTracker::publish_view(std::shared_ptr<const PlacementLog> placement) {
+  PlacementView view{.placement = std::move(placement), .recovery_count = recovery_count_};
+  for (const StorageMember& member : members_) {
+    if (member.is_healthy) view.healthy_nodes.insert(member.node);
+    if (member.is_removed) view.removed_nodes.push_back(member.node);
+  }
+  view.cluster_size = members_.size() - view.removed_nodes.size();
+  view.is_settled = view.cluster_size > 0 && propose_events(*view.placement).empty();
+  view_ = std::make_shared<PlacementView>(std::move(view));
+  reload_requested_.notify_one();
+}
+
+std::vector<PlacementEvent> PlacementTracker::propose_events(const PlacementLog& placement) const {
+  const Topology& current = placement.get_topology();
+  const bool has_healthy_majority = 2 * std::ranges::count_if(members_, is_active) >
+                                    std::ranges::count(members_, false, &StorageMember::is_removed);
+  const auto stores_fragments = [&](const StorageMember& member) {
+    if (member.is_healthy || member.is_removed) return !member.is_removed;
+    if (!current.contains(member.node)) return !placement.has_ever_joined(member.node);
+    return !has_healthy_majority ||
+           Clock::now() - unhealthy_since_.at(member.node) < options_.replacement_delay;
+  };
+  Topology desired;
+  for (const StorageMember& member : members_) {
+    if (stores_fragments(member)) desired[member.node] = {hash_name(member.zone), hash_name(member.host)};
+  }
+
+  std::vector<PlacementEvent> events;
+  if (desired.empty()) return events;
+  for (const auto& [node, domains] : desired) {
+    if (!current.contains(node) || current.at(node) != domains) {
+      events.push_back({.kind = PlacementEvent::Kind::kJoin, .node = node, .domains = domains});
+    }
+  }
+  for (const auto& node : current) {
+    if (!desired.contains(node.first))
+      events.push_back({.kind = PlacementEvent::Kind::kLeave, .node = node.first});
+  }
+  return events;
+}
+
+bool PlacementTracker::is_log_writer() const {
+  return std::ranges::none_of(
+      members_, [&](const StorageMember& member) { return is_active(member) && member.node < node_; });
+}
+
+}  // namespace dfamin::storage

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "storage/placement_log.h"
+#include "storage/protocol.h"
+#include "storage/storage_service.h"
+
+namespace dfamin::storage {
+
+/// What a node knows of the cluster at one time.
+struct PlacementView {
+  std::shared_ptr<const PlacementLog> placement = std::make_shared<PlacementLog>();
+  absl::flat_hash_set<NodeId> healthy_nodes;
+  std::vector<NodeId> removed_nodes;
+  std::size_t cluster_size = 0;      ///< The members that are not removed.
+  std::uint64_t recovery_count = 0;  ///< How often a node has become healthy again.
+  bool is_settled = false;           ///< `placement` agrees with the membership.
+};
+
+/// Keeps a node's copy of the placement log current, on its own thread. The healthy node with the lowest ID
+/// also appends the membership changes. Thread-safe; no method blocks.
+class PlacementTracker {
+ public:
+  PlacementTracker(NodeId node, const StorageOptions& options, PlacementRegister& placement_register);
+
+  void set_members(std::vector<StorageMember> members);
+  std::shared_ptr<const PlacementView> get_view() const;
+  /// Reloads the log soon. For a caller that has seen a newer version.
+  void request_reload();
+
+ private:
+  void run_loop(std::stop_token stop_token);
+  void synchronize_log();
+  // These require that `mutex_` is held.
+  void publish_view(std::shared_ptr<const PlacementLog> placement);
+  std::vector<PlacementEvent> propose_events(const PlacementLog& placement) const;
+  bool is_log_writer() const;
+
+  const NodeId node_;
+  const StorageOptions& options_;
+  PlacementRegister& register_;
+
+  mutable std::mutex mutex_;  ///< Guards the members below.
+  std::condition_variable_any reload_requested_;
+  bool is_reload_requested_ = true;
+  std::vector<StorageMember> members_;
+  std::uint64_t recovery_count_ = 0;
+  std::map<NodeId, Clock::time_point> unhealthy_since_;
+  std::shared_ptr<const PlacementView> view_ = std::make_shared<PlacementView>();
+  std::jthread thread_;
+};
+
+}  // namespace dfamin::storage

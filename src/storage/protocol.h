@@ -1,0 +1,21 @@
+// The calls between the storage services of a cluster. All use the bulk lane.
+#pragma once
+
+#include <chrono>
+
+#include "comm/transport.h"
+
+namespace dfamin::storage {
+
+using Clock = std::chrono::steady_clock;
+
+/// Request: one fragment record. Reply: empty, once the record is durable.
+inline constexpr MethodId kWriteFragment = 100;
+/// Request: consecutive FragmentRange values. Reply: for each, the byte 1 and the range, or the byte 0.
+inline constexpr MethodId kReadFragments = 101;
+/// See Inventory.
+inline constexpr MethodId kCompareInventory = 102;
+/// Tells the receiver that it has missed a write. Request and reply are empty.
+inline constexpr MethodId kRequestRepair = 103;
+
+}  // namespace dfamin::storage

@@ -1,0 +1,310 @@
+#include "storage/read_task.h"
+
+#include <fmt/core.h>
+
+#include <deque>
+#include <list>
+
+#include "base/hash.h"
+#include "base/serialization.h"
+#include "storage/call_scope.h"
+#include "storage/read_part.h"
+
+namespace dfamin::storage {
+namespace {
+
+using namespace std::chrono_literals;
+using SourceState = ReadPart::SourceState;
+
+constexpr std::uint64_t kMaxBytesInFlight = 16 << 20;
+constexpr std::size_t kMaxCallsPerHolder = 2;
+/// Bounds the memory of the inputs of incomplete reconstructions.
+constexpr std::uint64_t kMaxReconstructionBytes = 128 << 20;
+constexpr Clock::duration kMinHedgeDelay = 250ms;
+/// The time that a hedge adds for each byte that it fetches: 40 MB/s.
+constexpr std::chrono::nanoseconds kHedgeCostPerByte{25};
+constexpr Clock::duration kRetryInterval = 250ms;
+
+class ReadTask {
+ public:
+  ReadTask(const ReadContext& context, Session& session, ReadMode mode)
+      : context_(context), session_(session), mode_(mode) {}
+
+  std::vector<SharedBytes> read_ranges(std::span<const FragmentRange> ranges) {
+    session_.throw_if_aborted();
+    for (const FragmentRange& range : ranges)
+      parts_.emplace_back(range).refresh_sources(*view_->placement, node_);
+    remaining_count_ = parts_.size();
+    plan_all_parts();
+    for (Clock::time_point poll_time = Clock::now(); remaining_count_ > 0;) {
+      send_calls();
+      for (Reply& reply : wait_for_replies()) handle_reply(reply);
+      if (has_deferred_parts_ && reconstruction_bytes_ < kMaxReconstructionBytes / 2) plan_all_parts();
+      if (remaining_count_ > 0 && Clock::now() - poll_time >= kPollInterval) {
+        poll_time = Clock::now();
+        check_progress();
+      }
+    }
+    std::vector<SharedBytes> results(parts_.size());
+    std::ranges::transform(parts_, results.begin(), &Part::get_result);
+    return results;
+  }
+
+ private:
+  struct Part : ReadPart {
+    using ReadPart::ReadPart;
+    bool is_blocked = false;  ///< Too many of its sources have failed.
+    std::uint64_t reconstruction_bytes = 0;
+  };
+  struct Fetch {
+    Part* part = nullptr;
+    std::size_t source_index = 0;
+  };
+  struct Call {
+    std::vector<Fetch> fetches;
+    std::uint64_t size = 0;
+    Clock::time_point start_time = Clock::now();
+    bool is_overdue = false;  ///< It has been hedged, and no longer counts as in flight.
+  };
+  struct Holder {
+    NodeId node = 0;
+    HolderHealth health = HolderHealth::kGood;
+    std::deque<Fetch> queue;
+    std::list<Call> calls;  ///< Oldest first.
+  };
+  struct Reply {
+    Holder* holder = nullptr;
+    std::list<Call>::iterator call;
+    CallResult result;
+  };
+
+  Holder& get_holder(NodeId node) {
+    // Each reader visits the holders in its own order, so that readers do not converge on one.
+    const auto [entry, is_new] = holders_.try_emplace(mix_bits(std::uint64_t{node_} << 32 | node));
+    if (is_new) {
+      entry->second.node = node;
+      entry->second.health = assess_holder(entry->second);
+    }
+    return entry->second;
+  }
+
+  HolderHealth assess_holder(const Holder& holder) const {
+    if (!holder.calls.empty() && holder.calls.front().is_overdue) return HolderHealth::kStalled;
+    if (!view_->healthy_nodes.contains(holder.node)) return HolderHealth::kUnhealthy;
+    return context_.history.is_slow(holder.node) ? HolderHealth::kSlow : HolderHealth::kGood;
+  }
+
+  void plan_all_parts() {
+    has_deferred_parts_ = false;
+    for (Part& part : parts_) {
+      if (!part.is_complete()) plan_part(part);
+    }
+  }
+
+  void plan_part(Part& part) {
+    const std::vector<std::size_t> selected =
+        part.select_sources([&](NodeId node) { return get_holder(node).health; },
+                            mode_ == ReadMode::kPersistent ? HolderHealth::kStalled : HolderHealth::kSlow);
+    part.is_blocked = selected.empty();
+    if (part.is_blocked) handle_blocked_part(part);
+    if (selected.size() > 1 && part.reconstruction_bytes == 0) {
+      if (reconstruction_bytes_ >= kMaxReconstructionBytes) {
+        has_deferred_parts_ = true;
+        return;
+      }
+      part.reconstruction_bytes = selected.size() * part.get_range().size;
+      reconstruction_bytes_ += part.reconstruction_bytes;
+    }
+    for (const std::size_t index : selected) {
+      ReadPart::Source& source = part.get_source(index);
+      if (source.state != SourceState::kUntried) continue;
+      source.state = SourceState::kPending;
+      get_holder(source.node).queue.push_back({&part, index});
+    }
+  }
+
+  void handle_blocked_part(const Part& part) {
+    if (mode_ == ReadMode::kSinglePass) {
+      if (last_error_) throw UnavailableError(describe_failure(part));
+      throw InsufficientFragmentsError(describe_failure(part));
+    }
+    if (get_locator(part.get_range().fragment.segment).placement_version > view_->placement->get_version()) {
+      context_.tracker.request_reload();
+    }
+  }
+
+  void send_calls() {
+    for (std::size_t call_count = 0; call_count < kMaxCallsPerHolder; ++call_count) {
+      for (std::size_t visit = 0; visit < holders_.size() && bytes_in_flight_ < kMaxBytesInFlight; ++visit) {
+        if (next_holder_ == holders_.end()) next_holder_ = holders_.begin();
+        Holder& holder = (next_holder_++)->second;
+        if (holder.calls.size() == call_count && !holder.queue.empty()) send_call(holder);
+      }
+    }
+  }
+
+  void send_call(Holder& holder) {
+    Call call;
+    ByteWriter request;
+    for (; !holder.queue.empty() && call.size < kReadBatchSize; holder.queue.pop_front()) {
+      const Fetch fetch = holder.queue.front();
+      if (fetch.part->is_complete()) continue;
+      FragmentRange range = fetch.part->get_range();
+      range.fragment.index = fetch.part->get_source(fetch.source_index).fragment_index;
+      request.write_value(range);
+      call.fetches.push_back(fetch);
+      call.size += range.size;
+    }
+    if (call.fetches.empty()) return;
+    bytes_in_flight_ += call.size;
+    if (holder.node != node_) session_.bytes_sent += call.fetches.size() * sizeof(FragmentRange);
+    const auto position = holder.calls.insert(holder.calls.end(), std::move(call));
+    calls_.call_method(holder.node, kReadFragments, request.take_bytes(),
+                       [this, &holder, position](CallResult result) {
+                         const std::scoped_lock lock(mutex_);
+                         replies_.push_back({&holder, position, std::move(result)});
+                         reply_arrived_.notify_one();
+                       });
+  }
+
+  std::vector<Reply> wait_for_replies() {
+    std::unique_lock lock(mutex_);
+    reply_arrived_.wait_for(lock, kPollInterval, [&] { return !replies_.empty(); });
+    return std::exchange(replies_, {});
+  }
+
+  void handle_reply(Reply& reply) {
+    Holder& holder = *reply.holder;
+    const Call call = std::move(*reply.call);
+    holder.calls.erase(reply.call);
+    if (!call.is_overdue) bytes_in_flight_ -= call.size;
+    if (reply.result.error) {
+      last_error_ = reply.result.error;
+      context_.history.mark_slow(holder.node);
+      update_health();
+    } else if (!call.is_overdue && holder.node != node_) {
+      context_.history.record_latency(Clock::now() - call.start_time);
+    }
+
+    const SharedBytes content = share_bytes(std::move(reply.result.reply));
+    if (holder.node != node_) session_.bytes_received += content.bytes.size();
+    ByteReader reader(content.bytes);
+    for (const Fetch& fetch : call.fetches) {
+      if (reply.result.error || reader.read_value<std::uint8_t>() == 0) {
+        fail_fetch(fetch);
+      } else {
+        complete_fetch(fetch, {content.owner, reader.read_bytes(fetch.part->get_range().size)});
+      }
+    }
+  }
+
+  void fail_fetch(const Fetch& fetch) {
+    if (fetch.part->is_complete()) return;
+    fetch.part->get_source(fetch.source_index).state = SourceState::kFailed;
+    plan_part(*fetch.part);
+  }
+
+  void complete_fetch(const Fetch& fetch, SharedBytes bytes) {
+    if (fetch.part->is_complete()) return;
+    progress_time_ = Clock::now();
+    fetch.part->receive_bytes(fetch.source_index, std::move(bytes));
+    if (!fetch.part->is_complete()) return;
+    --remaining_count_;
+    reconstruction_bytes_ -= fetch.part->reconstruction_bytes;
+  }
+
+  void check_progress() {
+    session_.throw_if_aborted();
+    if (Clock::now() - progress_time_ > context_.options.operation_timeout) {
+      throw UnavailableError(describe_failure(*std::ranges::find(parts_, false, &Part::is_complete)));
+    }
+    view_ = context_.tracker.get_view();
+    if (mode_ == ReadMode::kPersistent) mark_overdue_calls();
+    update_health();
+    if (Clock::now() - retry_time_ < kRetryInterval) return;
+    retry_time_ = Clock::now();
+    for (Part& part : parts_) {
+      if (!part.is_blocked || part.is_complete()) continue;
+      part.refresh_sources(*view_->placement, node_);
+      plan_part(part);
+    }
+  }
+
+  void update_health() {
+    bool has_changed = false;
+    for (auto& [key, holder] : holders_) {
+      const HolderHealth health = assess_holder(holder);
+      has_changed |= std::exchange(holder.health, health) != health;
+    }
+    if (has_changed) plan_all_parts();
+  }
+
+  /// A holder is late if a call takes several times the mean latency. The read gives up on it once the wait
+  /// has cost as much as reading around all late holders would. Under overload many are late, so none is.
+  void mark_overdue_calls() {
+    const Clock::time_point late_time =
+        Clock::now() - std::max(kMinHedgeDelay, 4 * context_.history.get_mean_latency());
+    std::vector<Holder*> late_holders;
+    std::int64_t hedge_bytes = 0;
+    const auto add_cost = [&](const Fetch& fetch) {
+      const FragmentRange& range = fetch.part->get_range();
+      if (fetch.part->is_complete()) return;
+      const bool is_reconstructing = fetch.part->reconstruction_bytes > 0;
+      hedge_bytes += range.size * (is_reconstructing ? 1 : get_locator(range.fragment.segment).data_count);
+    };
+    for (auto& [key, holder] : holders_) {
+      const auto oldest = std::ranges::find(holder.calls, false, &Call::is_overdue);
+      if (oldest == holder.calls.end() || oldest->start_time > late_time) continue;
+      late_holders.push_back(&holder);
+      std::ranges::for_each(holder.queue, add_cost);
+      for (const Call& call : holder.calls) std::ranges::for_each(call.fetches, add_cost);
+    }
+    for (Holder* holder : late_holders) {
+      const bool is_unhealthy = holder->health == HolderHealth::kUnhealthy;
+      if (!is_unhealthy && holder->calls.front().start_time + hedge_bytes * kHedgeCostPerByte > late_time)
+        continue;
+      context_.history.mark_slow(holder->node);
+      for (Call& call : holder->calls) {
+        if (!std::exchange(call.is_overdue, true)) bytes_in_flight_ -= call.size;
+      }
+    }
+  }
+
+  std::string describe_failure(const Part& part) const {
+    const FragmentId& fragment = part.get_range().fragment;
+    const Locator locator = get_locator(fragment.segment);
+    return fmt::format("segment {:016x} of job {} has fewer than {} readable fragments: {}",
+                       locator.segment_id, fragment.job_id, locator.data_count,
+                       last_error_.value_or("missing, corrupt or no reply"));
+  }
+
+  const ReadContext& context_;
+  Session& session_;
+  const ReadMode mode_;
+  const NodeId node_ = context_.transport.get_node_id();
+  std::shared_ptr<const PlacementView> view_ = context_.tracker.get_view();
+  std::deque<Part> parts_;
+  std::map<std::uint64_t, Holder> holders_;
+  std::map<std::uint64_t, Holder>::iterator next_holder_ = holders_.end();
+  std::size_t remaining_count_ = 0;
+  std::uint64_t bytes_in_flight_ = 0;
+  std::uint64_t reconstruction_bytes_ = 0;
+  bool has_deferred_parts_ = false;
+  Clock::time_point progress_time_ = Clock::now();
+  Clock::time_point retry_time_ = Clock::now();
+  std::optional<std::string> last_error_;
+
+  std::mutex mutex_;  ///< Guards `replies_`, the only member that callbacks use.
+  std::condition_variable reply_arrived_;
+  std::vector<Reply> replies_;
+  CallScope calls_{context_.transport, context_.options.operation_timeout};
+};
+
+}  // namespace
+
+std::vector<SharedBytes> read_fragment_ranges(const ReadContext& context, Session& session,
+                                              std::span<const FragmentRange> ranges, ReadMode mode) {
+  return ReadTask(context, session, mode).read_ranges(ranges);
+}
+
+}  // namespace dfamin::storage

@@ -1,0 +1,227 @@
+#include "storage/repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "storage/inventory.h"
+
+namespace dfamin::storage {
+namespace {
+
+constexpr std::size_t kMaxConcurrentCallCount = 32;
+
+/// Adds the present and former holders of the stripes of `version` in which `node` has a slot.
+void add_stripe_peers(const PlacementLog& placement, std::uint32_t version, NodeId node,
+                      std::set<NodeId>& peers) {
+  for (const Stripe& stripe : placement.get_stripes(version)) {
+    if (std::ranges::none_of(stripe.slots, [&](const auto& holders) { return holders.back() == node; }))
+      continue;
+    for (const std::vector<NodeId>& holders : stripe.slots) peers.insert(holders.begin(), holders.end());
+  }
+}
+
+}  // namespace
+
+Repairer::Repairer(StorageNode& node) : node_(node), thread_([this] { run_loop(); }) {
+  node_.transport.register_handler(kRequestRepair, [this](NodeId, const Bytes&, const Responder& responder) {
+    ++request_count_;
+    responder.send_reply({});
+  });
+}
+
+Repairer::~Repairer() {
+  node_.transport.unregister_handler(kRequestRepair);
+  const std::scoped_lock lock(mutex_);
+  session_.is_aborted = true;
+  aborted_.notify_one();
+}
+
+void Repairer::report_status(StorageStatus& status) const {
+  const std::shared_ptr<const PlacementView> view = node_.tracker.get_view();
+  const Topology& topology = view->placement->get_topology();
+  const bool is_repaired = view->is_settled && get_completed_triggers() == get_triggers(*view);
+  status.missing_fragment_count = missing_count_;
+  status.repaired_fragment_count = repaired_count_;
+  status.unrecoverable_fragment_count = unrecoverable_count_;
+  if (!is_repaired) return;
+  status.is_fully_redundant = !node_.writer.has_pending_calls() && node_.writer.get_lagging_nodes().empty() &&
+                              std::ranges::all_of(topology, [&](const auto& node) {
+                                return view->healthy_nodes.contains(node.first);
+                              });
+  status.drained_nodes = view->removed_nodes;
+}
+
+Repairer::Triggers Repairer::get_triggers(const PlacementView& view) const {
+  return {view.placement->get_version(), node_.disk.get_corrupt_count(), request_count_, view.recovery_count};
+}
+
+std::optional<Repairer::Triggers> Repairer::get_completed_triggers() const {
+  const std::scoped_lock lock(mutex_);
+  return completed_triggers_;
+}
+
+void Repairer::set_completed_triggers(std::optional<Triggers> triggers) {
+  const std::scoped_lock lock(mutex_);
+  completed_triggers_ = triggers;
+}
+
+bool Repairer::is_busy() const {
+  const Clock::time_point last_use =
+      std::max(node_.server.get_last_write_time(), node_.last_read_time.load());
+  return Clock::now() - last_use < get_tick_interval();
+}
+
+void Repairer::sleep_until(Clock::time_point deadline) {
+  std::unique_lock lock(mutex_);
+  aborted_.wait_until(lock, deadline, [&] { return session_.is_aborted.load(); });
+  session_.throw_if_aborted();
+}
+
+void Repairer::throttle_transfer(Clock::time_point start_time, std::uint64_t size) {
+  const StorageOptions& options = node_.options;
+  const std::uint64_t rate =
+      is_busy() ? options.busy_repair_bytes_per_second : options.idle_repair_bytes_per_second;
+  sleep_until(start_time + std::chrono::microseconds(size * std::micro::den / rate));
+}
+
+std::map<NodeId, Bytes> Repairer::call_peers(const std::set<NodeId>& peers, MethodId method,
+                                             const std::function<Bytes(NodeId)>& make_request) {
+  std::map<NodeId, Bytes> replies;
+  std::deque<std::pair<NodeId, std::future<Bytes>>> calls;
+  for (auto peer = peers.begin(); peer != peers.end() || !calls.empty(); calls.pop_front()) {
+    for (; peer != peers.end() && calls.size() < kMaxConcurrentCallCount; ++peer) {
+      calls.emplace_back(*peer, node_.transport.call_method(*peer, Lane::kBulk, method, make_request(*peer),
+                                                            node_.options.operation_timeout / 2));
+    }
+    auto& [node, reply] = calls.front();
+    while (reply.wait_for(kPollInterval) != std::future_status::ready) session_.throw_if_aborted();
+    try {
+      replies.emplace(node, reply.get());
+    } catch (const UnavailableError& error) {
+      spdlog::debug("repair call failed: peer={} error={}", node, error.what());
+    }
+  }
+  return replies;
+}
+
+void Repairer::run_loop() {
+  for (Clock::time_point tick_time = Clock::now();;) {
+    try {
+      sleep_until(tick_time);
+      const std::shared_ptr<const PlacementView> view = node_.tracker.get_view();
+      const bool is_initialized = view->placement->get_version() > 0 && view->cluster_size > 0;
+      tick_time = Clock::now() + get_tick_interval() / (is_initialized ? 1 : 10);
+      if (!is_initialized) continue;
+      if (!is_busy()) notify_lagging_nodes(*view);
+      if (Clock::now() >= next_pass_time_ || get_completed_triggers() != get_triggers(*view)) run_pass(*view);
+      scrub_until(tick_time);
+    } catch (const AbortedError&) {
+      return;
+    } catch (const std::exception& error) {
+      spdlog::warn("storage repair will be retried: {}", error.what());
+    }
+  }
+}
+
+void Repairer::notify_lagging_nodes(const PlacementView& view) {
+  std::set<NodeId> peers;
+  for (const NodeId node : node_.writer.get_lagging_nodes()) {
+    if (!view.placement->get_topology().contains(node)) {
+      node_.writer.clear_lagging_node(node);
+    } else if (view.healthy_nodes.contains(node)) {
+      peers.insert(node);
+    }
+  }
+  for (const auto& reply : call_peers(peers, kRequestRepair, [](NodeId) { return Bytes(); })) {
+    node_.writer.clear_lagging_node(reply.first);
+  }
+}
+
+void Repairer::run_pass(const PlacementView& view) {
+  const Triggers triggers = get_triggers(view);
+  next_pass_time_ = Clock::now() + node_.options.repair_interval;
+  if (get_completed_triggers() != triggers) unrecoverable_fragments_.clear();
+  std::set<FragmentId> missing_fragments;
+  const bool has_all_replies = find_missing_fragments(view, missing_fragments);
+  // Keeps the unrecoverable fragments that are still missing, and does not try those again.
+  std::erase_if(unrecoverable_fragments_,
+                [&](const FragmentId& fragment) { return missing_fragments.erase(fragment) == 0; });
+  if (!has_all_replies || !missing_fragments.empty()) set_completed_triggers(std::nullopt);
+
+  missing_count_ = missing_fragments.size();
+  for (const FragmentId& fragment : missing_fragments) {
+    if (node_.disk.lacks_fragment(fragment)) rebuild_fragment(fragment);
+    --missing_count_;
+  }
+  unrecoverable_count_ = unrecoverable_fragments_.size();
+  if (has_all_replies) set_completed_triggers(triggers);
+  if (!missing_fragments.empty()) {
+    spdlog::info("storage repair pass finished: missing_count={} unrecoverable_count={}",
+                 missing_fragments.size(), unrecoverable_fragments_.size());
+  }
+}
+
+bool Repairer::find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments) {
+  const NodeId self = node_.transport.get_node_id();
+  const PlacementLog& placement = *view.placement;
+  const std::vector<FragmentId> known_fragments = node_.disk.list_fragments();
+  const Inventory inventory(placement, known_fragments);
+
+  // A periodic pass skips the earlier versions of which this node has no data: nothing is written to them.
+  std::set<NodeId> peers = inventory.list_holders();
+  const bool is_periodic = get_completed_triggers() == get_triggers(view);
+  for (std::uint32_t version = is_periodic ? placement.get_version() : 1; version <= placement.get_version();
+       ++version) {
+    add_stripe_peers(placement, version, self, peers);
+  }
+  std::erase_if(peers, [&](NodeId peer) { return peer == self || !view.healthy_nodes.contains(peer); });
+  std::map<NodeId, Bytes> replies =
+      call_peers(peers, kCompareInventory, [&](NodeId peer) { return inventory.make_request(peer); });
+
+  std::set<FragmentId> segments;
+  const auto add_segments = [&](std::span<const FragmentId> fragments) {
+    for (const FragmentId& fragment : fragments) segments.insert({fragment.job_id, fragment.segment});
+  };
+  add_segments(known_fragments);
+  for (auto& reply : replies) add_segments(std::move(reply.second).reinterpret_as<FragmentId>());
+  for (FragmentId fragment : segments) {
+    for (const FragmentHolders& location : locate_fragments(placement, fragment.segment)) {
+      fragment.index = location.fragment_index;
+      if (location.holders.back() == self && node_.disk.lacks_fragment(fragment))
+        missing_fragments.insert(fragment);
+    }
+  }
+  return replies.size() == peers.size();
+}
+
+void Repairer::rebuild_fragment(const FragmentId& fragment) {
+  const Clock::time_point start_time = Clock::now();
+  try {
+    const Bytes record = make_record(fragment, node_.reader.recover_fragment(session_, fragment).bytes);
+    node_.disk.append_records(fragment.get_group(), {&record, 1});
+    ++repaired_count_;
+  } catch (const InsufficientFragmentsError&) {
+    unrecoverable_fragments_.insert(fragment);
+  }
+  // The calls and the fsync of a small segment cost more than its bytes.
+  throttle_transfer(start_time, std::max(fragment.segment.size, kMaxReplicatedSize));
+}
+
+void Repairer::scrub_until(Clock::time_point deadline) {
+  if (unscrubbed_fragments_.empty() && Clock::now() >= next_scrub_time_) {
+    unscrubbed_fragments_ = node_.disk.list_fragments();
+    next_scrub_time_ = Clock::now() + node_.options.scrub_interval;
+  }
+  while (!unscrubbed_fragments_.empty()) {
+    const Clock::time_point start_time = Clock::now();
+    const FragmentId fragment = unscrubbed_fragments_.back();
+    unscrubbed_fragments_.pop_back();
+    Bytes payload;
+    node_.disk.read_range({fragment, 0, get_fragment_size(fragment.segment)}, payload);
+    throttle_transfer(start_time, payload.size());
+    if (Clock::now() >= deadline) return;
+  }
+}
+
+}  // namespace dfamin::storage

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "storage/storage_node.h"
+
+namespace dfamin::storage {
+
+/// Rebuilds the fragments that are assigned to this node and that it lacks, and scrubs those that it has, on
+/// one throttled thread. No node repairs for another, so repair needs no coordinator and no persistent state.
+class Repairer {
+ public:
+  explicit Repairer(StorageNode& node);
+  ~Repairer();
+
+  /// Sets the fields of `status` that describe redundancy and repair. Thread-safe.
+  void report_status(StorageStatus& status) const;
+
+ private:
+  /// The inputs of a pass. A change of any of them calls for another pass.
+  struct Triggers {
+    std::uint32_t placement_version = 0;
+    std::uint64_t corrupt_count = 0;
+    std::uint64_t request_count = 0;
+    std::uint64_t recovery_count = 0;
+
+    bool operator==(const Triggers&) const = default;
+  };
+
+  Triggers get_triggers(const PlacementView& view) const;
+  std::optional<Triggers> get_completed_triggers() const;
+  void set_completed_triggers(std::optional<Triggers> triggers);
+  Clock::duration get_tick_interval() const { return node_.options.repair_interval / 10; }
+  bool is_busy() const;
+  // These throw AbortedError once the destructor has started.
+  void sleep_until(Clock::time_point deadline);
+  void throttle_transfer(Clock::time_point start_time, std::uint64_t size);
+  /// Returns the replies by peer; a call that fails has none.
+  std::map<NodeId, Bytes> call_peers(const std::set<NodeId>& peers, MethodId method,
+                                     const std::function<Bytes(NodeId)>& make_request);
+
+  void run_loop();
+  void notify_lagging_nodes(const PlacementView& view);
+  void run_pass(const PlacementView& view);
+  /// Returns whether every healthy peer has replied.
+  bool find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments);
+  void rebuild_fragment(const FragmentId& fragment);
+  void scrub_until(Clock::time_point deadline);
+
+  StorageNode& node_;
+  Session session_;
+  std::atomic<std::uint64_t> request_count_ = 0;
+  std::atomic<std::uint64_t> missing_count_ = 0;
+  std::atomic<std::uint64_t> repaired_count_ = 0;
+  std::atomic<std::uint64_t> unrecoverable_count_ = 0;
+
+  mutable std::mutex mutex_;  ///< Guards `completed_triggers_`.
+  std::condition_variable aborted_;
+  std::optional<Triggers> completed_triggers_;  ///< Of the last pass, if it left nothing to rebuild.
+
+  // Used only by `thread_`.
+  Clock::time_point next_pass_time_{};
+  Clock::time_point next_scrub_time_{};
+  std::vector<FragmentId> unscrubbed_fragments_;
+  std::set<FragmentId> unrecoverable_fragments_;
+  std::jthread thread_;
+};
+
+}  // namespace dfamin::storage

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+
+#include "base/errors.h"
+
+namespace dfamin::storage {
+
+/// Blocked operations check their deadlines and their session this often.
+inline constexpr std::chrono::milliseconds kPollInterval{20};
+
+/// The state that the operations of one JobStore share.
+struct Session {
+  std::atomic<bool> is_aborted = false;
+  std::atomic<std::uint64_t> bytes_sent = 0;
+  std::atomic<std::uint64_t> bytes_received = 0;
+
+  static AbortedError make_aborted_error() { return AbortedError("storage operation was aborted"); }
+  void throw_if_aborted() const {
+    if (is_aborted) throw make_aborted_error();
+  }
+};
+
+}  // namespace dfamin::storage

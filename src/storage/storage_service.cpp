@@ -1,0 +1,70 @@
+#include "storage/storage_service.h"
+
+#include "storage/repairer.h"
+
+namespace dfamin {
+namespace {
+
+/// With less free space, a batch of writes may be refused.
+constexpr std::uint64_t kFullDiskThreshold = 16 << 20;
+
+class ClusterStore : public JobStore {
+ public:
+  ClusterStore(storage::StorageNode& node, std::uint64_t job_id) : node_(node), job_id_(job_id) {}
+
+  std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
+    return node_.writer.put_segment(session_, {job_id_, retention}, std::move(content));
+  }
+
+  std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
+    node_.last_read_time = storage::Clock::now();
+    return node_.reader.read_ranges(*session_, job_id_, ranges);
+  }
+
+  bool is_remote() const override { return true; }
+  void abort_operations() override { session_->is_aborted = true; }
+  std::uint64_t get_bytes_sent() const override { return session_->bytes_sent; }
+  std::uint64_t get_bytes_received() const override { return session_->bytes_received; }
+
+ private:
+  storage::StorageNode& node_;
+  const std::uint64_t job_id_;
+  const std::shared_ptr<storage::Session> session_ = std::make_shared<storage::Session>();
+};
+
+}  // namespace
+
+struct StorageService::State : storage::StorageNode {
+  using StorageNode::StorageNode;
+
+  storage::Repairer repairer{*this};
+};
+
+StorageService::StorageService(StorageOptions options, Transport& transport,
+                               PlacementRegister& placement_register)
+    : state_(std::make_unique<State>(std::move(options), transport, placement_register)) {}
+
+StorageService::~StorageService() = default;
+
+void StorageService::set_members(std::vector<StorageMember> members) {
+  state_->tracker.set_members(std::move(members));
+}
+
+std::shared_ptr<JobStore> StorageService::open_store(std::uint64_t job_id) {
+  return std::make_shared<ClusterStore>(*state_, job_id);
+}
+
+void StorageService::retain_groups(LiveGroups live_groups) {
+  state_->server.retain_groups(std::move(live_groups));
+}
+
+StorageStatus StorageService::get_status() const {
+  StorageStatus status{.used_bytes = state_->disk.get_used_bytes(),
+                       .free_bytes = state_->disk.get_free_bytes(),
+                       .corrupt_fragment_count = state_->disk.get_corrupt_count()};
+  status.is_disk_full = status.free_bytes < kFullDiskThreshold;
+  state_->repairer.report_status(status);
+  return status;
+}
+
+}  // namespace dfamin

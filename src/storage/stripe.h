@@ -1,0 +1,52 @@
+// Groups of nodes that hold the fragments of a segment.
+//
+// Every node derives the stripes from the placement log, so the results of these functions are part of the
+// stored format: a change needs a new format version.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "comm/transport.h"
+
+namespace dfamin::storage {
+
+inline constexpr unsigned kMaxStripeWidth = 31;
+/// Clusters of up to this many nodes tolerate the loss of any minority.
+inline constexpr unsigned kMaxSmallClusterSize = 10;
+
+/// Hashes of a node's zone and host names.
+struct FailureDomains {
+  std::uint32_t zone = 0;
+  std::uint32_t host = 0;
+
+  bool operator==(const FailureDomains&) const = default;
+};
+
+using Topology = std::map<NodeId, FailureDomains>;
+
+struct Stripe {
+  /// For each slot, the nodes that have held it; the last is its current holder. A slot stores at most one
+  /// fragment of a segment. Slots beyond `width` were added after a membership change, and only repair
+  /// fills them.
+  std::vector<std::vector<NodeId>> slots;
+  unsigned width = 0;
+  /// An acknowledged segment stays readable without this many of the original holders.
+  unsigned tolerance = 0;
+  /// Some node holds several slots, because the cluster has shrunk below `width`.
+  bool has_shared_holders = false;
+};
+
+/// The parity fragments of a segment: `tolerance` of them for durability, and the remainder so that a write
+/// need not wait for its slowest holders.
+unsigned compute_parity_count(unsigned width, unsigned tolerance);
+
+/// Partitions the nodes into stripes of near-equal width, each spread evenly over zones and hosts. So is any
+/// run of consecutive slots.
+std::vector<Stripe> build_stripes(const Topology& topology);
+
+/// Adapts `stripes` to a changed, non-empty `topology`, moving as few slots as possible.
+void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology);
+
+}  // namespace dfamin::storage
