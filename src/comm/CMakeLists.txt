@@ -1,3 +1,23 @@
 dfamin_add_library(comm
-  SOURCES in_process.cpp local_communicator.cpp rank_barrier.cpp
-  LIBRARIES fmt::fmt PkgConfig::highway Threads::Threads)
+  SOURCES
+    connection.cpp
+    connection_pool.cpp
+    cost_model.cpp
+    epoch_table.cpp
+    frame.cpp
+    in_process.cpp
+    listener.cpp
+    local_communicator.cpp
+    network_communicator.cpp
+    node_aggregator.cpp
+    rank_barrier.cpp
+    rank_bundle.cpp
+    reliable_sender.cpp
+    route_plan.cpp
+    routed_operation.cpp
+    router.cpp
+    socket_options.cpp
+    tls_session.cpp
+    transport.cpp
+  LIBRARIES dfamin_base OpenSSL::SSL PkgConfig::highway spdlog::spdlog
+)

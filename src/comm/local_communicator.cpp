@@ -49,6 +49,11 @@ Bytes LocalCommunicator::broadcast_bytes(Bytes message) {
 
 void LocalCommunicator::complete_operation(std::span<RankSlot> /*slots*/) { ranks_.barrier.release_ranks(); }
 
+RankSlot& LocalCommunicator::get_own_slot() {
+  ranks_.barrier.throw_if_aborted();
+  return ranks_.slots[slot_set_][local_index_];
+}
+
 std::span<RankSlot> LocalCommunicator::synchronize_ranks() {
   const std::span<RankSlot> slots = ranks_.slots[slot_set_];
   ranks_.barrier.arrive_and_wait([&] { complete_operation(slots); });

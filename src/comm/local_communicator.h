@@ -25,6 +25,9 @@ struct LocalRanks {
     slots.fill(std::vector<RankSlot>(local_rank_count));
   }
 
+  Rank get_local_rank_count() const { return slots[0].size(); }
+  bool contains_rank(Rank rank) const { return rank - first_rank < get_local_rank_count(); }
+
   RankBarrier barrier;
   Rank first_rank;
   Rank rank_count;  ///< On all nodes.
@@ -52,7 +55,8 @@ class alignas(kCacheLineSize) LocalCommunicator : public Communicator {
   virtual void complete_operation(std::span<RankSlot> slots);
 
  private:
-  RankSlot& get_own_slot() { return ranks_.slots[slot_set_][local_index_]; }
+  /// Throws after an abort, when another rank may still be reading the slot.
+  RankSlot& get_own_slot();
   /// Passes the barrier and returns the slots of all local ranks.
   std::span<RankSlot> synchronize_ranks();
 

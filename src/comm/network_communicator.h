@@ -37,7 +37,7 @@ struct GroupProgress {
   /// Network operations that this node has started. All members count alike, so in a stalled group a node
   /// with the lowest count and no `awaited_nodes` is the one that is still computing.
   std::uint64_t operation_count = 0;
-  /// Message bytes to other nodes, forwarded and retransmitted ones included.
+  /// Message bytes to other nodes, forwarded ones included.
   std::uint64_t bytes_sent = 0;
   /// Total time in which all local ranks were waiting for other nodes, `current_wait_time` included.
   std::chrono::nanoseconds total_wait_time{0};

@@ -23,7 +23,7 @@ class RankBarrier {
   template <typename Callback>
   void arrive_and_wait(const Callback& on_last_arrival) {
     const std::uint32_t state = state_.load(std::memory_order_acquire);
-    if ((state & kAbortedFlag) != 0) throw AbortedError(abort_reason_);
+    throw_if_aborted(state);
     if (arrival_count_.fetch_add(1, std::memory_order_acq_rel) + 1 == rank_count_) {
       arrival_count_.store(0, std::memory_order_relaxed);
       on_last_arrival();
@@ -33,6 +33,8 @@ class RankBarrier {
 
   void release_ranks();
 
+  void throw_if_aborted() const { throw_if_aborted(state_.load(std::memory_order_acquire)); }
+
   /// Wakes all ranks. The first `reason` becomes the message of their exceptions.
   void abort(const std::string& reason);
 
@@ -40,6 +42,9 @@ class RankBarrier {
   static constexpr std::uint32_t kAbortedFlag = 1;
   static constexpr std::uint32_t kGenerationIncrement = 2;
 
+  void throw_if_aborted(std::uint32_t state) const {
+    if ((state & kAbortedFlag) != 0) throw AbortedError(abort_reason_);
+  }
   void wait_for_release(std::uint32_t arrival_state);
   bool spin_until_changed(std::uint32_t arrival_state) const;
   void wake_sleepers();

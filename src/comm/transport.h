@@ -31,7 +31,8 @@ enum class Lane : std::uint8_t {
 };
 inline constexpr std::size_t kLaneCount = 3;
 
-/// The size limit of a request, reply or one-way message on the control and bulk lanes.
+/// The size limit of a request, reply or one-way message on the control and bulk lanes. Sending a larger
+/// request throws std::length_error, and a larger reply becomes an error reply.
 inline constexpr std::size_t kMaxMessageSize = std::size_t{256} << 20;
 
 struct PeerAddress {
@@ -82,12 +83,13 @@ struct CallResult {
 };
 
 class Connection;
+using CallId = std::uint32_t;
 
 /// Answers one request, at most once, from any thread. Copyable. Must not outlive its transport.
 /// Does nothing if the request was a one-way message or its connection has closed.
 class Responder {
  public:
-  Responder(std::weak_ptr<Connection> connection, std::uint64_t call_id)
+  Responder(std::weak_ptr<Connection> connection, CallId call_id)
       : connection_(std::move(connection)), call_id_(call_id) {}
 
   void send_reply(Bytes reply) const;
@@ -95,7 +97,7 @@ class Responder {
 
  private:
   std::weak_ptr<Connection> connection_;
-  std::uint64_t call_id_;
+  CallId call_id_;
 };
 
 /// A message that is the concatenation of its parts. The sender may retain it without a copy.
@@ -143,16 +145,16 @@ class Transport {
   /// the call before its `timeout`.
   void call_method(NodeId peer, Lane lane, MethodId method, Bytes request, std::chrono::milliseconds timeout,
                    CallCallback callback);
+  void call_with_shared_message(NodeId peer, Lane lane, MethodId method, const SharedMessage& request,
+                                std::chrono::milliseconds timeout, CallCallback callback);
   /// The same with a future, which throws UnavailableError and whose destructor does not block.
   std::future<Bytes> call_method(NodeId peer, Lane lane, MethodId method, Bytes request,
                                  std::chrono::milliseconds timeout);
 
   /// Delivers `message` at most once. Messages to one peer on one lane keep their order while the connection
-  /// lasts. Throws std::length_error if the message exceeds the lane's size limit.
+  /// lasts.
   void send_message(NodeId peer, Lane lane, MethodId method, Bytes message);
-  /// The same. `on_dequeued`, if set, runs when the message has been written to the socket or discarded.
-  void send_message(NodeId peer, Lane lane, MethodId method, SharedMessage message,
-                    std::function<void()> on_dequeued);
+  void send_shared_message(NodeId peer, Lane lane, MethodId method, const SharedMessage& message);
 
   /// Opens the connection in the background, unless it exists.
   void connect_peer(NodeId peer, Lane lane);

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <chrono>
+
+namespace dfamin {
+
+/// Makes `socket` non-blocking, disables Nagle's algorithm, and makes it fail once sent data or a keepalive
+/// probe stays unacknowledged for `timeout`. Throws std::system_error.
+void configure_connected_socket(asio::ip::tcp::socket& socket, std::chrono::milliseconds timeout);
+
+/// Makes `acceptor` report a connection only when its first byte has arrived or `timeout` has passed.
+void configure_acceptor(asio::ip::tcp::acceptor& acceptor, std::chrono::milliseconds timeout);
+
+}  // namespace dfamin
