@@ -156,6 +156,10 @@ void Connection::enqueue_locked(const FrameHeader& header, const SharedMessage& 
   });
 }
 
+asio::const_buffer Connection::get_unsent_ciphertext_locked() const {
+  return asio::buffer(ciphertext_.data(), ciphertext_.size()) + written_size_;
+}
+
 void Connection::write_batch_locked() {
   if (is_awaiting_writable_) return;
   thread_local std::array<std::byte, kTlsRecordSize> plaintext;
@@ -167,8 +171,7 @@ void Connection::write_batch_locked() {
   if (ciphertext_.empty()) return;
 
   asio::error_code error;
-  const std::size_t size =
-      socket_.write_some(asio::buffer(ciphertext_.data(), ciphertext_.size()) + written_size_, error);
+  const std::size_t size = socket_.write_some(get_unsent_ciphertext_locked(), error);
   check_socket_error(error);
   context_.bytes_sent += size;
   written_size_ += size;
@@ -216,10 +219,14 @@ void Connection::fail_call_locked(PendingCall& call, std::string_view reason) {
 }
 
 void Connection::close_locked(std::string_view reason) {
-  if (state_.exchange(State::kClosed) == State::kClosed) return;
+  const State previous_state = state_.exchange(State::kClosed);
+  if (previous_state == State::kClosed) return;
   spdlog::debug("connection closed: peer={} lane={} reason={}", peer_ ? std::to_string(*peer_) : "unknown",
                 static_cast<unsigned>(context_.lane), reason);
   asio::error_code ignored_error;
+  // A pending TLS alert tells the peer why the handshake failed.
+  if (previous_state == State::kHandshaking)
+    socket_.write_some(get_unsent_ciphertext_locked(), ignored_error);
   socket_.close(ignored_error);
   resolver_.cancel();
   handshake_timer_.cancel();

@@ -75,6 +75,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void connect_locked(const Endpoints::const_iterator& endpoint);
   void start_handshake_locked();
   void enqueue_locked(const FrameHeader& header, const SharedMessage& body);
+  asio::const_buffer get_unsent_ciphertext_locked() const;
   void write_batch_locked();
   void await_input_locked();
   void read_batch_locked(std::vector<Frame>& frames);

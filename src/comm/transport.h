@@ -42,6 +42,8 @@ struct PeerAddress {
   bool operator==(const PeerAddress&) const = default;
 };
 
+inline PeerAddress make_loopback_address(std::uint16_t port) { return {"127.0.0.1", port}; }
+
 /// PEM files. A peer is accepted only if the CA signed its certificate and the certificate's extended key
 /// usage lists both serverAuth and clientAuth, which distinguishes nodes from clients. Nodes trust each other
 /// to state their IDs; host names are not compared.
@@ -53,7 +55,7 @@ struct TransportCredentials {
 
 struct TransportOptions {
   NodeId node_id = 0;
-  PeerAddress listen_address{"127.0.0.1", 0};  ///< Port 0 selects a free port.
+  PeerAddress listen_address = make_loopback_address(0);  ///< Port 0 selects a free port.
   TransportCredentials credentials;
   unsigned bulk_thread_count = 2;
   /// A connection is closed if its handshake, or the acknowledgment of sent data, takes longer. The next
