@@ -1,6 +1,8 @@
 // Proves, from stored bytes, that an output is the minimal automaton of an input. Uses nothing of refine/.
+// docs/verification.md has the checks, their proof and the error bound.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 
@@ -17,8 +19,12 @@ struct VerificationTask {
   /// The last value that an interrupted run passed to `save_progress`, or empty. That run may have had
   /// another placement.
   ByteSpan saved_progress;
-  /// Called on rank 0 after each few seconds' worth of checks. Does not block.
+  /// Called on rank 0 after each few seconds' worth of checks. Does not block. May be empty.
   std::function<void(Bytes)> save_progress;
+  /// Progress is saved after the first batch that ends this long after the previous save.
+  std::chrono::milliseconds progress_interval{3000};
+  /// The memory for one batch of rows on one rank, or 0 to derive it from the size of the shard.
+  std::size_t batch_bytes = 0;
 };
 
 /// Collective. Returns the digest of the output on every rank. If any check fails, throws VerificationError

@@ -1,0 +1,19 @@
+dfamin_add_library(verify
+  SOURCES
+    ancestry.cpp
+    distinct_keys.cpp
+    equivalence.cpp
+    failure_propagation.cpp
+    jumps.cpp
+    minimality.cpp
+    numbering.cpp
+    progress.cpp
+    reachability.cpp
+    request_plan.cpp
+    row_sweep.cpp
+    shared_rows.cpp
+    signatures.cpp
+    splits.cpp
+    verify.cpp
+  LIBRARIES dfamin_shard absl::flat_hash_map fmt::fmt PkgConfig::highway PkgConfig::xxhash
+)

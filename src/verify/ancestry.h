@@ -1,0 +1,53 @@
+#pragma once
+
+#include "verify/context.h"
+
+namespace dfamin::verify {
+
+/// The largest part of a split keeps its block, so a block has at most half the states of its parent.
+inline constexpr std::uint32_t kMaxLineageDepth = std::numeric_limits<StateId>::digits + 1;
+
+/// A birth round plus 2, or 0 for the root. So "round r - 1" is above the root for every round r.
+using Birth = std::uint32_t;
+inline constexpr Birth kRootBirth = 0;
+inline constexpr std::uint32_t kMaxRound = std::numeric_limits<Birth>::max() - 2;
+constexpr Birth get_birth(std::uint32_t round) { return round + 2; }
+
+/// An output state in a copy of a part of the lineage tree.
+struct AncestorNode {
+  StateId block;  ///< The output state plus 1, or 0 for the root.
+  Birth birth;
+  std::uint32_t parent_index;  ///< Undefined for the root.
+};
+
+/// Some output states with all their ancestors.
+struct AncestorForest {
+  std::span<const AncestorNode> nodes;
+  std::span<const std::uint32_t> node_indexes;  ///< One per requested state.
+};
+
+/// Collective. Returns the lineage of the local output states. Checks the range of its values, and that all
+/// ranks together have exactly one root.
+Buffer<Lineage> read_lineage(const Context& context);
+
+/// The ancestors of the local output states.
+class Ancestry {
+ public:
+  /// Collective: three exchanges per level of the tree. Checks that every parent is older than its child,
+  /// and that no state has more than kMaxLineageDepth proper ancestors.
+  Ancestry(const Context& context, std::span<const Lineage> lineage);
+
+  /// Collective: two exchanges. The result is valid until the next call, while `output_states` is.
+  AncestorForest fetch_ancestors(std::span<const StateId> output_states);
+
+ private:
+  void fetch_parents(std::span<const Lineage> lineage);
+  void check_births(std::size_t local_count) const;
+
+  const Context& context_;
+  Buffer<AncestorNode> nodes_;  ///< The local output states by local index, and then copies of ancestors.
+  Buffer<AncestorNode> fetched_nodes_;
+  Buffer<std::uint32_t> fetched_indexes_;
+};
+
+}  // namespace dfamin::verify

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "verify/numbering.h"
+#include "verify/progress.h"
+
+namespace dfamin::verify {
+
+/// What all checks of one rank share.
+struct Context {
+  const Shard& shard;
+  const VerificationTask& task;
+  const Numbering& numbering;
+  std::vector<PieceLocation> output_pieces;  ///< The rows of this rank's output states.
+  Progress& progress;
+};
+
+}  // namespace dfamin::verify

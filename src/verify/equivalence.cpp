@@ -1,0 +1,133 @@
+#include "verify/equivalence.h"
+
+#include "automaton/digest.h"
+#include "shard/shard_io.h"
+#include "verify/reachability.h"
+#include "verify/shared_rows.h"
+
+namespace dfamin::verify {
+namespace {
+
+class EquivalenceCheck {
+ public:
+  EquivalenceCheck(const Context& context, std::span<const StateId> state_map)
+      : context_(context),
+        shard_(context.shard),
+        ranges_(context.numbering.get_ranges()),
+        state_map_(state_map),
+        resume_state_(context.progress.get_resume_state(kEquivalenceSweep)),
+        reachability_(context, state_map),
+        shared_rows_(context, state_map),
+        output_pieces_(select_output_pieces()),
+        output_reader_(shard_.store, output_pieces_) {}
+
+  void check_all_rows() {
+    const std::vector<PieceLocation> input_pieces = locate_owned_pieces(shard_, context_.task.input.rows);
+    const RowSweep sweep{shard_.shape, input_pieces, resume_state_,
+                         [&](const RowPiece& piece) { return estimate_member_bytes(piece); }};
+    sweep_rows(context_, sweep, [&](const RowBatch& batch) { check_batch(batch); });
+  }
+
+ private:
+  LocalIndex get_first_index(const RowPiece& piece) const {
+    return shard_.placement.locate_state(piece.first_state).index;
+  }
+
+  /// The output rows of a chunk that an earlier run has checked are needed only for later members.
+  bool needs_output_rows(std::size_t chunk_index) const {
+    const Chunk& chunk = shard_.chunks[chunk_index];
+    return chunk.first_state + chunk.state_count > resume_state_
+               ? ranges_[chunk_index].state_count > 0
+               : shared_rows_.has_shared_row(ranges_[chunk_index]);
+  }
+
+  std::vector<PieceLocation> select_output_pieces() const {
+    std::vector<PieceLocation> selected;
+    auto piece = context_.output_pieces.begin();
+    for (std::size_t chunk_index = 0; chunk_index < ranges_.size(); ++chunk_index) {
+      if (needs_output_rows(chunk_index)) selected.push_back(*piece);
+      if (ranges_[chunk_index].state_count > 0) ++piece;
+    }
+    return selected;
+  }
+
+  std::size_t estimate_member_bytes(const RowPiece& piece) const {
+    const LocalIndex first_index = get_first_index(piece);
+    const StateId first_own_state = ranges_[first_index >> shard_.chunk_bits].first_state;
+    const std::size_t member_count =
+        std::ranges::count_if(state_map_.subspan(first_index, piece.rows.get_row_count()),
+                              [&](StateId output_state) { return output_state < first_own_state; });
+    return member_count * shard_.shape.symbol_count * sizeof(StateId);
+  }
+
+  /// Reads the output rows of the local chunks that start below `end_state`. The last stay in `output_rows_`.
+  void read_output_rows(StateId end_state) {
+    for (; next_chunk_ < ranges_.size() && shard_.chunks[next_chunk_].first_state < end_state;
+         ++next_chunk_) {
+      if (!needs_output_rows(next_chunk_)) continue;
+      output_reader_.read_rows(context_.numbering.get_shape(), packed_output_);
+      unpack_rows(packed_output_, output_rows_);
+      shared_rows_.keep_rows(ranges_[next_chunk_], output_rows_);
+      if (shard_.chunks[next_chunk_].first_state >= resume_state_) {
+        context_.progress.totals.output_digest += digest_rows(ranges_[next_chunk_].first_state, output_rows_);
+      }
+    }
+  }
+
+  void check_piece(const RowPiece& piece, std::span<const StateId> mapped_targets) {
+    read_output_rows(piece.first_state + 1);
+    unpack_rows(piece.rows, input_rows_);
+    context_.progress.totals.input_checksum += checksum_rows(piece.first_state, input_rows_);
+
+    unpack_rows(piece.rows, mapped_targets, input_rows_);
+    const LocalIndex first_index = get_first_index(piece);
+    const StateId first_own_state = ranges_[first_index >> shard_.chunk_bits].first_state;
+    for (std::size_t row = 0; row < input_rows_.get_row_count(); ++row) {
+      const StateId output_state = state_map_[first_index + row];
+      if (output_state < first_own_state) {
+        shared_rows_.add_member(output_state, {input_rows_, row});
+      } else if (output_state != kNoState) {
+        check_member_row(output_state, {input_rows_, row}, {output_rows_, output_state - first_own_state});
+      }
+    }
+  }
+
+  void check_batch(const RowBatch& batch) {
+    const std::span<const StateId> mapped_targets = reachability_.visit_targets(batch);
+    for (const RowPiece& piece : batch.pieces) check_piece(piece, piece.select_patches(mapped_targets));
+    read_output_rows(batch.end_state);
+    shared_rows_.exchange_members();
+
+    const bool is_last = batch.end_state == kNoState;
+    if (is_last) {
+      reachability_.check_all_proved();
+      context_.progress.unproved_states.clear();
+    }
+    if (!context_.progress.is_save_due()) return;
+    if (!is_last) reachability_.save_unproved_states();
+    context_.progress.save_position(kEquivalenceSweep, batch.end_state);
+  }
+
+  const Context& context_;
+  const Shard& shard_;
+  const std::vector<Chunk>& ranges_;
+  std::span<const StateId> state_map_;
+  StateId resume_state_;
+  ReachabilityCheck reachability_;
+  SharedRows shared_rows_;
+  std::vector<PieceLocation> output_pieces_;
+  PieceReader output_reader_;
+  std::size_t next_chunk_ = 0;  ///< The first local chunk whose output rows have not been read.
+  PackedRows packed_output_;
+  DenseRows output_rows_;
+  DenseRows input_rows_;
+};
+
+}  // namespace
+
+void check_equivalence(const Context& context, std::span<const StateId> state_map) {
+  if (context.progress.get_resume_state(kEquivalenceSweep) == kNoState) return;
+  EquivalenceCheck(context, state_map).check_all_rows();
+}
+
+}  // namespace dfamin::verify

@@ -1,0 +1,26 @@
+// Lets a check throw on one rank, at any point between two collective operations.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <functional>
+
+#include "shard/shard.h"
+
+namespace dfamin::verify {
+
+template <typename... Arguments>
+[[noreturn, gnu::cold, gnu::noinline]] void fail_check(fmt::format_string<Arguments...> format,
+                                                       Arguments... arguments) {
+  throw VerificationError(fmt::format(format, std::move(arguments)...));
+}
+
+/// Collective. Calls `run_checks` with a shard whose communicator reserves the last counter of each Summary.
+/// If it throws VerificationError or CorruptDataError on any rank, every rank throws VerificationError with
+/// the message of the lowest such rank.
+void run_with_failure_propagation(const Shard& shard, const std::function<void(const Shard&)>& run_checks);
+
+/// Collective: one exchange. Returns the `summary` of every rank.
+std::vector<Summary> exchange_summaries(Communicator& communicator, const Summary& summary);
+
+}  // namespace dfamin::verify

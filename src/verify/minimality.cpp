@@ -1,0 +1,103 @@
+#include "verify/minimality.h"
+
+#include "verify/distinct_keys.h"
+#include "verify/failure_propagation.h"
+#include "verify/jumps.h"
+#include "verify/keyed_hash.h"
+#include "verify/row_sweep.h"
+#include "verify/signatures.h"
+
+namespace dfamin::verify {
+namespace {
+
+/// Storing a key sends about as many bytes as fetching the ancestors of two or three patch targets. Keys are
+/// saved only where that adds little to the work that it protects.
+constexpr std::size_t kMinPatchesPerSavedKey = 16;
+
+class SignatureCheck {
+ public:
+  SignatureCheck(const Context& context, std::span<const Lineage> lineage)
+      : context_(context),
+        progress_(context.progress),
+        sweep_(kFirstJumpSweep + context.task.quotient.jumps.size()),
+        ancestry_(context, lineage),
+        splits_(find_split_parts(context, lineage)),
+        jump_terms_(check_jumps(context, splits_)),
+        hasher_(progress_.get_seed(), context.shard.shape.symbol_count),
+        keys_(context, splits_.parts.size()) {}
+
+  void check_all_splits() {
+    sweep_rows(context_,
+               {context_.numbering.get_shape(), context_.output_pieces, progress_.get_resume_state(sweep_)},
+               [&](const RowBatch& batch) { add_batch(batch); });
+    if (progress_.reduce_totals().signature_balance != 0) {
+      fail_check(
+          "minimality is not proved: an output state differs from its parent before its birth_round, or in "
+          "the parameters of a jump");
+    }
+    if (keys_.has_duplicate())
+      fail_check("minimality is not proved: two parts of a split have equal signatures");
+  }
+
+ private:
+  void add_part(const SplitPart& part, const SignatureHashes& hashes, const JumpTerms& jump) {
+    const std::uint64_t split_key = hash_words(progress_.get_seed(), join_words(part.parent, part.round));
+    const Uint128 common = hash_words(split_key, jump.common, static_cast<std::uint64_t>(hashes.common),
+                                      static_cast<std::uint64_t>(hashes.common >> 64));
+    // Each child adds its hash, and the parent subtracts its own once per child.
+    progress_.totals.signature_balance +=
+        common * (static_cast<std::int64_t>(part.child_count == 0) - part.child_count);
+
+    const auto lower = static_cast<std::uint64_t>(hashes.distinguishing);
+    const auto upper = static_cast<std::uint64_t>(hashes.distinguishing >> 64);
+    keys_.add_key({hash_words(split_key, jump.distinguishing, lower, upper),
+                   hash_words(~split_key, upper, lower, jump.distinguishing)});
+  }
+
+  void add_piece(const RowPiece& piece, const AncestorForest& targets) {
+    const LocalIndex first_index = context_.numbering.locate_state(piece.first_state).index;
+    const auto offsets = std::span(splits_.offsets).subspan(first_index, piece.rows.get_row_count() + 1);
+    std::size_t part = offsets.front();
+    for (const SignatureHashes& hashes : hasher_.hash_parts(piece.rows, targets, offsets, splits_.parts)) {
+      add_part(splits_.parts[part], hashes, jump_terms_.empty() ? JumpTerms{} : jump_terms_[part]);
+      ++part;
+    }
+  }
+
+  void add_batch(const RowBatch& batch) {
+    const AncestorForest targets = ancestry_.fetch_ancestors(batch.patch_targets);
+    for (const RowPiece& piece : batch.pieces)
+      add_piece(piece, {targets.nodes, piece.select_patches(targets.node_indexes)});
+    unsaved_patch_count_ += batch.patch_targets.size();
+    if (!progress_.is_save_due() || !is_save_economical()) return;
+    keys_.save_keys();
+    progress_.save_position(sweep_, batch.end_state);
+    unsaved_patch_count_ = 0;
+  }
+
+  /// Collective. Returns the same value on all ranks.
+  bool is_save_economical() const {
+    const auto surplus =
+        static_cast<std::int64_t>(unsaved_patch_count_ - kMinPatchesPerSavedKey * keys_.get_unsaved_count());
+    return all_reduce_value(context_.shard.communicator, surplus) >= 0;
+  }
+
+  const Context& context_;
+  Progress& progress_;
+  std::uint32_t sweep_;
+  Ancestry ancestry_;
+  SplitParts splits_;
+  Buffer<JumpTerms> jump_terms_;
+  SignatureHasher hasher_;
+  DistinctKeys keys_;
+  std::size_t unsaved_patch_count_ = 0;
+};
+
+}  // namespace
+
+void check_minimality(const Context& context) {
+  SignatureCheck check(context, read_lineage(context));
+  check.check_all_splits();
+}
+
+}  // namespace dfamin::verify

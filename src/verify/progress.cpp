@@ -1,0 +1,73 @@
+#include "verify/progress.h"
+
+#include <xxhash.h>
+
+#include <random>
+
+#include "verify/failure_propagation.h"
+
+namespace dfamin::verify {
+namespace {
+
+constexpr std::uint32_t kProgressVersion = 1;
+
+std::uint64_t fingerprint_task(const VerificationTask& task) {
+  const Quotient& quotient = task.quotient;
+  ByteWriter writer;
+  writer.write_value(kProgressVersion);
+  for (const Dataset* dataset : {&task.input.rows, &quotient.output.rows, &quotient.state_map,
+                                 &quotient.lineage, &quotient.search_depths}) {
+    writer.write_array(*dataset);
+  }
+  for (const JumpCertificate& jump : quotient.jumps) {
+    writer.write_value(std::array{jump.round, static_cast<std::uint32_t>(jump.rule), jump.cutoff});
+    writer.write_array(jump.records);
+  }
+  const Bytes bytes = writer.take_bytes();
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+}  // namespace
+
+Progress::Progress(const Shard& shard, const VerificationTask& task) : shard_(shard), task_(task) {
+  if (shard.rank == 0) restore_or_initialize();
+  header_ = broadcast_records<Header>(shard.communicator, {header_})[0];
+}
+
+void Progress::restore_or_initialize() {
+  std::random_device entropy;
+  header_ = {fingerprint_task(task_), std::uniform_int_distribution<std::uint64_t>()(entropy)};
+  if (task_.saved_progress.empty()) return;
+  ByteReader reader(task_.saved_progress);
+  const auto saved_header = reader.read_value<Header>();
+  if (saved_header.task_fingerprint != header_.task_fingerprint) return;
+  header_ = saved_header;
+  totals = reader.read_value<Totals>();
+  unproved_states = reader.read_array<Dataset>();
+  key_segments = reader.read_array<std::vector<SegmentRef>>();
+}
+
+StateId Progress::get_resume_state(std::uint32_t sweep) const {
+  if (sweep == header_.sweep) return header_.end_state;
+  return sweep < header_.sweep ? kNoState : 0;
+}
+
+bool Progress::is_save_due() const {
+  const bool is_due =
+      task_.save_progress && std::chrono::steady_clock::now() - last_save_time_ >= task_.progress_interval;
+  return exchange_summaries(shard_.communicator, {is_due ? 1U : 0U})[0][0] != 0;
+}
+
+void Progress::save_position(std::uint32_t sweep, StateId end_state) {
+  header_.sweep = sweep;
+  header_.end_state = end_state;
+  ByteWriter writer;
+  writer.write_value(header_);
+  writer.write_value(reduce_totals());
+  writer.write_array(unproved_states);
+  writer.write_array(key_segments);
+  if (shard_.rank == 0) task_.save_progress(writer.take_bytes());
+  last_save_time_ = std::chrono::steady_clock::now();
+}
+
+}  // namespace dfamin::verify

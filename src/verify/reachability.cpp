@@ -1,0 +1,143 @@
+#include "verify/reachability.h"
+
+#include "shard/shard_io.h"
+#include "verify/failure_propagation.h"
+#include "verify/request_plan.h"
+
+namespace dfamin::verify {
+namespace {
+
+constexpr std::uint32_t kInfiniteDepth = std::numeric_limits<std::uint32_t>::max();
+
+bool has_segments(const Shard& shard, const Dataset& dataset) {
+  return exchange_summaries(shard.communicator, {dataset.empty() ? 0U : 1U})[0][0] != 0;
+}
+
+}  // namespace
+
+ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const StateId> state_map)
+    : context_(context),
+      shard_(context.shard),
+      state_map_(state_map),
+      has_depths_(has_segments(shard_, context.task.quotient.search_depths)) {
+  if (has_depths_) depths_ = read_column<Depth>(shard_, context.task.quotient.search_depths);
+  initialize_targets();
+  if (context.progress.get_resume_state(kEquivalenceSweep) == 0) return;
+  const auto is_unproved = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
+  for (LocalIndex index = 0; index < targets_.size(); ++index) {
+    if (is_unproved[index] == 0) targets_[index].unproved_depth = 0;
+  }
+}
+
+void ReachabilityCheck::initialize_targets() {
+  targets_.resize(state_map_.size());
+  for (LocalIndex index = 0; index < targets_.size(); ++index) {
+    Depth depth = 0;
+    if (state_map_[index] != kNoState) {
+      const bool is_start = shard_.get_state(index) == shard_.shape.start_state;
+      depth = has_depths_ ? depths_[index] : static_cast<Depth>(!is_start);
+      if ((depth == 0) != is_start) {
+        fail_check("state {} has search depth {}, expected 0 for the start state and no other",
+                   shard_.get_state(index), depth);
+      }
+    }
+    targets_[index] = {state_map_[index], depth};
+  }
+}
+
+/// Sets each patch's element of `source_depths` to the lowest depth of the mapped rows that contain it.
+void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Depth> source_depths) {
+  const PackedRows& rows = piece.rows;
+  const StateId row_count = rows.get_row_count();
+  const LocalIndex first_index = shard_.placement.locate_state(piece.first_state).index;
+  const std::span<const StateId> state_map = state_map_.subspan(first_index, row_count);
+  const StateId start_row = shard_.shape.start_state - piece.first_state;
+  const auto get_order = [&](StateId row) -> Depth {
+    if (state_map[row] == kNoState) return kInfiniteDepth;
+    if (has_depths_) return depths_[first_index + row];
+    return row == start_row ? 0 : piece.first_state + row + 1;
+  };
+
+  // A row can lower the depth of an inherited patch only if it precedes its reference in the order.
+  bool is_unpacked = false;
+  for (StateId row = 0; row < row_count; ++row) {
+    const Depth order = get_order(row);
+    std::fill(source_depths.begin() + rows.patch_offsets[row],
+              source_depths.begin() + rows.patch_offsets[row + 1], order);
+    if (order >= get_order(rows.references[row])) continue;
+    if (!std::exchange(is_unpacked, true)) {
+      while (patch_indexes_.size() < source_depths.size()) patch_indexes_.push_back(patch_indexes_.size());
+      unpack_rows(rows, patch_indexes_, patch_rows_);
+    }
+    for (const std::uint32_t patch : patch_rows_.get_row(row)) {
+      if (order < source_depths[patch]) source_depths[patch] = order;
+    }
+  }
+  if (has_depths_) return;
+  std::ranges::transform(source_depths, rows.patch_targets, source_depths.begin(), std::greater{});
+}
+
+StateId ReachabilityCheck::visit_target(Request request) {
+  Target& target = targets_[request.index];
+  target.unproved_depth *= static_cast<Depth>(request.source_depth >= target.unproved_depth);
+  return target.output_state;
+}
+
+void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
+  RequestPlan plan = plan_input_requests(shard_, states);
+  Buffer<Depth> lowest_depths(plan.request_count, kInfiniteDepth);
+  for (std::size_t patch = 0; patch < states.size(); ++patch) {
+    Depth& depth = lowest_depths[plan.reply_indexes[patch]];
+    depth = std::min(depth, source_depths_[patch]);
+  }
+  Outbox<Request> outbox(shard_.rank_count);
+  const Depth* depth = lowest_depths.data();
+  for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
+    outbox[rank].resize(plan.requests[rank].size());
+    std::ranges::transform(std::exchange(plan.requests[rank], {}), outbox[rank].begin(),
+                           [&](LocalIndex index) {
+                             return Request{index, *depth++};
+                           });
+  }
+  const auto answer = [&](std::span<const Request> requests, Buffer<StateId>& replies) {
+    replies.resize(requests.size());
+    std::ranges::transform(requests, replies.begin(), [&](Request request) { return visit_target(request); });
+  };
+  gather_values<StateId>(exchange_requests<StateId>(shard_, outbox, answer), plan.reply_indexes,
+                         std::identity{}, output_states_);
+}
+
+std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch) {
+  const std::span<const StateId> states = batch.patch_targets;
+  source_depths_.resize(states.size());
+  for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths_));
+  if (shard_.rank_count > 1) {
+    visit_remote_targets(states);
+    return output_states_;
+  }
+  output_states_.resize(states.size());
+  for (std::size_t patch = 0; patch < states.size(); ++patch) {
+    if (patch + kPrefetchDistance < states.size())
+      __builtin_prefetch(&targets_[states[patch + kPrefetchDistance]]);
+    output_states_[patch] = visit_target({states[patch], source_depths_[patch]});
+  }
+  return output_states_;
+}
+
+void ReachabilityCheck::save_unproved_states() const {
+  Buffer<std::uint32_t> is_unproved(targets_.size());
+  std::ranges::transform(targets_, is_unproved.begin(),
+                         [](Target target) { return target.unproved_depth != 0; });
+  context_.progress.unproved_states = write_column<std::uint32_t>(shard_, is_unproved, Retention::kScratch);
+}
+
+void ReachabilityCheck::check_all_proved() const {
+  for (LocalIndex index = 0; index < targets_.size(); ++index) {
+    if (targets_[index].unproved_depth != 0) {
+      fail_check("state {} is mapped but not proved reachable: no mapped predecessor has a lower depth",
+                 shard_.get_state(index));
+    }
+  }
+}
+
+}  // namespace dfamin::verify

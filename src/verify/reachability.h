@@ -1,0 +1,57 @@
+#pragma once
+
+#include "verify/row_sweep.h"
+
+namespace dfamin::verify {
+
+/// Checks that every mapped input state but the start has a mapped predecessor of lower depth. The evidence
+/// travels with the requests that look up the state map, so this class answers those too.
+class ReachabilityCheck {
+ public:
+  /// Collective. Restores the saved progress.
+  ReachabilityCheck(const Context& context, std::span<const StateId> state_map);
+
+  /// Collective. Records the edges of `batch`, and returns the output state of each of its patch targets.
+  /// The result is valid until the next call.
+  std::span<const StateId> visit_targets(const RowBatch& batch);
+
+  /// Collective. Stores which states still lack a predecessor, in Progress::unproved_states.
+  void save_unproved_states() const;
+
+  /// Requires that all ranks have visited all batches.
+  void check_all_proved() const;
+
+ private:
+  /// Without stored depths, every target has depth 1, and a source has depth 0 if it precedes its target
+  /// and depth 1 if not. A request then carries one bit.
+  using Depth = std::uint32_t;
+
+  struct Target {
+    StateId output_state;
+    Depth unproved_depth;  ///< The depth of the state, or 0 once it needs no further predecessor.
+  };
+
+  struct Request {
+    LocalIndex index;
+    Depth source_depth;
+  };
+
+  void initialize_targets();
+  StateId visit_target(Request request);
+  void visit_remote_targets(std::span<const StateId> states);
+  void find_source_depths(const RowPiece& piece, std::span<Depth> source_depths);
+
+  const Context& context_;
+  const Shard& shard_;
+  std::span<const StateId> state_map_;
+  bool has_depths_;
+  Buffer<Depth> depths_;    ///< By local index, if `has_depths_`.
+  Buffer<Target> targets_;  ///< By local index.
+  // Scratch memory of one batch.
+  Buffer<Depth> source_depths_;
+  Buffer<StateId> output_states_;
+  Buffer<std::uint32_t> patch_indexes_;
+  DenseRows patch_rows_;
+};
+
+}  // namespace dfamin::verify

@@ -1,0 +1,69 @@
+// Reading and validation of stored pieces, in bounded memory.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "automaton/packed_rows.h"
+#include "verify/context.h"
+
+namespace dfamin::verify {
+
+/// Decodes pieces in order, and reads several MiB ahead. Each read requires that a piece remains.
+class PieceReader {
+ public:
+  PieceReader(SegmentStore& store, std::span<const PieceLocation> pieces) : store_(store), pieces_(pieces) {}
+
+  /// Returns the first state of the next piece, or kNoState if none remains.
+  StateId get_next_state() const { return pieces_.empty() ? kNoState : pieces_.front().first_state; }
+
+  /// Checks the row count, and that all targets are below `shape.state_count`.
+  void read_rows(const Shape& shape, PackedRows& rows);
+
+  /// Checks the record count.
+  template <Serializable Record>
+  Buffer<Record> read_records() {
+    return read_record_bytes(sizeof(Record)).template reinterpret_as<Record>();
+  }
+
+ private:
+  SharedBytes read_piece();
+  Bytes read_record_bytes(std::size_t record_size);
+
+  SegmentStore& store_;
+  std::span<const PieceLocation> pieces_;  ///< Those that remain.
+  std::deque<SharedBytes> buffered_;       ///< The bytes of a prefix of `pieces_`.
+};
+
+struct RowPiece {
+  StateId first_state = 0;
+  PackedRows rows;
+  std::size_t first_patch = 0;  ///< The index of its first patch in the batch.
+
+  /// Returns this piece's part of an array that has one element per patch of the batch.
+  template <typename Values>
+  auto select_patches(Values& values) const {
+    return std::span(values).subspan(first_patch, rows.patch_targets.size());
+  }
+};
+
+/// One rank's pieces in a range of states that is the same on all ranks.
+struct RowBatch {
+  std::span<const RowPiece> pieces;
+  std::span<const StateId> patch_targets;  ///< Of all `pieces`.
+  StateId end_state = 0;                   ///< The end of the range; kNoState in the last batch.
+};
+
+struct RowSweep {
+  Shape shape;
+  std::span<const PieceLocation> pieces;  ///< This rank's, ascending.
+  StateId resume_state = 0;               ///< Pieces below it are skipped. Equal on all ranks.
+  /// The memory that a piece needs during its batch, apart from that of its patches. May be empty.
+  std::function<std::size_t(const RowPiece&)> get_extra_bytes;
+};
+
+/// Collective: one exchange per batch. Calls `check_batch` equally often on all ranks, in ascending order.
+void sweep_rows(const Context& context, const RowSweep& sweep,
+                const std::function<void(const RowBatch&)>& check_batch);
+
+}  // namespace dfamin::verify

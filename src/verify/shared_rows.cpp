@@ -1,0 +1,145 @@
+#include "verify/shared_rows.h"
+
+#include "automaton/row_codec.h"
+#include "base/record_codec.h"
+#include "verify/failure_propagation.h"
+#include "verify/request_plan.h"
+
+namespace dfamin::verify {
+namespace {
+
+constexpr std::size_t kMaxPackedRowCount = std::size_t{1} << kMaxChunkBits;
+
+/// Returns the output state of each local state whose representative is in another chunk.
+Buffer<StateId> list_shared_states(const Context& context, std::span<const StateId> state_map) {
+  Buffer<StateId> output_states;
+  for (std::size_t index = 0; index < context.shard.chunks.size(); ++index) {
+    const Chunk& chunk = context.shard.chunks[index];
+    const StateId first_own_state = context.numbering.get_ranges()[index].first_state;
+    for (const StateId output_state : state_map.subspan(chunk.first_index, chunk.state_count)) {
+      if (output_state < first_own_state) output_states.push_back(output_state);
+    }
+  }
+  return output_states;
+}
+
+}  // namespace
+
+void check_member_row(StateId output_state, RowView member, RowView expected) {
+  if (member.label != expected.label) {
+    fail_check("a member of output state {} has label {}, expected {}", output_state, member.label,
+               expected.label);
+  }
+  if (std::memcmp(member.targets.data(), expected.targets.data(), member.targets.size_bytes()) == 0) return;
+  const auto difference = std::ranges::mismatch(member.targets, expected.targets);
+  fail_check("a member of output state {} has a target on symbol {} that maps to {}, expected {}",
+             output_state, difference.in1 - member.targets.begin(), *difference.in1, *difference.in2);
+}
+
+SharedRows::SharedRows(const Context& context, std::span<const StateId> state_map)
+    : shard_(context.shard),
+      numbering_(context.numbering),
+      kept_indexes_(numbering_.get_representatives().size(), kNoState),
+      kept_rows_{shard_.shape.symbol_count},
+      pending_rows_{shard_.shape.symbol_count},
+      message_rows_{shard_.shape.symbol_count} {
+  RequestPlan plan = plan_output_requests(shard_, numbering_, list_shared_states(context, state_map));
+  for (const Buffer<LocalIndex>& message : exchange_records(shard_.communicator, plan.requests).messages) {
+    for (const LocalIndex index : message) kept_indexes_[index] = 0;
+  }
+  std::size_t row_count = 0;
+  for (StateId& index : kept_indexes_) {
+    if (index != kNoState) index = row_count++;
+  }
+  kept_rows_.labels.resize(row_count);
+  kept_rows_.targets.resize(row_count * kept_rows_.symbol_count);
+}
+
+bool SharedRows::has_shared_row(const Chunk& range) const {
+  return std::ranges::any_of(std::span(kept_indexes_).subspan(range.first_index, range.state_count),
+                             [](StateId index) { return index != kNoState; });
+}
+
+void SharedRows::keep_rows(const Chunk& range, const DenseRows& rows) {
+  for (StateId row = 0; row < range.state_count; ++row) {
+    const StateId index = kept_indexes_[range.first_index + row];
+    if (index == kNoState) continue;
+    kept_rows_.labels[index] = rows.labels[row];
+    std::copy_n(rows.get_row(row).data(), rows.symbol_count, kept_rows_.get_row(index).data());
+  }
+}
+
+void SharedRows::check_local_member(StateId output_state, RowView member) const {
+  check_member_row(output_state, member,
+                   {kept_rows_, kept_indexes_[numbering_.locate_state(output_state).index]});
+}
+
+void SharedRows::add_member(StateId output_state, RowView member) {
+  if (numbering_.locate_state(output_state).rank == shard_.rank) {
+    check_local_member(output_state, member);
+    return;
+  }
+  const auto [entry, is_new] = pending_indexes_.try_emplace(output_state, pending_rows_.get_row_count());
+  if (is_new) {
+    pending_rows_.labels.push_back(member.label);
+    pending_rows_.targets.append(member.targets);
+  } else {
+    check_member_row(output_state, member, {pending_rows_, entry->second});
+  }
+}
+
+void SharedRows::write_members(std::span<const PendingMember> members, ByteWriter& writer) {
+  Buffer<StateId> output_states;
+  message_rows_.labels.clear();
+  message_rows_.targets.clear();
+  for (const PendingMember& member : members) {
+    output_states.push_back(member.output_state);
+    message_rows_.labels.push_back(pending_rows_.labels[member.row]);
+    message_rows_.targets.append(pending_rows_.get_row(member.row));
+  }
+  writer.write_array(encode_records(std::as_bytes(std::span(output_states)), 1));
+  if (shard_.store.is_remote()) {
+    pack_rows(message_rows_, packed_rows_);
+    writer.write_array(encode_rows(packed_rows_, /*compress=*/true));
+  } else {
+    writer.write_array(message_rows_.labels);
+    writer.write_array(message_rows_.targets);
+  }
+}
+
+void SharedRows::check_received_members(ByteReader& reader) {
+  const auto output_states = decode_records(reader.read_array<Bytes>()).reinterpret_as<StateId>();
+  if (shard_.store.is_remote()) {
+    decode_rows(reader.read_array<Bytes>(), message_rows_.symbol_count, packed_rows_);
+    unpack_rows(packed_rows_, message_rows_);
+  } else {
+    message_rows_.labels = reader.read_array<Buffer<Label>>();
+    message_rows_.targets = reader.read_array<Buffer<StateId>>();
+  }
+  for (std::size_t row = 0; row < output_states.size(); ++row)
+    check_local_member(output_states[row], {message_rows_, row});
+}
+
+void SharedRows::exchange_members() {
+  Outbox<PendingMember> members_by_rank(shard_.rank_count);
+  for (const auto& [output_state, row] : pending_indexes_) {
+    members_by_rank[numbering_.locate_state(output_state).rank].push_back({output_state, row});
+  }
+  std::vector<Bytes> messages;
+  for (const std::span<PendingMember> members : members_by_rank) {
+    if (shard_.store.is_remote()) std::ranges::sort(members, {}, &PendingMember::output_state);
+    ByteWriter writer;
+    for (std::size_t first = 0; first < members.size(); first += kMaxPackedRowCount) {
+      write_members(members.subspan(first, std::min(kMaxPackedRowCount, members.size() - first)), writer);
+    }
+    messages.push_back(writer.take_bytes());
+  }
+  pending_indexes_.erase(pending_indexes_.begin(), pending_indexes_.end());  // Keeps the capacity.
+  pending_rows_.labels.clear();
+  pending_rows_.targets.clear();
+  for (const Bytes& message : shard_.communicator.exchange_bytes(std::move(messages), 0, {}).messages) {
+    for (ByteReader reader(message); !reader.get_remaining().empty();) check_received_members(reader);
+  }
+}
+
+}  // namespace dfamin::verify

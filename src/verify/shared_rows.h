@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "automaton/packed_rows.h"
+#include "verify/context.h"
+
+namespace dfamin::verify {
+
+struct RowView {
+  RowView(const DenseRows& rows, std::size_t row) : label(rows.labels[row]), targets(rows.get_row(row)) {}
+
+  Label label;
+  std::span<const StateId> targets;
+};
+
+/// Fails unless `member`, the row of a member of `output_state` with its targets mapped, equals `expected`.
+void check_member_row(StateId output_state, RowView member, RowView expected);
+
+/// Checks the members that are not in the chunk of their representative. The owner of an output state with
+/// such members keeps its row. Every other rank compares its members in a batch with each other, and sends
+/// one of them to the owner.
+class SharedRows {
+ public:
+  /// Collective.
+  SharedRows(const Context& context, std::span<const StateId> state_map);
+
+  /// Whether any of the local output states of `range` has a member in another chunk.
+  bool has_shared_row(const Chunk& range) const;
+
+  /// Keeps the shared ones among `rows`, the output rows of `range`.
+  void keep_rows(const Chunk& range, const DenseRows& rows);
+
+  /// Requires that keep_rows was called for all earlier local chunks.
+  void add_member(StateId output_state, RowView member);
+
+  /// Collective. Completes the checks of all added members. Requires that their output rows are kept.
+  void exchange_members();
+
+ private:
+  struct PendingMember {
+    StateId output_state;
+    std::uint32_t row;
+  };
+
+  void check_local_member(StateId output_state, RowView member) const;
+  void write_members(std::span<const PendingMember> members, ByteWriter& writer);
+  void check_received_members(ByteReader& reader);
+
+  const Shard& shard_;
+  const Numbering& numbering_;
+  Buffer<StateId> kept_indexes_;  ///< For each local output state, its row in `kept_rows_`, or kNoState.
+  DenseRows kept_rows_;
+  absl::flat_hash_map<StateId, std::uint32_t> pending_indexes_;  ///< From output state to pending row.
+  DenseRows pending_rows_;
+  // Scratch memory of one message.
+  DenseRows message_rows_;
+  PackedRows packed_rows_;
+};
+
+}  // namespace dfamin::verify

@@ -1,0 +1,40 @@
+#include "verify/verify.h"
+
+#include "automaton/digest.h"
+#include "shard/shard_io.h"
+#include "verify/equivalence.h"
+#include "verify/failure_propagation.h"
+#include "verify/minimality.h"
+
+namespace dfamin {
+namespace {
+
+std::uint64_t run_checks(const Shard& shard, const VerificationTask& task) {
+  const StoredAutomaton& output = task.quotient.output;
+  verify::Progress progress(shard, task);
+  Buffer<StateId> state_map = read_column<StateId>(shard, task.quotient.state_map);
+  const verify::Numbering numbering(shard, output.shape, state_map);
+  const verify::Context context{shard, task, numbering, numbering.locate_pieces(shard, output.rows),
+                                progress};
+
+  verify::check_equivalence(context, state_map);
+  state_map = {};
+  const verify::Totals totals = progress.reduce_totals();
+  if (totals.input_checksum != task.input_checksum) {
+    verify::fail_check("the stored input has checksum {:016x}, expected {:016x}", totals.input_checksum,
+                       task.input_checksum);
+  }
+  verify::check_minimality(context);
+  return digest_shape(output.shape) + totals.output_digest;
+}
+
+}  // namespace
+
+std::uint64_t verify_quotient(const Shard& shard, const VerificationTask& task) {
+  std::uint64_t digest = 0;
+  verify::run_with_failure_propagation(
+      shard, [&](const Shard& checked_shard) { digest = run_checks(checked_shard, task); });
+  return digest;
+}
+
+}  // namespace dfamin
