@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,10 +46,13 @@ struct ClusterView {
   Revision revision = 0;  ///< 0 until the node has reached etcd.
   std::map<NodeId, NodeInfo> nodes;
   std::optional<Coordinator> coordinator;
+  std::set<NodeId> desired_voters;  ///< The coordinator's choice; these nodes join etcd.
+  Revision voters_revision = 0;     ///< Of the last change to the current or the desired voters.
 
   /// In increasing order.
   std::vector<NodeId> get_healthy_node_ids() const;
   bool is_healthy(NodeId node_id) const;
+  bool is_coordinator(NodeId node_id) const { return coordinator && coordinator->node_id == node_id; }
 };
 
 /// Values that change too often to be part of the view.

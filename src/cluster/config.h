@@ -44,7 +44,7 @@ struct NodeConfig {
 
   /// All durable state. The cluster module owns the subdirectories cluster/ and etcd/.
   std::filesystem::path data_directory = "data";
-  /// Holds the evidence that `data_directory` was not replaced by a copy. Losing it is safe.
+  /// Holds the process lock and the evidence that `data_directory` was not emptied or replaced by a copy.
   std::filesystem::path runtime_directory = "run";
   std::filesystem::path etcd_binary = "etcd";  ///< A bare name is looked up in PATH.
 
@@ -53,12 +53,14 @@ struct NodeConfig {
   std::string client_token;  ///< See is_authorized in credentials.h.
 
   /// A node that is silent for this long becomes unhealthy.
-  std::chrono::seconds failure_timeout{3};
+  std::chrono::seconds failure_timeout{4};
   /// A job that stays in the state `uploading` without activity for this long is deleted.
   std::chrono::seconds upload_expiry{24 * 3600};
 
   std::vector<NodeId> initial_voters;  ///< The nodes that create the etcd cluster. All are in `seeds`.
   std::vector<NodeAddress> seeds;      ///< Nodes to ask for the current voters.
+
+  std::vector<NodeAddress> get_initial_voter_addresses() const;
 };
 
 /// Self-contained: refers to no other file.
@@ -74,6 +76,10 @@ ClientConfig load_client_config(const std::filesystem::path& file);
 /// Both write `file` atomically, with mode 0600.
 void save_node_config(const NodeConfig& config, const std::filesystem::path& file);
 void save_client_config(const ClientConfig& config, const std::filesystem::path& file);
+
+/// Edits a node.toml of an existing cluster. Also drops `initial_voters`, so that a machine reinstalled from
+/// `file` can never create a second cluster.
+void replace_seeds(const std::vector<NodeAddress>& seeds, const std::filesystem::path& file);
 
 TransportOptions make_transport_options(const NodeConfig& config);
 

@@ -29,6 +29,7 @@ struct KeyValue {
 struct RangeResult {
   Revision revision = 0;          ///< Of the whole store.
   std::vector<KeyValue> entries;  ///< Sorted by key.
+  std::size_t key_count = 0;      ///< Of the whole range.
 };
 
 /// A condition of a transaction. Both revisions of an absent key are 0.
@@ -52,6 +53,8 @@ struct Operation {
   std::string key;
   std::string value;
   LeaseId lease = 0;
+
+  bool is_read() const { return type == Type::kGet || type == Type::kGetPrefix; }
 };
 
 inline Operation make_get(std::string key) { return {Operation::Type::kGet, std::move(key)}; }
@@ -126,6 +129,8 @@ class EtcdClient {
   std::optional<KeyValue> get_key(const std::string& key,
                                   Consistency consistency = Consistency::kLinearizable);
   RangeResult get_prefix(const std::string& prefix, Consistency consistency = Consistency::kLinearizable);
+  /// A monotonic read of only those entries that were written after `revision`.
+  RangeResult get_changes(const std::string& prefix, Revision revision);
   Revision put_key(const std::string& key, const std::string& value, LeaseId lease = 0);
 
   /// Linearizable, also if it only reads. A transaction that writes is applied at most once: `succeeded` is
@@ -139,9 +144,10 @@ class EtcdClient {
   void revoke_lease(LeaseId lease, std::chrono::milliseconds timeout);
 
   /// Passes the changes under `prefix` from `start_revision` on to `callback`, whole revisions at a time.
-  /// Returns when a stop is requested, the stream fails or the client changes members. Prefer PrefixMirror.
+  /// Returns when `callback` returns false, a stop is requested, the stream fails, the client changes
+  /// members, or a minute has passed. Prefer PrefixMirror.
   void watch_prefix(const std::string& prefix, Revision start_revision, const std::stop_token& stop_token,
-                    const std::function<void(std::vector<WatchEvent>)>& callback);
+                    const std::function<bool(std::vector<WatchEvent>)>& callback);
 
   /// For the cluster module: endpoints, the high-water mark and administrative calls.
   EtcdGateway& get_gateway() { return *gateway_; }

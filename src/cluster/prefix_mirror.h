@@ -24,15 +24,15 @@ class PrefixMirror {
 
  private:
   void follow_prefix(const std::stop_token& stop_token);
-  bool is_current();
-  void reload_entries();
-  void apply_events(std::vector<WatchEvent> events);
+  std::size_t synchronize_entries();
+  void watch_entries(const std::stop_token& stop_token);
 
   EtcdClient& etcd_;
   const std::string prefix_;
   const Callback callback_;
-  Entries entries_;  // Only thread_ uses entries_ and revision_.
+  Entries entries_;  // Only thread_ uses entries_ and the revisions.
   Revision revision_ = 0;
+  Revision synchronized_revision_ = 0;  // Of the last range read.
   std::jthread thread_;
 };
 

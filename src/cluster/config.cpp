@@ -1,0 +1,278 @@
+#include "cluster/config.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <set>
+#include <sstream>
+
+#include "base/file.h"
+#include "cluster/machine.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kConfigVersion = 1;
+constexpr int kMebibyteShift = 20;
+constexpr std::uint32_t kMinimumLeaseSeconds = 2;
+constexpr std::size_t kMinimumTokenLength = 16;
+
+/// Typed access to a TOML table that remembers which keys were read.
+class TableReader {
+ public:
+  TableReader(toml::table table, fs::path file) : table_(std::move(table)), file_(std::move(file)) {}
+
+  template <typename T>
+  T read_value(const std::string& key) {
+    const toml::node* node = find_node(key);
+    if (node == nullptr) reject_key(key, "is missing");
+    return convert_node<T>(key, *node);
+  }
+
+  template <typename T>
+  T read_value(const std::string& key, const T& default_value) {
+    return table_.contains(key) ? read_value<T>(key) : default_value;
+  }
+
+  std::uint32_t read_count(const std::string& key, std::uint32_t default_value, std::uint32_t minimum) {
+    const auto count = read_value(key, default_value);
+    if (count < minimum) reject_key(key, fmt::format("is {}, expected at least {}", count, minimum));
+    return count;
+  }
+
+  fs::path read_path(const std::string& key, const fs::path& default_value) {
+    return fs::absolute(file_).parent_path() / read_value(key, default_value.string());
+  }
+
+  template <typename T>
+  std::vector<T> read_array(const std::string& key) {
+    const toml::node* node = find_node(key);
+    if (node == nullptr) return {};
+    if (!node->is_array()) reject_key(key, "is not an array");
+    std::vector<T> values;
+    for (const toml::node& element : *node->as_array()) values.push_back(convert_node<T>(key, element));
+    return values;
+  }
+
+  void reject_unknown_keys() const {
+    for (const auto& [key, node] : table_) {
+      if (!read_keys_.contains(std::string(key.str()))) reject_key(key.str(), "is unknown");
+    }
+  }
+
+  [[noreturn]] void reject_key(std::string_view key, std::string_view problem) const {
+    throw InvalidInputError(fmt::format("{}: key '{}' {}", file_.string(), key, problem));
+  }
+
+ private:
+  const toml::node* find_node(const std::string& key) {
+    read_keys_.insert(key);
+    return table_.get(key);
+  }
+
+  template <typename T>
+  T convert_node(const std::string& key, const toml::node& node) const {
+    if constexpr (std::is_same_v<T, TableReader>) {
+      if (node.is_table()) return TableReader(*node.as_table(), file_);
+    } else if (const auto value = node.value<T>(); value && !node.is_boolean()) {
+      return *value;
+    }
+    reject_key(key, "has the wrong type or is out of range");
+  }
+
+  toml::table table_;
+  fs::path file_;
+  std::set<std::string> read_keys_;
+};
+
+TableReader parse_config_file(const fs::path& file) {
+  if (!fs::is_regular_file(file))
+    throw InvalidInputError(fmt::format("{}: no such configuration file", file.string()));
+  try {
+    TableReader reader(toml::parse(read_file(file)), file);
+    const int version = reader.read_value("version", kConfigVersion);
+    if (version != kConfigVersion)
+      reader.reject_key("version", fmt::format("is {}, expected {}", version, kConfigVersion));
+    return reader;
+  } catch (const toml::parse_error& error) {
+    throw InvalidInputError(
+        fmt::format("{}, line {}: {}", file.string(), error.source().begin.line, error.description()));
+  }
+}
+
+void write_config_file(toml::table table, const fs::path& file) {
+  table.insert("version", kConfigVersion);
+  std::ostringstream text;
+  text << table << '\n';
+  write_file_atomically(file, text.str(), kPrivateFileMode);
+}
+
+NodeAddress read_address(TableReader& reader) {
+  return {.id = reader.read_value<NodeId>("id"),
+          .host = reader.read_value<std::string>("host"),
+          .api_port = reader.read_value<std::uint16_t>("api_port"),
+          .peer_port = reader.read_value<std::uint16_t>("peer_port"),
+          .etcd_client_port = reader.read_value<std::uint16_t>("etcd_client_port"),
+          .etcd_peer_port = reader.read_value<std::uint16_t>("etcd_peer_port")};
+}
+
+toml::table make_address_table(const NodeAddress& address) {
+  return toml::table{{"id", address.id},
+                     {"host", address.host},
+                     {"api_port", address.api_port},
+                     {"peer_port", address.peer_port},
+                     {"etcd_client_port", address.etcd_client_port},
+                     {"etcd_peer_port", address.etcd_peer_port}};
+}
+
+template <typename T>
+toml::array make_array(const std::vector<T>& values) {
+  toml::array array;
+  for (const T& value : values) array.push_back(value);
+  return array;
+}
+
+void read_resources(TableReader& reader, NodeConfig& config) {
+  config.nodes_per_host = reader.read_count("nodes_per_host", 1, 1);
+  config.thread_count = reader.read_value("threads", 0U);
+  if (config.thread_count == 0)
+    config.thread_count = std::max(1U, get_available_core_count() / config.nodes_per_host);
+  config.memory_limit_bytes = std::uint64_t{reader.read_value("memory_limit_mib", 0U)} << kMebibyteShift;
+  if (config.memory_limit_bytes == 0)
+    config.memory_limit_bytes = get_available_memory_bytes() / config.nodes_per_host;
+}
+
+void read_paths(TableReader& reader, NodeConfig& config) {
+  config.data_directory = reader.read_path("data_directory", config.data_directory);
+  config.runtime_directory = reader.read_path("runtime_directory", config.runtime_directory);
+  if (*fs::relative(config.runtime_directory, config.data_directory).begin() != "..") {
+    reader.reject_key("runtime_directory", "must be outside data_directory");
+  }
+  config.etcd_binary = reader.read_value("etcd_binary", config.etcd_binary.string());
+  if (config.etcd_binary.has_parent_path()) config.etcd_binary = reader.read_path("etcd_binary", {});
+  config.credentials = {reader.read_path("ca_file", config.credentials.ca_file),
+                        reader.read_path("certificate_file", config.credentials.certificate_file),
+                        reader.read_path("key_file", config.credentials.key_file)};
+}
+
+void read_seeds(TableReader& reader, NodeConfig& config) {
+  for (TableReader& seed : reader.read_array<TableReader>("seeds")) {
+    config.seeds.push_back(read_address(seed));
+    seed.reject_unknown_keys();
+  }
+  config.initial_voters = reader.read_array<NodeId>("initial_voters");
+  for (const NodeId voter : config.initial_voters) {
+    if (std::ranges::find(config.seeds, voter, &NodeAddress::id) == config.seeds.end()) {
+      reader.reject_key("initial_voters", fmt::format("names node {}, which is not among the seeds", voter));
+    }
+  }
+}
+
+toml::array make_seed_array(const std::vector<NodeAddress>& seeds) {
+  toml::array array;
+  for (const NodeAddress& seed : seeds) array.push_back(make_address_table(seed));
+  return array;
+}
+
+std::string make_url(const std::string& host, std::uint16_t port) {
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return fmt::format("https://{}:{}", is_ipv6 ? "[" + host + "]" : host, port);
+}
+
+}  // namespace
+
+std::string NodeAddress::get_api_url() const { return make_url(host, api_port); }
+std::string NodeAddress::get_etcd_client_url() const { return make_url(host, etcd_client_port); }
+std::string NodeAddress::get_etcd_peer_url() const { return make_url(host, etcd_peer_port); }
+
+std::vector<NodeAddress> NodeConfig::get_initial_voter_addresses() const {
+  std::vector<NodeAddress> addresses = seeds;
+  std::erase_if(addresses,
+                [this](const NodeAddress& seed) { return std::ranges::count(initial_voters, seed.id) == 0; });
+  return addresses;
+}
+
+NodeConfig load_node_config(const fs::path& file) {
+  TableReader reader = parse_config_file(file);
+  NodeConfig config;
+  config.cluster_name = reader.read_value<std::string>("cluster_name");
+  config.address = read_address(reader);
+  config.listen_host = reader.read_value("listen_host", config.listen_host);
+  config.zone = reader.read_value("zone", config.zone);
+  config.client_token = reader.read_value<std::string>("client_token");
+  if (config.client_token.size() < kMinimumTokenLength) {
+    reader.reject_key("client_token", fmt::format("is shorter than {} characters", kMinimumTokenLength));
+  }
+  config.failure_timeout = std::chrono::seconds(
+      reader.read_count("failure_timeout_seconds", config.failure_timeout.count(), kMinimumLeaseSeconds));
+  config.upload_expiry =
+      std::chrono::seconds(reader.read_count("upload_expiry_seconds", config.upload_expiry.count(), 1));
+  read_resources(reader, config);
+  read_paths(reader, config);
+  read_seeds(reader, config);
+  reader.reject_unknown_keys();
+  return config;
+}
+
+ClientConfig load_client_config(const fs::path& file) {
+  TableReader reader = parse_config_file(file);
+  ClientConfig config;
+  config.endpoints = reader.read_array<std::string>("endpoints");
+  if (config.endpoints.empty()) reader.reject_key("endpoints", "is missing or empty");
+  for (const std::string& endpoint : config.endpoints) {
+    if (!endpoint.starts_with("https://"))
+      reader.reject_key("endpoints", fmt::format("has '{}', expected https://HOST:PORT", endpoint));
+  }
+  config.ca_certificate = reader.read_value<std::string>("ca_certificate");
+  config.token = reader.read_value<std::string>("token");
+  reader.reject_unknown_keys();
+  return config;
+}
+
+void save_node_config(const NodeConfig& config, const fs::path& file) {
+  toml::table table = make_address_table(config.address);
+  table.insert("cluster_name", config.cluster_name);
+  table.insert("listen_host", config.listen_host);
+  table.insert("zone", config.zone);
+  table.insert("threads", config.thread_count);
+  table.insert("memory_limit_mib", static_cast<std::int64_t>(config.memory_limit_bytes >> kMebibyteShift));
+  table.insert("nodes_per_host", config.nodes_per_host);
+  table.insert("data_directory", config.data_directory.string());
+  table.insert("runtime_directory", config.runtime_directory.string());
+  table.insert("etcd_binary", config.etcd_binary.string());
+  table.insert("ca_file", config.credentials.ca_file.string());
+  table.insert("certificate_file", config.credentials.certificate_file.string());
+  table.insert("key_file", config.credentials.key_file.string());
+  table.insert("client_token", config.client_token);
+  table.insert("failure_timeout_seconds", config.failure_timeout.count());
+  table.insert("upload_expiry_seconds", config.upload_expiry.count());
+  table.insert("initial_voters", make_array(config.initial_voters));
+  table.insert("seeds", make_seed_array(config.seeds));
+  write_config_file(std::move(table), file);
+}
+
+void replace_seeds(const std::vector<NodeAddress>& seeds, const fs::path& file) {
+  toml::table table = toml::parse(read_file(file));
+  table.erase("initial_voters");
+  table.insert_or_assign("seeds", make_seed_array(seeds));
+  write_config_file(std::move(table), file);
+}
+
+void save_client_config(const ClientConfig& config, const fs::path& file) {
+  write_config_file(toml::table{{"endpoints", make_array(config.endpoints)},
+                                {"ca_certificate", config.ca_certificate},
+                                {"token", config.token}},
+                    file);
+}
+
+TransportOptions make_transport_options(const NodeConfig& config) {
+  TransportOptions options;
+  options.node_id = config.address.id;
+  options.listen_address = {config.listen_host, config.address.peer_port};
+  options.credentials = config.credentials;
+  return options;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,166 @@
+#include "cluster/etcd_gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using nlohmann::json;
+
+constexpr std::size_t kMaxIdleConnections = 8;
+constexpr auto kInitialBackoff = 2ms;
+constexpr auto kMaxBackoff = 200ms;
+
+/// Streaming methods wrap each message in "result", and report errors with HTTP status 200.
+std::optional<json> parse_reply(std::string_view text) {
+  json reply = json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (reply.contains("result")) reply = json(std::move(reply["result"]));
+  if (!reply.is_object() || reply.contains("error")) return std::nullopt;
+  return reply;
+}
+
+std::string describe_failure(const PostResponse& response) {
+  const json reply = json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  return reply.is_object() ? reply.value("message", response.body) : response.body;
+}
+
+/// False if the request was not sent, or the member rejected it without looking at it.
+bool may_have_been_processed(const PostResponse& response) {
+  const std::string cause = describe_failure(response);
+  return response.was_sent && cause != "etcdserver: no leader" &&
+         cause != "etcdserver: rpc not supported for learner";
+}
+
+/// Any other member would refuse the request too.
+bool is_refusal(const PostResponse& response) {
+  constexpr long kRequestTimeout = 408;
+  return response.status / 100 == 4 && response.status != kRequestTimeout &&
+         may_have_been_processed(response);
+}
+
+}  // namespace
+
+std::uint64_t get_integer(const json& object, const char* key) { return std::stoull(object.value(key, "0")); }
+
+EtcdGateway::EtcdGateway(EtcdClientOptions options)
+    : credentials_(std::move(options.credentials)),
+      timeout_(options.timeout),
+      endpoints_(std::move(options.endpoints)),
+      high_water_mark_(options.high_water_mark) {}
+
+json EtcdGateway::call_method(const std::string& method, const json& request, const CallOptions& options) {
+  const auto start_time = Clock::now();
+  const auto deadline = start_time + options.timeout.value_or(timeout_);
+  const Revision minimum_revision = get_high_water_mark().revision;
+  PostRequest post{.body = request.dump(),
+                   .requires_leader = options.requires_leader,
+                   .on_progress = [this](std::string&) { return !is_aborted_; }};
+  auto attempt_timeout = options.attempt_timeout;
+  for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+    const std::string endpoint = get_endpoint();
+    post.url = fmt::format("{}/v3/{}", endpoint, method);
+    post.timeout =
+        std::min(attempt_timeout, std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()));
+    const PostResponse response = post_request(post);
+    std::optional<json> reply = response.status == 200 ? parse_reply(response.body) : std::nullopt;
+    if (reply &&
+        accept_header(reply->value("header", json::object()), minimum_revision, options.revision_check)) {
+      return std::move(*reply);
+    }
+    const bool may_catch_up = reply && Clock::now() < start_time + options.attempt_timeout;
+    if (!may_catch_up && !is_refusal(response)) abandon_endpoint(endpoint);
+    if (is_refusal(response) || (!options.is_idempotent && may_have_been_processed(response)) ||
+        Clock::now() + 2 * backoff >= deadline) {
+      throw UnavailableError(fmt::format("etcd call {} failed: {}", method,
+                                         reply ? "the member lags behind" : describe_failure(response)));
+    }
+    if (response.status == 0)
+      attempt_timeout = std::min(attempt_timeout * 5 / 4, 2 * options.attempt_timeout);
+    std::this_thread::sleep_for(backoff);
+  }
+}
+
+void EtcdGateway::stream_method(const std::string& method, const json& request,
+                                std::chrono::milliseconds timeout, const std::stop_token& stop_token,
+                                const std::function<bool(const json&)>& callback) {
+  const std::string endpoint = get_endpoint();
+  const auto consume_lines = [&](std::string& body) {
+    for (std::size_t end = body.find('\n'); end != std::string::npos; end = body.find('\n')) {
+      const std::optional<json> message = parse_reply(std::string_view(body).substr(0, end));
+      body.erase(0, end + 1);
+      if (!message) return false;
+      accept_header(message->value("header", json::object()), 0, RevisionCheck::kNone);
+      if (!callback(*message)) return false;
+    }
+    return !stop_token.stop_requested() && get_endpoint() == endpoint;
+  };
+  // A stream ends by closing its connection, so it does not take one from the pool.
+  EtcdConnection(credentials_)
+      .post_request({.url = fmt::format("{}/v3/{}", endpoint, method),
+                     .body = request.dump(),
+                     .timeout = timeout,
+                     .on_progress = consume_lines});
+}
+
+void EtcdGateway::set_endpoints(std::vector<std::string> endpoints) {
+  const std::lock_guard lock(mutex_);
+  if (!endpoints_.empty()) {
+    std::rotate(endpoints.begin(), std::ranges::find(endpoints, endpoints_.front()), endpoints.end());
+  }
+  endpoints_ = std::move(endpoints);
+}
+
+HighWaterMark EtcdGateway::get_high_water_mark() const {
+  const std::lock_guard lock(mutex_);
+  return high_water_mark_;
+}
+
+std::string EtcdGateway::get_endpoint() const {
+  const std::lock_guard lock(mutex_);
+  if (is_aborted_) throw UnavailableError("the node is shutting down");
+  if (!regression_.empty()) throw UnavailableError(regression_);
+  if (endpoints_.empty()) throw UnavailableError("no etcd member is known");
+  return endpoints_.front();
+}
+
+void EtcdGateway::abandon_endpoint(const std::string& endpoint) {
+  const std::lock_guard lock(mutex_);
+  if (!endpoints_.empty() && endpoints_.front() == endpoint)
+    std::rotate(endpoints_.begin(), endpoints_.begin() + 1, endpoints_.end());
+}
+
+PostResponse EtcdGateway::post_request(const PostRequest& request) {
+  std::unique_lock lock(mutex_);
+  if (idle_connections_.empty()) idle_connections_.push_back(std::make_unique<EtcdConnection>(credentials_));
+  std::unique_ptr<EtcdConnection> connection = std::move(idle_connections_.back());
+  idle_connections_.pop_back();
+  lock.unlock();
+  PostResponse response = connection->post_request(request);
+  lock.lock();
+  if (idle_connections_.size() < kMaxIdleConnections) idle_connections_.push_back(std::move(connection));
+  return response;
+}
+
+bool EtcdGateway::accept_header(const json& header, Revision minimum_revision, RevisionCheck check) {
+  const std::uint64_t cluster_id = get_integer(header, "cluster_id");
+  const Revision revision = get_integer(header, "revision");
+  if (cluster_id == 0) return check == RevisionCheck::kNone;
+  const std::lock_guard lock(mutex_);
+  const bool is_other_cluster = high_water_mark_.cluster_id != 0 && high_water_mark_.cluster_id != cluster_id;
+  if (is_other_cluster || (check == RevisionCheck::kWritesLost && revision < minimum_revision)) {
+    regression_ = fmt::format(
+        "etcd has lost writes: it reports cluster {:x} at revision {}, but this node has seen cluster {:x} "
+        "at revision {}",
+        cluster_id, revision, high_water_mark_.cluster_id, high_water_mark_.revision);
+    spdlog::critical(regression_);
+    throw UnavailableError(regression_);
+  }
+  high_water_mark_ = {cluster_id, std::max(revision, high_water_mark_.revision)};
+  return check == RevisionCheck::kNone || revision >= minimum_revision;
+}
+
+}  // namespace dfamin

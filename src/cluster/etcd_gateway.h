@@ -1,0 +1,68 @@
+// JSON calls to whichever etcd member answers: the layer below EtcdClient.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "cluster/etcd_client.h"
+#include "cluster/etcd_connection.h"
+
+namespace dfamin {
+
+/// What it means if a reply's revision is below the high-water mark.
+enum class RevisionCheck : std::uint8_t { kNone, kMemberLags, kWritesLost };
+
+struct CallOptions {
+  bool is_idempotent = true;  ///< If false, the call is repeated only when it certainly had no effect.
+  bool requires_leader = true;
+  RevisionCheck revision_check = RevisionCheck::kNone;
+  /// Of the first attempt; later attempts get longer. A request forwarded to a dead leader is never answered.
+  std::chrono::milliseconds attempt_timeout{1500};
+  std::optional<std::chrono::milliseconds> timeout;  ///< Replaces the client's timeout.
+};
+
+/// The gateway writes 64-bit integers as strings and omits zeros.
+std::uint64_t get_integer(const nlohmann::json& object, const char* key);
+
+/// Thread-safe. All calls use one member until it fails, so that lease renewals also probe the member that
+/// serves the watches.
+class EtcdGateway {
+ public:
+  explicit EtcdGateway(EtcdClientOptions options);
+
+  /// Posts `request` to /v3/`method`. Throws UnavailableError.
+  nlohmann::json call_method(const std::string& method, const nlohmann::json& request,
+                             const CallOptions& options = {});
+
+  /// Passes each message of a streamed reply to `callback`, until that returns false, the stream ends, the
+  /// gateway changes members, or a stop is requested.
+  void stream_method(const std::string& method, const nlohmann::json& request,
+                     std::chrono::milliseconds timeout, const std::stop_token& stop_token,
+                     const std::function<bool(const nlohmann::json&)>& callback);
+
+  /// Keeps the current member if it is among `endpoints`.
+  void set_endpoints(std::vector<std::string> endpoints);
+  HighWaterMark get_high_water_mark() const;
+
+  /// Makes running and later calls fail.
+  void abort_calls() { is_aborted_ = true; }
+
+ private:
+  std::string get_endpoint() const;
+  void abandon_endpoint(const std::string& endpoint);
+  PostResponse post_request(const PostRequest& request);
+  bool accept_header(const nlohmann::json& header, Revision minimum_revision, RevisionCheck check);
+
+  const TransportCredentials credentials_;
+  const std::chrono::milliseconds timeout_;
+  std::atomic<bool> is_aborted_ = false;
+
+  mutable std::mutex mutex_;            // Guards the members below.
+  std::vector<std::string> endpoints_;  // The first is the current one.
+  std::vector<std::unique_ptr<EtcdConnection>> idle_connections_;
+  HighWaterMark high_water_mark_;
+  std::string regression_;  // Once set, every call fails with this message.
+};
+
+}  // namespace dfamin

@@ -1,0 +1,202 @@
+#include "cluster/etcd_supervisor.h"
+
+#include "cluster/credentials.h"
+#include "cluster/etcd_gateway.h"
+#include "cluster/records.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kStartPollInterval = 50ms;
+constexpr auto kCheckInterval = 500ms;
+constexpr auto kLocalTimeout = 1s;
+/// After this many exits in a row, the member's directory counts as damaged.
+constexpr unsigned kMaxExitCount = 3;
+constexpr std::size_t kBootstrapTokenBytes = 16;
+
+}  // namespace
+
+EtcdSupervisor::EtcdSupervisor(const MembershipContext& context, Transport& transport)
+    : context_(context),
+      files_(context.config),
+      local_etcd_({.endpoints = {context.config.address.get_etcd_client_url()},
+                   .credentials = context.config.credentials,
+                   .timeout = kLocalTimeout}),
+      member_(context.config, context.registration.get_incarnation(), transport),
+      task_("etcd supervisor", kStartPollInterval, [this] {
+        const std::lock_guard lock(mutex_);
+        if (Clock::now() < next_check_time_) return;
+        next_check_time_ = Clock::now() + kCheckInterval;
+        try {
+          supervise_member();
+        } catch (const UnavailableError& error) {
+          log_wait_reason(error.what());
+        }
+      }) {}
+
+EtcdSupervisor::~EtcdSupervisor() {
+  local_etcd_.get_gateway().abort_calls();
+  const std::lock_guard lock(mutex_);
+  next_check_time_ = Clock::time_point::max();
+  member_.stop_process();  // Before task_ ends, so that a leader can hand over.
+}
+
+void EtcdSupervisor::supervise_member() {
+  if (member_.reap_process()) {
+    spdlog::warn("the etcd member has exited");
+    next_check_time_ = Clock::now() + std::min(exit_count_++, 20U) * kCheckInterval;
+    return;
+  }
+  const VoterReport self = member_.get_report();
+  if (self.is_running) {
+    monitor_member(self);
+  } else if (self.disk == DiskState::kEmpty) {
+    if (!bootstrap_cluster(self) && context_.views.get_view()->desired_voters.contains(self.node_id))
+      join_cluster();
+  } else if (std::filesystem::exists(files_.recovery_marker)) {
+    spdlog::warn("restarting etcd with this node as the only voter, as the operator requested");
+    member_.restart_process(/*as_only_voter=*/true);
+  } else if (self.disk == DiskState::kIntact) {
+    restart_intact_member(self);
+  } else if (context_.registration.is_connected()) {
+    spdlog::info("the etcd directory may be out of date; replacing this node's member");
+    leave_cluster();
+  } else {
+    restart_uncertain_member(self);
+  }
+}
+
+/// The first initial voter generates the token, and the others adopt it. Returns whether the member has
+/// started.
+bool EtcdSupervisor::bootstrap_cluster(const VoterReport& self) {
+  const std::vector<NodeId>& voters = context_.config.initial_voters;
+  if (std::ranges::count(voters, self.node_id) == 0 || !may_be_founder_) return false;
+  const std::vector<VoterReport> peers = member_.collect_peer_reports(get_initial_members(context_.config));
+  const bool is_new = is_cluster_new(self, peers, voters.size());
+  std::vector<std::uint64_t> incarnations;
+  std::string token;
+  for (const VoterReport& peer : peers) {
+    incarnations.push_back(peer.incarnation);
+    // The others may have formed their quorum first. A founding process knows that its member has never
+    // voted.
+    const bool is_late_founder =
+        exit_count_ == 0 && std::ranges::count(peer.founding_incarnations, self.incarnation) > 0;
+    if (token.empty() && (is_new || is_late_founder)) token = peer.bootstrap_token;
+  }
+  if (!token.empty()) {
+    member_.start_as_founder(token, {});
+  } else if (is_new && self.node_id == voters.front()) {
+    member_.start_as_founder(generate_token(kBootstrapTokenBytes), incarnations);
+  } else {
+    may_be_founder_ = !self.has_joined;
+    next_check_time_ = Clock::now();
+    log_wait_reason(self.has_joined ? "its directory is empty, so it needs a quorum of the other voters"
+                                    : fmt::format("creating the cluster needs all of the nodes {}",
+                                                  fmt::join(voters, ", ")));
+    return false;
+  }
+  return true;
+}
+
+void EtcdSupervisor::join_cluster() {
+  leave_cluster();
+  next_check_time_ = Clock::now() + kCheckInterval;
+  member_.start_as_learner(add_learner(context_.etcd, context_.config.address.get_etcd_peer_url()));
+  spdlog::info("joining etcd as a learner");
+}
+
+/// The directory is erased only after a quorum without this member has committed an entry.
+void EtcdSupervisor::leave_cluster() {
+  may_be_founder_ = false;
+  if (const auto member_id = find_own_member_id()) remove_member(context_.etcd, *member_id);
+  member_.erase_directory();
+  next_check_time_ = Clock::now();
+}
+
+std::optional<std::uint64_t> EtcdSupervisor::find_own_member_id() {
+  confirm_quorum(context_.etcd);
+  for (const EtcdMember& member : list_members(context_.etcd)) {
+    if (member.peer_url == context_.config.address.get_etcd_peer_url()) return member.id;
+  }
+  return std::nullopt;
+}
+
+void EtcdSupervisor::restart_intact_member(const VoterReport& self) {
+  try {
+    // etcd also exits when it learns that its member was removed.
+    if (exit_count_ > 0 && context_.registration.is_connected() &&
+        (exit_count_ >= kMaxExitCount || find_own_member_id() != self.log.member_id)) {
+      leave_cluster();
+      return;
+    }
+  } catch (const UnavailableError& error) {
+    spdlog::debug("the quorum needs this member: {}", error.what());
+  }
+  member_.restart_process();
+}
+
+void EtcdSupervisor::restart_uncertain_member(const VoterReport& self) {
+  std::vector<VoterReport> peers = member_.collect_peer_reports(self.members);
+  const std::vector<KnownMember> members = find_newest_report(self, peers).members;
+  if (members != self.members) peers = member_.collect_peer_reports(members);
+  if (const auto obstacle = find_start_obstacle(self, peers)) {
+    log_wait_reason("its directory may be out of date, and " + *obstacle);
+  } else {
+    member_.restart_process();
+  }
+}
+
+void EtcdSupervisor::monitor_member(const VoterReport& self) {
+  MemberStatus status;
+  try {
+    status = fetch_member_status(local_etcd_);
+  } catch (const UnavailableError& error) {
+    spdlog::debug("{}", error.what());  // etcd serves no client before it has had a leader.
+  }
+  member_.record_leader(status.leader_id != 0);
+  if (status.leader_id == 0) return;
+  may_be_founder_ = false;
+  exit_count_ = 0;
+  if (status.is_learner) promote_learner(context_.etcd, status.member_id);
+  record_member_list();
+  if (std::filesystem::remove(files_.recovery_marker)) sync_directory(context_.config.runtime_directory);
+  if (self.disk != DiskState::kIntact) {
+    confirm_quorum(local_etcd_);
+    member_.mark_intact();
+  }
+  const std::uint64_t former_leader_id = std::exchange(leader_id_, status.leader_id);
+  if (status.leader_id == status.member_id && former_leader_id != status.leader_id) {
+    const auto former_leader = std::ranges::find(self.members, former_leader_id, &KnownMember::member_id);
+    if (former_leader_id != 0 && former_leader != self.members.end()) expire_if_unreachable(*former_leader);
+  }
+  maintain_database(local_etcd_, status);
+  wait_reason_.clear();
+}
+
+void EtcdSupervisor::record_member_list() {
+  const auto view = context_.views.get_view();
+  std::vector<KnownMember> members;
+  for (const EtcdMember& member : list_members(local_etcd_)) {
+    const std::optional<NodeAddress> address =
+        find_member_address(member.peer_url, *view, context_.config.seeds);
+    if (!address) return;  // The view lags behind.
+    members.push_back({*address, member.id, member.is_learner});
+  }
+  member_.record_members(members);
+}
+
+/// A new leader extends all leases, which would nearly double the time to notice that its predecessor is
+/// dead.
+void EtcdSupervisor::expire_if_unreachable(const KnownMember& former_leader) {
+  const auto alive = local_etcd_.get_key(make_node_key(kAlivePrefix, former_leader.address.id));
+  if (alive && member_.collect_peer_reports({former_leader}).empty())
+    local_etcd_.revoke_lease(alive->lease, kLocalTimeout);
+}
+
+void EtcdSupervisor::log_wait_reason(const std::string& reason) {
+  if (std::exchange(wait_reason_, reason) != reason) spdlog::info("the etcd member waits: {}", reason);
+}
+
+}  // namespace dfamin

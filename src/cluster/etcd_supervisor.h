@@ -1,0 +1,51 @@
+#pragma once
+
+#include <thread>
+
+#include "base/periodic_task.h"
+#include "cluster/local_member.h"
+#include "cluster/registration.h"
+
+namespace dfamin {
+
+/// Decides when this node's etcd member runs, and under which identity:
+///
+///   directory              other voters have quorum           they have none
+///   intact                 restart                            restart
+///   rebooted or replaced   leave, then as if empty            restart if find_start_obstacle allows it
+///   empty                  join as a new learner if desired   wait, unless the whole cluster is new
+class EtcdSupervisor {
+ public:
+  EtcdSupervisor(const MembershipContext& context, Transport& transport);
+  ~EtcdSupervisor();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void supervise_member();
+  bool bootstrap_cluster(const VoterReport& self);
+  void join_cluster();
+  void leave_cluster();
+  std::optional<std::uint64_t> find_own_member_id();
+  void restart_intact_member(const VoterReport& self);
+  void restart_uncertain_member(const VoterReport& self);
+  void monitor_member(const VoterReport& self);
+  void record_member_list();
+  void log_wait_reason(const std::string& reason);
+  void expire_if_unreachable(const KnownMember& former_leader);
+
+  const MembershipContext context_;
+  const NodeFiles files_;
+  EtcdClient local_etcd_;
+
+  std::mutex mutex_;  // Guards the members below, against the destructor.
+  LocalMember member_;
+  Clock::time_point next_check_time_;
+  bool may_be_founder_ = true;
+  unsigned exit_count_ = 0;  // Since the member last had a leader.
+  std::uint64_t leader_id_ = 0;
+  std::string wait_reason_;
+  PeriodicTask task_;
+};
+
+}  // namespace dfamin

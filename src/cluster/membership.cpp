@@ -1,0 +1,160 @@
+#include "cluster/membership.h"
+
+#include <absl/random/random.h>
+
+#include "cluster/election.h"
+#include "cluster/etcd_gateway.h"
+#include "cluster/etcd_supervisor.h"
+#include "cluster/records.h"
+#include "cluster/voter_discovery.h"
+#include "cluster/voter_manager.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kLeaseCheckInterval = 100ms;
+constexpr auto kElectionCheckInterval = 150ms;
+constexpr auto kVoterCheckInterval = 500ms;
+constexpr auto kReportInterval = 1s;
+constexpr auto kDiscoveryInterval = 2s;
+constexpr std::size_t kDiscoveryFanOut = 3;
+constexpr auto kDeregistrationTimeout = 500ms;
+
+}  // namespace
+
+class Membership::Impl {
+ public:
+  Impl(NodeConfig config, Transport& transport) : config_(std::move(config)), transport_(transport) {}
+
+  ~Impl() {
+    is_stopping_ = true;
+    try {
+      if (const LeaseId lease = registration_.get_lease()) etcd_.revoke_lease(lease, kDeregistrationTimeout);
+    } catch (const UnavailableError& error) {
+      spdlog::debug("the lease is left to expire: {}", error.what());
+    }
+    etcd_.get_gateway().abort_calls();
+  }
+
+ private:
+  friend class Membership;
+
+  void update_view(const PrefixMirror::Entries& entries, Revision revision) {
+    ClusterView view = decode_view(entries, revision);
+    hide_previous_process(entries, view);
+    const auto previous = views_.get_view();
+    for (const auto& [node_id, node] : view.nodes) {
+      const auto known = previous->nodes.find(node_id);
+      if (known == previous->nodes.end() || known->second.address != node.address) {
+        transport_.set_peer_address(node_id, node.address.get_peer_address());
+      } else if (known->second.alive != node.alive) {
+        spdlog::info("node {} is {}", node_id, node.alive ? "up" : "down");
+      }
+    }
+    discovery_.observe_view(view);
+    views_.publish_view(std::move(view));
+    election_task_.request_run();
+  }
+
+  /// The keys of this node's previous process outlive it by up to the failure timeout.
+  void hide_previous_process(const PrefixMirror::Entries& entries, ClusterView& view) const {
+    const NodeId node_id = config_.address.id;
+    const auto self = view.nodes.find(node_id);
+    if (self == view.nodes.end()) return;
+    bool& alive = self->second.alive;
+    alive = alive && self->second.incarnation == registration_.get_incarnation();
+    if (view.is_coordinator(node_id) &&
+        !(alive &&
+          entries.at(kCoordinatorKey).lease == entries.at(make_node_key(kAlivePrefix, node_id)).lease)) {
+      view.coordinator.reset();
+    }
+  }
+
+  /// A disconnected node asks others for the voters. The coordinator tells the nodes that are down, which
+  /// reaches a node whose seeds are all gone.
+  void spread_voter_list() {
+    const auto view = views_.get_view();
+    const bool is_connected = registration_.is_connected();
+    if (is_connected && !view->is_coordinator(config_.address.id)) return;
+    std::set<NodeId> candidates;
+    for (const auto& [node_id, node] : view->nodes) {
+      if (!node.removed && !(is_connected && node.alive)) candidates.insert(node_id);
+    }
+    for (const NodeAddress& seed : config_.seeds) {
+      if (view->revision == 0) candidates.insert(seed.id);
+    }
+    std::vector<NodeId> peers;
+    std::sample(candidates.begin(), candidates.end(), std::back_inserter(peers), kDiscoveryFanOut,
+                absl::BitGen());
+    discovery_.exchange_voters(peers);
+  }
+
+  void report_state() {
+    if (!registration_.is_connected()) return;
+    usage_.report_usage(registration_.get_lease(), views_.get_view()->nodes.size());
+    discovery_.save_state();
+  }
+
+  PeriodicTask start_task(std::string name, std::chrono::milliseconds interval,
+                          std::function<void()> function) {
+    return {std::move(name), interval, [this, function = std::move(function)] {
+              if (!is_stopping_) function();
+            }};
+  }
+
+  const NodeConfig config_;
+  Transport& transport_;
+  std::atomic<bool> is_stopping_ = false;
+  const File lock_ = lock_node_directories(config_);
+  VoterDiscovery discovery_{config_, transport_};
+  EtcdClient& etcd_ = discovery_.get_etcd();
+  ViewCache views_;
+  UsageReporter usage_{config_, etcd_};
+  Registration registration_{config_, etcd_, views_};
+  const MembershipContext context_{config_, etcd_, views_, registration_};
+  Election election_{context_};
+  VoterManager voter_manager_{context_};
+  EtcdSupervisor supervisor_{context_, transport_};
+
+  // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.
+  PeriodicTask lease_task_ =
+      start_task("lease", kLeaseCheckInterval, [this] { registration_.renew_or_register(); });
+  PeriodicTask election_task_ =
+      start_task("election", kElectionCheckInterval, [this] { election_.advance_election(); });
+  PeriodicTask voter_task_ =
+      start_task("voter management", kVoterCheckInterval, [this] { voter_manager_.manage_voters(); });
+  PeriodicTask report_task_ = start_task("state report", kReportInterval, [this] { report_state(); });
+  PeriodicTask discovery_task_ =
+      start_task("voter discovery", kDiscoveryInterval, [this] { spread_voter_list(); });
+  PrefixMirror mirror_{etcd_, kViewPrefix, std::bind_front(&Impl::update_view, this)};
+};
+
+Membership::Membership(const NodeConfig& config, Transport& transport)
+    : impl_(std::make_unique<Impl>(config, transport)) {}
+Membership::~Membership() = default;
+
+EtcdClient& Membership::get_etcd() { return impl_->etcd_; }
+std::uint64_t Membership::get_incarnation() const { return impl_->registration_.get_incarnation(); }
+std::shared_ptr<const ClusterView> Membership::get_view() const { return impl_->views_.get_view(); }
+bool Membership::is_connected() const { return impl_->registration_.is_connected(); }
+
+Membership::Subscription Membership::subscribe(ViewCallback callback) {
+  return impl_->views_.subscribe(std::move(callback));
+}
+
+void Membership::resign_coordinator(std::chrono::milliseconds hold_off) {
+  impl_->election_.request_resignation(hold_off);
+  impl_->election_task_.request_run();
+}
+
+std::map<NodeId, NodeUsage> Membership::fetch_usage() {
+  return is_connected() ? impl_->usage_.fetch_usage(get_view()->revision) : impl_->usage_.get_cached_usage();
+}
+
+void Membership::mark_drained(NodeId node_id) {
+  get_etcd().put_key(make_node_key(kDrainedPrefix, node_id), "");
+}
+
+}  // namespace dfamin

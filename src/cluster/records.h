@@ -1,0 +1,52 @@
+// The cluster module's etcd keys and their JSON values.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/cluster_view.h"
+#include "cluster/prefix_mirror.h"
+
+namespace dfamin {
+
+/// Every node mirrors this prefix.
+inline constexpr const char* kViewPrefix = "cluster/v1/view/";
+inline constexpr const char* kNodePrefix = "cluster/v1/view/node/";        // NodeInfo.
+inline constexpr const char* kAlivePrefix = "cluster/v1/view/alive/";      // Empty; under the node's lease.
+inline constexpr const char* kRemovedPrefix = "cluster/v1/view/removed/";  // Empty.
+inline constexpr const char* kCoordinatorKey =
+    "cluster/v1/view/coordinator";                                   // NodeId; under the node's lease.
+inline constexpr const char* kVotersKey = "cluster/v1/view/voters";  // VoterRecord.
+
+inline constexpr const char* kUsagePrefix = "cluster/v1/usage/";      // NodeUsage; under the node's lease.
+inline constexpr const char* kDrainedPrefix = "cluster/v1/drained/";  // Empty.
+
+struct VoterRecord {
+  std::set<NodeId> current;
+  std::set<NodeId> desired;
+
+  bool operator==(const VoterRecord&) const = default;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
+                                   etcd_peer_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeInfo, address, zone, thread_count, memory_limit_bytes, incarnation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeUsage, free_disk_bytes, resident_bytes, cpu_load)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterRecord, current, desired)
+
+inline std::string make_node_key(const char* prefix, NodeId node_id) {
+  return prefix + std::to_string(node_id);
+}
+inline NodeId parse_node_key(const std::string& key) { return std::stoul(key.substr(key.rfind('/') + 1)); }
+
+/// `entries` are those under kViewPrefix.
+ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision);
+/// A linearizable read.
+ClusterView fetch_view(EtcdClient& etcd);
+
+VoterRecord get_voter_record(const ClusterView& view);
+
+/// Returns the registered node or seed whose etcd member has `peer_url`.
+std::optional<NodeAddress> find_member_address(const std::string& peer_url, const ClusterView& view,
+                                               const std::vector<NodeAddress>& seeds);
+
+}  // namespace dfamin

@@ -1,0 +1,62 @@
+#include "cluster/registration.h"
+
+#include <absl/random/random.h>
+#include <spdlog/spdlog.h>
+
+#include "cluster/node_files.h"
+#include "cluster/records.h"
+
+namespace dfamin {
+namespace {
+
+/// JSON readers that use doubles represent smaller integers exactly.
+constexpr std::uint64_t kIncarnationLimit = std::uint64_t{1} << 53;
+
+}  // namespace
+
+Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const ViewCache& views)
+    : config_(config),
+      etcd_(etcd),
+      views_(views),
+      node_{config.address, config.zone, config.thread_count, config.memory_limit_bytes,
+            absl::Uniform<std::uint64_t>(absl::BitGen(), 1, kIncarnationLimit)} {}
+
+void Registration::renew_or_register() {
+  const auto view = views_.get_view();
+  const auto self = view->nodes.find(node_.address.id);
+  // etcd 3.4 can acknowledge the renewal of a lease that it has revoked.
+  const bool is_revoked =
+      view->revision >= registration_revision_ && (self == view->nodes.end() || !self->second.alive);
+  const auto renewal_time = lease_deadline_.load() - config_.failure_timeout + get_renewal_interval();
+  if (lease_ != 0 && !is_revoked && std::chrono::steady_clock::now() < renewal_time) return;
+  if (lease_ != 0 && (is_revoked || !etcd_.renew_lease(lease_, get_renewal_interval()))) {
+    spdlog::warn("the lease of node {} has expired; registering again", node_.address.id);
+    lease_ = 0;
+    lease_deadline_.store({});
+  }
+  if (lease_ == 0) register_node();
+  lease_deadline_ = std::chrono::steady_clock::now() + config_.failure_timeout;
+}
+
+void Registration::register_node() {
+  const LeaseId lease = etcd_.grant_lease(config_.failure_timeout);
+  const NodeFiles files(config_);
+  if (!std::filesystem::exists(files.joined_marker)) write_file_atomically(files.joined_marker, "");
+  const NodeId node_id = node_.address.id;
+  const TransactionResult result = etcd_.commit_transaction(
+      {.on_success = {make_get(kCoordinatorKey),
+                      make_put(make_node_key(kNodePrefix, node_id), nlohmann::json(node_).dump()),
+                      make_put(make_node_key(kAlivePrefix, node_id), "", lease),
+                      make_put(make_node_key(kUsagePrefix, node_id),
+                               nlohmann::json(measure_usage(config_)).dump(), lease)}});
+  registration_revision_ = result.revision;
+  lease_ = lease;
+  spdlog::info("node {} registered at revision {}", node_id, result.revision);
+  // A term of this node's previous process would otherwise last until its lease expires.
+  for (const KeyValue& coordinator : result.entries.front()) {
+    if (coordinator.value == std::to_string(node_id))
+      etcd_.revoke_lease(coordinator.lease, get_renewal_interval());
+  }
+}
+
+}  // namespace dfamin

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+
+#include "cluster/usage_reporter.h"
+#include "cluster/view_cache.h"
+
+namespace dfamin {
+
+/// A node's lease and the keys that make it a live member. One thread calls renew_or_register; the const
+/// methods are thread-safe.
+class Registration {
+ public:
+  Registration(const NodeConfig& config, EtcdClient& etcd, const ViewCache& views);
+
+  std::uint64_t get_incarnation() const { return node_.incarnation; }
+  /// 0 while the node is not registered.
+  LeaseId get_lease() const { return lease_; }
+  bool is_connected() const { return std::chrono::steady_clock::now() < lease_deadline_.load(); }
+  /// Leaves time for renewals through three different members.
+  std::chrono::milliseconds get_renewal_interval() const {
+    return std::chrono::milliseconds(config_.failure_timeout) / 4;
+  }
+
+  /// Renews the lease if that is due, or registers with a new one if it has expired. Throws UnavailableError.
+  void renew_or_register();
+
+ private:
+  void register_node();
+
+  const NodeConfig& config_;
+  EtcdClient& etcd_;
+  const ViewCache& views_;
+  const NodeInfo node_;
+  Revision registration_revision_ = 0;
+  std::atomic<LeaseId> lease_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> lease_deadline_{};
+};
+
+/// What the background tasks of a node's membership share.
+struct MembershipContext {
+  const NodeConfig& config;
+  EtcdClient& etcd;
+  const ViewCache& views;
+  const Registration& registration;
+};
+
+}  // namespace dfamin
