@@ -3,5 +3,6 @@ dfamin_add_library(base
     file.cpp
     memory_store.cpp
     record_codec.cpp
+    units.cpp
   LIBRARIES fmt::fmt Threads::Threads
 )

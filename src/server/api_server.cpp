@@ -1,0 +1,69 @@
+#include "server/api_server.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "cluster/credentials.h"
+#include "job/job_name.h"
+#include "server/protocol.h"
+#include "server/routes.h"
+
+namespace dfamin {
+namespace {
+
+void authenticate_request(const RequestHeader& header, std::string_view token) {
+  if (!is_authorized(header.authorization, token)) {
+    throw HttpError(http_status::kUnauthorized, "the request does not have the token of this cluster");
+  }
+  if (header.method != "GET" && !absl::StartsWithIgnoreCase(header.authorization, "Bearer ")) {
+    throw HttpError(http_status::kForbidden, "basic authentication is read-only; send a bearer token");
+  }
+}
+
+/// Returns the job name in `path`, if it has one, and replaces it by "{name}".
+std::string extract_job_name(std::string& path) {
+  constexpr std::string_view kPrefix = "/v1/jobs/";
+  if (!path.starts_with(kPrefix)) return "";
+  std::string name = path.substr(kPrefix.size(), path.find('/', kPrefix.size()) - kPrefix.size());
+  validate_job_name(name);
+  path.replace(kPrefix.size(), name.size(), "{name}");
+  return name;
+}
+
+const Route& find_route(std::string_view method, std::string_view path) {
+  unsigned status = http_status::kNotFound;
+  for (const Route& route : get_routes()) {
+    if (route.path != path) continue;
+    if (route.method == method) return route;
+    status = http_status::kMethodNotAllowed;
+  }
+  throw HttpError(status, fmt::format("no route for {} {}", method, path));
+}
+
+}  // namespace
+
+ApiServer::ApiServer(const ListenerOptions& options, std::string token, JobService& service)
+    : token_(std::move(token)),
+      service_(service),
+      http_server_(options, [this](const RequestHeader& header) { return route_request(header); }) {}
+
+RequestHandler ApiServer::route_request(const RequestHeader& header) const {
+  authenticate_request(header, token_);
+  std::pair<std::string, std::string> target = absl::StrSplit(header.target, absl::MaxSplits('?', 1));
+  auto& [path, query] = target;
+  RouteRequest request{.job_name = extract_job_name(path)};
+  for (const absl::string_view parameter : absl::StrSplit(query, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> assignment = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    request.query.insert(assignment);
+  }
+  const Route& route = find_route(header.method, path);
+  return {route.request_class, route.max_body_size, [this, &route, request](Bytes body) mutable {
+            request.body = std::move(body);
+            HttpResponse response = route.handle_request(service_, request);
+            if (service_.is_coordinator()) response.headers.emplace_back(kCoordinatorHeader, "1");
+            return response;
+          }};
+}
+
+}  // namespace dfamin

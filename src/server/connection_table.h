@@ -1,0 +1,46 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <mutex>
+
+namespace dfamin {
+
+/// In order of eviction.
+enum class ConnectionState : std::uint8_t { kUnauthenticated, kIdle, kBusy };
+
+/// The open connections of a server, with their deadlines and their reserved memory. It ends a connection by
+/// shutdown(2), which fails the pending operation of the owner. Thread-safe.
+class ConnectionTable {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  /// If the table is full, evicts the oldest unauthenticated connection, or else the longest idle one.
+  /// Returns false if all are busy.
+  bool add_connection(int descriptor);
+
+  /// Must precede the closing of `descriptor`.
+  void remove_connection(int descriptor);
+
+  /// Any state but kBusy releases the reserved memory.
+  void set_state(int descriptor, ConnectionState state, Clock::time_point deadline);
+
+  /// Returns false if the total would exceed kTransferMemoryBytes.
+  bool reserve_memory(int descriptor, std::size_t size);
+
+  void close_expired_connections();
+
+ private:
+  struct Entry {
+    ConnectionState state = ConnectionState::kUnauthenticated;
+    Clock::time_point deadline;
+    std::size_t reserved_bytes = 0;
+  };
+
+  std::mutex mutex_;  ///< Guards all members below.
+  std::map<int, Entry> entries_;
+  std::size_t reserved_bytes_ = 0;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,293 @@
+#include "server/http_server.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <sstream>
+
+#include "base/periodic_task.h"
+#include "server/connection_table.h"
+#include "server/limits.h"
+#include "server/protocol.h"
+#include "server/worker_pool.h"
+
+namespace dfamin {
+namespace {
+
+namespace net = boost::asio;
+namespace http = boost::beast::http;
+using net::awaitable;
+using net::use_awaitable;
+using net::ip::tcp;
+using Clock = ConnectionTable::Clock;
+using HeaderParser = http::request_parser<http::empty_body>;
+
+constexpr std::size_t kSocketThreadCount = 4;
+constexpr std::chrono::seconds kLingerTimeout{2};
+constexpr std::chrono::milliseconds kSweepInterval{500};
+constexpr std::chrono::milliseconds kAcceptRetryInterval{50};
+
+struct ServerContext {
+  Router router;
+  net::ssl::context tls_context{net::ssl::context::tlsv13_server};
+  ConnectionTable connections;
+  net::thread_pool socket_pool{kSocketThreadCount};
+  /// Indexed by RequestClass.
+  std::array<WorkerPool, 3> worker_pools{WorkerPool(kMaxControlThreadCount),
+                                         WorkerPool(kMaxTransferThreadCount),
+                                         WorkerPool(kMaxLongPollThreadCount)};
+};
+
+HttpResponse make_error_response(const std::exception& error) {
+  const unsigned status = get_http_status(error);
+  if (status == http_status::kInternalServerError) spdlog::error("HTTP request failed: {}", error.what());
+  const std::string body =
+      nlohmann::json{{"error", error.what()}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  HttpResponse response{status, "application/json", Bytes(view_as_bytes(body))};
+  if (status == http_status::kUnauthorized) {
+    response.headers.emplace_back("WWW-Authenticate", "Basic realm=\"dfamin\"");
+  }
+  return response;
+}
+
+std::string format_response_header(const HttpResponse& response, bool keep_alive) {
+  http::response<http::empty_body> message;
+  message.result(response.status);
+  message.keep_alive(keep_alive);
+  message.content_length(response.body.size());
+  message.set(http::field::content_type, response.content_type);
+  message.set(http::field::cache_control, "no-store");
+  message.set("X-Content-Type-Options", "nosniff");
+  message.set("Content-Security-Policy",
+              "default-src 'none'; style-src 'self'; base-uri 'none'; form-action 'none'; "
+              "frame-ancestors 'none'");
+  for (const auto& [name, value] : response.headers) message.set(name, value);
+  std::ostringstream text;
+  text << message.base();
+  return text.str();
+}
+
+/// Serves the requests of one socket, one at a time, on the strand of the socket.
+class Connection {
+ public:
+  Connection(ServerContext& context, tcp::socket socket)
+      : context_(context),
+        descriptor_(socket.native_handle()),
+        stream_(std::move(socket), context.tls_context) {}
+  ~Connection() { context_.connections.remove_connection(descriptor_); }
+
+  /// Throws boost::system::system_error when the connection ends.
+  awaitable<void> serve_requests() {
+    if (!context_.connections.add_connection(descriptor_)) co_return;
+    stream_.next_layer().set_option(tcp::no_delay(true));
+    co_await stream_.async_handshake(net::ssl::stream_base::server, use_awaitable);
+    HttpResponse refusal;
+    try {
+      for (bool keep_alive = true; keep_alive;) keep_alive = co_await serve_request();
+      co_return;
+    } catch (const boost::system::system_error&) {
+      throw;
+    } catch (const std::exception& error) {
+      refusal = make_error_response(error);
+    }
+    co_await refuse_request(refusal);
+  }
+
+ private:
+  /// Returns whether the connection stays open.
+  awaitable<bool> serve_request() {
+    HeaderParser parser;
+    co_await read_header(parser);
+    const auto& request = parser.get();
+    RequestHandler handler = admit_request(parser);
+    if (boost::beast::iequals(request[http::field::expect], "100-continue")) {
+      co_await write_bytes(view_as_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
+    }
+    Bytes body = co_await read_body(parser.content_length().value_or(0));
+    // A node that was paused finds requests that their clients have since sent to other nodes.
+    if (has_client_left()) co_return false;
+    const HttpResponse response =
+        co_await run_handler(std::move(handler), std::move(body), request.count(kHeartbeatHeader) > 0);
+    const std::string header = format_response_header(response, request.keep_alive());
+    co_await write_bytes(view_as_bytes(header));
+    co_await write_bytes(response.body);
+    set_state(ConnectionState::kIdle, kIdleTimeout);
+    co_return request.keep_alive();
+  }
+
+  awaitable<void> read_header(HeaderParser& parser) {
+    parser.header_limit(kMaxHeaderSize);
+    parser.body_limit(std::numeric_limits<std::uint64_t>::max());  // admit_request applies the route's limit.
+    boost::system::error_code error;
+    co_await http::async_read_header(stream_, buffer_, parser, net::redirect_error(use_awaitable, error));
+    if (!error) co_return;
+    if (error == http::error::header_limit || error == http::error::buffer_overflow) {
+      throw HttpError(http_status::kHeaderTooLarge,
+                      fmt::format("the request header exceeds {} bytes", kMaxHeaderSize));
+    }
+    if (parser.got_some()) throw InvalidInputError("malformed HTTP request: " + error.message());
+    throw boost::system::system_error(error);
+  }
+
+  RequestHandler admit_request(const HeaderParser& parser) {
+    const auto& request = parser.get();
+    RequestHandler handler =
+        context_.router({request.method_string(), request.target(), request[http::field::authorization]});
+    if (request.count(http::field::transfer_encoding) > 0) {
+      throw HttpError(http_status::kLengthRequired, "a request body requires Content-Length");
+    }
+    const std::uint64_t size = parser.content_length().value_or(0);
+    if (size > handler.max_body_size) {
+      throw HttpError(
+          http_status::kContentTooLarge,
+          fmt::format("the request body has {} bytes, expected at most {}", size, handler.max_body_size));
+    }
+    set_state(ConnectionState::kBusy, kBodySliceTimeout);
+    const bool is_large = handler.request_class == RequestClass::kTransfer || size > kMaxSmallBodySize;
+    if (is_large &&
+        !context_.connections.reserve_memory(descriptor_, std::max(size, kMinTransferReservation))) {
+      throw HttpError(http_status::kTooManyRequests, "the node has too many transfers in progress");
+    }
+    return handler;
+  }
+
+  awaitable<Bytes> read_body(std::size_t size) {
+    Bytes body(size);
+    std::size_t offset = net::buffer_copy(net::buffer(body.data(), size), buffer_.data());
+    buffer_.consume(offset);
+    while (offset < size) {
+      set_state(ConnectionState::kBusy, kBodySliceTimeout);
+      const auto slice = net::buffer(body.data() + offset, std::min(size - offset, kBodySliceSize));
+      offset += co_await net::async_read(stream_, slice, use_awaitable);
+    }
+    co_return body;
+  }
+
+  awaitable<void> write_bytes(ByteSpan bytes) {
+    while (!bytes.empty()) {
+      set_state(ConnectionState::kBusy, kBodySliceTimeout);
+      const auto slice = net::buffer(bytes.data(), std::min(bytes.size(), kBodySliceSize));
+      bytes = bytes.subspan(co_await net::async_write(stream_, slice, use_awaitable));
+    }
+  }
+
+  awaitable<HttpResponse> run_handler(RequestHandler handler, Bytes body, bool send_heartbeats) {
+    // The worker refers to these variables, so this coroutine does not end before `is_done`.
+    const auto strand = stream_.get_executor();
+    net::steady_timer timer(strand);
+    HttpResponse response;
+    bool is_done = false;
+    context_.worker_pools.at(static_cast<std::size_t>(handler.request_class)).submit_task([&, strand] {
+      try {
+        response = handler.handle_body(std::move(body));
+      } catch (const std::exception& error) {
+        response = make_error_response(error);
+      }
+      net::post(strand, [&] {
+        is_done = true;
+        timer.cancel();
+      });
+    });
+    constexpr std::string_view kHeartbeat = "HTTP/1.1 102 Processing\r\n\r\n";
+    boost::system::error_code ignored;
+    auto ignore_error = net::redirect_error(use_awaitable, ignored);
+    while (!is_done) {
+      set_state(ConnectionState::kBusy, kBodySliceTimeout);
+      timer.expires_after(kHeartbeatInterval);
+      co_await timer.async_wait(ignore_error);
+      if (!is_done && send_heartbeats)
+        co_await net::async_write(stream_, net::buffer(kHeartbeat), ignore_error);
+    }
+    co_return response;
+  }
+
+  /// Answers a request whose body is unread. Closing at once would reset the connection, and the client could
+  /// lose the answer, so its bytes are discarded until it closes or kLingerTimeout passes.
+  awaitable<void> refuse_request(const HttpResponse& response) {
+    set_state(ConnectionState::kUnauthenticated, kLingerTimeout);
+    const std::string text = format_response_header(response, false).append(view_as_text(response.body));
+    co_await net::async_write(stream_, net::buffer(text), use_awaitable);
+    tcp::socket& socket = stream_.next_layer();
+    socket.shutdown(tcp::socket::shutdown_send);
+    buffer_.clear();
+    while (true) co_await socket.async_read_some(buffer_.prepare(kMaxHeaderSize), use_awaitable);
+  }
+
+  bool has_client_left() const {
+    pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+    return poll(&request, 1, 0) > 0;
+  }
+
+  void set_state(ConnectionState state, Clock::duration timeout) {
+    context_.connections.set_state(descriptor_, state, Clock::now() + timeout);
+  }
+
+  ServerContext& context_;
+  const int descriptor_;
+  net::ssl::stream<tcp::socket> stream_;
+  boost::beast::flat_buffer buffer_{kMaxHeaderSize};
+};
+
+awaitable<void> serve_connection(ServerContext& context, tcp::socket socket) {
+  Connection connection(context, std::move(socket));
+  co_await connection.serve_requests();
+}
+
+awaitable<void> accept_connections(ServerContext& context, tcp::acceptor& acceptor) {
+  net::steady_timer timer(context.socket_pool);
+  while (true) {
+    const auto strand = net::make_strand(context.socket_pool);
+    tcp::socket socket(strand);
+    boost::system::error_code error;
+    co_await acceptor.async_accept(socket, net::redirect_error(use_awaitable, error));
+    if (error) {
+      spdlog::warn("cannot accept an HTTP connection: {}", error.message());
+      timer.expires_after(kAcceptRetryInterval);
+      co_await timer.async_wait(use_awaitable);
+      continue;
+    }
+    fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+    net::co_spawn(strand, serve_connection(context, std::move(socket)), net::detached);
+  }
+}
+
+}  // namespace
+
+struct HttpServer::State {
+  ServerContext context;
+  tcp::acceptor acceptor{context.socket_pool};
+  PeriodicTask sweeper{"HTTP timeouts", kSweepInterval,
+                       [this] { context.connections.close_expired_connections(); }};
+};
+
+HttpServer::HttpServer(const ListenerOptions& options, Router router) : state_(std::make_unique<State>()) {
+  ServerContext& context = state_->context;
+  context.router = std::move(router);
+  try {
+    context.tls_context.use_certificate_chain(net::buffer(options.certificate_pem));
+    context.tls_context.use_private_key(net::buffer(options.private_key_pem), net::ssl::context::pem);
+    state_->acceptor =
+        tcp::acceptor(context.socket_pool, {net::ip::make_address(options.address), options.port});
+  } catch (const boost::system::system_error& error) {
+    throw std::runtime_error(fmt::format("cannot serve HTTPS on {}:{}: {}", options.address, options.port,
+                                         error.code().message()));
+  }
+  fcntl(state_->acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+  net::co_spawn(context.socket_pool, accept_connections(context, state_->acceptor), net::detached);
+}
+
+HttpServer::~HttpServer() {
+  // The coroutines stay suspended, and are destroyed with `socket_pool`, after the workers have ended.
+  state_->context.socket_pool.stop();
+  state_->context.socket_pool.join();
+}
+
+std::uint16_t HttpServer::get_port() const { return state_->acceptor.local_endpoint().port(); }
+
+}  // namespace dfamin

@@ -1,0 +1,36 @@
+// The limits of a node's HTTP server. docs/api.md states them.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+namespace dfamin {
+
+inline constexpr std::size_t kMaxConnectionCount = 1024;
+inline constexpr std::size_t kMaxHeaderSize = 8 << 10;
+
+/// Bodies up to this size need no admission: the connection count bounds their memory.
+inline constexpr std::size_t kMaxSmallBodySize = 64 << 10;
+/// Of the JSON list of finished parts, which has one receipt per uploaded segment.
+inline constexpr std::size_t kMaxPartListSize = 64 << 20;
+
+/// The memory of all larger request bodies and of all result responses.
+inline constexpr std::size_t kTransferMemoryBytes = 256 << 20;
+/// A transfer reserves at least this much of it.
+inline constexpr std::size_t kMinTransferReservation = 4 << 20;
+
+/// For the TLS handshake and the first request header together.
+inline constexpr std::chrono::seconds kHandshakeTimeout{10};
+/// From a response to the end of the next request header.
+inline constexpr std::chrono::seconds kIdleTimeout{60};
+/// For each kBodySliceSize bytes of a request or response body.
+inline constexpr std::chrono::seconds kBodySliceTimeout{20};
+inline constexpr std::size_t kBodySliceSize = 256 << 10;
+
+inline constexpr std::chrono::milliseconds kMaxLongPollTimeout{5000};
+
+inline constexpr std::size_t kMaxControlThreadCount = 32;
+inline constexpr std::size_t kMaxTransferThreadCount = 16;
+inline constexpr std::size_t kMaxLongPollThreadCount = 256;
+
+}  // namespace dfamin

@@ -1,0 +1,168 @@
+#include "server/routes.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <optional>
+
+#include "server/limits.h"
+#include "server/metrics.h"
+#include "server/protocol.h"
+#include "server/status_page.h"
+
+namespace dfamin {
+namespace {
+
+using nlohmann::json;
+
+HttpResponse make_text_response(std::string content_type, std::string_view text) {
+  return {.content_type = std::move(content_type), .body = Bytes(view_as_bytes(text))};
+}
+
+HttpResponse make_json_response(const json& value) {
+  return make_text_response("application/json", value.dump(-1, ' ', false, json::error_handler_t::replace));
+}
+
+template <typename Integer>
+Integer parse_parameter(const RouteRequest& request, const std::string& name,
+                        std::optional<Integer> default_value = std::nullopt) {
+  const auto found = request.query.find(name);
+  if (found == request.query.end() && default_value) return *default_value;
+  Integer value = 0;
+  if (found == request.query.end() || !absl::SimpleAtoi(found->second, &value)) {
+    throw InvalidInputError(fmt::format("query parameter {}: expected an integer from {} to {}", name,
+                                        std::numeric_limits<Integer>::min(),
+                                        std::numeric_limits<Integer>::max()));
+  }
+  return value;
+}
+
+template <typename Value>
+Value parse_body(const RouteRequest& request) {
+  try {
+    const json document = json::parse(view_as_text(request.body));
+    auto value = document.get<Value>();
+    // The conversion silently narrows numbers.
+    if (json(value) != document) {
+      throw InvalidInputError("the request body has an unknown field or a number out of range");
+    }
+    return value;
+  } catch (const json::exception& error) {
+    throw InvalidInputError(fmt::format("invalid request body: {:.200}", error.what()));
+  }
+}
+
+HttpResponse get_status_page(JobService& service, RouteRequest& request) {
+  return make_text_response("text/html; charset=utf-8", render_status_page(service, request.query["job"]));
+}
+
+HttpResponse get_style_sheet(JobService& /*service*/, RouteRequest& /*request*/) {
+  return make_text_response("text/css; charset=utf-8", get_status_style_sheet());
+}
+
+HttpResponse get_metrics(JobService& service, RouteRequest& /*request*/) {
+  return make_text_response("text/plain; version=0.0.4; charset=utf-8",
+                            format_metrics(service.collect_metrics()));
+}
+
+HttpResponse get_cluster_status(JobService& service, RouteRequest& /*request*/) {
+  return make_json_response(service.get_cluster_status());
+}
+
+HttpResponse list_jobs(JobService& service, RouteRequest& /*request*/) {
+  return make_json_response(service.list_jobs());
+}
+
+HttpResponse get_status(JobService& service, RouteRequest& request) {
+  return make_json_response(service.get_status(request.job_name));
+}
+
+HttpResponse wait_for_status(JobService& service, RouteRequest& request) {
+  const std::chrono::milliseconds timeout(
+      parse_parameter<std::uint32_t>(request, "timeout_ms", kMaxLongPollTimeout.count()));
+  return make_json_response(service.wait_for_status(request.job_name,
+                                                    parse_parameter<std::int64_t>(request, "revision"),
+                                                    std::min(timeout, kMaxLongPollTimeout)));
+}
+
+HttpResponse begin_upload(JobService& service, RouteRequest& request) {
+  return make_json_response(service.begin_upload(request.job_name, parse_body<PartRange>(request)));
+}
+
+HttpResponse store_segment(JobService& service, RouteRequest& request) {
+  const PartRange part{.shape = {.state_count = parse_parameter<StateId>(request, "state_count"),
+                                 .symbol_count = parse_parameter<std::uint32_t>(request, "symbol_count"),
+                                 .start_state = parse_parameter<StateId>(request, "start_state")},
+                       .first_state = parse_parameter<StateId>(request, "first_state"),
+                       .row_count = parse_parameter<StateId>(request, "row_count")};
+  return make_json_response(service.store_segment(request.job_name, parse_parameter<JobId>(request, "job_id"),
+                                                  part, parse_parameter<std::uint64_t>(request, "checksum"),
+                                                  std::move(request.body)));
+}
+
+HttpResponse list_parts(JobService& service, RouteRequest& request) {
+  return make_json_response(service.list_parts(request.job_name));
+}
+
+HttpResponse finish_parts(JobService& service, RouteRequest& request) {
+  service.finish_parts(request.job_name, parse_parameter<JobId>(request, "job_id"),
+                       parse_body<std::vector<FinishedPart>>(request));
+  return make_json_response(json::object());
+}
+
+HttpResponse submit_job(JobService& service, RouteRequest& request) {
+  const auto jump_mode = get_jump_modes().find(request.query.try_emplace("jumps", "auto").first->second);
+  if (jump_mode == get_jump_modes().end()) {
+    throw InvalidInputError("query parameter jumps: expected auto, off or forced");
+  }
+  const SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
+                              .jump_mode = jump_mode->second,
+                              .job_id = parse_parameter<JobId>(request, "job_id", 0)};
+  return make_json_response(service.submit_job(request.job_name, options));
+}
+
+HttpResponse cancel_job(JobService& service, RouteRequest& request) {
+  return make_json_response(
+      service.cancel_job(request.job_name, parse_parameter<JobId>(request, "job_id", 0)));
+}
+
+HttpResponse delete_job(JobService& service, RouteRequest& request) {
+  service.delete_job(request.job_name, parse_parameter<JobId>(request, "job_id", 0));
+  return make_json_response(json::object());
+}
+
+template <ResultDataset kDataset>
+HttpResponse read_result(JobService& service, RouteRequest& request) {
+  std::vector<Piece> pieces;
+  for (const auto& piece : service.read_result(request.job_name, parse_parameter<JobId>(request, "job_id"),
+                                               kDataset, parse_parameter<StateId>(request, "first_state"),
+                                               parse_parameter<StateId>(request, "end_state"))) {
+    pieces.push_back({piece.first_state, piece.row_count, piece.encoded});
+  }
+  return {.content_type = "application/octet-stream", .body = encode_result_pieces(pieces)};
+}
+
+constexpr Route kRoutes[] = {
+    {"GET", "/", get_status_page},
+    {"GET", "/status.css", get_style_sheet},
+    {"GET", "/metrics", get_metrics},
+    {"GET", "/v1/cluster", get_cluster_status},
+    {"GET", "/v1/jobs", list_jobs},
+    {"GET", "/v1/jobs/{name}", get_status},
+    {"DELETE", "/v1/jobs/{name}", delete_job},
+    {"GET", "/v1/jobs/{name}/wait", wait_for_status, RequestClass::kLongPoll},
+    {"POST", "/v1/jobs/{name}/uploads", begin_upload, RequestClass::kControl, kMaxSmallBodySize},
+    {"POST", "/v1/jobs/{name}/segments", store_segment, RequestClass::kTransfer, kMaxSegmentBytes},
+    {"GET", "/v1/jobs/{name}/parts", list_parts},
+    {"POST", "/v1/jobs/{name}/parts", finish_parts, RequestClass::kControl, kMaxPartListSize},
+    {"POST", "/v1/jobs/{name}/submit", submit_job},
+    {"POST", "/v1/jobs/{name}/cancel", cancel_job},
+    {"GET", "/v1/jobs/{name}/rows", read_result<ResultDataset::kRows>, RequestClass::kTransfer},
+    {"GET", "/v1/jobs/{name}/state-map", read_result<ResultDataset::kStateMap>, RequestClass::kTransfer},
+};
+
+}  // namespace
+
+std::span<const Route> get_routes() { return kRoutes; }
+
+}  // namespace dfamin

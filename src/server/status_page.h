@@ -1,0 +1,17 @@
+// The read-only status page. It has no script, and reloads itself.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "job/job_service.h"
+
+namespace dfamin {
+
+/// Returns the HTML of all jobs and nodes, with the details of the job `selected_name` or, if there is no
+/// such job, of the running or the newest one. Without a quorum it shows the nodes and the cause.
+std::string render_status_page(JobService& service, const std::string& selected_name);
+
+std::string_view get_status_style_sheet();
+
+}  // namespace dfamin
