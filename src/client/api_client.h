@@ -14,7 +14,7 @@ struct ClientConfig;
 class FailoverTransport;
 
 struct RetryPolicy {
-  /// No new attempt of a request starts after this time; the request then throws UnavailableError.
+  /// A request throws UnavailableError if it still fails this long after its first failure.
   std::chrono::milliseconds timeout = std::chrono::minutes(1);
   /// If set, is called with the cause whenever a request pauses because several nodes in a row failed.
   std::function<void(const std::string& cause)> report_outage;
@@ -39,8 +39,8 @@ class ApiClient {
   nlohmann::json list_jobs();
   nlohmann::json cancel_job(const std::string& name, JobId job_id);
   void delete_job(const std::string& name, JobId job_id);
-  std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                       StateId first_state, StateId end_state);
+  std::vector<Piece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                 StateId first_state, StateId end_state);
   nlohmann::json get_cluster_status();
 
   /// Makes the running calls and all later ones throw AbortedError.

@@ -1,0 +1,67 @@
+#include "cli/client_commands.h"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/units.h"
+#include "cluster/config.h"
+#include "server/status_fields.h"
+
+namespace dfamin {
+
+CLI::App& add_client_command(CLI::App& app, const std::string& name, const std::string& description,
+                             ClientOptions& options) {
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.add_option("--config", options.config_path, "The cluster's client.toml")->envname("DFAMIN_CONFIG");
+  command.add_flag("--json", options.is_json, "Print the result as JSON");
+  return command;
+}
+
+CLI::App& add_job_command(CLI::App& app, const std::string& name, const std::string& description,
+                          ClientOptions& options) {
+  CLI::App& command = add_client_command(app, name, description, options);
+  command.add_option("JOB", options.job_name, "Name of the job")->required();
+  return command;
+}
+
+void add_retry_option(CLI::App& command, ClientOptions& options, std::chrono::seconds default_timeout) {
+  options.retry_timeout_seconds = static_cast<double>(default_timeout.count());
+  command
+      .add_option("--retry-timeout", options.retry_timeout_seconds,
+                  "Seconds to retry while no node can answer")
+      ->check(CLI::Range(0.0, kMaxTimeoutSeconds).description(""))
+      ->capture_default_str();
+}
+
+std::chrono::milliseconds convert_seconds(double seconds) {
+  return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
+}
+
+ApiClient create_client(const ClientOptions& options, ProgressDisplay* display) {
+  if (options.config_path.empty()) {
+    throw InvalidInputError("no cluster is selected: name its client.toml with --config or DFAMIN_CONFIG");
+  }
+  RetryPolicy policy{.timeout = convert_seconds(options.retry_timeout_seconds)};
+  if (display != nullptr) {
+    policy.report_outage = [display](const std::string& cause) { display->show_message("stalled", cause); };
+  }
+  return ApiClient(load_client_config(options.config_path), std::move(policy));
+}
+
+void print_status(const nlohmann::json& status, bool is_json) {
+  if (is_json) {
+    fmt::print("{}\n", status.dump());
+    return;
+  }
+  for (const char* name :
+       {"name", "state", "reason", "phase", "round", "committed_round", "attempt", "recovery_count",
+        "worker_count", "state_count", "block_count", "minimal_state_count", "digest", "numbering_digest"}) {
+    if (!status.at(name).is_null()) fmt::print("{}: {}\n", name, format_field(status, name));
+  }
+  fmt::print("elapsed: {}\n", format_elapsed_time(status));
+  for (const auto& [phase, seconds] : list_phase_times(status))
+    fmt::print("  {}: {}\n", phase, format_duration(seconds));
+}
+
+}  // namespace dfamin

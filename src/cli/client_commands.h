@@ -1,0 +1,44 @@
+// What the commands that talk to a cluster have in common.
+#pragma once
+
+#include <string>
+
+#include "cli/commands.h"
+#include "cli/progress_display.h"
+#include "client/api_client.h"
+
+namespace dfamin {
+
+/// Keeps deadlines within the range of the clock.
+inline constexpr double kMaxTimeoutSeconds = 1e9;
+
+struct ClientOptions {
+  std::string config_path;
+  std::string job_name;
+  double retry_timeout_seconds = kMaxTimeoutSeconds;
+  bool is_json = false;
+};
+
+/// Adds a subcommand with `--config` and `--json`.
+CLI::App& add_client_command(CLI::App& app, const std::string& name, const std::string& description,
+                             ClientOptions& options);
+
+/// As add_client_command, with the argument JOB.
+CLI::App& add_job_command(CLI::App& app, const std::string& name, const std::string& description,
+                          ClientOptions& options);
+
+void add_retry_option(CLI::App& command, ClientOptions& options, std::chrono::seconds default_timeout);
+
+std::chrono::milliseconds convert_seconds(double seconds);
+
+/// The client shows outages on `display`, if there is one.
+ApiClient create_client(const ClientOptions& options, ProgressDisplay* display = nullptr);
+
+/// Prints to standard output.
+void print_status(const nlohmann::json& status, bool is_json);
+
+/// Shows the job's progress through any outage, and prints its last status. Throws unless that is complete.
+/// `job_id` is that of the job to wait for, or 0 for the one that has the name now.
+void wait_for_job(const ClientOptions& options, JobId job_id, double timeout_seconds);
+
+}  // namespace dfamin

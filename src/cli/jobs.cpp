@@ -1,0 +1,75 @@
+// The commands status, jobs, cancel and delete.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/client_commands.h"
+#include "cli/local_commands.h"
+#include "server/status_fields.h"
+
+namespace dfamin {
+namespace {
+
+using nlohmann::json;
+
+/// Outlasts an election.
+constexpr std::chrono::seconds kDefaultRetryTimeout{15};
+
+void run_status(const ClientOptions& options) {
+  print_status(create_client(options).get_status(options.job_name), options.is_json);
+}
+
+void run_jobs(const ClientOptions& options) {
+  const json jobs = create_client(options).list_jobs();
+  if (options.is_json) {
+    fmt::print("{}\n", jobs.dump());
+    return;
+  }
+  std::size_t name_width = std::string_view("NAME").size();
+  for (const json& job : jobs) name_width = std::max(name_width, format_field(job, "name").size());
+  const auto print_row = [&](std::string_view name, const auto&... cells) {
+    fmt::print("{:<{}}  {:<9}  {:<12}  {:>7}  {:>13}  {:>13}  {:>11}\n", name, name_width, cells...);
+  };
+  print_row("NAME", "STATE", "PHASE", "ROUND", "STATES", "BLOCKS", "ELAPSED");
+  for (const json& job : jobs) {
+    print_row(format_field(job, "name"), format_field(job, "state"), format_field(job, "phase"),
+              format_field(job, "round"), format_field(job, "state_count"), format_field(job, "block_count"),
+              format_elapsed_time(job));
+  }
+}
+
+// Cancel and delete send the job's ID, so that a delayed copy of the request cannot affect a later job.
+
+void run_cancel(const ClientOptions& options) {
+  ApiClient client = create_client(options);
+  print_status(client.cancel_job(options.job_name, client.get_status(options.job_name).at("job_id")),
+               options.is_json);
+}
+
+void run_delete(const ClientOptions& options) {
+  ApiClient client = create_client(options);
+  bool existed = true;
+  try {
+    client.delete_job(options.job_name, client.get_status(options.job_name).at("job_id"));
+  } catch (const JobNotFoundError&) {
+    existed = false;
+  }
+  print_report({{"name", options.job_name}, {"existed", existed}}, options.is_json);
+}
+
+}  // namespace
+
+void add_job_control_commands(CLI::App& app) {
+  const auto options = std::make_shared<ClientOptions>();
+  const auto attach_handler = [&](CLI::App& command, void (*run)(const ClientOptions&)) {
+    add_retry_option(command, *options, kDefaultRetryTimeout);
+    command.callback([options, run] { run(*options); });
+  };
+  attach_handler(add_job_command(app, "status", "Report the status of a job", *options), run_status);
+  attach_handler(add_client_command(app, "jobs", "List all jobs", *options), run_jobs);
+  attach_handler(add_job_command(app, "cancel", "Stop a job that has not ended", *options), run_cancel);
+  attach_handler(add_job_command(app, "delete", "Stop a job and free its name and storage", *options),
+                 run_delete);
+}
+
+}  // namespace dfamin

@@ -1,0 +1,127 @@
+// The commands upload, submit and download.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "automaton/digest.h"
+#include "base/units.h"
+#include "cli/client_commands.h"
+#include "cli/local_commands.h"
+#include "client/download.h"
+#include "client/upload.h"
+
+namespace dfamin {
+namespace {
+
+/// Outlasts a restart of all nodes.
+constexpr std::chrono::seconds kDefaultRetryTimeout{60};
+
+struct TransferOptions : ClientOptions {
+  unsigned thread_count = 1;
+  std::vector<std::string> inputs;
+  SubmitOptions submission;
+  bool should_wait = false;
+  OutputPaths paths;
+  std::string part_selector = "0/1";
+};
+
+TransferObserver make_observer(ProgressDisplay& display, const std::string& stage,
+                               std::uint64_t total_count) {
+  const auto start_time = std::chrono::steady_clock::now();
+  return [=, &display, finished_count = std::uint64_t{0}](StateId state_count) mutable {
+    finished_count = std::min(finished_count + state_count, total_count);
+    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+    display.show_progress(
+        stage, static_cast<double>(finished_count) / total_count,
+        fmt::format("{} of {} states, {} states/s", abbreviate_count(finished_count),
+                    abbreviate_count(total_count), abbreviate_count(finished_count / elapsed.count())));
+  };
+}
+
+/// Before any row is read, `validate_headers` gets the headers of the inputs and of the job's other parts.
+UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
+                            void (*validate_headers)(std::span<const Part>)) {
+  const std::vector<Part> parts = open_parts(options.inputs);
+  validate_headers(merge_with_uploaded_parts(client, options.job_name, parts));
+  std::uint64_t state_count = 0;
+  for (const Part& part : parts) state_count += part.range.row_count;
+  return upload_parts(client, options.job_name, parts, options.thread_count,
+                      make_observer(display, "upload", state_count));
+}
+
+void run_upload(const TransferOptions& options) {
+  ProgressDisplay display;
+  ApiClient client = create_client(options, &display);
+  const UploadSummary summary = upload_inputs(client, display, options, validate_parts);
+  display.finish_line();
+  print_report({{"name", options.job_name},
+                {"sent_bytes", summary.sent_bytes},
+                {"skipped_bytes", summary.skipped_bytes}},
+               options.is_json);
+}
+
+void run_submit(const TransferOptions& options) {
+  ProgressDisplay display;
+  ApiClient client = create_client(options, &display);
+  SubmitOptions submission = options.submission;
+  if (!options.inputs.empty())
+    submission.job_id = upload_inputs(client, display, options, validate_coverage).job_id;
+  const nlohmann::json status = client.submit_job(options.job_name, submission);
+  display.finish_line();
+  if (options.should_wait) {
+    wait_for_job(options, status.at("job_id"), kMaxTimeoutSeconds);
+  } else {
+    print_status(status, options.is_json);
+  }
+}
+
+void run_download(const TransferOptions& options) {
+  validate_output_paths(options.paths);
+  ProgressDisplay display;
+  ApiClient client = create_client(options, &display);
+  const JobResult result = find_job_result(client, options.job_name);
+  const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
+  download_result(
+      client, result,
+      {options.paths.output, options.paths.state_map, options.part_selector, options.thread_count},
+      make_observer(display, "download", range.row_count));
+  display.finish_line();
+  print_report({{"name", options.job_name},
+                {"first_state", range.first_state},
+                {"row_count", range.row_count},
+                {"minimal_state_count", result.shape.state_count},
+                {"digest", format_digest(result.digest)}},
+               options.is_json);
+}
+
+}  // namespace
+
+void add_transfer_commands(CLI::App& app) {
+  const auto options = std::make_shared<TransferOptions>();
+  const auto add_command = [&](const char* name, const char* description,
+                               void (*run)(const TransferOptions&)) -> CLI::App& {
+    CLI::App& command = add_job_command(app, name, description, *options);
+    add_retry_option(command, *options, kDefaultRetryTimeout);
+    add_thread_option(command, options->thread_count);
+    return *command.callback([options, run] { run(*options); });
+  };
+
+  CLI::App& upload = add_command("upload", "Upload parts of a job's input", run_upload);
+  upload.add_option("INPUT", options->inputs, "Part files, or directories of them")->required();
+
+  CLI::App& submit = add_command("submit", "Seal the input of a job and queue it", run_submit);
+  submit.add_option("INPUT", options->inputs, "Part files to upload first, or directories of them");
+  submit
+      .add_option("--workers", options->submission.worker_count,
+                  "Number of computing nodes (default: automatic)")
+      ->check(CLI::Range(1U, std::numeric_limits<std::uint32_t>::max()).description(""));
+  submit.add_flag("--wait", options->should_wait, "Show the job's progress until it ends");
+  add_jumps_option(submit, options->submission.jump_mode);
+
+  CLI::App& download = add_command("download", "Fetch the result of a complete job", run_download);
+  add_output_options(download, options->paths);
+  download.add_option("--part", options->part_selector, "Fetch only range I, from 0, of N equal ranges")
+      ->type_name("I/N");
+}
+
+}  // namespace dfamin

@@ -1,0 +1,12 @@
+find_package(CURL 7.85 REQUIRED)
+
+dfamin_add_library(client
+  SOURCES
+    api_client.cpp
+    download.cpp
+    failover_transport.cpp
+    http_connection.cpp
+    node_selector.cpp
+    upload.cpp
+  LIBRARIES dfamin_api_protocol absl::strings CURL::libcurl spdlog::spdlog
+)

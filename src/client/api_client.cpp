@@ -1,0 +1,99 @@
+#include "client/api_client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/failover_transport.h"
+#include "job/job_name.h"
+#include "server/protocol.h"
+
+namespace dfamin {
+namespace {
+
+using nlohmann::json;
+
+template <typename... Values>
+std::string make_job_target(const std::string& name, fmt::format_string<Values...> suffix,
+                            Values&&... values) {
+  validate_job_name(name);
+  return "/v1/jobs/" + name + fmt::format(suffix, std::forward<Values>(values)...);
+}
+
+json request_json(FailoverTransport& transport, const ApiRequest& request) {
+  return json::parse(view_as_text(transport.send_request(request)));
+}
+
+}  // namespace
+
+ApiClient::ApiClient(const ClientConfig& config, RetryPolicy policy)
+    : transport_(std::make_unique<FailoverTransport>(config, std::move(policy))) {}
+
+ApiClient::~ApiClient() = default;
+
+UploadSession ApiClient::begin_upload(const std::string& name, const PartRange& part) {
+  return request_json(*transport_,
+                      {"POST", make_job_target(name, "/uploads"), view_as_bytes(json(part).dump())});
+}
+
+SegmentReceipt ApiClient::store_segment(const std::string& name, JobId job_id, const PartRange& part,
+                                        std::uint64_t checksum, ByteSpan segment) {
+  const std::string target = make_job_target(
+      name,
+      "/segments?job_id={}&state_count={}&symbol_count={}&start_state={}&first_state={}&row_count={}"
+      "&checksum={}",
+      job_id, part.shape.state_count, part.shape.symbol_count, part.shape.start_state, part.first_state,
+      part.row_count, checksum);
+  return request_json(*transport_, {.method = "POST", .target = target, .body = segment, .is_bulk = true});
+}
+
+void ApiClient::finish_parts(const std::string& name, JobId job_id, const std::vector<FinishedPart>& parts) {
+  request_json(*transport_, {"POST", make_job_target(name, "/parts?job_id={}", job_id),
+                             view_as_bytes(json(parts).dump())});
+}
+
+std::vector<PartRange> ApiClient::list_parts(const std::string& name) {
+  return request_json(*transport_, {"GET", make_job_target(name, "/parts")});
+}
+
+json ApiClient::submit_job(const std::string& name, const SubmitOptions& options) {
+  const auto jump_mode =
+      std::ranges::find(get_jump_modes(), options.jump_mode, [](const auto& mode) { return mode.second; });
+  return request_json(*transport_,
+                      {"POST", make_job_target(name, "/submit?job_id={}&workers={}&jumps={}", options.job_id,
+                                               options.worker_count, jump_mode->first)});
+}
+
+json ApiClient::get_status(const std::string& name) {
+  return request_json(*transport_, {"GET", make_job_target(name, "")});
+}
+
+json ApiClient::wait_for_status(const std::string& name, std::int64_t revision,
+                                std::chrono::milliseconds timeout) {
+  return request_json(*transport_, {"GET", make_job_target(name, "/wait?revision={}&timeout_ms={}", revision,
+                                                           timeout.count())});
+}
+
+json ApiClient::list_jobs() { return request_json(*transport_, {"GET", "/v1/jobs"}); }
+
+json ApiClient::cancel_job(const std::string& name, JobId job_id) {
+  return request_json(*transport_, {"POST", make_job_target(name, "/cancel?job_id={}", job_id)});
+}
+
+void ApiClient::delete_job(const std::string& name, JobId job_id) {
+  request_json(*transport_, {"DELETE", make_job_target(name, "?job_id={}", job_id)});
+}
+
+std::vector<Piece> ApiClient::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                          StateId first_state, StateId end_state) {
+  const std::string target =
+      make_job_target(name, "/{}?job_id={}&first_state={}&end_state={}",
+                      dataset == ResultDataset::kRows ? "rows" : "state-map", job_id, first_state, end_state);
+  return decode_result_pieces(transport_->send_request({.method = "GET", .target = target, .is_bulk = true}));
+}
+
+json ApiClient::get_cluster_status() { return request_json(*transport_, {"GET", "/v1/cluster"}); }
+
+void ApiClient::abort_requests() { transport_->abort_requests(); }
+
+}  // namespace dfamin

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+
+#include "automaton/part.h"
+#include "client/request_pipeline.h"
+
+namespace dfamin {
+
+/// Identifies the result of a complete job.
+struct JobResult {
+  std::string name;
+  JobId job_id = 0;
+  Shape shape;
+  StateId input_state_count = 0;
+  std::uint64_t digest = 0;
+};
+
+/// Throws JobRefusedError unless the job is complete.
+JobResult find_job_result(ApiClient& client, const std::string& name);
+
+struct DownloadOptions {
+  std::string output_path;     ///< Its extension selects the format.
+  std::string state_map_path;  ///< Empty for no state map.
+  /// "I/N" selects a range of the output states, and for the state map a range of the input states.
+  std::string part_selector = "0/1";
+  unsigned thread_count = 1;
+};
+
+/// Writes the files, or throws before either exists. Every response is checked against its checksum, and a
+/// whole automaton against the digest that the verifier computed.
+void download_result(ApiClient& client, const JobResult& result, const DownloadOptions& options,
+                     const TransferObserver& observe);
+
+}  // namespace dfamin

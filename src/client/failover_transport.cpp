@@ -1,0 +1,122 @@
+#include "client/failover_transport.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/periodic_task.h"
+#include "server/protocol.h"
+
+namespace dfamin {
+namespace {
+
+using Clock = NodeSelector::Clock;
+using std::chrono::milliseconds;
+
+constexpr milliseconds kMinSilenceTimeout = 4 * kHeartbeatInterval;
+constexpr milliseconds kMaxSilenceTimeout{20'000};
+/// This many nodes are tried without a pause.
+constexpr std::size_t kImmediateAttemptCount = 8;
+constexpr milliseconds kPausePerFailure{10};
+constexpr milliseconds kMaxPause{500};
+/// An internal error or a foreign certificate is final once this many attempts in a row end with one.
+constexpr std::size_t kMaxHardFailureCount = 5;
+
+std::vector<bool> find_local_nodes(const ClientConfig& config) {
+  if (config.endpoints.empty()) throw InvalidInputError("the client configuration has no endpoints");
+  std::vector<bool> is_local;
+  std::ranges::transform(config.endpoints, std::back_inserter(is_local), is_local_endpoint);
+  return is_local;
+}
+
+std::string get_error_message(const ApiResponse& response) {
+  const auto document = nlohmann::json::parse(view_as_text(response.body), nullptr, false);
+  return document.contains("error") ? document["error"].get<std::string>()
+                                    : fmt::format("HTTP status {}", response.status);
+}
+
+}  // namespace
+
+FailoverTransport::FailoverTransport(ClientConfig config, RetryPolicy policy)
+    : config_(std::move(config)),
+      policy_(std::move(policy)),
+      selector_(find_local_nodes(config_)),
+      idle_connections_(config_.endpoints.size()),
+      silence_timeout_(kMinSilenceTimeout) {}
+
+Bytes FailoverTransport::send_request(const ApiRequest& request) {
+  std::optional<Clock::time_point> first_failure_time;
+  std::size_t hard_failure_count = 0;
+  std::string cause;
+  bool is_cause_from_node = false;
+  for (std::size_t failure_count = 1; !stop_source_.stop_requested(); ++failure_count) {
+    std::unique_lock lock(mutex_);
+    const std::size_t node = selector_.select_node(request.is_bulk, Clock::now());
+    lock.unlock();
+    try {
+      return send_to_node(node, request);
+    } catch (const std::runtime_error& error) {
+      const unsigned status = get_http_status(error);
+      if (status < http_status::kInternalServerError && status != http_status::kTooManyRequests) throw;
+      if (stop_source_.stop_requested()) break;
+      // What a node says, such as that etcd has no quorum, explains more than a refused connection.
+      const bool is_from_node = dynamic_cast<const HttpError*>(&error) != nullptr;
+      if (is_from_node || !is_cause_from_node)
+        cause = fmt::format("{}: {}", config_.endpoints[node], error.what());
+      is_cause_from_node |= is_from_node;
+      const bool is_hard = status == http_status::kInternalServerError ||
+                           dynamic_cast<const UntrustedNodeError*>(&error) != nullptr;
+      hard_failure_count = is_hard ? hard_failure_count + 1 : 0;
+      if (hard_failure_count == kMaxHardFailureCount) throw std::runtime_error(cause);
+      // A node that is busy with other clients is no outage.
+      if (!first_failure_time || status == http_status::kTooManyRequests) first_failure_time = Clock::now();
+    }
+    lock.lock();
+    selector_.record_failure(node, Clock::now());
+    idle_connections_[node].clear();
+    lock.unlock();
+    if (Clock::now() - *first_failure_time >= policy_.timeout) {
+      throw UnavailableError("the cluster is unavailable: " + cause);
+    }
+    pause_before_retry(failure_count, cause);
+  }
+  throw AbortedError(cause.empty() ? "no node has answered" : cause);
+}
+
+Bytes FailoverTransport::send_to_node(std::size_t node, const ApiRequest& request) {
+  std::unique_lock lock(mutex_);
+  std::vector<HttpConnection>& idle_connections = idle_connections_[node];
+  if (idle_connections.empty()) idle_connections.emplace_back(config_, config_.endpoints[node]);
+  HttpConnection connection = std::move(idle_connections.back());
+  idle_connections.pop_back();
+  const milliseconds silence_timeout = silence_timeout_;
+  lock.unlock();
+
+  ApiResponse response;
+  try {
+    response = connection.send_request(request, silence_timeout, stop_source_.get_token());
+  } catch (const SilentNodeError&) {
+    lock.lock();
+    silence_timeout_ = std::clamp(silence_timeout * 5 / 4, silence_timeout_, kMaxSilenceTimeout);
+    throw;
+  }
+  if (response.status != http_status::kOk) throw_http_error(response.status, get_error_message(response));
+
+  lock.lock();
+  silence_timeout_ = std::max(silence_timeout_ * 15 / 16, kMinSilenceTimeout);
+  selector_.record_success(node, response.is_from_coordinator);
+  idle_connections.push_back(std::move(connection));
+  return std::move(response.body);
+}
+
+void FailoverTransport::pause_before_retry(std::size_t failure_count, const std::string& cause) {
+  if (failure_count < std::min(config_.endpoints.size(), kImmediateAttemptCount)) return;
+  if (policy_.report_outage) policy_.report_outage(cause);
+  const milliseconds limit = std::min<milliseconds>(kPausePerFailure * failure_count, kMaxPause);
+  std::random_device random;
+  const milliseconds pause(std::uniform_int_distribution(limit.count() / 2, limit.count())(random));
+  sleep_until(Clock::now() + pause, stop_source_.get_token());
+}
+
+}  // namespace dfamin

@@ -1,0 +1,138 @@
+#include "client/http_connection.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "server/protocol.h"
+
+namespace dfamin {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+constexpr long kSocketBufferSize = 256 << 10;
+constexpr std::size_t kMaxResponseSize = 256 << 20;
+/// Ends a request to a node that sends heartbeats but whose handler is stuck.
+constexpr std::chrono::seconds kRequestTimeout{120};
+
+struct Transfer {
+  std::chrono::milliseconds silence_timeout;
+  std::stop_token stop_token;
+  ApiResponse response;
+  curl_off_t transferred_bytes = 0;
+  Clock::time_point last_activity = Clock::now();
+};
+
+std::size_t receive_header(char* data, std::size_t /*element_size*/, std::size_t size, void* context) {
+  auto& transfer = *static_cast<Transfer*>(context);
+  transfer.last_activity = Clock::now();
+  if (std::string_view(data, size).starts_with(kCoordinatorHeader))
+    transfer.response.is_from_coordinator = true;
+  return size;
+}
+
+std::size_t receive_body(char* data, std::size_t /*element_size*/, std::size_t size, void* context) {
+  Bytes& body = static_cast<Transfer*>(context)->response.body;
+  if (body.size() + size > kMaxResponseSize) return 0;
+  body.append(view_as_bytes({data, size}));
+  return size;
+}
+
+/// libcurl calls this at least once a second, and aborts the transfer unless the result is 0.
+int check_progress(void* context, curl_off_t /*download_size*/, curl_off_t received_bytes,
+                   curl_off_t /*upload_size*/, curl_off_t sent_bytes) {
+  auto& transfer = *static_cast<Transfer*>(context);
+  if (transfer.transferred_bytes != received_bytes + sent_bytes) {
+    transfer.transferred_bytes = received_bytes + sent_bytes;
+    transfer.last_activity = Clock::now();
+  }
+  return transfer.stop_token.stop_requested() ||
+         Clock::now() - transfer.last_activity > transfer.silence_timeout;
+}
+
+HeaderList make_header_list(std::initializer_list<std::string> lines) {
+  HeaderList list(nullptr, curl_slist_free_all);
+  for (const std::string& line : lines) {
+    curl_slist* head = curl_slist_append(list.get(), line.c_str());
+    if (head == nullptr) throw std::bad_alloc();
+    if (!list) list.reset(head);
+  }
+  return list;
+}
+
+template <typename Value>
+void set_option(CURL* handle, CURLoption option, Value value) {
+  if (const CURLcode code = curl_easy_setopt(handle, option, value); code != CURLE_OK) {
+    throw std::runtime_error(
+        fmt::format("cannot set libcurl option {}: {}", static_cast<int>(option), curl_easy_strerror(code)));
+  }
+}
+
+}  // namespace
+
+HttpConnection::HttpConnection(const ClientConfig& config, std::string endpoint)
+    : endpoint_(std::move(endpoint)),
+      authorization_header_("Authorization: Bearer " + config.token),
+      handle_(curl_easy_init(), curl_easy_cleanup) {
+  CURL* handle = handle_.get();
+  std::string authority = config.ca_certificate;
+  curl_blob authority_blob{authority.data(), authority.size(), CURL_BLOB_COPY};
+  set_option(handle, CURLOPT_CAINFO_BLOB, &authority_blob);
+  // The system's authorities are not trusted, and the environment's proxy is not used.
+  set_option(handle, CURLOPT_CAINFO, nullptr);
+  set_option(handle, CURLOPT_CAPATH, nullptr);
+  set_option(handle, CURLOPT_PROXY, "");
+  set_option(handle, CURLOPT_PROTOCOLS_STR, "https");
+  set_option(handle, CURLOPT_NOSIGNAL, 1L);
+  set_option(handle, CURLOPT_TIMEOUT, kRequestTimeout.count());
+  set_option(handle, CURLOPT_BUFFERSIZE, kSocketBufferSize);
+  set_option(handle, CURLOPT_UPLOAD_BUFFERSIZE, kSocketBufferSize);
+  set_option(handle, CURLOPT_HEADERFUNCTION, receive_header);
+  set_option(handle, CURLOPT_WRITEFUNCTION, receive_body);
+  set_option(handle, CURLOPT_XFERINFOFUNCTION, check_progress);
+}
+
+ApiResponse HttpConnection::send_request(const ApiRequest& request, std::chrono::milliseconds silence_timeout,
+                                         std::stop_token stop_token) {
+  CURL* handle = handle_.get();
+  Transfer transfer{silence_timeout, std::move(stop_token)};
+  std::array<char, CURL_ERROR_SIZE> error_text{};
+  const HeaderList headers = make_header_list(
+      {authorization_header_, fmt::format("{}: 1", kHeartbeatHeader), "Expect:",
+       request.is_bulk ? "Content-Type: application/octet-stream" : "Content-Type: application/json"});
+  set_option(handle, CURLOPT_URL, (endpoint_ + request.target).c_str());
+  set_option(handle, CURLOPT_POSTFIELDS, request.body.data());
+  set_option(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+  if (request.body.empty()) set_option(handle, CURLOPT_HTTPGET, 1L);
+  set_option(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  set_option(handle, CURLOPT_HTTPHEADER, headers.get());
+  set_option(handle, CURLOPT_CONNECTTIMEOUT_MS, silence_timeout.count() / 2);
+  for (const CURLoption option : {CURLOPT_HEADERDATA, CURLOPT_WRITEDATA, CURLOPT_XFERINFODATA}) {
+    set_option(handle, option, &transfer);
+  }
+  set_option(handle, CURLOPT_NOPROGRESS, 0L);
+  set_option(handle, CURLOPT_ERRORBUFFER, error_text.data());
+  const CURLcode code = curl_easy_perform(handle);
+  set_option(handle, CURLOPT_NOPROGRESS, 1L);
+  set_option(handle, CURLOPT_ERRORBUFFER, nullptr);
+
+  if (code == CURLE_ABORTED_BY_CALLBACK || code == CURLE_OPERATION_TIMEDOUT) {
+    throw SilentNodeError("the node does not respond");
+  }
+  if (code == CURLE_SSL_CACERT_BADFILE || code == CURLE_UNSUPPORTED_PROTOCOL || code == CURLE_URL_MALFORMAT) {
+    throw InvalidInputError(
+        fmt::format("invalid client configuration for {}: {}", endpoint_, error_text.data()));
+  }
+  if (code == CURLE_PEER_FAILED_VERIFICATION) throw UntrustedNodeError(error_text.data());
+  if (code != CURLE_OK)
+    throw UnavailableError(error_text[0] != 0 ? error_text.data() : curl_easy_strerror(code));
+  long status = 0;
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+  if (status < http_status::kOk) throw UnavailableError("the connection ended before the response");
+  transfer.response.status = status;
+  return std::move(transfer.response);
+}
+
+}  // namespace dfamin

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace dfamin {
+
+/// Whether the host of the URL `endpoint` is this machine's name or one of its addresses. Resolves no name,
+/// because a cluster has hundreds.
+bool is_local_endpoint(const std::string& endpoint);
+
+/// Chooses the node for each request. In order of priority it prefers a node that has not failed lately, for
+/// bulk data one that is not the coordinator, and one on this machine. Each selector breaks ties by its own
+/// random order, so that many clients spread evenly. Not thread-safe.
+class NodeSelector {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  /// A node that failed is avoided for this long.
+  static constexpr std::chrono::seconds kFailurePenalty{30};
+  /// Bulk requests rotate over at most this many equally preferred nodes. Other requests stay on one.
+  static constexpr std::size_t kMaxBulkNodeCount = 8;
+
+  /// Nodes are indexes into `is_local`, which must not be empty.
+  explicit NodeSelector(const std::vector<bool>& is_local);
+
+  std::size_t select_node(bool is_bulk, Clock::time_point now);
+  void record_success(std::size_t node, bool is_coordinator);
+  void record_failure(std::size_t node, Clock::time_point now);
+
+ private:
+  struct Node {
+    bool is_local = false;
+    Clock::time_point penalty_end = Clock::time_point::min();
+  };
+
+  std::vector<Node> nodes_;
+  std::vector<std::size_t> random_order_;
+  std::optional<std::size_t> coordinator_;
+  std::size_t bulk_request_count_ = 0;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,44 @@
+import itertools
+import shutil
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from local_cluster import CommandRunner, LocalCluster
+
+JOB_NUMBERS = itertools.count()
+
+
+@contextmanager
+def run_cluster(tmp_path_factory, node_count):
+    cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), node_count)
+    try:
+        cluster.start_nodes()
+        yield cluster
+    finally:
+        cluster.stop_nodes()
+        for data_directory in cluster.directory.glob("node-*/data"):
+            shutil.rmtree(data_directory)
+
+
+@pytest.fixture(scope="session")
+def dfamin():
+    return CommandRunner()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Three nodes that all tests share. A test that injects faults uses `start_cluster` instead."""
+    with run_cluster(tmp_path_factory, 3) as shared_cluster:
+        yield shared_cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """A function that starts a cluster of `node_count` nodes for this test alone."""
+    with ExitStack() as stack:
+        yield lambda node_count: stack.enter_context(run_cluster(tmp_path_factory, node_count))
+
+
+@pytest.fixture
+def job_name():
+    return f"job-{next(JOB_NUMBERS)}"

@@ -1,0 +1,91 @@
+"""Runs the dfamin binary, and local clusters of it."""
+
+import http.client
+import json
+import os
+import signal
+import ssl
+import subprocess
+import time
+import tomllib
+from contextlib import closing, contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
+
+PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("DFAMIN_BINARY", PROJECT_DIRECTORY / "build/release/dfamin")).resolve()
+TIMEOUT_SECONDS = 300
+
+
+def wait_until(get_value):
+    """Returns the first true result of `get_value`."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, f"the condition is still false after {TIMEOUT_SECONDS} s"
+        time.sleep(0.05)
+    return value
+
+
+class CommandRunner:
+    def __init__(self):
+        self.environment = {name: value for name, value in os.environ.items() if name != "DFAMIN_CONFIG"}
+
+    def run(self, *arguments, exit_code=0):
+        """Returns the finished process, whose exit code must be `exit_code` unless that is None."""
+        process = subprocess.run([BINARY, *map(str, arguments)], env=self.environment, capture_output=True,
+                                 text=True, timeout=TIMEOUT_SECONDS)
+        assert exit_code in (None, process.returncode), f"exit code {process.returncode}: {process.stderr}"
+        return process
+
+    def run_json(self, *arguments, exit_code=0):
+        return json.loads(self.run(*arguments, "--json", exit_code=exit_code).stdout)
+
+
+class LocalCluster(CommandRunner):
+    """A cluster of `dfamin cluster up`. Commands run with its client configuration."""
+
+    def __init__(self, directory, node_count):
+        super().__init__()
+        self.directory = directory
+        self.node_count = node_count
+        self.config_file = directory / "client.toml"
+        self.environment["DFAMIN_CONFIG"] = str(self.config_file)
+
+    def start_nodes(self):
+        self.run("cluster", "up", "--nodes", self.node_count, "--directory", self.directory)
+
+    def stop_nodes(self):
+        self.run("cluster", "down", "--directory", self.directory)
+
+    def signal_node(self, node_id, signal_number):
+        os.kill(int((self.directory / f"node-{node_id}/node.pid").read_text()), signal_number)
+
+    @contextmanager
+    def pause_node(self, node_id):
+        self.signal_node(node_id, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.signal_node(node_id, signal.SIGCONT)
+
+    def load_config(self):
+        return tomllib.loads(self.config_file.read_text())
+
+    def get_address(self, node_id=0):
+        endpoint = urlsplit(self.load_config()["endpoints"][node_id])
+        return endpoint.hostname, endpoint.port
+
+    def open_connection(self, node_id=0):
+        context = ssl.create_default_context(cadata=self.load_config()["ca_certificate"])
+        return http.client.HTTPSConnection(*self.get_address(node_id), context=context,
+                                           timeout=TIMEOUT_SECONDS)
+
+    def send_request(self, method, target, body=None, headers=(), node_id=0):
+        """Returns the response, with its bytes in `body`. A header with the value None is left out."""
+        headers = {"Authorization": f"Bearer {self.load_config()['token']}", **dict(headers)}
+        with closing(self.open_connection(node_id)) as connection:
+            connection.request(method, target, body,
+                               {name: value for name, value in headers.items() if value is not None})
+            response = connection.getresponse()
+            response.body = response.read()
+            return response
