@@ -15,9 +15,10 @@ void visit_fields(auto& checkpoint, auto visit) {
   auto& quotient = checkpoint.quotient;
   auto& progress = checkpoint.progress;
   visit_each(checkpoint.input.shape, checkpoint.input.rows, checkpoint.input_checksum, progress,
-             checkpoint.log, checkpoint.block_counts, checkpoint.jump_schedule, quotient.output.shape,
-             quotient.output.rows, quotient.state_map, quotient.lineage, quotient.search_depths,
-             checkpoint.output_chunk_count, checkpoint.verification_progress, checkpoint.digest);
+             checkpoint.log, checkpoint.log_indexes, checkpoint.block_counts, checkpoint.jump_schedule,
+             quotient.output.shape, quotient.output.rows, quotient.state_map, quotient.lineage,
+             quotient.search_depths, checkpoint.output_chunk_count, checkpoint.verification_progress,
+             checkpoint.digest);
 }
 
 void visit_jumps(auto& jumps, auto visit) {

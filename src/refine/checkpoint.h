@@ -36,12 +36,16 @@ struct JumpSchedule {
 
 /// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.
 struct Checkpoint {
+  /// The lowest block that was born in `round` or later. Requires `round` <= `progress.round`.
+  StateId get_first_block(std::uint32_t round) const { return round == 0 ? 1 : block_counts[round - 1]; }
+
   StoredAutomaton input;
   std::uint64_t input_checksum = 0;  ///< The transition checksum, computed from the user's files.
 
   Progress progress;
   std::vector<LogSegment> log;
-  std::vector<StateId> block_counts;  ///< After each finished round.
+  std::vector<SegmentRef> log_indexes;  ///< Segments that list the LogSegments of older rounds.
+  std::vector<StateId> block_counts;    ///< After each finished round.
   JumpSchedule jump_schedule;
   Quotient quotient;                     ///< Filled in as the phases finish.
   std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.

@@ -9,7 +9,7 @@ enum class JumpMode : std::uint32_t {
   /// For measuring what jumps gain or cost (journal/jump-rounds.md). A deep input then takes one round per
   /// level, so this is never the default.
   kOff,
-  /// Jumps in every other round, however little that gains. For tests.
+  /// Jumps often from round 1 on, however little that gains. For tests.
   kForced,
 };
 

@@ -1,0 +1,4 @@
+dfamin_add_library(engine
+  SOURCES engine.cpp local_engine.cpp
+  LIBRARIES dfamin_refine dfamin_verify spdlog::spdlog
+)

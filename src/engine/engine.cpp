@@ -1,0 +1,60 @@
+#include "engine/engine.h"
+
+#include "refine/refine.h"
+#include "verify/verify.h"
+
+namespace dfamin {
+namespace {
+
+/// Gives the other ranks the fields of rank 0's checkpoint that name no segments.
+void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
+  Checkpoint shared{
+      .input = {shard.shape},
+      .input_checksum = checkpoint.input_checksum,
+      .progress = checkpoint.progress,
+      .block_counts = checkpoint.block_counts,
+      .jump_schedule = checkpoint.jump_schedule,
+      .quotient = {.output = {checkpoint.quotient.output.shape}, .jumps = checkpoint.quotient.jumps},
+      .output_chunk_count = checkpoint.output_chunk_count,
+      .verification_progress = checkpoint.verification_progress};
+  for (JumpCertificate& jump : shared.quotient.jumps) jump.records.clear();
+  const Bytes encoded = shard.communicator.broadcast_bytes(encode_checkpoint(shared));
+  if (shard.rank != 0) checkpoint = decode_checkpoint(encoded);
+}
+
+}  // namespace
+
+std::shared_ptr<ShardCache> create_shard_cache() { return std::make_shared<ShardCache>(); }
+
+Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOptions& options,
+                      ProgressSink& sink, ShardCache& cache) {
+  share_checkpoint(shard, checkpoint);
+  compute_quotient(shard, checkpoint, options, sink, cache);
+
+  if (shard.rank == 0) sink.report_progress(checkpoint.progress);
+  const Bytes saved_progress = checkpoint.verification_progress;
+  const auto save_progress = [&](Bytes progress) {
+    checkpoint.verification_progress = std::move(progress);
+    sink.commit_checkpoint(checkpoint);
+  };
+  checkpoint.digest = verify_quotient(shard, {checkpoint.input, checkpoint.input_checksum,
+                                              checkpoint.quotient, saved_progress, save_progress});
+  checkpoint.progress.phase = Phase::kDone;
+  return checkpoint;
+}
+
+ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_count,
+                                    std::uint64_t input_bytes) {
+  // Partition, fingerprints, block table, and the keys of a round that touches every state.
+  constexpr std::uint64_t kMemoryPerState = 200;
+  // An index entry, its share of the directory, and a subscription.
+  constexpr std::uint64_t kMemoryPerRun = 11;
+  // The log, the state map, the lineage, search depths and a jump.
+  constexpr std::uint64_t kStoragePerState = 56;
+  const std::uint64_t run_count =
+      std::min(2 * patch_count, std::uint64_t{shape.state_count} * shape.symbol_count);
+  return {.memory_bytes = input_bytes + kMemoryPerState * shape.state_count + kMemoryPerRun * run_count,
+          .storage_bytes = input_bytes + kStoragePerState * shape.state_count};
+}
+
+}  // namespace dfamin

@@ -1,0 +1,60 @@
+#include "engine/local_engine.h"
+
+#include <spdlog/spdlog.h>
+
+#include "comm/in_process.h"
+#include "engine/engine.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::uint32_t kMaxAttemptCount = 2;
+/// A thread with fewer transitions costs more in synchronization than it saves.
+constexpr std::uint64_t kMinTransitionsPerRank = 1U << 17;
+/// An exchange in memory has almost no fixed cost, so batches are sized for the cache.
+constexpr std::uint32_t kInProcessBatchRecordCount = 1U << 18;
+
+class CallbackSink final : public ProgressSink {
+ public:
+  explicit CallbackSink(const std::function<void(const Progress&)>& callback) : callback_(callback) {}
+
+  void report_progress(const Progress& progress) override {
+    if (callback_) callback_(progress);
+  }
+  bool poll_checkpoint_timer() override { return false; }
+  void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
+  bool is_resumable() const override { return false; }
+
+ private:
+  const std::function<void(const Progress&)>& callback_;
+};
+
+}  // namespace
+
+LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& input,
+                                std::uint64_t input_checksum, unsigned thread_count, RefineOptions options,
+                                const std::function<void(const Progress&)>& report_progress) {
+  const std::uint64_t transition_count = std::uint64_t{input.shape.state_count} * input.shape.symbol_count;
+  const auto rank_count = static_cast<Rank>(std::clamp<std::uint64_t>(
+      transition_count / kMinTransitionsPerRank, 1, std::clamp<Rank>(thread_count, 1, kMaxRankCount)));
+  const Placement placement(input.shape, rank_count);
+  options.batch_record_count = std::min(options.batch_record_count, kInProcessBatchRecordCount);
+  CallbackSink sink(report_progress);
+  for (LocalResult result;; ++result.attempt, ++options.seed) {
+    try {
+      run_in_process(rank_count, [&](Communicator& communicator) {
+        const Shard shard(communicator, store, placement);
+        Checkpoint checkpoint =
+            run_engine(shard, {input, input_checksum}, options, sink, *create_shard_cache());
+        if (shard.rank == 0) result.checkpoint = std::move(checkpoint);
+      });
+      return result;
+    } catch (const VerificationError& error) {
+      if (result.attempt == kMaxAttemptCount) throw;
+      spdlog::error("verification failed, retrying with the next seed: attempt={} error={}", result.attempt,
+                    error.what());
+    }
+  }
+}
+
+}  // namespace dfamin

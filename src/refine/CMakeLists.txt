@@ -1,0 +1,30 @@
+dfamin_add_library(refine
+  SOURCES
+    block_table.cpp
+    checkpoint.cpp
+    edge_index.cpp
+    edge_runs.cpp
+    exchange_round.cpp
+    fingerprints.cpp
+    forward_edges.cpp
+    input_rows.cpp
+    jump_planner.cpp
+    jump_values.cpp
+    keys.cpp
+    order_proof.cpp
+    output_rows.cpp
+    partition.cpp
+    path_search.cpp
+    paths.cpp
+    reachability.cpp
+    refine.cpp
+    round_log.cpp
+    round_state.cpp
+    rounds.cpp
+    sort.cpp
+    splitter.cpp
+    state_map.cpp
+    subscriptions.cpp
+    tree_round.cpp
+  LIBRARIES dfamin_shard absl::flat_hash_map absl::function_ref PkgConfig::highway
+)

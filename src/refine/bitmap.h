@@ -1,0 +1,77 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "base/buffer.h"
+
+namespace dfamin {
+
+/// Calls `visit(base + i)` for every set bit i of `word`, in ascending order.
+template <typename Visit>
+void for_each_bit(std::uint64_t word, std::size_t base, Visit visit) {
+  for (; word != 0; word &= word - 1) visit(base + std::countr_zero(word));
+}
+
+class Bitmap {
+ public:
+  static constexpr std::size_t kWordBits = 64;
+
+  explicit Bitmap(std::size_t bit_count) : words_(bit_count / kWordBits + 1, 0) {}
+
+  bool test_bit(std::size_t index) const { return (words_[index / kWordBits] & get_mask(index)) != 0; }
+  void set_bit(std::size_t index) { words_[index / kWordBits] |= get_mask(index); }
+  void clear_bit(std::size_t index) { words_[index / kWordBits] &= ~get_mask(index); }
+  std::uint64_t& get_word(std::size_t word_index) { return words_[word_index]; }
+
+  /// Visits the set bits in [begin, end), which is not empty.
+  template <typename Visit>
+  void for_each_set_bit(std::size_t begin, std::size_t end, Visit visit) const {
+    const std::size_t last_word = (end - 1) / kWordBits;
+    std::uint64_t mask = ~(get_mask(begin) - 1);
+    for (std::size_t word = begin / kWordBits; word <= last_word; ++word) {
+      if (word == last_word) mask &= (get_mask(end - 1) << 1) - 1;
+      for_each_bit(words_[word] & mask, word * kWordBits, visit);
+      mask = ~std::uint64_t{0};
+    }
+  }
+
+ private:
+  static std::uint64_t get_mask(std::size_t index) { return std::uint64_t{1} << (index % kWordBits); }
+
+  Buffer<std::uint64_t> words_;
+};
+
+/// A set of indexes that is enumerated in ascending order, in a time that does not depend on its capacity.
+class SparseBitmap {
+ public:
+  explicit SparseBitmap(std::size_t bit_count) : bits_(bit_count), used_words_(bit_count / kWordBits + 1) {}
+
+  void set_bit(std::size_t index) {
+    bits_.set_bit(index);
+    const std::size_t group = index / (kWordBits * kWordBits);
+    if (used_words_.get_word(group) == 0) used_groups_.push_back(group);
+    used_words_.set_bit(index / kWordBits);
+  }
+
+  /// Visits and clears all set bits.
+  template <typename Visit>
+  void drain_bits(Visit visit) {
+    std::sort(used_groups_.begin(), used_groups_.end());
+    for (const std::size_t group : used_groups_) {
+      for_each_bit(std::exchange(used_words_.get_word(group), 0), group * kWordBits, [&](std::size_t word) {
+        for_each_bit(std::exchange(bits_.get_word(word), 0), word * kWordBits, visit);
+      });
+    }
+    used_groups_.clear();
+  }
+
+ private:
+  static constexpr std::size_t kWordBits = Bitmap::kWordBits;
+
+  Bitmap bits_;
+  Bitmap used_words_;                ///< One bit per nonzero word of `bits_`.
+  Buffer<std::size_t> used_groups_;  ///< The nonzero words of `used_words_`.
+};
+
+}  // namespace dfamin

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <bit>
+#include <vector>
+
+#include "refine/blocks.h"
+
+namespace dfamin {
+
+/// Orders the blocks, and assigns them to ranks.
+///
+/// Groups of consecutive blocks are dealt to buckets, whose count depends only on the state count. Blocks
+/// are ordered by (bucket, block), and a rank owns consecutive buckets. The rank of a new block in the global
+/// order is therefore its local rank plus a prefix sum over the ranks, whatever their count.
+class BlockLayout {
+ public:
+  BlockLayout(StateId state_count, Rank rank_count) : rank_count_(rank_count) {
+    constexpr unsigned kMaxGroupBits = 6;
+    constexpr unsigned kMaxBucketBits = 18;
+    const unsigned block_bits = std::bit_width(state_count);
+    group_bits_ = std::min(kMaxGroupBits, block_bits / 4);
+    bucket_bits_ = std::min(kMaxBucketBits, (block_bits - group_bits_) * 3 / 4);
+    layer_bits_ = block_bits - group_bits_ - bucket_bits_;
+    layer_count_ = ((state_count - 1) >> (group_bits_ + bucket_bits_)) + 1;
+    for (std::uint64_t rank = 0; rank <= rank_count; ++rank) {
+      first_buckets_.push_back(((rank << bucket_bits_) + rank_count - 1) / rank_count);
+    }
+  }
+
+  /// A bijection whose results sort in the global order.
+  std::uint32_t get_order(BlockId block) const {
+    return (get_bucket(block) << layer_bits_ | get_layer(block)) << group_bits_ |
+           keep_bits(block, group_bits_);
+  }
+
+  /// The inverse of get_order.
+  BlockId get_block(std::uint32_t order) const {
+    const std::uint32_t layer = keep_bits(order >> group_bits_, layer_bits_);
+    const std::uint32_t group =
+        keep_bits((order >> (group_bits_ + layer_bits_)) * kInverseMultiplier, bucket_bits_);
+    return (layer << bucket_bits_ | group) << group_bits_ | keep_bits(order, group_bits_);
+  }
+
+  Rank get_order_owner(std::uint32_t order) const {
+    return get_bucket_owner(order >> (group_bits_ + layer_bits_));
+  }
+
+  /// Returns the owner of `block`, and its index in the owner's per-block arrays.
+  StateLocation locate_block(BlockId block) const {
+    const std::uint32_t bucket = get_bucket(block);
+    const Rank rank = get_bucket_owner(bucket);
+    const std::uint32_t group = get_layer(block) * get_bucket_count(rank) + bucket - first_buckets_[rank];
+    return {rank, group << group_bits_ | keep_bits(block, group_bits_)};
+  }
+
+  /// The size of the per-block arrays of `rank`.
+  std::size_t get_slot_count(Rank rank) const { return layer_count_ * get_bucket_count(rank) << group_bits_; }
+
+ private:
+  // The groups of one round are consecutive. The multiplication scatters them over the ranks.
+  static constexpr std::uint32_t kMultiplier = 0x278DD;
+  static constexpr std::uint32_t kInverseMultiplier = 0xB96C1F75;
+  static_assert(kMultiplier * kInverseMultiplier == 1);
+
+  static std::uint32_t keep_bits(std::uint32_t value, unsigned bits) { return value & ((1U << bits) - 1); }
+  std::uint32_t get_bucket(BlockId block) const {
+    return keep_bits((block >> group_bits_) * kMultiplier, bucket_bits_);
+  }
+  std::uint32_t get_layer(BlockId block) const { return block >> (group_bits_ + bucket_bits_); }
+  Rank get_bucket_owner(std::uint64_t bucket) const { return bucket * rank_count_ >> bucket_bits_; }
+  std::uint32_t get_bucket_count(Rank rank) const { return first_buckets_[rank + 1] - first_buckets_[rank]; }
+
+  Rank rank_count_;
+  unsigned group_bits_ = 0;
+  unsigned bucket_bits_ = 0;
+  unsigned layer_bits_ = 0;  ///< A layer has one group in each bucket.
+  std::size_t layer_count_ = 0;
+  std::vector<std::uint32_t> first_buckets_;  ///< By rank.
+};
+
+}  // namespace dfamin

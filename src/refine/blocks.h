@@ -1,0 +1,34 @@
+// The records that the steps of a round hand to each other.
+#pragma once
+
+#include <cstdint>
+
+#include "shard/placement.h"
+
+namespace dfamin {
+
+using BlockId = StateId;
+inline constexpr BlockId kNoBlock = kNoState;
+
+/// A state got a new block. New blocks have the highest numbers, so a state's block only ever increases.
+struct Change {
+  StateId state;
+  BlockId block;
+};
+
+/// What the members of a block know about its size. All members agree. A block may since have shrunk.
+enum class SizeClass : std::uint32_t {
+  kLeaf,       ///< Born with one member, so it has no child blocks either.
+  kSingleton,  ///< Has one member.
+  kLight,
+  kHeavy,  ///< Its keys have longer fingerprints, and may be spread over all ranks.
+};
+
+constexpr bool can_split(SizeClass size_class) { return size_class >= SizeClass::kLight; }
+
+constexpr SizeClass classify_new_block(StateId size, StateId heavy_block_size) {
+  if (size == 1) return SizeClass::kLeaf;
+  return size < heavy_block_size ? SizeClass::kLight : SizeClass::kHeavy;
+}
+
+}  // namespace dfamin

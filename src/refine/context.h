@@ -1,0 +1,30 @@
+#pragma once
+
+#include "refine/checkpoint.h"
+#include "refine/input_rows.h"
+#include "refine/options.h"
+
+namespace dfamin {
+
+/// What every phase of one rank works with.
+struct RefineContext {
+  void report_phase(Phase phase) const {
+    Progress progress = checkpoint.progress;
+    progress.phase = phase;
+    if (shard.rank == 0) sink.report_progress(progress);
+  }
+
+  void commit_checkpoint() const {
+    if (shard.rank == 0) sink.commit_checkpoint(checkpoint);
+  }
+
+  const Shard& shard;
+  const RefineOptions& options;
+  InputRows& input;
+  /// The current state of the job. Only rank 0 has the datasets and the log; the rest is equal on all ranks.
+  Checkpoint& checkpoint;
+  ProgressSink& sink;
+  bool is_resumable;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "refine/edge_runs.h"
+
+namespace dfamin {
+
+/// The transitions of some chunks, as runs (edge_runs.h) sorted by target. Immutable, and independent of
+/// the placement, so that it outlives an epoch.
+///
+/// A run is one 64-bit entry: the low bits of its target, its first position, its length and its symbol
+/// set. The high bits of the target select one of about 1,024 partitions. Each partition is sorted by itself,
+/// in the cache and in place, and has a directory in proportion to its size.
+class EdgeIndex {
+ public:
+  using Entry = std::uint64_t;
+
+  EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk> chunks);
+
+  /// Chunk i of this list has the positions from i * chunk size on.
+  std::span<const StateId> get_chunk_starts() const { return chunk_starts_; }
+  std::size_t get_position_count() const { return row_order_.size(); }
+  StateId get_state(std::size_t position) const {
+    return chunk_starts_[position >> chunk_bits_] + row_order_[position];
+  }
+  std::span<const SymbolSet> get_symbol_sets() const { return symbol_sets_; }
+  std::uint64_t get_entry_count() const { return entry_count_; }
+
+  void prefetch_directory(StateId target) const { __builtin_prefetch(find_slot(target)); }
+
+  /// Returns a short range that contains the entries of `target`, and reads only the directory.
+  std::span<const Entry> find_candidates(StateId target) const {
+    const std::uint32_t* slot = find_slot(target);
+    return {partitions_[target >> target_bits_].entries.data() + slot[0], slot[1] - slot[0]};
+  }
+
+  /// Calls `visit` with each entry of `target`.
+  template <typename Visit>
+  void for_each_entry(StateId target, std::span<const Entry> candidates, Visit visit) const {
+    const unsigned shift = 64 - target_bits_;
+    const Entry first_key = Entry{target} << shift;
+    auto entry = candidates.begin();
+    if (entry != candidates.end() && *entry < first_key)
+      entry = std::lower_bound(entry, candidates.end(), first_key);
+    for (; entry != candidates.end() && (*entry ^ first_key) >> shift == 0; ++entry) visit(*entry);
+  }
+
+  /// Calls `visit(source, symbol)` for each row of each run into `target`, with the run's lowest symbol.
+  template <typename Visit>
+  void for_each_source(StateId target, Visit visit) const {
+    for_each_entry(target, find_candidates(target), [&](Entry entry) {
+      const SymbolSet& set = symbol_sets_[get_symbol_set(entry)];
+      for (std::uint32_t row = 0; row < get_length(entry); ++row) {
+        visit(get_state(get_position(entry) + row), set.first_symbol + std::countr_zero(set.mask));
+      }
+    });
+  }
+
+  std::uint32_t get_position(Entry entry) const {
+    return (entry >> (set_bits_ + kLengthBits)) & position_mask_;
+  }
+  static std::uint32_t get_length(Entry entry) { return (entry & (kMaxLength - 1)) + 1; }
+  std::uint32_t get_symbol_set(Entry entry) const { return (entry >> kLengthBits) & ((1U << set_bits_) - 1); }
+
+  /// Appends the distinct targets in [first_target, end_target) to `targets`, in ascending order.
+  void list_targets(StateId first_target, StateId end_target, Buffer<StateId>& targets) const;
+
+ private:
+  static constexpr unsigned kLengthBits = 7;
+  static constexpr std::uint32_t kMaxLength = 1U << kLengthBits;
+
+  struct Partition {
+    Buffer<Entry> entries;
+    Buffer<std::uint32_t> directory;  ///< Offsets into `entries`, by the leading bits of the entry.
+    unsigned directory_shift = 0;     ///< The target bits that the directory does not resolve.
+  };
+  using SymbolSetIds = absl::flat_hash_map<std::pair<SymbolMask, std::uint16_t>, std::uint32_t>;
+
+  const std::uint32_t* find_slot(StateId target) const {
+    const Partition& partition = partitions_[target >> target_bits_];
+    return &partition.directory[(target & ((StateId{1} << target_bits_) - 1)) >> partition.directory_shift];
+  }
+  void add_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, double progress,
+                SymbolSetIds& set_ids);
+  void finish_partition(Partition& partition) const;
+
+  unsigned chunk_bits_;
+  unsigned target_bits_ = 0;
+  unsigned set_bits_ = 0;
+  std::uint64_t position_mask_ = 0;
+  std::uint64_t entry_count_ = 0;
+  std::vector<Partition> partitions_;
+  Buffer<StateId> chunk_starts_;
+  Buffer<std::uint16_t> row_order_;  ///< For each position, the offset of its state in the chunk.
+  Buffer<SymbolSet> symbol_sets_;    ///< Starts with the single symbols.
+};
+
+/// Makes `indexes` cover exactly the chunks of `shard`: drops each index that has a chunk of another rank,
+/// and adds one for the chunks that are then missing.
+void update_edge_indexes(const Shard& shard, InputRows& input, std::vector<EdgeIndex>& indexes);
+
+}  // namespace dfamin

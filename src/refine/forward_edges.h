@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "refine/context.h"
+#include "shard/lookup.h"
+
+namespace dfamin {
+
+using StateFilter = absl::FunctionRef<bool(LocalIndex)>;
+
+/// Calls `visit(index, targets)` with the row of each selected state of `chunks`, in ascending order. Decodes
+/// only the chunks that have one.
+void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, StateFilter is_selected,
+                  absl::FunctionRef<void(LocalIndex, std::span<const StateId>)> visit);
+
+/// Appends the targets of `row` to `targets`, without the repetitions within each 64 symbols.
+void append_distinct_targets(std::span<const StateId> row, Buffer<StateId>& targets);
+
+/// The distinct targets of some states of this rank, for searches that ignore symbols.
+class ForwardEdges {
+ public:
+  /// A state whose cost is this is never chosen as a successor.
+  static constexpr std::uint32_t kProhibitiveCost = std::numeric_limits<std::uint32_t>::max();
+  /// A state whose cost is this costs that plus its in-degree.
+  static constexpr std::uint32_t kDegreeCost = 1U << 31;
+
+  ForwardEdges(const RefineContext& context, StateFilter is_selected);
+
+  /// Empty for a state that is not selected.
+  std::span<const StateId> get_targets(LocalIndex index) const {
+    const StateId* targets = chunk_targets_[index >> context_.shard.chunk_bits].data();
+    const bool is_first = (index & ((1U << context_.shard.chunk_bits) - 1)) == 0;
+    return {targets + (is_first ? 0 : end_offsets_[index - 1]), targets + end_offsets_[index]};
+  }
+
+  /// Collective. Calls `visit(index, target, value)` for each edge, with the element of `values` that
+  /// belongs to its target.
+  template <Serializable Value, typename Visit>
+  void for_each_edge_value(std::span<const Value> values, Visit visit) const {
+    for_each_batch([&](LocalIndex first, LocalIndex end, std::span<const StateId> targets) {
+      const Buffer<Value> target_values = look_up_states(context_.shard, values, targets);
+      const Value* value = target_values.begin();
+      for (LocalIndex index = first; index < end; ++index) {
+        for (const StateId target : get_targets(index)) visit(index, target, *value++);
+      }
+    });
+  }
+
+  /// Collective. Returns the target of lowest cost of each state, other than itself, or kNoState. On a long
+  /// path, the next state usually has the lowest in-degree. The result depends on no placement.
+  Buffer<StateId> choose_successors(Buffer<std::uint32_t> costs) const;
+
+ private:
+  /// Calls `visit(first, end, targets)` equally often on all ranks, for consecutive ranges of local states.
+  void for_each_batch(absl::FunctionRef<void(LocalIndex, LocalIndex, std::span<const StateId>)> visit) const;
+  void add_in_degrees(Buffer<std::uint32_t>& costs) const;
+
+  const RefineContext& context_;
+  std::vector<Buffer<StateId>> chunk_targets_;
+  Buffer<std::uint32_t> end_offsets_;  ///< By local index, into the targets of the state's chunk.
+};
+
+}  // namespace dfamin

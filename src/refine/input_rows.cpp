@@ -1,0 +1,68 @@
+#include "refine/input_rows.h"
+
+#include "automaton/row_codec.h"
+#include "shard/shard_io.h"
+
+namespace dfamin {
+
+std::vector<ChunkBatch> plan_batches(const Shard& shard, std::uint32_t first_chunk,
+                                     std::uint64_t chunks_per_rank) {
+  const std::uint64_t chunk_count = shard.placement.get_chunk_count();
+  const std::uint64_t batch_size = std::max<std::uint64_t>(chunks_per_rank, 1) * shard.rank_count;
+  const auto find_owned = [&](std::uint64_t chunk) {
+    return std::ranges::lower_bound(shard.chunks, chunk << shard.chunk_bits, {}, &Chunk::first_state);
+  };
+  std::vector<ChunkBatch> batches;
+  for (std::uint64_t begin = first_chunk; begin < chunk_count; begin += batch_size) {
+    const auto end = static_cast<std::uint32_t>(std::min(begin + batch_size, chunk_count));
+    batches.push_back({end, {find_owned(begin), find_owned(end)}});
+  }
+  return batches;
+}
+
+void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
+  symbol_count_ = shard.shape.symbol_count;
+  const auto get_chunk_start = [&](const PieceLocation& piece) {
+    return piece.first_state >> shard.chunk_bits << shard.chunk_bits;
+  };
+  absl::erase_if(pieces_, [&](const auto& entry) {
+    return shard.placement.locate_state(entry.first).rank != shard.rank;
+  });
+  std::vector<PieceLocation> missing = locate_owned_pieces(shard, dataset);
+  std::erase_if(missing,
+                [&](const PieceLocation& piece) { return pieces_.contains(get_chunk_start(piece)); });
+  std::vector<SharedBytes> contents = read_pieces(shard.store, missing);
+  for (std::size_t index = 0; index < missing.size(); ++index) {
+    pieces_[get_chunk_start(missing[index])].push_back(std::move(contents[index]));
+  }
+
+  // Each rank samples one chunk. The lower bound limits the harm of a sample that is not typical.
+  std::uint64_t patch_count = 0;
+  if (!shard.chunks.empty()) {
+    for_each_piece(shard.chunks[shard.chunks.size() / 2],
+                   [&](StateId, const PackedRows& rows) { patch_count += rows.patch_targets.size(); });
+  }
+  const std::uint64_t lower_bound = std::uint64_t{symbol_count_ / 16 + 1} << shard.chunk_bits;
+  patches_per_chunk_ =
+      std::max(all_reduce_value(shard.communicator, patch_count) / shard.rank_count, lower_bound);
+}
+
+const PackedRows& InputRows::decode_piece(const SharedBytes& piece) {
+  decode_rows(piece.bytes, symbol_count_, packed_piece_);
+  return packed_piece_;
+}
+
+const DenseRows& InputRows::unpack_chunk(const Chunk& chunk) {
+  for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
+    if (first_state == chunk.first_state) {
+      unpack_rows(rows, dense_chunk_);
+      return;
+    }
+    unpack_rows(rows, dense_piece_);
+    dense_chunk_.labels.append(dense_piece_.labels);
+    dense_chunk_.targets.append(dense_piece_.targets);
+  });
+  return dense_chunk_;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "automaton/dataset.h"
+#include "automaton/packed_rows.h"
+#include "shard/shard.h"
+
+namespace dfamin {
+
+/// A range of consecutive chunks of the automaton, and the ones among them that this rank owns.
+struct ChunkBatch {
+  std::uint32_t end_chunk = 0;
+  std::span<const Chunk> owned_chunks;
+};
+
+/// Cuts the chunks from `first_chunk` on into batches that give each rank about `chunks_per_rank`.
+std::vector<ChunkBatch> plan_batches(const Shard& shard, std::uint32_t first_chunk,
+                                     std::uint64_t chunks_per_rank);
+
+/// The input rows of one rank, held in their stored form and decoded on demand.
+class InputRows {
+ public:
+  /// Collective. Reads the chunks of `shard` that are not held yet, and drops all others.
+  void load_chunks(const Shard& shard, const Dataset& dataset);
+
+  /// Calls `visit(first_state, rows)` with each piece of `chunk`, in ascending order.
+  template <typename Visit>
+  void for_each_piece(const Chunk& chunk, Visit visit) {
+    StateId first_state = chunk.first_state;
+    for (const SharedBytes& piece : pieces_.at(chunk.first_state)) {
+      const PackedRows& rows = decode_piece(piece);
+      visit(first_state, rows);
+      first_state += rows.get_row_count();
+    }
+  }
+
+  /// The result is valid until the next call.
+  const DenseRows& unpack_chunk(const Chunk& chunk);
+
+  /// The number of chunks that have about `patch_count` patches. Equal on all ranks.
+  std::uint64_t estimate_chunk_count(std::uint64_t patch_count) const {
+    return patch_count / patches_per_chunk_;
+  }
+
+ private:
+  const PackedRows& decode_piece(const SharedBytes& piece);
+
+  std::uint32_t symbol_count_ = 0;
+  std::uint64_t patches_per_chunk_ = 1;
+  absl::flat_hash_map<StateId, std::vector<SharedBytes>> pieces_;  ///< By the first state of their chunk.
+  PackedRows packed_piece_;
+  DenseRows dense_piece_;
+  DenseRows dense_chunk_;
+};
+
+}  // namespace dfamin

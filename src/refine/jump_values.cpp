@@ -1,0 +1,145 @@
+#include "refine/jump_values.h"
+
+#include "refine/forward_edges.h"
+#include "refine/paths.h"
+
+namespace dfamin {
+namespace {
+
+constexpr int kMaxGuessCount = 4;
+
+struct Distance {
+  std::uint32_t length;
+  std::uint32_t tag;
+
+  std::uint64_t get_sort_key() const { return pack_pair(length, tag); }
+};
+
+/// Sets the value of each active state to that of its path along `successors`.
+void follow_successors(const Shard& shard, std::span<const StateId> successors, std::uint32_t multiplier,
+                       Buffer<JumpRecord>& records) {
+  Buffer<Link> links(records.size(), kEndlessLink);
+  for (LocalIndex index = 0; index < records.size(); ++index) {
+    const JumpRecord& record = records[index];
+    if (record.role == JumpRecord::kTerminal) links[index] = {kNoState, 0, record.tag};
+    if (record.is_active() && successors[index] != kNoState)
+      links[index] = {successors[index], 1, record.block};
+  }
+  contract_paths(shard, links, multiplier);
+  resolve_paths(shard, links, multiplier);
+  for (LocalIndex index = 0; index < records.size(); ++index) {
+    if (!records[index].is_active()) continue;
+    records[index].length = links[index].length;
+    records[index].tag = links[index].tag;
+  }
+}
+
+/// Gives each state that has a better target than its successor that target. Returns the lowest length that
+/// such a state can reach: by induction on the length, all shorter distances are exact.
+std::uint32_t improve_successors(const Shard& shard, const ForwardEdges& edges,
+                                 std::span<const JumpRecord> records, Buffer<StateId>& successors) {
+  Buffer<Distance> distances(records.size());
+  std::ranges::transform(records, distances.begin(), [](const JumpRecord& record) {
+    return Distance{record.role == JumpRecord::kExcluded ? kInfiniteLength : record.length, record.tag};
+  });
+  Buffer<Distance> best_distances = distances;
+  std::uint32_t cutoff = kInfiniteLength;
+  edges.for_each_edge_value<Distance>(distances, [&](LocalIndex index, StateId target, Distance distance) {
+    if (distance.length++ == kInfiniteLength ||
+        distance.get_sort_key() >= best_distances[index].get_sort_key())
+      return;
+    best_distances[index] = distance;
+    successors[index] = target;
+    cutoff = std::min(cutoff, distance.length);
+  });
+  return all_reduce_value(shard.communicator, cutoff, std::ranges::min);
+}
+
+/// Returns the witness symbol of each active block, or kTerminal if it has none.
+Buffer<std::uint32_t> choose_witnesses(const RefineContext& context, const JumpScope& scope,
+                                       std::span<const EdgeIndex> indexes,
+                                       const Subscriptions& subscriptions) {
+  const Shard& shard = context.shard;
+  Outbox<StateId> outbox(shard.rank_count);
+  for (LocalIndex index = 0; index < scope.partition.size(); ++index) {
+    const BlockId block = scope.partition[index].block;
+    if (block == kNoBlock || block < scope.first_recent_block) continue;
+    for (const Rank rank : subscriptions.get_subscribers(index))
+      outbox[rank].push_back(shard.get_state(index));
+  }
+  Buffer<std::uint32_t> witnesses(scope.active_block_count, JumpRecord::kTerminal);
+  for (const Buffer<StateId>& message : exchange_records(shard.communicator, outbox).messages) {
+    for (const StateId target : message) {
+      for (const EdgeIndex& edges : indexes) {
+        edges.for_each_source(target, [&](StateId source, std::uint32_t symbol) {
+          const std::uint32_t active_index = scope.active_indexes[shard.placement.locate_state(source).index];
+          if (active_index != JumpScope::kInactive)
+            witnesses[active_index] = std::min(witnesses[active_index], symbol);
+        });
+      }
+    }
+  }
+  Buffer<std::uint64_t> proposals;
+  for (std::uint32_t index = 0; index < witnesses.size(); ++index) {
+    if (witnesses[index] != JumpRecord::kTerminal) proposals.push_back(pack_pair(index, witnesses[index]));
+  }
+  for (const std::uint64_t proposal : gather_records<std::uint64_t>(shard.communicator, proposals)) {
+    witnesses[get_high(proposal)] = std::min(witnesses[get_high(proposal)], get_low(proposal));
+  }
+  return broadcast_records(shard.communicator, std::move(witnesses));
+}
+
+}  // namespace
+
+// Guesses a shortest path for each state, and measures it. Only what the check proves exact is kept, so a bad
+// guess costs time but cannot separate equivalent states.
+JumpValues compute_distances(const RefineContext& context, const JumpScope& scope) {
+  JumpValues values{Buffer<JumpRecord>(scope.partition.size(), JumpRecord{})};
+  Buffer<std::uint32_t> costs(scope.partition.size(), ForwardEdges::kProhibitiveCost);
+  for (LocalIndex index = 0; index < costs.size(); ++index) {
+    const BlockId block = scope.partition[index].block;
+    if (scope.is_active(index)) {
+      values.records[index].role = 0;
+      costs[index] = ForwardEdges::kDegreeCost;
+    } else if (block != kNoBlock && block >= scope.first_newest_block) {
+      values.records[index] = {.role = JumpRecord::kTerminal, .tag = block - scope.first_newest_block};
+      costs[index] = std::min(values.records[index].tag, ForwardEdges::kDegreeCost - 1);
+    }
+  }
+  const ForwardEdges edges(context, [&](LocalIndex index) { return scope.is_active(index); });
+  Buffer<StateId> successors = edges.choose_successors(std::move(costs));
+  std::uint32_t previous_cutoff = 0;
+  for (int guess = 0; guess < kMaxGuessCount; ++guess) {
+    follow_successors(context.shard, successors, 1, values.records);
+    values.cutoff = improve_successors(context.shard, edges, values.records, successors);
+    if (values.cutoff == kInfiniteLength || values.cutoff / 4 < previous_cutoff) break;
+    previous_cutoff = values.cutoff;
+  }
+  for (JumpRecord& record : values.records) {
+    if (record.length >= values.cutoff) record = {.role = record.role, .length = kInfiniteLength};
+  }
+  return values;
+}
+
+JumpValues compute_witness_paths(const RefineContext& context, const JumpScope& scope,
+                                 std::span<const EdgeIndex> indexes, const Subscriptions& subscriptions) {
+  const Buffer<std::uint32_t> witnesses = choose_witnesses(context, scope, indexes, subscriptions);
+  JumpValues values{Buffer<JumpRecord>(scope.partition.size())};
+  for (LocalIndex index = 0; index < scope.partition.size(); ++index) {
+    const BlockId block = scope.partition[index].block;
+    const std::uint32_t role =
+        scope.is_active(index) ? witnesses[scope.active_indexes[index]] : JumpRecord::kTerminal;
+    values.records[index] = role == JumpRecord::kTerminal ? JumpRecord{.role = role, .tag = block}
+                                                          : JumpRecord{.role = role, .block = block};
+  }
+  Buffer<StateId> successors(scope.partition.size(), kNoState);
+  for_each_row(
+      context, context.shard.chunks, [&](LocalIndex index) { return values.records[index].is_active(); },
+      [&](LocalIndex index, std::span<const StateId> row) {
+        successors[index] = row[values.records[index].role];
+      });
+  follow_successors(context.shard, successors, kWitnessMultiplier, values.records);
+  return values;
+}
+
+}  // namespace dfamin

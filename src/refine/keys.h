@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+
+#include "refine/block_layout.h"
+#include "refine/fingerprints.h"
+#include "refine/partition.h"
+
+namespace dfamin {
+
+/// Some members of one block with one fingerprint.
+///
+/// A collision merges states, which verification rejects. A job has fewer than 2^33 parts in split blocks.
+/// One in a light block has under 2^14 siblings, so 64 bits collide in under 2^-18 of the largest jobs. A
+/// heavy block has 95 bits, which collide in under 2^-31 of them.
+struct Key {
+  std::uint32_t order;  ///< BlockLayout::get_order of the block.
+  /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.
+  std::array<std::uint32_t, 3> fingerprint;
+  StateId count;
+
+  bool is_heavy() const { return fingerprint[2] != 0; }
+};
+
+/// A state with a nonzero fingerprint.
+struct TouchedState {
+  LocalIndex index;
+  std::uint32_t key_index;
+};
+
+/// The keys of one rank in one round. Most equal keys are combined; their receiver combines the rest.
+struct RoundKeys {
+  /// Replaces the keys with those of the states that `fingerprints` has touched, and resets it.
+  void collect_keys(Fingerprints& fingerprints, const Partition& partition, const BlockLayout& layout);
+
+  Buffer<Key> keys;
+  Buffer<TouchedState> touched_states;
+
+ private:
+  static constexpr unsigned kCacheBits = 14;
+
+  struct CacheEntry {
+    std::uint32_t tag;
+    std::uint32_t key_index;
+  };
+  /// Recent keys by hash. Never cleared: a hit is confirmed against `keys`.
+  Buffer<CacheEntry> cache_{std::size_t{1} << kCacheBits, CacheEntry{0, 0}};
+};
+
+}  // namespace dfamin

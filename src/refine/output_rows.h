@@ -1,0 +1,13 @@
+#pragma once
+
+#include "refine/context.h"
+
+namespace dfamin {
+
+/// Collective. Stores the output rows that `context.checkpoint` lacks, and commits Phase::kVerification.
+///
+/// Output states are numbered by their smallest member, so the representatives in one input chunk become
+/// consecutive output rows. Their owner stores them, and no row moves between ranks.
+void write_output_rows(const RefineContext& context, std::span<const StateId> state_map);
+
+}  // namespace dfamin

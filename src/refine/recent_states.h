@@ -1,0 +1,27 @@
+#pragma once
+
+#include "automaton/types.h"
+#include "base/hash.h"
+
+namespace dfamin {
+
+/// A lossy set of the states that a rank has sent lately, so that it does not send a hot target again.
+class RecentStates {
+ public:
+  explicit RecentStates(StateId state_count)
+      : slot_bits_(std::min<unsigned>(std::bit_width(state_count), kMaxSlotBits)),
+        states_(std::size_t{1} << slot_bits_, kNoState) {}
+
+  /// Returns false only if `state` was inserted before.
+  bool insert_state(StateId state) {
+    return std::exchange(states_[hash_to_slot(state, slot_bits_)], state) != state;
+  }
+
+ private:
+  static constexpr unsigned kMaxSlotBits = 16;
+
+  unsigned slot_bits_;
+  Buffer<StateId> states_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,34 @@
+#include "refine/refine.h"
+
+#include "refine/output_rows.h"
+#include "refine/reachability.h"
+#include "refine/rounds.h"
+#include "refine/state_map.h"
+#include "shard/shard_io.h"
+
+namespace dfamin {
+
+void compute_quotient(const Shard& shard, Checkpoint& checkpoint, const RefineOptions& options,
+                      ProgressSink& sink, ShardCache& cache) {
+  if (checkpoint.progress.phase >= Phase::kVerification) return;
+  const bool is_resumable =
+      all_reduce_value(shard.communicator, shard.rank == 0 && sink.is_resumable() ? 1 : 0) != 0;
+  const RefineContext context{shard, options, cache.input, checkpoint, sink, is_resumable};
+  context.report_phase(Phase::kLoad);
+  cache.input.load_chunks(shard, checkpoint.input.rows);
+
+  Buffer<StateId> state_map;
+  if (checkpoint.progress.phase < Phase::kOutput) {
+    const Partition partition = run_rounds(context, find_reachable_states(context), cache.indexes);
+    cache.indexes.clear();
+    context.report_phase(Phase::kOutput);
+    state_map = write_state_map(context, partition);
+  } else {
+    context.report_phase(Phase::kOutput);
+    state_map = read_column<StateId>(shard, checkpoint.quotient.state_map);
+  }
+  write_output_rows(context, state_map);
+  cache = {};
+}
+
+}  // namespace dfamin

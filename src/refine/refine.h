@@ -1,0 +1,19 @@
+#pragma once
+
+#include "refine/checkpoint.h"
+#include "refine/edge_index.h"
+#include "refine/options.h"
+
+namespace dfamin {
+
+struct ShardCache {
+  InputRows input;
+  std::vector<EdgeIndex> indexes;
+};
+
+/// Collective. Advances `checkpoint` to Phase::kVerification: reachability, rounds, the state map and the
+/// output rows. All ranks have the same `checkpoint`, except that only rank 0 has its datasets and its log.
+void compute_quotient(const Shard& shard, Checkpoint& checkpoint, const RefineOptions& options,
+                      ProgressSink& sink, ShardCache& cache);
+
+}  // namespace dfamin

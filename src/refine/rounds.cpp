@@ -1,0 +1,98 @@
+#include "refine/rounds.h"
+
+#include "refine/exchange_round.h"
+#include "refine/jump_planner.h"
+#include "refine/round_log.h"
+#include "refine/tree_round.h"
+
+namespace dfamin {
+namespace {
+
+/// States with label 0 stay untouched, and so form the remainder of the root block.
+void add_labels(const RefineContext& context, Fingerprints& fingerprints) {
+  LocalIndex index = 0;
+  for (const Chunk& chunk : context.shard.chunks) {
+    context.input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) {
+      for (const Label label : rows.labels) {
+        if (label != 0) fingerprints.add_value(index, label);
+        ++index;
+      }
+    });
+  }
+}
+
+/// Ascending states make the lookups of subscribers and edges sequential, and compress best.
+void sort_changes(Buffer<Change>& changes) {
+  Buffer<std::uint64_t> pairs(changes.size());
+  std::ranges::transform(changes, pairs.begin(),
+                         [](Change change) { return pack_pair(change.state, change.block); });
+  sort_keys(pairs);
+  std::ranges::transform(pairs, changes.begin(), [](std::uint64_t pair) {
+    return Change{get_high(pair), get_low(pair)};
+  });
+}
+
+}  // namespace
+
+Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
+                     std::vector<EdgeIndex>& indexes) {
+  const Shard& shard = context.shard;
+  Checkpoint& checkpoint = context.checkpoint;
+  Progress& progress = checkpoint.progress;
+  context.report_phase(Phase::kIndex);
+
+  Partition partition(shard.local_state_count, Member{});
+  StateId reachable_count = 0;
+  for (LocalIndex index = 0; index < partition.size(); ++index) {
+    if (!is_reachable.test_bit(index)) continue;
+    partition[index] = {.block = 0, .size_class = SizeClass::kLight};
+    ++reachable_count;
+  }
+  reachable_count = all_reduce_value(shard.communicator, reachable_count);
+  if (progress.round > 0) replay_log(context, partition);
+  const auto is_stable = [&] {
+    return progress.round > 0 && (progress.block_count == reachable_count ||
+                                  progress.block_count == checkpoint.get_first_block(progress.round - 1));
+  };
+  if (is_stable()) return partition;
+
+  update_edge_indexes(shard, context.input, indexes);
+  RoundState state(shard, indexes, context.options, std::move(partition),
+                   checkpoint.get_first_block(std::max(progress.round, 1U) - 1), progress.block_count);
+  if (progress.round == 0) add_labels(context, state.fingerprints);
+  context.report_phase(Phase::kRounds);
+
+  RoundLog log(context);
+  ExchangeRound exchange_round(state);
+  TreeRound tree_round(state);
+  bool prefers_tree = false;
+  bool is_propagated = progress.round == 0;
+  while (!is_stable()) {
+    if (!is_propagated) propagate_changes(state);
+    state.changes.clear();
+    consider_jump(context, state, log);
+    state.round_keys.collect_keys(state.fingerprints, state.partition, state.layout);
+
+    const RoundFlags flags = log.poll_flags();
+    const std::optional<RoundTotals> tree_totals =
+        prefers_tree ? tree_round.split_blocks(flags) : std::nullopt;
+    const RoundTotals totals = tree_totals ? *tree_totals : exchange_round.split_blocks(flags);
+    is_propagated = tree_totals.has_value();
+    if (!tree_totals) {
+      tree_round.invalidate_sizes();
+      sort_changes(state.changes);
+    }
+    prefers_tree = tree_round.is_profitable(totals);
+
+    state.block_count += totals.new_block_count;
+    checkpoint.block_counts.push_back(state.block_count);
+    progress.block_count = state.block_count;
+    ++progress.round;
+    context.report_phase(Phase::kRounds);
+    log.append_round(state.changes, totals);
+  }
+  log.flush_rounds();
+  return std::move(state.partition);
+}
+
+}  // namespace dfamin

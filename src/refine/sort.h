@@ -1,0 +1,22 @@
+// Vectorized sorting of integer keys.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/hash.h"
+
+namespace dfamin {
+
+void sort_keys(std::span<std::uint32_t> keys);
+void sort_keys(std::span<std::uint64_t> keys);
+void sort_keys(std::span<Uint128> keys);
+
+/// A pair that sorts by `high`, then `low`.
+constexpr std::uint64_t pack_pair(std::uint32_t high, std::uint32_t low) {
+  return std::uint64_t{high} << 32 | low;
+}
+constexpr std::uint32_t get_high(std::uint64_t pair) { return static_cast<std::uint32_t>(pair >> 32); }
+constexpr std::uint32_t get_low(std::uint64_t pair) { return static_cast<std::uint32_t>(pair); }
+
+}  // namespace dfamin

@@ -1,0 +1,104 @@
+// Turns keys into numbered parts. Has no communication: exchange rounds and tree rounds both use it, and so
+// give the same numbers.
+//
+// The parts of a block are its untouched remainder, then one part per distinct fingerprint in ascending
+// order. The first largest part keeps the block's number, so a state is renumbered at most log2(state_count)
+// times. The other parts are numbered consecutively, in the order of BlockLayout.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "refine/keys.h"
+
+namespace dfamin {
+
+/// The touched parts of one block in one range of fingerprints.
+struct Tally {
+  std::uint32_t order;
+  StateId part_count;
+  StateId member_count;
+  StateId largest_part_size;
+};
+
+/// How to number the parts of a Tally. Offsets count the new blocks of one owner in this round.
+struct Verdict {
+  StateId first_offset;
+  std::uint32_t has_keeper;  ///< Whether the first largest of these parts keeps the block's number.
+};
+
+/// The untouched remainder of `block` becomes a new block.
+struct RemainderMove {
+  BlockId block;
+  StateId offset;
+  StateId size;
+};
+
+struct Numbering {
+  Buffer<Verdict> verdicts;  ///< One per tally.
+  Buffer<RemainderMove> remainder_moves;
+  StateId new_block_count = 0;
+  StateId renumbered_count = 0;  ///< The members of the new blocks.
+};
+
+/// `tallies` ascend by block order, then by fingerprint range. `get_size` returns a block's size, which is
+/// set to that of the part that keeps the number.
+Numbering number_parts(std::span<const Tally> tallies, const BlockLayout& layout,
+                       absl::FunctionRef<StateId&(BlockId)> get_size);
+
+/// The answer to a key.
+struct Assignment {
+  StateId offset_plus_one;  ///< 0 if the states keep their block.
+  /// Of the new block. If there is none, kSingleton or else kLight, which stands for no change.
+  SizeClass size_class;
+};
+
+/// Groups the keys that one rank received.
+class Splitter {
+ public:
+  explicit Splitter(StateId heavy_block_size) : heavy_block_size_(heavy_block_size) {}
+
+  /// `messages` is indexed by source rank. Returns one tally per block, in ascending order.
+  Buffer<Tally> tally_keys(std::span<const Buffer<Key>> messages);
+
+  /// Takes one verdict per tally. Returns an assignment for each key, in the shape of `messages`.
+  Outbox<Assignment> assign_keys(std::span<const Tally> tallies, std::span<const Verdict> verdicts);
+
+  /// After assign_keys, calls `visit(order, offset, source, count)` for each key of each new block that has
+  /// several members. The keys of a block are adjacent and ascend by source.
+  template <typename Visit>
+  void for_each_holding(Visit visit) const {
+    for (const NewPart& part : new_parts_) {
+      for (std::uint32_t item = part.first_item; item < part.end_item; ++item) {
+        visit(part.order, part.offset, items_[item].source, items_[item].count);
+      }
+    }
+  }
+
+ private:
+  struct Item {
+    Rank source;
+    std::uint32_t key_index;  ///< In the message of `source`.
+    StateId count;
+    std::uint32_t last_word;  ///< Of the fingerprint.
+  };
+  struct Part {
+    std::uint32_t end_item;
+    StateId size;
+  };
+  struct NewPart {
+    std::uint32_t order;
+    StateId offset;
+    std::uint32_t first_item;
+    std::uint32_t end_item;
+  };
+
+  Buffer<Uint128> sort_items(std::span<const Buffer<Key>> messages);
+
+  StateId heavy_block_size_;
+  Buffer<std::size_t> message_sizes_;
+  Buffer<Item> items_;  ///< The keys, in ascending order.
+  Buffer<Part> parts_;
+  Buffer<NewPart> new_parts_;
+};
+
+}  // namespace dfamin

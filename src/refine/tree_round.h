@@ -1,0 +1,43 @@
+// The form of a round that touches few states: keys travel up a tree, rank 0 splits and numbers the blocks,
+// and the changes travel down to every rank. That is one traversal in place of three exchanges. It takes one
+// more if rank 0 lacks the size of a touched block, and one more if a remainder is renumbered.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "refine/round_state.h"
+
+namespace dfamin {
+
+class TreeRound {
+ public:
+  explicit TreeRound(RoundState& state) : state_(state) {}
+
+  /// Whether the round after one with `totals` is likely to be faster on the tree.
+  bool is_profitable(const RoundTotals& totals) const;
+
+  /// Collective. Applies the round's assignments, and also does the work of propagate_changes. Returns
+  /// nothing, and has no effect, if some rank has touched too many states.
+  std::optional<RoundTotals> split_blocks(RoundFlags flags);
+
+  /// Must be called after each round of another form.
+  void invalidate_sizes() { cached_sizes_.clear(); }
+
+ private:
+  struct Requests;
+  struct Outcome;
+
+  Bytes encode_request(RoundFlags flags) const;
+  Buffer<BlockId> find_uncached_blocks(std::span<const Tally> tallies) const;
+  void fetch_sizes(std::span<const BlockId> blocks);
+  Outcome decide_round(const Requests& requests, std::span<const Tally> tallies);
+  void apply_outcome(Outcome& outcome);
+  void enter_blocks(const Outcome& outcome);
+
+  RoundState& state_;
+  absl::flat_hash_map<BlockId, StateId> cached_sizes_;  ///< On rank 0.
+};
+
+}  // namespace dfamin
