@@ -31,7 +31,7 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOpt
   share_checkpoint(shard, checkpoint);
   compute_quotient(shard, checkpoint, options, sink, cache);
 
-  if (shard.rank == 0) sink.report_progress(checkpoint.progress);
+  sink.report_progress(checkpoint.progress);
   const Bytes saved_progress = checkpoint.verification_progress;
   const auto save_progress = [&](Bytes progress) {
     checkpoint.verification_progress = std::move(progress);

@@ -16,7 +16,7 @@ std::shared_ptr<ShardCache> create_shard_cache();
 
 /// Collective. Continues from `checkpoint`; a new job has a checkpoint with only `input` and
 /// `input_checksum`. Returns the checkpoint of Phase::kDone, which is not passed to `sink`: the caller
-/// records completion. `checkpoint`, `sink` and the result are used on rank 0 only.
+/// records completion. `checkpoint` and the result are used on rank 0 only.
 /// Throws VerificationError on every rank, or the errors of the communicator and the store on some.
 Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOptions& options,
                       ProgressSink& sink, ShardCache& cache);

@@ -16,7 +16,7 @@ constexpr std::uint32_t kInProcessBatchRecordCount = 1U << 18;
 
 class CallbackSink final : public ProgressSink {
  public:
-  explicit CallbackSink(const std::function<void(const Progress&)>& callback) : callback_(callback) {}
+  explicit CallbackSink(std::function<void(const Progress&)> callback) : callback_(std::move(callback)) {}
 
   void report_progress(const Progress& progress) override {
     if (callback_) callback_(progress);
@@ -26,7 +26,7 @@ class CallbackSink final : public ProgressSink {
   bool is_resumable() const override { return false; }
 
  private:
-  const std::function<void(const Progress&)>& callback_;
+  std::function<void(const Progress&)> callback_;
 };
 
 }  // namespace
@@ -39,11 +39,12 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
       transition_count / kMinTransitionsPerRank, 1, std::clamp<Rank>(thread_count, 1, kMaxRankCount)));
   const Placement placement(input.shape, rank_count);
   options.batch_record_count = std::min(options.batch_record_count, kInProcessBatchRecordCount);
-  CallbackSink sink(report_progress);
+
   for (LocalResult result;; ++result.attempt, ++options.seed) {
     try {
       run_in_process(rank_count, [&](Communicator& communicator) {
         const Shard shard(communicator, store, placement);
+        CallbackSink sink(shard.rank == 0 ? report_progress : nullptr);
         Checkpoint checkpoint =
             run_engine(shard, {input, input_checksum}, options, sink, *create_shard_cache());
         if (shard.rank == 0) result.checkpoint = std::move(checkpoint);

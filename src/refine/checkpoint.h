@@ -58,7 +58,8 @@ Bytes encode_checkpoint(const Checkpoint& checkpoint);
 /// Throws CorruptDataError.
 Checkpoint decode_checkpoint(ByteSpan encoded);
 
-/// The engine's only access to time and to the job record. Called on rank 0 only. No call may block.
+/// The engine's only access to time and to the job record. No call may block. Every rank calls
+/// report_progress, and only rank 0 calls the other functions.
 class ProgressSink {
  public:
   virtual ~ProgressSink() = default;

@@ -11,7 +11,7 @@ struct RefineContext {
   void report_phase(Phase phase) const {
     Progress progress = checkpoint.progress;
     progress.phase = phase;
-    if (shard.rank == 0) sink.report_progress(progress);
+    sink.report_progress(progress);
   }
 
   void commit_checkpoint() const {

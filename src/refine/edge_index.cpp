@@ -64,7 +64,7 @@ void EdgeIndex::add_runs(std::span<const EdgeRun> runs, std::uint32_t base_posit
     if ((run.mask & (run.mask - 1)) != 0) {
       auto set_id = set_ids.find({run.mask, run.first_symbol});
       if (set_id == set_ids.end() && symbol_sets_.size() >> set_bits_ == 0) {
-        set_id = set_ids.insert({{run.mask, run.first_symbol}, symbol_sets_.size()}).first;
+        set_id = set_ids.try_emplace({run.mask, run.first_symbol}, symbol_sets_.size()).first;
         symbol_sets_.push_back({run.mask, run.first_symbol});
       }
       if (set_id != set_ids.end()) {

@@ -144,19 +144,10 @@ std::uint32_t clamp_round(std::uint64_t round) {
       std::min<std::uint64_t>(round, std::numeric_limits<std::uint32_t>::max()));
 }
 
-}  // namespace
-
-void consider_jump(const RefineContext& context, RoundState& state, RoundLog& log) {
+void jump_if_profitable(const RefineContext& context, RoundState& state, RoundLog& log, bool is_forced) {
   const Checkpoint& checkpoint = context.checkpoint;
   JumpSchedule& schedule = context.checkpoint.jump_schedule;
   const std::uint32_t round = checkpoint.progress.round;
-  const bool is_forced = context.options.jump_mode == JumpMode::kForced;
-  if (context.options.jump_mode == JumpMode::kOff ||
-      round < std::max(schedule.next_check_round, is_forced ? 1 : kFirstCheckRound)) {
-    return;
-  }
-  schedule.next_check_round = clamp_round(std::uint64_t{round} + (is_forced ? 1 + round / 4 : round));
-
   const std::uint32_t window = std::max((round - schedule.last_jump_round) / 2, 1U);
   const BlockId first_recent_block = checkpoint.get_first_block(round - window);
   const Activity activity =
@@ -183,6 +174,21 @@ void consider_jump(const RefineContext& context, RoundState& state, RoundLog& lo
     if (length < kMinSavedRoundCount / 2) earliest_round = clamp_round(round * kBackOffFactor);
     if (length >= kMinPathLength) return;
   }
+}
+
+}  // namespace
+
+void consider_jump(const RefineContext& context, RoundState& state, RoundLog& log) {
+  JumpSchedule& schedule = context.checkpoint.jump_schedule;
+  const std::uint32_t round = context.checkpoint.progress.round;
+  const bool is_forced = context.options.jump_mode == JumpMode::kForced;
+  if (context.options.jump_mode == JumpMode::kOff ||
+      round < std::max(schedule.next_check_round, is_forced ? 1 : kFirstCheckRound)) {
+    return;
+  }
+  jump_if_profitable(context, state, log, is_forced);
+  // Only now: the checkpoint that precedes a jump must still have this round as its next check.
+  schedule.next_check_round = clamp_round(std::uint64_t{round} + (is_forced ? 1 + round / 4 : round));
 }
 
 }  // namespace dfamin

@@ -1,0 +1,137 @@
+// Differential tests of the engine against the naive Moore minimizer.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/engine/simulated_job.h"
+#include "tests/support/moore.h"
+
+namespace dfamin {
+namespace {
+
+#ifdef NDEBUG
+constexpr std::uint64_t kCaseCount = 2000;
+#else
+constexpr std::uint64_t kCaseCount = 200;  // Sanitizer builds are ten times slower.
+#endif
+
+Rank choose_rank_count(RandomEngine& random) { return 1 + random() % 7; }
+
+/// Limits small enough that batches, spreading and both forms of a round occur.
+RefineOptions choose_options(RandomEngine& random, JumpMode jump_mode) {
+  return {.jump_mode = jump_mode,
+          .batch_record_count = 64U << random() % 6,
+          .heavy_block_size = 2U << random() % 7,
+          .spread_key_count = 1U << random() % 6,
+          .narrow_state_count = (1U << random() % 8) - 1};
+}
+
+void expect_minimal_output(SimulatedJob& job, const MooreResult& expected) {
+  EXPECT_TRUE(job.load_output() == expected.output);
+  EXPECT_EQ(job.load_state_map(), expected.state_map);
+}
+
+/// Checks the result, and that the numbering equals that of one rank with the default limits.
+Checkpoint check_automaton(const Automaton& input, JumpMode jump_mode, RandomEngine& random) {
+  const MooreResult expected = minimize_with_moore(input);
+  SimulatedJob single(input, 1, random());
+  single.run_epoch({.jump_mode = jump_mode});
+  expect_minimal_output(single, expected);
+  if (jump_mode == JumpMode::kOff) {
+    const std::uint32_t last_round = single.get_checkpoint().progress.round - 1;
+    EXPECT_TRUE(last_round == expected.round_count || last_round == expected.round_count + 1);
+  }
+
+  SimulatedJob job(input, choose_rank_count(random), random());
+  job.run_epoch(choose_options(random, jump_mode));
+  expect_minimal_output(job, expected);
+  EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
+            single.get_checkpoint().progress.numbering_digest);
+  EXPECT_EQ(job.get_checkpoint().digest, single.get_checkpoint().digest);
+  return job.get_checkpoint();
+}
+
+void for_each_seed(std::uint64_t case_count, const std::function<void(RandomEngine&)>& check_case) {
+  for (std::uint64_t seed = 0; seed < case_count && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    RandomEngine random(seed);
+    EXPECT_NO_THROW(check_case(random));
+  }
+}
+
+TEST(EngineProperty, MinimizesShallowAutomata) {
+  for_each_seed(kCaseCount, [](RandomEngine& random) {
+    check_automaton(make_shallow_automaton(random, 150), JumpMode::kOff, random);
+  });
+}
+
+TEST(EngineProperty, MinimizesAutomataWithLargeChunks) {
+  for_each_seed(kCaseCount / 100, [](RandomEngine& random) {
+    check_automaton(make_shallow_automaton(random, 15000), JumpMode::kAutomatic, random);
+  });
+}
+
+TEST(EngineProperty, MinimizesDeepAutomataWithoutJumps) {
+  for_each_seed(kCaseCount / 4, [](RandomEngine& random) {
+    check_automaton(make_deep_automaton(random, 50), JumpMode::kOff, random);
+  });
+}
+
+TEST(EngineProperty, MinimizesDeepAutomataWithForcedJumps) {
+  std::array<std::uint64_t, 2> jump_counts{};
+  for_each_seed(kCaseCount, [&](RandomEngine& random) {
+    const Automaton input =
+        random() % 8 == 0 ? make_shallow_automaton(random, 100) : make_deep_automaton(random, 50);
+    for (const JumpCertificate& jump : check_automaton(input, JumpMode::kForced, random).quotient.jumps) {
+      ++jump_counts.at(static_cast<std::size_t>(jump.rule));
+    }
+  });
+  EXPECT_GT(std::ranges::min(jump_counts), kCaseCount / 2);
+}
+
+TEST(EngineProperty, ResumesAfterCrashesWithTheSameNumbering) {
+  std::set<Phase> resumed_phases;
+  for_each_seed(kCaseCount / 2, [&](RandomEngine& random) {
+    const Automaton input =
+        random() % 4 == 0 ? make_shallow_automaton(random, 150) : make_deep_automaton(random, 50);
+    const JumpMode jump_mode = random() % 3 == 0 ? JumpMode::kOff : JumpMode::kForced;
+    SimulatedJob undisturbed(input, 2, random());
+    undisturbed.run_epoch({.jump_mode = jump_mode});
+
+    SimulatedJob job(input, choose_rank_count(random), random());
+    for (std::uint64_t limit = undisturbed.get_operation_count() / 2;
+         !job.run_epoch(choose_options(random, jump_mode), 1 + random() % limit); limit += limit / 8) {
+      resumed_phases.insert(job.get_checkpoint().progress.phase);
+      job.change_membership();
+    }
+    expect_minimal_output(job, minimize_with_moore(input));
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
+              undisturbed.get_checkpoint().progress.numbering_digest);
+    EXPECT_EQ(job.get_checkpoint().digest, undisturbed.get_checkpoint().digest);
+  });
+  EXPECT_EQ(resumed_phases, (std::set{Phase::kLoad, Phase::kReachability, Phase::kRounds, Phase::kOutput,
+                                      Phase::kVerification}));
+}
+
+TEST(EngineProperty, AutomaticJumpsDependOnNeitherRanksNorCrashes) {
+  std::uint64_t jump_count = 0;
+  for_each_seed(kCaseCount / 40, [&](RandomEngine& random) {
+    const Automaton input = make_deep_automaton(random, 4000);
+    SimulatedJob without_jumps(input, 1, random());
+    without_jumps.run_epoch({.jump_mode = JumpMode::kOff});
+    SimulatedJob undisturbed(input, 1, random());
+    undisturbed.run_epoch({});
+    jump_count += undisturbed.get_checkpoint().quotient.jumps.size();
+
+    SimulatedJob job(input, choose_rank_count(random), random());
+    for (std::uint64_t limit = 100; !job.run_epoch({}, limit + random() % limit); limit += limit / 4)
+      job.change_membership();
+    EXPECT_EQ(job.get_checkpoint().digest, without_jumps.get_checkpoint().digest);
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
+              undisturbed.get_checkpoint().progress.numbering_digest);
+  });
+  EXPECT_GT(jump_count, 0);
+}
+
+}  // namespace
+}  // namespace dfamin

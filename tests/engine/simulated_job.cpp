@@ -1,0 +1,127 @@
+#include "tests/engine/simulated_job.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "automaton/digest.h"
+#include "automaton/row_codec.h"
+#include "automaton/stored_automaton.h"
+#include "comm/in_process.h"
+
+namespace dfamin {
+namespace {
+
+struct SimulatedCrash : std::exception {};
+
+/// Counts operations, crashes at the limit, and yields at random so that messages arrive in varying order.
+class CrashingCommunicator final : public Communicator {
+ public:
+  CrashingCommunicator(Communicator& inner, std::uint64_t operation_limit, std::uint64_t seed)
+      : inner_(inner), operation_limit_(operation_limit), random_(seed) {}
+
+  std::uint64_t get_operation_count() const { return operation_count_; }
+  Rank get_rank() const override { return inner_.get_rank(); }
+  Rank get_rank_count() const override { return inner_.get_rank_count(); }
+  Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
+                                     const ExchangeOptions& options) override {
+    return count_operation().exchange_bytes(std::move(messages), word_count, options);
+  }
+  std::vector<Bytes> gather_bytes(Bytes message) override {
+    return count_operation().gather_bytes(std::move(message));
+  }
+  Bytes broadcast_bytes(Bytes message) override {
+    return count_operation().broadcast_bytes(std::move(message));
+  }
+
+ private:
+  Communicator& count_operation() {
+    if (++operation_count_ == operation_limit_) throw SimulatedCrash();
+    if (random_() % 64 == 0) std::this_thread::yield();
+    return inner_;
+  }
+
+  Communicator& inner_;
+  std::uint64_t operation_limit_;
+  std::uint64_t operation_count_ = 0;
+  std::minstd_rand random_;
+};
+
+Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, RandomEngine& random) {
+  const StateId chunk_size = StateId{1} << get_chunk_bits(input.shape);
+  const std::size_t symbol_count = input.shape.symbol_count;
+  DatasetWriter writer(store, Retention::kInput);
+  PackedRows packed;
+  for (StateId first = 0; first < input.shape.state_count;) {
+    StateId count = std::min(chunk_size - first % chunk_size, input.shape.state_count - first);
+    if (random() % 4 == 0) count = 1 + random() % count;
+    pack_rows(
+        {input.shape.symbol_count, Buffer<Label>(std::span(input.rows.labels).subspan(first, count)),
+         Buffer<StateId>(std::span(input.rows.targets).subspan(first * symbol_count, count * symbol_count))},
+        packed);
+    writer.add_piece(first, count, encode_rows(packed, store.is_remote()));
+    if (random() % 16 == 0) writer.flush_segment();
+    first += count;
+  }
+  return writer.take_segments();
+}
+
+}  // namespace
+
+SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed)
+    : random_(seed), store_(/*is_remote=*/random_() % 4 == 0), caches_(rank_count) {
+  checkpoint_.input = {input.shape, store_in_random_pieces(store_, input, random_)};
+  checkpoint_.input_checksum = checksum_rows(0, input.rows);
+  std::ranges::generate(caches_, create_shard_cache);
+}
+
+bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operation_limit) {
+  std::vector<std::size_t> rank_shards;
+  for (std::size_t shard = 0; shard < caches_.size(); ++shard) {
+    if (caches_[shard]) rank_shards.push_back(shard);
+  }
+  // The rank order is the order in which a receiver processes messages.
+  std::shuffle(rank_shards.begin(), rank_shards.end(), random_);
+  std::vector<Rank> shard_ranks(caches_.size(), kNoRank);
+  for (Rank rank = 0; rank < rank_shards.size(); ++rank) shard_ranks[rank_shards[rank]] = rank;
+
+  const Placement placement(checkpoint_.input.shape, shard_ranks);
+  const Rank crashing_rank = random_() % rank_shards.size();
+  const std::uint64_t seed = random_();
+  try {
+    run_in_process(rank_shards.size(), [&](Communicator& inner) {
+      const Rank rank = inner.get_rank();
+      CrashingCommunicator communicator(inner, rank == crashing_rank ? operation_limit : 0, seed + rank);
+      Checkpoint result =
+          run_engine(Shard(communicator, store_, placement), rank == 0 ? checkpoint_ : Checkpoint{}, options,
+                     *this, *caches_[rank_shards[rank]]);
+      if (rank != 0) return;
+      checkpoint_ = std::move(result);
+      operation_count_ = communicator.get_operation_count();
+    });
+  } catch (const SimulatedCrash&) {
+    return checkpoint_.progress.phase == Phase::kDone;
+  }
+  return true;
+}
+
+void SimulatedJob::change_membership() {
+  caches_[random_() % caches_.size()] = random_() % 2 == 0 ? create_shard_cache() : nullptr;
+  if (std::ranges::count(caches_, nullptr) == std::ssize(caches_)) caches_[0] = create_shard_cache();
+}
+
+void SimulatedJob::commit_checkpoint(const Checkpoint& checkpoint) {
+  EXPECT_GE(checkpoint.progress.round, checkpoint_.progress.round);
+  EXPECT_GE(checkpoint.progress.phase, checkpoint_.progress.phase);
+  checkpoint_ = decode_checkpoint(encode_checkpoint(checkpoint));
+}
+
+Automaton SimulatedJob::load_output() { return load_automaton(store_, checkpoint_.quotient.output); }
+
+std::vector<StateId> SimulatedJob::load_state_map() {
+  const Buffer<StateId> state_map = load_column<StateId>(store_, checkpoint_.quotient.state_map);
+  return {state_map.begin(), state_map.end()};
+}
+
+}  // namespace dfamin

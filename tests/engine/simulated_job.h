@@ -1,0 +1,41 @@
+// Runs the engine on threads, with seeded crashes in the middle of any collective operation.
+#pragma once
+
+#include "base/memory_store.h"
+#include "engine/engine.h"
+#include "tests/engine/test_automata.h"
+
+namespace dfamin {
+
+class SimulatedJob final : private ProgressSink {
+ public:
+  /// Stores `input` in pieces of random sizes, as uploads of unequal parts do.
+  SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed);
+
+  /// Runs from the last committed checkpoint. If `operation_limit` is not 0, a rank crashes at that many
+  /// collective operations. Returns whether the job finished.
+  bool run_epoch(const RefineOptions& options, std::uint64_t operation_limit = 0);
+
+  /// Loses, restarts or brings back a random shard. The others keep their caches.
+  void change_membership();
+
+  const Checkpoint& get_checkpoint() const { return checkpoint_; }
+  /// The collective operations of the last epoch.
+  std::uint64_t get_operation_count() const { return operation_count_; }
+  Automaton load_output();
+  std::vector<StateId> load_state_map();
+
+ private:
+  void report_progress(const Progress& /*progress*/) override {}
+  bool poll_checkpoint_timer() override { return random_() % 3 == 0; }
+  void commit_checkpoint(const Checkpoint& checkpoint) override;
+  bool is_resumable() const override { return true; }
+
+  RandomEngine random_;
+  MemoryStore store_;
+  Checkpoint checkpoint_;
+  std::vector<std::shared_ptr<ShardCache>> caches_;  ///< By shard. Null for a vacant one.
+  std::uint64_t operation_count_ = 0;
+};
+
+}  // namespace dfamin

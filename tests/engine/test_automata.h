@@ -1,0 +1,22 @@
+// Small automata of many shapes, for differential tests.
+#pragma once
+
+#include <random>
+#include <string_view>
+
+#include "automaton/types.h"
+
+namespace dfamin {
+
+using RandomEngine = std::mt19937_64;
+
+/// Parses rows of the form "label: target target / label: ...". The start state is 0.
+Automaton parse_automaton(std::string_view text);
+
+/// Random, sparse or skewed rows, often with equivalent and unreachable states.
+Automaton make_shallow_automaton(RandomEngine& random, StateId max_state_count);
+
+/// Chains with resets, literals, back edges, cycles or periodic labels, which need many rounds.
+Automaton make_deep_automaton(RandomEngine& random, StateId max_depth);
+
+}  // namespace dfamin

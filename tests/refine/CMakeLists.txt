@@ -1,0 +1,1 @@
+dfamin_add_test(refine SOURCES numbering_test.cpp LIBRARIES dfamin_refine)

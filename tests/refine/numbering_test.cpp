@@ -1,0 +1,55 @@
+// The cases of block numbering that small automata do not reach.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "refine/splitter.h"
+
+namespace dfamin {
+namespace {
+
+TEST(BlockLayout, IsABijectionUpToTheStateLimit) {
+  for (const Rank rank_count : {1, 3, 800, 2000}) {
+    const BlockLayout layout(kMaxStateCount, rank_count);
+    std::set<std::pair<Rank, LocalIndex>> locations;
+    for (BlockId block = kMaxStateCount - 1; block > 1'000'003; block -= block % 2 == 0 ? 1 : 1'000'003) {
+      const StateLocation owner = layout.locate_block(block);
+      ASSERT_EQ(layout.get_block(layout.get_order(block)), block);
+      ASSERT_EQ(layout.get_order_owner(layout.get_order(block)), owner.rank);
+      ASSERT_LT(owner.index, layout.get_slot_count(owner.rank));
+      ASSERT_TRUE(locations.emplace(owner.rank, owner.index).second);
+    }
+  }
+}
+
+TEST(Splitter, SeparatesHeavyKeysThatAgreeInTheirFirst64Bits) {
+  Splitter splitter(2);
+  const std::vector<Buffer<Key>> messages{{Key{0, {5, 6, 9}, 1}, Key{0, {5, 6, 3}, 2}},
+                                          {Key{0, {5, 6, 9}, 4}}};
+  const Buffer<Tally> tallies = splitter.tally_keys(messages);
+  ASSERT_EQ(tallies.size(), 1);
+  EXPECT_EQ(tallies[0].part_count, 2);
+  EXPECT_EQ(tallies[0].largest_part_size, 5);
+
+  const Outbox<Assignment> assignments = splitter.assign_keys(tallies, Buffer<Verdict>(1, Verdict{0, 0}));
+  EXPECT_EQ(assignments[0][1].offset_plus_one, 1);
+  EXPECT_EQ(assignments[0][0].offset_plus_one, 2);
+  EXPECT_EQ(assignments[1][0].offset_plus_one, 2);
+}
+
+TEST(NumberParts, MovesASmallerRemainderOfABlockAbove2To31) {
+  StateId size = 4'000'000'000;
+  const Buffer<Tally> tallies{{0, 2, 10, 6}, {0, 1, 2'500'000'000, 2'500'000'000}};
+  const Numbering numbering =
+      number_parts(tallies, BlockLayout(kMaxStateCount, 2), [&](BlockId) -> StateId& { return size; });
+  EXPECT_EQ(size, 2'500'000'000);
+  EXPECT_EQ(numbering.new_block_count, 3);
+  EXPECT_EQ(numbering.renumbered_count, 1'500'000'000);
+  ASSERT_EQ(numbering.remainder_moves.size(), 1);
+  EXPECT_EQ(numbering.remainder_moves[0].size, 1'499'999'990);
+  EXPECT_EQ(numbering.verdicts[0].first_offset, 1);
+  EXPECT_EQ(numbering.verdicts[1].has_keeper, 1);
+}
+
+}  // namespace
+}  // namespace dfamin

@@ -1,0 +1,1 @@
+dfamin_add_test(shard SOURCES placement_test.cpp LIBRARIES dfamin_shard)
