@@ -5,9 +5,11 @@ add_executable(dfamin
   info.cpp
   local_commands.cpp
   main.cpp
+  minimize.cpp
 )
 target_link_libraries(dfamin PRIVATE
   CLI11::CLI11
+  dfamin_engine
   dfamin_automaton
   spdlog::spdlog
 )
