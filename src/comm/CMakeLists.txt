@@ -17,7 +17,8 @@ dfamin_add_library(comm
     routed_operation.cpp
     router.cpp
     socket_options.cpp
+    spin_wait.cpp
     tls_session.cpp
     transport.cpp
-  LIBRARIES dfamin_base OpenSSL::SSL PkgConfig::highway spdlog::spdlog
+  LIBRARIES dfamin_base OpenSSL::SSL absl::function_ref spdlog::spdlog
 )

@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "comm/spin_wait.h"
+
 namespace dfamin {
 namespace {
 
@@ -83,7 +85,10 @@ void ConnectionPool::run_event_loop() {
   pthread_setname_np(pthread_self(), kThreadNames.at(static_cast<std::size_t>(context_.lane)));
   while (!io_.stopped()) {
     try {
-      io_.run();
+      io_.run_one();
+      for (bool is_active = context_.lane == Lane::kCollective; is_active;) {
+        is_active = spin_until([this] { return io_.poll() > 0; });
+      }
     } catch (const std::exception& error) {
       spdlog::error("exception in a transport callback: {}", error.what());
     }

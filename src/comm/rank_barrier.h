@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
 #include <cstdint>
 #include <mutex>
 #include <string>
@@ -16,7 +15,7 @@ inline constexpr std::size_t kCacheLineSize = 64;
 /// release it some time after the last arrival, which lets an I/O thread wake all ranks with one system call.
 class RankBarrier {
  public:
-  explicit RankBarrier(Rank rank_count);
+  explicit RankBarrier(Rank rank_count) : rank_count_(rank_count) {}
 
   /// Blocks until release_ranks is called. The last rank to arrive first calls `on_last_arrival`, which sees
   /// the writes of all ranks and must cause that release. Throws AbortedError.
@@ -46,7 +45,6 @@ class RankBarrier {
     if ((state & kAbortedFlag) != 0) throw AbortedError(abort_reason_);
   }
   void wait_for_release(std::uint32_t arrival_state);
-  bool spin_until_changed(std::uint32_t arrival_state) const;
   void wake_sleepers();
 
   alignas(kCacheLineSize) std::atomic<Rank> arrival_count_{0};
@@ -56,7 +54,6 @@ class RankBarrier {
 
   alignas(kCacheLineSize) std::atomic<std::uint32_t> state_{0};  ///< The futex word: generation and flag.
   std::atomic<Rank> sleeper_count_{0};
-  const std::chrono::nanoseconds spin_duration_;
 };
 
 }  // namespace dfamin
