@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 
 add_executable(dfamin
   convert.cpp
+  generate.cpp
   info.cpp
   local_commands.cpp
   main.cpp
@@ -11,6 +12,7 @@ target_link_libraries(dfamin PRIVATE
   CLI11::CLI11
   dfamin_engine
   dfamin_automaton
+  dfamin_generate
   spdlog::spdlog
 )
 target_include_directories(dfamin PRIVATE "${PROJECT_SOURCE_DIR}/src")

@@ -1,0 +1,66 @@
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "automaton/part_writer.h"
+#include "cli/local_commands.h"
+#include "generate/generator.h"
+
+namespace dfamin {
+namespace {
+
+/// The only element of `inputs` is the family.
+struct GenerateOptions : LocalOptions {
+  GeneratorOptions generator;
+  std::string part = "0/1";
+  std::string output;
+};
+
+void run_generate(GenerateOptions options) {
+  options.generator.family = options.inputs.at(0);
+  const StateRange range = select_part_range(options.part, options.generator.state_count);
+  const std::unique_ptr<Generator> generator = make_generator(options.generator);
+  const Shape shape = generator->get_shape();
+  const auto produce_rows = [&](StateId first_state, DenseRows& rows) {
+    generator->generate_rows(first_state, rows.get_row_count(), rows);
+  };
+
+  PartWriter writer(options.output, shape, range, options.thread_count);
+  for (StateId remaining_count = range.row_count; remaining_count > 0;) {
+    const StateId row_count = std::min(remaining_count, StateId{1} << get_chunk_bits(shape));
+    writer.add_rows(row_count, produce_rows);
+    remaining_count -= row_count;
+  }
+  writer.commit_file();
+  print_report({{"state_count", shape.state_count},
+                {"minimal_state_count", generator->get_minimal_state_count()},
+                {"symbol_count", shape.symbol_count},
+                {"first_state", range.first_state},
+                {"row_count", range.row_count}},
+               options.is_json);
+}
+
+}  // namespace
+
+void add_generate_command(CLI::App& app) {
+  const auto options = std::make_shared<GenerateOptions>();
+  GeneratorOptions& generator = options->generator;
+  CLI::App* command = app.add_subcommand("generate", "Write a test automaton whose minimal size is known");
+  add_local_options(*command, *options, "FAMILY");
+  command->get_option("FAMILY")
+      ->description("Kind of automaton")
+      ->expected(1)
+      ->check(CLI::IsMember(list_families()));
+  command->add_option("--states", generator.state_count, "Number of states of the whole automaton")
+      ->required();
+  command->add_option("-o,--output", options->output, "Output file: .dfa, .edges, .dfa.zst or .edges.zst")
+      ->required();
+  command->option_defaults()->always_capture_default();
+  command->add_option("--part", options->part, "Write only part I (from 0) of N")->type_name("I/N");
+  command->add_option("--seed", generator.seed, "Random seed");
+  command->add_option("--symbols", generator.symbol_count, "Number of symbols");
+  command->add_option("--reduction", generator.reduction, "Reachable states per minimal state, 1 to 1000");
+  command->add_option("--depth", generator.depth, "Moore rounds of counter, literal and layered");
+  command->callback([options] { run_generate(*options); });
+}
+
+}  // namespace dfamin

@@ -1,0 +1,121 @@
+#include "generate/aho_corasick.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace dfamin {
+namespace {
+
+// These constants are fitted to the content strings of a public rule set (journal/ids-generator.md).
+constexpr StateId kMinStatesPerPattern = 8;
+constexpr std::uint32_t kVocabularySize = 30'000;
+constexpr std::uint32_t kMinWordLength = 2;
+constexpr std::uint32_t kMaxWordLength = 8;
+/// The longest pattern adds about this many times the mean number of states.
+constexpr double kMaxRelativeLength = 36;
+
+/// An endless text of words with Zipf-distributed frequencies. Shared words give the patterns common prefixes
+/// and deep failure links.
+class TextSource {
+ public:
+  TextSource(RandomStream& random, std::uint32_t symbol_count)
+      : random_(random), letter_count_(symbol_count - kFirstLetter), vocabulary_seed_(random.draw_bits()) {}
+
+  void start_word() {
+    word_ = RandomStream(vocabulary_seed_, random_.draw_zipf(kVocabularySize));
+    remaining_length_ = kMinWordLength + word_.draw_uniform(kMaxWordLength - kMinWordLength + 1);
+  }
+
+  std::uint32_t draw_letter() {
+    if (remaining_length_ == 0) start_word();
+    --remaining_length_;
+    // Nested draws skew the letter frequencies.
+    return kFirstLetter + word_.draw_uniform(1 + word_.draw_uniform(1 + word_.draw_uniform(letter_count_)));
+  }
+
+ private:
+  RandomStream& random_;
+  std::uint32_t letter_count_;
+  std::uint64_t vocabulary_seed_;
+  RandomStream word_{0, 0};
+  std::uint32_t remaining_length_ = 0;
+};
+
+/// Returns how many states each pattern adds to the trie: positive, heavy-tailed, and `total` in sum.
+std::vector<StateId> draw_suffix_lengths(StateId total, RandomStream& random) {
+  constexpr std::uint32_t kResolution = 1U << 20;
+  const StateId pattern_count =
+      std::min(kMaxPatternCount, (total + kMinStatesPerPattern - 1) / kMinStatesPerPattern);
+  std::vector<std::uint64_t> weights(pattern_count);
+  for (std::uint64_t& weight : weights) {
+    const double lomax_sample = std::sqrt(kResolution / (1.0 + random.draw_uniform(kResolution))) - 1;
+    weight = 1 + static_cast<std::uint64_t>(std::min(lomax_sample, kMaxRelativeLength) * kResolution);
+  }
+  std::uint64_t remaining_weight = std::reduce(weights.begin(), weights.end());
+  StateId remaining_count = total - pattern_count;
+  std::vector<StateId> lengths;
+  for (const std::uint64_t weight : weights) {
+    const StateId extra_count = (remaining_count * weight + remaining_weight / 2) / remaining_weight;
+    lengths.push_back(1 + extra_count);
+    remaining_count -= extra_count;
+    remaining_weight -= weight;
+  }
+  return lengths;
+}
+
+/// Builds the trie in a zeroed table, in which target 0 means no child. Returns the state of each pattern.
+std::vector<StateId> insert_patterns(RandomStream& random, DenseRows& table) {
+  TextSource text(random, table.symbol_count);
+  std::vector<StateId> pattern_states;
+  StateId next_state = 1;
+  for (const StateId suffix_length : draw_suffix_lengths(table.get_row_count() - 1, random)) {
+    text.start_word();
+    StateId state = 0;
+    for (const StateId end_state = next_state + suffix_length; next_state < end_state;) {
+      StateId& child = table.get_row(state)[text.draw_letter()];
+      if (child == 0) child = next_state++;
+      state = child;
+    }
+    pattern_states.push_back(state);
+    table.labels[state] = pattern_states.size();
+  }
+  return pattern_states;
+}
+
+/// Takes each missing target and label from the state's failure state (Aho and Corasick, 1975).
+void add_failure_transitions(DenseRows& table) {
+  struct QueueEntry {
+    StateId state;
+    StateId failure_state;
+  };
+  std::vector<QueueEntry> queue;
+  for (const StateId child : table.get_row(0)) {
+    if (child != 0) queue.push_back({child, 0});
+  }
+  for (std::size_t head = 0; head < queue.size(); ++head) {
+    const auto [state, failure_state] = queue[head];
+    if (table.labels[state] == 0) table.labels[state] = table.labels[failure_state];
+    const std::span<StateId> row = table.get_row(state);
+    const std::span<const StateId> failure_row = table.get_row(failure_state);
+    for (std::size_t symbol = 0; symbol < row.size(); ++symbol) {
+      if (row[symbol] == 0) {
+        row[symbol] = failure_row[symbol];
+      } else {
+        queue.push_back({row[symbol], failure_row[symbol]});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<StateId> build_aho_corasick(StateId state_count, RandomStream& random, DenseRows& table) {
+  table.labels.assign(state_count, 0);
+  table.targets.assign(std::size_t{state_count} * table.symbol_count, 0);
+  std::vector<StateId> pattern_states = insert_patterns(random, table);
+  add_failure_transitions(table);
+  return pattern_states;
+}
+
+}  // namespace dfamin

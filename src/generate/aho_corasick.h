@@ -1,0 +1,25 @@
+// The Aho-Corasick automaton of synthetic content patterns.
+#pragma once
+
+#include <vector>
+
+#include "automaton/types.h"
+#include "generate/random_stream.h"
+
+namespace dfamin {
+
+// No pattern contains the first two symbols, so both lead to the root.
+inline constexpr std::uint32_t kFillerSymbol = 0;
+inline constexpr std::uint32_t kNewlineSymbol = 1;
+inline constexpr std::uint32_t kFirstLetter = 2;
+
+inline constexpr std::uint32_t kMaxPatternCount = 40'000;
+
+/// Fills the empty `table` with exactly `state_count` rows; the root is state 0. The label of a state is 1
+/// plus the index of the longest pattern that ends there, which identifies the set of all that do. Returns
+/// the state of each pattern: kMaxPatternCount of them, or one for every 8 states if that is less.
+///
+/// The automaton is minimal: of two states, the deeper one has a word that completes a pattern only from it.
+std::vector<StateId> build_aho_corasick(StateId state_count, RandomStream& random, DenseRows& table);
+
+}  // namespace dfamin

@@ -1,0 +1,138 @@
+#include "generate/generator.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "tests/support/moore.h"
+
+namespace dfamin {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+StateId count_reachable_states(const Automaton& automaton) {
+  return std::ranges::count(find_reachable_with_queue(automaton), true);
+}
+
+void expect_known_minimal_size(const GeneratorOptions& options) {
+  SCOPED_TRACE(fmt::format("state_count {}, symbol_count {}, seed {}, reduction {}, depth {}",
+                           options.state_count, options.symbol_count, options.seed, options.reduction,
+                           options.depth));
+  const auto generator = make_generator(options);
+  const Automaton automaton = generator->generate_automaton();
+  ASSERT_EQ(automaton.shape.state_count, options.state_count);
+  ASSERT_LT(std::ranges::max(automaton.rows.targets), options.state_count);
+  const StateId minimal_state_count = generator->get_minimal_state_count();
+  EXPECT_EQ(minimize_with_moore(automaton).output.shape.state_count, minimal_state_count);
+
+  const StateId reachable_count = count_reachable_states(automaton);
+  EXPECT_EQ(options.state_count - reachable_count, options.family == "random" ? options.state_count / 50 : 0);
+  EXPECT_NEAR(minimal_state_count, std::max(1.0, reachable_count / options.reduction), 0.5);
+}
+
+class FamilyTest : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(All, FamilyTest, testing::ValuesIn(list_families()),
+                         [](const auto& info) { return info.param; });
+
+TEST_P(FamilyTest, ReportsTheMinimalSizeOfEverySmallAutomaton) {
+  const std::uint32_t min_symbol_count = GetParam() == "ids" ? 4 : 1;
+  std::uint32_t seed = 0;
+  for (StateId state_count = 1; state_count <= 70; ++state_count) {
+    for (const double reduction : {1.0, 1.03, 1.5, 2.0, 3.7, 20.0, 1000.0}) {
+      ++seed;
+      expect_known_minimal_size(
+          {GetParam(), state_count, min_symbol_count + seed % 4, seed, reduction, 1 + seed % 23});
+    }
+  }
+}
+
+TEST_P(FamilyTest, ReportsTheMinimalSizeOfLargerAutomata) {
+  expect_known_minimal_size({GetParam(), 2203, 8, 1, 1.03, 30});
+  expect_known_minimal_size({GetParam(), 500, 130, 2, 1.25, 7});
+  expect_known_minimal_size({GetParam(), 10'007, 5, 3, 1000, 4});
+}
+
+TEST_P(FamilyTest, GeneratesEachRangeIndependently) {
+  const GeneratorOptions options{.family = GetParam(), .state_count = 5003, .reduction = 2.1, .depth = 100};
+  DenseRows joined{.symbol_count = options.symbol_count};
+  DenseRows part;
+  for (const StateId row_count : {1, 0, 2, 1000, 3999, 1, 0}) {
+    make_generator(options)->generate_rows(joined.get_row_count(), row_count, part);
+    joined.labels.append(part.labels);
+    joined.targets.append(part.targets);
+  }
+  EXPECT_TRUE(joined == make_generator(options)->generate_automaton().rows);
+}
+
+TEST_P(FamilyTest, DependsOnTheSeed) {
+  EXPECT_FALSE(make_generator({.family = GetParam(), .state_count = 300, .seed = 1})->generate_automaton() ==
+               make_generator({.family = GetParam(), .state_count = 300, .seed = 2})->generate_automaton());
+}
+
+TEST_P(FamilyTest, UsesTheWholeIdRangeAtTheStateLimit) {
+  constexpr StateId kHighBit = 1U << 31;
+  const auto generator =
+      make_generator({.family = GetParam(), .state_count = kMaxStateCount, .symbol_count = 4});
+  DenseRows rows;
+  for (const StateId first_state : {kHighBit - 500, kMaxStateCount - 1000}) {
+    generator->generate_rows(first_state, 1000, rows);
+    EXPECT_GT(std::ranges::max(rows.targets), kHighBit);
+    EXPECT_LT(std::ranges::max(rows.targets), kMaxStateCount);
+  }
+  EXPECT_GT(generator->get_minimal_state_count(), 4'000'000'000);
+}
+
+TEST(GeneratorTest, DeepFamiliesNeedOneRoundPerLayer) {
+  for (const char* family : {"counter", "literal", "layered"}) {
+    const auto generator =
+        make_generator({.family = family, .state_count = 1000, .symbol_count = 8, .depth = 90});
+    const Automaton automaton = generator->generate_automaton();
+    EXPECT_EQ(minimize_with_moore(automaton).round_count, 89) << family;
+  }
+}
+
+TEST(GeneratorTest, ScramblingLeavesNoLocality) {
+  for (const StateId state_count : {65'535, 65'536, 65'537}) {
+    const Automaton cycle = make_generator({.family = "cycle", .state_count = state_count, .symbol_count = 1})
+                                ->generate_automaton();
+    StateId local_count = 0;
+    for (StateId state = 0; state < state_count; ++state) {
+      if (cycle.rows.targets[state] / 4096 == state / 4096) ++local_count;
+    }
+    EXPECT_NEAR(local_count, 4096, 400) << state_count;
+  }
+}
+
+TEST(GeneratorTest, SinkReceivesThirtyPercentOfAllTransitions) {
+  for (const double reduction : {1.0, 8.0}) {
+    const Automaton automaton =
+        make_generator({.family = "sink", .state_count = 20'000, .reduction = reduction})
+            ->generate_automaton();
+    std::vector<double> shares(automaton.shape.state_count);
+    for (const StateId target : automaton.rows.targets) shares[target] += 1.0 / automaton.rows.targets.size();
+    std::ranges::sort(shares, std::greater{});
+    EXPECT_NEAR(shares[0], 0.3, 0.005);
+    EXPECT_NEAR(shares[100] / shares[800], 8, 2) << "expected Zipf's law";
+  }
+}
+
+TEST(GeneratorTest, RejectsInvalidOptions) {
+  const auto expect_error = [](const GeneratorOptions& options, const std::string& message) {
+    EXPECT_THAT([&] { make_generator(options); }, ThrowsMessage<InvalidInputError>(HasSubstr(message)));
+  };
+  expect_error({.family = "tree", .state_count = 1}, "family is 'tree'");
+  expect_error({.family = "sink", .state_count = 0}, "state_count is 0");
+  expect_error({.family = "sink", .state_count = kNoState}, "state_count is 4294967295");
+  expect_error({.family = "sink", .state_count = 1, .symbol_count = 4097}, "symbol_count is 4097");
+  expect_error({.family = "ids", .state_count = 1, .symbol_count = 3}, "symbol_count is 3");
+  expect_error({.family = "sink", .state_count = 1, .reduction = 0.5}, "reduction is 0.5");
+  expect_error({.family = "sink", .state_count = 1, .reduction = std::nan("")}, "reduction is nan");
+  expect_error({.family = "counter", .state_count = 1, .depth = 0}, "depth is 0");
+}
+
+}  // namespace
+}  // namespace dfamin
