@@ -23,3 +23,5 @@ if(BUILD_TESTING)
   dfamin_add_subdirectories(tests)
   dfamin_add_subdirectories(bench)
 endif()
+
+include(cmake/Packaging.cmake)
