@@ -87,7 +87,7 @@ class EquivalenceCheck {
       if (output_state < first_own_state) {
         shared_rows_.add_member(output_state, {input_rows_, row});
       } else if (output_state != kNoState) {
-        check_member_row(output_state, {input_rows_, row}, {output_rows_, output_state - first_own_state});
+        check_equal_rows(output_state, {input_rows_, row}, {output_rows_, output_state - first_own_state});
       }
     }
   }

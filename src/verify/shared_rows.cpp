@@ -25,15 +25,16 @@ Buffer<StateId> list_shared_states(const Context& context, std::span<const State
 
 }  // namespace
 
-void check_member_row(StateId output_state, RowView member, RowView expected) {
-  if (member.label != expected.label) {
-    fail_check("a member of output state {} has label {}, expected {}", output_state, member.label,
-               expected.label);
+void check_equal_rows(StateId output_state, RowView left, RowView right) {
+  if (left.label != right.label) {
+    fail_check("output state {} and its members have the different labels {} and {}", output_state,
+               std::min(left.label, right.label), std::max(left.label, right.label));
   }
-  if (std::memcmp(member.targets.data(), expected.targets.data(), member.targets.size_bytes()) == 0) return;
-  const auto difference = std::ranges::mismatch(member.targets, expected.targets);
-  fail_check("a member of output state {} has a target on symbol {} that maps to {}, expected {}",
-             output_state, difference.in1 - member.targets.begin(), *difference.in1, *difference.in2);
+  if (std::memcmp(left.targets.data(), right.targets.data(), left.targets.size_bytes()) == 0) return;
+  const auto [left_target, right_target] = std::ranges::mismatch(left.targets, right.targets);
+  fail_check("on symbol {}, output state {} and its members lead to the different output states {} and {}",
+             left_target - left.targets.begin(), output_state, std::min(*left_target, *right_target),
+             std::max(*left_target, *right_target));
 }
 
 SharedRows::SharedRows(const Context& context, std::span<const StateId> state_map)
@@ -70,7 +71,7 @@ void SharedRows::keep_rows(const Chunk& range, const DenseRows& rows) {
 }
 
 void SharedRows::check_local_member(StateId output_state, RowView member) const {
-  check_member_row(output_state, member,
+  check_equal_rows(output_state, member,
                    {kept_rows_, kept_indexes_[numbering_.locate_state(output_state).index]});
 }
 
@@ -84,7 +85,7 @@ void SharedRows::add_member(StateId output_state, RowView member) {
     pending_rows_.labels.push_back(member.label);
     pending_rows_.targets.append(member.targets);
   } else {
-    check_member_row(output_state, member, {pending_rows_, entry->second});
+    check_equal_rows(output_state, member, {pending_rows_, entry->second});
   }
 }
 

@@ -14,8 +14,8 @@ struct RowView {
   std::span<const StateId> targets;
 };
 
-/// Fails unless `member`, the row of a member of `output_state` with its targets mapped, equals `expected`.
-void check_member_row(StateId output_state, RowView member, RowView expected);
+/// Each row is that of `output_state`, or that of one of its members with the targets mapped.
+void check_equal_rows(StateId output_state, RowView left, RowView right);
 
 /// Checks the members that are not in the chunk of their representative. The owner of an output state with
 /// such members keeps its row. Every other rank compares its members in a batch with each other, and sends

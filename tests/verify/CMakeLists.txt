@@ -1,0 +1,10 @@
+dfamin_add_test(verify
+  SOURCES
+    equivalence_test.cpp
+    jump_test.cpp
+    minimality_test.cpp
+    naive_proof.cpp
+    progress_test.cpp
+    stored_proof.cpp
+  LIBRARIES dfamin_verify
+)

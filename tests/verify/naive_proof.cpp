@@ -1,0 +1,150 @@
+#include "tests/verify/naive_proof.h"
+
+#include <map>
+#include <numeric>
+
+#include "tests/support/moore.h"
+
+namespace dfamin {
+namespace {
+
+using Signature = std::vector<std::uint32_t>;
+
+/// Unreachable states get depth 1.
+std::vector<std::uint32_t> find_search_depths(const Automaton& input) {
+  std::vector<std::uint32_t> depths(input.shape.state_count, kInfiniteLength);
+  std::vector<StateId> queue{input.shape.start_state};
+  depths[queue[0]] = 0;
+  for (std::size_t head = 0; head < queue.size(); ++head) {
+    for (const StateId target : input.rows.get_row(queue[head])) {
+      if (depths[target] != kInfiniteLength) continue;
+      depths[target] = depths[queue[head]] + 1;
+      queue.push_back(target);
+    }
+  }
+  std::ranges::replace(depths, kInfiniteLength, 1);
+  return depths;
+}
+
+void choose_parameters(const Automaton& output, const std::vector<StateId>& blocks, std::mt19937& random,
+                       Jump& jump) {
+  std::vector<JumpRecord> parameters(blocks.size());
+  for (JumpRecord& record : parameters) {
+    if (random() % 3 == 0) {
+      record.role = random() % 4 == 0 ? JumpRecord::kExcluded : JumpRecord::kTerminal;
+      record.tag = random() % 3;
+    } else {
+      record.role = jump.rule == JumpRule::kWitness ? random() % output.shape.symbol_count : 0;
+      record.block = jump.rule == JumpRule::kWitness ? random() : 0;
+    }
+  }
+  for (const StateId block : blocks) jump.records.push_back(parameters[block]);
+  solve_jump(output, jump);
+}
+
+/// Names each block by one of its states, which therefore keeps the block in every split. Returns whether
+/// any block was split.
+bool split_blocks(std::uint32_t round, const std::vector<Signature>& signatures, std::vector<StateId>& blocks,
+                  std::vector<Lineage>& lineage) {
+  std::map<std::pair<StateId, Signature>, StateId> children;
+  for (StateId state = 0; state < blocks.size(); ++state) {
+    const StateId parent = blocks[state];
+    if (signatures[state] == signatures[parent]) continue;
+    blocks[state] = children.try_emplace({parent, signatures[state]}, state).first->second;
+    lineage[blocks[state]] = {parent, round};
+  }
+  return !children.empty();
+}
+
+void build_lineage(Proof& proof, std::mt19937& random) {
+  const Automaton& output = proof.output;
+  std::vector<StateId> blocks(output.shape.state_count, random() % output.shape.state_count);
+  proof.lineage.resize(blocks.size());
+  std::size_t remaining_jump_count = proof.jumps.size();
+  for (std::uint32_t round = 0;; ++round) {
+    std::vector<Signature> signatures;
+    for (StateId state = 0; state < blocks.size(); ++state) {
+      signatures.push_back({output.rows.labels[state]});
+      for (const StateId target : output.rows.get_row(state)) signatures[state].push_back(blocks[target]);
+    }
+    if (const auto jump = std::ranges::find(proof.jumps, round, &Jump::round); jump != proof.jumps.end()) {
+      choose_parameters(output, blocks, random, *jump);
+      for (StateId state = 0; state < blocks.size(); ++state) {
+        signatures[state].push_back(jump->records[state].length);
+        signatures[state].push_back(jump->records[state].tag);
+      }
+      --remaining_jump_count;
+    }
+    if (!split_blocks(round, signatures, blocks, proof.lineage) && remaining_jump_count == 0) return;
+  }
+}
+
+}  // namespace
+
+Automaton make_automaton(const std::vector<std::vector<StateId>>& rows) {
+  const std::uint32_t symbol_count = rows[0].size() - 1;
+  Automaton automaton{{static_cast<StateId>(rows.size()), symbol_count, 0}, {symbol_count}};
+  for (const std::vector<StateId>& row : rows) {
+    automaton.rows.labels.push_back(row[0]);
+    automaton.rows.targets.append(std::span(row).subspan(1));
+  }
+  return automaton;
+}
+
+Automaton generate_automaton(std::mt19937& random, StateId max_state_count) {
+  const StateId copy_count = 1 + random() % 3;
+  const StateId base_count = 1 + random() % (max_state_count / copy_count);
+  const std::size_t symbol_count = random() % 8 == 0 ? 70 : 1 + random() % 5;
+  std::vector<std::vector<StateId>> rows(base_count * copy_count);
+  for (StateId state = 0; state < rows.size(); ++state) {
+    std::vector<StateId>& row = rows[state];
+    row = state == 0 ? std::vector<StateId>(1 + symbol_count)
+                     : rows[state < base_count ? state - 1 : state - base_count];
+    if (state < base_count) row[0] = random() % 6 == 0 ? 1 + random() % 2 : 0;
+    for (StateId& target : std::span(row).subspan(1)) {
+      if (random() % 3 == 0) continue;
+      target = (state < base_count ? random() : target) % base_count + random() % copy_count * base_count;
+    }
+  }
+  Automaton automaton = make_automaton(rows);
+  automaton.shape.start_state = random() % rows.size();
+  return automaton;
+}
+
+Proof build_proof(const Automaton& input, std::vector<Jump> jumps, std::uint32_t seed) {
+  MooreResult result = minimize_with_moore(input);
+  Proof proof{input, std::move(result.output), std::move(result.state_map), find_search_depths(input),
+              {},    std::move(jumps)};
+  std::mt19937 random(seed);
+  build_lineage(proof, random);
+  return proof;
+}
+
+Proof claim_minimal(const Automaton& input, std::vector<Lineage> lineage) {
+  std::vector<StateId> state_map(input.shape.state_count);
+  std::iota(state_map.begin(), state_map.end(), 0);
+  return {input, input, state_map, find_search_depths(input), std::move(lineage)};
+}
+
+void solve_jump(const Automaton& output, Jump& jump) {
+  for (JumpRecord& record : jump.records) {
+    if (record.is_active()) record = {record.role, record.block, kInfiniteLength, 0};
+  }
+  for (std::uint32_t length = 1; length < jump.cutoff && length <= jump.records.size(); ++length) {
+    for (StateId state = 0; state < jump.records.size(); ++state) {
+      JumpRecord& record = jump.records[state];
+      if (record.length != kInfiniteLength) continue;
+      const bool is_witness = jump.rule == JumpRule::kWitness;
+      const std::span<const StateId> row = output.rows.get_row(state);
+      for (const StateId target : is_witness ? row.subspan(record.role, 1) : row) {
+        const JumpRecord next = jump.records[target];
+        if (next.role == JumpRecord::kExcluded || next.length != length - 1) continue;
+        const std::uint32_t tag = is_witness ? next.tag * kWitnessMultiplier + record.block : next.tag;
+        record.tag = record.length == length ? std::min(record.tag, tag) : tag;
+        record.length = length;
+      }
+    }
+  }
+}
+
+}  // namespace dfamin

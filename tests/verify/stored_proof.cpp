@@ -1,0 +1,123 @@
+#include "tests/verify/stored_proof.h"
+
+#include "automaton/digest.h"
+#include "automaton/row_codec.h"
+#include "base/record_codec.h"
+#include "comm/in_process.h"
+
+namespace dfamin {
+namespace {
+
+/// The end of each piece, ascending. Repetitions and values beyond the last state are allowed.
+using PieceEnds = std::vector<StateId>;
+
+PieceEnds list_multiples(StateId step, StateId state_count) {
+  PieceEnds ends{step};
+  while (ends.back() < state_count) ends.push_back(ends.back() + step);
+  return ends;
+}
+
+PieceEnds list_output_ends(const std::vector<StateId>& state_map, StateId chunk_size) {
+  PieceEnds ends{0};
+  for (StateId state = 0; state < state_map.size(); ++state) {
+    if (state % chunk_size == 0) ends.push_back(ends.back());
+    if (state_map[state] != kNoState) ends.back() = std::max(ends.back(), state_map[state] + 1);
+  }
+  return ends;
+}
+
+Dataset store_pieces(SegmentStore& store, const PieceEnds& ends, StateId state_count,
+                     const std::function<Bytes(StateId, StateId)>& encode_piece) {
+  DatasetWriter writer(store, Retention::kScratch);
+  StateId first = 0;
+  for (const StateId end : ends) {
+    const StateId count = std::min(end, state_count) - first;
+    if (count > 0) writer.add_piece(first, count, encode_piece(first, count));
+    if (end % 3 == 0) writer.flush_segment();
+    first += count;
+  }
+  return writer.take_segments();
+}
+
+StoredAutomaton store_rows(SegmentStore& store, const PieceEnds& ends, const Automaton& automaton) {
+  const auto encode_piece = [&](StateId first, StateId count) {
+    DenseRows rows{automaton.rows.symbol_count};
+    for (StateId state = first; state < first + count; ++state) {
+      rows.labels.push_back(automaton.rows.labels[state]);
+      rows.targets.append(automaton.rows.get_row(state));
+    }
+    PackedRows packed;
+    pack_rows(rows, packed);
+    return encode_rows(packed, store.is_remote());
+  };
+  return {automaton.shape, store_pieces(store, ends, automaton.rows.get_row_count(), encode_piece)};
+}
+
+template <typename Record>
+Dataset store_column(SegmentStore& store, const PieceEnds& ends, const std::vector<Record>& records) {
+  return store_pieces(store, ends, records.size(), [&](StateId first, StateId count) {
+    return encode_records(std::as_bytes(std::span(records).subspan(first, count)),
+                          sizeof(Record) / sizeof(StateId));
+  });
+}
+
+}  // namespace
+
+StoredProof::StoredProof(const Proof& proof, bool is_remote)
+    : store(is_remote),
+      input_checksum(checksum_rows(0, proof.input.rows)),
+      expected_digest(digest_shape(proof.output.shape) + digest_rows(0, proof.output.rows)) {
+  const StateId chunk_size = 1U << get_chunk_bits(proof.input.shape);
+  const PieceEnds chunk_ends = list_multiples(chunk_size, proof.input.shape.state_count);
+  const PieceEnds output_ends = list_output_ends(proof.state_map, chunk_size);
+  input = store_rows(store, list_multiples(chunk_size / 2, proof.input.shape.state_count), proof.input);
+  quotient = {store_rows(store, output_ends, proof.output), store_column(store, chunk_ends, proof.state_map),
+              store_column(store, output_ends, proof.lineage),
+              store_column(store, chunk_ends, proof.search_depths)};
+  for (const Jump& jump : proof.jumps) {
+    std::vector<JumpRecord> records(proof.state_map.size());
+    std::ranges::transform(proof.state_map, records.begin(), [&](StateId output_state) {
+      return output_state == kNoState ? JumpRecord{} : jump.records[output_state];
+    });
+    quotient.jumps.push_back({jump.round, jump.rule, jump.cutoff, store_column(store, chunk_ends, records)});
+  }
+}
+
+std::string StoredProof::get_verdict(const RunOptions& options) {
+  const Placement placement(input.shape, options.rank_count);
+  // Only rank 0 has the datasets.
+  const StoredAutomaton input_header{input.shape};
+  Quotient quotient_header{.output = {quotient.output.shape}, .jumps = quotient.jumps};
+  for (JumpCertificate& jump : quotient_header.jumps) jump.records.clear();
+
+  std::vector<std::string> verdicts(options.rank_count, kAccepted);
+  run_in_process(options.rank_count, [&](Communicator& communicator) {
+    const Shard shard(communicator, store, placement);
+    const VerificationTask task{shard.rank == 0 ? input : input_header,
+                                input_checksum,
+                                shard.rank == 0 ? quotient : quotient_header,
+                                options.saved_progress,
+                                options.save_progress,
+                                std::chrono::milliseconds(0),
+                                options.batch_bytes};
+    try {
+      EXPECT_EQ(verify_quotient(shard, task), expected_digest);
+    } catch (const VerificationError& error) {
+      verdicts[shard.rank] = error.what();
+    }
+  });
+  EXPECT_THAT(verdicts, testing::Each(verdicts[0]));
+  return verdicts[0];
+}
+
+void expect_verdict(const Proof& proof, const std::string& expected) {
+  for (const bool is_remote : {false, true}) {
+    StoredProof stored(proof, is_remote);
+    for (const Rank rank_count : {1, 3}) {
+      EXPECT_THAT(stored.get_verdict({rank_count}), HasSubstr(expected))
+          << "rank_count " << rank_count << ", is_remote " << is_remote;
+    }
+  }
+}
+
+}  // namespace dfamin

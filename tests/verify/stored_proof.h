@@ -1,0 +1,42 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <string>
+
+#include "base/memory_store.h"
+#include "tests/verify/naive_proof.h"
+#include "verify/verify.h"
+
+namespace dfamin {
+
+using testing::HasSubstr;
+
+/// The verdict of a verification that returned the digest of the output.
+inline constexpr const char* kAccepted = "accepted";
+
+struct RunOptions {
+  Rank rank_count = 1;
+  std::size_t batch_bytes = 0;
+  ByteSpan saved_progress;
+  std::function<void(Bytes)> save_progress;  ///< Called as often as possible.
+};
+
+/// A Proof in a SegmentStore. The input has two pieces per chunk.
+struct StoredProof {
+  explicit StoredProof(const Proof& proof, bool is_remote = false);
+
+  /// Returns kAccepted or the message of the VerificationError. Expects the same verdict on all ranks.
+  std::string get_verdict(const RunOptions& options = {});
+
+  MemoryStore store;
+  StoredAutomaton input;
+  std::uint64_t input_checksum;
+  Quotient quotient;
+  std::uint64_t expected_digest;
+};
+
+/// Expects a verdict that contains `expected`, on several rank counts and with both kinds of store.
+void expect_verdict(const Proof& proof, const std::string& expected);
+
+}  // namespace dfamin
