@@ -29,9 +29,6 @@ extern const std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumWeights;
 
 /// The terms of the transition checksum. The factors are odd, so that any single wrong value changes the sum.
 inline std::uint64_t get_checksum_factor(StateId state) { return mix_bits(state) | 1; }
-inline std::uint64_t checksum_label(StateId state, Label label) {
-  return get_checksum_factor(state) * kChecksumWeights[0] * (label + 1);
-}
 inline std::uint64_t checksum_transition(StateId source, std::uint32_t symbol, StateId target) {
   return get_checksum_factor(source) * kChecksumWeights[1 + symbol] * (target + 1);
 }

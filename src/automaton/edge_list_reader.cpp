@@ -106,10 +106,10 @@ class RowAssembler {
       const StateRange range = get_aligned_range(part_, state, chunk_bits_);
       const std::size_t first_row = state - range_.first_state;
       rows.resize_rows(range.row_count, symbol_count);
-      std::ranges::copy(labels.read_elements<Label>(first_row, range.row_count, scratch_.block),
-                        rows.labels.data());
+      const auto file_labels = labels.read_elements<Label>(first_row, range.row_count, scratch_.block);
+      std::ranges::copy(file_labels, rows.labels.data());
       std::copy_n(&scratch_.table[first_row * symbol_count], rows.targets.size(), rows.targets.data());
-      pieces.push_back({range, checksums_[get_chunk_index(state)]});
+      pieces.push_back({range, checksums_[get_chunk_index(state)] + checksum_table(state, 0, file_labels)});
       encode(rows, scratch_.packed, pieces.back());
       state = range.get_end_state();
     }

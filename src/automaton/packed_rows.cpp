@@ -18,12 +18,14 @@ namespace dfamin::HWY_NAMESPACE {
 namespace {
 
 /// Band b has the symbols that are congruent to b modulo kBandCount.
-constexpr std::uint32_t kBandCount = 8;
+constexpr std::uint32_t kBandCount = 16;
 constexpr unsigned kBandSlotBits = 12;
 constexpr unsigned kSetSlotBits = 13;
 /// After this many consecutive rows with one patch per symbol, only one row in this many is examined.
 constexpr std::uint32_t kIncompressibleRowCount = 16;
 
+/// `kIsNarrow` means that one SymbolMask covers a row, which removes the loops over masks.
+template <bool kIsNarrow>
 class RowPacker {
  public:
   RowPacker(const DenseRows& rows, PackedRows& packed)
@@ -44,18 +46,35 @@ class RowPacker {
  private:
   const StateId* get_row(std::size_t row) const { return targets_ + row * symbol_count_; }
 
-  std::uint32_t count_differences(const StateId* left, const StateId* right) const {
-    std::uint32_t count = 0;
+  /// Calls `visit(first_symbol, count)` for the symbols of each mask.
+  template <typename Visit>
+  HWY_INLINE void visit_masks(Visit visit) const {
+    if constexpr (kIsNarrow) return visit(0, symbol_count_);
     for (std::uint32_t first = 0; first < symbol_count_; first += kSymbolsPerMask) {
-      count += std::popcount(
-          find_differences(left + first, right + first, std::min(kSymbolsPerMask, symbol_count_ - first)));
+      visit(first, std::min(kSymbolsPerMask, symbol_count_ - first));
     }
-    return count;
+  }
+
+  HWY_INLINE std::uint32_t count_differences(const StateId* left, const StateId* right) const {
+    std::uint32_t total = 0;
+    visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
+      total += std::popcount(find_differences(left + first, right + first, count));
+    });
+    return total;
+  }
+
+  /// Whether at most one patch turns the previous row into `row`, which a search would rarely improve on.
+  bool is_near_previous_row(std::uint32_t row) const {
+    const StateId* targets = get_row(row);
+    if constexpr (!kIsNarrow) return count_differences(targets, get_row(row - 1)) <= 1;
+    const SymbolMask mask = find_differences(targets, get_row(row - 1), symbol_count_);
+    return mask == 0 || (mask & ~find_value(targets, symbol_count_, targets[std::countr_zero(mask)])) == 0;
   }
 
   /// Returns `row` if no candidate has a target in common with it.
   std::uint32_t find_reference(std::uint32_t row) {
     if (row == 0) return row;
+    if (is_near_previous_row(row)) return row - 1;
     const StateId* targets = get_row(row);
     // Fewer differences come first, and then shorter distances.
     const auto rank_candidate = [&](std::uint32_t candidate) HWY_ATTR {
@@ -77,7 +96,7 @@ class RowPacker {
 
   void add_literal_row(std::uint32_t row) {
     packed_.references[row] = row;
-    copy_values(get_row(row), symbol_count_, &packed_.patch_targets[patch_count_]);
+    std::copy_n(get_row(row), symbol_count_, &packed_.patch_targets[patch_count_]);
     std::uint16_t* symbols = &packed_.patch_symbols[patch_count_];
     std::iota(symbols, symbols + symbol_count_, std::uint16_t{0});
     patch_count_ += symbol_count_;
@@ -85,16 +104,15 @@ class RowPacker {
 
   void add_patched_row(std::uint32_t row, std::uint32_t reference) {
     packed_.references[row] = reference;
-    for (std::uint32_t first = 0; first < symbol_count_; first += kSymbolsPerMask) {
+    visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
       const StateId* targets = get_row(row) + first;
-      const std::uint32_t count = std::min(kSymbolsPerMask, symbol_count_ - first);
       SymbolMask mask = reference == row ? get_full_mask(count)
                                          : find_differences(targets, get_row(reference) + first, count);
       while (mask != 0) {
         const StateId target = targets[std::countr_zero(mask)];
         mask ^= add_patch({mask & find_value(targets, count, target), first}, mask & -mask, target);
       }
-    }
+    });
   }
 
   /// Patches `symbols`, or only the lowest of them if no index is left for another set. Returns their mask.
@@ -127,11 +145,16 @@ class RowPacker {
   std::array<std::uint16_t, 1 << kSetSlotBits> set_indexes_{};
 };
 
+template <bool kIsNarrow>
+HWY_FLATTEN void run_packer(const DenseRows& rows, PackedRows& packed) {
+  RowPacker<kIsNarrow> packer(rows, packed);
+  for (std::uint32_t row = 0; row < rows.get_row_count(); ++row) packer.pack_row(row);
+}
+
 }  // namespace
 
 void find_patches(const DenseRows& rows, PackedRows& packed) {
-  RowPacker packer(rows, packed);
-  for (std::uint32_t row = 0; row < rows.get_row_count(); ++row) packer.pack_row(row);
+  (rows.symbol_count <= kSymbolsPerMask ? run_packer<true> : run_packer<false>)(rows, packed);
 }
 
 void apply_patches(const PackedRows& packed, const StateId* patch_values, StateId* table) {
@@ -139,7 +162,7 @@ void apply_patches(const PackedRows& packed, const StateId* patch_values, StateI
   for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
     StateId* targets = table + row * symbol_count;
     const std::size_t reference = packed.references[row];
-    if (reference != row) copy_values(table + reference * symbol_count, symbol_count, targets);
+    if (reference != row) std::copy_n(table + reference * symbol_count, symbol_count, targets);
     const std::size_t end_patch = packed.patch_offsets[row + 1];
     for (std::size_t patch = packed.patch_offsets[row]; patch < end_patch; ++patch) {
       const std::uint32_t symbol = packed.patch_symbols[patch];

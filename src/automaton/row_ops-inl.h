@@ -20,15 +20,17 @@ namespace simd = hwy::HWY_NAMESPACE;
 
 constexpr simd::CappedTag<StateId, 16> kTag;
 
-/// Calls `visit(tag, index)` for vectors that together cover the indexes [0, `count`).
+/// Calls `visit(tag, index)` for vectors that together cover the indexes [0, `count`), `count` <= 64.
 template <typename Visit>
 HWY_INLINE void visit_vectors(std::size_t count, Visit visit) {
   const std::size_t lane_count = simd::Lanes(kTag);
-  if (count < lane_count) {
+  if (count < lane_count) [[unlikely]] {
     for (std::size_t index = 0; index < count; ++index) visit(simd::CappedTag<StateId, 1>(), index);
     return;
   }
-  for (std::size_t index = 0; index + lane_count < count; index += lane_count) visit(kTag, index);
+  for (std::size_t index = 0; index + lane_count < kSymbolsPerMask; index += lane_count) {
+    if (index + lane_count < count) visit(kTag, index);
+  }
   visit(kTag, count - lane_count);
 }
 
@@ -36,7 +38,10 @@ template <typename Tag>
 HWY_INLINE SymbolMask get_mask_bits(Tag tag, simd::Mask<Tag> mask) {
   std::array<std::uint8_t, sizeof(SymbolMask)> bits{};
   simd::StoreMaskBits(tag, mask, bits.data());
-  return std::bit_cast<SymbolMask>(bits);
+  // Loading more bytes than were stored would stall on store forwarding.
+  std::conditional_t<(simd::MaxLanes(Tag()) > 8), std::uint16_t, std::uint8_t> stored = 0;
+  std::memcpy(&stored, bits.data(), sizeof stored);
+  return stored;
 }
 
 HWY_INLINE SymbolMask find_differences(const StateId* left, const StateId* right, std::uint32_t count) {
@@ -54,12 +59,6 @@ HWY_INLINE SymbolMask find_value(const StateId* values, std::uint32_t count, Sta
     mask |= get_mask_bits(tag, simd::Eq(simd::LoadU(tag, values + index), simd::Set(tag, value))) << index;
   });
   return mask;
-}
-
-HWY_INLINE void copy_values(const StateId* source, std::uint32_t count, StateId* destination) {
-  visit_vectors(count, [&](auto tag, std::size_t index) HWY_ATTR {
-    simd::StoreU(simd::LoadU(tag, source + index), tag, destination + index);
-  });
 }
 
 /// Sets the elements of `values` that `mask` selects to `value`.

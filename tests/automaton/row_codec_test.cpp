@@ -1,0 +1,119 @@
+#include "automaton/row_codec.h"
+
+#include "tests/automaton/fixtures.h"
+
+namespace dfamin {
+namespace {
+
+PackedRows make_packed_rows(const DenseRows& rows) {
+  PackedRows packed;
+  pack_rows(rows, packed);
+  return packed;
+}
+
+void expect_round_trip(const DenseRows& expected) {
+  PackedRows packed = make_packed_rows(expected);
+  for (const bool compress : {false, true}) {
+    DenseRows rows;
+    PackedRows decoded;
+    decode_rows(encode_rows(packed, compress), expected.symbol_count, decoded);
+    unpack_rows(decoded, rows);
+    EXPECT_EQ(rows, expected) << expected.symbol_count;
+  }
+}
+
+TEST(RowOpsTest, HandlesEveryCount) {
+  for (std::uint32_t count = 1; count <= kSymbolsPerMask; ++count) {
+    std::vector<StateId> parities(count);
+    for (std::size_t index = 0; index < count; ++index) parities[index] = index % 2;
+    const SymbolMask odd = 0xAAAAAAAAAAAAAAAA & get_full_mask(count);
+    EXPECT_EQ(find_differences(parities.data(), std::vector<StateId>(count).data(), count), odd);
+
+    std::vector<SymbolMask> expected = {odd, get_full_mask(count) - odd - 1};
+    std::erase(expected, 0);
+    std::vector<SymbolMask> groups(kSymbolsPerMask);
+    groups.resize(group_equal_values(parities.data(), count, get_full_mask(count) - 1, groups.data()));
+    EXPECT_EQ(groups, expected);
+  }
+}
+
+TEST(RowCodecTest, RoundTripsSimilarAndRandomRows) {
+  for (const std::uint32_t symbol_count : {1, 2, 7, 16, 33, 64, 65, 130, 256, 4096}) {
+    for (const unsigned mutation_count : {0, 2, 40}) {
+      expect_round_trip(make_automaton(1, symbol_count, mutation_count).rows);
+      expect_round_trip(
+          make_automaton(std::min(4096U, 100'000 / symbol_count), symbol_count, mutation_count).rows);
+    }
+  }
+}
+
+TEST(RowCodecTest, RoundTripsRowsThatExhaustSymbolSets) {
+  DenseRows rows = make_automaton(4096, 128, 0).rows;
+  for (StateId& target : rows.targets) target %= 20;
+  ASSERT_EQ(make_packed_rows(rows).symbol_sets.size(), 65536 - 128);
+  expect_round_trip(rows);
+}
+
+TEST(RowCodecTest, BoundsEncodedSizes) {
+  const PackedRows similar = make_packed_rows(make_automaton(4096, 64, 2).rows);
+  EXPECT_LT(similar.patch_targets.size(), 2 * 4096);
+  EXPECT_LT(encode_rows(similar, true).size(), encode_rows(similar, false).size() / 2);
+
+  const PackedRows random = make_packed_rows(make_automaton(4096, 64, 0).rows);
+  EXPECT_LT(encode_rows(random, false).size(), 4.2 * 4096 * 64);
+  EXPECT_LT(encode_rows(random, true).size(), 12.5 / 8 * 4096 * 64);
+}
+
+TEST(RowCodecTest, UnpacksSubstitutedPatchValues) {
+  DenseRows expected = make_automaton(500, 70).rows;
+  const PackedRows packed = make_packed_rows(expected);
+  Buffer<StateId> values = packed.patch_targets;
+  for (StateId& value : values) value /= 3;
+  for (StateId& target : expected.targets) target /= 3;
+  DenseRows rows;
+  unpack_rows(packed, values, rows);
+  EXPECT_EQ(rows, expected);
+}
+
+TEST(RowCodecTest, RejectsEachViolatedInvariant) {
+  // The rows are {7, 7, 8} and {7, 7, 9}.
+  const PackedRows valid{3, {0, 0}, {0, 0}, {0, 2, 3}, {7, 8, 9}, {3, 2, 2}, {SymbolSet{0b011, 0}}};
+  const std::vector<void (*)(PackedRows&)> violations = {
+      [](PackedRows& packed) { packed.references[0] = 1; },
+      [](PackedRows& packed) { packed.references[1] = 1; },
+      [](PackedRows& packed) { packed.symbol_sets[0].mask = 0b111; },
+      [](PackedRows& packed) {
+        packed.symbol_sets.push_back({0, 0});
+      },
+      [](PackedRows& packed) {
+        packed.symbol_sets.push_back({0b1000, 0});
+      },
+      [](PackedRows& packed) {
+        packed.symbol_sets.push_back({1, 1});
+      },
+      [](PackedRows& packed) {
+        packed.symbol_sets.push_back({1, 64});
+      },
+      [](PackedRows& packed) { packed.patch_symbols[2] = 4; },
+      [](PackedRows& packed) { packed.patch_targets.resize(2); },
+  };
+  PackedRows decoded;
+  decode_rows(encode_rows(valid, false), 3, decoded);
+  for (const auto violate : violations) {
+    PackedRows invalid = valid;
+    violate(invalid);
+    EXPECT_THROW(decode_rows(encode_rows(invalid, false), 3, decoded), CorruptDataError);
+  }
+  EXPECT_THROW(decode_rows(encode_rows(valid, true), 4, decoded), CorruptDataError);
+}
+
+TEST(ChecksumTest, DependsOnPositionOfEveryValue) {
+  const std::uint64_t checksum = checksum_rows(0, {2, {0, 1}, {0, 1, 2, 3}});
+  EXPECT_EQ(checksum_rows(0, {2, {0}, {0, 1}}) + checksum_rows(1, {2, {1}, {2, 3}}), checksum);
+  EXPECT_NE(checksum_rows(0, {2, {1, 0}, {0, 1, 2, 3}}), checksum);
+  EXPECT_NE(checksum_rows(0, {2, {0, 1}, {1, 0, 2, 3}}), checksum);
+  EXPECT_NE(checksum_rows(0, {2, {0, 1}, {2, 1, 0, 3}}), checksum);
+}
+
+}  // namespace
+}  // namespace dfamin

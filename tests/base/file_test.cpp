@@ -1,0 +1,57 @@
+#include "base/file.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "base/serialization.h"
+#include "tests/support/temporary_directory.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+
+class AtomicFileTest : public testing::Test {
+ public:
+  TemporaryDirectory directory;
+  fs::path path = directory.get_path() / "output";
+};
+
+TEST_F(AtomicFileTest, ReplacesContentOnlyOnCommit) {
+  write_file_atomically(path, "old");
+  AtomicFile file(path);
+  file.append_bytes(view_as_bytes("new "));
+  file.append_bytes(view_as_bytes("content"));
+  EXPECT_EQ(read_file(path), "old");
+  file.commit_file();
+  EXPECT_EQ(read_file(path), "new content");
+  EXPECT_EQ(std::distance(fs::directory_iterator(directory.get_path()), {}), 1);
+}
+
+TEST_F(AtomicFileTest, LeavesNoFileWithoutCommit) {
+  AtomicFile(path).append_bytes(view_as_bytes("partial"));
+  EXPECT_TRUE(fs::is_empty(directory.get_path()));
+}
+
+TEST_F(AtomicFileTest, AppliesMode) {
+  write_file_atomically(path, "key", kPrivateFileMode);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+TEST_F(AtomicFileTest, ReplacesTargetOfSymbolicLink) {
+  write_file_atomically(path, "old");
+  fs::create_symlink(path, directory.get_path() / "link");
+  write_file_atomically(directory.get_path() / "link", "new");
+  EXPECT_EQ(read_file(path), "new");
+}
+
+TEST_F(AtomicFileTest, RejectsUnusablePaths) {
+  EXPECT_THROW(AtomicFile{path / "child"}, InvalidInputError);
+  EXPECT_THROW(AtomicFile{directory.get_path()}, InvalidInputError);
+  EXPECT_THROW(AtomicFile{""}, InvalidInputError);
+  ASSERT_EQ(mkfifo(path.c_str(), kPrivateFileMode), 0);
+  EXPECT_THROW(AtomicFile{path}, InvalidInputError);
+}
+
+}  // namespace
+}  // namespace dfamin

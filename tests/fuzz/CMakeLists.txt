@@ -1,0 +1,20 @@
+# libFuzzer programs, linked by the `fuzz` preset. Other presets only compile their sources.
+function(dfamin_add_fuzzer name)
+  if(DFAMIN_SANITIZERS MATCHES "fuzzer")
+    add_executable(${name}_fuzzer ${name}_fuzzer.cpp fuzz_target.cpp)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    # A zstd frame may declare a window of 2 GiB, which is reserved but not touched.
+    add_test(NAME ${name}_fuzzer COMMAND ${name}_fuzzer -seed=1 -runs=50000 -malloc_limit_mb=4096)
+  else()
+    add_library(${name}_fuzzer OBJECT ${name}_fuzzer.cpp fuzz_target.cpp)
+  endif()
+  target_include_directories(${name}_fuzzer PRIVATE "${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+  add_dependencies(fuzzers ${name}_fuzzer)
+endfunction()
+
+add_custom_target(fuzzers)
+dfamin_add_fuzzer(part_reader dfamin_automaton)
+dfamin_add_fuzzer(record_codec dfamin_base)
+dfamin_add_fuzzer(row_codec dfamin_automaton)
+dfamin_add_fuzzer(segment dfamin_automaton)

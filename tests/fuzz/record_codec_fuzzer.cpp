@@ -1,0 +1,24 @@
+#include "base/record_codec.h"
+#include "tests/fuzz/fuzz_target.h"
+
+namespace dfamin {
+namespace {
+
+bool is_round_trip_exact(ByteSpan records, std::uint32_t word_count) {
+  try {
+    return decode_records(encode_records(records, word_count)) == Bytes(records);
+  } catch (const CorruptDataError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+void fuzz_input(ByteReader input) {
+  const std::size_t word_count = 1 + input.read_value<std::uint8_t>() % 5;
+  const ByteSpan bytes = input.get_remaining();
+  require_property(is_round_trip_exact(bytes.subspan(bytes.size() % (4 * word_count)), word_count));
+  decode_records(bytes);
+}
+
+}  // namespace dfamin
