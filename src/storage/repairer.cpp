@@ -23,7 +23,8 @@ void add_stripe_peers(const PlacementLog& placement, std::uint32_t version, Node
 
 }  // namespace
 
-Repairer::Repairer(StorageNode& node) : node_(node), thread_([this] { run_loop(); }) {
+Repairer::Repairer(StorageNode& node)
+    : node_(node), task_("storage repair", get_tick_interval(), [this] { run_tick(); }) {
   node_.transport.register_handler(kRequestRepair, [this](NodeId, const Bytes&, const Responder& responder) {
     ++request_count_;
     responder.send_reply({});
@@ -32,9 +33,7 @@ Repairer::Repairer(StorageNode& node) : node_(node), thread_([this] { run_loop()
 
 Repairer::~Repairer() {
   node_.transport.unregister_handler(kRequestRepair);
-  const std::scoped_lock lock(mutex_);
-  session_.is_aborted = true;
-  aborted_.notify_one();
+  session_.abort_source.request_stop();
 }
 
 void Repairer::report_status(StorageStatus& status) const {
@@ -72,17 +71,13 @@ bool Repairer::is_busy() const {
   return Clock::now() - last_use < get_tick_interval();
 }
 
-void Repairer::sleep_until(Clock::time_point deadline) {
-  std::unique_lock lock(mutex_);
-  aborted_.wait_until(lock, deadline, [&] { return session_.is_aborted.load(); });
-  session_.throw_if_aborted();
-}
-
 void Repairer::throttle_transfer(Clock::time_point start_time, std::uint64_t size) {
   const StorageOptions& options = node_.options;
   const std::uint64_t rate =
       is_busy() ? options.busy_repair_bytes_per_second : options.idle_repair_bytes_per_second;
-  sleep_until(start_time + std::chrono::microseconds(size * std::micro::den / rate));
+  sleep_until(start_time + std::chrono::microseconds(size * std::micro::den / rate),
+              session_.abort_source.get_token());
+  session_.throw_if_aborted();
 }
 
 std::map<NodeId, Bytes> Repairer::call_peers(const std::set<NodeId>& peers, MethodId method,
@@ -105,22 +100,15 @@ std::map<NodeId, Bytes> Repairer::call_peers(const std::set<NodeId>& peers, Meth
   return replies;
 }
 
-void Repairer::run_loop() {
-  for (Clock::time_point tick_time = Clock::now();;) {
-    try {
-      sleep_until(tick_time);
-      const std::shared_ptr<const PlacementView> view = node_.tracker.get_view();
-      const bool is_initialized = view->placement->get_version() > 0 && view->cluster_size > 0;
-      tick_time = Clock::now() + get_tick_interval() / (is_initialized ? 1 : 10);
-      if (!is_initialized) continue;
-      if (!is_busy()) notify_lagging_nodes(*view);
-      if (Clock::now() >= next_pass_time_ || get_completed_triggers() != get_triggers(*view)) run_pass(*view);
-      scrub_until(tick_time);
-    } catch (const AbortedError&) {
-      return;
-    } catch (const std::exception& error) {
-      spdlog::warn("storage repair will be retried: {}", error.what());
-    }
+void Repairer::run_tick() {
+  const std::shared_ptr<const PlacementView> view = node_.tracker.get_view();
+  if (view->placement->get_version() == 0 || view->cluster_size == 0) return;
+  try {
+    if (!is_busy()) notify_lagging_nodes(*view);
+    if (Clock::now() >= next_pass_time_ || get_completed_triggers() != get_triggers(*view)) run_pass(*view);
+    scrub_until(Clock::now() + get_tick_interval());
+  } catch (const AbortedError&) {
+    // The service is shutting down, which is not worth a warning.
   }
 }
 

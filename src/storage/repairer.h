@@ -1,10 +1,9 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <mutex>
-#include <thread>
 
+#include "base/periodic_task.h"
 #include "storage/storage_node.h"
 
 namespace dfamin::storage {
@@ -33,16 +32,15 @@ class Repairer {
   Triggers get_triggers(const PlacementView& view) const;
   std::optional<Triggers> get_completed_triggers() const;
   void set_completed_triggers(std::optional<Triggers> triggers);
-  Clock::duration get_tick_interval() const { return node_.options.repair_interval / 10; }
+  std::chrono::milliseconds get_tick_interval() const { return node_.options.repair_interval / 10; }
   bool is_busy() const;
   // These throw AbortedError once the destructor has started.
-  void sleep_until(Clock::time_point deadline);
   void throttle_transfer(Clock::time_point start_time, std::uint64_t size);
   /// Returns the replies by peer; a call that fails has none.
   std::map<NodeId, Bytes> call_peers(const std::set<NodeId>& peers, MethodId method,
                                      const std::function<Bytes(NodeId)>& make_request);
 
-  void run_loop();
+  void run_tick();
   void notify_lagging_nodes(const PlacementView& view);
   void run_pass(const PlacementView& view);
   /// Returns whether every healthy peer has replied.
@@ -57,16 +55,15 @@ class Repairer {
   std::atomic<std::uint64_t> repaired_count_ = 0;
   std::atomic<std::uint64_t> unrecoverable_count_ = 0;
 
-  mutable std::mutex mutex_;  ///< Guards `completed_triggers_`.
-  std::condition_variable aborted_;
+  mutable std::mutex mutex_;                    ///< Guards `completed_triggers_`.
   std::optional<Triggers> completed_triggers_;  ///< Of the last pass, if it left nothing to rebuild.
 
-  // Used only by `thread_`.
+  // Used only by `task_`.
   Clock::time_point next_pass_time_{};
   Clock::time_point next_scrub_time_{};
   std::vector<FragmentId> unscrubbed_fragments_;
   std::set<FragmentId> unrecoverable_fragments_;
-  std::jthread thread_;
+  PeriodicTask task_;
 };
 
 }  // namespace dfamin::storage

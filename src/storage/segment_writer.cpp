@@ -121,7 +121,7 @@ void SegmentWriter::run_loop(std::stop_token stop_token) {
 }
 
 void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& lock) {
-  if (write->session->is_aborted) {
+  if (write->session->abort_source.stop_requested()) {
     return fail_write(write, std::make_exception_ptr(Session::make_aborted_error()));
   }
   if (Clock::now() - write->progress_time > options_.operation_timeout) {

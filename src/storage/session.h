@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <stop_token>
 
 #include "base/errors.h"
 
@@ -13,13 +14,13 @@ inline constexpr std::chrono::milliseconds kPollInterval{20};
 
 /// The state that the operations of one JobStore share.
 struct Session {
-  std::atomic<bool> is_aborted = false;
+  std::stop_source abort_source;
   std::atomic<std::uint64_t> bytes_sent = 0;
   std::atomic<std::uint64_t> bytes_received = 0;
 
   static AbortedError make_aborted_error() { return AbortedError("storage operation was aborted"); }
   void throw_if_aborted() const {
-    if (is_aborted) throw make_aborted_error();
+    if (abort_source.stop_requested()) throw make_aborted_error();
   }
 };
 

@@ -22,7 +22,7 @@ class ClusterStore : public JobStore {
   }
 
   bool is_remote() const override { return true; }
-  void abort_operations() override { session_->is_aborted = true; }
+  void abort_operations() override { session_->abort_source.request_stop(); }
   std::uint64_t get_bytes_sent() const override { return session_->bytes_sent; }
   std::uint64_t get_bytes_received() const override { return session_->bytes_received; }
 

@@ -1,0 +1,13 @@
+add_library(storage_test_cluster STATIC storage_cluster.cpp)
+target_include_directories(storage_test_cluster PUBLIC "${PROJECT_SOURCE_DIR}")
+target_link_libraries(storage_test_cluster PUBLIC dfamin_storage)
+
+dfamin_add_test(storage
+  SOURCES fragment_test.cpp placement_test.cpp read_write_test.cpp repair_test.cpp
+  LIBRARIES storage_test_cluster
+)
+
+add_executable(storage_benchmark storage_benchmark.cpp)
+target_link_libraries(storage_benchmark PRIVATE storage_test_cluster)
+add_executable(stall_simulation stall_simulation.cpp)
+target_link_libraries(stall_simulation PRIVATE storage_test_cluster)

@@ -1,0 +1,152 @@
+#include "tests/storage/stored_segments.h"
+#include "tests/support/wait_until.h"
+
+namespace dfamin::storage {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+class RepairTest : public testing::Test {
+ protected:
+  void start_cluster(unsigned initial_node_count, unsigned max_added_count = 0) {
+    node_count = initial_node_count;
+    cluster.emplace(node_count, options, max_added_count);
+    write_and_wait();
+  }
+
+  void write_and_wait() {
+    stored.write_segments(*cluster->open_store(0));
+    wait_for_redundancy();
+  }
+
+  void wait_for_redundancy() {
+    ASSERT_TRUE(wait_until([&] { return cluster->is_fully_redundant(); }));
+  }
+
+  void expect_readable_from(const std::set<NodeId>& survivors) {
+    for (NodeId node = 0; node < node_count; ++node) {
+      if (!survivors.contains(node)) cluster->stop_node(node);
+    }
+    stored.expect_readable(*cluster->open_store(*survivors.begin()));
+  }
+
+  /// Corrupts the payload of a new segment on node 1.
+  void corrupt_fragment() {
+    stored.write_segments(*cluster->open_store(0), {100'000});
+    wait_for_redundancy();
+    const fs::path pack = cluster->get_directory(1) / "7-0-0.pack";
+    corrupt_byte(pack, fs::file_size(pack) - 1);
+  }
+
+  StorageStatus get_status(NodeId node) { return cluster->get_service(node).get_status(); }
+
+  StorageOptions options{.reserved_disk_bytes = 0, .repair_interval = 1s};
+  unsigned node_count = 0;
+  std::optional<StorageCluster> cluster;
+  StoredSegments stored;
+};
+
+TEST_F(RepairTest, RefillsEmptyDisks) {
+  start_cluster(5);
+  for (const NodeId node : {3, 4}) {
+    cluster->stop_node(node);
+    fs::remove_all(cluster->get_directory(node));
+    cluster->start_node(node);
+  }
+  wait_for_redundancy();
+  EXPECT_GE(get_status(3).repaired_fragment_count, stored.segments.size());
+  expect_readable_from({3, 4});
+}
+
+TEST_F(RepairTest, RefillsOldDisk) {
+  start_cluster(5);
+  const fs::path directory = cluster->get_directory(4);
+  const fs::path backup = directory.string() + ".backup";
+  fs::copy(directory, backup);
+  write_and_wait();
+  cluster->stop_node(4);
+  fs::remove_all(directory);
+  fs::rename(backup, directory);
+  cluster->start_node(4);
+  stored.expect_readable(*cluster->open_store(4));
+  wait_for_redundancy();
+  expect_readable_from({1, 4});
+}
+
+TEST_F(RepairTest, CompletesDegradedWritesWhenHolderReturns) {
+  start_cluster(3);
+  cluster->set_healthy(2, false);
+  stored.write_segments(*cluster->open_store(0));
+  EXPECT_FALSE(get_status(0).is_fully_redundant);
+  cluster->set_healthy(2, true);
+  wait_for_redundancy();
+  expect_readable_from({2});
+}
+
+TEST_F(RepairTest, ReadAvoidsCorruptFragmentAndTriggersItsRepair) {
+  start_cluster(3);
+  corrupt_fragment();
+  stored.expect_readable(*cluster->open_store(1));
+  EXPECT_EQ(get_status(1).corrupt_fragment_count, 1);
+  wait_for_redundancy();
+  expect_readable_from({1});
+}
+
+TEST_F(RepairTest, ScrubFindsCorruptFragmentThatNobodyReads) {
+  options.scrub_interval = 100ms;
+  start_cluster(5);
+  corrupt_fragment();
+  EXPECT_TRUE(wait_until([&] { return get_status(1).corrupt_fragment_count > 0; }));
+  wait_for_redundancy();
+  expect_readable_from({1, 2});
+}
+
+TEST_F(RepairTest, RebuildsFragmentsOfNodesThatStayUnhealthy) {
+  options.replacement_delay = 300ms;
+  start_cluster(7);
+  for (const NodeId node : {0, 5}) {
+    cluster->stop_node(node);
+    cluster->set_healthy(node, false);
+  }
+  wait_for_redundancy();
+  // Seven slots on five nodes: the two lowest IDs in the zones with the fewest slots hold two each.
+  expect_readable_from({2, 1});
+}
+
+TEST_F(RepairTest, MovesEverySegmentWhenAllNodesAreReplaced) {
+  start_cluster(5, 5);
+  while (node_count < 10) node_count = cluster->add_node() + 1;
+  const std::vector<NodeId> removed_nodes = {0, 1, 2, 3, 4};
+  for (const NodeId node : removed_nodes) cluster->remove_node(node);
+  stored.write_segments(*cluster->open_store(9));
+  stored.expect_readable(*cluster->open_store(8));
+  for (NodeId node = 5; node < 10; ++node) {
+    EXPECT_TRUE(wait_until([&] { return get_status(node).drained_nodes == removed_nodes; }));
+  }
+  for (const NodeId node : removed_nodes) {
+    cluster->stop_node(node);
+    cluster->set_healthy(node, false);
+  }
+  expect_readable_from({5, 7, 9});
+}
+
+TEST_F(RepairTest, SpreadsSegmentsOfSingleNodeWhenClusterGrows) {
+  start_cluster(1, 2);
+  while (node_count < 3) node_count = cluster->add_node() + 1;
+  wait_for_redundancy();
+  expect_readable_from({1, 2});
+}
+
+TEST_F(RepairTest, ReportsLossBeyondTheTolerance) {
+  start_cluster(5);
+  for (const NodeId node : {1, 2, 3, 4}) cluster->stop_node(node);
+  for (const NodeId node : {1, 2, 3, 4}) {
+    fs::remove_all(cluster->get_directory(node));
+    cluster->start_node(node);
+  }
+  EXPECT_TRUE(wait_until([&] { return get_status(1).unrecoverable_fragment_count > 0; }));
+}
+
+}  // namespace
+}  // namespace dfamin::storage

@@ -1,0 +1,67 @@
+// Storage services with real transports and directories in one process.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "storage/placement_log.h"
+#include "storage/storage_service.h"
+#include "tests/support/test_network.h"
+
+namespace dfamin::storage {
+
+inline constexpr std::uint64_t kTestJobId = 7;
+
+Bytes make_random_bytes(std::size_t size, std::uint64_t seed);
+
+/// Returns `placement` with one more version, which has exactly `nodes`. Node `i` is in zone `i %
+/// zone_count`.
+PlacementLog change_nodes(const PlacementLog& placement, const std::set<NodeId>& nodes,
+                          unsigned zone_count = 1);
+std::set<NodeId> make_node_range(NodeId begin, NodeId end);
+/// All subsets of `nodes` with `size` elements.
+std::vector<std::set<NodeId>> list_subsets(const std::set<NodeId>& nodes, unsigned size);
+
+/// Inverts one byte of a file.
+void corrupt_byte(const std::filesystem::path& path, std::uint64_t offset);
+
+class StorageCluster : private PlacementRegister {
+ public:
+  /// Node `i` is in zone `i % 3`. `options.directory` is ignored.
+  explicit StorageCluster(unsigned node_count, StorageOptions options = {.reserved_disk_bytes = 0},
+                          unsigned max_added_count = 0);
+
+  NodeId add_node();
+  /// Calls to the node fail at once. The membership is not told.
+  void stop_node(NodeId node);
+  /// Calls to the node get no reply. The membership is not told.
+  void pause_node(NodeId node);
+  /// Starts a new service on the node's directory, with the current `options`.
+  void start_node(NodeId node);
+  void set_healthy(NodeId node, bool is_healthy);
+  void remove_node(NodeId node);
+
+  StorageService& get_service(NodeId node) { return *services_[node]; }
+  std::shared_ptr<JobStore> open_store(NodeId node) { return get_service(node).open_store(kTestJobId); }
+  Transport& get_transport(NodeId node) { return network_.get_transport(node); }
+  std::filesystem::path get_directory(NodeId node) const;
+  /// Whether every running node reports full redundancy.
+  bool is_fully_redundant() const;
+
+  StorageOptions options;
+
+ private:
+  Snapshot load_value() override;
+  bool compare_and_swap(std::int64_t expected_version, const std::string& value) override;
+  NodeId create_node();
+  void publish_members();
+
+  TemporaryDirectory directory_;
+  TestNetwork network_;
+  std::mutex mutex_;  ///< Guards `snapshot_`.
+  Snapshot snapshot_;
+  std::vector<StorageMember> members_;
+  std::vector<std::unique_ptr<StorageService>> services_;
+};
+
+}  // namespace dfamin::storage
