@@ -1,8 +1,8 @@
 #include "storage/inventory.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
-#include "base/hash.h"
 #include "base/serialization.h"
 
 namespace dfamin::storage {
@@ -11,7 +11,7 @@ namespace {
 /// Independent of the order of `segments`.
 std::uint64_t compute_digest(std::span<const FragmentId> segments) {
   std::uint64_t digest = 0;
-  for (const FragmentId& fragment : segments) digest += mix_bits(get_locator(fragment.segment).segment_id);
+  for (const FragmentId& fragment : segments) digest += XXH3_64bits(&fragment.segment, sizeof(SegmentRef));
   return digest;
 }
 

@@ -58,6 +58,7 @@ struct WritePlan {
   unsigned usable_count = 0;    ///< The length of the prefix of `holders` that is usable.
   unsigned quorum = 0;          ///< The durable fragments that an acknowledgment requires.
 
+  /// An infeasible plan replicates the segment on every slot, and succeeds if enough holders recover.
   bool is_feasible() const { return usable_count >= quorum; }
 };
 

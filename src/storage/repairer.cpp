@@ -71,13 +71,13 @@ bool Repairer::is_busy() const {
   return Clock::now() - last_use < get_tick_interval();
 }
 
-void Repairer::throttle_transfer(Clock::time_point start_time, std::uint64_t size) {
+void Repairer::throttle_transfer(std::uint64_t size) {
+  sleep_until(next_transfer_time_, session_.abort_source.get_token());
+  session_.throw_if_aborted();
   const StorageOptions& options = node_.options;
   const std::uint64_t rate =
       is_busy() ? options.busy_repair_bytes_per_second : options.idle_repair_bytes_per_second;
-  sleep_until(start_time + std::chrono::microseconds(size * std::micro::den / rate),
-              session_.abort_source.get_token());
-  session_.throw_if_aborted();
+  next_transfer_time_ = Clock::now() + std::chrono::microseconds(size * std::micro::den / rate);
 }
 
 std::map<NodeId, Bytes> Repairer::call_peers(const std::set<NodeId>& peers, MethodId method,
@@ -139,14 +139,13 @@ void Repairer::run_pass(const PlacementView& view) {
 
   missing_count_ = missing_fragments.size();
   for (const FragmentId& fragment : missing_fragments) {
-    if (node_.disk.lacks_fragment(fragment)) rebuild_fragment(fragment);
-    --missing_count_;
+    if (!node_.disk.lacks_fragment(fragment) || rebuild_fragment(fragment)) --missing_count_;
   }
   unrecoverable_count_ = unrecoverable_fragments_.size();
-  if (has_all_replies) set_completed_triggers(triggers);
-  if (!missing_fragments.empty()) {
-    spdlog::info("storage repair pass finished: missing_count={} unrecoverable_count={}",
-                 missing_fragments.size(), unrecoverable_fragments_.size());
+  if (has_all_replies && missing_count_ == 0) set_completed_triggers(triggers);
+  if (missing_count_ < missing_fragments.size()) {
+    spdlog::info("storage repair pass finished: repaired_count={} missing_count={} unrecoverable_count={}",
+                 repaired_count_.load(), missing_count_.load(), unrecoverable_count_.load());
   }
 }
 
@@ -183,17 +182,22 @@ bool Repairer::find_missing_fragments(const PlacementView& view, std::set<Fragme
   return replies.size() == peers.size();
 }
 
-void Repairer::rebuild_fragment(const FragmentId& fragment) {
-  const Clock::time_point start_time = Clock::now();
+bool Repairer::rebuild_fragment(const FragmentId& fragment) {
+  // The calls and the fsync of a small segment cost more than its bytes.
+  throttle_transfer(std::max(fragment.segment.size, kMaxReplicatedSize));
+  Bytes record;
   try {
-    const Bytes record = make_record(fragment, node_.reader.recover_fragment(session_, fragment).bytes);
-    node_.disk.append_records(fragment.get_group(), {&record, 1});
-    ++repaired_count_;
+    record = make_record(fragment, node_.reader.recover_fragment(session_, fragment).bytes);
   } catch (const InsufficientFragmentsError&) {
     unrecoverable_fragments_.insert(fragment);
+    return true;
+  } catch (const UnavailableError& error) {
+    spdlog::debug("fragment is not rebuilt yet: {}", error.what());
+    return false;
   }
-  // The calls and the fsync of a small segment cost more than its bytes.
-  throttle_transfer(start_time, std::max(fragment.segment.size, kMaxReplicatedSize));
+  node_.disk.append_records(fragment.get_group(), {&record, 1});
+  ++repaired_count_;
+  return true;
 }
 
 void Repairer::scrub_until(Clock::time_point deadline) {
@@ -202,12 +206,12 @@ void Repairer::scrub_until(Clock::time_point deadline) {
     next_scrub_time_ = Clock::now() + node_.options.scrub_interval;
   }
   while (!unscrubbed_fragments_.empty()) {
-    const Clock::time_point start_time = Clock::now();
     const FragmentId fragment = unscrubbed_fragments_.back();
     unscrubbed_fragments_.pop_back();
+    const std::uint64_t size = get_fragment_size(fragment.segment);
+    throttle_transfer(size);
     Bytes payload;
-    node_.disk.read_range({fragment, 0, get_fragment_size(fragment.segment)}, payload);
-    throttle_transfer(start_time, payload.size());
+    node_.disk.read_range({fragment, 0, size}, payload);
     if (Clock::now() >= deadline) return;
   }
 }

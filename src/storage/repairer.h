@@ -35,7 +35,7 @@ class Repairer {
   std::chrono::milliseconds get_tick_interval() const { return node_.options.repair_interval / 10; }
   bool is_busy() const;
   // These throw AbortedError once the destructor has started.
-  void throttle_transfer(Clock::time_point start_time, std::uint64_t size);
+  void throttle_transfer(std::uint64_t size);
   /// Returns the replies by peer; a call that fails has none.
   std::map<NodeId, Bytes> call_peers(const std::set<NodeId>& peers, MethodId method,
                                      const std::function<Bytes(NodeId)>& make_request);
@@ -45,7 +45,8 @@ class Repairer {
   void run_pass(const PlacementView& view);
   /// Returns whether every healthy peer has replied.
   bool find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments);
-  void rebuild_fragment(const FragmentId& fragment);
+  /// Returns false if another attempt may succeed.
+  bool rebuild_fragment(const FragmentId& fragment);
   void scrub_until(Clock::time_point deadline);
 
   StorageNode& node_;
@@ -60,6 +61,7 @@ class Repairer {
 
   // Used only by `task_`.
   Clock::time_point next_pass_time_{};
+  Clock::time_point next_transfer_time_{};
   Clock::time_point next_scrub_time_{};
   std::vector<FragmentId> unscrubbed_fragments_;
   std::set<FragmentId> unrecoverable_fragments_;

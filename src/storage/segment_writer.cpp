@@ -17,7 +17,7 @@ constexpr std::uint64_t kMaxActiveBytes = 32 << 20;
 constexpr std::size_t kMaxActiveWriteCount = 256;
 /// A holder that is this far behind the quorums gets no more fragments, which bounds its send queue.
 constexpr std::uint64_t kMaxPendingBytesPerHolder = 4 * kMaxActiveBytes;
-/// Bounds the orphaned fragments of one write. The last attempt is resent until the timeout.
+/// Bounds the orphaned fragments of one write. Then one infeasible plan is resent until the timeout.
 constexpr std::size_t kMaxAttemptCount = 6;
 constexpr Clock::duration kMinHedgeDelay = 1s;
 constexpr Clock::duration kMaxHedgeDelay = 5s;
@@ -45,11 +45,10 @@ struct SegmentWriter::Attempt {
 struct SegmentWriter::Write {
   std::shared_ptr<Session> session;
   SegmentGroup group;
+  std::uint64_t segment_id = 0;
   std::shared_ptr<const Bytes> content;  ///< Null once the write has ended.
   std::promise<SegmentRef> promise;
   std::list<Attempt> attempts;
-  std::set<NodeId> failed_nodes;
-  std::string last_error = "the placement log is not available";
   Clock::time_point progress_time = Clock::now();  ///< Of the last acknowledgment.
 };
 
@@ -84,8 +83,9 @@ std::future<SegmentRef> SegmentWriter::put_segment(std::shared_ptr<Session> sess
     session->throw_if_aborted();
   } while (!capacity_available_.wait_for(lock, kPollInterval, has_capacity));
 
-  const auto write =
-      std::make_shared<Write>(Write{std::move(session), group, std::make_shared<Bytes>(std::move(content))});
+  const std::uint64_t segment_id = next_segment_ids_[size <= kMaxReplicatedSize]++;
+  const auto write = std::make_shared<Write>(
+      Write{std::move(session), group, segment_id, std::make_shared<Bytes>(std::move(content))});
   std::future<SegmentRef> future = write->promise.get_future();
   if (active_writes_.empty()) work_available_.notify_one();
   active_writes_.push_back(write);
@@ -125,10 +125,11 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
     return fail_write(write, std::make_exception_ptr(Session::make_aborted_error()));
   }
   if (Clock::now() - write->progress_time > options_.operation_timeout) {
-    return fail_write(
-        write, std::make_exception_ptr(UnavailableError(
-                   fmt::format("too few nodes stored a segment of job {} within {} ms: {}",
-                               write->group.job_id, options_.operation_timeout.count(), write->last_error))));
+    const UnavailableError error(
+        fmt::format("too few nodes stored a segment of job {} within {} ms: {}", write->group.job_id,
+                    options_.operation_timeout.count(),
+                    last_error_.value_or("no reply from the nodes or the placement log")));
+    return fail_write(write, std::make_exception_ptr(error));
   }
   std::list<Attempt>& attempts = write->attempts;
   if (!attempts.empty() && !needs_retry(attempts.back())) return;
@@ -136,9 +137,10 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
   if (view->placement->get_version() == 0) return;
 
   WritePlan plan = plan_attempt(*write, *view);
-  if (attempts.empty() || (attempts.size() < kMaxAttemptCount &&
-                           (plan.is_feasible() || plan.quorum < attempts.back().plan.quorum))) {
-    if (attempts.empty()) write->last_error = "no reply";
+  // Without a feasible plan, every slot gets a full copy. One large write at a time bounds the memory.
+  if (!plan.is_feasible() && plan.segment.size > kMaxReplicatedSize && write != active_writes_.front())
+    return;
+  if (attempts.empty() || plan.is_feasible() || attempts.back().plan.is_feasible()) {
     const std::size_t fragment_count = plan.holders.size();
     attempts.push_back({std::move(plan), std::vector(fragment_count, FragmentState::kUnsent)});
   } else if (Clock::now() - attempts.back().send_time < kResendInterval) {
@@ -168,20 +170,18 @@ WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& v
   const Clock::time_point now = Clock::now();
   const auto is_usable = [&](NodeId node) {
     const Holder& holder = holders_[node];
-    return view.healthy_nodes.contains(node) && !write.failed_nodes.contains(node) && !holder.is_stalled &&
-           holder.pending_bytes < kMaxPendingBytesPerHolder && now >= holder.backoff_deadline;
+    return view.healthy_nodes.contains(node) && write.attempts.size() < kMaxAttemptCount &&
+           !holder.is_stalled && holder.pending_bytes < kMaxPendingBytesPerHolder &&
+           now >= holder.backoff_deadline;
   };
-  const std::uint64_t size = write.content->size();
-  const std::uint64_t segment_id = next_segment_ids_[size <= kMaxReplicatedSize]++;
-  return plan_write(*view.placement, {segment_id, size, write.group.retention, view.cluster_size, is_usable});
+  return plan_write(*view.placement, {write.segment_id, write.content->size(), write.group.retention,
+                                      view.cluster_size, is_usable});
 }
 
 void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lock) {
   Attempt& attempt = write->attempts.back();
   const WritePlan& plan = attempt.plan;
-  const bool is_first_send = attempt.states[0] == FragmentState::kUnsent;
-  const unsigned fragment_count =
-      is_first_send && plan.is_feasible() ? plan.usable_count : plan.holders.size();
+  const unsigned fragment_count = plan.is_feasible() ? plan.usable_count : plan.holders.size();
   std::vector<unsigned> indexes;
   for (unsigned index = 0; index < fragment_count; ++index) {
     FragmentState& state = attempt.states[index];
@@ -218,14 +218,15 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
   if (result.error) {
     holder.backoff_deadline = Clock::now() + kFailureBackoff;
     lagging_nodes_.insert(node);
-    write->failed_nodes.insert(node);
-    write->last_error = *result.error;
+    last_error_ = result.error;
     has_new_failure_ = true;
     work_available_.notify_one();
     return;
   }
+  holder.backoff_deadline = {};
   attempt.progress_time = write->progress_time = Clock::now();
   if (write->content && attempt.count_fragments(FragmentState::kDurable) >= attempt.plan.quorum) {
+    if (active_writes_.size() == 1) last_error_.reset();
     write->promise.set_value(attempt.plan.segment);
     release_write(write);
   }

@@ -16,7 +16,7 @@ namespace dfamin::storage {
 
 /// Encodes segments and sends their fragments. A write completes with a quorum, which leaves out its slowest
 /// holders. If more holders fail or stall than that allows, the segment is encoded again without them, with
-/// fewer data fragments and a new ID, and the first attempt to reach its quorum wins. Thread-safe.
+/// fewer data fragments, and the first attempt to reach its quorum wins. Thread-safe.
 class SegmentWriter {
  public:
   SegmentWriter(const StorageOptions& options, Transport& transport, const PlacementTracker& tracker);
@@ -69,6 +69,7 @@ class SegmentWriter {
   std::vector<std::shared_ptr<Write>> active_writes_;
   absl::flat_hash_map<NodeId, Holder> holders_;
   std::set<NodeId> lagging_nodes_;
+  std::optional<std::string> last_error_;
   CallScope calls_;
   std::jthread thread_;
 };

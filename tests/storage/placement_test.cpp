@@ -133,7 +133,7 @@ TEST(PlacementTest, RemovalFromLargeClusterMovesOneSlotWithinItsZone) {
 TEST(PlacementTest, StripeLayoutIsPartOfTheStoredFormat) {
   const PlacementLog first = change_nodes(PlacementLog(), {0, 1, 2, 3, 6, 9, 10}, 3);
   const PlacementLog second = change_nodes(first, {1, 2, 3, 4, 6}, 3);
-  const std::vector<std::vector<NodeId>> expected = {};
+  const std::vector<std::vector<NodeId>> expected = {{0, 4}, {1}, {3}, {2}, {6}, {10, 2}, {9, 1}};
   EXPECT_EQ(second.get_stripes(1).at(0).slots, expected);
 }
 
