@@ -1,6 +1,7 @@
-// The reference of a row is the candidate with the fewest differing targets. The candidates are the previous
-// row and, for each band of symbols, the last row that had the same targets in that band: locality-sensitive
-// hashing for the Hamming distance. journal/row-coding.md compares the alternatives.
+// The reference of a row is found by a greedy search that starts at the previous row. Each step takes a
+// target in which the row differs from the best candidate so far, and tries the last row that had a patch
+// with that target. journal/row-coding.md compares this with locality-sensitive hashing and an exhaustive
+// search.
 #include "automaton/packed_rows.h"
 
 #include <numeric>
@@ -17,12 +18,11 @@ HWY_BEFORE_NAMESPACE();
 namespace dfamin::HWY_NAMESPACE {
 namespace {
 
-/// Band b has the symbols that are congruent to b modulo kBandCount.
-constexpr std::uint32_t kBandCount = 16;
-constexpr unsigned kBandSlotBits = 12;
+constexpr unsigned kMaxProbeCount = 16;
+constexpr unsigned kTargetSlotBits = 15;
 constexpr unsigned kSetSlotBits = 13;
-/// After this many consecutive rows with one patch per symbol, only one row in this many is examined.
-constexpr std::uint32_t kIncompressibleRowCount = 16;
+/// After this many consecutive literal rows, only one row in this many is examined.
+constexpr std::uint32_t kLiteralRunLength = 16;
 
 /// `kIsNarrow` means that one SymbolMask covers a row, which removes the loops over masks.
 template <bool kIsNarrow>
@@ -34,12 +34,17 @@ class RowPacker {
   /// Requires that the arrays of `packed_` have room for one patch per transition.
   void pack_row(std::uint32_t row) {
     const std::uint32_t first_patch = patch_count_;
-    if (incompressible_run_ >= kIncompressibleRowCount && row % kIncompressibleRowCount != 0) {
-      add_literal_row(row);
-    } else {
+    bool is_literal = literal_run_ >= kLiteralRunLength && row % kLiteralRunLength != 0;
+    if (!is_literal) {
       add_patched_row(row, find_reference(row));
+      // A literal row has one patch per symbol, and encode_rows omits its symbols.
+      is_literal = 8 * (patch_count_ - first_patch) > 7 * std::size_t{symbol_count_};
     }
-    incompressible_run_ = patch_count_ - first_patch == symbol_count_ ? incompressible_run_ + 1 : 0;
+    if (is_literal) {
+      patch_count_ = first_patch;
+      add_literal_row(row);
+    }
+    literal_run_ = is_literal ? literal_run_ + 1 : 0;
     packed_.patch_offsets[row + 1] = patch_count_;
   }
 
@@ -63,35 +68,31 @@ class RowPacker {
     return total;
   }
 
-  /// Whether at most one patch turns the previous row into `row`, which a search would rarely improve on.
-  bool is_near_previous_row(std::uint32_t row) const {
-    const StateId* targets = get_row(row);
-    if constexpr (!kIsNarrow) return count_differences(targets, get_row(row - 1)) <= 1;
-    const SymbolMask mask = find_differences(targets, get_row(row - 1), symbol_count_);
-    return mask == 0 || (mask & ~find_value(targets, symbol_count_, targets[std::countr_zero(mask)])) == 0;
-  }
+  std::uint16_t& get_last_row(StateId target) { return last_rows_[hash_to_slot(target, kTargetSlotBits)]; }
 
-  /// Returns `row` if no candidate has a target in common with it.
+  /// Returns `row` if no candidate has a transition in common with it.
   std::uint32_t find_reference(std::uint32_t row) {
     if (row == 0) return row;
-    if (is_near_previous_row(row)) return row - 1;
-    const StateId* targets = get_row(row);
-    // Fewer differences come first, and then shorter distances.
-    const auto rank_candidate = [&](std::uint32_t candidate) HWY_ATTR {
-      return count_differences(targets, get_row(candidate)) << 16 | (row - candidate);
-    };
-    std::uint32_t best_rank = std::min(symbol_count_ << 16, rank_candidate(row - 1));
-    std::array<std::uint32_t, kBandCount> hashes{};
-    for (std::uint32_t first = 0; first + kBandCount <= symbol_count_; first += kBandCount) {
-      for (std::size_t band = 0; band < kBandCount; ++band)
-        hashes[band] = hashes[band] * 33 + targets[first + band];
-    }
-    for (std::uint32_t band = 0; band < kBandCount; ++band) {
-      std::uint16_t& last_row = last_rows_[band][hash_to_slot(hashes[band], kBandSlotBits)];
-      best_rank = std::min(best_rank, rank_candidate(last_row));
-      last_row = row;
-    }
-    return row - (best_rank & 0xFFFF);
+    std::uint32_t best_row = row - 1;
+    std::uint32_t best_distance = count_differences(get_row(row), get_row(best_row));
+    unsigned probe_count = 0;
+    visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
+      const StateId* targets = get_row(row) + first;
+      SymbolMask differences = find_differences(targets, get_row(best_row) + first, count);
+      for (SymbolMask probed = 0; (differences & ~probed) != 0 && probe_count < kMaxProbeCount;
+           ++probe_count) {
+        const StateId target = targets[std::countr_zero(differences & ~probed)];
+        probed |= find_value(targets, count, target);
+        const std::uint32_t candidate = get_last_row(target);
+        const std::uint32_t distance = count_differences(get_row(row), get_row(candidate));
+        if (distance < best_distance) {
+          best_row = candidate;
+          best_distance = distance;
+          differences = find_differences(targets, get_row(candidate) + first, count);
+        }
+      }
+    });
+    return best_distance < symbol_count_ ? best_row : row;
   }
 
   void add_literal_row(std::uint32_t row) {
@@ -110,6 +111,7 @@ class RowPacker {
                                          : find_differences(targets, get_row(reference) + first, count);
       while (mask != 0) {
         const StateId target = targets[std::countr_zero(mask)];
+        get_last_row(target) = row;
         mask ^= add_patch({mask & find_value(targets, count, target), first}, mask & -mask, target);
       }
     });
@@ -139,9 +141,9 @@ class RowPacker {
   std::uint32_t symbol_count_;
   PackedRows& packed_;
   std::size_t patch_count_ = 0;
-  std::uint32_t incompressible_run_ = 0;
+  std::uint32_t literal_run_ = 0;
   // Both tables are direct-mapped caches: a collision costs compression only.
-  std::array<std::array<std::uint16_t, 1 << kBandSlotBits>, kBandCount> last_rows_{};
+  std::array<std::uint16_t, 1 << kTargetSlotBits> last_rows_{};
   std::array<std::uint16_t, 1 << kSetSlotBits> set_indexes_{};
 };
 
