@@ -1,17 +1,25 @@
 find_package(CLI11 REQUIRED)
 
 add_executable(dfamin
+  client_commands.cpp
   convert.cpp
   generate.cpp
   info.cpp
+  jobs.cpp
   local_commands.cpp
   main.cpp
   minimize.cpp
+  progress_display.cpp
+  shared_options.cpp
+  transfer.cpp
+  wait.cpp
 )
 target_link_libraries(dfamin PRIVATE
   CLI11::CLI11
   dfamin_engine
   dfamin_automaton
+  dfamin_client
+  dfamin_cluster
   dfamin_generate
   spdlog::spdlog
 )

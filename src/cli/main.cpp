@@ -24,6 +24,9 @@ int run_command(int argc, char** argv) {
   dfamin::add_generate_command(app);
   dfamin::add_info_command(app);
   dfamin::add_convert_command(app);
+  dfamin::add_transfer_commands(app);
+  dfamin::add_wait_command(app);
+  dfamin::add_job_control_commands(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

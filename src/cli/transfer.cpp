@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "cli/client_commands.h"
 #include "cli/local_commands.h"
+#include "cli/shared_options.h"
 #include "client/download.h"
 #include "client/upload.h"
 

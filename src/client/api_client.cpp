@@ -6,6 +6,7 @@
 
 #include "client/failover_transport.h"
 #include "job/job_name.h"
+#include "refine/jump_modes.h"
 #include "server/protocol.h"
 
 namespace dfamin {

@@ -39,12 +39,6 @@ void throw_http_error(unsigned status, const std::string& message) {
   }
 }
 
-const std::map<std::string, JumpMode>& get_jump_modes() {
-  static const std::map<std::string, JumpMode> kModes = {
-      {"auto", JumpMode::kAutomatic}, {"off", JumpMode::kOff}, {"forced", JumpMode::kForced}};
-  return kModes;
-}
-
 Bytes encode_result_pieces(std::span<const Piece> pieces) {
   SegmentBuilder builder;
   for (const Piece& piece : pieces)

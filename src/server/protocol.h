@@ -3,7 +3,6 @@
 
 #include <chrono>
 #include <exception>
-#include <map>
 #include <string>
 
 #include "job/job_service.h"
@@ -50,8 +49,6 @@ unsigned get_http_status(const std::exception& error);
 
 /// Throws the InvalidInputError or JobRefusedError that has `status`, or else an HttpError.
 [[noreturn]] void throw_http_error(unsigned status, const std::string& message);
-
-const std::map<std::string, JumpMode>& get_jump_modes();
 
 /// Returns a segment of `pieces`, followed by its XXH3 checksum.
 Bytes encode_result_pieces(std::span<const Piece> pieces);

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "refine/jump_modes.h"
 #include "server/limits.h"
 #include "server/metrics.h"
 #include "server/protocol.h"

@@ -46,7 +46,9 @@ std::string format_elapsed_time(const nlohmann::json& status) {
 std::vector<std::pair<std::string, double>> list_phase_times(const nlohmann::json& status) {
   std::vector<std::pair<std::string, double>> times;
   for (const auto& item : status.at("phase_seconds").items()) times.emplace_back(item.key(), item.value());
-  std::ranges::stable_sort(times, {}, [](const auto& time) { return find_phase_index(time.first); });
+  std::ranges::stable_sort(times, {}, [](const auto& time) {
+    return std::pair(time.first != "upload", find_phase_index(time.first));
+  });
   return times;
 }
 

@@ -42,3 +42,16 @@ def start_cluster(tmp_path_factory):
 @pytest.fixture
 def job_name():
     return f"job-{next(JOB_NUMBERS)}"
+
+
+@pytest.fixture(scope="session")
+def small_input(dfamin, tmp_path_factory):
+    path = tmp_path_factory.mktemp("input") / "small.dfa"
+    dfamin.run("generate", "ids", "--states", 20_000, "--reduction", 2, "-o", path)
+    return path
+
+
+@pytest.fixture(scope="session")
+def complete_job(cluster, small_input):
+    """The status of a complete job of the shared cluster. Tests must leave the job as it is."""
+    return cluster.run_json("submit", "complete-job", small_input, "--workers", 3, "--wait")

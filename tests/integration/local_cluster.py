@@ -40,6 +40,16 @@ class CommandRunner:
     def run_json(self, *arguments, exit_code=0):
         return json.loads(self.run(*arguments, "--json", exit_code=exit_code).stdout)
 
+    @contextmanager
+    def start_process(self, *arguments, **options):
+        """Yields a running command, and kills it afterwards. `options` are those of subprocess.Popen."""
+        command = [BINARY, *map(str, arguments)]
+        with subprocess.Popen(command, env=self.environment, text=True, **options) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
 
 class LocalCluster(CommandRunner):
     """A cluster of `dfamin cluster up`. Commands run with its client configuration."""

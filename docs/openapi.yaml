@@ -1,0 +1,310 @@
+openapi: 3.1.0
+info:
+  title: dfamin
+  version: "1"
+  description: The HTTPS API of every node. Each request is safe to repeat, on any node. See api.md.
+security:
+  - bearer: []
+paths:
+  /:
+    get:
+      operationId: get_status_page
+      security: &read_access [{bearer: []}, {basic: []}]
+      parameters:
+        - {name: job, in: query, description: The job to show in detail., schema: {type: string}}
+      responses:
+        "200": {description: The status page., content: {text/html: {}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /status.css:
+    get:
+      operationId: get_style_sheet
+      security: *read_access
+      responses:
+        "200": {description: The style sheet of the status page., content: {text/css: {}}}
+        default: *error
+  /metrics:
+    get:
+      operationId: get_metrics
+      security: *read_access
+      responses:
+        "200": {description: This node's metrics in the Prometheus format., content: {text/plain: {}}}
+        default: *error
+  /v1/cluster:
+    get:
+      operationId: get_cluster_status
+      security: *read_access
+      responses:
+        "200":
+          description: This node's view of the cluster. Needs no quorum.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: *error
+  /v1/jobs:
+    get:
+      operationId: list_jobs
+      security: *read_access
+      responses:
+        "200":
+          description: All jobs in order of creation, without `blocks_by_round` and `workers`.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Status"}}}}
+        default: *error
+  /v1/jobs/{name}:
+    parameters: &job_path [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: get_status
+      security: *read_access
+      responses: &status_responses
+        "200": {$ref: "#/components/responses/Status"}
+        default: *error
+    delete:
+      operationId: delete_job
+      description: Stops the job and frees its name and storage. Succeeds if there is no such job.
+      parameters: [{$ref: "#/components/parameters/OptionalJobId"}]
+      responses: &empty_responses
+        "200": {description: Done., content: {application/json: {schema: {type: object, maxProperties: 0}}}}
+        default: *error
+  /v1/jobs/{name}/wait:
+    parameters: *job_path
+    get:
+      operationId: wait_for_status
+      description: Answers once the job's revision exceeds `revision`, or after `timeout_ms`.
+      security: *read_access
+      parameters:
+        - {name: revision, in: query, required: true, schema: &uint64 {type: integer, minimum: 0}}
+        - name: timeout_ms
+          in: query
+          description: Values above the default have no further effect.
+          schema: {type: integer, minimum: 0, default: 5000}
+      responses: *status_responses
+  /v1/jobs/{name}/uploads:
+    parameters: *job_path
+    post:
+      operationId: begin_upload
+      description: Begins or resumes the upload of one part. Creates the job if the name is free.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Part"}}}
+      responses:
+        "200":
+          description: The job's ID, and what is already stored of the part.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UploadSession"}}}
+        default: *error
+  /v1/jobs/{name}/segments:
+    parameters: *job_path
+    post:
+      operationId: store_segment
+      description: >-
+        Checks and durably stores compressed rows, as `dfamin upload` encodes them. The query has the header
+        of their part and their transition checksum.
+      parameters:
+        - {$ref: "#/components/parameters/JobId"}
+        - name: state_count
+          in: query
+          required: true
+          schema: &uint32 {type: integer, minimum: 0, maximum: 4294967295}
+        - {name: symbol_count, in: query, required: true, schema: *uint32}
+        - {name: start_state, in: query, required: true, schema: *uint32}
+        - {name: first_state, in: query, required: true, schema: *uint32}
+        - {name: row_count, in: query, required: true, schema: *uint32}
+        - {name: checksum, in: query, required: true, schema: *uint64}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The rows are durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: *error
+  /v1/jobs/{name}/parts:
+    parameters: *job_path
+    get:
+      operationId: list_parts
+      security: *read_access
+      responses:
+        "200":
+          description: The finished parts in ascending order. Empty if there is no such job.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Part"}}}}
+        default: *error
+    post:
+      operationId: finish_parts
+      description: Adds parts to the job's input. The receipts of each must cover it exactly.
+      parameters: [{$ref: "#/components/parameters/JobId"}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/FinishedPart"}}}
+      responses: *empty_responses
+  /v1/jobs/{name}/submit:
+    parameters: *job_path
+    post:
+      operationId: submit_job
+      description: Seals and queues the job. Success means that the job is accepted.
+      parameters:
+        - {$ref: "#/components/parameters/OptionalJobId"}
+        - {name: workers, in: query, description: Computing nodes; 0 is automatic., schema: *uint32}
+        - {name: jumps, in: query, schema: {enum: [auto, "off", forced], default: auto}}
+      responses: *status_responses
+  /v1/jobs/{name}/cancel:
+    parameters: *job_path
+    post:
+      operationId: cancel_job
+      description: A job that has already ended keeps its state.
+      parameters: [{$ref: "#/components/parameters/OptionalJobId"}]
+      responses: *status_responses
+  /v1/jobs/{name}/rows:
+    parameters: &result_parameters
+      - {$ref: "#/components/parameters/Name"}
+      - {$ref: "#/components/parameters/JobId"}
+      - {name: first_state, in: query, required: true, schema: *uint32}
+      - {name: end_state, in: query, required: true, schema: *uint32}
+    get:
+      operationId: read_rows
+      description: Reads rows of a complete job's minimal automaton.
+      security: *read_access
+      responses: &result_responses
+        "200":
+          description: >-
+            Compressed pieces, as `dfamin download` decodes them, from the one that contains `first_state`
+            until `end_state` is covered or they have a few MiB.
+          content: {application/octet-stream: {}}
+        default: *error
+  /v1/jobs/{name}/state-map:
+    parameters: *result_parameters
+    get:
+      operationId: read_state_map
+      description: Reads the output states of a range of a complete job's input states.
+      security: *read_access
+      responses: *result_responses
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: The `token` of client.toml.}
+    basic: {type: http, scheme: basic, description: Any user name; the token is the password. Read-only.}
+  parameters:
+    Name:
+      name: name
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
+    JobId: {name: job_id, in: query, required: true, schema: *uint64}
+    OptionalJobId:
+      name: job_id
+      in: query
+      description: If not 0, the request does not affect another job of the same name.
+      schema: *uint64
+  responses:
+    Status:
+      description: The job's current status.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+    Error:
+      description: The request failed. api.md lists the status codes.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [error]
+            properties: {error: {type: string}}
+  schemas:
+    Part:
+      type: object
+      additionalProperties: false
+      required: [shape, first_state, row_count]
+      properties:
+        shape:
+          type: object
+          additionalProperties: false
+          required: [state_count, symbol_count, start_state]
+          properties: {state_count: *uint32, symbol_count: *uint32, start_state: *uint32}
+        first_state: *uint32
+        row_count: *uint32
+    Receipt:
+      type: object
+      additionalProperties: false
+      required: [first_state, end_state, checksum, token]
+      properties: {first_state: *uint32, end_state: *uint32, checksum: *uint64, token: {type: string}}
+    UploadSession:
+      type: object
+      additionalProperties: false
+      required: [job_id, is_stored, receipts]
+      properties:
+        job_id: *uint64
+        is_stored: {type: boolean, description: Only the part's checksum remains to be compared.}
+        receipts: &receipts {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+    FinishedPart:
+      type: object
+      additionalProperties: false
+      required: [range, checksum, receipts]
+      properties: {range: {$ref: "#/components/schemas/Part"}, checksum: *uint64, receipts: *receipts}
+    PerNode:
+      description: A quantity over the computing nodes.
+      type: object
+      additionalProperties: false
+      required: [mean, max]
+      properties: {mean: {type: number}, max: {type: number}}
+    Status:
+      description: Times are Unix seconds. The fields of the result are null until the job is complete.
+      type: object
+      additionalProperties: false
+      required: [name, job_id, revision, state, reason, phase, round, committed_round, digest]
+      properties:
+        name: {type: string}
+        job_id: {type: integer, description: Differs between jobs that had the same name.}
+        revision: {type: integer, description: Increases with each change of the status.}
+        state: {enum: [uploading, queued, running, stalled, complete, failed, cancelled]}
+        reason: {type: [string, "null"], description: Explains `stalled` and `failed`.}
+        phase: {enum: [load, reachability, index, rounds, output, verification, done, null]}
+        phase_seconds: {type: object, additionalProperties: {type: number}}
+        phase_bytes_sent: {type: object, additionalProperties: {$ref: "#/components/schemas/PerNode"}}
+        round: {type: integer, description: Refinement rounds executed.}
+        committed_round: {type: integer, description: Never decreases within an attempt.}
+        attempt: {type: integer, description: "1, unless a verification failed."}
+        recovery_count: {type: integer}
+        recoveries:
+          type: array
+          items:
+            type: object
+            required: [resumed_from_round]
+            properties:
+              resumed_from_round: {type: integer}
+              phase: {type: string}
+              cause: {type: string}
+              time: {type: number}
+        state_count: {type: integer, description: Of the input.}
+        symbol_count: {type: integer}
+        block_count: {type: integer}
+        blocks_by_round:
+          description: Samples of [round, block_count].
+          type: array
+          items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
+        numbering_digest: &digest {type: [string, "null"], pattern: "^[0-9a-f]{16}$"}
+        worker_count: {type: integer}
+        workers: {type: array, items: {type: integer}, description: Node IDs.}
+        bytes_sent: {$ref: "#/components/schemas/PerNode"}
+        peak_memory_bytes: {$ref: "#/components/schemas/PerNode"}
+        input_bytes: {type: integer, description: "Compressed, before erasure coding."}
+        created_at: {type: number}
+        submitted_at: {type: [number, "null"]}
+        finished_at: {type: [number, "null"]}
+        minimal_state_count: {type: [integer, "null"]}
+        minimal_start_state: {type: [integer, "null"]}
+        digest: *digest
+    Cluster:
+      type: object
+      required: [coordinator, connected, nodes]
+      properties:
+        coordinator: {type: [integer, "null"]}
+        connected: {type: boolean, description: If false the other fields may be out of date.}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, healthy]
+            properties:
+              id: {type: integer}
+              healthy: {type: boolean}
+              removed: {type: boolean}
+              voter: {type: boolean, description: The node runs an etcd member.}
+              host: {type: string}
+              zone: {type: string}
+              thread_count: {type: integer}
+              cpu_load: {type: number, description: Cores in use.}
+              resident_bytes: {type: integer}
+              memory_limit_bytes: {type: integer}
+              free_disk_bytes: {type: integer}

@@ -1,0 +1,41 @@
+#include "cli/shared_options.h"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/file.h"
+#include "cluster/machine.h"
+#include "refine/jump_modes.h"
+
+namespace dfamin {
+
+void add_thread_option(CLI::App& command, unsigned& thread_count) {
+  constexpr unsigned kMaxThreadCount = 1024;
+  thread_count = get_available_core_count();
+  command.add_option("--threads", thread_count, "Number of threads (default: one per core)")
+      ->check(CLI::Range(1U, kMaxThreadCount));
+}
+
+void add_jumps_option(CLI::App& command, JumpMode& jump_mode) {
+  command
+      .add_option_function<std::string>(
+          "--jumps", [&jump_mode](const std::string& name) { jump_mode = get_jump_modes().at(name); },
+          "When to skip rounds (default: auto); off and forced are for measurements and tests")
+      ->check(CLI::IsMember(get_jump_modes()));
+}
+
+void add_output_options(CLI::App& command, OutputPaths& paths) {
+  command.add_option("-o,--output", paths.output, "Output file; its extension selects the format")
+      ->required();
+  command.add_option("--state-map", paths.state_map, "File for the output state of each input state");
+}
+
+void validate_output_paths(const OutputPaths& paths) {
+  const AtomicFile output(paths.output);
+  if (!paths.state_map.empty() && AtomicFile(paths.state_map).get_path() == output.get_path()) {
+    throw InvalidInputError(fmt::format("{}: --output and --state-map name the same file", paths.output));
+  }
+}
+
+}  // namespace dfamin

@@ -1,0 +1,26 @@
+// Options that local commands and cluster commands both have.
+#pragma once
+
+#include <string>
+
+#include "cli/commands.h"
+#include "refine/options.h"
+
+namespace dfamin {
+
+/// Also sets `thread_count` to its default.
+void add_thread_option(CLI::App& command, unsigned& thread_count);
+
+void add_jumps_option(CLI::App& command, JumpMode& jump_mode);
+
+struct OutputPaths {
+  std::string output;
+  std::string state_map;  ///< Empty for none.
+};
+
+void add_output_options(CLI::App& command, OutputPaths& paths);
+
+/// Finds an unusable path before the work instead of after it. Throws InvalidInputError.
+void validate_output_paths(const OutputPaths& paths);
+
+}  // namespace dfamin
