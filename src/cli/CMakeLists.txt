@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 
 add_executable(dfamin
   client_commands.cpp
+  cluster.cpp
   convert.cpp
   generate.cpp
   info.cpp

@@ -8,6 +8,7 @@ class App;
 namespace dfamin {
 
 void add_generate_command(CLI::App& app);
+void add_cluster_commands(CLI::App& app);
 void add_info_command(CLI::App& app);
 void add_convert_command(CLI::App& app);
 void add_minimize_command(CLI::App& app);

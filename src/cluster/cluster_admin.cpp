@@ -36,7 +36,8 @@ EtcdClientOptions make_operator_options(const ClusterDirectory& directory) {
 /// Returns what the removal of `node_id` still waits for, or an empty string.
 std::string advance_removal(EtcdClient& etcd, NodeId node_id) try {
   const std::string removed_key = make_node_key(kRemovedPrefix, node_id);
-  etcd.commit_transaction({{compare_create_revision(removed_key, 0)}, {make_put(removed_key, "")}});
+  etcd.commit_transaction({{compare_create_revision(removed_key, 0)},
+                           {make_put(removed_key, ""), make_delete(make_node_key(kPendingPrefix, node_id))}});
   if (!etcd.get_key(make_node_key(kNodePrefix, node_id))) return {};
   const std::optional<KeyValue> voters = etcd.get_key(kVotersKey);
   if (!voters || nlohmann::json::parse(voters->value).get<VoterRecord>().current.contains(node_id))
@@ -62,9 +63,10 @@ NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& setting
   }
   for (const KeyValue& entry : etcd_.get_prefix(kRemovedPrefix).entries)
     highest_id = std::max(highest_id, parse_node_key(entry.key));
-  directory_.create_node(highest_id + 1, host, settings, choose_seeds(view));
+  const NodeAddress address = directory_.create_node(highest_id + 1, host, settings, choose_seeds(view));
   update_seeds(view);
-  return highest_id + 1;
+  etcd_.put_key(make_node_key(kPendingPrefix, address.id), nlohmann::json(address).dump());
+  return address.id;
 }
 
 void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout) {

@@ -147,8 +147,8 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
   write_client_config();
 }
 
-void ClusterDirectory::create_node(NodeId node_id, const HostEntry& host, const NodeSettings& settings,
-                                   const std::vector<NodeAddress>& seeds) const {
+NodeAddress ClusterDirectory::create_node(NodeId node_id, const HostEntry& host, const NodeSettings& settings,
+                                          const std::vector<NodeAddress>& seeds) const {
   const std::map<NodeId, NodeConfig> nodes = load_nodes();
   const NodeConfig& existing = nodes.begin()->second;
   NodeConfig config;
@@ -172,6 +172,7 @@ void ClusterDirectory::create_node(NodeId node_id, const HostEntry& host, const 
   config.address = ports.assign_address(node_id, host);
   write_node(config, settings);
   write_client_config();
+  return config.address;
 }
 
 void ClusterDirectory::retire_node(NodeId node_id) const {

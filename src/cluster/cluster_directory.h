@@ -39,8 +39,8 @@ class ClusterDirectory {
   void create_cluster(const std::vector<HostEntry>& hosts, const NodeSettings& settings) const;
 
   /// Generates the directory of one more node. Throws InvalidInputError if its port is taken.
-  void create_node(NodeId node_id, const HostEntry& host, const NodeSettings& settings,
-                   const std::vector<NodeAddress>& seeds) const;
+  NodeAddress create_node(NodeId node_id, const HostEntry& host, const NodeSettings& settings,
+                          const std::vector<NodeAddress>& seeds) const;
 
   /// Renames node-I to removed-node-I.
   void retire_node(NodeId node_id) const;

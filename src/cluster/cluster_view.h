@@ -45,6 +45,7 @@ struct Coordinator {
 struct ClusterView {
   Revision revision = 0;  ///< 0 until the node has reached etcd.
   std::map<NodeId, NodeInfo> nodes;
+  std::vector<NodeAddress> pending_nodes;  ///< Added by an operator, and not started yet.
   std::optional<Coordinator> coordinator;
   std::set<NodeId> desired_voters;  ///< The coordinator's choice; these nodes join etcd.
   Revision voters_revision = 0;     ///< Of the last change to the current or the desired voters.

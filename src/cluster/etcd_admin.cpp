@@ -42,6 +42,11 @@ void remove_member(EtcdClient& etcd, std::uint64_t member_id) {
                                  kMembershipChange);
 }
 
+void transfer_leadership(EtcdClient& leader, std::uint64_t successor_id) {
+  leader.get_gateway().call_method("maintenance/transfer-leadership",
+                                   {{"targetID", std::to_string(successor_id)}}, kMembershipChange);
+}
+
 void confirm_quorum(EtcdClient& etcd) { etcd.commit_transaction({}); }
 
 MemberStatus fetch_member_status(EtcdClient& member) {

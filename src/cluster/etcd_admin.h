@@ -30,6 +30,8 @@ std::vector<EtcdMember> add_learner(EtcdClient& etcd, const std::string& peer_ur
 void promote_learner(EtcdClient& etcd, std::uint64_t member_id);
 void remove_member(EtcdClient& etcd, std::uint64_t member_id);
 
+void transfer_leadership(EtcdClient& leader, std::uint64_t successor_id);
+
 /// Returns once a quorum has committed a log entry and the member in use has applied it.
 void confirm_quorum(EtcdClient& etcd);
 

@@ -53,18 +53,25 @@ void EtcdSupervisor::supervise_member() {
   if (self.is_running) {
     monitor_member(self);
   } else if (self.disk == DiskState::kEmpty) {
-    if (!bootstrap_cluster(self) && context_.views.get_view()->desired_voters.contains(self.node_id))
-      join_cluster();
+    start_empty_member(self);
   } else if (std::filesystem::exists(files_.recovery_marker)) {
     spdlog::warn("restarting etcd with this node as the only voter, as the operator requested");
     member_.restart_process(/*as_only_voter=*/true);
   } else if (self.disk == DiskState::kIntact) {
+    is_ready_ = true;
     restart_intact_member(self);
-  } else if (context_.registration.is_connected()) {
-    spdlog::info("the etcd directory may be out of date; replacing this node's member");
-    leave_cluster();
+
   } else {
     restart_uncertain_member(self);
+  }
+}
+
+void EtcdSupervisor::start_empty_member(const VoterReport& self) {
+  const auto view = context_.views.get_view();
+  if (bootstrap_cluster(self) || (view->revision != 0 && !view->desired_voters.contains(self.node_id))) {
+    is_ready_ = true;
+  } else if (view->revision != 0) {
+    join_cluster();
   }
 }
 
@@ -92,9 +99,11 @@ bool EtcdSupervisor::bootstrap_cluster(const VoterReport& self) {
   } else {
     may_be_founder_ = !self.has_joined;
     next_check_time_ = Clock::now();
-    log_wait_reason(self.has_joined ? "its directory is empty, so it needs a quorum of the other voters"
-                                    : fmt::format("creating the cluster needs all of the nodes {}",
-                                                  fmt::join(voters, ", ")));
+    log_wait_reason(
+        self.has_joined
+            ? fmt::format("its directory is empty and {} exists, so it needs a quorum of the other voters",
+                          files_.joined_marker.string())
+            : fmt::format("creating the cluster needs all of the nodes {}", fmt::join(voters, ", ")));
     return false;
   }
   return true;
@@ -141,7 +150,10 @@ void EtcdSupervisor::restart_uncertain_member(const VoterReport& self) {
   std::vector<VoterReport> peers = member_.collect_peer_reports(self.members);
   const std::vector<KnownMember> members = find_newest_report(self, peers).members;
   if (members != self.members) peers = member_.collect_peer_reports(members);
-  if (const auto obstacle = find_start_obstacle(self, peers)) {
+  if (context_.registration.is_connected() || std::ranges::any_of(peers, &VoterReport::has_leader)) {
+    leave_cluster();
+    spdlog::info("removed this node's etcd member, whose directory may have been out of date");
+  } else if (const auto obstacle = find_start_obstacle(self, peers)) {
     log_wait_reason("its directory may be out of date, and " + *obstacle);
   } else {
     member_.restart_process();
@@ -160,6 +172,7 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   may_be_founder_ = false;
   exit_count_ = 0;
   if (status.is_learner) promote_learner(context_.etcd, status.member_id);
+  is_ready_ = true;
   record_member_list();
   if (std::filesystem::remove(files_.recovery_marker)) sync_directory(context_.config.runtime_directory);
   if (self.disk != DiskState::kIntact) {

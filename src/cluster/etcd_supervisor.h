@@ -19,10 +19,14 @@ class EtcdSupervisor {
   EtcdSupervisor(const MembershipContext& context, Transport& transport);
   ~EtcdSupervisor();
 
+  /// Becomes true once the member can vote, or the node turns out not to be a voter. Thread-safe.
+  bool is_ready() const { return is_ready_; }
+
  private:
   using Clock = std::chrono::steady_clock;
 
   void supervise_member();
+  void start_empty_member(const VoterReport& self);
   bool bootstrap_cluster(const VoterReport& self);
   void join_cluster();
   void leave_cluster();
@@ -37,6 +41,7 @@ class EtcdSupervisor {
   const MembershipContext context_;
   const NodeFiles files_;
   EtcdClient local_etcd_;
+  std::atomic<bool> is_ready_ = false;
 
   std::mutex mutex_;  // Guards the members below, against the destructor.
   LocalMember member_;

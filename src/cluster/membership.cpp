@@ -20,6 +20,7 @@ constexpr auto kVoterCheckInterval = 500ms;
 constexpr auto kReportInterval = 1s;
 constexpr auto kDiscoveryInterval = 2s;
 constexpr std::size_t kDiscoveryFanOut = 3;
+constexpr auto kRejoinTimeout = 8s;
 constexpr auto kDeregistrationTimeout = 500ms;
 
 }  // namespace
@@ -72,8 +73,8 @@ class Membership::Impl {
     }
   }
 
-  /// A disconnected node asks others for the voters. The coordinator tells the nodes that are down, which
-  /// reaches a node whose seeds are all gone.
+  /// A disconnected node asks others for the voters. The coordinator tells the nodes that are down or
+  /// pending, which reaches a node whose seeds are all gone.
   void spread_voter_list() {
     const auto view = views_.get_view();
     const bool is_connected = registration_.is_connected();
@@ -82,6 +83,10 @@ class Membership::Impl {
     for (const auto& [node_id, node] : view->nodes) {
       if (!node.removed && !(is_connected && node.alive)) candidates.insert(node_id);
     }
+    for (const NodeAddress& node : view->pending_nodes) {
+      transport_.set_peer_address(node.id, node.get_peer_address());
+      candidates.insert(node.id);
+    }
     for (const NodeAddress& seed : config_.seeds) {
       if (view->revision == 0) candidates.insert(seed.id);
     }
@@ -89,6 +94,14 @@ class Membership::Impl {
     std::sample(candidates.begin(), candidates.end(), std::back_inserter(peers), kDiscoveryFanOut,
                 absl::BitGen());
     discovery_.exchange_voters(peers);
+  }
+
+  /// A voter that lost its disk first rejoins etcd, so that "healthy" tells an operator that the next node
+  /// may be stopped.
+  void keep_registered() {
+    const auto now = std::chrono::steady_clock::now();
+    if (views_.get_view()->revision == 0) rejoin_deadline_ = now + kRejoinTimeout;
+    if (supervisor_.is_ready() || now > rejoin_deadline_) registration_.renew_or_register();
   }
 
   void report_state() {
@@ -107,6 +120,7 @@ class Membership::Impl {
   const NodeConfig config_;
   Transport& transport_;
   std::atomic<bool> is_stopping_ = false;
+  std::chrono::steady_clock::time_point rejoin_deadline_ = std::chrono::steady_clock::now() + kRejoinTimeout;
   const File lock_ = lock_node_directories(config_);
   VoterDiscovery discovery_{config_, transport_};
   EtcdClient& etcd_ = discovery_.get_etcd();
@@ -119,8 +133,7 @@ class Membership::Impl {
   EtcdSupervisor supervisor_{context_, transport_};
 
   // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.
-  PeriodicTask lease_task_ =
-      start_task("lease", kLeaseCheckInterval, [this] { registration_.renew_or_register(); });
+  PeriodicTask lease_task_ = start_task("lease", kLeaseCheckInterval, [this] { keep_registered(); });
   PeriodicTask election_task_ =
       start_task("election", kElectionCheckInterval, [this] { election_.advance_election(); });
   PeriodicTask voter_task_ =

@@ -30,6 +30,7 @@ ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision)
     view.coordinator = Coordinator{json::parse(entry->second.value), entry->second.create_revision};
   }
   for (const auto& [key, entry] : entries) {
+    if (key.starts_with(kPendingPrefix)) view.pending_nodes.push_back(json::parse(entry.value));
     if (!key.starts_with(kNodePrefix)) continue;
     const NodeId node_id = parse_node_key(key);
     NodeInfo& node = view.nodes[node_id] = json::parse(entry.value);

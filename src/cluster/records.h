@@ -13,6 +13,7 @@ inline constexpr const char* kViewPrefix = "cluster/v1/view/";
 inline constexpr const char* kNodePrefix = "cluster/v1/view/node/";        // NodeInfo.
 inline constexpr const char* kAlivePrefix = "cluster/v1/view/alive/";      // Empty; under the node's lease.
 inline constexpr const char* kRemovedPrefix = "cluster/v1/view/removed/";  // Empty.
+inline constexpr const char* kPendingPrefix = "cluster/v1/view/pending/";  // NodeAddress.
 inline constexpr const char* kCoordinatorKey =
     "cluster/v1/view/coordinator";                                   // NodeId; under the node's lease.
 inline constexpr const char* kVotersKey = "cluster/v1/view/voters";  // VoterRecord.

@@ -44,7 +44,7 @@ void Registration::register_node() {
   if (!std::filesystem::exists(files.joined_marker)) write_file_atomically(files.joined_marker, "");
   const NodeId node_id = node_.address.id;
   const TransactionResult result = etcd_.commit_transaction(
-      {.on_success = {make_get(kCoordinatorKey),
+      {.on_success = {make_get(kCoordinatorKey), make_delete(make_node_key(kPendingPrefix, node_id)),
                       make_put(make_node_key(kNodePrefix, node_id), nlohmann::json(node_).dump()),
                       make_put(make_node_key(kAlivePrefix, node_id), "", lease),
                       make_put(make_node_key(kUsagePrefix, node_id),

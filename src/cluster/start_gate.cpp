@@ -21,14 +21,14 @@ bool starts_before(const VoterReport& peer, const VoterReport& self) {
 
 std::optional<std::string> find_start_obstacle(const VoterReport& self,
                                                const std::vector<VoterReport>& peers) {
-  if (std::ranges::any_of(peers, &VoterReport::has_leader)) return "the other voters have a leader";
   const VoterReport& newest = find_newest_report(self, peers);
   const auto own_member = std::ranges::find_if(
       newest.members, [&](const KnownMember& member) { return holds_log_of(self, member); });
   if (own_member == newest.members.end()) return "its member is not in the most recent member list";
 
   std::size_t voter_count = 1;
-  std::size_t uncertain_count = 1;
+  std::size_t uncertain_count = self.disk == DiskState::kReplaced ? 1 : 0;
+  bool has_rebooted_voter = self.disk == DiskState::kRebooted;
   std::size_t preceding_count = 0;
   std::vector<NodeId> silent_voters;
   for (const KnownMember& member : newest.members) {
@@ -38,8 +38,10 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
     const bool has_log = peer != peers.end() && holds_log_of(*peer, member);
     if (peer == peers.end()) silent_voters.push_back(member.address.id);
     if (!has_log || peer->disk == DiskState::kReplaced) ++uncertain_count;
+    if (has_log && peer->disk == DiskState::kRebooted) has_rebooted_voter = true;
     if (has_log && starts_before(*peer, self)) ++preceding_count;
   }
+  if (has_rebooted_voter) ++uncertain_count;
   const std::size_t quorum_size = voter_count / 2 + 1;
   // Once all voters have answered, waiting cannot produce a more complete log.
   if (uncertain_count >= quorum_size && !silent_voters.empty()) {

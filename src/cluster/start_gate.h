@@ -43,13 +43,14 @@ struct VoterReport {
 };
 
 /// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.
-/// `peers` are the reports of the other nodes that answered.
+/// `peers` are the reports of the other nodes that answered; none has a leader.
 ///
-/// Let q be the quorum size. Call a voter *uncertain* if it is `self`, did not answer, or has an empty or
-/// replaced disk. With fewer than q uncertain voters, every acknowledged write is in a log that was reported.
-/// `self` then starts if its log is the most complete, so that it lacks no such write, or if it is among the
-/// first q voters when those that run come first and the rest are ordered by log. Voters that hold a write
-/// precede those that lack it, so fewer than q of the latter run, and they cannot elect a leader.
+/// Let q be the quorum size. Call a voter *uncertain* if it did not answer or has an empty or replaced disk,
+/// and count one more if any voter has rebooted, for one undetected rollback. With fewer than q uncertain
+/// voters, every acknowledged write is in a log that was reported. `self` then starts if its log is the most
+/// complete, so that it lacks no such write, or if it is among the first q voters when those that run come
+/// first and the rest are ordered by log. Voters that hold a write precede those that lack it, so fewer than
+/// q of the latter run, and they cannot elect a leader.
 std::optional<std::string> find_start_obstacle(const VoterReport& self,
                                                const std::vector<VoterReport>& peers);
 

@@ -28,7 +28,8 @@ void VoterManager::manage_voters() {
         find_member_address(member.peer_url, *view, context_.config.seeds);
     if (!address) throw UnavailableError(fmt::format("no node has the etcd member {}", member.peer_url));
     if (!view->nodes.contains(address->id)) return register_absent_founder(*address);
-    states.push_back({address->id, member.is_learner, view->nodes.at(address->id).alive});
+    states.push_back({address->id, member.is_learner,
+                      member.is_learner ? is_learner_recent(member.id) : view->nodes.at(address->id).alive});
     if (!member.is_learner) record.current.insert(address->id);
   }
   record.desired = select_voters(list_candidates(*view, record.current));
@@ -40,7 +41,24 @@ void VoterManager::manage_voters() {
   if (!context_.etcd.commit_transaction(publication).succeeded) return;
   spdlog::info("etcd voters: current=[{}] desired=[{}]", fmt::join(record.current, ","),
                fmt::join(record.desired, ","));
-  if (removal_index) remove_member(context_.etcd, members[*removal_index].id);
+  if (!removal_index) return;
+
+  const std::uint64_t member_id = members[*removal_index].id;
+  const auto successor = std::ranges::find_if(states, [&](const MemberState& state) {
+    return state.is_alive && !state.is_learner && record.desired.contains(state.node_id);
+  });
+  if (successor != states.end() && fetch_member_status(context_.etcd).leader_id == member_id) {
+    // Removing the leader itself would block all writes for seconds.
+    EtcdClient leader({{view->nodes.at(states[*removal_index].node_id).address.get_etcd_client_url()},
+                       context_.config.credentials});
+    transfer_leadership(leader, members[successor - states.begin()].id);
+  }
+  remove_member(context_.etcd, member_id);
+}
+
+bool VoterManager::is_learner_recent(std::uint64_t member_id) {
+  if (std::exchange(learner_id_, member_id) != member_id) learner_start_time_ = Clock::now();
+  return Clock::now() < learner_start_time_ + kReplacementDelay * context_.config.failure_timeout;
 }
 
 /// An initial voter that fails before it has registered gets a record, so that it is replaced like any other.

@@ -21,8 +21,11 @@ class VoterManager {
   std::vector<VoterCandidate> list_candidates(const ClusterView& view,
                                               const std::set<NodeId>& current_voters);
   bool is_absence_overdue(NodeId node_id);
+  bool is_learner_recent(std::uint64_t member_id);
 
   const MembershipContext context_;
+  std::uint64_t learner_id_ = 0;
+  Clock::time_point learner_start_time_;
   /// Since when each current or desired voter has been dead, or has failed to join.
   std::map<NodeId, Clock::time_point> absence_start_times_;
   /// Until when each node that failed to join is passed over.

@@ -28,7 +28,7 @@ std::set<NodeId> select_voters(std::vector<VoterCandidate> candidates);
 struct MemberState {
   NodeId node_id = 0;
   bool is_learner = false;
-  bool is_alive = false;
+  bool is_alive = false;  ///< For a learner: it still has time to catch up.
 };
 
 /// Returns the index of a member to remove now: a learner that is dead or not desired, or a voter that is not

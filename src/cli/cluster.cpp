@@ -1,0 +1,231 @@
+// dfamin cluster up, down, init, status, add, remove and recover.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "client/api_client.h"
+#include "cluster/cluster_admin.h"
+#include "cluster/local_cluster.h"
+#include "cluster/process.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr int kMaxLocalNodeCount = 1000;
+constexpr int kMaxThreadCount = 1024;
+constexpr int kMaxOptionValue = std::numeric_limits<int>::max();
+
+struct ClusterArguments {
+  std::string directory;
+  std::string config_file;
+  std::string hosts_file;
+  std::string host;
+  std::string zone;
+  std::string data_root;
+  NodeId node_id = 0;
+  unsigned node_count = 0;
+  unsigned thread_count = 0;
+  unsigned memory_limit_mib = 0;
+  unsigned start_timeout_seconds = 120;
+  unsigned removal_timeout_seconds = 3600;
+  bool print_json = false;
+
+  NodeSettings get_node_settings() const {
+    return {thread_count, std::uint64_t{memory_limit_mib} << 20, data_root};
+  }
+};
+
+/// Whether `node` accepts jobs and sees all of `nodes` alive.
+bool is_node_ready(ClientConfig client, const NodeConfig& node,
+                   const std::map<NodeId, NodeConfig>& nodes) try {
+  client.endpoints = {node.address.get_api_url()};
+  const json status = ApiClient(client, {.timeout = 0ms}).get_cluster_status();
+  const std::size_t alive_count = std::ranges::count_if(status.at("nodes"), [&](const json& entry) {
+    return nodes.contains(entry.at("id")) && (entry.at("healthy") || entry.at("removed"));
+  });
+  return status.at("connected") && !status.at("coordinator").is_null() && alive_count == nodes.size();
+} catch (const UnavailableError&) {
+  return false;
+}
+
+void start_nodes(const ClusterDirectory& directory, const std::map<NodeId, NodeConfig>& nodes,
+                 const ClusterArguments& arguments) {
+  find_executable(nodes.begin()->second.etcd_binary);
+  const ClientConfig client = load_client_config(directory.get_client_config_file());
+  start_local_nodes(
+      directory, nodes, fs::read_symlink("/proc/self/exe"),
+      [&](const NodeConfig& node) { return is_node_ready(client, node, nodes); },
+      std::chrono::seconds(arguments.start_timeout_seconds));
+}
+
+void start_cluster(const ClusterArguments& arguments) {
+  const ClusterDirectory directory(arguments.directory);
+  if (!directory.has_cluster()) {
+    if (arguments.node_count == 0) throw InvalidInputError("--nodes is required to create a cluster");
+    directory.create_cluster(allocate_loopback_hosts(arguments.node_count), arguments.get_node_settings());
+  }
+  const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
+  if (arguments.node_count != 0 && arguments.node_count != nodes.size()) {
+    throw InvalidInputError(
+        fmt::format("--nodes is {}, but the cluster has {}; use 'cluster add' or 'cluster remove'",
+                    arguments.node_count, nodes.size()));
+  }
+  const NodeSettings settings = arguments.get_node_settings();
+  for (const auto& [node_id, node] : nodes) {
+    if (!is_loopback_host(node.address.host)) {
+      throw InvalidInputError(
+          fmt::format("node {} belongs on {}; run 'dfamin node' there", node_id, node.address.host));
+    }
+    if ((settings.thread_count != 0 && settings.thread_count != node.thread_count) ||
+        (settings.memory_limit_bytes != 0 && settings.memory_limit_bytes != node.memory_limit_bytes)) {
+      throw InvalidInputError(fmt::format("--threads and --memory-mib apply only to new nodes; edit {}",
+                                          directory.get_node_config_file(node_id).string()));
+    }
+  }
+  start_nodes(directory, nodes, arguments);
+  fmt::print(stderr, "The cluster is up. For clients: DFAMIN_CONFIG={}\n",
+             directory.get_client_config_file().string());
+}
+
+void stop_cluster(const ClusterArguments& arguments) {
+  const ClusterDirectory directory(arguments.directory);
+  stop_local_nodes(directory, directory.load_nodes());
+}
+
+void initialize_cluster(const ClusterArguments& arguments) {
+  const std::vector<HostEntry> hosts = read_hosts_file(arguments.hosts_file);
+  const ClusterDirectory directory(arguments.directory);
+  directory.create_cluster(hosts, arguments.get_node_settings());
+  for (NodeId node_id = 0; node_id < hosts.size(); ++node_id)
+    fmt::print("{} {}\n", hosts[node_id].host, directory.get_node_directory(node_id).string());
+  fmt::print(stderr,
+             "Copy each node directory to its host, and run 'dfamin node --config node.toml' there.\n");
+}
+
+void print_cluster_status(const ClusterArguments& arguments) {
+  if (arguments.directory.empty() && arguments.config_file.empty())
+    throw InvalidInputError("--config, --directory or DFAMIN_CONFIG is required");
+  const fs::path config_file = arguments.directory.empty()
+                                   ? fs::path(arguments.config_file)
+                                   : ClusterDirectory(arguments.directory).get_client_config_file();
+  const json status = ApiClient(load_client_config(config_file), {.timeout = 5s}).get_cluster_status();
+  if (arguments.print_json) return fmt::print("{}\n", status.dump(2));
+  constexpr std::string_view kRowFormat = "{:>4}  {:<24} {:<12} {:<8} {}\n";
+  fmt::print(kRowFormat, "ID", "HOST", "ZONE", "STATE", "ROLES");
+  for (const json& node : status.at("nodes")) {
+    const char* liveness = node.at("healthy") ? "healthy" : "down";
+    fmt::print(kRowFormat, node.at("id").get<NodeId>(), node.value("host", ""), node.value("zone", ""),
+               node.at("removed") ? "removed" : liveness,
+               fmt::format("{}{}", node.at("voter") ? "voter " : "",
+                           node.at("id") == status.at("coordinator") ? "coordinator" : ""));
+  }
+  if (!status.at("connected"))
+    fmt::print("The node that answered cannot reach an etcd quorum; this list may be stale.\n");
+}
+
+void add_node(const ClusterArguments& arguments) {
+  const ClusterDirectory directory(arguments.directory);
+  const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
+  const NodeConfig& newest = nodes.rbegin()->second;
+  const bool is_local = arguments.host.empty();
+  if (is_local && !is_loopback_host(newest.address.host))
+    throw InvalidInputError("HOST is required for a cluster of real machines");
+  const HostEntry host =
+      is_local
+          ? allocate_loopback_hosts(1, nodes).front()
+          : parse_host_entry(arguments.zone.empty() ? arguments.host : arguments.host + " " + arguments.zone);
+  NodeSettings settings = arguments.get_node_settings();
+  if (is_local && settings.thread_count == 0) settings.thread_count = newest.thread_count;
+  const NodeId node_id = ClusterAdmin(directory).add_node(host, settings);
+  const std::string node_directory = directory.get_node_directory(node_id);
+  if (is_local) {
+    start_nodes(directory, {{node_id, load_node_config(directory.get_node_config_file(node_id))}}, arguments);
+    fmt::print(stderr, "Node {} has joined.\n", node_id);
+  } else {
+    fmt::print(stderr, "Copy {} to {}, and run 'dfamin node --config node.toml' there.\n", node_directory,
+               host.host);
+  }
+  if (arguments.print_json) fmt::print("{}\n", json{{"id", node_id}, {"directory", node_directory}}.dump(2));
+}
+
+void remove_node(const ClusterArguments& arguments) {
+  const ClusterDirectory directory(arguments.directory);
+  ClusterAdmin(directory).remove_node(arguments.node_id,
+                                      std::chrono::seconds(arguments.removal_timeout_seconds));
+  if (const fs::path config_file = directory.get_node_config_file(arguments.node_id);
+      fs::exists(config_file)) {
+    stop_local_nodes(directory, {{arguments.node_id, load_node_config(config_file)}});
+    directory.retire_node(arguments.node_id);
+  }
+  fmt::print(stderr, "Node {} is removed. The cluster no longer needs its process or its data.\n",
+             arguments.node_id);
+}
+
+void recover_cluster(const ClusterArguments& arguments) {
+  request_recovery(load_node_config(arguments.config_file));
+  fmt::print(stderr, "At its next start, this node becomes the only etcd voter.\n");
+}
+
+void add_resource_options(CLI::App& command, ClusterArguments& arguments) {
+  command
+      .add_option("--threads", arguments.thread_count, "Computing threads per node [its share of the cores]")
+      ->check(CLI::Range(1, kMaxThreadCount));
+  command
+      .add_option("--memory-mib", arguments.memory_limit_mib, "Memory per node [its share of the machine]")
+      ->check(CLI::Range(1, kMaxOptionValue));
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  CLI::App* cluster =
+      app.add_subcommand("cluster", "Create, inspect and change clusters")->require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* description,
+                               void (*run_command)(const ClusterArguments&)) {
+    return cluster->add_subcommand(name, description)->callback([=] { run_command(*arguments); });
+  };
+  CLI::App* up =
+      add_command("up", "Start a cluster on this machine, or restart its stopped nodes", start_cluster);
+  CLI::App* down = add_command("down", "Stop the nodes on this machine and keep their data", stop_cluster);
+  CLI::App* init =
+      add_command("init", "Write configuration and credentials for real machines", initialize_cluster);
+  CLI::App* status = add_command("status", "List the nodes and the coordinator", print_cluster_status);
+  CLI::App* add = add_command("add", "Add a node to a running cluster", add_node);
+  CLI::App* remove =
+      add_command("remove", "Move a node's duties and data to the others, for good", remove_node);
+  CLI::App* recover =
+      add_command("recover", "Rebuild etcd from one node after most voters were destroyed", recover_cluster);
+
+  for (CLI::App* command : {up, down, init, status, add, remove}) {
+    command->add_option("--directory", arguments->directory, "The cluster's directory")
+        ->required(command != status);
+  }
+  for (CLI::App* command : {up, init, add}) add_resource_options(*command, *arguments);
+  for (CLI::App* command : {init, add})
+    command->add_option("--data-directory", arguments->data_root,
+                        "Node I stores its data in node-I below this path on its host");
+  for (CLI::App* command : {status, add}) command->add_flag("--json", arguments->print_json, "Print JSON");
+
+  up->add_option("--nodes", arguments->node_count, "Number of nodes")
+      ->check(CLI::Range(1, kMaxLocalNodeCount));
+  up->add_option("--timeout", arguments->start_timeout_seconds, "Seconds to wait")->capture_default_str();
+  init->add_option("--hosts", arguments->hosts_file, "File with one HOST[:PORT] [ZONE] per node")->required();
+  status->add_option("--config", arguments->config_file, "client.toml")->envname("DFAMIN_CONFIG");
+  add->add_option("HOST", arguments->host, "HOST[:PORT]; omit it to start one more local node");
+  add->add_option("ZONE", arguments->zone, "The node's zone");
+  remove->add_option("NODE", arguments->node_id, "The node's ID")->required();
+  remove->add_option("--timeout", arguments->removal_timeout_seconds, "Seconds to wait")
+      ->capture_default_str();
+  recover->add_option("--config", arguments->config_file, "node.toml of a stopped voter")->required();
+  recover->add_flag("--accept-data-loss")
+      ->description("Confirm that writes which this node never received are lost")
+      ->required();
+}
+
+}  // namespace dfamin

@@ -1,0 +1,9 @@
+dfamin_add_test(cluster
+  SOURCES
+    configuration_test.cpp
+    etcd_client_test.cpp
+    membership_test.cpp
+    voter_selection_test.cpp
+  LIBRARIES dfamin_cluster
+)
+dfamin_add_test(cluster_disk SOURCES disk_loss_test.cpp start_gate_test.cpp LIBRARIES dfamin_cluster)

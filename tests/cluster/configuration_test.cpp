@@ -1,0 +1,85 @@
+#include "cluster/base64.h"
+#include "cluster/credentials.h"
+#include "tests/cluster/test_cluster.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::vector<HostEntry> parse_hosts(const std::string& text) {
+  const TemporaryDirectory directory;
+  write_file_atomically(directory.get_path() / "hosts", text);
+  return read_hosts_file(directory.get_path() / "hosts");
+}
+
+TEST(HostsFileTest, AcceptsFilesOfAnyEditor) {
+  EXPECT_THAT(parse_hosts("\xEF\xBB\xBF"
+                          "Alpha\r\n\r\n# comment\n  10.0.0.2:9000\teu-1 # rack 2\r\n[fd00::1]:80"),
+              testing::ElementsAre(HostEntry{"alpha"}, HostEntry{"10.0.0.2", 9000, "eu-1"},
+                                   HostEntry{"fd00::1", 80}));
+}
+
+TEST(HostsFileTest, NamesTheBadLine) {
+  for (const char* line :
+       {"b:0", "b:65536", "b:", ":80", "b zone extra", "b,IP:1.2.3.4", "[1::2::3]", "https://b"}) {
+    EXPECT_THAT([&] { parse_hosts(std::string("a\n") + line); },
+                ThrowsMessage<InvalidInputError>(HasSubstr("line 2")))
+        << line;
+  }
+  EXPECT_THROW(parse_hosts("# nothing\n"), InvalidInputError);
+}
+
+TEST(CredentialsTest, AcceptsOnlyTheToken) {
+  EXPECT_TRUE(is_authorized("Bearer secret", "secret"));
+  EXPECT_TRUE(is_authorized("basic " + encode_base64("anyone:secret"), "secret"));
+  for (const char* header :
+       {"", "secret", "Bearer ", "Bearer secre", "Bearer secrets", "Basic secret", "Digest secret"}) {
+    EXPECT_FALSE(is_authorized(header, "secret")) << header;
+  }
+  EXPECT_FALSE(is_authorized("Bearer ", ""));
+}
+
+using ClusterDirectoryTest = ClusterTest;
+
+TEST_F(ClusterDirectoryTest, NodesOfOneHostGetDistinctPortsAndPrivateFiles) {
+  get_directory().create_cluster(parse_hosts("a\na:7401\na:7402\nb"), {.data_root = "/data"});
+  std::set<std::uint16_t> ports;
+  for (const NodeId node_id : {0, 1, 2}) {
+    const NodeAddress address = get_config(node_id).address;
+    ports.insert({address.api_port, address.peer_port, address.etcd_client_port, address.etcd_peer_port});
+  }
+  EXPECT_EQ(ports.size(), 12U);
+  EXPECT_EQ(get_config(1).nodes_per_host, 3U);
+  EXPECT_EQ(get_config(1).data_directory, "/data/node-1");
+  EXPECT_THAT(load_client_config(get_directory().get_client_config_file()).endpoints,
+              testing::ElementsAre("https://a:7400", "https://a:7401", "https://a:7402", "https://b:7400"));
+  for (const auto& entry : fs::recursive_directory_iterator(get_directory().get_path())) {
+    EXPECT_EQ(entry.status().permissions() & ~fs::perms::owner_all, fs::perms::none) << entry.path();
+  }
+}
+
+TEST_F(ClusterDirectoryTest, RefusesConflictsAndExistingClusters) {
+  EXPECT_THROW(get_directory().create_cluster(parse_hosts("a:80\na:80"), {}), InvalidInputError);
+  EXPECT_THROW(get_directory().create_cluster(parse_hosts("a:65534"), {}), InvalidInputError);
+  EXPECT_FALSE(fs::exists(get_directory().get_path()));
+  create_cluster(1);
+  EXPECT_THROW(create_cluster(1), InvalidInputError);
+}
+
+TEST_F(ClusterDirectoryTest, NodeConfigErrorsNameTheKey) {
+  create_cluster(1);
+  const fs::path file = get_directory().get_node_config_file(0);
+  std::string valid = read_file(file);
+  valid.insert(valid.find("threads ="), "# ");
+  for (const std::string line : {"threads = -1", "threads = 'two'", "threads = 1.5", "thread = 2"}) {
+    write_file_atomically(file, line + '\n' + valid);
+    EXPECT_THAT([&] { load_node_config(file); }, ThrowsMessage<InvalidInputError>(HasSubstr("key 'thread")))
+        << line;
+  }
+}
+
+}  // namespace
+}  // namespace dfamin

@@ -1,0 +1,121 @@
+#include "cluster/etcd_client.h"
+
+#include "cluster/etcd_admin.h"
+#include "cluster/etcd_gateway.h"
+#include "tests/cluster/test_cluster.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class EtcdClientTest : public ClusterTest {
+ protected:
+  EtcdClientTest() { start_cluster(1); }
+
+  EtcdClientOptions make_options() const {
+    return {.endpoints = {get_config(0).address.get_etcd_client_url()},
+            .credentials = get_config(0).credentials};
+  }
+};
+
+TEST_F(EtcdClientTest, RunsTransactionsOnBinaryValues) {
+  EtcdClient& etcd = get_etcd(0);
+  const std::string value("\0\xff\n", 3);
+  const Revision revision = etcd.put_key("a/1", value);
+  etcd.put_key("a0", "outside the prefix");
+  EXPECT_EQ(etcd.get_key("a/1")->value, value);
+  EXPECT_EQ(etcd.get_key("a/1", Consistency::kMonotonic)->mod_revision, revision);
+  EXPECT_FALSE(etcd.get_key("a/2"));
+
+  const Transaction update{{compare_mod_revision("a/1", revision), compare_create_revision("a/2", 0)},
+                           {make_delete("a/1"), make_put("a/2", "new")},
+                           {make_get("a/1"), make_get_prefix("a/")}};
+  EXPECT_TRUE(etcd.commit_transaction(update).succeeded);
+  const TransactionResult repeated = etcd.commit_transaction(update);
+  EXPECT_FALSE(repeated.succeeded);
+  EXPECT_THAT(repeated.entries, testing::ElementsAre(testing::IsEmpty(), testing::SizeIs(1)));
+
+  const TransactionResult read =
+      etcd.commit_transaction({{compare_create_revision("a/2", 0)}, {}, {make_get("a/2")}});
+  EXPECT_FALSE(read.succeeded);
+  EXPECT_EQ(read.entries.at(0).at(0).value, "new");
+
+  etcd.commit_transaction({.on_success = {make_delete_prefix("a/")}});
+  EXPECT_EQ(etcd.get_prefix("a").key_count, 1U);
+}
+
+TEST_F(EtcdClientTest, ReadsTheLargestTransaction) {
+  const Transaction transaction{.on_success = std::vector(kMaxTransactionOperations, make_get("key"))};
+  EXPECT_EQ(get_etcd(0).commit_transaction(transaction).entries.size(), kMaxTransactionOperations);
+}
+
+TEST_F(EtcdClientTest, RevokingALeaseDeletesItsKeys) {
+  EtcdClient& etcd = get_etcd(0);
+  const LeaseId lease = etcd.grant_lease(600s);
+  etcd.put_key("leased", "", lease);
+  EXPECT_TRUE(etcd.renew_lease(lease, 5s));
+  etcd.revoke_lease(lease, 5s);
+  etcd.revoke_lease(lease, 5s);
+  EXPECT_FALSE(etcd.renew_lease(lease, 5s));
+  EXPECT_FALSE(etcd.get_key("leased"));
+}
+
+TEST_F(EtcdClientTest, WriteSkipsAMemberThatIsDown) {
+  EtcdClientOptions options = make_options();
+  options.endpoints.insert(options.endpoints.begin(),
+                           get_config(0).address.get_api_url());  // Not served here.
+  EXPECT_GT(EtcdClient(options).put_key("key", ""), 0);
+}
+
+TEST_F(EtcdClientTest, RefusesAStoreThatLostWrites) {
+  const HighWaterMark actual = get_etcd(0).get_gateway().get_high_water_mark();
+  for (const HighWaterMark seen :
+       {HighWaterMark{actual.cluster_id + 1, 1}, HighWaterMark{actual.cluster_id, 1'000'000}}) {
+    EtcdClientOptions options = make_options();
+    options.high_water_mark = seen;
+    EtcdClient etcd(options);
+    EXPECT_THAT([&] { etcd.get_key("key"); }, ThrowsMessage<UnavailableError>(HasSubstr("lost writes")));
+    EXPECT_THROW(etcd.put_key("key", ""), UnavailableError);
+  }
+  EXPECT_FALSE(get_etcd(0).get_key("key"));
+}
+
+TEST_F(EtcdClientTest, MirrorFollowsBurstsAndCompactions) {
+  EtcdClient& etcd = get_etcd(0);
+  std::atomic<std::size_t> key_count = 0;
+  Revision previous_revision = 0;
+  const PrefixMirror mirror(etcd, "m/", [&](const PrefixMirror::Entries& entries, Revision revision) {
+    EXPECT_GT(revision, std::exchange(previous_revision, revision));
+    key_count = entries.size();
+  });
+  for (int index = 0; index < 120; ++index) etcd.put_key("m/" + std::to_string(index), "");
+  EXPECT_TRUE(wait_until([&] { return key_count == 120; }));
+  for (int index = 0; index < 119; ++index)
+    etcd.commit_transaction({.on_success = {make_delete("m/" + std::to_string(index))}});
+  etcd.get_gateway().call_method("kv/compaction", {{"revision", etcd.put_key("other", "")}});
+  EXPECT_TRUE(wait_until([&] { return key_count == 1; }));
+}
+
+TEST_F(EtcdClientTest, MaintenanceFreesSpaceAndClearsTheAlarm) {
+  constexpr std::uint64_t kQuotaBytes = 16 << 20;
+  EtcdClient& etcd = get_etcd(0);
+  while (fetch_member_status(etcd).database_bytes < kQuotaBytes)
+    etcd.put_key("large", std::string(1 << 20, 'x'));
+  etcd.get_gateway().call_method("maintenance/alarm",
+                                 {{"action", "ACTIVATE"},
+                                  {"alarm", "NOSPACE"},
+                                  {"memberID", std::to_string(fetch_member_status(etcd).member_id)}});
+  EXPECT_TRUE(wait_until([&] {
+    put_with_retries(etcd, "small", "");
+    const MemberStatus status = fetch_member_status(etcd);
+    maintain_database(etcd, status, kQuotaBytes);
+    return status.database_bytes < kQuotaBytes / 4;
+  }));
+  EXPECT_EQ(etcd.get_key("large")->value.size(), 1U << 20);
+}
+
+}  // namespace
+}  // namespace dfamin

@@ -1,0 +1,75 @@
+#include "cluster/start_gate.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace dfamin {
+namespace {
+
+constexpr LogPosition kWritePosition{.term = 2, .index = 100};
+
+/// Stopped voters after a full shutdown. A random quorum acknowledged the write at kWritePosition, and then a
+/// random minority lost its disks: one of them undetectably, the others by deletion or replacement.
+std::vector<VoterReport> generate_voters(std::mt19937& random) {
+  std::vector<VoterReport> voters(3 + random() % 7);
+  std::vector<KnownMember> members(voters.size());
+  for (NodeId node_id = 0; node_id < voters.size(); ++node_id)
+    voters[node_id].node_id = members[node_id].address.id = node_id;
+  std::ranges::shuffle(voters, random);
+  for (std::size_t index = 0; index < voters.size(); ++index) {
+    voters[index].members = members;
+    voters[index].disk = random() % 2 == 0 ? DiskState::kIntact : DiskState::kRebooted;
+    voters[index].log.position = {kWritePosition.term,
+                                  (index <= voters.size() / 2 ? kWritePosition.index : 1) + random() % 3};
+  }
+  std::ranges::shuffle(voters, random);
+  const std::size_t fault_count = random() % ((voters.size() + 1) / 2);
+  for (std::size_t index = 0; index < fault_count; ++index) {
+    const DiskState detectable_fault = random() % 2 == 0 ? DiskState::kEmpty : DiskState::kReplaced;
+    voters[index].disk = index == 0 && random() % 2 == 0 ? DiskState::kRebooted : detectable_fault;
+    voters[index].log.position.index = 1 + random() % 3;
+  }
+  std::ranges::shuffle(voters, random);
+  return voters;
+}
+
+/// Lets the first `awake_count` voters consult the gate. The others do not answer.
+void start_voters(std::vector<VoterReport>& voters, std::size_t awake_count) {
+  for (std::size_t index = 0; index < awake_count; ++index) {
+    std::vector<VoterReport> peers(voters.begin(), voters.begin() + awake_count);
+    peers.erase(peers.begin() + index);
+    VoterReport& voter = voters[index];
+    voter.is_running |= voter.disk == DiskState::kIntact ||
+                        (voter.disk != DiskState::kEmpty && !find_start_obstacle(voter, peers));
+  }
+}
+
+TEST(StartGateTest, NoQuorumLacksAnAcknowledgedWriteAndOneFormsWhenAllAnswer) {
+  for (unsigned seed = 0; seed < 20'000; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<VoterReport> voters = generate_voters(random);
+    for (std::size_t awake_count = 1; awake_count <= voters.size(); ++awake_count)
+      start_voters(voters, awake_count);
+    const auto runs_without_write = [](const VoterReport& voter) {
+      return voter.is_running && voter.log.position.index < kWritePosition.index;
+    };
+    ASSERT_LE(std::ranges::count_if(voters, runs_without_write), std::ssize(voters) / 2) << "seed " << seed;
+    ASSERT_GT(std::ranges::count_if(voters, &VoterReport::is_running), std::ssize(voters) / 2)
+        << "seed " << seed;
+  }
+}
+
+TEST(StartGateTest, RefusesAMemberThatWasReplaced) {
+  const VoterReport self{.node_id = 0,
+                         .disk = DiskState::kRebooted,
+                         .log = {10, {2, 5}},
+                         .members = {{{.id = 0}, 10}, {{.id = 1}, 11}}};
+  VoterReport peer{.node_id = 1, .disk = DiskState::kIntact, .log = {11, {2, 9}}, .members = self.members};
+  EXPECT_FALSE(find_start_obstacle(self, {peer}));
+  peer.members[0].member_id = 12;
+  EXPECT_TRUE(find_start_obstacle(self, {peer}));
+}
+
+}  // namespace
+}  // namespace dfamin
