@@ -14,6 +14,7 @@ add_executable(dfamin
   shared_options.cpp
   transfer.cpp
   wait.cpp
+  node.cpp
 )
 target_link_libraries(dfamin PRIVATE
   CLI11::CLI11
@@ -22,6 +23,7 @@ target_link_libraries(dfamin PRIVATE
   dfamin_client
   dfamin_cluster
   dfamin_generate
+  dfamin_node
   spdlog::spdlog
 )
 target_include_directories(dfamin PRIVATE "${PROJECT_SOURCE_DIR}/src")

@@ -15,5 +15,6 @@ void add_minimize_command(CLI::App& app);
 void add_transfer_commands(CLI::App& app);
 void add_wait_command(CLI::App& app);
 void add_job_control_commands(CLI::App& app);
+void add_node_command(CLI::App& app);
 
 }  // namespace dfamin

@@ -28,6 +28,7 @@ int run_command(int argc, char** argv) {
   dfamin::add_wait_command(app);
   dfamin::add_job_control_commands(app);
   dfamin::add_cluster_commands(app);
+  dfamin::add_node_command(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -38,14 +38,8 @@ struct SubmitOptions {
   JobId job_id = 0;  ///< If not 0, the job must have this ID: the one that the client uploaded to.
 };
 
+/// The pieces of kRows are encoded by encode_rows, and those of kStateMap by encode_records.
 enum class ResultDataset : std::uint8_t { kRows, kStateMap };
-
-/// Encoded by encode_rows (kRows) or by encode_records with one word per record (kStateMap).
-struct ResultPiece {
-  StateId first_state = 0;
-  StateId row_count = 0;
-  SharedBytes encoded;
-};
 
 /// One sample of this node. `name` has no product prefix, and ends in "_total" if it is a counter.
 struct MetricSample {
@@ -104,8 +98,8 @@ class JobService {
 
   /// Returns adjacent pieces of a complete job's result, from the one that contains `first_state`, until
   /// `end_state` is covered or they have a few MiB. Requires `first_state` < `end_state` <= the item count.
-  virtual std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                               StateId first_state, StateId end_state) = 0;
+  virtual std::vector<Piece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                         StateId first_state, StateId end_state) = 0;
 
   /// Returns {coordinator (or null), nodes [{id, healthy, host, zone, ...}]}. Works without a quorum.
   virtual nlohmann::json get_cluster_status() = 0;

@@ -1,0 +1,43 @@
+#include "node/node.h"
+
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/commands.h"
+
+namespace dfamin {
+namespace {
+
+/// A node holds a few sockets per peer.
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void run_node(const std::string& config_file) {
+  raise_open_file_limit();
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);  // The node's threads inherit the mask.
+
+  const Node node(load_node_config(config_file));
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+}
+
+}  // namespace
+
+void add_node_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("node", "Run one node of a cluster until SIGTERM or SIGINT");
+  const CLI::Option* config =
+      command->add_option("--config", "The node's node.toml")->type_name("FILE")->required();
+  command->callback([config] { run_node(config->as<std::string>()); });
+}
+
+}  // namespace dfamin

@@ -1,0 +1,25 @@
+dfamin_add_library(job
+  SOURCES
+    checkpoint_store.cpp
+    committer.cpp
+    epoch_monitor.cpp
+    epoch_run.cpp
+    exclusion_list.cpp
+    fault_detector.cpp
+    health_probe.cpp
+    job_mirror.cpp
+    job_record.cpp
+    job_status.cpp
+    job_table.cpp
+    part_table.cpp
+    planning.cpp
+    receipt.cpp
+    receipt_log.cpp
+    result_reader.cpp
+    scheduler.cpp
+    submission.cpp
+    upload_service.cpp
+    usage_meter.cpp
+    worker.cpp
+  LIBRARIES absl::btree absl::flat_hash_map absl::strings dfamin_cluster dfamin_engine dfamin_storage
+)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "job/fault_detector.h"
+
+namespace dfamin {
+
+/// The nodes that the coordinator leaves out of new epochs although they hold their leases. An exclusion
+/// doubles in length each time it recurs, so a flapping node causes few recoveries. Times are in seconds.
+class ExclusionList {
+ public:
+  void exclude_node(NodeId node_id, std::uint64_t incarnation, FaultKind kind, double now);
+
+  /// Excludes the suspects of `fault`, and returns them. Of a broken link it prefers an end that has been an
+  /// end of another one.
+  std::vector<NodeId> record_fault(const Fault& fault, const EpochPlan& plan, double now);
+
+  /// Returns the healthy nodes that are not excluded. A restart ends an exclusion, except a recurring one.
+  std::set<NodeId> select_eligible_nodes(const ClusterView& view, double now) const;
+
+  /// Whether most other healthy nodes, and at least two, are excluded as unreachable. Then the coordinator is
+  /// probably the one that is cut off.
+  bool is_majority_unreachable(const ClusterView& view, double now) const;
+
+ private:
+  struct Exclusion {
+    FaultKind kind = FaultKind::kLost;
+    std::uint64_t incarnation = 0;
+    int fault_count = 0;
+    double end_time = 0;
+  };
+
+  const Exclusion* find_exclusion(const ClusterView& view, NodeId node_id, double now) const;
+
+  std::map<NodeId, Exclusion> exclusions_;
+  std::set<NodeId> retained_link_ends_;
+};
+
+}  // namespace dfamin

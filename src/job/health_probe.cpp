@@ -1,0 +1,58 @@
+#include "job/health_probe.h"
+
+#include <algorithm>
+#include <ctime>
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kSampleInterval = 10ms;
+/// A longer time between two samples counts as a pause.
+constexpr double kMaxSampleGapSeconds = 0.02;
+constexpr double kPingIntervalSeconds = 0.3;
+constexpr auto kPingTimeout = 2s;
+
+}  // namespace
+
+HealthProbe::HealthProbe(Transport& transport, std::vector<NodeId> participants)
+    : transport_(transport),
+      peers_(choose_peers(transport.get_node_id(), std::move(participants))),
+      task_("health probe", kSampleInterval, [this] { take_sample(); }) {}
+
+ActivityCounters HealthProbe::get_counters() const {
+  const TrafficCounters traffic = transport_.get_total_traffic();
+  return {.clock_seconds = sample_time_,
+          .cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+          .paused_seconds = paused_seconds_,
+          .traffic_bytes = traffic.bytes_sent + traffic.bytes_received,
+          .collective_bytes_received = transport_.get_traffic(Lane::kCollective).bytes_received};
+}
+
+double HealthProbe::get_round_trip_seconds() const {
+  double seconds = round_trips_->front();
+  for (std::size_t index = 1; index < peers_.size(); ++index)
+    seconds = std::min(seconds, round_trips_->at(index).load());
+  return seconds;
+}
+
+std::vector<NodeId> HealthProbe::choose_peers(NodeId self, std::vector<NodeId> participants) {
+  std::ranges::rotate(participants, std::ranges::find(participants, self) + 1);
+  participants.resize(std::min(participants.size() - 1, kMaxPeerCount));
+  return participants;
+}
+
+void HealthProbe::take_sample() {
+  const double now = get_clock_seconds();
+  paused_seconds_ += std::max(0.0, now - sample_time_.exchange(now) - kMaxSampleGapSeconds);
+  if (peers_.empty() || now < ping_time_ + kPingIntervalSeconds) return;
+  ping_time_ = now;
+  const std::size_t index = ping_count_++ % peers_.size();
+  transport_.call_method(peers_[index], Lane::kControl, kPingMethod, {}, kPingTimeout,
+                         [round_trips = round_trips_, index, now](const CallResult& /*result*/) {
+                           round_trips->at(index) = get_clock_seconds() - now;
+                         });
+}
+
+}  // namespace dfamin

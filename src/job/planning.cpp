@@ -1,0 +1,138 @@
+#include "job/planning.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "job/job_service.h"
+#include "shard/placement.h"
+
+namespace dfamin {
+namespace {
+
+/// The rest of a node's memory is for the operating system, etcd, storage and uploads.
+constexpr std::uint64_t kUsableMemoryPercent = 85;
+/// Erasure coding doubles the bytes, and a tenth of the disks may be unreachable.
+constexpr std::uint64_t kDiskBytesPerStoredPercent = 240;
+
+/// Up to about four seconds of computing, one node wins because its rounds cross no network.
+constexpr std::uint64_t kSingleNodeTransitionsPerThread = 1 << 27;
+constexpr std::uint64_t kDistributedTransitionsPerThread = 1 << 24;
+constexpr std::uint64_t kMinTransitionsPerRank = 1 << 18;
+
+/// From this many candidates on, the coordinator and the etcd voters would delay every barrier by more than
+/// their cores contribute.
+constexpr std::size_t kDedicatedControlNodeCount = 200;
+
+std::uint64_t get_transition_count(const Shape& shape) {
+  return std::uint64_t{shape.state_count} * shape.symbol_count;
+}
+
+/// 0 for a plain node, 1 for an etcd voter, 2 for the coordinator.
+int get_control_load(const ClusterView& view, NodeId node_id) {
+  if (view.coordinator && view.coordinator->node_id == node_id) return 2;
+  return view.nodes.at(node_id).voter ? 1 : 0;
+}
+
+/// Returns the least count, from `minimum_count` on, of leading `node_ids` that have `memory_bytes`, or 0.
+std::size_t count_nodes_for_memory(const ClusterView& view, std::span<const NodeId> node_ids,
+                                   std::size_t minimum_count, std::uint64_t memory_bytes) {
+  for (std::size_t count = minimum_count; count <= node_ids.size(); ++count) {
+    if (get_usable_memory(view, node_ids.first(count)) >= memory_bytes) return count;
+  }
+  return 0;
+}
+
+std::vector<NodeId> choose_workers(const JobSpecification& job, const ClusterView& view,
+                                   std::vector<NodeId> node_ids) {
+  std::ranges::stable_sort(node_ids, {}, [&](NodeId node_id) { return get_control_load(view, node_id); });
+  std::size_t limit = node_ids.size();
+  if (job.requested_worker_count == 0 && node_ids.size() >= kDedicatedControlNodeCount) {
+    limit =
+        std::ranges::count_if(node_ids, [&](NodeId node_id) { return get_control_load(view, node_id) == 0; });
+  }
+  std::size_t count =
+      std::min(limit, get_preferred_worker_count(job, view.nodes.at(node_ids[0]).thread_count));
+  if (job.requested_worker_count == 0) {
+    // With this headroom, the survivors of a fault can take over the lost shards.
+    const std::size_t ample_count =
+        count_nodes_for_memory(view, std::span(node_ids).first(limit), count, job.memory_bytes / 2 * 3);
+    count = ample_count == 0 ? limit : ample_count;
+  }
+  node_ids.resize(count_nodes_for_memory(view, node_ids, count, job.memory_bytes));
+  return node_ids;
+}
+
+EpochPlan assign_shards(const JobSpecification& job, const ClusterView& view,
+                        std::span<const NodeId> workers) {
+  const std::uint64_t rank_limit =
+      std::min<std::uint64_t>(kMaxRankCount, get_transition_count(job.shape) / kMinTransitionsPerRank);
+  EpochPlan plan;
+  for (const NodeId node_id : workers) {
+    const NodeInfo& node = view.nodes.at(node_id);
+    const auto rank_count =
+        static_cast<Rank>(std::clamp<std::uint64_t>(rank_limit / workers.size(), 1, node.thread_count));
+    plan.participants.push_back({node_id, node.incarnation, plan.shard_count, rank_count});
+    plan.shard_count += rank_count;
+  }
+  return plan;
+}
+
+}  // namespace
+
+void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
+                      std::uint64_t free_disk_bytes) {
+  const std::size_t node_count =
+      std::ranges::count_if(view.nodes, [](const auto& entry) { return !entry.second.removed; });
+  const std::size_t spare_count = node_count < 3 ? 0 : std::max<std::size_t>(1, node_count / 10);
+  std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  node_ids.resize(std::min(node_ids.size(), node_count - spare_count));
+  const std::uint64_t memory_bytes = get_usable_memory(view, node_ids);
+  const std::uint64_t needed_disk_bytes = estimate.storage_bytes * kDiskBytesPerStoredPercent / 100;
+  if (estimate.memory_bytes > memory_bytes || needed_disk_bytes > free_disk_bytes) {
+    throw JobRefusedError(
+        fmt::format("job does not fit: it needs {} of memory and {} of disk; the cluster has {} of memory on "
+                    "{} nodes, with "
+                    "slack for failures, and {} of free disk",
+                    format_bytes(estimate.memory_bytes), format_bytes(needed_disk_bytes),
+                    format_bytes(memory_bytes), node_ids.size(), format_bytes(free_disk_bytes)));
+  }
+}
+
+std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId> node_ids) {
+  std::uint64_t bytes_per_thread = UINT64_MAX;
+  std::uint64_t thread_count = 0;
+  for (const NodeId node_id : node_ids) {
+    const NodeInfo& node = view.nodes.at(node_id);
+    bytes_per_thread = std::min(bytes_per_thread, node.memory_limit_bytes / node.thread_count);
+    thread_count += node.thread_count;
+  }
+  return thread_count * bytes_per_thread / 100 * kUsableMemoryPercent;
+}
+
+std::optional<EpochPlan> plan_epoch(const JobSpecification& job, const EpochPlan& previous,
+                                    const ClusterView& view, const std::set<NodeId>& candidates) {
+  if (candidates.empty()) return std::nullopt;
+  EpochPlan survivors = previous;
+  std::erase_if(survivors.participants, [&](const Participant& participant) {
+    return !candidates.contains(participant.node) ||
+           view.nodes.at(participant.node).incarnation != participant.incarnation;
+  });
+  const std::vector<NodeId> workers = choose_workers(job, view, {candidates.begin(), candidates.end()});
+  if (2 * survivors.participants.size() > workers.size() &&
+      get_usable_memory(view, survivors.get_node_ids()) >= job.memory_bytes) {
+    return survivors;
+  }
+  return workers.empty() ? std::nullopt : std::optional(assign_shards(job, view, workers));
+}
+
+std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {
+  if (job.requested_worker_count > 0) return job.requested_worker_count;
+  const std::uint64_t single_node_load = get_transition_count(job.shape) / threads_per_node;
+  return single_node_load <= kSingleNodeTransitionsPerThread
+             ? 1
+             : single_node_load / kDistributedTransitionsPerThread;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "base/periodic_task.h"
+#include "job/node_context.h"
+
+namespace dfamin {
+
+/// Saves the receipts that this node issued to etcd, in batches, so that an interrupted upload can resume on
+/// any node. A lost receipt only causes its segment to be sent again. Thread-safe.
+class ReceiptLog {
+ public:
+  explicit ReceiptLog(const NodeContext& node);
+
+  void add_receipt(const std::string& name, JobId job_id, const PartRange& part, SegmentReceipt receipt);
+
+  /// Returns the receipts of `part` among the etcd `entries` and among those that are not saved yet.
+  std::vector<SegmentReceipt> collect_receipts(JobId job_id, const PartRange& part,
+                                               std::span<const KeyValue> entries);
+
+ private:
+  struct Batch {
+    std::string name;
+    JobId job_id = 0;
+    PartRange part;
+    std::chrono::steady_clock::time_point due_time;
+    std::vector<SegmentReceipt> receipts;
+  };
+
+  std::vector<Batch>::iterator find_batch(JobId job_id, const PartRange& part);
+  std::optional<Batch> take_due_batch();
+  void save_due_batches();
+
+  NodeContext node_;
+  std::mutex mutex_;            ///< Guards `batches_`.
+  std::vector<Batch> batches_;  ///< Oldest first.
+  PeriodicTask task_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,61 @@
+#include "node/node.h"
+
+#include "base/file.h"
+#include "job/upload_service.h"
+#include "node/node_job_service.h"
+
+namespace dfamin {
+
+using namespace std::chrono_literals;
+
+Node::Node(NodeConfig config)
+    : config_(std::move(config)),
+      transport_(make_transport_options(config_)),
+      groups_(transport_),
+      membership_(config_, transport_),
+      placement_register_(membership_.get_etcd()),
+      storage_({.directory = config_.data_directory / "fragments"}, transport_, placement_register_),
+      view_subscription_(membership_.subscribe([this](const std::shared_ptr<const ClusterView>& view) {
+        if (!view->nodes.empty()) storage_.set_members(list_storage_members(*view));
+      })),
+      mirror_(membership_.get_etcd()),
+      context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
+      worker_(context_, groups_),
+      scheduler_(context_),
+      reporter_(context_),
+      garbage_collection_("garbage collection", 1s, [this] { collect_garbage(); }),
+      maintenance_("maintenance", 2s, [this] { run_coordinator_maintenance(); }),
+      job_service_(create_job_service(context_, reporter_)),
+      api_server_({config_.listen_host, config_.address.api_port,
+                   read_file(config_.credentials.certificate_file), read_file(config_.credentials.key_file)},
+                  config_.client_token, *job_service_) {
+  spdlog::info("event=node_started node={} api_url={} thread_count={} memory_limit_bytes={}",
+               config_.address.id, config_.address.get_api_url(), config_.thread_count,
+               config_.memory_limit_bytes);
+}
+
+Node::~Node() {
+  spdlog::info("event=node_stopping node={}", config_.address.id);
+  mirror_.interrupt_waits();
+}
+
+void Node::collect_garbage() {
+  // The nodes take turns, so that etcd serves about this many of their reads a second.
+  constexpr std::size_t kNodesPerTurn = 10;
+  const std::size_t turn_count = membership_.get_view()->nodes.size() / kNodesPerTurn + 1;
+  const Revision revision = mirror_.get_snapshot()->revision;
+  if ((++collection_turn_ + config_.address.id) % turn_count != 0 || revision == collected_revision_) return;
+  storage_.retain_groups(fetch_live_groups(context_.etcd));
+  collected_revision_ = revision;
+}
+
+void Node::run_coordinator_maintenance() {
+  if (!context_.is_coordinator()) return;
+  expire_uploads(context_);
+  for (const NodeId node_id : reporter_.find_drained_nodes()) {
+    if (!drained_nodes_.contains(node_id)) membership_.mark_drained(node_id);
+    drained_nodes_.insert(node_id);
+  }
+}
+
+}  // namespace dfamin

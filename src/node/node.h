@@ -1,0 +1,45 @@
+#pragma once
+
+#include <set>
+
+#include "job/scheduler.h"
+#include "job/worker.h"
+#include "node/cluster_report.h"
+#include "node/storage_binding.h"
+#include "server/api_server.h"
+
+namespace dfamin {
+
+/// All services of a node process. They run from construction, which does not wait for the cluster, to
+/// destruction. Each member uses only earlier ones.
+class Node {
+ public:
+  explicit Node(NodeConfig config);
+  ~Node();
+
+ private:
+  void collect_garbage();
+  void run_coordinator_maintenance();
+
+  const NodeConfig config_;
+  Transport transport_;
+  GroupRegistry groups_;
+  Membership membership_;
+  EtcdPlacementRegister placement_register_;
+  StorageService storage_;
+  Membership::Subscription view_subscription_;
+  JobMirror mirror_;
+  const NodeContext context_;
+  Worker worker_;
+  Scheduler scheduler_;
+  ClusterReporter reporter_;
+  Revision collected_revision_ = 0;  // Only `garbage_collection_` uses this member and the next.
+  std::size_t collection_turn_ = 0;
+  PeriodicTask garbage_collection_;
+  std::set<NodeId> drained_nodes_;  ///< Only `maintenance_` uses it.
+  PeriodicTask maintenance_;
+  const std::unique_ptr<JobService> job_service_;
+  ApiServer api_server_;
+};
+
+}  // namespace dfamin

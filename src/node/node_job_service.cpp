@@ -1,0 +1,120 @@
+#include "node/node_job_service.h"
+
+#include "job/job_status.h"
+#include "job/job_table.h"
+#include "job/part_table.h"
+#include "job/result_reader.h"
+#include "job/submission.h"
+#include "job/upload_service.h"
+#include "node/node_metrics.h"
+
+namespace dfamin {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// The mirror announces a change of the state at once, but nobody watches the progress.
+constexpr auto kProgressPollInterval = std::chrono::milliseconds(500);
+
+class NodeJobService : public JobService {
+ public:
+  NodeJobService(const NodeContext& node, ClusterReporter& reporter)
+      : node_(node), reporter_(reporter), uploads_(node), results_(node) {}
+
+  UploadSession begin_upload(const std::string& name, const PartRange& part) override {
+    return uploads_.begin_upload(name, part);
+  }
+
+  SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
+                               std::uint64_t checksum, Bytes segment) override {
+    return uploads_.store_segment(name, job_id, part, checksum, std::move(segment));
+  }
+
+  void finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) override {
+    uploads_.finish_parts(name, job_id, parts);
+  }
+
+  std::vector<PartRange> list_parts(const std::string& name) override {
+    const std::vector<PartRecord> records = read_part_records(node_.etcd, name, Consistency::kLinearizable);
+    std::vector<PartRange> ranges(records.size());
+    std::ranges::transform(records, ranges.begin(), &PartRecord::range);
+    return ranges;
+  }
+
+  nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) override {
+    return describe_job(seal_job(node_, name, options));
+  }
+
+  nlohmann::json get_status(const std::string& name) override {
+    return describe_job(read_job(node_.etcd, name));
+  }
+
+  nlohmann::json wait_for_status(const std::string& name, std::int64_t revision,
+                                 std::chrono::milliseconds timeout) override {
+    const auto deadline = Clock::now() + timeout;
+    for (;;) {
+      const Job job = read_job(node_.etcd, name);
+      if (std::max(job.revision, job.progress_revision) > revision || Clock::now() >= deadline)
+        return describe_job(job);
+      node_.mirror.wait_for_change(
+          job, job.record.has_epoch() ? std::min(deadline, Clock::now() + kProgressPollInterval) : deadline);
+    }
+  }
+
+  nlohmann::json list_jobs() override {
+    auto statuses = nlohmann::json::array();
+    for (const Job& job : read_all_jobs(node_.etcd)) {
+      nlohmann::json& status = statuses.emplace_back(describe_job(job));
+      status.erase("blocks_by_round");
+      status.erase("workers");
+    }
+    return statuses;
+  }
+
+  nlohmann::json cancel_job(const std::string& name, JobId job_id) override {
+    Job job = read_job(node_.etcd, name, job_id);
+    while (!job.record.has_ended()) {
+      JobRecord record = job.record;
+      record.end_job(JobState::kCancelled);
+      const JobUpdate update{.record = record,
+                             .operations = {make_delete_prefix(JobKeys(name).receipt_prefix)}};
+      const UpdateOutcome outcome = update_job(node_.etcd, job, update);
+      if (outcome == UpdateOutcome::kApplied) spdlog::info("event=job_cancelled job={}", name);
+      if (outcome == UpdateOutcome::kFenced) job = read_job(node_.etcd, name, job.id);
+    }
+    return describe_job(job);
+  }
+
+  void delete_job(const std::string& name, JobId job_id) override {
+    // Conditional even without a `job_id`, because a transaction that timed out may be applied much later.
+    const std::optional<Job> job = find_job(node_.etcd, name);
+    if (job && (job_id == 0 || job_id == job->id) &&
+        erase_job(node_.etcd, name,
+                  {compare_create_revision(JobKeys(name).record, static_cast<Revision>(job->id))})) {
+      spdlog::info("event=job_deleted job={} job_id={}", name, job->id);
+    }
+  }
+
+  std::vector<Piece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                 StateId first_state, StateId end_state) override {
+    return results_.read_result(name, job_id, dataset, first_state, end_state);
+  }
+
+  nlohmann::json get_cluster_status() override { return reporter_.describe_cluster(); }
+  std::vector<MetricSample> collect_metrics() override { return collect_node_metrics(node_); }
+  bool is_coordinator() const override { return node_.is_coordinator(); }
+
+ private:
+  NodeContext node_;
+  ClusterReporter& reporter_;
+  UploadService uploads_;
+  ResultReader results_;
+};
+
+}  // namespace
+
+std::unique_ptr<JobService> create_job_service(const NodeContext& node, ClusterReporter& reporter) {
+  return std::make_unique<NodeJobService>(node, reporter);
+}
+
+}  // namespace dfamin

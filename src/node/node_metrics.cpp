@@ -1,0 +1,69 @@
+#include "node/node_metrics.h"
+
+#include <fmt/core.h>
+
+#include "cluster/machine.h"
+#include "job/job_table.h"
+
+namespace dfamin {
+namespace {
+
+MetricSample make_sample(std::string name, std::string help, auto value) {
+  return {std::move(name), std::move(help), static_cast<double>(value)};
+}
+
+void add_job_counts(const JobSnapshot& snapshot, std::vector<MetricSample>& samples) {
+  std::array<std::size_t, static_cast<std::size_t>(JobState::kCancelled) + 1> counts{};
+  for (const auto& [name, job] : snapshot.jobs) ++counts.at(static_cast<std::size_t>(job->record.state));
+  for (std::size_t state = 0; state < counts.size(); ++state) {
+    samples.push_back(
+        make_sample(fmt::format("jobs{{state=\"{}\"}}", get_state_name(static_cast<JobState>(state))),
+                    "Jobs of the cluster by state.", counts.at(state)));
+  }
+}
+
+void add_job_progress(const Job& job, std::vector<MetricSample>& samples) {
+  samples.insert(
+      samples.end(),
+      {make_sample("job_round", "Rounds executed by the running job.", job.progress.current.round),
+       make_sample("job_committed_round", "Rounds committed by the running job.",
+                   job.progress.committed_round),
+       make_sample("job_blocks", "Blocks of the running job.", job.progress.current.block_count),
+       make_sample("job_states", "Input states of the running job.",
+                   job.record.specification.shape.state_count),
+       make_sample("job_workers", "Nodes that compute the running job.", job.record.plan.participants.size()),
+       make_sample("job_recoveries", "Recoveries of the running job.", job.record.recovery_count)});
+}
+
+}  // namespace
+
+std::vector<MetricSample> collect_node_metrics(const NodeContext& node) {
+  const auto view = node.membership.get_view();
+  const TrafficCounters traffic = node.transport.get_total_traffic();
+  const StorageStatus storage = node.storage.get_status();
+  std::vector<MetricSample> samples = {
+      make_sample("connected", "1 if this node holds its etcd lease.", node.membership.is_connected()),
+      make_sample("coordinator", "1 if this node is the coordinator.", node.is_coordinator()),
+      make_sample("healthy_nodes", "Nodes of the cluster that can get work.",
+                  view->get_healthy_node_ids().size()),
+      make_sample("resident_bytes", "Resident memory of this node.", get_resident_bytes()),
+      make_sample("sent_bytes_total", "Bytes sent to nodes.", traffic.bytes_sent),
+      make_sample("received_bytes_total", "Bytes received from nodes.", traffic.bytes_received),
+      make_sample("stored_bytes", "Bytes of the fragments on this node.", storage.used_bytes),
+      make_sample("free_disk_bytes", "Disk space available for fragments.", storage.free_bytes),
+      make_sample("fully_redundant", "1 if this node has nothing to repair.", storage.is_fully_redundant),
+      make_sample("missing_fragments", "Fragments that await repair.", storage.missing_fragment_count),
+      make_sample("unrecoverable_fragments", "Fragments with too few reachable sources.",
+                  storage.unrecoverable_fragment_count),
+      make_sample("repaired_fragments_total", "Fragments rebuilt.", storage.repaired_fragment_count),
+      make_sample("corrupt_fragments_total", "Corrupt fragments detected.", storage.corrupt_fragment_count),
+  };
+  const auto snapshot = node.mirror.get_snapshot();
+  add_job_counts(*snapshot, samples);
+  if (const Job* running = snapshot->find_job_with_epoch(); running != nullptr && node.is_coordinator()) {
+    if (const std::optional<Job> job = find_job(node.etcd, running->name)) add_job_progress(*job, samples);
+  }
+  return samples;
+}
+
+}  // namespace dfamin

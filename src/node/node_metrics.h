@@ -1,0 +1,11 @@
+#pragma once
+
+#include "job/job_service.h"
+#include "job/node_context.h"
+
+namespace dfamin {
+
+/// Uses only local state, except that the coordinator also reads the progress of the running job.
+std::vector<MetricSample> collect_node_metrics(const NodeContext& node);
+
+}  // namespace dfamin

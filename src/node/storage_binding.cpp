@@ -1,0 +1,47 @@
+#include "node/storage_binding.h"
+
+#include "job/job_table.h"
+
+namespace dfamin {
+namespace {
+
+constexpr const char* kPlacementKey = "storage/placement";
+
+}  // namespace
+
+PlacementRegister::Snapshot EtcdPlacementRegister::load_value() {
+  const KeyValue entry = etcd_.get_key(kPlacementKey).value_or(KeyValue{});
+  return {entry.value, entry.mod_revision};
+}
+
+bool EtcdPlacementRegister::compare_and_swap(std::int64_t expected_version, const std::string& value) {
+  return etcd_
+      .commit_transaction(
+          {{compare_mod_revision(kPlacementKey, expected_version)}, {make_put(kPlacementKey, value)}})
+      .succeeded;
+}
+
+std::vector<StorageMember> list_storage_members(const ClusterView& view) {
+  std::vector<StorageMember> members;
+  members.reserve(view.nodes.size());
+  for (const auto& [node_id, node] : view.nodes)
+    members.push_back({node_id, node.address.host, node.zone, node.alive, node.removed});
+  return members;
+}
+
+LiveGroups fetch_live_groups(EtcdClient& etcd) {
+  const RangeResult snapshot = etcd.get_prefix(kRecordPrefix, Consistency::kMonotonic);
+  LiveGroups live{.job_id_limit = static_cast<JobId>(snapshot.revision) + 1};
+  for (const KeyValue& entry : snapshot.entries) {
+    const Job job = decode_job(entry);
+    if (!job.record.has_ended()) {
+      live.groups.insert(
+          {{job.id, Retention::kInput}, {job.id, Retention::kScratch}, {job.id, Retention::kResult}});
+    } else if (job.record.state == JobState::kComplete) {
+      live.groups.insert({job.id, Retention::kResult});
+    }
+  }
+  return live;
+}
+
+}  // namespace dfamin
