@@ -9,6 +9,11 @@ namespace dfamin::storage {
 
 using Clock = std::chrono::steady_clock;
 
+/// At 40 MB/s, a node's share of the network. A hedge starts only after the wait has cost as much as it will.
+constexpr Clock::duration estimate_transfer_time(std::uint64_t size) {
+  return std::chrono::nanoseconds(25 * size);
+}
+
 /// Request: one fragment record. Reply: empty, once the record is durable.
 inline constexpr MethodId kWriteFragment = 100;
 /// Request: consecutive FragmentRange values. Reply: for each, the byte 1 and the range, or the byte 0.

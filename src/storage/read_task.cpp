@@ -21,8 +21,6 @@ constexpr std::size_t kMaxCallsPerHolder = 2;
 /// Bounds the memory of the inputs of incomplete reconstructions.
 constexpr std::uint64_t kMaxReconstructionBytes = 128 << 20;
 constexpr Clock::duration kMinHedgeDelay = 250ms;
-/// The time that a hedge adds for each byte that it fetches: 40 MB/s.
-constexpr std::chrono::nanoseconds kHedgeCostPerByte{25};
 constexpr Clock::duration kRetryInterval = 250ms;
 
 class ReadTask {
@@ -245,7 +243,7 @@ class ReadTask {
     const Clock::time_point late_time =
         Clock::now() - std::max(kMinHedgeDelay, 4 * context_.history.get_mean_latency());
     std::vector<Holder*> late_holders;
-    std::int64_t hedge_bytes = 0;
+    std::uint64_t hedge_bytes = 0;
     const auto add_cost = [&](const Fetch& fetch) {
       const FragmentRange& range = fetch.part->get_range();
       if (fetch.part->is_complete()) return;
@@ -261,7 +259,7 @@ class ReadTask {
     }
     for (Holder* holder : late_holders) {
       const bool is_unhealthy = holder->health == HolderHealth::kUnhealthy;
-      if (!is_unhealthy && holder->calls.front().start_time + hedge_bytes * kHedgeCostPerByte > late_time)
+      if (!is_unhealthy && holder->calls.front().start_time + estimate_transfer_time(hedge_bytes) > late_time)
         continue;
       context_.history.mark_slow(holder->node);
       for (Call& call : holder->calls) {

@@ -158,7 +158,8 @@ bool SegmentWriter::needs_retry(const Attempt& attempt) {
   const Clock::duration hedge_delay =
       std::max(durable_count > pending_count ? kMinHedgeDelay : kMaxHedgeDelay,
                3 * (attempt.progress_time - attempt.send_time));
-  if (Clock::now() - attempt.progress_time < hedge_delay) return false;
+  const Clock::duration hedge_cost = estimate_transfer_time(2 * active_bytes_);
+  if (Clock::now() - attempt.progress_time < hedge_delay + hedge_cost) return false;
   for (std::size_t index = 0; index < attempt.states.size(); ++index) {
     if (attempt.states[index] == FragmentState::kPending)
       holders_[attempt.plan.holders[index]].is_stalled = true;
