@@ -12,7 +12,7 @@ void ReadPart::refresh_sources(const PlacementLog& placement, NodeId reader) {
   std::vector<FragmentHolders> fragments = locate_fragments(placement, segment);
   if (fragments.empty()) return;
   const std::size_t rotation = (mix_bits(get_locator(segment).segment_id) + reader) % fragments.size();
-  std::ranges::rotate(fragments, fragments.begin() + rotation);
+  std::rotate(fragments.begin(), fragments.begin() + rotation, fragments.end());
 
   std::vector<Source> candidates;
   for (const FragmentHolders& fragment : fragments) {

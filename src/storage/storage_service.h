@@ -43,7 +43,7 @@ struct SegmentGroup {
   std::uint64_t job_id = 0;
   Retention retention = Retention::kInput;
 
-  auto operator<=>(const SegmentGroup&) const = default;
+  auto operator<=>(const SegmentGroup&) const = default;  // NOLINT(modernize-use-nullptr): false positive.
 };
 
 /// One consistent snapshot of the job records. A stale snapshot is safe: it deletes less.
