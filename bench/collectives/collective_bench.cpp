@@ -2,7 +2,7 @@
 //
 //   collective_bench --ranks 16                    threads of one process
 //   collective_bench --nodes 8                     TLS over loopback
-//   collective_bench --hosts a,b,c --index 0 --ca FILE --certificate FILE --key FILE    once on each host
+//   collective_bench --peers a:7390,b:7390 --index 0 --ca FILE --certificate FILE --key FILE    once per peer
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -29,8 +29,8 @@ struct Options {
   Rank rank_count = 1;
   NodeId node_count = 0;
   double seconds = 1;
-  std::vector<std::string> hosts;
-  TransportOptions transport{.listen_address = {"0.0.0.0", 7390}};
+  std::vector<std::string> peers;
+  TransportOptions transport;
   unsigned bulk_stream_count = 0;
 };
 
@@ -130,14 +130,22 @@ std::vector<GroupMember> list_members(NodeId node_count, Rank rank_count) {
   return members;
 }
 
+PeerAddress parse_address(const std::string& text) {
+  const std::size_t colon = text.rfind(':');
+  return {text.substr(0, colon), static_cast<std::uint16_t>(std::stoul(text.substr(colon + 1)))};
+}
+
 void measure_on_hosts(const Options& options) {
   raise_socket_limit();
   std::atomic<bool> is_stopped = false;
-  Transport transport(options.transport);
+  TransportOptions transport_options = options.transport;
+  transport_options.listen_address = {"0.0.0.0",
+                                      parse_address(options.peers.at(options.transport.node_id)).port};
+  Transport transport(transport_options);
   GroupRegistry registry(transport);
-  const NodeId node_count = options.hosts.size();
+  const NodeId node_count = options.peers.size();
   for (NodeId node = 0; node < node_count; ++node)
-    transport.set_peer_address(node, {options.hosts[node], options.transport.listen_address.port});
+    transport.set_peer_address(node, parse_address(options.peers[node]));
 
   // Groups stay alive, and the process lingers, for peers that are still in the last operation.
   std::vector<std::unique_ptr<NetworkGroup>> groups;
@@ -160,7 +168,7 @@ void measure_on_hosts(const Options& options) {
 }
 
 void run_benchmark(const Options& options) {
-  if (!options.hosts.empty()) return measure_on_hosts(options);
+  if (!options.peers.empty()) return measure_on_hosts(options);
   std::optional<TestGroups> network;
   if (options.node_count > 0) network.emplace(options.node_count);
   measure_cases(options, [&](EpochId epoch, const RoutingOptions& routing, const RankFunction& run_rank) {
@@ -181,9 +189,8 @@ int main(int argc, char** argv) {
   app.add_option("--ranks", options.rank_count, "Ranks per node")->check(CLI::PositiveNumber);
   app.add_option("--nodes", options.node_count, "Nodes on loopback ports");
   app.add_option("--seconds", options.seconds, "Duration of each case")->check(CLI::PositiveNumber);
-  app.add_option("--hosts", options.hosts, "Comma-separated hosts of all nodes")->delimiter(',');
-  app.add_option("--index", options.transport.node_id, "This node's index in --hosts");
-  app.add_option("--port", options.transport.listen_address.port, "The port of all hosts");
+  app.add_option("--peers", options.peers, "Comma-separated HOST:PORT of all nodes")->delimiter(',');
+  app.add_option("--index", options.transport.node_id, "This node's index in --peers");
   app.add_option("--ca", options.transport.credentials.ca_file, "CA certificate");
   app.add_option("--certificate", options.transport.credentials.certificate_file, "Node certificate");
   app.add_option("--key", options.transport.credentials.key_file, "Node key");

@@ -204,7 +204,6 @@ void Connection::read_batch_locked(std::vector<Frame>& frames) {
     if (tls_.advance_handshake()) state_ = State::kOpen;
     write_batch_locked();
     if (state_ != State::kOpen) return;
-    if (peer_) asio::post(context_.io, [self = shared_from_this()] { self->context_.on_established(self); });
   }
   while (const std::size_t size = tls_.decrypt_into(decoder_.get_write_buffer())) {
     if (std::optional<Frame> frame = decoder_.commit_bytes(size)) frames.push_back(std::move(*frame));
@@ -276,7 +275,7 @@ void Connection::handle_hello(const Frame& frame) {
     const std::lock_guard lock(mutex_);
     peer_ = hello.source;
   }
-  context_.on_established(shared_from_this());
+  context_.on_identified(shared_from_this());
 }
 
 void Connection::handle_reply(Frame frame) {

@@ -24,8 +24,8 @@ struct LaneContext {
   const TlsContext& tls;
   asio::io_context& io;
   std::function<void(NodeId source, MethodId method, Bytes request, const Responder& responder)> on_request;
-  /// The peer is authenticated and identified.
-  std::function<void(const std::shared_ptr<Connection>&)> on_established;
+  /// The peer of an incoming connection has sent its hello frame.
+  std::function<void(const std::shared_ptr<Connection>&)> on_identified;
   std::function<void(const std::shared_ptr<Connection>&)> on_closed;
   std::atomic<std::uint64_t> bytes_sent{0};
   std::atomic<std::uint64_t> bytes_received{0};

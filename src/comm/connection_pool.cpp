@@ -10,7 +10,6 @@
 namespace dfamin {
 namespace {
 
-constexpr std::size_t kMaxBackgroundAttemptCount = 4;
 constexpr std::chrono::milliseconds kDisconnectReportDelay{200};
 constexpr std::array<const char*, kLaneCount> kThreadNames = {"io-control", "io-collective", "io-bulk"};
 
@@ -23,7 +22,7 @@ ConnectionPool::ConnectionPool(Lane lane, const TransportOptions& options, const
                .tls = tls,
                .io = io_,
                .on_request = std::move(on_request),
-               .on_established = [this](const auto& connection) { handle_established(connection); },
+               .on_identified = [this](const auto& connection) { handle_identified(connection); },
                .on_closed = [this](const auto& connection) { handle_closed(connection); }} {
   const unsigned thread_count = lane == Lane::kBulk ? std::max(options.bulk_thread_count, 1U) : 1;
   while (threads_.size() < thread_count) threads_.emplace_back([this] { run_event_loop(); });
@@ -43,8 +42,12 @@ void ConnectionPool::shut_down() {
 std::shared_ptr<Connection> ConnectionPool::get_connection(NodeId peer) {
   const std::lock_guard lock(mutex_);
   if (is_shut_down_) return nullptr;
-  const Peer& entry = peers_[peer];
-  return entry.is_connected() ? entry.connection : create_connection_locked(peer);
+  Peer& entry = peers_[peer];
+  if (!entry.is_connected()) {
+    entry.connection = std::make_shared<Connection>(context_, peer, entry.address);
+    connections_.insert(entry.connection);
+  }
+  return entry.connection;
 }
 
 void ConnectionPool::accept_socket(asio::ip::tcp::socket socket) {
@@ -55,12 +58,6 @@ void ConnectionPool::accept_socket(asio::ip::tcp::socket socket) {
       std::make_shared<Connection>(context_, asio::ip::tcp::socket(io_, protocol, socket.release()));
   connections_.insert(connection);
   connection->start_io();
-}
-
-void ConnectionPool::connect_peer(NodeId peer) {
-  const std::lock_guard lock(mutex_);
-  queued_attempts_.push_back(peer);
-  start_queued_attempts_locked();
 }
 
 void ConnectionPool::disconnect_peer(NodeId peer) {
@@ -100,37 +97,14 @@ std::vector<std::shared_ptr<Connection>> ConnectionPool::list_connections() cons
   return {connections_.begin(), connections_.end()};
 }
 
-const std::shared_ptr<Connection>& ConnectionPool::create_connection_locked(NodeId peer) {
-  Peer& entry = peers_[peer];
-  entry.connection = std::make_shared<Connection>(context_, peer, entry.address);
-  connections_.insert(entry.connection);
-  return entry.connection;
-}
-
-void ConnectionPool::start_queued_attempts_locked() {
-  while (!is_shut_down_ && !queued_attempts_.empty() &&
-         running_attempts_.size() < kMaxBackgroundAttemptCount) {
-    const NodeId peer = queued_attempts_.front();
-    queued_attempts_.pop_front();
-    if (peers_[peer].is_connected()) continue;
-    const auto& connection = create_connection_locked(peer);
-    running_attempts_.insert(connection);
-    connection->start_io();
-  }
-}
-
-void ConnectionPool::handle_established(const std::shared_ptr<Connection>& connection) {
+void ConnectionPool::handle_identified(const std::shared_ptr<Connection>& connection) {
   const std::lock_guard lock(mutex_);
   if (Peer& entry = peers_[*connection->get_peer()]; !entry.is_connected()) entry.connection = connection;
-  running_attempts_.erase(connection);
-  start_queued_attempts_locked();
 }
 
 void ConnectionPool::handle_closed(const std::shared_ptr<Connection>& connection) {
   const std::lock_guard lock(mutex_);
   connections_.erase(connection);
-  running_attempts_.erase(connection);
-  start_queued_attempts_locked();
   const std::optional<NodeId> peer = connection->get_peer();
   if (is_shut_down_ || !peer) return;
   if (Peer& entry = peers_[*peer]; entry.connection == connection) entry.connection.reset();

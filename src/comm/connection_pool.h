@@ -1,7 +1,6 @@
 #pragma once
 
 #include <asio/executor_work_guard.hpp>
-#include <deque>
 #include <set>
 #include <thread>
 #include <unordered_map>
@@ -29,8 +28,6 @@ class ConnectionPool {
   std::shared_ptr<Connection> get_connection(NodeId peer);
 
   void accept_socket(asio::ip::tcp::socket socket);
-  /// Queues a connection attempt. Few run at a time, so that handshakes do not delay messages.
-  void connect_peer(NodeId peer);
   void disconnect_peer(NodeId peer);
   /// Disconnects `peer` if it had another address.
   void set_peer_address(NodeId peer, const std::optional<PeerAddress>& address);
@@ -51,9 +48,7 @@ class ConnectionPool {
 
   void run_event_loop();
   std::vector<std::shared_ptr<Connection>> list_connections() const;
-  const std::shared_ptr<Connection>& create_connection_locked(NodeId peer);
-  void start_queued_attempts_locked();
-  void handle_established(const std::shared_ptr<Connection>& connection);
+  void handle_identified(const std::shared_ptr<Connection>& connection);
   void handle_closed(const std::shared_ptr<Connection>& connection);
   void report_lost_peers();
 
@@ -67,8 +62,6 @@ class ConnectionPool {
   bool is_shut_down_ = false;
   std::unordered_map<NodeId, Peer> peers_;
   std::unordered_set<std::shared_ptr<Connection>> connections_;
-  std::deque<NodeId> queued_attempts_;
-  std::unordered_set<std::shared_ptr<Connection>> running_attempts_;
   std::set<NodeId> lost_peers_;  ///< To be reported when `report_timer_` expires.
   asio::steady_timer report_timer_{io_};
 };

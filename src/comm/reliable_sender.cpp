@@ -6,8 +6,8 @@ namespace dfamin {
 namespace {
 
 /// One acknowledgment is requested per this many bytes of direct messages, whichever peers they go to.
-constexpr std::size_t kAcknowledgmentInterval = 128 << 10;
-constexpr std::size_t kMaxPendingAcknowledgmentCount = 8;
+constexpr std::size_t kAcknowledgmentInterval = 256 << 10;
+constexpr std::size_t kMaxPendingAcknowledgmentCount = 32;
 /// In effect none: a call ends with its reply or its connection.
 constexpr std::chrono::years kAcknowledgmentTimeout{1};
 
@@ -61,7 +61,10 @@ void ReliableSender::send_queued_messages() {
     queued_messages_.pop_front();
     retained_messages_.emplace(key, message);
     size_since_acknowledgment_request_ += sum_part_sizes(*message);
-    const bool requests_acknowledgment = size_since_acknowledgment_request_ >= kAcknowledgmentInterval;
+    // The first message to a peer may need a TLS handshake, so the window also limits concurrent handshakes.
+    const bool is_first_message = contacted_peers_.insert(key.peer).second;
+    const bool requests_acknowledgment =
+        is_first_message || size_since_acknowledgment_request_ >= kAcknowledgmentInterval;
     if (requests_acknowledgment) {
       size_since_acknowledgment_request_ = 0;
       ++pending_acknowledgment_count_;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <unordered_set>
 
 #include "comm/transport.h"
 
@@ -49,6 +50,7 @@ class ReliableSender : public std::enable_shared_from_this<ReliableSender> {
   std::uint64_t first_retained_sequence_ = 0;
   std::map<MessageKey, SharedMessage> retained_messages_;
   std::deque<std::pair<MessageKey, SharedMessage>> queued_messages_;
+  std::unordered_set<NodeId> contacted_peers_;
   std::size_t size_since_acknowledgment_request_ = 0;
   std::size_t pending_acknowledgment_count_ = 0;
 };

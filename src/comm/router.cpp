@@ -69,12 +69,11 @@ void Router::advance_operation(const Update& update) {
 
 void Router::connect_peers() {
   const std::lock_guard lock(mutex_);
-  const auto connect_member = [&](std::size_t member) {
-    transport_.connect_peer(nodes_[member % nodes_.size()], Lane::kCollective);
-  };
-  for (const PlannedSend& send : get_plan_locked(Pattern::kTreeUp).sends) connect_member(send.peer);
-  for (const PlannedSend& send : get_plan_locked(Pattern::kBruck).sends) connect_member(send.peer);
-  for (std::size_t distance = 1; distance <= nodes_.size() / 2; ++distance) connect_member(self_ + distance);
+  for (const Pattern pattern : {Pattern::kTreeUp, Pattern::kBruck}) {
+    for (const PlannedSend& send : get_plan_locked(pattern).sends) {
+      transport_.connect_peer(nodes_[send.peer], Lane::kCollective);
+    }
+  }
 }
 
 void Router::start_operation(Pattern pattern, OperationInput input, CompletionCallback on_complete) {

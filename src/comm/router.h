@@ -24,7 +24,7 @@ class Router {
   Router(Transport& transport, EpochId epoch, std::vector<NodeId> nodes, const RoutingOptions& options,
          FailureCallback on_failure);
 
-  /// Opens connections in the background: first those of the routes, then this node's half of the full mesh.
+  /// Opens the connections of the routes in the background. Those of direct messages open on first use.
   void connect_peers();
 
   /// Requires that the previous operation is complete. `on_complete` may run before this call returns.

@@ -42,6 +42,9 @@ void Responder::send_error(std::string_view message) const {
 class Transport::Impl {
  public:
   explicit Impl(TransportOptions options) : options_(std::move(options)), tls_(options_.credentials) {
+    // Creates the logger before any I/O thread, since ThreadSanitizer cannot see spdlog's initialization
+    // guard.
+    spdlog::default_logger_raw();
     for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
       pools_.emplace_back(static_cast<Lane>(lane), options_, tls_,
                           std::bind_front(&Impl::dispatch_request, this));
@@ -171,7 +174,9 @@ void Transport::send_shared_message(NodeId peer, Lane lane, MethodId method, con
   }
 }
 
-void Transport::connect_peer(NodeId peer, Lane lane) { impl_->get_pool(lane).connect_peer(peer); }
+void Transport::connect_peer(NodeId peer, Lane lane) {
+  if (const auto connection = impl_->get_pool(lane).get_connection(peer)) connection->start_io();
+}
 
 void Transport::disconnect_peer(NodeId peer) {
   for (ConnectionPool& pool : impl_->get_pools()) pool.disconnect_peer(peer);
