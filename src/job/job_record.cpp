@@ -62,9 +62,16 @@ void JobRecord::end_job(JobState final_state, const std::string& final_reason) {
   finished_at = get_unix_time();
 }
 
-std::string truncate_message(std::string message) {
-  if (message.size() > kMaxMessageLength) message.replace(kMaxMessageLength, std::string::npos, "...");
-  return message;
+std::string truncate_message(const std::string& message) {
+  return message.size() > kMaxMessageLength ? message.substr(0, kMaxMessageLength) + "..." : message;
+}
+
+void to_json(nlohmann::json& json, const Participant& participant) {
+  json = {participant.node, participant.incarnation, participant.first_shard, participant.rank_count};
+}
+
+void from_json(const nlohmann::json& json, Participant& participant) {
+  participant = {json.at(0), json.at(1), json.at(2), json.at(3)};
 }
 
 std::string encode_record(nlohmann::json fields) {

@@ -140,11 +140,14 @@ struct Job {
 };
 
 /// Shortens text that goes into a record.
-std::string truncate_message(std::string message);
+std::string truncate_message(const std::string& message);
+
+// An array instead of an object, because etcd sends every participant to every node.
+void to_json(nlohmann::json& json, const Participant& participant);
+void from_json(const nlohmann::json& json, Participant& participant);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, phase, round, block_count, numbering_digest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Participant, node, incarnation, first_shard, rank_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochPlan, participants, shard_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSpecification, shape, initial_checkpoint, input_checksum, input_bytes,

@@ -90,14 +90,19 @@ void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
   node_ids.resize(std::min(node_ids.size(), node_count - spare_count));
   const std::uint64_t memory_bytes = get_usable_memory(view, node_ids);
   const std::uint64_t needed_disk_bytes = estimate.storage_bytes * kDiskBytesPerStoredPercent / 100;
-  if (estimate.memory_bytes > memory_bytes || needed_disk_bytes > free_disk_bytes) {
-    throw JobRefusedError(
-        fmt::format("job does not fit: it needs {} of memory and {} of disk; the cluster has {} of memory on "
-                    "{} nodes, with "
-                    "slack for failures, and {} of free disk",
-                    format_bytes(estimate.memory_bytes), format_bytes(needed_disk_bytes),
-                    format_bytes(memory_bytes), node_ids.size(), format_bytes(free_disk_bytes)));
-  }
+  const auto fits_on = [&](std::size_t count) {
+    return estimate.memory_bytes * node_ids.size() <= memory_bytes * count &&
+           needed_disk_bytes * node_ids.size() / count <= free_disk_bytes;
+  };
+  if (fits_on(node_ids.size())) return;
+  const std::string message = fmt::format(
+      "job does not fit: it needs {} of memory and {} of disk; the cluster has {} of memory on "
+      "{} nodes, with "
+      "slack for failures, and {} of free disk",
+      format_bytes(estimate.memory_bytes), format_bytes(needed_disk_bytes), format_bytes(memory_bytes),
+      node_ids.size(), format_bytes(free_disk_bytes));
+  if (fits_on(node_count - spare_count)) throw UnavailableError(message + ", while other nodes are down");
+  throw JobRefusedError(message);
 }
 
 std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId> node_ids) {

@@ -11,7 +11,8 @@
 namespace dfamin {
 
 /// Throws JobRefusedError, with the needed and available figures, unless the job fits the healthy nodes even
-/// when a tenth of the cluster (at least one node of three or more) is down.
+/// when a tenth of the cluster (at least one node of three or more) is down. Throws UnavailableError instead
+/// if it will fit once the missing nodes return. Requires a healthy node.
 void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
                       std::uint64_t free_disk_bytes);
 

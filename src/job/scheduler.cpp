@@ -104,7 +104,7 @@ void Scheduler::start_next_job(const JobSnapshot& snapshot) {
   term_.retries = std::move(retries);
   if (runnable_jobs.empty()) return;
   Job job = *runnable_jobs.begin()->second;
-  start_epoch(job, job.record.interruption);
+  start_epoch(job, runnable_jobs.begin()->second->record.interruption);
 }
 
 bool Scheduler::back_off_after_error(Job& job, const Fault& fault) {
@@ -124,7 +124,7 @@ bool Scheduler::back_off_after_error(Job& job, const Fault& fault) {
   return true;
 }
 
-void Scheduler::start_epoch(Job& job, std::string interruption) {
+void Scheduler::start_epoch(Job& job, const std::string& interruption) {
   const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job);
   const auto view = node_.membership.get_view();
   RetryState& retry = term_.retries[job.id];

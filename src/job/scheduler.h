@@ -40,7 +40,7 @@ class Scheduler {
   /// Returns whether the job has stalled or failed, instead of getting a new epoch at once.
   bool back_off_after_error(Job& job, const Fault& fault);
   /// Stalls the job if the nodes lack memory. `interruption` is the cause of the recovery, or empty.
-  void start_epoch(Job& job, std::string interruption);
+  void start_epoch(Job& job, const std::string& interruption);
   std::optional<EpochPlan> plan_on_reachable_nodes(const Job& job);
   /// Writes the result of `change_record`, which may be called again when `job.progress` has advanced. Does
   /// nothing if the record was changed by someone else or the term has ended.

@@ -1,0 +1,115 @@
+"""A job keeps its committed rounds and its result when processes are killed or paused."""
+
+import re
+import signal
+
+import pytest
+from local_cluster import wait_until
+
+RESULT_FIELDS = ("digest", "numbering_digest", "minimal_state_count", "round")
+
+
+@pytest.fixture(scope="module")
+def deep_input(dfamin, tmp_path_factory):
+    """Its many short rounds take several commit intervals on any machine."""
+    path = tmp_path_factory.mktemp("input") / "deep.dfa"
+    dfamin.run("generate", "layered", "--states", 200_000, "--symbols", 8, "--depth", 20_000, "-o", path)
+    return path
+
+
+@pytest.fixture(scope="module")
+def expected_result(dfamin, deep_input):
+    report = dfamin.run_json("minimize", deep_input, "-o", deep_input.with_name("minimal.dfa"), "--threads", 1)
+    return {field: report[field] for field in RESULT_FIELDS}
+
+
+def wait_for_status(cluster, name, condition):
+    return wait_until(lambda: condition(status := cluster.run_json("status", name)) and status)
+
+
+def start_deep_job(cluster, deep_input):
+    """Returns the status once a round is committed."""
+    cluster.run("submit", "deep", deep_input, "--workers", cluster.node_count)
+    return wait_for_status(cluster, "deep", lambda status: status["committed_round"] > 0)
+
+
+def assert_recovers(cluster, status_before_fault, expected_result):
+    status = cluster.run_json("wait", "deep")
+    assert {field: status[field] for field in RESULT_FIELDS} == expected_result
+    assert status["attempt"] == 1
+    assert status["recoveries"][0]["resumed_from_round"] >= status_before_fault["committed_round"]
+    return status
+
+
+def choose_node(cluster, status, role):
+    if role == "coordinator":
+        return cluster.run_json("cluster", "status")["coordinator"]
+    return status["workers"][0 if role == "committer" else 1]
+
+
+def restart_with_setting(cluster, key, value):
+    cluster.stop_nodes()
+    for path in cluster.directory.glob("node-*/node.toml"):
+        path.write_text(f"{key} = {value}\n" + re.sub(rf"(?m)^{key} = .*\n", "", path.read_text()))
+    cluster.start_nodes()
+
+
+def get_stored_bytes(cluster):
+    return sum(node.get("stored_bytes", 1) for node in cluster.run_json("cluster", "status")["nodes"])
+
+
+@pytest.mark.parametrize("role", ["worker", "committer", "coordinator"])
+def test_job_resumes_after_a_node_is_killed(start_cluster, deep_input, expected_result, role):
+    cluster = start_cluster(3)
+    status = start_deep_job(cluster, deep_input)
+    node_id = choose_node(cluster, status, role)
+    cluster.signal_node(node_id, signal.SIGKILL)
+    assert node_id not in assert_recovers(cluster, status, expected_result)["workers"]
+
+
+def test_job_resumes_after_all_nodes_are_killed(start_cluster, deep_input, expected_result):
+    cluster = start_cluster(3)
+    status = start_deep_job(cluster, deep_input)
+    for node_id in range(cluster.node_count):
+        cluster.signal_node(node_id, signal.SIGKILL)
+    cluster.start_nodes()
+    assert_recovers(cluster, status, expected_result)
+
+
+@pytest.mark.parametrize("role", ["committer", "coordinator"])
+def test_node_that_wakes_after_its_replacement_changes_nothing(start_cluster, deep_input, expected_result, role):
+    cluster = start_cluster(3)
+    status = start_deep_job(cluster, deep_input)
+    node_id = choose_node(cluster, status, role)
+    with cluster.pause_node(node_id):
+        final_status = assert_recovers(cluster, status, expected_result)
+    wait_until(lambda: cluster.run_json("cluster", "status")["nodes"][node_id]["healthy"])
+    assert cluster.run_json("status", "deep") == final_status
+
+
+def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, expected_result, small_input):
+    cluster = start_cluster(3)
+    status = start_deep_job(cluster, deep_input)
+    restart_with_setting(cluster, "memory_limit_mib", 12)
+    assert "of memory" in wait_for_status(cluster, "deep", lambda job: job["state"] == "stalled")["reason"]
+
+    assert re.search(r"needs [\d.]+ \w+ of memory and [\d.]+ \w+ of disk",
+                     cluster.run("submit", "refused", deep_input, exit_code=1).stderr)
+    assert cluster.run_json("submit", "small", small_input, "--wait")["state"] == "complete"
+
+    restart_with_setting(cluster, "memory_limit_mib", 0)
+    assert_recovers(cluster, status, expected_result)
+
+
+def test_ended_jobs_and_abandoned_uploads_free_their_space(start_cluster, small_input):
+    cluster = start_cluster(1)
+    for name in ("deleted", "cancelled", "abandoned"):
+        cluster.run("upload", name, small_input)
+    cluster.run("submit", "deleted", "--wait")
+    cluster.run("delete", "deleted")
+    cluster.run("cancel", "cancelled")
+    assert get_stored_bytes(cluster) > 0
+
+    restart_with_setting(cluster, "upload_expiry_seconds", 1)
+    wait_until(lambda: get_stored_bytes(cluster) == 0)
+    assert [job["name"] for job in cluster.run_json("jobs")] == ["cancelled"]

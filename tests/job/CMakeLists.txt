@@ -1,0 +1,9 @@
+dfamin_add_test(job
+  SOURCES
+    checkpoint_store_test.cpp
+    committer_test.cpp
+    fault_detector_test.cpp
+    planning_test.cpp
+    receipt_test.cpp
+  LIBRARIES dfamin_job
+)

@@ -1,0 +1,73 @@
+#include "job/committer.h"
+
+#include "base/memory_store.h"
+#include "tests/cluster/test_cluster.h"
+
+namespace dfamin {
+namespace {
+
+constexpr const char* kName = "nightly";
+
+Checkpoint make_checkpoint(std::uint32_t round) { return {.progress = {Phase::kRounds, round}}; }
+
+class CommitterTest : public ClusterTest {
+ protected:
+  CommitterTest() { start_cluster(1); }
+
+  Job read_stored_job() { return read_job(get_etcd(0), kName); }
+
+  Job start_epoch(std::uint32_t attempt = 1) {
+    get_etcd(0).put_key(JobKeys(kName).record,
+                        encode_record(JobRecord{.state = JobState::kRunning, .attempt = attempt}));
+    return read_stored_job();
+  }
+
+  Committer make_committer(const Job& job) { return {get_etcd(0), store_, job}; }
+
+  void commit_round(Committer& committer, std::uint32_t round) {
+    committer.commit_checkpoint(make_checkpoint(round));
+    ASSERT_TRUE(wait_until([&] { return read_stored_job().progress.committed_round == round; }));
+    EXPECT_EQ(read_checkpoint(store_, read_stored_job().progress.checkpoint).progress.round, round);
+  }
+
+  Job wait_for_state(JobState state) {
+    EXPECT_TRUE(wait_until([&] { return read_stored_job().record.state == state; }));
+    return read_stored_job();
+  }
+
+ private:
+  MemoryStore store_;
+};
+
+TEST_F(CommitterTest, ReplacedEpochAndDelayedWriteChangeNothing) {
+  Job replaced = start_epoch();
+  Job current = start_epoch();
+  const JobUpdate update{.progress = ProgressRecord{.committed_round = 3}};
+  EXPECT_EQ(update_job(get_etcd(0), replaced, update), UpdateOutcome::kFenced);
+
+  Committer committer = make_committer(current);
+  commit_round(committer, 9);
+  EXPECT_EQ(update_job(get_etcd(0), current, update), UpdateOutcome::kProgressChanged);
+  EXPECT_EQ(read_stored_job().progress.committed_round, 9);
+
+  committer.complete_job({.progress = {Phase::kDone, 12}, .digest = 42}, {});
+  const Job job = wait_for_state(JobState::kComplete);
+  EXPECT_EQ(job.record.digest, 42);
+  EXPECT_EQ(job.progress.committed_round, 12);
+}
+
+TEST_F(CommitterTest, FailedVerificationGetsOneNewAttemptFromTheStart) {
+  Committer first_committer = make_committer(start_epoch());
+  commit_round(first_committer, 9);
+  first_committer.reject_result(VerificationError("wrong merge"));
+  const Job job = wait_for_state(JobState::kQueued);
+  EXPECT_EQ(job.record.attempt, 2);
+  EXPECT_EQ(job.progress.checkpoint, SegmentRef{});
+
+  Committer second_committer = make_committer(start_epoch(job.record.attempt));
+  second_committer.reject_result(VerificationError("missed merge"));
+  EXPECT_THAT(wait_for_state(JobState::kFailed).record.reason, testing::HasSubstr("missed merge"));
+}
+
+}  // namespace
+}  // namespace dfamin

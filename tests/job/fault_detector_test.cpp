@@ -1,0 +1,147 @@
+#include "job/fault_detector.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/job/test_view.h"
+
+namespace dfamin {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::Optional;
+
+constexpr NodeId kNodeCount = 8;
+constexpr NodeId kTarget = 5;
+constexpr double kStepSeconds = 0.25;
+constexpr std::uint64_t kBytesPerStep = 10'000'000;
+
+void compute_normally(WorkerReport& report) {
+  ++report.operation_count;
+  report.counters.cpu_seconds += kStepSeconds;
+  report.counters.traffic_bytes += kBytesPerStep;
+  report.counters.collective_bytes_received += kBytesPerStep;
+}
+
+void wait_for_node(WorkerReport& report, NodeId node_id) {
+  report.awaited_nodes = {node_id};
+  report.wait_seconds += kStepSeconds;
+}
+
+void wait_for_target(WorkerReport& report) { wait_for_node(report, kTarget); }
+
+auto blames_target(FaultKind kind) {
+  return Optional(testing::AllOf(Field(&Fault::kind, kind), Field(&Fault::suspects, ElementsAre(kTarget))));
+}
+
+class FaultDetectorTest : public testing::Test {
+ protected:
+  /// Advances the report of one node by one step. A node with an empty behavior does not answer.
+  using Behavior = std::function<void(WorkerReport&)>;
+
+  void SetUp() override { ASSERT_FALSE(simulate_epoch(60, compute_normally, compute_normally)); }
+
+  /// Returns the first fault within `seconds`.
+  std::optional<Fault> simulate_epoch(int seconds, const Behavior& target, const Behavior& others) {
+    for (int step = 0; step < seconds / kStepSeconds; ++step) {
+      for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+        detector_.record_poll(node_id);
+        const Behavior& behavior = node_id == kTarget ? target : others;
+        if (!behavior) continue;
+        WorkerReport& report = reports_.at(node_id);
+        report.has_joined = true;
+        report.counters.clock_seconds += kStepSeconds;
+        behavior(report);
+        detector_.record_report(node_id, report);
+      }
+      if (auto fault = detector_.detect_fault(kStepSeconds, view_)) return fault;
+    }
+    return std::nullopt;
+  }
+
+  void revoke_all_leases() {
+    for (auto& [node_id, node] : view_.nodes) node.alive = false;
+  }
+  void delay_target_by_one_operation() { --reports_.at(kTarget).operation_count; }
+  std::optional<Fault> pause_coordinator(double seconds) { return detector_.detect_fault(seconds, view_); }
+
+ private:
+  ClusterView view_ = make_view(kNodeCount);
+  std::array<WorkerReport, kNodeCount> reports_;
+  FaultDetector detector_{0, plan_on_healthy_nodes({.requested_worker_count = kNodeCount}, view_),
+                          kStepSeconds};
+};
+
+TEST_F(FaultDetectorTest, LostLeaseCountsOnlyWithSilence) {
+  revoke_all_leases();
+  EXPECT_FALSE(simulate_epoch(600, compute_normally, compute_normally));
+  EXPECT_THAT(simulate_epoch(1, nullptr, compute_normally), blames_target(FaultKind::kLost));
+}
+
+TEST_F(FaultDetectorTest, PauseOfTheCoordinatorIsNotSilenceOfOthers) {
+  EXPECT_FALSE(simulate_epoch(1, nullptr, compute_normally));
+  EXPECT_FALSE(pause_coordinator(600));
+  EXPECT_THAT(simulate_epoch(10, nullptr, compute_normally), blames_target(FaultKind::kUnreachable));
+}
+
+TEST_F(FaultDetectorTest, KeepsANodeThatHasAllTheWork) {
+  delay_target_by_one_operation();
+  const auto compute_alone = [](WorkerReport& report) {
+    report.counters.cpu_seconds += kStepSeconds;
+    report.round_trip_seconds = 0.1;
+  };
+  const auto read_alone = [](WorkerReport& report) { report.counters.traffic_bytes += kBytesPerStep; };
+  EXPECT_FALSE(simulate_epoch(600, compute_alone, wait_for_target));
+  EXPECT_FALSE(simulate_epoch(600, read_alone, wait_for_target));
+}
+
+TEST_F(FaultDetectorTest, ExcludesANodeWithATenthOfTheProcessorAndBandwidth) {
+  delay_target_by_one_operation();
+  const auto compute_slowly = [](WorkerReport& report) {
+    report.counters.cpu_seconds += kStepSeconds / 10;
+    report.counters.traffic_bytes += kBytesPerStep / 10;
+  };
+  EXPECT_THAT(simulate_epoch(15, compute_slowly, wait_for_target), blames_target(FaultKind::kSlow));
+}
+
+TEST_F(FaultDetectorTest, ExcludesAThrottledNodeUnlessAllAreThrottled) {
+  const auto compute_with_pauses = [](WorkerReport& report) {
+    compute_normally(report);
+    report.counters.paused_seconds += 0.8 * kStepSeconds;
+  };
+  EXPECT_FALSE(simulate_epoch(600, compute_with_pauses, compute_with_pauses));
+  EXPECT_THAT(simulate_epoch(15, compute_with_pauses, compute_normally), blames_target(FaultKind::kSlow));
+}
+
+TEST_F(FaultDetectorTest, ExcludesADelayedNodeUnlessAllAreDelayed) {
+  const auto compute_with_round_trip = [](double seconds) {
+    return [seconds](WorkerReport& report) {
+      compute_normally(report);
+      report.round_trip_seconds = seconds;
+    };
+  };
+  EXPECT_FALSE(simulate_epoch(600, compute_with_round_trip(0.1), compute_with_round_trip(0.05)));
+  EXPECT_THAT(simulate_epoch(15, compute_with_round_trip(0.1), compute_with_round_trip(0.002)),
+              blames_target(FaultKind::kSlow));
+}
+
+TEST_F(FaultDetectorTest, ExcludesTheNodeWhoseMessagesAreLost) {
+  const auto wait_for_next_operation = [](WorkerReport& report) {
+    report.operation_count = 1'000'000;
+    wait_for_node(report, 0);
+  };
+  const auto receive_long_message = [](WorkerReport& report) {
+    wait_for_target(report);
+    ++report.counters.collective_bytes_received;
+  };
+  const auto send_long_message = [&](WorkerReport& report) {
+    wait_for_next_operation(report);
+    report.counters.traffic_bytes += kBytesPerStep;
+  };
+  EXPECT_FALSE(simulate_epoch(600, send_long_message, receive_long_message));
+  EXPECT_THAT(simulate_epoch(15, wait_for_next_operation, wait_for_target),
+              blames_target(FaultKind::kCutOff));
+}
+
+}  // namespace
+}  // namespace dfamin

@@ -1,0 +1,94 @@
+#include <gmock/gmock.h>
+
+#include "job/exclusion_list.h"
+#include "job/job_service.h"
+#include "tests/job/test_view.h"
+
+namespace dfamin {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr JobSpecification kLargeJob{.shape = {2'000'000'000, 64}, .memory_bytes = 1000 * kGibibyte};
+
+TEST(PlanningTest, SmallJobGetsOneRankOnAPlainNode) {
+  EXPECT_THAT(plan_on_healthy_nodes({.shape = {1000, 64}}, make_view(7)).participants,
+              ElementsAre(Participant{.node = 3, .rank_count = 1}));
+}
+
+TEST(PlanningTest, RequestedWorkerCountIsLimitedToHealthyNodes) {
+  ClusterView view = make_view(5);
+  view.nodes[4].alive = false;
+  EXPECT_THAT(plan_on_healthy_nodes({.shape = {1000, 64}, .requested_worker_count = 9}, view).get_node_ids(),
+              ElementsAre(3, 1, 2, 0));
+}
+
+TEST(PlanningTest, LargeClusterUsesControlNodesOnlyForTheirMemory) {
+  const ClusterView view = make_view(400);
+  JobSpecification job = kLargeJob;
+  EXPECT_EQ(plan_on_healthy_nodes(job, view).participants.size(), 397);
+  job.memory_bytes = get_usable_memory(view, view.get_healthy_node_ids());
+  EXPECT_EQ(plan_on_healthy_nodes(job, view).participants.size(), 400);
+  ++job.memory_bytes;
+  EXPECT_TRUE(plan_on_healthy_nodes(job, view).participants.empty());
+}
+
+TEST(PlanningTest, SurvivorsKeepTheirShardsAndARestartedNodeGetsNone) {
+  ClusterView view = make_view(3);
+  const JobSpecification job{.shape = {1'000'000, 64}, .requested_worker_count = 3};
+  const EpochPlan first_plan = plan_on_healthy_nodes(job, view);
+  ++view.nodes[first_plan.participants[1].node].incarnation;
+  EXPECT_THAT(plan_on_healthy_nodes(job, view, first_plan).get_shard_ranks(),
+              ElementsAre(0, 1, kNoRank, kNoRank, 2, 3));
+  ++view.nodes[first_plan.participants[0].node].incarnation;
+  EXPECT_THAT(plan_on_healthy_nodes(job, view, first_plan).get_shard_ranks(), ElementsAre(0, 1, 2, 3, 4, 5));
+}
+
+TEST(PlanningTest, RecordOfAThousandNodesStaysSmallAfterManyRecoveries) {
+  JobRecord record{.plan = plan_on_healthy_nodes(kLargeJob, make_view(1000))};
+  for (std::uint32_t round = 0; round < 10'000; ++round)
+    record.add_recovery({round, "rounds", truncate_message(std::string(5000, 'x'))});
+  EXPECT_EQ(record.recovery_count, 10'000);
+  EXPECT_EQ(record.recoveries.back().resumed_from_round, 9999);
+  EXPECT_LT(encode_record(record).size(), kMaxTransactionBytes / 10);
+}
+
+TEST(AdmissionTest, KeepsSlackAndNamesTheFigures) {
+  ClusterView view = make_view(10);
+  EXPECT_NO_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte));
+  EXPECT_THAT(
+      [&] {
+        require_capacity({62 * kGibibyte, kGibibyte}, view, 3 * kGibibyte);
+      },
+      ThrowsMessage<JobRefusedError>(AllOf(HasSubstr("of memory on 9 nodes"), HasSubstr("of disk"))));
+  EXPECT_THROW(require_capacity({kGibibyte, kGibibyte}, view, 2 * kGibibyte), JobRefusedError);
+
+  view.nodes[8].alive = view.nodes[9].alive = false;
+  EXPECT_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte), UnavailableError);
+}
+
+TEST(ExclusionListTest, RestartsStopEndingTheExclusionOfAFlappingNode) {
+  ClusterView view = make_view(3);
+  ExclusionList exclusions;
+  std::vector<bool> is_eligible_after_restart;
+  for (const double time : {0, 20, 40}) {
+    exclusions.exclude_node(1, view.nodes[1].incarnation, FaultKind::kLost, time);
+    EXPECT_THAT(exclusions.select_eligible_nodes(view, time + 1), ElementsAre(0, 2));
+    ++view.nodes[1].incarnation;
+    is_eligible_after_restart.push_back(exclusions.select_eligible_nodes(view, time + 1).contains(1));
+  }
+  EXPECT_THAT(is_eligible_after_restart, ElementsAre(true, true, false));
+  EXPECT_THAT(exclusions.select_eligible_nodes(view, 1000), ElementsAre(0, 1, 2));
+}
+
+TEST(ExclusionListTest, SecondBrokenLinkExcludesTheCommonEnd) {
+  ExclusionList exclusions;
+  EXPECT_THAT(exclusions.record_fault({FaultKind::kCutOff, {1}, "", 4}, {}, 0), ElementsAre(1));
+  EXPECT_THAT(exclusions.record_fault({FaultKind::kCutOff, {2}, "", 4}, {}, 0), ElementsAre(4));
+}
+
+}  // namespace
+}  // namespace dfamin
