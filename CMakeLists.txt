@@ -5,6 +5,9 @@ set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  add_compile_options(-march=x86-64-v2)  # For popcnt. Wider SIMD is dispatched at run time.
+endif()
 
 set(DFAMIN_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty for none")
 if(DFAMIN_SANITIZERS)

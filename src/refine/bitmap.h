@@ -42,36 +42,4 @@ class Bitmap {
   Buffer<std::uint64_t> words_;
 };
 
-/// A set of indexes that is enumerated in ascending order, in a time that does not depend on its capacity.
-class SparseBitmap {
- public:
-  explicit SparseBitmap(std::size_t bit_count) : bits_(bit_count), used_words_(bit_count / kWordBits + 1) {}
-
-  void set_bit(std::size_t index) {
-    bits_.set_bit(index);
-    const std::size_t group = index / (kWordBits * kWordBits);
-    if (used_words_.get_word(group) == 0) used_groups_.push_back(group);
-    used_words_.set_bit(index / kWordBits);
-  }
-
-  /// Visits and clears all set bits.
-  template <typename Visit>
-  void drain_bits(Visit visit) {
-    std::sort(used_groups_.begin(), used_groups_.end());
-    for (const std::size_t group : used_groups_) {
-      for_each_bit(std::exchange(used_words_.get_word(group), 0), group * kWordBits, [&](std::size_t word) {
-        for_each_bit(std::exchange(bits_.get_word(word), 0), word * kWordBits, visit);
-      });
-    }
-    used_groups_.clear();
-  }
-
- private:
-  static constexpr std::size_t kWordBits = Bitmap::kWordBits;
-
-  Bitmap bits_;
-  Bitmap used_words_;                ///< One bit per nonzero word of `bits_`.
-  Buffer<std::size_t> used_groups_;  ///< The nonzero words of `used_words_`.
-};
-
 }  // namespace dfamin

@@ -10,6 +10,9 @@ namespace dfamin {
 using BlockId = StateId;
 inline constexpr BlockId kNoBlock = kNoState;
 
+/// The index of a state in the row order of its rank's edge indexes, one index after another.
+using Position = StateId;
+
 /// A state got a new block. New blocks have the highest numbers, so a state's block only ever increases.
 struct Change {
   StateId state;

@@ -17,8 +17,9 @@ EdgeIndex::EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk
   const int free_bits = 64 - int{kLengthBits} - position_bits;
   const auto state_bits = static_cast<int>(std::bit_width(shard.shape.state_count));
   target_bits_ = std::clamp(state_bits - kPartitionCountBits, 1, free_bits - kMinSetBits);
-  set_bits_ = std::min<unsigned>(kMaxSetBits, free_bits - target_bits_);
-  position_mask_ = (std::uint64_t{1} << position_bits) - 1;
+  const unsigned set_bits = std::min<unsigned>(kMaxSetBits, free_bits - target_bits_);
+  format_ = {set_bits + kLengthBits, static_cast<std::uint32_t>((std::uint64_t{1} << position_bits) - 1),
+             (1U << set_bits) - 1};
   partitions_.resize(((shard.shape.state_count - 1) >> target_bits_) + 1);
   for (std::uint32_t symbol = 0; symbol < shard.shape.symbol_count; ++symbol) {
     symbol_sets_.push_back({SymbolMask{1} << (symbol % kSymbolsPerMask), symbol - symbol % kSymbolsPerMask});
@@ -45,7 +46,7 @@ void EdgeIndex::add_runs(std::span<const EdgeRun> runs, std::uint32_t base_posit
   // grows to its extrapolated final size.
   const double growth = std::clamp(1.02 / progress, 1.06, 8.0);
   const unsigned target_bits = target_bits_;
-  const unsigned position_shift = set_bits_ + kLengthBits;
+  const unsigned position_shift = format_.position_shift;
   const auto add_entries = [&](const EdgeRun& run, Entry set_id) {
     Buffer<Entry>& entries = partitions_[run.target >> target_bits].entries;
     const Entry common_bits = Entry{run.target} << (64 - target_bits) | set_id << kLengthBits;
@@ -63,7 +64,7 @@ void EdgeIndex::add_runs(std::span<const EdgeRun> runs, std::uint32_t base_posit
   for (const EdgeRun& run : runs) {
     if ((run.mask & (run.mask - 1)) != 0) {
       auto set_id = set_ids.find({run.mask, run.first_symbol});
-      if (set_id == set_ids.end() && symbol_sets_.size() >> set_bits_ == 0) {
+      if (set_id == set_ids.end() && symbol_sets_.size() <= format_.set_mask) {
         set_id = set_ids.try_emplace({run.mask, run.first_symbol}, symbol_sets_.size()).first;
         symbol_sets_.push_back({run.mask, run.first_symbol});
       }

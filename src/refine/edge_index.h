@@ -18,14 +18,28 @@ class EdgeIndex {
  public:
   using Entry = std::uint64_t;
 
+  /// Small enough for a hot loop to keep in registers.
+  struct EntryFormat {
+    std::uint32_t get_position(Entry entry) const { return (entry >> position_shift) & position_mask; }
+    std::uint32_t get_symbol_set(Entry entry) const { return (entry >> kLengthBits) & set_mask; }
+    static std::uint32_t get_length(Entry entry) { return (entry & (kMaxLength - 1)) + 1; }
+
+    unsigned position_shift;
+    std::uint32_t position_mask;
+    std::uint32_t set_mask;
+  };
+
   EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk> chunks);
 
   /// Chunk i of this list has the positions from i * chunk size on.
   std::span<const StateId> get_chunk_starts() const { return chunk_starts_; }
-  std::size_t get_position_count() const { return row_order_.size(); }
+  std::size_t get_position_count() const { return chunk_starts_.size() << chunk_bits_; }
+  /// Returns kNoState for the unused positions of the automaton's last chunk.
   StateId get_state(std::size_t position) const {
-    return chunk_starts_[position >> chunk_bits_] + row_order_[position];
+    return position < row_order_.size() ? chunk_starts_[position >> chunk_bits_] + row_order_[position]
+                                        : kNoState;
   }
+  EntryFormat get_format() const { return format_; }
   std::span<const SymbolSet> get_symbol_sets() const { return symbol_sets_; }
   std::uint64_t get_entry_count() const { return entry_count_; }
 
@@ -52,18 +66,12 @@ class EdgeIndex {
   template <typename Visit>
   void for_each_source(StateId target, Visit visit) const {
     for_each_entry(target, find_candidates(target), [&](Entry entry) {
-      const SymbolSet& set = symbol_sets_[get_symbol_set(entry)];
-      for (std::uint32_t row = 0; row < get_length(entry); ++row) {
-        visit(get_state(get_position(entry) + row), set.first_symbol + std::countr_zero(set.mask));
+      const SymbolSet& set = symbol_sets_[format_.get_symbol_set(entry)];
+      for (std::uint32_t row = 0; row < EntryFormat::get_length(entry); ++row) {
+        visit(get_state(format_.get_position(entry) + row), set.first_symbol + std::countr_zero(set.mask));
       }
     });
   }
-
-  std::uint32_t get_position(Entry entry) const {
-    return (entry >> (set_bits_ + kLengthBits)) & position_mask_;
-  }
-  static std::uint32_t get_length(Entry entry) { return (entry & (kMaxLength - 1)) + 1; }
-  std::uint32_t get_symbol_set(Entry entry) const { return (entry >> kLengthBits) & ((1U << set_bits_) - 1); }
 
   /// Appends the distinct targets in [first_target, end_target) to `targets`, in ascending order.
   void list_targets(StateId first_target, StateId end_target, Buffer<StateId>& targets) const;
@@ -89,8 +97,7 @@ class EdgeIndex {
 
   unsigned chunk_bits_;
   unsigned target_bits_ = 0;
-  unsigned set_bits_ = 0;
-  std::uint64_t position_mask_ = 0;
+  EntryFormat format_{};
   std::uint64_t entry_count_ = 0;
   std::vector<Partition> partitions_;
   Buffer<StateId> chunk_starts_;

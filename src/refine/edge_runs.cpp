@@ -36,10 +36,16 @@ class RunTracker {
     first_positions_.fill(first_position);
   }
 
-  /// Ends the runs of the symbols in `mask`, whose targets are in `targets`, before `position`.
-  void close_runs(const StateId* targets, SymbolMask mask, std::uint16_t position) {
+  /// Ends the runs of the symbols in `mask`, whose targets are in `targets`, before `position`. A row that
+  /// `is_literal` has one patch per symbol, so looking for equal targets in it would be in vain.
+  void close_runs(const StateId* targets, bool is_literal, SymbolMask mask, std::uint16_t position) {
     std::array<SymbolMask, kSymbolsPerMask> groups;
-    const std::uint32_t group_count = group_equal_values(targets, width_, mask, groups.data());
+    std::uint32_t group_count = 0;
+    if (is_literal || (mask & (mask - 1)) == 0) {
+      for (SymbolMask rest = mask; rest != 0; rest &= rest - 1) groups[group_count++] = rest & -rest;
+    } else {
+      group_count = group_equal_values(targets, width_, mask, groups.data());
+    }
     const std::size_t old_size = runs_.size();
     runs_.resize(old_size + kSymbolsPerMask);
     EdgeRun* run = runs_.data() + old_size;
@@ -71,8 +77,11 @@ class RunTracker {
   SymbolMask last_closed_ = 0;  ///< Symbols whose runs are known to start at the same position.
 };
 
-void find_piece_runs(const DenseRows& rows, std::span<const std::uint16_t> order,
+void find_piece_runs(const PackedRows& packed, const DenseRows& rows, std::span<const std::uint16_t> order,
                      std::uint16_t first_position, Buffer<EdgeRun>& runs) {
+  const auto is_literal = [&](std::size_t row) {
+    return packed.patch_offsets[row + 1] - packed.patch_offsets[row] == rows.symbol_count;
+  };
   for (std::uint32_t first_symbol = 0; first_symbol < rows.symbol_count; first_symbol += kSymbolsPerMask) {
     const std::uint32_t width = std::min(kSymbolsPerMask, rows.symbol_count - first_symbol);
     RunTracker tracker(first_symbol, width, first_position, runs);
@@ -80,10 +89,12 @@ void find_piece_runs(const DenseRows& rows, std::span<const std::uint16_t> order
     for (std::size_t index = 1; index < order.size(); ++index) {
       const StateId* current = &rows.get_row(order[index])[first_symbol];
       const SymbolMask differences = find_differences(previous, current, width);
-      if (differences != 0) tracker.close_runs(previous, differences, first_position + index);
+      if (differences != 0)
+        tracker.close_runs(previous, is_literal(order[index - 1]), differences, first_position + index);
       previous = current;
     }
-    tracker.close_runs(previous, ~SymbolMask{0} >> (kSymbolsPerMask - width), first_position + order.size());
+    tracker.close_runs(previous, is_literal(order.back()), ~SymbolMask{0} >> (kSymbolsPerMask - width),
+                       first_position + order.size());
   }
 }
 
@@ -98,7 +109,7 @@ void find_edge_runs(InputRows& input, const Chunk& chunk, Buffer<std::uint16_t>&
     const Buffer<std::uint16_t> order = order_rows(packed.references);
     for (const std::uint16_t row : order) row_order.push_back(piece_offset + row);
     unpack_rows(packed, rows);
-    find_piece_runs(rows, order, piece_offset, runs);
+    find_piece_runs(packed, rows, order, piece_offset, runs);
   });
 }
 

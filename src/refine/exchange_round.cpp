@@ -101,20 +101,22 @@ std::vector<Buffer<Key>> ExchangeRound::exchange_keys() {
   const std::uint64_t load_limit = state_.options.spread_key_count;
   const std::uint64_t total_load_limit = load_limit * std::max<Rank>(rank_count / 16, 2);
 
-  key_locations_.resize(keys.size());
+  key_routes_.resize(keys.size());
   for (is_spread_ = expects_spread_;; is_spread_ = true) {
     Outbox<Key> outbox(rank_count);
     if (is_spread_ || load <= load_limit) {
       key_counts_.assign(rank_count, 0);
       for (std::size_t index = 0; index < keys.size(); ++index) {
+        const Rank owner = state_.layout.get_order_owner(keys[index].order);
         const Rank receiver = is_spread_ && keys[index].is_heavy()
                                   ? get_high(std::uint64_t{keys[index].fingerprint[0]} * rank_count)
-                                  : state_.layout.get_order_owner(keys[index].order);
-        key_locations_[index] = {receiver, key_counts_[receiver]++};
+                                  : owner;
+        key_routes_[index] = {static_cast<CompactRank>(owner), static_cast<CompactRank>(receiver),
+                              key_counts_[receiver]++};
       }
       for (Rank rank = 0; rank < rank_count; ++rank) outbox[rank].resize(key_counts_[rank]);
       for (std::size_t index = 0; index < keys.size(); ++index) {
-        outbox[key_locations_[index].rank][key_locations_[index].index] = keys[index];
+        outbox[key_routes_[index].receiver][key_routes_[index].index] = keys[index];
       }
     }
     Delivery<Key> delivery = exchange_records(state_.shard.communicator, outbox, {.summary = {load}});
@@ -167,22 +169,21 @@ Numbering ExchangeRound::number_spread_parts(std::span<const Tally> tallies) {
 void ExchangeRound::apply_assignments(std::span<const Buffer<Assignment>> assignments,
                                       std::span<const BlockId> first_blocks) {
   Buffer<BlockId> moved_blocks;
-  Buffer<StateLocation> move_locations;
+  Buffer<Assignment> rebased;
   for (Rank owner = 0; owner < assignments.size(); ++owner) {
     for (std::uint32_t index = key_counts_[owner]; index < assignments[owner].size(); index += 2) {
       moved_blocks.push_back(assignments[owner][index].offset_plus_one);
-      move_locations.push_back({owner, index + 1});
+      rebased.push_back(assignments[owner][index + 1].add_base(first_blocks[owner]));
     }
   }
-  for (const TouchedState& state : state_.find_remainders(moved_blocks)) {
-    const StateLocation move = move_locations[state.key_index];
-    state_.apply_assignment(state.index, assignments[move.rank][move.index], first_blocks[move.rank]);
-  }
-  for (const TouchedState& state : state_.round_keys.touched_states) {
-    const StateLocation key = key_locations_[state.key_index];
-    const Rank owner = state_.layout.get_order_owner(state_.round_keys.keys[state.key_index].order);
-    state_.apply_assignment(state.index, assignments[key.rank][key.index], first_blocks[owner]);
-  }
+  Buffer<TouchedState> remainders = state_.find_remainders(moved_blocks);
+  state_.apply_assignments(remainders, rebased);
+
+  rebased.resize(key_routes_.size());
+  std::ranges::transform(key_routes_, rebased.begin(), [&](const KeyRoute& route) {
+    return assignments[route.receiver][route.index].add_base(first_blocks[route.owner]);
+  });
+  state_.apply_assignments(state_.round_keys.touched_states, rebased);
 }
 
 void ExchangeRound::announce_blocks(const Numbering& numbering, std::span<const BlockId> first_blocks) {

@@ -20,6 +20,12 @@ class ExchangeRound {
   RoundTotals split_blocks(RoundFlags flags);
 
  private:
+  struct KeyRoute {
+    CompactRank owner;
+    CompactRank receiver;
+    std::uint32_t index;  ///< In the message to `receiver`.
+  };
+
   std::vector<Buffer<Key>> exchange_keys();
   Numbering number_spread_parts(std::span<const Tally> tallies);
   Numbering number_owned_parts(std::span<const Tally> tallies);
@@ -28,10 +34,10 @@ class ExchangeRound {
   void announce_blocks(const Numbering& numbering, std::span<const BlockId> first_blocks);
 
   RoundState& state_;
-  bool is_spread_ = false;               ///< In this round.
-  bool expects_spread_ = false;          ///< In the next round.
-  Buffer<StateLocation> key_locations_;  ///< For each key, its receiver and its index in the message.
-  Buffer<std::uint32_t> key_counts_;     ///< By receiver.
+  bool is_spread_ = false;       ///< In this round.
+  bool expects_spread_ = false;  ///< In the next round.
+  Buffer<KeyRoute> key_routes_;
+  Buffer<std::uint32_t> key_counts_;  ///< By receiver.
 };
 
 }  // namespace dfamin

@@ -2,109 +2,188 @@
 
 #include <array>
 
+#include "refine/sort.h"
+
 namespace dfamin {
 namespace {
 
-constexpr std::uint64_t kSymbolDomain = mix_bits(1);
-constexpr std::uint64_t kBlockDomain = mix_bits(2);
-constexpr std::uint64_t kValueDomain = mix_bits(3);
+/// The differences of a region take 128 KiB.
+constexpr unsigned kMaxRegionBits = 13;
+constexpr std::uint32_t kValueWeightCount = 2;
+constexpr std::size_t kMinBatchSize = 1024;
 
-/// Changes are looked up in groups, so that their cache misses overlap.
-constexpr std::size_t kGroupSize = 32;
+template <typename Term>
+void add_to_differences(const Term& term, const Uint128* weights, Uint128* differences) {
+  const Uint128 product = weights[term.weight_index] * term.factor;
+  differences[term.begin] += product;
+  differences[term.end] -= product;
+}
+
+StateFingerprint truncate_fingerprint(Uint128 sum, std::size_t position) {
+  return {static_cast<std::uint64_t>(sum >> 64), static_cast<std::uint32_t>(sum >> 32),
+          static_cast<Position>(position)};
+}
 
 }  // namespace
 
 Fingerprints::Fingerprints(const Shard& shard, std::span<const EdgeIndex> indexes, std::uint32_t seed)
-    : seed_(mix_bits(mix_bits(seed))),
-      positions_(shard.local_state_count),
-      differences_(std::size_t{shard.local_state_count} + 1, 0),
-      is_marked_(differences_.size()),
-      is_tracked_(differences_.size()) {
-  Buffer<Uint128> symbol_weights;
-  for (std::uint32_t symbol = 0; symbol < shard.shape.symbol_count; ++symbol) {
-    symbol_weights.push_back(hash_value(symbol, kSymbolDomain));
-  }
-  local_indexes_.reserve(shard.local_state_count);
+    : indexes_(indexes),
+      is_tracked_((shard.chunks.size() + 1) << shard.chunk_bits),
+      region_bits_(std::min(shard.chunk_bits + 1, kMaxRegionBits)),
+      bins_((shard.chunks.size() << shard.chunk_bits >> region_bits_) + 1),
+      spilled_differences_(bins_.size()),
+      differences_((std::size_t{1} << region_bits_) + 1, 0),
+      is_marked_(differences_.size()) {
+  const auto draw_weight = [counter = pack_pair(seed, 0)]() mutable {
+    counter += 2;
+    return Uint128{mix_bits(mix_bits(counter))} << 64 | mix_bits(mix_bits(counter + 1));
+  };
+  Buffer<Uint128> symbol_weights(shard.shape.symbol_count + kValueWeightCount);
+  std::ranges::generate(symbol_weights, draw_weight);
+  weights_.append(std::span(symbol_weights).last(kValueWeightCount));
   for (const EdgeIndex& edges : indexes) {
-    WeightedIndex index{&edges, local_indexes_.size(), {}};
     for (const SymbolSet& set : edges.get_symbol_sets()) {
       Uint128 weight = 0;
       for_each_bit(set.mask, set.first_symbol, [&](std::size_t symbol) { weight += symbol_weights[symbol]; });
-      index.weights.push_back(weight);
-    }
-    indexes_.push_back(std::move(index));
-    for (std::size_t position = 0; position < edges.get_position_count(); ++position) {
-      const LocalIndex local_index = shard.placement.locate_state(edges.get_state(position)).index;
-      positions_[local_index] = local_indexes_.size();
-      local_indexes_.push_back(local_index);
+      weights_.push_back(weight);
     }
   }
 }
 
-inline Uint128 Fingerprints::hash_value(std::uint64_t value, std::uint64_t domain) const {
-  const std::uint64_t low = mix_bits(value ^ seed_ ^ domain);
-  return Uint128{mix_bits(low + seed_)} << 64 | low;
+inline void Fingerprints::add_term(Position position, std::uint32_t length, std::uint32_t weight_index,
+                                   std::uint32_t factor) {
+  const std::size_t region_size = std::size_t{1} << region_bits_;
+  const std::uint32_t region = position >> region_bits_;
+  const auto begin = static_cast<std::uint16_t>(position & (region_size - 1));
+  Buffer<Term>& bin = bins_[region];
+  if (bin.empty()) used_regions_.push_back(region);
+  __builtin_prefetch(bin.end() + 8, 1);
+  bin.push_back({factor, weight_index, begin, static_cast<std::uint16_t>(begin + length)});
+  if (bin.end() == bin.begin() + region_size) spill_bin(region);
 }
 
-inline void Fingerprints::add_to_range(std::size_t position, std::size_t length, Uint128 term) {
-  differences_[position] += term;
-  differences_[position + length] -= term;
-  is_marked_.set_bit(position);
-  is_marked_.set_bit(position + length);
+void Fingerprints::spill_bin(std::size_t region) {
+  Buffer<Uint128>& spilled = spilled_differences_[region];
+  if (spilled.empty()) {
+    spilled.assign(differences_.size(), 0);
+  } else {
+    for (std::size_t index = 0; index < spilled.size(); index += 4) __builtin_prefetch(&spilled[index], 1, 2);
+  }
+  for (const Term& term : bins_[region]) add_to_differences(term, weights_.data(), spilled.data());
+  bins_[region].clear();
 }
 
-void Fingerprints::add_value(LocalIndex index, std::uint64_t value) {
-  add_to_range(positions_[index], 1, hash_value(value, kValueDomain));
+void Fingerprints::add_value(Position position, std::uint64_t value) {
+  if (get_low(value) != 0) add_term(position, 1, 0, get_low(value));
+  if (get_high(value) != 0) add_term(position, 1, 1, get_high(value));
 }
 
 void Fingerprints::add_changes(std::span<const Change> changes) {
-  for (const WeightedIndex& index : indexes_) {
-    for (std::size_t first = 0; first < changes.size(); first += kGroupSize) {
-      add_change_group(index, changes.subspan(first, std::min(kGroupSize, changes.size() - first)));
-    }
+  std::uint32_t first_weight = kValueWeightCount;
+  Position first_position = 0;
+  for (const EdgeIndex& edges : indexes_) {
+    add_index_changes(edges, first_weight, first_position, changes);
+    first_weight += edges.get_symbol_sets().size();
+    first_position += edges.get_position_count();
   }
 }
 
-// Each of the three dependent accesses (directory, entries, differences) is prefetched for many changes
-// before the first of them is used.
-void Fingerprints::add_change_group(const WeightedIndex& index, std::span<const Change> changes) {
-  const EdgeIndex& edges = *index.edges;
-  std::array<Uint128, kGroupSize> block_hashes;
-  std::array<std::span<const EdgeIndex::Entry>, kGroupSize> candidates;
-  for (const Change& change : changes) edges.prefetch_directory(change.state);
-  for (std::size_t change = 0; change < changes.size(); ++change) {
-    candidates[change] = edges.find_candidates(changes[change].state);
-    __builtin_prefetch(candidates[change].data());
-    __builtin_prefetch(candidates[change].data() + candidates[change].size() / 2);
-    block_hashes[change] = hash_value(changes[change].block, kBlockDomain);
-  }
-
-  constexpr std::size_t kQueueSize = 256;
-  std::array<EdgeIndex::Entry, kQueueSize> queued_entries;
-  std::array<std::uint32_t, kQueueSize> queued_changes;
-  std::size_t queued_count = 0;
-  const auto flush_queue = [&] {
-    for (std::size_t item = 0; item < queued_count; ++item) {
-      const EdgeIndex::Entry entry = queued_entries[item];
-      add_to_range(index.first_position + edges.get_position(entry), EdgeIndex::get_length(entry),
-                   index.weights[edges.get_symbol_set(entry)] * block_hashes[queued_changes[item]]);
-    }
-    queued_count = 0;
+// A software pipeline: the directory is prefetched two stages ahead, and the entries one.
+void Fingerprints::add_index_changes(const EdgeIndex& edges, std::uint32_t first_weight,
+                                     Position first_position, std::span<const Change> changes) {
+  constexpr std::size_t kStageLength = 8;
+  const EdgeIndex::EntryFormat format = edges.get_format();
+  std::array<std::span<const EdgeIndex::Entry>, kStageLength> candidates;
+  const auto prefetch_entries = [&](std::size_t index) {
+    candidates[index % kStageLength] = edges.find_candidates(changes[index].state);
+    const std::span<const EdgeIndex::Entry> entries = candidates[index % kStageLength];
+    __builtin_prefetch(entries.data());
+    __builtin_prefetch(entries.data() + entries.size() / 2);
   };
-  for (std::size_t change = 0; change < changes.size(); ++change) {
-    edges.for_each_entry(changes[change].state, candidates[change], [&](EdgeIndex::Entry entry) {
-      const std::size_t position = index.first_position + edges.get_position(entry);
-      // Without a branch, which would be unpredictable while about half of the states are singletons.
-      const std::size_t is_needed = static_cast<std::size_t>(is_tracked_.test_bit(position)) |
-                                    static_cast<std::size_t>(EdgeIndex::get_length(entry) > 1);
-      __builtin_prefetch(&differences_[position * is_needed], 1);
-      queued_entries[queued_count] = entry;
-      queued_changes[queued_count] = change;
-      queued_count += is_needed;
-      if (queued_count == kQueueSize) flush_queue();
-    });
+  for (std::size_t index = 0; index < std::min(2 * kStageLength, changes.size()); ++index) {
+    edges.prefetch_directory(changes[index].state);
   }
-  flush_queue();
+  for (std::size_t index = 0; index < std::min(kStageLength, changes.size()); ++index)
+    prefetch_entries(index);
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const BlockId block = changes[index].block;
+    edges.for_each_entry(changes[index].state, candidates[index % kStageLength], [&](EdgeIndex::Entry entry) {
+      add_term(first_position + format.get_position(entry), EdgeIndex::EntryFormat::get_length(entry),
+               first_weight + format.get_symbol_set(entry), block);
+    });
+    if (index + 2 * kStageLength < changes.size())
+      edges.prefetch_directory(changes[index + 2 * kStageLength].state);
+    if (index + kStageLength < changes.size()) prefetch_entries(index + kStageLength);
+  }
+}
+
+void Fingerprints::drain_states(absl::FunctionRef<void(std::span<const StateFingerprint>)> visit) {
+  sort_distinct_keys(used_regions_);
+  for (const std::uint32_t region : used_regions_) {
+    if (spilled_differences_[region].empty()) {
+      drain_sparse_region(region);
+    } else {
+      drain_dense_region(region);
+    }
+    if (batch_.size() >= kMinBatchSize || region == used_regions_.back()) {
+      visit(batch_);
+      batch_.clear();
+    }
+  }
+  used_regions_.clear();
+}
+
+void Fingerprints::drain_sparse_region(std::size_t region) {
+  // A bit of `used_word_groups` stands for four words of `is_marked_`.
+  constexpr std::size_t kGroupBits = 4 * Bitmap::kWordBits;
+  static_assert((1U << kMaxRegionBits) / kGroupBits < 64);
+  std::uint64_t used_word_groups = 0;
+  Uint128* differences = differences_.data();
+  for (const Term term : bins_[region]) {
+    add_to_differences(term, weights_.data(), differences);
+    is_marked_.set_bit(term.begin);
+    is_marked_.set_bit(term.end);
+    used_word_groups |= std::uint64_t{1} << (term.begin / kGroupBits) | std::uint64_t{1}
+                                                                            << (term.end / kGroupBits);
+  }
+  bins_[region].clear();
+
+  const std::size_t first_position = region << region_bits_;
+  const std::size_t word_count = (differences_.size() - 1) / Bitmap::kWordBits + 1;
+  Uint128 sum = 0;
+  std::size_t run_start = 0;
+  const auto visit_mark = [&](std::size_t mark) {
+    if (sum != 0) {
+      is_tracked_.for_each_set_bit(
+          first_position + run_start, first_position + mark,
+          [&](std::size_t position) { batch_.push_back(truncate_fingerprint(sum, position)); });
+    }
+    sum += std::exchange(differences[mark], 0);
+    run_start = mark;
+  };
+  for_each_bit(used_word_groups, 0, [&](std::size_t group) {
+    for (std::size_t word = 4 * group; word < std::min(4 * group + 4, word_count); ++word) {
+      for_each_bit(std::exchange(is_marked_.get_word(word), 0), word * Bitmap::kWordBits, visit_mark);
+    }
+  });
+}
+
+void Fingerprints::drain_dense_region(std::size_t region) {
+  spill_bin(region);
+  bins_[region] = {};
+  const Buffer<Uint128> differences = std::move(spilled_differences_[region]);
+  const std::size_t first_position = region << region_bits_;
+  const std::size_t region_size = differences.size() - 1;
+  std::size_t count = batch_.size();
+  batch_.resize(count + region_size);
+  Uint128 sum = 0;
+  for (std::size_t offset = 0; offset < region_size; ++offset) {
+    sum += differences[offset];
+    batch_[count] = truncate_fingerprint(sum, first_position + offset);
+    count += static_cast<std::size_t>(sum != 0) &
+             static_cast<std::size_t>(is_tracked_.test_bit(first_position + offset));
+  }
+  batch_.resize(count);
 }
 
 }  // namespace dfamin

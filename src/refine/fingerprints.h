@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "base/hash.h"
@@ -9,60 +11,70 @@
 
 namespace dfamin {
 
-/// The fingerprints of one round: for each state, the sum of weight(symbol) * hash(block) modulo 2^128 over
-/// its transitions into states that just got a new block. The members of a block agreed on all targets one
-/// round ago, so these changes alone decide the split.
+/// The leading 96 bits of the fingerprint of one state.
+struct StateFingerprint {
+  std::uint64_t high;
+  std::uint32_t low;
+  Position position;
+};
+
+/// The fingerprints of one round: for each state, the sum of weight(symbol) * block modulo 2^128 over its
+/// transitions into states that just got a new block. The members of a block agreed on all targets one round
+/// ago, so these changes alone decide the split. With random weights, the leading 96 bits are a strongly
+/// universal hash of those blocks (multilinear hashing).
 ///
 /// The sum is linear, which saves work twice. A set of symbols has one weight, the sum of its symbols'
 /// weights. And a run of positions takes two additions to a difference array, whatever its length.
+///
+/// Terms are first appended to one bin per region of positions. The regions are then summed one at a time, in
+/// a difference array that stays in the cache.
 class Fingerprints {
  public:
   /// `indexes` cover the chunks of `shard` and outlive this object. No state is tracked at first.
   Fingerprints(const Shard& shard, std::span<const EdgeIndex> indexes, std::uint32_t seed);
 
-  void track_state(LocalIndex index) { is_tracked_.set_bit(positions_[index]); }
-  void untrack_state(LocalIndex index) { is_tracked_.clear_bit(positions_[index]); }
+  void track_state(Position position) { is_tracked_.set_bit(position); }
+  void untrack_state(Position position) { is_tracked_.clear_bit(position); }
 
   /// Adds each change to the predecessors of its state. A state changes at most once in a round.
   void add_changes(std::span<const Change> changes);
 
-  /// Adds a hash of `value` to the fingerprint of one state: its label or its jump value.
-  void add_value(LocalIndex index, std::uint64_t value);
+  /// Adds a label or a jump value to the fingerprint of one state. A `value` of 0 has no effect.
+  void add_value(Position position, std::uint64_t value);
 
-  /// Calls `visit(index, fingerprint)` for each tracked state whose fingerprint is not 0, and resets all
-  /// fingerprints. States with similar rows, which often have equal fingerprints, are visited consecutively.
-  template <typename Visit>
-  void drain_states(Visit visit) {
-    Uint128 fingerprint = 0;
-    std::size_t run_start = 0;
-    is_marked_.drain_bits([&](std::size_t position) {
-      if (fingerprint != 0) {
-        is_tracked_.for_each_set_bit(run_start, position,
-                                     [&](std::size_t member) { visit(local_indexes_[member], fingerprint); });
-      }
-      fingerprint += std::exchange(differences_[position], 0);
-      run_start = position;
-    });
-  }
+  /// Calls `visit` with the tracked states whose fingerprint is not 0, in batches and in ascending order, and
+  /// resets all fingerprints. States with similar rows, which often have equal fingerprints, are adjacent.
+  void drain_states(absl::FunctionRef<void(std::span<const StateFingerprint>)> visit);
 
  private:
-  struct WeightedIndex {
-    const EdgeIndex* edges;
-    std::size_t first_position;
-    Buffer<Uint128> weights;  ///< By symbol set.
+  /// Adds `weights_[weight_index] * factor` to the positions [begin, end) of a region.
+  struct Term {
+    std::uint32_t factor;
+    std::uint32_t weight_index;
+    std::uint16_t begin;
+    std::uint16_t end;
   };
 
-  Uint128 hash_value(std::uint64_t value, std::uint64_t domain) const;
-  void add_to_range(std::size_t position, std::size_t length, Uint128 term);
-  void add_change_group(const WeightedIndex& index, std::span<const Change> changes);
+  void add_index_changes(const EdgeIndex& edges, std::uint32_t first_weight, Position first_position,
+                         std::span<const Change> changes);
+  void add_term(Position position, std::uint32_t length, std::uint32_t weight_index, std::uint32_t factor);
+  void spill_bin(std::size_t region);
+  void drain_sparse_region(std::size_t region);
+  void drain_dense_region(std::size_t region);
 
-  std::uint64_t seed_;
-  std::vector<WeightedIndex> indexes_;
-  Buffer<LocalIndex> local_indexes_;  ///< By position.
-  Buffer<StateId> positions_;         ///< By local index.
-  Buffer<Uint128> differences_;       ///< The fingerprint of each position minus that of the one before.
-  SparseBitmap is_marked_;            ///< The elements of `differences_` that were written.
-  Bitmap is_tracked_;                 ///< By position.
+  std::span<const EdgeIndex> indexes_;
+  Buffer<Uint128> weights_;  ///< For the two halves of a value, then for the symbol sets of each index.
+  Bitmap is_tracked_;
+  unsigned region_bits_;
+  std::vector<Buffer<Term>> bins_;
+  /// By region: the differences of the terms that overflowed its bin, or empty.
+  std::vector<Buffer<Uint128>> spilled_differences_;
+  Buffer<std::uint32_t> used_regions_;  ///< May have repetitions.
+
+  // For the region that is being summed:
+  Buffer<Uint128> differences_;  ///< The fingerprint of each position minus that of the one before.
+  Bitmap is_marked_;             ///< The elements of `differences_` that were written.
+  Buffer<StateFingerprint> batch_;
 };
 
 }  // namespace dfamin

@@ -46,23 +46,19 @@ void limit_block_count(Communicator& communicator, Buffer<ActiveBlock>& blocks) 
 /// Finds the large blocks below `first_recent_block` from which a block at or above it has split.
 Activity find_active_blocks(RoundState& state, BlockId first_recent_block, StateId min_size) {
   const Shard& shard = state.shard;
-  const auto sort_distinct = [](Buffer<BlockId>& blocks) {
-    sort_keys(blocks);
-    blocks.resize(std::unique(blocks.begin(), blocks.end()) - blocks.begin());
-  };
   Buffer<BlockId> parents;
-  for (const Member& member : state.partition) {
+  for (const Member& member : state.members) {
     if (member.block >= first_recent_block && member.parent_block < first_recent_block)
       parents.push_back(member.parent_block);
   }
   Activity activity{.departed_count = all_reduce_value(shard.communicator, parents.size())};
-  sort_distinct(parents);
+  sort_distinct_keys(parents);
   Outbox<BlockId> outbox(shard.rank_count);
   for (const BlockId block : parents) outbox[state.layout.locate_block(block).rank].push_back(block);
   parents.clear();
   for (const Buffer<BlockId>& message : exchange_records(shard.communicator, outbox).messages)
     parents.append(message);
-  sort_distinct(parents);
+  sort_distinct_keys(parents);
 
   Buffer<ActiveBlock> owned;
   for (const BlockId block : parents) {
@@ -129,7 +125,9 @@ std::uint32_t attempt_jump(const RefineContext& context, RoundState& state, cons
 
   for (LocalIndex index = 0; index < values.records.size(); ++index) {
     const JumpRecord& record = values.records[index];
-    if (has_finite_value(record)) state.fingerprints.add_value(index, pack_pair(record.length, record.tag));
+    if (has_finite_value(record))
+      state.fingerprints.add_value(state.get_position(scope.partition[index].state),
+                                   pack_pair(record.length, record.tag));
   }
   Checkpoint& checkpoint = context.checkpoint;
   checkpoint.jump_schedule.last_jump_round = checkpoint.progress.round;
@@ -157,8 +155,9 @@ void jump_if_profitable(const RefineContext& context, RoundState& state, RoundLo
   const std::uint64_t remaining_round_count = activity.member_count * window / activity.departed_count;
   if (!is_forced && remaining_round_count < kMinSavedRoundCount) return;
 
-  const JumpScope scope{state.partition, first_recent_block, checkpoint.get_first_block(round - 1),
-                        activity.blocks.size(), index_active_members(state.partition, activity.blocks)};
+  const Partition partition = state.copy_partition();
+  const JumpScope scope{partition, first_recent_block, checkpoint.get_first_block(round - 1),
+                        activity.blocks.size(), index_active_members(partition, activity.blocks)};
   if (is_forced) {
     attempt_jump(context, state, scope,
                  static_cast<JumpRule>(mix_bits(pack_pair(round, state.block_count)) % 2), 1);

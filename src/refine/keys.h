@@ -24,27 +24,33 @@ struct Key {
 
 /// A state with a nonzero fingerprint.
 struct TouchedState {
-  LocalIndex index;
+  Position position;
   std::uint32_t key_index;
 };
 
 /// The keys of one rank in one round. Most equal keys are combined; their receiver combines the rest.
 struct RoundKeys {
   /// Replaces the keys with those of the states that `fingerprints` has touched, and resets it.
-  void collect_keys(Fingerprints& fingerprints, const Partition& partition, const BlockLayout& layout);
+  void collect_keys(Fingerprints& fingerprints, std::span<const Member> members, const BlockLayout& layout);
 
   Buffer<Key> keys;
   Buffer<TouchedState> touched_states;
 
  private:
-  static constexpr unsigned kCacheBits = 14;
+  static constexpr unsigned kCacheBits = 13;
 
   struct CacheEntry {
-    std::uint32_t tag;
-    std::uint32_t key_index;
+    std::uint64_t high;
+    std::uint64_t rest;    ///< The block and the last word of the fingerprint.
+    std::uint64_t serial;  ///< Counts the keys of all rounds, so that old entries need no clearing.
   };
-  /// Recent keys by hash. Never cleared: a hit is confirmed against `keys`.
-  Buffer<CacheEntry> cache_{std::size_t{1} << kCacheBits, CacheEntry{0, 0}};
+
+  void add_states(std::span<const StateFingerprint> states, std::span<const Member> members,
+                  const BlockLayout& layout);
+
+  Buffer<CacheEntry> cache_{std::size_t{1} << kCacheBits, CacheEntry{}};  ///< Recent keys, by hash.
+  std::uint64_t first_serial_ = 1;
+  Buffer<std::uint64_t> blocks_and_low_words_;
 };
 
 }  // namespace dfamin

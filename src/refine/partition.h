@@ -6,6 +6,7 @@
 namespace dfamin {
 
 struct Member {
+  StateId state = kNoState;
   BlockId block = kNoBlock;         ///< kNoBlock for an unreachable state.
   BlockId parent_block = kNoBlock;  ///< The block that `block` split from.
   SizeClass size_class = SizeClass::kLeaf;
@@ -19,14 +20,14 @@ using Partition = Buffer<Member>;
 class MemberIndex {
  public:
   /// Requires that `block` is greater than all blocks added before the last call of find_members.
-  void add_member(BlockId block, LocalIndex index) { entries_.push_back(pack_pair(block, index)); }
+  void add_member(BlockId block, Position position) { entries_.push_back(pack_pair(block, position)); }
 
-  /// Appends the states whose block in `partition` is `block` to `members`. The amortized time is
+  /// Appends the positions of the `members` of `block` to `positions`. The amortized time is
   /// proportional to their number, plus a binary search.
-  void find_members(const Partition& partition, BlockId block, Buffer<LocalIndex>& members);
+  void find_members(std::span<const Member> members, BlockId block, Buffer<Position>& positions);
 
  private:
-  Buffer<std::uint64_t> entries_;  ///< (block, index). Stale if the state has since left the block.
+  Buffer<std::uint64_t> entries_;  ///< (block, position). Stale if the state has since left the block.
   std::size_t sorted_count_ = 0;
 };
 

@@ -24,26 +24,17 @@ struct RoundState {
   /// Collective. Computes the size classes of `initial_partition`, which has `initial_block_count` blocks.
   /// The states in blocks from `first_changed_block` on are those that the last round renumbered.
   RoundState(const Shard& shard, std::span<const EdgeIndex> indexes, const RefineOptions& options,
-             Partition initial_partition, BlockId first_changed_block, StateId initial_block_count);
+             const Partition& initial_partition, BlockId first_changed_block, StateId initial_block_count);
 
-  /// `first_block` is the block that has offset 0 in `assignment`.
-  void apply_assignment(LocalIndex index, Assignment assignment, BlockId first_block) {
-    if (assignment.offset_plus_one == 0 && can_split(assignment.size_class)) return;
-    Member& member = partition[index];
-    member.size_class = assignment.size_class;
-    if (assignment.offset_plus_one != 0) {
-      member.parent_block = std::exchange(member.block, first_block + assignment.offset_plus_one - 1);
-      changes.push_back({shard.get_state(index), member.block});
-    }
-    if (can_split(member.size_class)) {
-      member_index.add_member(member.block, index);
-    } else {
-      fingerprints.untrack_state(index);
-    }
-  }
+  /// Gives the state at each position the assignment `assignments[key_index]`, whose offset counts from block
+  /// 0. Overwrites `states`.
+  void apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments);
+
+  Position get_position(StateId state) const { return positions_[shard.placement.locate_state(state).index]; }
+  Partition copy_partition() const;
 
   /// For each of `blocks`, returns its local members that this round has not touched, with the index of the
-  /// block as `key_index`. Must precede the round's calls of apply_assignment.
+  /// block as `key_index`. Must precede the round's calls of apply_assignments.
   Buffer<TouchedState> find_remainders(std::span<const BlockId> blocks);
 
   const Shard& shard;
@@ -53,7 +44,8 @@ struct RoundState {
   Subscriptions subscriptions;
   Fingerprints fingerprints;
   BlockTable block_table;
-  Partition partition;
+  Buffer<Member> members;  ///< By position.
+
   MemberIndex member_index;
   StateId block_count;
 
@@ -65,7 +57,8 @@ struct RoundState {
  private:
   void count_blocks();
 
-  Bitmap is_touched_;  ///< Clear outside find_remainders.
+  Buffer<Position> positions_;  ///< By local index.
+  Bitmap is_touched_;           ///< Clear outside find_remainders.
 };
 
 }  // namespace dfamin

@@ -9,13 +9,12 @@ namespace dfamin {
 namespace {
 
 /// States with label 0 stay untouched, and so form the remainder of the root block.
-void add_labels(const RefineContext& context, Fingerprints& fingerprints) {
-  LocalIndex index = 0;
+void add_labels(const RefineContext& context, RoundState& state) {
   for (const Chunk& chunk : context.shard.chunks) {
-    context.input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) {
-      for (const Label label : rows.labels) {
-        if (label != 0) fingerprints.add_value(index, label);
-        ++index;
+    context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
+      for (StateId row = 0; row < rows.get_row_count(); ++row) {
+        if (rows.labels[row] != 0)
+          state.fingerprints.add_value(state.get_position(first_state + row), rows.labels[row]);
       }
     });
   }
@@ -41,12 +40,12 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   Progress& progress = checkpoint.progress;
   context.report_phase(Phase::kIndex);
 
-  Partition partition(shard.local_state_count, Member{});
+  Partition partition(shard.local_state_count);
   StateId reachable_count = 0;
   for (LocalIndex index = 0; index < partition.size(); ++index) {
-    if (!is_reachable.test_bit(index)) continue;
-    partition[index] = {.block = 0, .size_class = SizeClass::kLight};
-    ++reachable_count;
+    const bool has_block = is_reachable.test_bit(index);
+    partition[index] = {shard.get_state(index), has_block ? 0 : kNoBlock, kNoBlock, SizeClass::kLight};
+    reachable_count += has_block ? 1 : 0;
   }
   reachable_count = all_reduce_value(shard.communicator, reachable_count);
   if (progress.round > 0) replay_log(context, partition);
@@ -57,9 +56,9 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   if (is_stable()) return partition;
 
   update_edge_indexes(shard, context.input, indexes);
-  RoundState state(shard, indexes, context.options, std::move(partition),
+  RoundState state(shard, indexes, context.options, std::exchange(partition, {}),
                    checkpoint.get_first_block(std::max(progress.round, 1U) - 1), progress.block_count);
-  if (progress.round == 0) add_labels(context, state.fingerprints);
+  if (progress.round == 0) add_labels(context, state);
   context.report_phase(Phase::kRounds);
 
   RoundLog log(context);
@@ -71,7 +70,7 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     if (!is_propagated) propagate_changes(state);
     state.changes.clear();
     consider_jump(context, state, log);
-    state.round_keys.collect_keys(state.fingerprints, state.partition, state.layout);
+    state.round_keys.collect_keys(state.fingerprints, state.members, state.layout);
 
     const RoundFlags flags = log.poll_flags();
     const std::optional<RoundTotals> tree_totals =
@@ -92,7 +91,7 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     log.append_round(state.changes, totals);
   }
   log.flush_rounds();
-  return std::move(state.partition);
+  return state.copy_partition();
 }
 
 }  // namespace dfamin

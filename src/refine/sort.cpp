@@ -24,4 +24,9 @@ void sort_keys(std::span<std::uint32_t> keys) { sort_as<std::uint32_t>(keys); }
 void sort_keys(std::span<std::uint64_t> keys) { sort_as<std::uint64_t>(keys); }
 void sort_keys(std::span<Uint128> keys) { sort_as<hwy::uint128_t>(keys); }
 
+void sort_distinct_keys(Buffer<std::uint32_t>& keys) {
+  sort_keys(keys);
+  keys.resize(std::unique(keys.begin(), keys.end()) - keys.begin());
+}
+
 }  // namespace dfamin

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/buffer.h"
 #include "base/hash.h"
 
 namespace dfamin {
@@ -11,6 +12,9 @@ namespace dfamin {
 void sort_keys(std::span<std::uint32_t> keys);
 void sort_keys(std::span<std::uint64_t> keys);
 void sort_keys(std::span<Uint128> keys);
+
+/// Sorts `keys` and removes repetitions.
+void sort_distinct_keys(Buffer<std::uint32_t>& keys);
 
 /// A pair that sorts by `high`, then `low`.
 constexpr std::uint64_t pack_pair(std::uint32_t high, std::uint32_t low) {

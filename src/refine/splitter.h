@@ -47,6 +47,10 @@ Numbering number_parts(std::span<const Tally> tallies, const BlockLayout& layout
 
 /// The answer to a key.
 struct Assignment {
+  Assignment add_base(BlockId first_block) const {
+    return {offset_plus_one + first_block * static_cast<StateId>(offset_plus_one != 0), size_class};
+  }
+
   StateId offset_plus_one;  ///< 0 if the states keep their block.
   /// Of the new block. If there is none, kSingleton or else kLight, which stands for no change.
   SizeClass size_class;

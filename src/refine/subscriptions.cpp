@@ -26,10 +26,7 @@ Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> inde
         std::min<std::uint64_t>(std::uint64_t{batch.end_chunk} << shard.chunk_bits, shard.shape.state_count));
     targets.clear();
     for (const EdgeIndex& index : indexes) index.list_targets(first_target, end_target, targets);
-    if (indexes.size() > 1) {
-      sort_keys(targets);
-      targets.resize(std::unique(targets.begin(), targets.end()) - targets.begin());
-    }
+    if (indexes.size() > 1) sort_distinct_keys(targets);
     for (const StateId target : targets) {
       const StateLocation owner = shard.placement.locate_state(target);
       outbox[owner.rank].push_back(owner.index);

@@ -124,7 +124,7 @@ Bytes TreeRound::encode_request(RoundFlags flags) const {
   if (touched_count <= kMaxRankTouchedCount) {
     writer.write_bytes(std::as_bytes(std::span(round_keys.keys)));
     for (const TouchedState& state : round_keys.touched_states) {
-      writer.write_value(KeyedState{state_.shard.get_state(state.index), state.key_index});
+      writer.write_value(KeyedState{state_.members[state.position].state, state.key_index});
     }
   }
   return writer.take_bytes();
@@ -193,21 +193,25 @@ void TreeRound::apply_outcome(Outcome& outcome) {
     std::ranges::transform(outcome.remainder_moves, blocks.begin(), &RemainderMove::block);
     Buffer<Change> moved;
     for (const TouchedState& state : state_.find_remainders(blocks)) {
-      moved.push_back({shard.get_state(state.index),
+      moved.push_back({state_.members[state.position].state,
                        state_.block_count + outcome.remainder_moves[state.key_index].offset});
     }
     outcome.changes.append(all_gather_records<Change>(shard.communicator, moved));
   }
-  const auto apply_if_local = [&](StateId state, Assignment assignment) {
-    const StateLocation owner = shard.placement.locate_state(state);
-    if (owner.rank == shard.rank) state_.apply_assignment(owner.index, assignment, state_.block_count);
+  Buffer<TouchedState> states;
+  Buffer<Assignment> assignments;
+  const auto assign_if_local = [&](StateId state, Assignment assignment) {
+    if (shard.placement.locate_state(state).rank != shard.rank) return;
+    states.push_back({state_.get_position(state), static_cast<std::uint32_t>(assignments.size())});
+    assignments.push_back(assignment.add_base(state_.block_count));
   };
-  for (const StateId state : outcome.singletons) apply_if_local(state, {0, SizeClass::kSingleton});
+  for (const StateId state : outcome.singletons) assign_if_local(state, {0, SizeClass::kSingleton});
   for (const Change& change : outcome.changes) {
     const StateId offset = change.block - state_.block_count;
-    apply_if_local(change.state, {offset + 1, classify_new_block(outcome.new_sizes[offset],
-                                                                 state_.options.heavy_block_size)});
+    assign_if_local(change.state, {offset + 1, classify_new_block(outcome.new_sizes[offset],
+                                                                  state_.options.heavy_block_size)});
   }
+  state_.apply_assignments(states, assignments);
   state_.fingerprints.add_changes(outcome.changes);
   enter_blocks(outcome);
 }
