@@ -7,7 +7,6 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
-#include <numeric>
 
 #include "comm/collectives.h"
 #include "comm/in_process.h"
@@ -136,7 +135,7 @@ PeerAddress parse_address(const std::string& text) {
 }
 
 void measure_on_hosts(const Options& options) {
-  raise_socket_limit();
+  raise_open_file_limit();
   std::atomic<bool> is_stopped = false;
   TransportOptions transport_options = options.transport;
   transport_options.listen_address = {"0.0.0.0",

@@ -41,6 +41,7 @@ TlsContext::TlsContext(const TransportCredentials& credentials)
     : context_(SSL_CTX_new(TLS_method()), &SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set1_groups_list(context, "X25519") != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
     throw std::runtime_error("cannot configure TLS 1.3: " + take_error_text());
   }

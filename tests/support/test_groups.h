@@ -1,10 +1,9 @@
 // Network groups whose nodes all run in this process.
 #pragma once
 
-#include <sys/resource.h>
-
 #include <future>
 
+#include "base/resource_limits.h"
 #include "comm/network_communicator.h"
 #include "tests/support/test_network.h"
 
@@ -25,17 +24,10 @@ inline void run_local_ranks(NetworkGroup& group, const RankFunction& run_rank) {
                    [&](Rank index) { run_rank(group.get_communicator(index)); });
 }
 
-/// A full mesh needs more sockets than the usual soft limit allows.
-inline void raise_socket_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 class TestGroups : public TestNetwork {
  public:
-  explicit TestGroups(NodeId node_count) : TestNetwork((raise_socket_limit(), node_count)) {
+  explicit TestGroups(NodeId node_count) : TestNetwork(node_count) {
+    raise_open_file_limit();
     for (NodeId node = 0; node < node_count; ++node) registries_.emplace_back(get_transport(node));
   }
 
