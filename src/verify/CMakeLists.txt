@@ -1,6 +1,7 @@
 dfamin_add_library(verify
   SOURCES
     ancestry.cpp
+    caching_store.cpp
     distinct_keys.cpp
     equivalence.cpp
     failure_propagation.cpp

@@ -13,21 +13,53 @@ struct AncestorLink {
   StateId parent_block;
 };
 
-/// Returns the state that each request of `plan` names. `plan` was made for `states`.
-Buffer<StateId> list_requested_states(const RequestPlan& plan, std::span<const StateId> states) {
-  Buffer<StateId> requested_states(plan.request_count);
-  for (std::size_t index = 0; index < states.size(); ++index)
-    requested_states[plan.reply_indexes[index]] = states[index];
-  return requested_states;
+/// A reply has at least this many links written without a branch. Most states have fewer ancestors.
+constexpr std::size_t kUnrolledLinkCount = 4;
+
+/// Unless it is the root, the new node has the parent's state as its `parent_index`.
+void append_node(StateId state, Lineage lineage, Buffer<AncestorNode>& nodes) {
+  nodes.push_back(lineage.parent == kNoState
+                      ? AncestorNode{0, kRootBirth, static_cast<std::uint32_t>(nodes.size())}
+                      : AncestorNode{state + 1, get_birth(lineage.birth_round), lineage.parent});
 }
 
-/// The result has the parent's state as its `parent_index`.
-AncestorNode make_node(StateId state, Lineage lineage) {
-  if (lineage.parent == kNoState) return {0, kRootBirth, 0};
-  return {state + 1, get_birth(lineage.birth_round), lineage.parent};
+void list_ancestors(std::span<const AncestorNode> nodes, std::span<const LocalIndex> indexes,
+                    Buffer<AncestorLink>& links) {
+  std::array<std::uint32_t, 256> window{};
+  links.reserve(kUnrolledLinkCount * indexes.size());
+  for (std::size_t request = 0; request < indexes.size(); ++request) {
+    if (request % window.size() == 0) {
+      const std::size_t count = std::min(window.size(), indexes.size() - request);
+      std::copy_n(&indexes[request], count, window.begin());
+      prefetch_ancestors(nodes, {window.data(), count}, kUnrolledLinkCount);
+    }
+    const std::size_t first_link = links.size();
+    links.resize(first_link + kUnrolledLinkCount);
+    std::size_t link_count = 0;
+    AncestorNode node = nodes[indexes[request]];
+    for (std::size_t level = 0; level < kUnrolledLinkCount; ++level) {
+      const AncestorNode child = std::exchange(node, nodes[node.parent_index]);
+      links[first_link + level] = {child.birth, node.block};
+      link_count += static_cast<std::size_t>(child.birth != kRootBirth);
+    }
+    links.resize(first_link + std::max<std::size_t>(link_count, 1));
+    for (; node.birth != kRootBirth; node = nodes[node.parent_index])
+      links.push_back({node.birth, nodes[node.parent_index].block});
+  }
 }
 
 }  // namespace
+
+void prefetch_ancestors(std::span<const AncestorNode> nodes, std::span<std::uint32_t> indexes,
+                        std::size_t level_count) {
+  for (const std::uint32_t index : indexes) __builtin_prefetch(&nodes[index]);
+  for (std::size_t level = 1; level < level_count; ++level) {
+    for (std::uint32_t& index : indexes) {
+      index = nodes[index].parent_index;
+      __builtin_prefetch(&nodes[index]);
+    }
+  }
+}
 
 Buffer<Lineage> read_lineage(const Context& context) {
   const StateId state_count = context.numbering.get_shape().state_count;
@@ -60,7 +92,7 @@ Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage) : c
   nodes_.reserve(lineage.size());
   for (const Chunk& range : context.numbering.get_ranges()) {
     for (StateId row = 0; row < range.state_count; ++row) {
-      nodes_.push_back(make_node(range.first_state + row, lineage[range.first_index + row]));
+      append_node(range.first_state + row, lineage[range.first_index + row], nodes_);
     }
   }
   // With one rank, a state is its own local index.
@@ -79,7 +111,7 @@ void Ancestry::fetch_parents(std::span<const Lineage> lineage) {
     for (const AncestorNode& node : level) {
       if (node.birth != kRootBirth) parents.push_back(node.parent_index);
     }
-    if (sum_summaries(exchange_summaries(shard.communicator, {parents.empty() ? 0U : 1U}), 0) == 0) return;
+    if (!is_true_on_any_rank(shard.communicator, !parents.empty())) return;
     if (depth == kMaxLineageDepth)
       fail_check("the lineage has a cycle or a depth above {}", kMaxLineageDepth);
 
@@ -88,10 +120,11 @@ void Ancestry::fetch_parents(std::span<const Lineage> lineage) {
     for (AncestorNode& node : level) {
       if (node.birth != kRootBirth) node.parent_index = level_begin + *reply_index++;
     }
-    const Buffer<StateId> states = list_requested_states(plan, parents);
     const Buffer<Lineage> replies = fetch_values(shard, plan, lineage);
-    for (std::size_t index = 0; index < states.size(); ++index)
-      nodes_.push_back(make_node(states[index], replies[index]));
+    nodes_.reserve(nodes_.size() + replies.size());
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      append_node(plan.requested_states[index], replies[index], nodes_);
+    }
   }
 }
 
@@ -116,34 +149,27 @@ AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states)
   if (context_.shard.rank_count == 1) return {nodes_, output_states};
   RequestPlan plan = plan_output_requests(context_.shard, context_.numbering, output_states);
   const auto answer = [&](std::span<const LocalIndex> indexes, Buffer<AncestorLink>& links) {
-    links.reserve(3 * indexes.size());
-    for (std::size_t request = 0; request < indexes.size(); ++request) {
-      if (request + kPrefetchDistance < indexes.size())
-        __builtin_prefetch(&nodes_[indexes[request + kPrefetchDistance]]);
-      const AncestorNode* node = &nodes_[indexes[request]];
-      if (node->birth == kRootBirth) links.push_back({kRootBirth, 0});
-      for (; node->birth != kRootBirth; node = &nodes_[node->parent_index]) {
-        links.push_back({node->birth, nodes_[node->parent_index].block});
-      }
-    }
+    list_ancestors(nodes_, indexes, links);
   };
   const auto links = exchange_requests<AncestorLink>(context_.shard, plan.requests, answer);
 
   // Each link becomes the node with its index, and the root follows them.
   const std::uint32_t root_index = links.size();
   fetched_nodes_.resize(links.size() + 1);
-  fetched_nodes_[root_index] = {0, kRootBirth, 0};
-  Buffer<std::uint32_t> first_nodes = list_requested_states(plan, output_states);
-  std::uint32_t index = 0;
-  for (std::uint32_t& first_node : first_nodes) {
-    StateId block = links[index].birth == kRootBirth ? 0 : first_node + 1;
-    first_node = index;
-    do {
-      const AncestorLink link = links[index];
-      fetched_nodes_[index] = {block, link.birth, link.parent_block == 0 ? root_index : index + 1};
-      block = link.parent_block;
-      ++index;
-    } while (block != 0);
+  fetched_nodes_[root_index] = {0, kRootBirth, root_index};
+  Buffer<std::uint32_t> first_nodes(plan.requested_states.size() + 1);
+  first_nodes[0] = 0;
+  StateId parent_block = 0;
+  for (std::uint32_t index = 0, request = 0; index < root_index; ++index) {
+    // Products replace branches, because the lengths of the lists are unpredictable.
+    const AncestorLink link = links[index];
+    const std::uint32_t is_first = parent_block == 0 && link.birth != kRootBirth;
+    const std::uint32_t is_last = link.parent_block == 0;
+    fetched_nodes_[index] = {parent_block + is_first * (plan.requested_states[request] + 1), link.birth,
+                             std::max(index + 1, is_last * root_index)};
+    parent_block = link.parent_block;
+    first_nodes[request + 1] = index + 1;
+    request += is_last;
   }
   gather_values<std::uint32_t>(first_nodes, plan.reply_indexes, std::identity{}, fetched_indexes_);
   return {fetched_nodes_, fetched_indexes_};

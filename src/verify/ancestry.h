@@ -17,7 +17,7 @@ constexpr Birth get_birth(std::uint32_t round) { return round + 2; }
 struct AncestorNode {
   StateId block;  ///< The output state plus 1, or 0 for the root.
   Birth birth;
-  std::uint32_t parent_index;  ///< Undefined for the root.
+  std::uint32_t parent_index;  ///< The root is its own parent.
 };
 
 /// Some output states with all their ancestors.
@@ -25,6 +25,11 @@ struct AncestorForest {
   std::span<const AncestorNode> nodes;
   std::span<const std::uint32_t> node_indexes;  ///< One per requested state.
 };
+
+/// Brings the nodes `indexes` and their ancestors, `level_count` levels in all, into the cache. Level by
+/// level, the cache misses overlap. Overwrites `indexes`.
+void prefetch_ancestors(std::span<const AncestorNode> nodes, std::span<std::uint32_t> indexes,
+                        std::size_t level_count);
 
 /// Collective. Returns the lineage of the local output states. Checks the range of its values, and that all
 /// ranks together have exactly one root.

@@ -13,6 +13,7 @@ struct Context {
   const VerificationTask& task;
   const Numbering& numbering;
   std::vector<PieceLocation> output_pieces;  ///< The rows of this rank's output states.
+  SegmentStore& output_store;                ///< For reading `output_pieces`.
   Progress& progress;
 };
 

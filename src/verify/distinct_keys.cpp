@@ -12,8 +12,17 @@ using Key = DistinctKeys::Key;
 
 constexpr std::size_t kKeysPerSegment = (8 << 20) / sizeof(Key);
 
-/// Sends `project(key)` to the rank that the upper half of the key selects. Returns whether any rank
-/// received two equal values.
+/// Sorts `values` and removes repetitions. Returns whether there were any.
+template <typename Value>
+bool remove_duplicates(const hwy::Sorter& sort, Buffer<Value>& values) {
+  sort(values.data(), values.size(), hwy::SortAscending());
+  const std::size_t old_size = values.size();
+  values.resize(std::unique(values.begin(), values.end(), std::not_fn(std::less{})) - values.begin());
+  return values.size() != old_size;
+}
+
+/// Sends `project(key)` to the rank that the upper half of the key selects. Returns whether two equal values
+/// have the same destination.
 template <typename Project>
 bool has_equal_projections(const Shard& shard, std::span<const Key> keys, Project project) {
   using Value = decltype(project(Key{}));
@@ -21,25 +30,23 @@ bool has_equal_projections(const Shard& shard, std::span<const Key> keys, Projec
   Outbox<Value> outbox(shard.rank_count);
   for (Buffer<Value>& message : outbox) message.reserve(keys.size() / shard.rank_count * 9 / 8);
   for (const Key& key : keys) outbox[Uint128{key.hi} * shard.rank_count >> 64].push_back(project(key));
+  bool has_equal = false;
   if (shard.store.is_remote()) {
-    // The leading bits of sorted values compress.
-    for (Buffer<Value>& message : outbox) sort(message.data(), message.size(), hwy::SortAscending());
+    // The leading bits of sorted values compress, and a frequent value cannot flood its destination.
+    for (Buffer<Value>& message : outbox) has_equal |= remove_duplicates(sort, message);
   }
   Buffer<Value> values = concatenate_messages(exchange_records(shard.communicator, outbox));
-  sort(values.data(), values.size(), hwy::SortAscending());
-  const bool has_equal =
-      std::adjacent_find(values.begin(), values.end(), std::not_fn(std::less{})) != values.end();
-  return sum_summaries(exchange_summaries(shard.communicator, {has_equal ? 1U : 0U}), 0) != 0;
+  has_equal |= remove_duplicates(sort, values);
+  return is_true_on_any_rank(shard.communicator, has_equal);
 }
 
 }  // namespace
 
-DistinctKeys::DistinctKeys(const Context& context, std::size_t key_count) : context_(context) {
-  const Shard& shard = context.shard;
-  keys_.reserve(key_count);
+DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments)
+    : shard_(shard), segments_(segments) {
   Outbox<SegmentRange> outbox(shard.rank_count);
-  for (std::size_t index = 0; index < context.progress.key_segments.size(); ++index) {
-    const SegmentRef& segment = context.progress.key_segments[index];
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const SegmentRef& segment = segments[index];
     outbox[index % shard.rank_count].push_back({segment, 0, segment.size});
   }
   for (const SharedBytes& saved :
@@ -53,19 +60,18 @@ void DistinctKeys::save_keys() {
   std::vector<std::future<SegmentRef>> writes;
   while (saved_count_ < keys_.size()) {
     const auto keys = std::span(keys_).subspan(saved_count_, std::min(kKeysPerSegment, get_unsaved_count()));
-    writes.push_back(context_.shard.store.put_segment(Bytes(std::as_bytes(keys)), Retention::kScratch));
+    writes.push_back(shard_.store.put_segment(Bytes(std::as_bytes(keys)), Retention::kScratch));
     saved_count_ += keys.size();
   }
   Buffer<SegmentRef> segments;
   for (std::future<SegmentRef>& write : writes) segments.push_back(write.get());
-  std::ranges::copy(gather_records<SegmentRef>(context_.shard.communicator, segments),
-                    std::back_inserter(context_.progress.key_segments));
+  std::ranges::copy(gather_records<SegmentRef>(shard_.communicator, segments), std::back_inserter(segments_));
 }
 
 bool DistinctKeys::has_duplicate() const {
   // The lower halves almost always suffice to prove that the keys are distinct.
-  return has_equal_projections(context_.shard, keys_, [](Key key) { return key.lo; }) &&
-         has_equal_projections(context_.shard, keys_, [](Key key) { return key; });
+  return has_equal_projections(shard_, keys_, [](Key key) { return key.lo; }) &&
+         has_equal_projections(shard_, keys_, [](Key key) { return key; });
 }
 
 }  // namespace dfamin::verify

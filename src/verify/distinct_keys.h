@@ -2,7 +2,7 @@
 
 #include <hwy/base.h>
 
-#include "verify/context.h"
+#include "shard/shard.h"
 
 namespace dfamin::verify {
 
@@ -11,21 +11,23 @@ class DistinctKeys {
  public:
   using Key = hwy::uint128_t;
 
-  /// Collective. Restores the keys of Progress::key_segments, and reserves memory for `key_count` keys.
-  DistinctKeys(const Context& context, std::size_t key_count);
+  /// Collective. Restores the keys of `segments`, which is meaningful on rank 0 and empty on other ranks.
+  DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments);
 
+  void reserve_keys(std::size_t key_count) { keys_.reserve(key_count); }
   void add_key(Key key) { keys_.push_back(key); }
 
   std::size_t get_unsaved_count() const { return keys_.size() - saved_count_; }
 
-  /// Collective. Stores the unsaved keys, and appends their segments to Progress::key_segments.
+  /// Collective. Stores the unsaved keys, and appends their segments to `segments`.
   void save_keys();
 
   /// Collective. Exact, and equal on all ranks.
   bool has_duplicate() const;
 
  private:
-  const Context& context_;
+  const Shard& shard_;
+  std::vector<SegmentRef>& segments_;
   Buffer<Key> keys_;
   std::size_t saved_count_ = 0;
 };

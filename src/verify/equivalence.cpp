@@ -19,11 +19,11 @@ class EquivalenceCheck {
         reachability_(context, state_map),
         shared_rows_(context, state_map),
         output_pieces_(select_output_pieces()),
-        output_reader_(shard_.store, output_pieces_) {}
+        output_reader_(context.output_store, output_pieces_) {}
 
   void check_all_rows() {
     const std::vector<PieceLocation> input_pieces = locate_owned_pieces(shard_, context_.task.input.rows);
-    const RowSweep sweep{shard_.shape, input_pieces, resume_state_,
+    const RowSweep sweep{shard_.store, shard_.shape, input_pieces, resume_state_,
                          [&](const RowPiece& piece) { return estimate_member_bytes(piece); }};
     sweep_rows(context_, sweep, [&](const RowBatch& batch) { check_batch(batch); });
   }
@@ -103,7 +103,8 @@ class EquivalenceCheck {
       reachability_.check_all_proved();
       context_.progress.unproved_states.clear();
     }
-    if (!context_.progress.is_save_due()) return;
+    // The last save stores no column, and spares a resumed run the whole setup of this sweep.
+    if (!context_.progress.is_save_due(is_last ? 0.1 : 1)) return;
     if (!is_last) reachability_.save_unproved_states();
     context_.progress.save_position(kEquivalenceSweep, batch.end_state);
   }

@@ -94,4 +94,8 @@ std::vector<Summary> exchange_summaries(Communicator& communicator, const Summar
       .summaries;
 }
 
+bool is_true_on_any_rank(Communicator& communicator, bool condition) {
+  return sum_summaries(exchange_summaries(communicator, {condition ? 1U : 0U}), 0) != 0;
+}
+
 }  // namespace dfamin::verify

@@ -23,4 +23,7 @@ void run_with_failure_propagation(const Shard& shard, const std::function<void(c
 /// Collective: one exchange. Returns the `summary` of every rank.
 std::vector<Summary> exchange_summaries(Communicator& communicator, const Summary& summary);
 
+/// Collective: one exchange.
+bool is_true_on_any_rank(Communicator& communicator, bool condition);
+
 }  // namespace dfamin::verify

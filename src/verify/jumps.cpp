@@ -65,12 +65,11 @@ class EquationCheck {
       return std::ranges::none_of(get_records(piece.first_state, piece.row_count), &JumpRecord::is_active);
     });
     Progress& progress = context_.progress;
-    sweep_rows(context_, {context_.numbering.get_shape(), pieces, progress.get_resume_state(sweep)},
-               [&](const RowBatch& batch) {
-                 fetch_patch_values(batch);
-                 visit_active_rows(batch, std::bind_front(&EquationCheck::check_row, this));
-                 if (progress.is_save_due()) progress.save_position(sweep, batch.end_state);
-               });
+    sweep_output_rows(context_, pieces, sweep, [&](const RowBatch& batch) {
+      fetch_patch_values(batch);
+      visit_active_rows(batch, std::bind_front(&EquationCheck::check_row, this));
+      if (progress.is_save_due()) progress.save_position(sweep, batch.end_state);
+    });
   }
 
  private:
@@ -156,7 +155,8 @@ void add_jump_terms(std::uint64_t seed, std::uint32_t jump_round, std::span<cons
       std::uint64_t value = join_words(record.length, record.tag);
       if (splits.parts[part].round == jump_round && record.is_active())
         terms[part].distinguishing = std::exchange(value, 0);
-      terms[part].common = hash_words(seed, terms[part].common, join_words(record.role, record.block), value);
+      terms[part].common =
+          hash_to_64_bits(seed, terms[part].common, join_words(record.role, record.block), value);
     }
   }
 }

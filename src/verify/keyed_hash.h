@@ -1,15 +1,22 @@
 #pragma once
 
-#include <concepts>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
-#include "base/hash.h"
+#include <array>
+#include <concepts>
+#include <cstdint>
 
 namespace dfamin::verify {
 
-/// A nonlinear hash of `words`. It is a bijection of each argument while the others are fixed.
-constexpr std::uint64_t hash_words(std::uint64_t key, std::unsigned_integral auto... words) {
-  ((key = mix_bits(key ^ words)), ...);
-  return key;
+std::uint64_t hash_to_64_bits(std::uint64_t seed, std::same_as<std::uint64_t> auto... words) {
+  const std::array input{words...};
+  return XXH3_64bits_withSeed(input.data(), sizeof input, seed);
+}
+
+XXH128_hash_t hash_to_128_bits(std::uint64_t seed, std::same_as<std::uint64_t> auto... words) {
+  const std::array input{words...};
+  return XXH3_128bits_withSeed(input.data(), sizeof input, seed);
 }
 
 constexpr std::uint64_t join_words(std::uint32_t upper, std::uint32_t lower) {

@@ -14,53 +14,52 @@ namespace {
 /// saved only where that adds little to the work that it protects.
 constexpr std::size_t kMinPatchesPerSavedKey = 16;
 
-class SignatureCheck {
+/// Adds each part's common signature to Totals::signature_balance, and its distinguishing one to `keys`.
+class SignatureSweep {
  public:
-  SignatureCheck(const Context& context, std::span<const Lineage> lineage)
+  SignatureSweep(const Context& context, std::span<const Lineage> lineage, DistinctKeys& keys)
       : context_(context),
         progress_(context.progress),
+        keys_(keys),
         sweep_(kFirstJumpSweep + context.task.quotient.jumps.size()),
         ancestry_(context, lineage),
         splits_(find_split_parts(context, lineage)),
         jump_terms_(check_jumps(context, splits_)),
-        hasher_(progress_.get_seed(), context.shard.shape.symbol_count),
-        keys_(context, splits_.parts.size()) {}
+        hasher_(progress_.get_seed(), context.shard.shape.symbol_count) {}
 
-  void check_all_splits() {
-    sweep_rows(context_,
-               {context_.numbering.get_shape(), context_.output_pieces, progress_.get_resume_state(sweep_)},
-               [&](const RowBatch& batch) { add_batch(batch); });
-    if (progress_.reduce_totals().signature_balance != 0) {
-      fail_check(
-          "minimality is not proved: an output state differs from its parent before its birth_round, or in "
-          "the parameters of a jump");
-    }
-    if (keys_.has_duplicate())
-      fail_check("minimality is not proved: two parts of a split have equal signatures");
+  void add_all_rows() {
+    keys_.reserve_keys(splits_.parts.size());
+    sweep_output_rows(context_, context_.output_pieces, sweep_,
+                      [&](const RowBatch& batch) { add_batch(batch); });
   }
 
  private:
-  void add_part(const SplitPart& part, const SignatureHashes& hashes, const JumpTerms& jump) {
-    const std::uint64_t split_key = hash_words(progress_.get_seed(), join_words(part.parent, part.round));
-    const Uint128 common = hash_words(split_key, jump.common, static_cast<std::uint64_t>(hashes.common),
-                                      static_cast<std::uint64_t>(hashes.common >> 64));
+  void add_part(const SplitPart& part, Label label, const TargetHashes& targets, const JumpTerms& jump) {
+    const std::uint64_t seed = progress_.get_seed();
+    const std::uint64_t split = join_words(part.parent, part.round);
+    const Uint128 common = hash_to_64_bits(seed, split, targets.common[0], targets.common[1],
+                                           jump.common + (part.round == 0 ? 0 : label));
     // Each child adds its hash, and the parent subtracts its own once per child.
     progress_.totals.signature_balance +=
         common * (static_cast<std::int64_t>(part.child_count == 0) - part.child_count);
 
-    const auto lower = static_cast<std::uint64_t>(hashes.distinguishing);
-    const auto upper = static_cast<std::uint64_t>(hashes.distinguishing >> 64);
-    keys_.add_key({hash_words(split_key, jump.distinguishing, lower, upper),
-                   hash_words(~split_key, upper, lower, jump.distinguishing)});
+    // Round 0 splits by label and has no jump.
+    const auto& [first, second, third] = targets.distinguishing;
+    const XXH128_hash_t key =
+        hash_to_128_bits(seed, split, first, second, third, part.round == 0 ? label : jump.distinguishing);
+    keys_.add_key({key.low64, key.high64});
   }
 
   void add_piece(const RowPiece& piece, const AncestorForest& targets) {
     const LocalIndex first_index = context_.numbering.locate_state(piece.first_state).index;
     const auto offsets = std::span(splits_.offsets).subspan(first_index, piece.rows.get_row_count() + 1);
     std::size_t part = offsets.front();
-    for (const SignatureHashes& hashes : hasher_.hash_parts(piece.rows, targets, offsets, splits_.parts)) {
-      add_part(splits_.parts[part], hashes, jump_terms_.empty() ? JumpTerms{} : jump_terms_[part]);
-      ++part;
+    std::size_t row = 0;
+    for (const TargetHashes& hashes : hasher_.hash_parts(piece.rows, targets, offsets, splits_.parts)) {
+      add_part(splits_.parts[part], piece.rows.labels[row], hashes,
+               jump_terms_.empty() ? JumpTerms{} : jump_terms_[part]);
+      // Every state has a part, unless it is the only one.
+      row += static_cast<std::size_t>(++part == offsets[row + 1]);
     }
   }
 
@@ -84,20 +83,27 @@ class SignatureCheck {
 
   const Context& context_;
   Progress& progress_;
+  DistinctKeys& keys_;
   std::uint32_t sweep_;
   Ancestry ancestry_;
   SplitParts splits_;
   Buffer<JumpTerms> jump_terms_;
-  SignatureHasher hasher_;
-  DistinctKeys keys_;
+  TargetHasher hasher_;
   std::size_t unsaved_patch_count_ = 0;
 };
 
 }  // namespace
 
 void check_minimality(const Context& context) {
-  SignatureCheck check(context, read_lineage(context));
-  check.check_all_splits();
+  DistinctKeys keys(context.shard, context.progress.key_segments);
+  SignatureSweep(context, read_lineage(context), keys).add_all_rows();
+  if (context.progress.reduce_totals().signature_balance != 0) {
+    fail_check(
+        "minimality is not proved: an output state differs from its parent before its birth_round, or in the "
+        "parameters of a jump");
+  }
+  if (keys.has_duplicate())
+    fail_check("minimality is not proved: two parts of a split have equal signatures");
 }
 
 }  // namespace dfamin::verify

@@ -52,10 +52,11 @@ StateId Progress::get_resume_state(std::uint32_t sweep) const {
   return sweep < header_.sweep ? kNoState : 0;
 }
 
-bool Progress::is_save_due() const {
-  const bool is_due =
-      task_.save_progress && std::chrono::steady_clock::now() - last_save_time_ >= task_.progress_interval;
-  return exchange_summaries(shard_.communicator, {is_due ? 1U : 0U})[0][0] != 0;
+bool Progress::is_save_due(double interval_fraction) const {
+  const auto elapsed_time = std::chrono::steady_clock::now() - last_save_time_;
+  return is_true_on_any_rank(
+      shard_.communicator,
+      shard_.rank == 0 && task_.save_progress && elapsed_time >= interval_fraction * task_.progress_interval);
 }
 
 void Progress::save_position(std::uint32_t sweep, StateId end_state) {

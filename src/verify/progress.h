@@ -36,8 +36,8 @@ class Progress {
   /// Returns the first state whose row `sweep` has not checked, or kNoState if the sweep is complete.
   StateId get_resume_state(std::uint32_t sweep) const;
 
-  /// Collective. Returns the same value on all ranks.
-  bool is_save_due() const;
+  /// Collective. Returns whether this fraction of the task's `progress_interval` has passed on rank 0.
+  bool is_save_due(double interval_fraction = 1) const;
 
   /// Collective. Saves the public members, and that `sweep` has checked all rows below `end_state`.
   void save_position(std::uint32_t sweep, StateId end_state);

@@ -10,7 +10,7 @@ namespace {
 constexpr std::uint32_t kInfiniteDepth = std::numeric_limits<std::uint32_t>::max();
 
 bool has_segments(const Shard& shard, const Dataset& dataset) {
-  return exchange_summaries(shard.communicator, {dataset.empty() ? 0U : 1U})[0][0] != 0;
+  return is_true_on_any_rank(shard.communicator, shard.rank == 0 && !dataset.empty());
 }
 
 }  // namespace
@@ -85,7 +85,7 @@ StateId ReachabilityCheck::visit_target(Request request) {
 
 void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
   RequestPlan plan = plan_input_requests(shard_, states);
-  Buffer<Depth> lowest_depths(plan.request_count, kInfiniteDepth);
+  Buffer<Depth> lowest_depths(plan.requested_states.size(), kInfiniteDepth);
   for (std::size_t patch = 0; patch < states.size(); ++patch) {
     Depth& depth = lowest_depths[plan.reply_indexes[patch]];
     depth = std::min(depth, source_depths_[patch]);

@@ -9,8 +9,8 @@ namespace dfamin::verify {
 /// which minimizes their encoded size and that of the replies. Otherwise only most repetitions are removed.
 struct RequestPlan {
   Outbox<LocalIndex> requests;
-  Buffer<std::uint32_t> reply_indexes;  ///< For each state, its index in the concatenation of `requests`.
-  std::uint32_t request_count = 0;
+  Buffer<StateId> requested_states;     ///< The states in the concatenation of `requests`.
+  Buffer<std::uint32_t> reply_indexes;  ///< For each state of the list, its index in `requested_states`.
 };
 
 RequestPlan plan_input_requests(const Shard& shard, std::span<const StateId> input_states);

@@ -27,9 +27,9 @@ std::size_t choose_batch_bytes(const Context& context) {
 /// The decoded pieces that no batch has consumed. Reuses the memory of consumed pieces.
 class PieceQueue {
  public:
-  PieceQueue(SegmentStore& store, const RowSweep& sweep)
+  explicit PieceQueue(const RowSweep& sweep)
       : sweep_(sweep),
-        reader_(store,
+        reader_(sweep.store,
                 {std::ranges::lower_bound(sweep.pieces, sweep.resume_state, {}, &PieceLocation::first_state),
                  sweep.pieces.end()}) {}
 
@@ -117,12 +117,19 @@ Bytes PieceReader::read_record_bytes(std::size_t record_size) {
 void sweep_rows(const Context& context, const RowSweep& sweep,
                 const std::function<void(const RowBatch&)>& check_batch) {
   const std::size_t batch_bytes = choose_batch_bytes(context);
-  PieceQueue queue(context.shard.store, sweep);
+  PieceQueue queue(sweep);
   for (StateId end_state = sweep.resume_state; end_state != kNoState;) {
     end_state = std::ranges::min(
         exchange_summaries(context.shard.communicator, {queue.decode_pieces(batch_bytes)}))[0];
     check_batch(queue.take_batch(end_state));
   }
+}
+
+void sweep_output_rows(const Context& context, std::span<const PieceLocation> pieces, std::uint32_t sweep,
+                       const std::function<void(const RowBatch&)>& check_batch) {
+  const StateId resume_state = context.progress.get_resume_state(sweep);
+  sweep_rows(context, {context.output_store, context.numbering.get_shape(), pieces, resume_state},
+             check_batch);
 }
 
 }  // namespace dfamin::verify

@@ -55,6 +55,7 @@ struct RowBatch {
 };
 
 struct RowSweep {
+  SegmentStore& store;
   Shape shape;
   std::span<const PieceLocation> pieces;  ///< This rank's, ascending.
   StateId resume_state = 0;               ///< Pieces below it are skipped. Equal on all ranks.
@@ -65,5 +66,9 @@ struct RowSweep {
 /// Collective: one exchange per batch. Calls `check_batch` equally often on all ranks, in ascending order.
 void sweep_rows(const Context& context, const RowSweep& sweep,
                 const std::function<void(const RowBatch&)>& check_batch);
+
+/// Sweeps over `pieces` of the output, from the saved position of the sweep with the number `sweep`.
+void sweep_output_rows(const Context& context, std::span<const PieceLocation> pieces, std::uint32_t sweep,
+                       const std::function<void(const RowBatch&)>& check_batch);
 
 }  // namespace dfamin::verify

@@ -9,6 +9,8 @@ namespace dfamin::verify {
 namespace {
 
 constexpr std::size_t kMaxPackedRowCount = std::size_t{1} << kMaxChunkBits;
+/// Sent members are retained across batches, up to one per this many local states.
+constexpr std::size_t kStatesPerRetainedMember = 8;
 
 /// Returns the output state of each local state whose representative is in another chunk.
 Buffer<StateId> list_shared_states(const Context& context, std::span<const StateId> state_map) {
@@ -42,7 +44,8 @@ SharedRows::SharedRows(const Context& context, std::span<const StateId> state_ma
       numbering_(context.numbering),
       kept_indexes_(numbering_.get_representatives().size(), kNoState),
       kept_rows_{shard_.shape.symbol_count},
-      pending_rows_{shard_.shape.symbol_count},
+      member_rows_{shard_.shape.symbol_count},
+      unsent_members_(shard_.rank_count),
       message_rows_{shard_.shape.symbol_count} {
   RequestPlan plan = plan_output_requests(shard_, numbering_, list_shared_states(context, state_map));
   for (const Buffer<LocalIndex>& message : exchange_records(shard_.communicator, plan.requests).messages) {
@@ -76,27 +79,29 @@ void SharedRows::check_local_member(StateId output_state, RowView member) const 
 }
 
 void SharedRows::add_member(StateId output_state, RowView member) {
-  if (numbering_.locate_state(output_state).rank == shard_.rank) {
+  const Rank owner = numbering_.locate_state(output_state).rank;
+  if (owner == shard_.rank) {
     check_local_member(output_state, member);
     return;
   }
-  const auto [entry, is_new] = pending_indexes_.try_emplace(output_state, pending_rows_.get_row_count());
+  const auto [entry, is_new] = member_indexes_.try_emplace(output_state, member_rows_.get_row_count());
   if (is_new) {
-    pending_rows_.labels.push_back(member.label);
-    pending_rows_.targets.append(member.targets);
+    unsent_members_[owner].push_back({output_state, entry->second});
+    member_rows_.labels.push_back(member.label);
+    member_rows_.targets.append(member.targets);
   } else {
-    check_equal_rows(output_state, member, {pending_rows_, entry->second});
+    check_equal_rows(output_state, member, {member_rows_, entry->second});
   }
 }
 
-void SharedRows::write_members(std::span<const PendingMember> members, ByteWriter& writer) {
+void SharedRows::write_members(std::span<const UnsentMember> members, ByteWriter& writer) {
   Buffer<StateId> output_states;
   message_rows_.labels.clear();
   message_rows_.targets.clear();
-  for (const PendingMember& member : members) {
+  for (const UnsentMember& member : members) {
     output_states.push_back(member.output_state);
-    message_rows_.labels.push_back(pending_rows_.labels[member.row]);
-    message_rows_.targets.append(pending_rows_.get_row(member.row));
+    message_rows_.labels.push_back(member_rows_.labels[member.row]);
+    message_rows_.targets.append(member_rows_.get_row(member.row));
   }
   writer.write_array(encode_records(std::as_bytes(std::span(output_states)), 1));
   if (shard_.store.is_remote()) {
@@ -122,22 +127,21 @@ void SharedRows::check_received_members(ByteReader& reader) {
 }
 
 void SharedRows::exchange_members() {
-  Outbox<PendingMember> members_by_rank(shard_.rank_count);
-  for (const auto& [output_state, row] : pending_indexes_) {
-    members_by_rank[numbering_.locate_state(output_state).rank].push_back({output_state, row});
-  }
   std::vector<Bytes> messages;
-  for (const std::span<PendingMember> members : members_by_rank) {
-    if (shard_.store.is_remote()) std::ranges::sort(members, {}, &PendingMember::output_state);
+  for (const std::span<UnsentMember> members :
+       std::exchange(unsent_members_, Outbox<UnsentMember>(shard_.rank_count))) {
+    if (shard_.store.is_remote()) std::ranges::sort(members, {}, &UnsentMember::output_state);
     ByteWriter writer;
     for (std::size_t first = 0; first < members.size(); first += kMaxPackedRowCount) {
       write_members(members.subspan(first, std::min(kMaxPackedRowCount, members.size() - first)), writer);
     }
     messages.push_back(writer.take_bytes());
   }
-  pending_indexes_.erase(pending_indexes_.begin(), pending_indexes_.end());  // Keeps the capacity.
-  pending_rows_.labels.clear();
-  pending_rows_.targets.clear();
+  if (member_rows_.get_row_count() > shard_.local_state_count / kStatesPerRetainedMember) {
+    member_indexes_.clear();
+    member_rows_.labels.clear();
+    member_rows_.targets.clear();
+  }
   for (const Bytes& message : shard_.communicator.exchange_bytes(std::move(messages), 0, {}).messages) {
     for (ByteReader reader(message); !reader.get_remaining().empty();) check_received_members(reader);
   }

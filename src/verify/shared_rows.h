@@ -18,7 +18,7 @@ struct RowView {
 void check_equal_rows(StateId output_state, RowView left, RowView right);
 
 /// Checks the members that are not in the chunk of their representative. The owner of an output state with
-/// such members keeps its row. Every other rank compares its members in a batch with each other, and sends
+/// such members keeps its row. Every other rank compares its members with each other, and sends
 /// one of them to the owner.
 class SharedRows {
  public:
@@ -38,21 +38,22 @@ class SharedRows {
   void exchange_members();
 
  private:
-  struct PendingMember {
+  struct UnsentMember {
     StateId output_state;
     std::uint32_t row;
   };
 
   void check_local_member(StateId output_state, RowView member) const;
-  void write_members(std::span<const PendingMember> members, ByteWriter& writer);
+  void write_members(std::span<const UnsentMember> members, ByteWriter& writer);
   void check_received_members(ByteReader& reader);
 
   const Shard& shard_;
   const Numbering& numbering_;
   Buffer<StateId> kept_indexes_;  ///< For each local output state, its row in `kept_rows_`, or kNoState.
   DenseRows kept_rows_;
-  absl::flat_hash_map<StateId, std::uint32_t> pending_indexes_;  ///< From output state to pending row.
-  DenseRows pending_rows_;
+  absl::flat_hash_map<StateId, std::uint32_t> member_indexes_;  ///< From output state to member row.
+  DenseRows member_rows_;
+  Outbox<UnsentMember> unsent_members_;
   // Scratch memory of one message.
   DenseRows message_rows_;
   PackedRows packed_rows_;

@@ -2,6 +2,7 @@
 
 #include "automaton/digest.h"
 #include "shard/shard_io.h"
+#include "verify/caching_store.h"
 #include "verify/equivalence.h"
 #include "verify/failure_propagation.h"
 #include "verify/minimality.h"
@@ -9,13 +10,17 @@
 namespace dfamin {
 namespace {
 
+/// Every sweep reads the output rows. This holds the compressed rows of a typical compiled automaton.
+constexpr std::size_t kOutputCacheBytesPerState = 32;
+
 std::uint64_t run_checks(const Shard& shard, const VerificationTask& task) {
   const StoredAutomaton& output = task.quotient.output;
   verify::Progress progress(shard, task);
   Buffer<StateId> state_map = read_column<StateId>(shard, task.quotient.state_map);
   const verify::Numbering numbering(shard, output.shape, state_map);
-  const verify::Context context{shard, task, numbering, numbering.locate_pieces(shard, output.rows),
-                                progress};
+  verify::CachingStore output_store(shard.store, kOutputCacheBytesPerState * shard.local_state_count);
+  const verify::Context context{shard,        task,    numbering, numbering.locate_pieces(shard, output.rows),
+                                output_store, progress};
 
   verify::check_equivalence(context, state_map);
   state_map = {};

@@ -1,0 +1,99 @@
+#include "verify/signatures.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <map>
+
+#include "base/memory_store.h"
+#include "comm/in_process.h"
+#include "tests/verify/naive_proof.h"
+#include "verify/distinct_keys.h"
+
+namespace dfamin::verify {
+namespace {
+
+constexpr std::uint32_t kRoundCount = 12;
+
+/// Returns a tree with long paths.
+std::vector<AncestorNode> generate_tree(std::mt19937& random, StateId state_count) {
+  std::vector<AncestorNode> nodes{{0, kRootBirth, 0}};
+  for (StateId state = 1; state < state_count; ++state) {
+    const StateId parent = state - 1 - random() % std::min<StateId>(state, 8);
+    nodes.push_back(
+        {state + 1, std::max<Birth>(get_birth(0), nodes[parent].birth + 1 + random() % 2), parent});
+  }
+  return nodes;
+}
+
+std::vector<StateId> find_blocks(std::span<const AncestorNode> nodes, std::span<const StateId> targets,
+                                 Birth max_birth) {
+  std::vector<StateId> blocks;
+  for (StateId state : targets) {
+    while (nodes[state].birth > max_birth) state = nodes[state].parent_index;
+    blocks.push_back(state);
+  }
+  return blocks;
+}
+
+/// Expects that the recorded pairs form a bijection between blocks and hashes.
+template <typename Hash>
+class BijectionChecker {
+ public:
+  void record_pair(const std::vector<StateId>& blocks, const Hash& hash) {
+    EXPECT_EQ(hashes_.try_emplace(blocks, hash).first->second, hash);
+    EXPECT_EQ(blocks_.try_emplace(hash, blocks).first->second, blocks);
+  }
+
+ private:
+  std::map<std::vector<StateId>, Hash> hashes_;
+  std::map<Hash, std::vector<StateId>> blocks_;
+};
+
+TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllInstructionSets) {
+  std::mt19937 random(1);
+  for (int iteration = 0; iteration < 60; ++iteration) {
+    const Automaton automaton = generate_automaton(random, 60);
+    const std::vector<AncestorNode> nodes = generate_tree(random, automaton.shape.state_count);
+    PackedRows rows;
+    pack_rows(automaton.rows, rows);
+    std::vector<std::size_t> offsets{0};
+    std::vector<SplitPart> parts;
+    while (offsets.size() <= nodes.size()) {
+      for (std::uint32_t round = 0; round < kRoundCount; ++round) parts.push_back({round, 0, 0});
+      offsets.push_back(parts.size());
+    }
+
+    TargetHasher hasher(random(), rows.symbol_count);
+    BijectionChecker<decltype(TargetHashes::common)> common;
+    BijectionChecker<decltype(TargetHashes::distinguishing)> distinguishing;
+    for (const std::int64_t instruction_set : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(instruction_set);
+      const auto hashes = hasher.hash_parts(rows, {nodes, rows.patch_targets}, offsets, parts);
+      for (std::size_t part = 0; part < parts.size(); ++part) {
+        const std::span<const StateId> targets = automaton.rows.get_row(part / kRoundCount);
+        const Birth birth = get_birth(parts[part].round);
+        common.record_pair(find_blocks(nodes, targets, birth - 2), hashes[part].common);
+        distinguishing.record_pair(find_blocks(nodes, targets, birth - 1), hashes[part].distinguishing);
+      }
+    }
+    hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
+TEST(DistinctKeysTest, ComparesWholeKeysIfLowerHalvesCollide) {
+  MemoryStore store(/*is_remote=*/true);
+  const Placement placement({1, 1, 0}, 3);
+  run_in_process(3, [&](Communicator& communicator) {
+    const Shard shard(communicator, store, placement);
+    std::vector<SegmentRef> segments;
+    DistinctKeys keys(shard, segments);
+    keys.add_key({.lo = 7, .hi = shard.rank});
+    EXPECT_FALSE(keys.has_duplicate());
+    if (shard.rank == 2) keys.add_key({.lo = 7, .hi = 1});
+    EXPECT_TRUE(keys.has_duplicate());
+  });
+}
+
+}  // namespace
+}  // namespace dfamin::verify
