@@ -4,6 +4,7 @@ dfamin_add_library(automaton
     digest.cpp
     edge_list_reader.cpp
     edge_partition.cpp
+    equivalence.cpp
     input_segment.cpp
     packed_rows.cpp
     part.cpp

@@ -13,6 +13,7 @@ add_executable(dfamin
   progress_display.cpp
   shared_options.cpp
   transfer.cpp
+  verify.cpp
   wait.cpp
   node.cpp
 )

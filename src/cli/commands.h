@@ -12,6 +12,7 @@ void add_cluster_commands(CLI::App& app);
 void add_info_command(CLI::App& app);
 void add_convert_command(CLI::App& app);
 void add_minimize_command(CLI::App& app);
+void add_verify_command(CLI::App& app);
 void add_transfer_commands(CLI::App& app);
 void add_wait_command(CLI::App& app);
 void add_job_control_commands(CLI::App& app);

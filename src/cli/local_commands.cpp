@@ -1,28 +1,17 @@
 #include "cli/local_commands.h"
 
 #include <fmt/core.h>
-#include <sched.h>
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "cli/shared_options.h"
+
 namespace dfamin {
-namespace {
-
-constexpr unsigned kMaxThreadCount = 1024;
-
-unsigned count_available_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
-}  // namespace
 
 void add_local_options(CLI::App& command, LocalOptions& options, const std::string& input_option) {
-  options.thread_count = count_available_cores();
   command.add_option(input_option, options.inputs, "Part files, or directories of them")->required();
-  command.add_option("--threads", options.thread_count, "Number of threads (default: one per core)")
-      ->check(CLI::Range(1U, kMaxThreadCount));
+  add_thread_option(command, options.thread_count);
   command.add_flag("--json", options.is_json, "Print the report as JSON");
 }
 

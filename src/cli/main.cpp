@@ -21,6 +21,7 @@ int run_command(int argc, char** argv) {
   app.set_version_flag("--version", "dfamin " DFAMIN_VERSION);
   app.require_subcommand(1);
   dfamin::add_minimize_command(app);
+  dfamin::add_verify_command(app);
   dfamin::add_generate_command(app);
   dfamin::add_info_command(app);
   dfamin::add_convert_command(app);

@@ -9,20 +9,16 @@
 #include "automaton/part_writer.h"
 #include "base/memory_store.h"
 #include "cli/local_commands.h"
+#include "cli/shared_options.h"
 #include "engine/local_engine.h"
 
 namespace dfamin {
 namespace {
 
 struct MinimizeOptions : LocalOptions {
-  std::string output;
-  std::string state_map;
-  std::string jumps = "auto";
+  OutputPaths paths;
+  RefineOptions refine;
 };
-
-std::map<std::string, JumpMode> get_jump_modes() {
-  return {{"auto", JumpMode::kAutomatic}, {"off", JumpMode::kOff}, {"forced", JumpMode::kForced}};
-}
 
 /// Sums the wall time of each phase, and logs the progress of long runs.
 class PhaseTimer {
@@ -56,21 +52,13 @@ class PhaseTimer {
   nlohmann::ordered_json phase_seconds_ = nlohmann::ordered_json::object();
 };
 
-/// Finds an unusable output path before the work instead of after it.
-void validate_output_paths(const MinimizeOptions& options) {
-  const AtomicFile output(options.output);
-  if (!options.state_map.empty() && AtomicFile(options.state_map).get_path() == output.get_path()) {
-    throw InvalidInputError(fmt::format("{}: --output and --state-map name the same file", options.output));
-  }
-}
-
 void write_result(SegmentStore& store, const Checkpoint& result, const MinimizeOptions& options) {
   const StoredAutomaton& output = result.quotient.output;
-  PartWriter writer(options.output, output.shape, {0, output.shape.state_count}, options.thread_count);
+  PartWriter writer(options.paths.output, output.shape, {0, output.shape.state_count}, options.thread_count);
   visit_pieces(store, output.rows, [&](const Piece& piece) { writer.add_piece(piece); });
   std::optional<StateMapWriter> map_writer;
-  if (!options.state_map.empty()) {
-    map_writer.emplace(options.state_map, StateRange{0, result.input.shape.state_count});
+  if (!options.paths.state_map.empty()) {
+    map_writer.emplace(options.paths.state_map, StateRange{0, result.input.shape.state_count});
     visit_pieces(store, result.quotient.state_map, [&](const Piece& piece) { map_writer->add_piece(piece); });
   }
   writer.commit_file(result.digest);
@@ -80,12 +68,11 @@ void write_result(SegmentStore& store, const Checkpoint& result, const MinimizeO
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
   const std::vector<Part> parts = open_automaton(options.inputs);
-  validate_output_paths(options);
+  validate_output_paths(options.paths);
   MemoryStore store;
   const StoredInput input = store_parts(store, parts, {options.thread_count});
   const auto [result, attempt] =
-      minimize_in_process(store, input.automaton, input.checksum, options.thread_count,
-                          {.jump_mode = get_jump_modes().at(options.jumps)},
+      minimize_in_process(store, input.automaton, input.checksum, options.thread_count, options.refine,
                           [&](const Progress& progress) { timer.report_progress(progress); });
   timer.start_phase("write");
   write_result(store, result, options);
@@ -110,14 +97,8 @@ void add_minimize_command(CLI::App& app) {
   const auto options = std::make_shared<MinimizeOptions>();
   CLI::App* command = app.add_subcommand("minimize", "Minimize and verify an automaton in this process");
   add_local_options(*command, *options);
-  command->add_option("-o,--output", options->output, "Output file; its extension selects the format")
-      ->required();
-  command->add_option("--state-map", options->state_map, "File for the output state of each input state");
-  command
-      ->add_option("--jumps", options->jumps,
-                   "When to skip rounds; off and forced are for measurements and tests")
-      ->check(CLI::IsMember(get_jump_modes()))
-      ->capture_default_str();
+  add_output_options(*command, options->paths);
+  add_jumps_option(*command, options->refine.jump_mode);
   command->callback([options] { run_minimize(*options); });
 }
 
