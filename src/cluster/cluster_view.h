@@ -26,6 +26,8 @@ struct NodeInfo {
   bool removed = false;
   /// The node runs an etcd member. With hundreds of nodes that takes a noticeable share of a core.
   bool voter = false;
+  /// Of the node's latest registration, which also follows each loss of its lease.
+  Revision registration_revision = 0;
 
   bool is_healthy() const { return alive && !removed; }
   bool operator==(const NodeInfo&) const = default;

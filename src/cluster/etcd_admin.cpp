@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using nlohmann::json;
 
-constexpr CallOptions kMembershipChange{.is_idempotent = false, .attempt_timeout = 5s};
+constexpr CallOptions kMembershipChange{.is_idempotent = false, .attempt_timeout = 2s};
 constexpr CallOptions kMaintenance{.is_idempotent = false, .attempt_timeout = 60s, .timeout = 60s};
 
 std::vector<EtcdMember> decode_members(const json& reply) {

@@ -112,7 +112,11 @@ bool EtcdSupervisor::bootstrap_cluster(const VoterReport& self) {
 void EtcdSupervisor::join_cluster() {
   leave_cluster();
   next_check_time_ = Clock::now() + kCheckInterval;
-  member_.start_as_learner(add_learner(context_.etcd, context_.config.address.get_etcd_peer_url()));
+  const std::vector<EtcdMember> members =
+      add_learner(context_.etcd, context_.config.address.get_etcd_peer_url());
+  member_.start_as_learner(members);
+  is_joining_ = true;
+  record_member_list(members);
   spdlog::info("joining etcd as a learner");
 }
 
@@ -168,12 +172,18 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     spdlog::debug("{}", error.what());  // etcd serves no client before it has had a leader.
   }
   member_.record_leader(status.leader_id != 0);
+  // A learner that has its log can vote, although it may serve no client for another 7 s.
+  if (status.leader_id != 0) is_joining_ = status.is_learner;
+  if (const RaftLogSummary log = member_.get_report().log; is_joining_ && log.position.index > 0) {
+    promote_learner(context_.etcd, log.member_id);
+    is_joining_ = false;
+    is_ready_ = true;
+  }
   if (status.leader_id == 0) return;
   may_be_founder_ = false;
   exit_count_ = 0;
-  if (status.is_learner) promote_learner(context_.etcd, status.member_id);
   is_ready_ = true;
-  record_member_list();
+  record_member_list(list_members(local_etcd_));
   if (std::filesystem::remove(files_.recovery_marker)) sync_directory(context_.config.runtime_directory);
   if (self.disk != DiskState::kIntact) {
     confirm_quorum(local_etcd_);
@@ -188,10 +198,10 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   wait_reason_.clear();
 }
 
-void EtcdSupervisor::record_member_list() {
+void EtcdSupervisor::record_member_list(const std::vector<EtcdMember>& etcd_members) {
   const auto view = context_.views.get_view();
   std::vector<KnownMember> members;
-  for (const EtcdMember& member : list_members(local_etcd_)) {
+  for (const EtcdMember& member : etcd_members) {
     const std::optional<NodeAddress> address =
         find_member_address(member.peer_url, *view, context_.config.seeds);
     if (!address) return;  // The view lags behind.

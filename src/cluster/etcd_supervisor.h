@@ -34,7 +34,7 @@ class EtcdSupervisor {
   void restart_intact_member(const VoterReport& self);
   void restart_uncertain_member(const VoterReport& self);
   void monitor_member(const VoterReport& self);
-  void record_member_list();
+  void record_member_list(const std::vector<EtcdMember>& etcd_members);
   void log_wait_reason(const std::string& reason);
   void expire_if_unreachable(const KnownMember& former_leader);
 
@@ -47,6 +47,7 @@ class EtcdSupervisor {
   LocalMember member_;
   Clock::time_point next_check_time_;
   bool may_be_founder_ = true;
+  bool is_joining_ = false;
   unsigned exit_count_ = 0;  // Since the member last had a leader.
   std::uint64_t leader_id_ = 0;
   std::string wait_reason_;

@@ -54,7 +54,14 @@ class NodeLauncher {
     child_id_ = start_detached_process({executable, "node", "--config", config_file_}, log_file_);
     ++start_count_;
     next_start_time_ = Clock::now() + 500ms;
-    std::ofstream(config_file_.parent_path() / "node.pid") << child_id_ << '\n';
+    write_pid_file();
+  }
+
+  /// The lock holder is not this command's child if another command started the node first.
+  void write_pid_file() const {
+    const pid_t process_id = find_lock_holder(NodeFiles(config_).lock).value_or(child_id_);
+    if (process_id != 0)
+      write_file_atomically(config_file_.parent_path() / "node.pid", fmt::format("{}\n", process_id));
   }
 
   [[noreturn]] void throw_failure(std::string_view problem) const {
@@ -122,7 +129,8 @@ void start_local_nodes(const ClusterDirectory& directory, const std::map<NodeId,
   for (const auto& [node_id, config] : nodes) launchers.try_emplace(node_id, directory, config);
   for (auto pending = nodes.begin();; std::this_thread::sleep_for(kPollInterval)) {
     for (auto& [node_id, launcher] : launchers) launcher.ensure_running(executable);
-    while (pending != nodes.end() && is_ready(pending->second)) ++pending;
+    while (pending != nodes.end() && is_ready(pending->second))
+      launchers.at(pending++->first).write_pid_file();
     if (pending == nodes.end()) return;
     if (Clock::now() > deadline)
       launchers.at(pending->first)

@@ -174,7 +174,8 @@ void LocalMember::mark_intact() {
 }
 
 void LocalMember::record_leader(bool has_leader) {
-  const RaftLogSummary log = has_leader ? get_report().log : read_raft_log(files_.etcd_directory);
+  RaftLogSummary log = get_report().log;
+  if (!has_leader || log.position.index == 0) log = read_raft_log(files_.etcd_directory);
   update_report([&](VoterReport& report) {
     report.log = log;
     report.has_leader = has_leader;

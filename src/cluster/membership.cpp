@@ -20,6 +20,7 @@ constexpr auto kVoterCheckInterval = 500ms;
 constexpr auto kReportInterval = 1s;
 constexpr auto kDiscoveryInterval = 2s;
 constexpr std::size_t kDiscoveryFanOut = 3;
+constexpr auto kBurstPausePerKey = 500us;
 constexpr auto kRejoinTimeout = 8s;
 constexpr auto kDeregistrationTimeout = 500ms;
 
@@ -43,9 +44,9 @@ class Membership::Impl {
   friend class Membership;
 
   void update_view(const PrefixMirror::Entries& entries, Revision revision) {
-    ClusterView view = decode_view(entries, revision);
-    hide_previous_process(entries, view);
     const auto previous = views_.get_view();
+    ClusterView view = decode_view(entries, revision, *previous);
+    hide_previous_process(entries, view);
     for (const auto& [node_id, node] : view.nodes) {
       const auto known = previous->nodes.find(node_id);
       if (known == previous->nodes.end() || known->second.address != node.address) {
@@ -57,6 +58,7 @@ class Membership::Impl {
     discovery_.observe_view(view);
     views_.publish_view(std::move(view));
     election_task_.request_run();
+    if (views_.get_view()->coordinator != previous->coordinator) voter_task_.request_run();
   }
 
   /// The keys of this node's previous process outlive it by up to the failure timeout.
@@ -141,7 +143,7 @@ class Membership::Impl {
   PeriodicTask report_task_ = start_task("state report", kReportInterval, [this] { report_state(); });
   PeriodicTask discovery_task_ =
       start_task("voter discovery", kDiscoveryInterval, [this] { spread_voter_list(); });
-  PrefixMirror mirror_{etcd_, kViewPrefix, std::bind_front(&Impl::update_view, this)};
+  PrefixMirror mirror_{etcd_, kViewPrefix, std::bind_front(&Impl::update_view, this), kBurstPausePerKey};
 };
 
 Membership::Membership(const NodeConfig& config, Transport& transport)

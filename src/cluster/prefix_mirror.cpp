@@ -8,29 +8,29 @@ namespace dfamin {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
-// When N nodes start together, watches would cost etcd N * N messages. A mirror that sees more than
-// kBurstSize changes polls instead, until the burst is over.
-constexpr std::size_t kBurstSize = 50;
-constexpr auto kBurstPollInterval = 700ms;
+constexpr std::size_t kBurstEventCount = 8;
+constexpr auto kBurstWindow = 500ms;
 constexpr auto kRetryInterval = 100ms;
 
 }  // namespace
 
-PrefixMirror::PrefixMirror(EtcdClient& etcd, std::string prefix, Callback callback)
+PrefixMirror::PrefixMirror(EtcdClient& etcd, std::string prefix, Callback callback,
+                           std::chrono::microseconds burst_pause_per_key)
     : etcd_(etcd),
       prefix_(std::move(prefix)),
       callback_(std::move(callback)),
+      burst_pause_per_key_(burst_pause_per_key),
       thread_([this](const std::stop_token& stop_token) { follow_prefix(stop_token); }) {}
 
 void PrefixMirror::follow_prefix(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
-    auto next_read_time = std::chrono::steady_clock::now() + kRetryInterval;
+    auto next_read_time = Clock::now() + kRetryInterval;
     try {
-      if (synchronize_entries() > kBurstSize) {
-        next_read_time = std::chrono::steady_clock::now() + kBurstPollInterval;
-      } else {
-        watch_entries(stop_token);
+      synchronize_entries();
+      while (watch_entries(stop_token)) {
+        sleep_until(Clock::now() + burst_pause_per_key_ * std::ssize(entries_), stop_token);
       }
     } catch (const UnavailableError& error) {
       spdlog::debug("mirror of {}: {}", prefix_, error.what());
@@ -41,12 +41,12 @@ void PrefixMirror::follow_prefix(const std::stop_token& stop_token) {
   }
 }
 
-/// Returns the number of entries that were out of date. Does not rely on what watches have delivered, because
+/// Does not rely on what watches have delivered, because
 /// etcd 3.4 can drop events.
-std::size_t PrefixMirror::synchronize_entries() {
+void PrefixMirror::synchronize_entries() {
   RangeResult result = etcd_.get_changes(prefix_, synchronized_revision_);
   const auto is_new = [this](const KeyValue& entry) { return !entries_.contains(entry.key); };
-  const std::size_t change_count = std::ranges::count_if(result.entries, [&](const KeyValue& entry) {
+  const bool has_writes = std::ranges::any_of(result.entries, [&](const KeyValue& entry) {
     return is_new(entry) || entries_.at(entry.key).mod_revision != entry.mod_revision;
   });
   const bool has_deletions =
@@ -58,12 +58,14 @@ std::size_t PrefixMirror::synchronize_entries() {
   for (const KeyValue& entry : result.entries) entries_[entry.key] = entry;
   const bool is_first_read = revision_ == 0;
   revision_ = synchronized_revision_ = result.revision;
-  if (is_first_read || has_deletions || change_count > 0) callback_(entries_, revision_);
-  return change_count;
+  if (is_first_read || has_deletions || has_writes) callback_(entries_, revision_);
 }
 
-void PrefixMirror::watch_entries(const std::stop_token& stop_token) {
-  std::size_t message_count = 0;
+/// Returns whether the watch was ended because of a burst.
+bool PrefixMirror::watch_entries(const std::stop_token& stop_token) {
+  bool is_burst = false;
+  std::size_t event_count = 0;
+  Clock::time_point window_end;
   etcd_.watch_prefix(prefix_, revision_ + 1, stop_token, [&](const std::vector<WatchEvent>& events) {
     if (events.front().entry.mod_revision <= revision_) return false;
     for (const WatchEvent& event : events) {
@@ -75,8 +77,15 @@ void PrefixMirror::watch_entries(const std::stop_token& stop_token) {
     }
     revision_ = events.back().entry.mod_revision;
     callback_(entries_, revision_);
-    return ++message_count < kBurstSize;
+    if (Clock::now() > window_end) {
+      window_end = Clock::now() + kBurstWindow;
+      event_count = 0;
+    }
+    event_count += events.size();
+    is_burst = burst_pause_per_key_.count() > 0 && event_count > kBurstEventCount;
+    return !is_burst;
   });
+  return is_burst;
 }
 
 }  // namespace dfamin

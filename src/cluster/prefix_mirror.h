@@ -20,16 +20,22 @@ class PrefixMirror {
   using Callback = std::function<void(const Entries& entries, Revision revision)>;
 
   /// Does not wait for etcd. The destructor waits for a running callback.
-  PrefixMirror(EtcdClient& etcd, std::string prefix, Callback callback);
+  ///
+  /// When N nodes start or fail together, their mirrors cost etcd N * N messages. With a positive
+  /// `burst_pause_per_key`, a mirror that sees a burst of changes pauses and then receives them in one
+  /// message.
+  PrefixMirror(EtcdClient& etcd, std::string prefix, Callback callback,
+               std::chrono::microseconds burst_pause_per_key = {});
 
  private:
   void follow_prefix(const std::stop_token& stop_token);
-  std::size_t synchronize_entries();
-  void watch_entries(const std::stop_token& stop_token);
+  void synchronize_entries();
+  bool watch_entries(const std::stop_token& stop_token);
 
   EtcdClient& etcd_;
   const std::string prefix_;
   const Callback callback_;
+  const std::chrono::microseconds burst_pause_per_key_;
   Entries entries_;  // Only thread_ uses entries_ and the revisions.
   Revision revision_ = 0;
   Revision synchronized_revision_ = 0;  // Of the last range read.

@@ -18,7 +18,8 @@ bool ClusterView::is_healthy(NodeId node_id) const {
   return nodes.contains(node_id) && nodes.at(node_id).is_healthy();
 }
 
-ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision) {
+ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision,
+                        const ClusterView& previous) {
   ClusterView view{.revision = revision};
   VoterRecord voters;
   if (const auto entry = entries.find(kVotersKey); entry != entries.end()) {
@@ -33,7 +34,12 @@ ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision)
     if (key.starts_with(kPendingPrefix)) view.pending_nodes.push_back(json::parse(entry.value));
     if (!key.starts_with(kNodePrefix)) continue;
     const NodeId node_id = parse_node_key(key);
-    NodeInfo& node = view.nodes[node_id] = json::parse(entry.value);
+    const auto known = previous.nodes.find(node_id);
+    const bool is_unchanged =
+        known != previous.nodes.end() && known->second.registration_revision == entry.mod_revision;
+    NodeInfo& node = view.nodes[node_id] =
+        is_unchanged ? known->second : json::parse(entry.value).get<NodeInfo>();
+    node.registration_revision = entry.mod_revision;
     node.alive = entries.contains(make_node_key(kAlivePrefix, node_id));
     node.removed = entries.contains(make_node_key(kRemovedPrefix, node_id));
     node.voter = voters.current.contains(node_id);

@@ -39,8 +39,9 @@ inline std::string make_node_key(const char* prefix, NodeId node_id) {
 }
 inline NodeId parse_node_key(const std::string& key) { return std::stoul(key.substr(key.rfind('/') + 1)); }
 
-/// `entries` are those under kViewPrefix.
-ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision);
+/// `entries` are those under kViewPrefix. Node records that `previous` already has are not parsed again.
+ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision,
+                        const ClusterView& previous = {});
 /// A linearizable read.
 ClusterView fetch_view(EtcdClient& etcd);
 

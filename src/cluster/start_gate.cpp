@@ -47,7 +47,8 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
   if (uncertain_count >= quorum_size && !silent_voters.empty()) {
     return fmt::format("the unreachable voters {} may hold newer writes", fmt::join(silent_voters, ", "));
   }
-  if (preceding_count >= quorum_size && self.log.position < newest.log.position)
+  const auto is_ahead = [&](const VoterReport& peer) { return peer.log.position > self.log.position; };
+  if (preceding_count >= quorum_size && std::ranges::any_of(peers, is_ahead))
     return "voters with more complete logs start first";
   return std::nullopt;
 }
@@ -63,7 +64,8 @@ bool is_cluster_new(const VoterReport& self, const std::vector<VoterReport>& pee
 const VoterReport& find_newest_report(const VoterReport& self, const std::vector<VoterReport>& peers) {
   const VoterReport* newest = &self;
   for (const VoterReport& peer : peers) {
-    if (peer.disk != DiskState::kEmpty && peer.log.position > newest->log.position) newest = &peer;
+    if (peer.disk != DiskState::kEmpty && !peer.members.empty() && peer.log.position > newest->log.position)
+      newest = &peer;
   }
   return *newest;
 }

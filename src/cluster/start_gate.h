@@ -58,7 +58,7 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
 /// An empty disk alone does not prove a first start.
 bool is_cluster_new(const VoterReport& self, const std::vector<VoterReport>& peers, std::size_t voter_count);
 
-/// Returns the report with the most complete log, whose member list is the most recent.
+/// Returns the report with the most recent member list.
 const VoterReport& find_newest_report(const VoterReport& self, const std::vector<VoterReport>& peers);
 
 }  // namespace dfamin
