@@ -38,7 +38,7 @@ double HealthProbe::get_round_trip_seconds() const {
 }
 
 std::vector<NodeId> HealthProbe::choose_peers(NodeId self, std::vector<NodeId> participants) {
-  std::ranges::rotate(participants, std::ranges::find(participants, self) + 1);
+  std::rotate(participants.begin(), std::ranges::find(participants, self) + 1, participants.end());
   participants.resize(std::min(participants.size() - 1, kMaxPeerCount));
   return participants;
 }

@@ -25,6 +25,25 @@ bool has_missing_nodes(const ClusterView& view) {
                              [](const auto& entry) { return !entry.second.alive && !entry.second.removed; });
 }
 
+/// Returns the healthy nodes that have not failed a probe. Leaves out excluded nodes and those with a full
+/// disk, unless the job needs their memory or starts with a requested worker count that needs them.
+std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
+                                   const ExclusionList& exclusions, const std::set<NodeId>& probed_nodes,
+                                   const std::map<NodeId, WorkerReport>& reports) {
+  std::set<NodeId> reachable;
+  std::set<NodeId> preferred = exclusions.select_eligible_nodes(view, get_clock_seconds());
+  for (const NodeId node_id : view.get_healthy_node_ids()) {
+    const auto report = reports.find(node_id);
+    const bool has_answered =
+        report != reports.end() && report->second.incarnation == view.nodes.at(node_id).incarnation;
+    if (has_answered || !probed_nodes.contains(node_id)) reachable.insert(node_id);
+    if (has_answered ? report->second.is_disk_full : probed_nodes.contains(node_id)) preferred.erase(node_id);
+  }
+  const bool lacks_workers =
+      job.started_at == 0 && preferred.size() < job.specification.requested_worker_count;
+  return lacks_workers || !plan_epoch(job.specification, job.plan, view, preferred) ? reachable : preferred;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const NodeContext& node)
@@ -163,19 +182,9 @@ std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job) {
   std::set<NodeId> probed_nodes;
   for (;;) {
     const auto view = node_.membership.get_view();
-    std::set<NodeId> reachable;
-    for (const NodeId node_id : view->get_healthy_node_ids()) {
-      const bool has_answered =
-          reports.contains(node_id) && reports[node_id].incarnation == view->nodes.at(node_id).incarnation;
-      if (has_answered || !probed_nodes.contains(node_id)) reachable.insert(node_id);
-    }
-    std::set<NodeId> preferred = term_.exclusions.select_eligible_nodes(*view, get_clock_seconds());
-    std::erase_if(preferred, [&](NodeId node_id) {
-      return !reachable.contains(node_id) || (reports.contains(node_id) && reports[node_id].is_disk_full);
-    });
-    std::optional<EpochPlan> plan = plan_epoch(job.record.specification, job.record.plan, *view, preferred);
-    const std::set<NodeId>& candidates = plan ? preferred : reachable;
-    if (!plan) plan = plan_epoch(job.record.specification, job.record.plan, *view, reachable);
+    const std::set<NodeId> candidates =
+        select_candidates(job.record, *view, term_.exclusions, probed_nodes, reports);
+    std::optional<EpochPlan> plan = plan_epoch(job.record.specification, job.record.plan, *view, candidates);
     if (!plan) return std::nullopt;
 
     const auto is_probed = [&](NodeId node_id) { return probed_nodes.contains(node_id); };
