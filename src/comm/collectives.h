@@ -18,14 +18,15 @@ using Outbox = std::vector<Buffer<Record>>;
 template <Serializable Record>
 Delivery<Record> exchange_records(Communicator& communicator, Outbox<Record>& outbox,
                                   const ExchangeOptions& options = {}) {
-  static_assert(sizeof(Record) % sizeof(std::uint32_t) == 0);
+  constexpr std::size_t kWordSize = sizeof(std::uint32_t);
+  static_assert(sizeof(Record) % kWordSize == 0);
   std::vector<Bytes> messages;
   messages.reserve(outbox.size());
   for (Buffer<Record>& records : outbox) {
     messages.push_back(std::move(records).template reinterpret_as<std::byte>());
   }
   Delivery<std::byte> received =
-      communicator.exchange_bytes(std::move(messages), sizeof(Record) / sizeof(std::uint32_t), options);
+      communicator.exchange_bytes(std::move(messages), sizeof(Record) / kWordSize, options);
   Delivery<Record> delivery{.summaries = std::move(received.summaries)};
   delivery.messages.reserve(received.messages.size());
   for (Bytes& message : received.messages) {
