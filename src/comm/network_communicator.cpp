@@ -1,7 +1,7 @@
 // An operation passes through three stages:
-//   NetworkCommunicator  one per rank: encodes and decodes that rank's messages, in parallel with the other
-//   ranks; NodeAggregator       one per node: bundles the messages of all local ranks by destination node;
-//   Router               one per node: moves the bundles along a route plan, over the transport.
+// 1. NetworkCommunicator, one per rank, encodes and decodes that rank's messages.
+// 2. NodeAggregator, one per node, bundles the messages of all local ranks by destination node.
+// 3. Router, one per node, moves the bundles along a route plan, over the transport.
 #include "comm/network_communicator.h"
 
 #include <deque>
