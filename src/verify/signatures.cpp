@@ -7,6 +7,8 @@
 
 #include <hwy/aligned_allocator.h>
 
+#include <numeric>
+
 #include "base/hash.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -155,8 +157,12 @@ class CurrentRow {
       }
       keys += kCount * kGroupSize;
     }
-    for (std::size_t index = 0; index < kCount; ++index)
-      hashes[index] = simd::GetLane(simd::SumOfLanes(kPairTag, sums[index]));
+    for (std::size_t index = 0; index < kCount; ++index) {
+      // With GCC and AVX-512, SumOfLanes adds signed integers, which must not overflow.
+      std::array<std::uint64_t, simd::MaxLanes(kPairTag)> lanes{};
+      simd::StoreU(sums[index], kPairTag, lanes.data());
+      hashes[index] = std::accumulate(lanes.begin(), lanes.end(), std::uint64_t{0});
+    }
   }
 
   const AncestorNode* nodes_;

@@ -8,6 +8,8 @@
 namespace dfamin {
 namespace {
 
+constexpr std::size_t kWordSize = sizeof(std::uint32_t);
+
 /// The end of each piece, ascending. Repetitions and values beyond the last state are allowed.
 using PieceEnds = std::vector<StateId>;
 
@@ -57,7 +59,7 @@ template <typename Record>
 Dataset store_column(SegmentStore& store, const PieceEnds& ends, const std::vector<Record>& records) {
   return store_pieces(store, ends, records.size(), [&](StateId first, StateId count) {
     return encode_records(std::as_bytes(std::span(records).subspan(first, count)),
-                          sizeof(Record) / sizeof(StateId));
+                          sizeof(Record) / kWordSize);
   });
 }
 
