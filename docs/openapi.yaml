@@ -291,6 +291,7 @@ components:
       properties:
         coordinator: {type: [integer, "null"]}
         connected: {type: boolean, description: If false the other fields may be out of date.}
+        fully_redundant: {type: boolean, description: No stored data awaits repair.}
         nodes:
           type: array
           items:
@@ -308,3 +309,8 @@ components:
               resident_bytes: {type: integer}
               memory_limit_bytes: {type: integer}
               free_disk_bytes: {type: integer}
+              stored_bytes: {type: integer}
+              disk_full: {type: boolean}
+              fully_redundant: {type: boolean}
+              missing_fragment_count: {type: integer}
+              unrecoverable_fragment_count: {type: integer}

@@ -19,7 +19,8 @@ struct ClientOptions {
   bool is_json = false;
 };
 
-/// Adds a subcommand with `--config` and `--json`.
+/// Adds a subcommand with `--config` and `--json`. Subcommands must not share `options`: CLI11 applies
+/// DFAMIN_CONFIG to the ones that are not run too, which would overwrite `--config`.
 CLI::App& add_client_command(CLI::App& app, const std::string& name, const std::string& description,
                              ClientOptions& options);
 

@@ -57,19 +57,22 @@ void run_delete(const ClientOptions& options) {
   print_report({{"name", options.job_name}, {"existed", existed}}, options.is_json);
 }
 
+void add_control_command(CLI::App& app, const std::string& name, const std::string& description,
+                         void (*run)(const ClientOptions&), bool has_job_argument = true) {
+  const auto options = std::make_shared<ClientOptions>();
+  CLI::App& command =
+      (has_job_argument ? add_job_command : add_client_command)(app, name, description, *options);
+  add_retry_option(command, *options, kDefaultRetryTimeout);
+  command.callback([options, run] { run(*options); });
+}
+
 }  // namespace
 
 void add_job_control_commands(CLI::App& app) {
-  const auto options = std::make_shared<ClientOptions>();
-  const auto attach_handler = [&](CLI::App& command, void (*run)(const ClientOptions&)) {
-    add_retry_option(command, *options, kDefaultRetryTimeout);
-    command.callback([options, run] { run(*options); });
-  };
-  attach_handler(add_job_command(app, "status", "Report the status of a job", *options), run_status);
-  attach_handler(add_client_command(app, "jobs", "List all jobs", *options), run_jobs);
-  attach_handler(add_job_command(app, "cancel", "Stop a job that has not ended", *options), run_cancel);
-  attach_handler(add_job_command(app, "delete", "Stop a job and free its name and storage", *options),
-                 run_delete);
+  add_control_command(app, "status", "Report the status of a job", run_status);
+  add_control_command(app, "jobs", "List all jobs", run_jobs, /*has_job_argument=*/false);
+  add_control_command(app, "cancel", "Stop a job that has not ended", run_cancel);
+  add_control_command(app, "delete", "Stop a job and free its name and storage", run_delete);
 }
 
 }  // namespace dfamin

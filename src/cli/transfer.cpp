@@ -95,34 +95,49 @@ void run_download(const TransferOptions& options) {
                options.is_json);
 }
 
+std::pair<CLI::App&, TransferOptions&> add_transfer_command(CLI::App& app, const std::string& name,
+                                                            const std::string& description,
+                                                            void (*run)(const TransferOptions&)) {
+  const auto options = std::make_shared<TransferOptions>();
+  CLI::App& command = add_job_command(app, name, description, *options);
+  add_retry_option(command, *options, kDefaultRetryTimeout);
+  add_thread_option(command, options->thread_count);
+  command.callback([options, run] { run(*options); });
+  return {command, *options};
+}
+
+void add_upload_command(CLI::App& app) {
+  const auto [command, options] =
+      add_transfer_command(app, "upload", "Upload parts of a job's input", run_upload);
+  command.add_option("INPUT", options.inputs, "Part files, or directories of them")->required();
+}
+
+void add_submit_command(CLI::App& app) {
+  const auto [command, options] =
+      add_transfer_command(app, "submit", "Seal the input of a job and queue it", run_submit);
+  command.add_option("INPUT", options.inputs, "Part files to upload first, or directories of them");
+  command
+      .add_option("--workers", options.submission.worker_count,
+                  "Number of computing nodes (default: automatic)")
+      ->check(CLI::Range(1U, std::numeric_limits<std::uint32_t>::max()).description(""));
+  command.add_flag("--wait", options.should_wait, "Show the job's progress until it ends");
+  add_jumps_option(command, options.submission.jump_mode);
+}
+
+void add_download_command(CLI::App& app) {
+  const auto [command, options] =
+      add_transfer_command(app, "download", "Fetch the result of a complete job", run_download);
+  add_output_options(command, options.paths);
+  command.add_option("--part", options.part_selector, "Fetch only range I, from 0, of N equal ranges")
+      ->type_name("I/N");
+}
+
 }  // namespace
 
 void add_transfer_commands(CLI::App& app) {
-  const auto options = std::make_shared<TransferOptions>();
-  const auto add_command = [&](const char* name, const char* description,
-                               void (*run)(const TransferOptions&)) -> CLI::App& {
-    CLI::App& command = add_job_command(app, name, description, *options);
-    add_retry_option(command, *options, kDefaultRetryTimeout);
-    add_thread_option(command, options->thread_count);
-    return *command.callback([options, run] { run(*options); });
-  };
-
-  CLI::App& upload = add_command("upload", "Upload parts of a job's input", run_upload);
-  upload.add_option("INPUT", options->inputs, "Part files, or directories of them")->required();
-
-  CLI::App& submit = add_command("submit", "Seal the input of a job and queue it", run_submit);
-  submit.add_option("INPUT", options->inputs, "Part files to upload first, or directories of them");
-  submit
-      .add_option("--workers", options->submission.worker_count,
-                  "Number of computing nodes (default: automatic)")
-      ->check(CLI::Range(1U, std::numeric_limits<std::uint32_t>::max()).description(""));
-  submit.add_flag("--wait", options->should_wait, "Show the job's progress until it ends");
-  add_jumps_option(submit, options->submission.jump_mode);
-
-  CLI::App& download = add_command("download", "Fetch the result of a complete job", run_download);
-  add_output_options(download, options->paths);
-  download.add_option("--part", options->part_selector, "Fetch only range I, from 0, of N equal ranges")
-      ->type_name("I/N");
+  add_upload_command(app);
+  add_submit_command(app);
+  add_download_command(app);
 }
 
 }  // namespace dfamin

@@ -134,12 +134,9 @@ HttpResponse delete_job(JobService& service, RouteRequest& request) {
 
 template <ResultDataset kDataset>
 HttpResponse read_result(JobService& service, RouteRequest& request) {
-  std::vector<Piece> pieces;
-  for (const auto& piece : service.read_result(request.job_name, parse_parameter<JobId>(request, "job_id"),
-                                               kDataset, parse_parameter<StateId>(request, "first_state"),
-                                               parse_parameter<StateId>(request, "end_state"))) {
-    pieces.push_back({piece.first_state, piece.row_count, piece.encoded});
-  }
+  const std::vector<Piece> pieces = service.read_result(
+      request.job_name, parse_parameter<JobId>(request, "job_id"), kDataset,
+      parse_parameter<StateId>(request, "first_state"), parse_parameter<StateId>(request, "end_state"));
   return {.content_type = "application/octet-stream", .body = encode_result_pieces(pieces)};
 }
 

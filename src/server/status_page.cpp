@@ -143,9 +143,11 @@ Markup render_node_table(json::array_t nodes, const json& coordinator) {
         format_field(node, "host"), format_field(node, "zone"), render_state(get_node_health(node)),
         format_field(node, "cpu_load") + " / " + format_field(node, "thread_count"),
         format_field(node, "resident_bytes") + " / " + format_field(node, "memory_limit_bytes"),
-        format_field(node, "free_disk_bytes"));
+        format_field(node, "stored_bytes"),
+        node.value("disk_full", false) ? "full" : format_field(node, "free_disk_bytes"));
   }
-  Markup table = render_table({"Node", "Host", "Zone", "Health", "Cores used", "Memory", "Free disk"}, rows);
+  Markup table =
+      render_table({"Node", "Host", "Zone", "Health", "Cores used", "Memory", "Stored", "Free disk"}, rows);
   table += footer;
   return table;
 }
@@ -161,15 +163,21 @@ Markup render_nodes(const json& cluster) {
                        render_node_table(cluster.at("nodes"), cluster.at("coordinator")));
 }
 
+std::string_view get_cluster_warning(const json& cluster) {
+  if (!cluster.value("connected", true))
+    return "This node has no quorum: its view of the nodes is out of date.";
+  return cluster.value("fully_redundant", true) ? ""
+                                                : "Stored data is not yet confirmed to be fully redundant.";
+}
+
 Markup render_summary(const json& cluster) {
   std::map<std::string, std::size_t> node_counts;
   for (const json& node : cluster.at("nodes")) ++node_counts[get_node_health(node)];
-  return format_markup("<p class='muted'>{} of {} nodes healthy, coordinator {}, at {} {}</p>",
-                       node_counts["healthy"], node_counts["healthy"] + node_counts["unhealthy"],
-                       format_field(cluster, "coordinator"), format_time(std::time(nullptr)),
-                       cluster.value("connected", true)
-                           ? Markup{}
-                           : Markup{"<span class='failed'>(no quorum: node health is out of date)</span>"});
+  return format_markup(
+      "<p class='muted'>{} of {} nodes healthy, coordinator {}, at {}</p>"
+      "<p class='stalled'>{}</p>",
+      node_counts["healthy"], node_counts["healthy"] + node_counts["unhealthy"],
+      format_field(cluster, "coordinator"), format_time(std::time(nullptr)), get_cluster_warning(cluster));
 }
 
 }  // namespace

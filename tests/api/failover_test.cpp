@@ -1,0 +1,80 @@
+#include <thread>
+
+#include "client/api_client.h"
+#include "client/http_connection.h"
+#include "tests/api/mock_cluster.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using testing::HasSubstr;
+using testing::Return;
+using testing::Throw;
+using testing::ThrowsMessage;
+
+TEST(FailoverTest, SkipsNodesWithoutQuorum) {
+  MockCluster cluster(5);
+  for (std::size_t node = 0; node < 4; ++node) {
+    ON_CALL(cluster.get_service(node), get_status).WillByDefault(Throw(UnavailableError("no quorum")));
+  }
+  ON_CALL(cluster.get_service(4), get_status).WillByDefault(Return(json{{"state", "queued"}}));
+  EXPECT_EQ(ApiClient(cluster.get_config()).get_status("job")["state"], "queued");
+}
+
+TEST(FailoverTest, ReportsTheCauseAfterTheRetryTimeout) {
+  MockCluster cluster(1);
+  ON_CALL(cluster.get_service(0), list_jobs).WillByDefault(Throw(UnavailableError("no quorum")));
+  ApiClient client(cluster.get_config(), {.timeout = 200ms});
+  EXPECT_THAT([&] { client.list_jobs(); }, ThrowsMessage<UnavailableError>(HasSubstr("no quorum")));
+}
+
+TEST(FailoverTest, AbortEndsTheRetries) {
+  MockCluster cluster(1);
+  ApiClient client(cluster.get_config(), {.timeout = 1h});
+  ON_CALL(cluster.get_service(0), list_jobs).WillByDefault([&]() -> json {
+    client.abort_requests();
+    throw UnavailableError("no quorum");
+  });
+  EXPECT_THROW(client.list_jobs(), AbortedError);
+}
+
+template <typename Error>
+void expect_error_to_reach_client() {
+  MockCluster cluster(1);
+  ON_CALL(cluster.get_service(0), submit_job).WillByDefault(Throw(Error("the cause")));
+  ApiClient client(cluster.get_config(), {.timeout = 1h});
+  EXPECT_THAT([&] { client.submit_job("job", {}); }, ThrowsMessage<Error>(HasSubstr("the cause")));
+}
+
+TEST(FailoverTest, DefiniteErrorsKeepTheirTypeAndMessage) {
+  expect_error_to_reach_client<InvalidInputError>();
+  expect_error_to_reach_client<JobNotFoundError>();
+  expect_error_to_reach_client<JobConflictError>();
+  expect_error_to_reach_client<JobRefusedError>();
+  expect_error_to_reach_client<std::runtime_error>();
+}
+
+TEST(FailoverTest, SendsNothingToTheNodeOfAnotherCluster) {
+  MockCluster cluster(1);
+  ClientConfig config = cluster.get_config();
+  config.ca_certificate = generate_certificate_authority("other").certificate;
+  EXPECT_CALL(cluster.get_service(0), list_jobs).Times(0);
+  ApiClient client(config, {.timeout = 1h});
+  EXPECT_THAT([&] { client.list_jobs(); }, ThrowsMessage<std::runtime_error>(HasSubstr("certificate")));
+}
+
+TEST(FailoverTest, HeartbeatsLetARequestOutlastTheSilenceTimeout) {
+  constexpr auto kSilenceTimeout = 3s;
+  MockCluster cluster(1);
+  EXPECT_CALL(cluster.get_service(0), list_jobs).WillOnce([&] {
+    std::this_thread::sleep_for(kSilenceTimeout + 1500ms);
+    return json::array();
+  });
+  HttpConnection connection(cluster.get_config(), cluster.get_config().endpoints[0]);
+  EXPECT_EQ(view_as_text(connection.send_request({"GET", "/v1/jobs"}, kSilenceTimeout, {}).body), "[]");
+}
+
+}  // namespace
+}  // namespace dfamin

@@ -1,0 +1,61 @@
+#include "client/node_selector.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::SizeIs;
+
+constexpr NodeSelector::Clock::time_point kStartTime;
+
+std::set<std::size_t> collect_selections(NodeSelector& selector, bool is_bulk,
+                                         std::chrono::seconds elapsed = 0s) {
+  std::set<std::size_t> nodes;
+  for (int request = 0; request < 100; ++request)
+    nodes.insert(selector.select_node(is_bulk, kStartTime + elapsed));
+  return nodes;
+}
+
+TEST(NodeSelectorTest, PrefersTheLocalNodeUnlessItFailedLately) {
+  NodeSelector selector({false, true, false});
+  EXPECT_THAT(collect_selections(selector, true), ElementsAre(1));
+  selector.record_failure(1, kStartTime);
+  EXPECT_THAT(collect_selections(selector, true), ElementsAre(0, 2));
+  EXPECT_THAT(collect_selections(selector, true, NodeSelector::kFailurePenalty), ElementsAre(1));
+}
+
+TEST(NodeSelectorTest, SendsBulkDataToTheCoordinatorOnlyIfAllOthersFailed) {
+  NodeSelector selector({true, false});
+  selector.record_success(0, /*is_coordinator=*/true);
+  EXPECT_THAT(collect_selections(selector, false), ElementsAre(0));
+  EXPECT_THAT(collect_selections(selector, true), ElementsAre(1));
+  selector.record_failure(1, kStartTime);
+  EXPECT_THAT(collect_selections(selector, true), ElementsAre(0));
+}
+
+TEST(NodeSelectorTest, RetriesTheNodeThatFailedFirst) {
+  NodeSelector selector({true, false});
+  selector.record_failure(1, kStartTime);
+  selector.record_failure(0, kStartTime + 1s);
+  EXPECT_THAT(collect_selections(selector, false, 2s), ElementsAre(1));
+}
+
+TEST(NodeSelectorTest, UsesFewNodesOfALargeCluster) {
+  NodeSelector selector(std::vector<bool>(400, false));
+  EXPECT_THAT(collect_selections(selector, false), SizeIs(1));
+  EXPECT_THAT(collect_selections(selector, true), SizeIs(NodeSelector::kMaxBulkNodeCount));
+}
+
+TEST(NodeSelectorTest, RecognizesLocalEndpoints) {
+  EXPECT_TRUE(is_local_endpoint("https://127.0.0.1:7000"));
+  EXPECT_TRUE(is_local_endpoint("https://localhost:7000"));
+  EXPECT_FALSE(is_local_endpoint("https://other-machine.invalid:7000"));
+}
+
+}  // namespace
+}  // namespace dfamin

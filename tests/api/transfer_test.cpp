@@ -1,0 +1,126 @@
+#include <atomic>
+
+#include "automaton/digest.h"
+#include "automaton/input_segment.h"
+#include "automaton/part_writer.h"
+#include "base/hash.h"
+#include "client/download.h"
+#include "client/upload.h"
+#include "server/protocol.h"
+#include "tests/api/mock_cluster.h"
+#include "tests/support/temporary_directory.h"
+
+namespace dfamin {
+namespace {
+
+using testing::Return;
+using testing::Unused;
+
+/// Incompressible rows of this shape fill several segments and more than one download window.
+constexpr Shape kShape{.state_count = 140'000, .symbol_count = 64};
+constexpr JobId kJobId = 7;
+constexpr unsigned kThreadCount = 2;
+
+void ignore_progress(StateId /*state_count*/) {}
+
+SegmentReceipt make_receipt(const SegmentSummary& summary) {
+  return {summary.range.first_state, summary.range.get_end_state(), summary.checksum, "token"};
+}
+
+class TransferTest : public testing::Test {
+ public:
+  TransferTest() {
+    PartWriter writer(input_path, kShape, {0, kShape.state_count}, kThreadCount);
+    constexpr StateId kBatchRowCount = 1000;
+    for (StateId state = 0; state < kShape.state_count; state += kBatchRowCount) {
+      writer.add_rows(kBatchRowCount, [](StateId first_state, DenseRows& rows) {
+        std::ranges::fill(rows.labels, 0);
+        std::uint64_t counter = std::uint64_t{first_state} * kShape.symbol_count;
+        for (StateId& target : rows.targets) target = mix_bits(counter++) % kShape.state_count;
+      });
+    }
+    result.digest = writer.commit_file();
+    parts = open_parts({&input_path, 1});
+    read_input_segments(parts[0], {kThreadCount}, /*compress=*/true,
+                        [&](InputSegment segment) { segments.push_back(std::move(segment)); });
+    for (const InputSegment& segment : segments) {
+      std::ranges::copy(parse_segment({nullptr, segment.content}), std::back_inserter(pieces));
+    }
+    ON_CALL(service, read_result).WillByDefault([&](Unused, Unused, Unused, StateId first_state, Unused) {
+      return std::vector{*std::ranges::find_if(
+          pieces, [&](const Piece& piece) { return piece.first_state + piece.row_count > first_state; })};
+    });
+  }
+
+  void run_download() {
+    download_result(client, result, {.output_path = output_path, .thread_count = kThreadCount},
+                    ignore_progress);
+  }
+
+  TemporaryDirectory directory;
+  std::string input_path = directory.get_path() / "input.dfa";
+  std::string output_path = directory.get_path() / "output.dfa";
+  JobResult result{.name = "job", .job_id = kJobId, .shape = kShape};
+  std::vector<Part> parts;
+  std::vector<InputSegment> segments;
+  std::vector<Piece> pieces;
+  MockCluster cluster{1};
+  MockJobService& service = cluster.get_service(0);
+  ApiClient client{cluster.get_config()};
+};
+
+TEST_F(TransferTest, ResumedUploadSkipsOnlySegmentsWithAMatchingReceipt) {
+  ASSERT_GE(segments.size(), 3);
+  SegmentReceipt receipt_of_other_rows = make_receipt(segments[0].summary);
+  ++receipt_of_other_rows.checksum;
+  ON_CALL(service, begin_upload)
+      .WillByDefault(
+          Return(UploadSession{kJobId, false, {receipt_of_other_rows, make_receipt(segments[1].summary)}}));
+  ON_CALL(service, store_segment).WillByDefault([](Unused, Unused, Unused, Unused, const Bytes& segment) {
+    return make_receipt(validate_input_segment(segment, kShape));
+  });
+  std::vector<nlohmann::json> expected_receipts;
+  expected_receipts.reserve(segments.size());
+  for (const InputSegment& segment : segments) expected_receipts.emplace_back(make_receipt(segment.summary));
+  EXPECT_CALL(service, finish_parts)
+      .Times(testing::AtLeast(1))
+      .WillRepeatedly([&](Unused, Unused, std::span<const FinishedPart> finished) {
+        const std::vector<nlohmann::json> receipts(finished[0].receipts.begin(), finished[0].receipts.end());
+        EXPECT_TRUE(std::ranges::is_permutation(receipts, expected_receipts));
+      });
+
+  EXPECT_EQ(upload_parts(client, "job", parts, kThreadCount, ignore_progress).skipped_bytes,
+            segments[1].content.size());
+}
+
+TEST_F(TransferTest, DownloadRestoresTheFile) {
+  run_download();
+  EXPECT_TRUE(read_file(output_path) == read_file(input_path));
+}
+
+TEST_F(TransferTest, DownloadOfWrongRowsLeavesNoFile) {
+  std::swap(pieces[3].encoded, pieces[4].encoded);
+  EXPECT_THROW(run_download(), CorruptDataError);
+  EXPECT_FALSE(std::filesystem::exists(output_path));
+}
+
+TEST_F(TransferTest, DownloadWithAMissingPieceLeavesNoFile) {
+  pieces.erase(pieces.begin() + 3);
+  EXPECT_THROW(run_download(), CorruptDataError);
+  EXPECT_FALSE(std::filesystem::exists(output_path));
+}
+
+TEST(ResultPiecesTest, DetectsEveryChangedByteAndTruncation) {
+  const Piece piece{.first_state = 5, .row_count = 2, .encoded = {nullptr, view_as_bytes("rows")}};
+  const Bytes encoded = encode_result_pieces({&piece, 1});
+  EXPECT_EQ(view_as_text(decode_result_pieces(encoded).at(0).encoded.bytes), "rows");
+  for (std::size_t index = 0; index < encoded.size(); ++index) {
+    Bytes changed = encoded;
+    changed[index] ^= std::byte{1};
+    EXPECT_THROW(decode_result_pieces(changed), CorruptDataError);
+    EXPECT_THROW(decode_result_pieces(Bytes(ByteSpan(encoded).first(index))), CorruptDataError);
+  }
+}
+
+}  // namespace
+}  // namespace dfamin

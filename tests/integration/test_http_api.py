@@ -1,0 +1,173 @@
+"""The HTTP API against its OpenAPI description, its authentication and its limits."""
+
+import base64
+import json
+import re
+import resource
+import socket
+from contextlib import ExitStack, closing
+from urllib.parse import quote, urlencode
+
+import jsonschema
+import pytest
+import yaml
+from local_cluster import PROJECT_DIRECTORY, TIMEOUT_SECONDS
+
+DESCRIPTION = yaml.safe_load((PROJECT_DIRECTORY / "docs/openapi.yaml").read_text())
+OPERATIONS = {operation["operationId"]: (method, path) for path, item in DESCRIPTION["paths"].items()
+              for method, operation in item.items() if method != "parameters"}
+MAX_CONNECTION_COUNT = 1024
+
+
+def resolve_reference(item):
+    if "$ref" not in item:
+        return item
+    _, _, section, name = item["$ref"].split("/")
+    return DESCRIPTION["components"][section][name]
+
+
+def validate_value(value, schema):
+    jsonschema.validate(value, {**schema, "components": DESCRIPTION["components"]})
+
+
+def call_operation(cluster, operation_id, status=200, body=None, **values):
+    """Sends a request, checks it and its response against the description, and returns any JSON."""
+    method, path = OPERATIONS[operation_id]
+    item = DESCRIPTION["paths"][path]
+    operation = item[method]
+    query = {}
+    for parameter in map(resolve_reference, item.get("parameters", []) + operation.get("parameters", [])):
+        if parameter.get("required") or parameter["name"] in values:
+            query[parameter["name"]] = values.pop(parameter["name"])
+            validate_value(query[parameter["name"]], parameter["schema"])
+    assert not values
+    if isinstance(body, (dict, list)):
+        validate_value(body, operation["requestBody"]["content"]["application/json"]["schema"])
+        body = json.dumps(body)
+
+    target = path.format(name=query.pop("name", "")) + "?" + urlencode(query)
+    response = cluster.send_request(method.upper(), target, body)
+
+    assert response.status == status, response.body
+    described = resolve_reference(operation["responses"].get(str(status), operation["responses"]["default"]))
+    schema = described["content"][response.headers.get_content_type()].get("schema")
+    if schema is None:
+        return None
+    validate_value(json.loads(response.body), schema)
+    return json.loads(response.body)
+
+
+def encode_basic_credentials(password):
+    return "Basic " + base64.b64encode(f"operator:{password}".encode()).decode()
+
+
+def test_description_has_exactly_the_routes_of_the_server():
+    source = (PROJECT_DIRECTORY / "src/server/routes.cpp").read_text()
+    routes = re.findall(r'\{"([A-Z]+)", "(/[^"]*)"', source)
+    assert {(method.lower(), path) for method, path in routes} == set(OPERATIONS.values())
+
+
+def test_every_operation_matches_the_description(cluster, job_name, small_input):
+    called_operations = set()
+
+    def call(operation_id, **arguments):
+        called_operations.add(operation_id)
+        return call_operation(cluster, operation_id, **arguments)
+
+    cluster.run("upload", job_name, small_input)
+    [part] = call("list_parts", name=job_name)
+    job = {"name": job_name, "job_id": call("begin_upload", name=job_name, body=part)["job_id"]}
+    call("store_segment", status=400, body=b"not a segment", checksum=0, first_state=0,
+         row_count=part["row_count"], **part["shape"], **job)
+    call("finish_parts", status=409, body=[{"range": part, "checksum": 0, "receipts": []}], **job)
+    assert call("get_status", name=job_name)["state"] == "uploading"
+    call("read_rows", status=422, first_state=0, end_state=1, **job)
+    status = call("submit_job", workers=2, jumps="off", **job)
+    while status["finished_at"] is None:
+        status = call("wait_for_status", name=job_name, revision=status["revision"], timeout_ms=1000)
+    for operation_id in ["read_rows", "read_state_map"]:
+        call(operation_id, first_state=0, end_state=1, **job)
+        call(operation_id, status=400, first_state=0, end_state=2**32 - 1, **job)
+    for operation_id in ["list_jobs", "get_cluster_status", "get_metrics", "get_status_page",
+                         "get_style_sheet"]:
+        call(operation_id)
+    assert call("cancel_job", **job)["state"] == "complete"
+    call("delete_job", **job)
+    call("get_status", status=404, name=job_name)
+    assert called_operations == set(OPERATIONS)
+
+
+@pytest.mark.parametrize("authorization",
+                         [None, "Bearer ", "Bearer wrong", encode_basic_credentials("wrong")])
+def test_request_without_the_token_reads_and_changes_nothing(cluster, complete_job, authorization):
+    for method, path in [*OPERATIONS.values(), ("get", "/unknown")]:
+        response = cluster.send_request(method.upper(), path.format(name=complete_job["name"]),
+                                        headers={"Authorization": authorization})
+        assert response.status == 401
+        assert json.loads(response.body) == {"error": "the request does not have the token of this cluster"}
+    assert cluster.run_json("status", complete_job["name"]) == complete_job
+
+
+def test_command_with_a_wrong_token_fails(cluster, tmp_path):
+    config_file = tmp_path / "client.toml"
+    token = cluster.load_config()["token"]
+    config_file.write_text(cluster.config_file.read_text().replace(token, token[::-1]))
+    assert "token" in cluster.run("jobs", "--config", config_file, exit_code=1).stderr
+
+
+def test_basic_authentication_is_read_only(cluster, complete_job):
+    headers = {"Authorization": encode_basic_credentials(cluster.load_config()["token"])}
+    target = f"/v1/jobs/{complete_job['name']}"
+    assert cluster.send_request("DELETE", target, headers=headers).status == 403
+    assert cluster.send_request("GET", target, headers=headers).status == 200
+
+
+@pytest.mark.parametrize("headers, expected_status", [
+    ({"Content-Length": "1000", "Authorization": None}, 401),
+    ({"Content-Length": str((16 << 20) + 1)}, 413),
+    ({"Content-Length": "-1"}, 400),
+    ({"Transfer-Encoding": "chunked"}, 411),
+    ({"Padding": "x" * 8192}, 431),
+])
+def test_request_is_refused_before_its_body_is_sent(cluster, headers, expected_status):
+    assert cluster.send_request("POST", "/v1/jobs/job/segments", headers=headers).status == expected_status
+
+
+@pytest.mark.parametrize("body", [
+    "", "{}", "[" * 30_000 + "]" * 30_000,
+    json.dumps({"shape": {"state_count": 2**32 + 1, "symbol_count": 1, "start_state": 0},
+                "first_state": 0, "row_count": 1}),
+], ids=["empty", "no fields", "deep", "overflow"])
+def test_invalid_body_creates_no_job(cluster, job_name, body):
+    assert cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads", body).status == 400
+    cluster.run("status", job_name, exit_code=2)
+
+
+@pytest.mark.parametrize("name", ["..", "../escape", "a/b", "<b>job", "a b", "a?b", "x" * 129, "é", ""])
+def test_invalid_job_name_is_refused(cluster, small_input, name):
+    assert "job name" in cluster.run("submit", name, small_input, exit_code=2).stderr
+    response = cluster.send_request("POST", f"/v1/jobs/{quote(name, safe='<>')}/submit")
+    assert (response.status, response.headers.get_content_type()) == (400, "application/json")
+
+
+def test_idle_and_slow_clients_do_not_block_others(start_cluster, small_input):
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    cluster = start_cluster(1)
+    address = cluster.get_address()
+    headers = {"Authorization": f"Bearer {cluster.load_config()['token']}", "Content-Length": "100"}
+    with ExitStack() as stack:
+        for _ in range(100):
+            connection = stack.enter_context(closing(cluster.open_connection()))
+            connection.request("POST", "/v1/jobs/slow/uploads", "{", headers)
+        idle_sockets = [stack.enter_context(socket.create_connection(address, TIMEOUT_SECONDS))
+                        for _ in range(MAX_CONNECTION_COUNT)]
+
+        assert cluster.run_json("submit", "job", small_input, "--wait")["state"] == "complete"
+        assert idle_sockets[0].recv(1) == b""
+
+
+def test_metrics_have_the_prometheus_format(cluster):
+    family = r"# HELP (dfamin_\w+) .+\n# TYPE \1 (gauge|counter)\n(\1(\{.+\})? [-+.e\d]+\n)+"
+    text = cluster.send_request("GET", "/metrics").body.decode()
+    assert text and not re.sub(family, "", text)

@@ -1,0 +1,134 @@
+"""Uploads and downloads, through the commands."""
+
+import json
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from local_cluster import wait_until
+
+SUFFIXES = ["dfa", "edges", "dfa.zst", "edges.zst"]
+
+
+def encode_part(magic, words, state_count=2, first_state=0, row_count=2, start_state=0):
+    """Returns a part of an automaton with one symbol."""
+    return struct.pack(f"<8sIIQQQQ16x{len(words)}I", magic, 1, 1, state_count, start_state, first_state,
+                       row_count, *words)
+
+
+def encode_table(targets, **header):
+    return encode_part(b"DFATABLE", [word for target in targets for word in (0, target)],
+                       **{"row_count": len(targets), **header})
+
+
+# The parts, and what the message must contain besides the name of the last part.
+BAD_INPUTS = {
+    "truncated": ([encode_table([1, 0])[:-2]], "state 1"),
+    "target out of range": ([encode_table([1, 2])], "state 1"),
+    "bad target in the last part": ([encode_table([1]), encode_table([2], first_state=1)], "state 1"),
+    "missing transition": ([encode_part(b"DFAEDGES", [0, 0] + [0, 0, 1] * 2)], "state 1"),
+    "conflicting transition": ([encode_part(b"DFAEDGES", [0, 0, 0, 0, 1, 1, 0, 0, 1, 0, 1])], "state 1"),
+    "gap": ([encode_table([0], state_count=3), encode_table([0], state_count=3, first_state=2)], "state"),
+    "overlap": ([encode_table([1, 0]), encode_table([0], first_state=1)], "state"),
+    "headers disagree": ([encode_table([1]), encode_table([0], first_state=1, start_state=1)], "start_state"),
+    "absurd state count": ([encode_table([1, 0], state_count=1 << 60)], "state_count"),
+    "absurd row count": ([encode_table([1, 0], state_count=4 * 10**9, row_count=4 * 10**9)], "state 2"),
+}
+
+
+def write_parts(directory, contents):
+    paths = [directory / f"part-{index}.dfa" for index in range(len(contents))]
+    for path, content in zip(paths, contents):
+        path.write_bytes(content)
+    return paths
+
+
+@pytest.mark.parametrize("case", BAD_INPUTS)
+def test_bad_input_is_rejected_and_leaves_the_name_usable(cluster, job_name, tmp_path, case):
+    contents, expected_text = BAD_INPUTS[case]
+    paths = write_parts(tmp_path, contents)
+
+    message = cluster.run("submit", job_name, *paths, exit_code=2).stderr.splitlines()[-1]
+
+    assert str(paths[-1]) in message and expected_text in message
+    cluster.run("submit", job_name, exit_code=2)
+    valid_paths = write_parts(tmp_path, [encode_table([0, 1, 2, 3], state_count=4)])
+    assert cluster.run_json("submit", job_name, *valid_paths, "--wait")["minimal_state_count"] == 1
+
+
+@pytest.mark.parametrize("case", ["gap", "overlap", "headers disagree"])
+def test_part_that_does_not_match_an_earlier_upload_is_rejected(cluster, job_name, tmp_path, case):
+    first, second = write_parts(tmp_path, BAD_INPUTS[case][0])
+    cluster.run("upload", job_name, first)
+    assert str(second) in cluster.run("submit", job_name, second, exit_code=2).stderr
+    assert cluster.run_json("status", job_name)["state"] == "uploading"
+
+
+@pytest.mark.parametrize("command", ["upload", "submit"])
+def test_name_takes_different_input_only_after_delete(cluster, job_name, tmp_path, command):
+    first, second = write_parts(tmp_path, [encode_table([1, 0]), encode_table([1, 1])])
+    cluster.run(command, job_name, first)
+    assert job_name in cluster.run(command, job_name, second, exit_code=2).stderr
+    cluster.run("delete", job_name)
+    cluster.run(command, job_name, second)
+
+
+def test_concurrent_uploads_of_mixed_formats(cluster, job_name, tmp_path):
+    part_count = 12
+
+    def generate_part(index):
+        path = tmp_path / f"part-{index}.{SUFFIXES[index % len(SUFFIXES)]}"
+        cluster.run("generate", "sink", "--states", 10_007, "--part", f"{index}/{part_count}", "-o", path)
+        return path
+
+    with ThreadPoolExecutor(2 * part_count) as pool:
+        paths = list(pool.map(generate_part, range(part_count)))
+        list(pool.map(lambda path: cluster.run("upload", job_name, path), 2 * paths))
+
+    expected = cluster.run_json("minimize", *paths, "-o", tmp_path / "expected")
+    assert cluster.run_json("submit", job_name, "--wait")["digest"] == expected["digest"]
+
+
+def test_upload_resumes_after_an_interruption(cluster, job_name, tmp_path):
+    path = tmp_path / "input.dfa"
+    generated = cluster.run_json("generate", "random", "--states", 200_000, "-o", path)
+    symbol_count, state_count, start_state = struct.unpack_from("<12xIQQ", path.read_bytes())
+    # A compressed stream that ends early interrupts the upload after most of its segments.
+    truncated_path = tmp_path / "truncated.dfa.zst"
+    cluster.run("convert", path, "-o", truncated_path)
+    truncated_path.write_bytes(truncated_path.read_bytes()[:-100_000])
+    shape = {"state_count": state_count, "symbol_count": symbol_count, "start_state": start_state}
+    part = json.dumps({"shape": shape, "first_state": 0, "row_count": state_count})
+
+    def interrupt_upload():
+        cluster.run("upload", job_name, truncated_path, "--threads", 1, exit_code=2)
+        return json.loads(cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads", part).body)["receipts"]
+
+    wait_until(interrupt_upload)
+    summary = cluster.run_json("upload", job_name, path)
+
+    assert summary["skipped_bytes"] > 0 and summary["sent_bytes"] > 0
+    status = cluster.run_json("submit", job_name, "--wait")
+    assert status["minimal_state_count"] == generated["minimal_state_count"]
+
+
+def test_downloaded_parts_form_the_result(cluster, complete_job, tmp_path):
+    name = complete_job["name"]
+    cluster.run("download", name, "-o", tmp_path / "whole.dfa", "--state-map", tmp_path / "whole.map")
+    paths = [tmp_path / f"part.{suffix}" for suffix in SUFFIXES]
+    state_map = b""
+    for index, path in enumerate(paths):
+        cluster.run("download", name, "-o", path, "--part", f"{index}/{len(paths)}",
+                    "--state-map", tmp_path / "part.map")
+        state_map += (tmp_path / "part.map").read_bytes()
+
+    assert cluster.run_json("info", *paths)["digest"] == complete_job["digest"]
+    assert [path.read_bytes()[:4] for path in paths] == [b"DFAT", b"DFAE"] + 2 * [b"\x28\xb5\x2f\xfd"]
+    assert state_map == (tmp_path / "whole.map").read_bytes()
+
+
+@pytest.mark.parametrize("option", [["--part", "2/2"], ["--state-map", "out"], ["--state-map", "absent/map"]])
+def test_download_with_a_bad_option_writes_nothing(cluster, complete_job, tmp_path, monkeypatch, option):
+    monkeypatch.chdir(tmp_path)
+    cluster.run("download", complete_job["name"], "-o", "out", *option, exit_code=2)
+    assert not list(tmp_path.iterdir())
