@@ -10,6 +10,7 @@ import time
 import tomllib
 from contextlib import closing, contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -43,7 +44,7 @@ class CommandRunner:
     @contextmanager
     def start_process(self, *arguments, **options):
         """Yields a running command, and kills it afterwards. `options` are those of subprocess.Popen."""
-        command = [BINARY, *map(str, arguments)]
+        command = [str(BINARY), *map(str, arguments)]
         with subprocess.Popen(command, env=self.environment, text=True, **options) as process:
             try:
                 yield process
@@ -87,15 +88,14 @@ class LocalCluster(CommandRunner):
 
     def open_connection(self, node_id=0):
         context = ssl.create_default_context(cadata=self.load_config()["ca_certificate"])
-        return http.client.HTTPSConnection(*self.get_address(node_id), context=context,
-                                           timeout=TIMEOUT_SECONDS)
+        host, port = self.get_address(node_id)
+        return http.client.HTTPSConnection(host, port, context=context, timeout=TIMEOUT_SECONDS)
 
     def send_request(self, method, target, body=None, headers=(), node_id=0):
-        """Returns the response, with its bytes in `body`. A header with the value None is left out."""
+        """Returns `status`, `headers` and `body`. A header with the value None is left out."""
         headers = {"Authorization": f"Bearer {self.load_config()['token']}", **dict(headers)}
         with closing(self.open_connection(node_id)) as connection:
             connection.request(method, target, body,
                                {name: value for name, value in headers.items() if value is not None})
             response = connection.getresponse()
-            response.body = response.read()
-            return response
+            return SimpleNamespace(status=response.status, headers=response.headers, body=response.read())
