@@ -11,8 +11,10 @@ namespace {
 constexpr std::uint32_t kMaxAttemptCount = 2;
 /// A thread with fewer transitions costs more in synchronization than it saves.
 constexpr std::uint64_t kMinTransitionsPerRank = 1U << 17;
-/// An exchange in memory has almost no fixed cost, so batches are sized for the cache.
+/// An exchange in memory has almost no fixed cost, so batches are sized for the cache, and spreading pays
+/// early.
 constexpr std::uint32_t kInProcessBatchRecordCount = 1U << 18;
+constexpr std::uint32_t kInProcessSpreadKeyCount = 256;
 
 class CallbackSink final : public ProgressSink {
  public:
@@ -40,6 +42,7 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
   const Placement placement(input.shape, rank_count);
   options.batch_record_count = std::min(options.batch_record_count, kInProcessBatchRecordCount);
 
+  options.spread_key_count = std::min(options.spread_key_count, kInProcessSpreadKeyCount);
   for (LocalResult result;; ++result.attempt, ++options.seed) {
     try {
       run_in_process(rank_count, [&](Communicator& communicator) {

@@ -99,7 +99,7 @@ std::vector<Buffer<Key>> ExchangeRound::exchange_keys() {
     load = std::ranges::max(key_counts_);
   }
   const std::uint64_t load_limit = state_.options.spread_key_count;
-  const std::uint64_t total_load_limit = load_limit * std::max<Rank>(rank_count / 16, 2);
+  const std::uint64_t total_load_limit = load_limit * std::max<Rank>(rank_count / 64, 6);
 
   key_routes_.resize(keys.size());
   for (is_spread_ = expects_spread_;; is_spread_ = true) {

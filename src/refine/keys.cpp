@@ -19,7 +19,7 @@ void RoundKeys::add_states(std::span<const StateFingerprint> states, std::span<c
   std::ranges::transform(states, blocks_and_low_words_.begin(), [&](const StateFingerprint& state) {
     const Member& member = members[state.position];
     const auto is_heavy = static_cast<std::uint32_t>(member.size_class == SizeClass::kHeavy);
-    return pack_pair(member.block, (state.low | 1) * is_heavy);
+    return pack_pair(member.block, (state.low >> kDroppedBitCount | 1) * is_heavy);
   });
 
   std::uint64_t key_count = keys.size();

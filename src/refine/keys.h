@@ -12,7 +12,7 @@ namespace dfamin {
 ///
 /// A collision merges states, which verification rejects. A job has fewer than 2^33 parts in split blocks.
 /// One in a light block has under 2^14 siblings, so 64 bits collide in under 2^-18 of the largest jobs. A
-/// heavy block has 95 bits, which collide in under 2^-31 of them.
+/// heavy block has 78 bits, and the under 2^63 pairs of states collide in under 2^-15 of them.
 struct Key {
   std::uint32_t order;  ///< BlockLayout::get_order of the block.
   /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.
@@ -38,6 +38,8 @@ struct RoundKeys {
 
  private:
   static constexpr unsigned kCacheBits = 13;
+  /// Leaves 15 bits of the last word, which encode_records sends as two bytes.
+  static constexpr unsigned kDroppedBitCount = 17;
 
   struct CacheEntry {
     std::uint64_t high;

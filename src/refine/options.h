@@ -22,8 +22,8 @@ struct RefineOptions {
   std::uint32_t batch_record_count = 1U << 21;
   /// The keys of a block that was born with at least this many members may be spread over all ranks.
   std::uint32_t heavy_block_size = 1U << 14;
-  /// Heavy blocks are spread in rounds in which a rank has more keys than this for them.
-  std::uint32_t spread_key_count = 2048;
+  /// Heavy blocks are spread in rounds in which a rank has more of their keys than this for one owner.
+  std::uint32_t spread_key_count = 8192;
   /// A round takes the tree path if the last one touched at most this many states per rank. 0 disables it.
   std::uint32_t narrow_state_count = 32;
 };

@@ -41,8 +41,7 @@ class Search {
       }
       const std::uint64_t old_count = std::exchange(visited_count, count_visited_states());
       const std::uint64_t break_even_count = (visited_count - old_count) * kPathCost / interval;
-      if (context_.options.jump_mode == JumpMode::kOff ||
-          (!is_forced && shard_.shape.state_count - visited_count < 2 * break_even_count)) {
+      if (!is_forced && shard_.shape.state_count - visited_count < 2 * break_even_count) {
         interval += interval / 2;
         continue;
       }
