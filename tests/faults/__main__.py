@@ -1,0 +1,86 @@
+"""The fault harness. Run it from the project directory; DFAMIN_BINARY selects the binary."""
+
+import argparse
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from .campaign import Campaign
+from .checker import check_history
+from .checker.coverage import count_coverage, format_coverage
+from .clients.client_group import LIVENESS_TIMEOUT_SECONDS, run_clients
+from .clients.workloads import DEFAULT_WORKLOADS, prepare_workloads
+from .history import HistoryWriter, read_history
+from .injector.sandbox import find_missing_requirement
+from .injector.schedule import NAMED_SCHEDULES
+
+
+def run_record_command(arguments: argparse.Namespace) -> bool:
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        input_directory = (arguments.inputs or Path(temporary_directory)).resolve()
+        workloads = prepare_workloads(input_directory, arguments.job or DEFAULT_WORKLOADS)
+        print("The inputs are ready, and the clients start.", flush=True)
+        with run_clients(arguments.config, HistoryWriter(arguments.history), workloads, arguments.seed,
+                         arguments.clients, arguments.timeout):
+            time.sleep(arguments.duration)
+    return run_check_command(arguments)
+
+
+def run_check_command(arguments: argparse.Namespace) -> bool:
+    history = read_history(arguments.history)
+    for start_time, end_time in getattr(arguments, "progress", None) or []:
+        history.events.append({"type": "progress", "start_time": start_time, "time": end_time})
+    violations = check_history(history)
+    print(*violations, format_coverage(count_coverage(history)), f"{len(violations)} violations", sep="\n")
+    return not violations
+
+
+def run_campaign_command(arguments: argparse.Namespace) -> bool:
+    if requirement := find_missing_requirement():
+        sys.exit(requirement)
+    names = [name for group in arguments.schedules for name in group]
+    return Campaign(arguments.output).run_schedules(names, arguments.parallel) == 0
+
+
+def parse_schedule_names(text: str) -> list[str]:
+    if text in NAMED_SCHEDULES:
+        return [text]
+    first_seed, _, last_seed = text.partition("-")
+    return [str(seed) for seed in range(int(first_seed), int(last_seed or first_seed) + 1)]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.faults", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    record = commands.add_parser("record", help="run clients against any cluster, and check their history")
+    record.set_defaults(run_command=run_record_command)
+    record.add_argument("--config", type=Path, required=True, help="the cluster's client.toml")
+    record.add_argument("--history", type=Path, required=True, help="the file to write")
+    record.add_argument("--duration", type=float, default=60, help="seconds during which new jobs start")
+    record.add_argument("--timeout", type=float, default=LIVENESS_TIMEOUT_SECONDS,
+                        help="further seconds in which all jobs must complete")
+    record.add_argument("--job", action="append", help="arguments of `dfamin generate`; may be repeated")
+    record.add_argument("--inputs", type=Path, help="a directory that keeps inputs and expected results")
+    record.add_argument("--clients", type=int, default=3, help="the number of concurrent jobs")
+    record.add_argument("--seed", type=int, default=1)
+
+    check = commands.add_parser("check", help="check a recorded history")
+    check.set_defaults(run_command=run_check_command)
+    check.add_argument("history", type=Path)
+    check.add_argument("--progress", type=float, nargs=2, action="append", metavar=("START", "END"),
+                       help="Unix times between which a job must be accepted and completed; may be repeated")
+
+    campaign = commands.add_parser("campaign", help="run fault schedules on this machine, as root")
+    campaign.set_defaults(run_command=run_campaign_command)
+    campaign.add_argument("schedules", type=parse_schedule_names, nargs="+",
+                          help=f"SEED, FIRST-LAST, or one of {', '.join(NAMED_SCHEDULES)}")
+    campaign.add_argument("--output", type=Path, required=True, help="the directory for histories and logs")
+    campaign.add_argument("--parallel", type=int, default=1, help="the number of concurrent schedules")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    parsed_arguments = parse_arguments()
+    sys.exit(0 if parsed_arguments.run_command(parsed_arguments) else 1)

@@ -1,0 +1,25 @@
+"""Counts what a history exercised. A run without violations means little unless it reached the recoveries."""
+
+from collections import Counter
+
+from ..history import History
+from .job_history import split_by_job
+
+
+def count_coverage(history: History) -> Counter[str]:
+    counts = Counter({"commands": len(history.replies),
+                      "commands that failed": sum(reply.exit_code != 0 for reply in history.replies),
+                      "progress checks": len(history.select_events("progress"))})
+    for job in split_by_job(history):
+        statuses = [observation.status for observation in job.observations]
+        counts["jobs"] += 1
+        counts["jobs seen stalled"] += any(status["state"] == "stalled" for status in statuses)
+        counts["downloads"] += len(job.select_successes("download"))
+        counts["recoveries"] += max((status["recovery_count"] for status in statuses), default=0)
+    for event in history.select_events("fault_start"):
+        counts.update(["faults", f"fault {event['fault']}", f"trigger {event['trigger']}"])
+    return counts
+
+
+def format_coverage(counts: Counter[str]) -> str:
+    return ", ".join(f"{name}: {count}" for name, count in sorted(counts.items()))

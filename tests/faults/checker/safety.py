@@ -1,0 +1,114 @@
+"""Rules that hold for each job under any fault. A rule yields one message per violation."""
+
+from collections.abc import Callable, Iterator
+
+from .job_history import JobHistory, describe_reply
+
+FINAL_STATES = ("complete", "failed", "cancelled")
+
+
+def check_result_fields(job: JobHistory) -> Iterator[str]:
+    for observation in job.observations:
+        for name, expected in job.expected["fields"].items():
+            if observation.status["state"] == "complete" and observation.status[name] != expected:
+                yield f"{name} is {observation.status[name]}, expected {expected}"
+
+
+def check_downloads(job: JobHistory) -> Iterator[str]:
+    expected = job.expected["files"]
+    for reply in job.replies:
+        is_incomplete = reply.command == "download" and reply.exit_code == 0 and reply.files != expected
+        if is_incomplete or not reply.files.items() <= expected.items():
+            yield f"{describe_reply(reply)} left {reply.files}, expected {expected}"
+
+
+def check_job_is_retained(job: JobHistory) -> Iterator[str]:
+    acceptance_time = job.get_confirmation_time("submit")
+    deletion_time = job.get_request_time("delete")
+    for reply in job.absences:
+        if acceptance_time < reply.start_time and reply.end_time < deletion_time:
+            yield f"accepted at {acceptance_time:.3f}, but unknown to {describe_reply(reply)}"
+    for _, later in job.find_decreases(lambda status: status["state"] != "uploading"):
+        if later.reply.end_time < deletion_time:
+            yield f"accepted, but uploading again in {describe_reply(later.reply)}"
+    job_ids = {entry.status["job_id"] for entry in job.observations if entry.reply.end_time < deletion_time}
+    if len(job_ids) > 1:
+        yield f"was created more than once, with job_id {sorted(job_ids)}"
+
+
+def check_deletion_is_final(job: JobHistory) -> Iterator[str]:
+    deletion_time = job.get_confirmation_time("delete")
+    for observation in job.observations:
+        # A delayed copy of an upload request may create a new, empty job of the same name.
+        if observation.reply.start_time > deletion_time and observation.status["state"] != "uploading":
+            yield f"deleted at {deletion_time:.3f}, but shown by {describe_reply(observation.reply)}"
+
+
+def check_committed_round(job: JobHistory) -> Iterator[str]:
+    for earlier, later in job.find_decreases(lambda status: status["committed_round"]):
+        if earlier.status["job_id"] == later.status["job_id"]:
+            yield (f"committed_round is {earlier.status['committed_round']} in {describe_reply(earlier.reply)}"
+                   f" and {later.status['committed_round']} in {describe_reply(later.reply)}")
+
+
+def check_recoveries(job: JobHistory) -> Iterator[str]:
+    resumed_rounds = set()
+    for observation in job.observations:
+        recoveries = observation.status["recoveries"]  # Only the latest ones are listed.
+        first_index = observation.status["recovery_count"] - len(recoveries)
+        resumed_rounds |= set(enumerate((entry["resumed_from_round"] for entry in recoveries), first_index))
+    for index, resumed_round in sorted(resumed_rounds):
+        committed_round = max((entry.status["committed_round"] for entry in job.observations
+                               if entry.status["recovery_count"] <= index), default=0)
+        if resumed_round < committed_round:
+            yield f"recovery {index} resumed from round {resumed_round} after committed_round {committed_round}"
+
+
+def check_end_is_final(job: JobHistory) -> Iterator[str]:
+    for earlier, later in job.find_decreases(lambda status: status["state"] in FINAL_STATES):
+        if earlier.status["job_id"] == later.status["job_id"]:
+            yield f"was {earlier.status['state']}, then {later.status['state']} in {describe_reply(later.reply)}"
+    final_states = {entry.status["state"] for entry in job.observations}.intersection(FINAL_STATES)
+    if len(final_states) > 1:
+        yield f"ended in several states: {sorted(final_states)}"
+
+
+def check_download_follows_completion(job: JobHistory) -> Iterator[str]:
+    download_time = job.get_confirmation_time("download")
+    deletion_time = job.get_request_time("delete")
+    for observation in job.observations:
+        reply, state = observation.reply, observation.status["state"]
+        if download_time < reply.start_time and reply.end_time < deletion_time and state != "complete":
+            yield f"downloaded at {download_time:.3f}, but {state} in {describe_reply(reply)}"
+
+
+def check_job_does_not_fail(job: JobHistory) -> Iterator[str]:
+    cancellation_time = job.get_request_time("cancel")
+    for observation in job.observations:
+        status = observation.status
+        if status["attempt"] != 1:
+            yield f"attempt is {status['attempt']} in {describe_reply(observation.reply)}, expected 1"
+        if status["state"] == "failed":
+            yield f"failed: {status['reason']}"
+        if status["state"] == "cancelled" and observation.reply.end_time < cancellation_time:
+            yield f"cancelled without a request in {describe_reply(observation.reply)}"
+
+
+def check_stall_reason(job: JobHistory) -> Iterator[str]:
+    for observation in job.observations:
+        if observation.status["state"] == "stalled" and not observation.status["reason"]:
+            yield f"stalled without a reason in {describe_reply(observation.reply)}"
+
+
+SAFETY_RULES: dict[str, Callable[[JobHistory], Iterator[str]]] = {
+    "result_fields": check_result_fields,
+    "download_bytes": check_downloads,
+    "job_retained": check_job_is_retained,
+    "deletion_final": check_deletion_is_final,
+    "committed_round": check_committed_round,
+    "resumed_round": check_recoveries,
+    "end_final": check_end_is_final,
+    "early_download": check_download_follows_completion,
+    "no_failure": check_job_does_not_fail,
+    "stall_reason": check_stall_reason,
+}

@@ -1,0 +1,58 @@
+"""All faults by name."""
+
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+from functools import partial
+
+from . import disk_faults, membership_faults, network_faults, process_faults
+from .machine import Machine
+from .testbed import Testbed
+
+TOLERATED_SCOPES = ("one", "minority")
+ALL_SCOPES = (*TOLERATED_SCOPES, "majority", "all")
+
+
+@dataclass(frozen=True)
+class Fault:
+    inject: Callable[[Testbed, list[int]], AbstractContextManager[None]]
+    scopes: tuple[str, ...] = TOLERATED_SCOPES  # How many nodes it may affect.
+    weight: int = 1  # Its relative frequency in schedules.
+    destroys_data: bool = False  # If so, it starts only in a fully redundant cluster.
+    needs_backup: bool = False
+
+
+DISK_CHANGES: dict[str, disk_faults.DiskChange] = {
+    "empty_data": disk_faults.erase_data_directory,
+    "reinstall": disk_faults.reinstall_machine,
+    "old_data": disk_faults.restore_data_directory,
+    "old_disk_image": disk_faults.restore_disk_image,
+}
+
+FAULTS = {
+    "kill": Fault(process_faults.kill_nodes, ALL_SCOPES, weight=3),
+    "kill_etcd": Fault(process_faults.kill_etcd, ALL_SCOPES),
+    "power_loss": Fault(process_faults.cut_power, ALL_SCOPES, weight=4),
+    "pause": Fault(process_faults.pause_processes, ALL_SCOPES, weight=2),
+    "pause_node": Fault(partial(process_faults.pause_processes, send_signal=Machine.signal_node), weight=2),
+    "pause_etcd": Fault(partial(process_faults.pause_processes, send_signal=Machine.signal_etcd)),
+    "slow": Fault(process_faults.throttle_nodes, ("one",)),
+    "partition": Fault(network_faults.partition_nodes, weight=2),
+    "isolation": Fault(network_faults.isolate_nodes, ("majority", "all")),
+    "drop_outgoing": Fault(network_faults.drop_outgoing_packets),
+    "drop_incoming": Fault(network_faults.drop_incoming_packets),
+    "broken_link": Fault(network_faults.break_link, ("one",)),
+    "packet_loss": Fault(network_faults.lose_packets, ("one",)),
+    "delay": Fault(network_faults.delay_packets, ("one",)),
+    "flapping": Fault(network_faults.flap_links, ("one",)),
+    "low_disk": Fault(partial(disk_faults.fill_disks, free_bytes=300 << 20)),
+    "full_disk": Fault(partial(disk_faults.fill_disks, free_bytes=0)),
+    **{name: Fault(partial(disk_faults.replace_disks, change_disk=change_disk), destroys_data=True,
+                   needs_backup=name.startswith("old_")) for name, change_disk in DISK_CHANGES.items()},
+    "corrupt_fragments": Fault(partial(disk_faults.damage_fragments, damage_file=disk_faults.flip_bytes),
+                               destroys_data=True),
+    "truncated_fragments": Fault(partial(disk_faults.damage_fragments, damage_file=disk_faults.truncate_file),
+                                 destroys_data=True),
+    "replace_running": Fault(membership_faults.replace_running_node, ("one",), destroys_data=True),
+    "replace_destroyed": Fault(membership_faults.replace_destroyed_node, ("one",), destroys_data=True),
+}

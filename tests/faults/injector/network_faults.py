@@ -1,0 +1,49 @@
+"""Faults of the links between nodes. Clients still reach every node, so they would see a stale answer."""
+
+from contextlib import AbstractContextManager
+
+from .network import match_packets
+from .process_faults import repeat_fault
+from .testbed import Testbed
+
+LOSS_PERCENT = 10
+
+
+def match_both_directions(first_side: list[int], second_side: list[int]) -> list[str]:
+    return [match_packets(first_side, second_side), match_packets(second_side, first_side)]
+
+
+def partition_nodes(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    return testbed.network.drop_packets(*match_both_directions(node_ids, testbed.list_other_nodes(node_ids)))
+
+
+def isolate_nodes(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    """The nodes do not reach each other either."""
+    return testbed.network.drop_packets(*match_both_directions(node_ids, list(testbed.machines)))
+
+
+def drop_outgoing_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    return testbed.network.drop_packets(match_packets(node_ids, testbed.list_other_nodes(node_ids)))
+
+
+def drop_incoming_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    return testbed.network.drop_packets(match_packets(testbed.list_other_nodes(node_ids), node_ids))
+
+
+def break_link(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    """Breaks the link to the other node with the lowest ID."""
+    return testbed.network.drop_packets(*match_both_directions(node_ids, testbed.list_other_nodes(node_ids)[:1]))
+
+
+def lose_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    matches = match_both_directions(node_ids, testbed.list_other_nodes(node_ids))
+    return testbed.network.drop_packets(*(f"{match} numgen random mod 100 < {LOSS_PERCENT}" for match in matches))
+
+
+def delay_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    return testbed.network.delay_packets(node_ids)
+
+
+def flap_links(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    """Each outage is just long enough for the nodes' leases to expire."""
+    return repeat_fault(lambda: partition_nodes(testbed, node_ids), faulty_seconds=5, healthy_seconds=2)

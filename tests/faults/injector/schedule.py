@@ -1,0 +1,73 @@
+"""Fault schedules. A seed determines the schedule and the clients' choices, but not the processes' timing."""
+
+import random
+from dataclasses import dataclass
+
+from .catalog import DISK_CHANGES, FAULTS, TOLERATED_SCOPES
+from .log_watcher import TRIGGER_PATTERNS
+
+NODE_COUNTS = (3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 7, 12)
+ROLES = ("coordinator", "committer", "voter", "worker")
+SECOND_FAULTS = ("kill", "power_loss", "pause", "partition")
+STEP_COUNT = 3
+
+
+@dataclass(frozen=True)
+class FaultStep:
+    fault: str
+    scope: str
+    role: str  # Of the first affected node.
+    trigger: str
+    seconds: float = 0
+    requires_progress: bool = False  # The fault also lasts until a new job has been accepted and completed.
+    second_step: "FaultStep | None" = None  # Runs on other nodes while this fault lasts.
+
+
+@dataclass(frozen=True)
+class StaleQuorumStep:
+    """A minority misses writes, and after a full shutdown starts with a node that has lost them too."""
+
+    disk_change: str
+
+
+@dataclass(frozen=True)
+class Schedule:
+    seed: int
+    node_count: int
+    steps: tuple[FaultStep | StaleQuorumStep, ...]
+    starts_jobs_during_repair: bool = False  # Otherwise no job starts while the schedule awaits redundancy.
+
+
+def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:
+    if generator.random() < 0.06:
+        return StaleQuorumStep(generator.choice(list(DISK_CHANGES)))
+    [name] = generator.choices(list(FAULTS), [fault.weight for fault in FAULTS.values()])
+    scope = generator.choice(FAULTS[name].scopes)
+    trigger = generator.choice([*(name for name in TRIGGER_PATTERNS if name != "recovery"), "commit", "commit"])
+    requires_progress = scope in TOLERATED_SCOPES and generator.random() < 0.5
+    second_step = None
+    if scope in TOLERATED_SCOPES and not requires_progress and generator.random() < 0.6:
+        second_step = FaultStep(generator.choice(SECOND_FAULTS), "one", generator.choice(ROLES), "recovery",
+                                generator.choice((0, 1, 5)))
+    return FaultStep(name, scope, generator.choice(ROLES), trigger, generator.choice((0, 1, 3, 7)),
+                     requires_progress, second_step)
+
+
+def generate_schedule(seed: int) -> Schedule:
+    generator = random.Random(seed)
+    return Schedule(seed, generator.choice(NODE_COUNTS), tuple(generate_step(generator) for _ in range(STEP_COUNT)))
+
+
+NAMED_SCHEDULES = {
+    "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3),
+    "total_power_loss": Schedule(2, 3, (FaultStep("kill", "one", "worker", "rounds", 0, True),
+                                        FaultStep("power_loss", "all", "worker", "commit"))),
+    "stale_quorum": Schedule(3, 3, (StaleQuorumStep("old_disk_image"),)),
+    "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),), True),
+    "minority_partition": Schedule(4, 5, (FaultStep("partition", "minority", "coordinator", "rounds", 0, True),)),
+}
+
+
+def get_schedule(name: str) -> Schedule:
+    """`name` is a seed or a key of NAMED_SCHEDULES."""
+    return generate_schedule(int(name)) if name.isdigit() else NAMED_SCHEDULES[name]

@@ -1,0 +1,114 @@
+"""Runs one schedule against a new cluster while the clients record a history."""
+
+import random
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from ..clients.client_group import run_clients
+from ..clients.job_client import JobClient
+from ..clients.workloads import Workload
+from .catalog import DISK_CHANGES, FAULTS
+from .disk_faults import back_up_disks, replace_disks
+from .log_watcher import LogWatcher
+from .process_faults import kill_nodes
+from .schedule import FaultStep, Schedule, StaleQuorumStep
+from .targets import select_nodes
+from .testbed import Testbed, poll_until
+
+TRIGGER_TIMEOUT_SECONDS = 8
+STALE_QUORUM_SECONDS = 8  # Enough for several elections.
+
+
+class ScheduleRunner:
+    def __init__(self, testbed: Testbed, clients: list[JobClient], schedule: Schedule) -> None:
+        self._testbed = testbed
+        self._history = testbed.history
+        self._clients = clients
+        self._random = random.Random(schedule.seed)
+        self._schedule = schedule
+        self._watcher = LogWatcher(testbed.output_directory)
+        self._is_repair_pending = False
+
+    def run_step(self, step: FaultStep | StaleQuorumStep) -> None:
+        if isinstance(step, StaleQuorumStep):
+            self._start_stale_quorum(step)
+            return
+        fault = FAULTS[step.fault]
+        if fault.needs_backup:
+            self.wait_until_redundant()
+            back_up_disks(self._testbed, list(self._testbed.machines))
+            self._require_progress()
+        if fault.destroys_data or (step.requires_progress and self._is_repair_pending):
+            self.wait_until_redundant()
+            self._is_repair_pending = fault.destroys_data
+        else:
+            self._testbed.refresh_cluster_status()
+        self._inject_fault(step, [])
+
+    def wait_until_redundant(self) -> None:
+        with ExitStack() as stack:
+            for client in [] if self._schedule.starts_jobs_during_repair else self._clients:
+                stack.enter_context(client.job_start_lock)
+            self._testbed.wait_until_redundant()
+
+    def _inject_fault(self, step: FaultStep, faulty_nodes: list[int]) -> None:
+        is_triggered = self._watcher.wait_for_trigger(step.trigger, TRIGGER_TIMEOUT_SECONDS,
+                                                      includes_backlog=bool(faulty_nodes))
+        node_ids = self._select_nodes(step.scope, step.role, faulty_nodes)
+        self._history.record_event("fault_start", fault=step.fault, nodes=node_ids, role=step.role,
+                                   trigger=step.trigger if is_triggered else "none")
+        with FAULTS[step.fault].inject(self._testbed, node_ids):
+            end_time = time.monotonic() + step.seconds
+            if step.second_step:
+                self._inject_fault(step.second_step, node_ids)
+            if step.requires_progress:
+                self._require_progress()
+            time.sleep(max(0, end_time - time.monotonic()))
+        self._history.record_event("fault_end", fault=step.fault, nodes=node_ids)
+
+    def _start_stale_quorum(self, step: StaleQuorumStep) -> None:
+        testbed = self._testbed
+        self.wait_until_redundant()
+        self._is_repair_pending = True
+        lagging_nodes = self._select_nodes("minority", "voter", [])
+        replaced_nodes = self._select_nodes("one", "voter", lagging_nodes)
+        back_up_disks(testbed, replaced_nodes)
+        fields = {"fault": f"stale_quorum_{step.disk_change}", "nodes": [lagging_nodes, replaced_nodes]}
+        self._history.record_event("fault_start", trigger="none", **fields)
+        for node_id in lagging_nodes:
+            testbed.machines[node_id].kill_node()
+        self._require_progress()
+        with (kill_nodes(testbed, testbed.list_other_nodes(lagging_nodes + replaced_nodes)),
+              replace_disks(testbed, replaced_nodes, DISK_CHANGES[step.disk_change])):
+            for node_id in lagging_nodes:
+                testbed.machines[node_id].start_node()
+            time.sleep(STALE_QUORUM_SECONDS)
+        self._history.record_event("fault_end", **fields)
+
+    def _select_nodes(self, scope: str, role: str, faulty_nodes: list[int]) -> list[int]:
+        candidates = self._testbed.list_other_nodes(faulty_nodes)
+        self._random.shuffle(candidates)
+        return select_nodes(self._testbed, candidates, scope, role, self._watcher.committer)
+
+    def _require_progress(self) -> None:
+        start_time = self._history.get_time()
+        with suppress(TimeoutError):  # The checker decides from the history whether there was progress.
+            poll_until(lambda: any(client.last_completed_job_start_time > start_time for client in self._clients),
+                       "a new job completes")
+        self._history.record_event("progress", start_time=start_time)
+
+
+def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory: Path) -> None:
+    """Must run in the sandbox, once per process."""
+    testbed = Testbed(schedule.node_count, output_directory)
+    with run_clients(testbed.config_file, testbed.history, workloads, schedule.seed) as clients:
+        runner = ScheduleRunner(testbed, clients, schedule)
+        try:
+            for step in schedule.steps:
+                runner.run_step(step)
+            runner.wait_until_redundant()
+        except TimeoutError as error:
+            testbed.history.record_event("timeout", condition=str(error))
+    for machine in testbed.machines.values():
+        machine.kill_node()

@@ -1,0 +1,111 @@
+"""A cluster of simulated machines, set up and changed with the operator's commands."""
+
+import json
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+from local_cluster import CommandRunner
+
+from ..clients.client_group import LIVENESS_TIMEOUT_SECONDS
+from ..clients.recording_client import RecordingClient
+from ..history import HistoryWriter
+from .machine import Machine
+from .network import Network, get_address
+from .sandbox import STATE_DIRECTORY, initialize_sandbox
+
+MAX_NODE_COUNT_WITHOUT_ZONES = 10
+ZONE_COUNT = 3
+MAX_VOTER_COUNT = 9
+NODE_OPTIONS = ("--threads", 1, "--memory-mib", 2048)
+HISTORY_FILE = "history.jsonl"
+
+Value = TypeVar("Value")
+
+
+def poll_until(get_value: Callable[[], Value | None], condition: str) -> Value:
+    """Returns the first true result of `get_value`, or raises TimeoutError with `condition`."""
+    deadline = time.monotonic() + LIVENESS_TIMEOUT_SECONDS
+    while not (value := get_value()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(condition)
+        time.sleep(0.3)
+    return value
+
+
+class Testbed:
+    def __init__(self, node_count: int, output_directory: Path) -> None:
+        initialize_sandbox()
+        self.output_directory = output_directory
+        self.history = HistoryWriter(output_directory / HISTORY_FILE)
+        self.network = Network()
+        self.machines: dict[int, Machine] = {}
+        # By node ID, including removed nodes.
+        self.zones = [f"zone{node_id % ZONE_COUNT}" if node_count > MAX_NODE_COUNT_WITHOUT_ZONES else ""
+                      for node_id in range(node_count)]
+        self.cluster_status: dict[str, Any] = {}  # The latest one that a node with a quorum gave.
+        self._directory = STATE_DIRECTORY / "cluster"
+        self.config_file = self._directory / "client.toml"
+        self.operator = RecordingClient("operator", self.config_file, self.history)
+
+        hosts_file = STATE_DIRECTORY / "hosts"
+        hosts_file.write_text("\n".join(" ".join(self._get_host_entry(index)) for index in range(node_count)))
+        self._run_cluster_command("init", "--hosts", hosts_file, *NODE_OPTIONS)
+        for node_id in range(node_count):
+            self._start_machine(node_id)
+        self.wait_until_redundant()
+
+    def get_source_directory(self, node_id: int) -> Path:
+        return self._directory / f"node-{node_id}"
+
+    def list_other_nodes(self, node_ids: list[int]) -> list[int]:
+        return [node_id for node_id in self.machines if node_id not in node_ids]
+
+    def refresh_cluster_status(self) -> bool:
+        status = self.operator.run_command("cluster status").output
+        is_current = bool(status and status["connected"] and status["coordinator"] is not None)
+        if is_current:
+            self.cluster_status = status
+        return is_current
+
+    def wait_until_redundant(self) -> None:
+        """Waits for what an operator checks before taking machines down."""
+        poll_until(lambda: self.refresh_cluster_status() and self._is_redundant(),
+                   "all nodes are healthy, and storage and voters are fully redundant")
+
+    def add_node(self, zone: str) -> None:
+        node_id = len(self.zones)
+        self.zones.append(zone)
+        output = self._run_cluster_command("add", *self._get_host_entry(node_id), *NODE_OPTIONS, "--json")
+        assert json.loads(output)["id"] == node_id, f"`cluster add` printed {output}, expected ID {node_id}"
+        self._start_machine(node_id)
+
+    def remove_node(self, node_id: int) -> None:
+        self._run_cluster_command("remove", node_id, "--timeout", 30)
+        self.machines.pop(node_id).kill_node()
+
+    def _is_redundant(self) -> bool:
+        nodes = [node for node in self.cluster_status["nodes"] if node["id"] in self.machines and node["healthy"]]
+        expected_voter_count = min(MAX_VOTER_COUNT, (len(self.machines) - 1) // 2 * 2 + 1)
+        return (len(nodes) == len(self.machines) and self.cluster_status["fully_redundant"]
+                and sum(node["voter"] for node in nodes) >= expected_voter_count)
+
+    def _get_host_entry(self, node_id: int) -> list[str]:
+        return [get_address(node_id), *self.zones[node_id].split()]
+
+    def _start_machine(self, node_id: int) -> None:
+        self.network.add_host(node_id)
+        machine = self.machines[node_id] = Machine(node_id, self.output_directory, self.history)
+        machine.install_node(self.get_source_directory(node_id))
+        machine.start_node()
+
+    def _run_cluster_command(self, *arguments: object) -> str:
+        """Repeats the command until it succeeds, and returns its standard output."""
+        def run_once() -> Any:
+            process = CommandRunner().run("cluster", *arguments, "--directory", self._directory, exit_code=None)
+            self.history.record_event("cluster_command", arguments=list(map(str, arguments)),
+                                      exit_code=process.returncode, error=process.stderr)
+            return process if process.returncode == 0 else None
+
+        return poll_until(run_once, f"`cluster {arguments[0]} {arguments[1]}` succeeds").stdout
