@@ -21,15 +21,18 @@ void Election::advance_election() {
       (view->coordinator->fencing_token == resigned_term_ || !view->is_healthy(node_id))) {
     context_.etcd.commit_transaction({{view->coordinator->get_fence()}, {make_delete(kCoordinatorKey)}});
   }
-  if (view->coordinator || !view->is_healthy(node_id) || lease == 0) {
+  if (view->coordinator || !view->is_healthy(node_id) || lease == 0 || view->revision < known_term_) {
     vacancy_start_time_.reset();
     return;
   }
   if (!vacancy_start_time_) vacancy_start_time_ = Clock::now();
   if (Clock::now() < *vacancy_start_time_ + get_campaign_delay(*view)) return;
+  vacancy_start_time_.reset();
   const TransactionResult result =
       context_.etcd.commit_transaction({{compare_create_revision(kCoordinatorKey, 0)},
-                                        {make_put(kCoordinatorKey, std::to_string(node_id), lease)}});
+                                        {make_put(kCoordinatorKey, std::to_string(node_id), lease)},
+                                        {make_get(kCoordinatorKey)}});
+  known_term_ = result.succeeded ? result.revision : result.entries.at(0).at(0).create_revision;
   if (result.succeeded)
     spdlog::info("node {} is the coordinator: fencing_token={}", node_id, result.revision);
 }

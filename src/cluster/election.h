@@ -25,6 +25,7 @@ class Election {
 
   const MembershipContext context_;
   std::optional<Clock::time_point> vacancy_start_time_;
+  Revision known_term_ = 0;  // A view older than this shows a vacancy that has been filled.
   std::atomic<Revision> resigned_term_ = 0;
   std::atomic<Clock::time_point> hold_off_deadline_{};
 };

@@ -10,8 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using nlohmann::json;
 
-constexpr CallOptions kMembershipChange{.is_idempotent = false, .attempt_timeout = 2s};
-constexpr CallOptions kMaintenance{.is_idempotent = false, .attempt_timeout = 60s, .timeout = 60s};
+const CallOptions kMembershipChange{.is_idempotent = false, .attempt_timeout = 2s};
+const CallOptions kMaintenance{.is_idempotent = false, .attempt_timeout = 60s, .timeout = 60s};
 
 std::vector<EtcdMember> decode_members(const json& reply) {
   std::vector<EtcdMember> members;

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 
 constexpr auto kWriteAttemptTimeout = 3s;
+constexpr auto kLargeReadTimeout = 60s;
 constexpr std::chrono::milliseconds kMaxWatchDuration = 60s;
 
 json encode_key(const std::string& key) { return {{"key", encode_base64(key)}}; }
@@ -77,10 +78,11 @@ TransactionResult decode_transaction(json& reply, Revision revision) {
   return result;
 }
 
-RangeResult read_from_member(EtcdGateway& gateway, json request) {
+RangeResult read_from_member(EtcdGateway& gateway, json request, CallOptions options = {}) {
   request["serializable"] = true;
-  json reply = gateway.call_method("kv/range", request,
-                                   {.requires_leader = false, .revision_check = RevisionCheck::kMemberLags});
+  options.requires_leader = false;
+  options.revision_check = RevisionCheck::kMemberLags;
+  json reply = gateway.call_method("kv/range", request, options);
   return {get_revision(reply), decode_entries(reply["kvs"]), get_integer(reply, "count")};
 }
 
@@ -105,10 +107,13 @@ RangeResult EtcdClient::get_prefix(const std::string& prefix, Consistency consis
   return {result.revision, std::move(result.entries[0]), key_count};
 }
 
-RangeResult EtcdClient::get_changes(const std::string& prefix, Revision revision) {
+RangeResult EtcdClient::get_changes(const std::string& prefix, Revision revision,
+                                    const std::stop_token& stop_token) {
   json request = encode_prefix(prefix);
   request["min_mod_revision"] = std::to_string(revision + 1);
-  return read_from_member(*gateway_, std::move(request));
+  return read_from_member(
+      *gateway_, std::move(request),
+      {.attempt_timeout = kLargeReadTimeout / 4, .timeout = kLargeReadTimeout, .stop_token = stop_token});
 }
 
 Revision EtcdClient::put_key(const std::string& key, const std::string& value, LeaseId lease) {
@@ -152,13 +157,15 @@ void EtcdClient::revoke_lease(LeaseId lease, std::chrono::milliseconds timeout) 
   }
 }
 
-void EtcdClient::watch_prefix(const std::string& prefix, Revision start_revision,
+bool EtcdClient::watch_prefix(const std::string& prefix, Revision start_revision,
                               const std::stop_token& stop_token,
                               const std::function<bool(std::vector<WatchEvent>)>& callback) {
   json request = encode_prefix(prefix);
   request["start_revision"] = std::to_string(start_revision);
+  bool is_canceled = false;
   const auto handle_message = [&](const json& message) {
-    if (!message.contains("events")) return !message.value("canceled", false);
+    is_canceled = message.value("canceled", false);
+    if (!message.contains("events")) return !is_canceled;
     std::vector<WatchEvent> events;
     for (const json& event : message["events"])
       events.push_back({event.value("type", "PUT") == "DELETE", decode_entry(event.at("kv"))});
@@ -168,6 +175,7 @@ void EtcdClient::watch_prefix(const std::string& prefix, Revision start_revision
   const std::chrono::milliseconds duration(
       absl::Uniform(absl::BitGen(), kMaxWatchDuration.count() / 2, kMaxWatchDuration.count()));
   gateway_->stream_method("watch", {{"create_request", request}}, duration, stop_token, handle_message);
+  return !is_canceled;
 }
 
 }  // namespace dfamin

@@ -129,8 +129,9 @@ class EtcdClient {
   std::optional<KeyValue> get_key(const std::string& key,
                                   Consistency consistency = Consistency::kLinearizable);
   RangeResult get_prefix(const std::string& prefix, Consistency consistency = Consistency::kLinearizable);
-  /// A monotonic read of only those entries that were written after `revision`.
-  RangeResult get_changes(const std::string& prefix, Revision revision);
+  /// A monotonic read of only those entries that were written after `revision`. Waits up to a minute, because
+  /// repeating a large read would overload a slow member further.
+  RangeResult get_changes(const std::string& prefix, Revision revision, const std::stop_token& stop_token);
   Revision put_key(const std::string& key, const std::string& value, LeaseId lease = 0);
 
   /// Linearizable, also if it only reads. A transaction that writes is applied at most once: `succeeded` is
@@ -145,8 +146,9 @@ class EtcdClient {
 
   /// Passes the changes under `prefix` from `start_revision` on to `callback`, whole revisions at a time.
   /// Returns when `callback` returns false, a stop is requested, the stream fails, the client changes
-  /// members, or a minute has passed. Prefer PrefixMirror.
-  void watch_prefix(const std::string& prefix, Revision start_revision, const std::stop_token& stop_token,
+  /// members, or a minute has passed. The result is false if `start_revision` has been compacted. Prefer
+  /// PrefixMirror.
+  bool watch_prefix(const std::string& prefix, Revision start_revision, const std::stop_token& stop_token,
                     const std::function<bool(std::vector<WatchEvent>)>& callback);
 
   /// For the cluster module: endpoints, the high-water mark and administrative calls.

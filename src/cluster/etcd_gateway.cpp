@@ -56,19 +56,23 @@ json EtcdGateway::call_method(const std::string& method, const json& request, co
   const auto start_time = Clock::now();
   const auto deadline = start_time + options.timeout.value_or(timeout_);
   const Revision minimum_revision = get_high_water_mark().revision;
-  PostRequest post{.body = request.dump(),
-                   .requires_leader = options.requires_leader,
-                   .on_progress = [this](std::string&) { return !is_aborted_; }};
+  PostRequest post{.body = request.dump(), .requires_leader = options.requires_leader};
   auto attempt_timeout = options.attempt_timeout;
   for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     const std::string endpoint = get_endpoint();
     post.url = fmt::format("{}/v3/{}", endpoint, method);
     post.timeout =
         std::min(attempt_timeout, std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()));
+    post.on_progress = [&](std::string&) {
+      return !is_aborted_ && !options.stop_token.stop_requested() &&
+             !(options.stop_token.stop_possible() && is_superseded(endpoint));
+    };
     const PostResponse response = post_request(post);
+    if (options.stop_token.stop_requested()) throw UnavailableError("the etcd call was stopped");
     std::optional<json> reply = response.status == 200 ? parse_reply(response.body) : std::nullopt;
     if (reply &&
         accept_header(reply->value("header", json::object()), minimum_revision, options.revision_check)) {
+      confirm_endpoint(endpoint);
       return std::move(*reply);
     }
     const bool may_catch_up = reply && Clock::now() < start_time + options.attempt_timeout;
@@ -96,14 +100,15 @@ void EtcdGateway::stream_method(const std::string& method, const json& request,
       accept_header(message->value("header", json::object()), 0, RevisionCheck::kNone);
       if (!callback(*message)) return false;
     }
-    return !stop_token.stop_requested() && get_endpoint() == endpoint;
+    return !stop_token.stop_requested() && !is_aborted_ && !is_superseded(endpoint);
   };
   // A stream ends by closing its connection, so it does not take one from the pool.
-  EtcdConnection(credentials_)
-      .post_request({.url = fmt::format("{}/v3/{}", endpoint, method),
-                     .body = request.dump(),
-                     .timeout = timeout,
-                     .on_progress = consume_lines});
+  const PostResponse response = EtcdConnection(credentials_)
+                                    .post_request({.url = fmt::format("{}/v3/{}", endpoint, method),
+                                                   .body = request.dump(),
+                                                   .timeout = timeout,
+                                                   .on_progress = consume_lines});
+  if (!response.was_sent && !stop_token.stop_requested()) abandon_endpoint(endpoint);
 }
 
 void EtcdGateway::set_endpoints(std::vector<std::string> endpoints) {
@@ -129,8 +134,20 @@ std::string EtcdGateway::get_endpoint() const {
 
 void EtcdGateway::abandon_endpoint(const std::string& endpoint) {
   const std::lock_guard lock(mutex_);
-  if (!endpoints_.empty() && endpoints_.front() == endpoint)
-    std::rotate(endpoints_.begin(), endpoints_.begin() + 1, endpoints_.end());
+  if (endpoints_.empty() || endpoints_.front() != endpoint) return;
+  std::rotate(endpoints_.begin(), endpoints_.begin() + 1, endpoints_.end());
+  has_current_answered_ = false;
+}
+
+void EtcdGateway::confirm_endpoint(const std::string& endpoint) {
+  const std::lock_guard lock(mutex_);
+  if (endpoints_.front() == endpoint) has_current_answered_ = true;
+}
+
+/// While all members are slow, moving expensive requests between them would only add to their load.
+bool EtcdGateway::is_superseded(const std::string& endpoint) const {
+  const std::lock_guard lock(mutex_);
+  return has_current_answered_ && endpoints_.front() != endpoint;
 }
 
 PostResponse EtcdGateway::post_request(const PostRequest& request) {

@@ -20,6 +20,8 @@ struct CallOptions {
   /// Of the first attempt; later attempts get longer. A request forwarded to a dead leader is never answered.
   std::chrono::milliseconds attempt_timeout{1500};
   std::optional<std::chrono::milliseconds> timeout;  ///< Replaces the client's timeout.
+  /// Marks a long call, which ends early on a stop request or once another member has answered another call.
+  std::stop_token stop_token;
 };
 
 /// The gateway writes 64-bit integers as strings and omits zeros.
@@ -35,8 +37,8 @@ class EtcdGateway {
   nlohmann::json call_method(const std::string& method, const nlohmann::json& request,
                              const CallOptions& options = {});
 
-  /// Passes each message of a streamed reply to `callback`, until that returns false, the stream ends, the
-  /// gateway changes members, or a stop is requested.
+  /// Passes each message of a streamed reply to `callback`, until that returns false, the stream ends,
+  /// another member has answered a call, or a stop is requested.
   void stream_method(const std::string& method, const nlohmann::json& request,
                      std::chrono::milliseconds timeout, const std::stop_token& stop_token,
                      const std::function<bool(const nlohmann::json&)>& callback);
@@ -51,6 +53,8 @@ class EtcdGateway {
  private:
   std::string get_endpoint() const;
   void abandon_endpoint(const std::string& endpoint);
+  void confirm_endpoint(const std::string& endpoint);
+  bool is_superseded(const std::string& endpoint) const;
   PostResponse post_request(const PostRequest& request);
   bool accept_header(const nlohmann::json& header, Revision minimum_revision, RevisionCheck check);
 
@@ -60,6 +64,7 @@ class EtcdGateway {
 
   mutable std::mutex mutex_;            // Guards the members below.
   std::vector<std::string> endpoints_;  // The first is the current one.
+  bool has_current_answered_ = false;
   std::vector<std::unique_ptr<EtcdConnection>> idle_connections_;
   HighWaterMark high_water_mark_;
   std::string regression_;  // Once set, every call fails with this message.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/disk_seal.h"
+#include "cluster/machine.h"
 #include "cluster/peer_calls.h"
 #include "cluster/records.h"
 
@@ -16,6 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterReport, node_id, incarnation, disk, is_r
 
 namespace {
 
+constexpr unsigned kMaxEtcdThreadCount = 4;
 constexpr std::chrono::milliseconds kReportTimeout{1500};
 
 /// A member's name is its peer URL without the characters that etcd's --initial-cluster syntax reserves.
@@ -200,7 +202,9 @@ void LocalMember::start_process(std::vector<std::string> extra_arguments) {
   arguments.insert(arguments.begin(), etcd_binary_);
   std::ranges::move(extra_arguments, std::back_inserter(arguments));
   // ETCD_* variables of the operator's shell must not reach etcd. More Go threads would only spin.
-  process_.emplace(arguments, std::vector<std::string>{"GOMAXPROCS=2"});
+  process_.emplace(arguments,
+                   std::vector<std::string>{fmt::format(
+                       "GOMAXPROCS={}", std::min(kMaxEtcdThreadCount, get_available_core_count()))});
   update_report([](VoterReport& report) { report.is_running = true; });
 }
 

@@ -1,8 +1,6 @@
 // JSON messages between nodes, for the decisions that must be made while etcd is unreachable.
 #pragma once
 
-#include <spdlog/spdlog.h>
-
 #include <nlohmann/json.hpp>
 
 #include "base/serialization.h"
@@ -24,18 +22,17 @@ inline nlohmann::json decode_json_message(ByteSpan bytes) {
 inline std::vector<nlohmann::json> call_peers(Transport& transport, const std::vector<NodeId>& peers,
                                               MethodId method, const nlohmann::json& request,
                                               std::chrono::milliseconds timeout) {
-  std::vector<std::future<Bytes>> calls;
-  calls.reserve(peers.size());
-  for (const NodeId peer : peers)
-    calls.push_back(
-        transport.call_method(peer, Lane::kControl, method, encode_json_message(request), timeout));
+  std::vector<std::future<CallResult>> calls;
+  for (const NodeId peer : peers) {
+    const auto promise = std::make_shared<std::promise<CallResult>>();
+    calls.push_back(promise->get_future());
+    transport.call_method(peer, Lane::kControl, method, encode_json_message(request), timeout,
+                          [promise](CallResult result) { promise->set_value(std::move(result)); });
+  }
   std::vector<nlohmann::json> replies;
-  for (std::future<Bytes>& call : calls) {
-    try {
-      replies.push_back(decode_json_message(call.get()));
-    } catch (const UnavailableError& error) {
-      spdlog::debug("call of method {} failed: {}", method, error.what());
-    }
+  for (std::future<CallResult>& call : calls) {
+    if (const CallResult result = call.get(); !result.error)
+      replies.push_back(decode_json_message(result.reply));
   }
   return replies;
 }

@@ -12,6 +12,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kBurstEventCount = 8;
 constexpr auto kBurstWindow = 500ms;
+constexpr auto kSynchronizationInterval = 30s;
 constexpr auto kRetryInterval = 100ms;
 
 }  // namespace
@@ -26,25 +27,25 @@ PrefixMirror::PrefixMirror(EtcdClient& etcd, std::string prefix, Callback callba
 
 void PrefixMirror::follow_prefix(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
-    auto next_read_time = Clock::now() + kRetryInterval;
+    auto next_watch_time = Clock::now() + kRetryInterval;
     try {
-      synchronize_entries();
-      while (watch_entries(stop_token)) {
-        sleep_until(Clock::now() + burst_pause_per_key_ * std::ssize(entries_), stop_token);
-      }
+      if (Clock::now() >= next_synchronization_time_) synchronize_entries(stop_token);
+      if (watch_entries(stop_token)) next_watch_time = Clock::now();
+      next_watch_time += burst_pause_per_key_ * std::ssize(entries_);
     } catch (const UnavailableError& error) {
       spdlog::debug("mirror of {}: {}", prefix_, error.what());
     } catch (const std::exception& error) {
       spdlog::error("mirror of {}: {}", prefix_, error.what());
     }
-    sleep_until(next_read_time, stop_token);
+    sleep_until(next_watch_time, stop_token);
   }
 }
 
 /// Does not rely on what watches have delivered, because
 /// etcd 3.4 can drop events.
-void PrefixMirror::synchronize_entries() {
-  RangeResult result = etcd_.get_changes(prefix_, synchronized_revision_);
+void PrefixMirror::synchronize_entries(const std::stop_token& stop_token) {
+  etcd_.get_key(prefix_, Consistency::kMonotonic);  // Finds a member that answers, with short timeouts.
+  RangeResult result = etcd_.get_changes(prefix_, synchronized_revision_, stop_token);
   const auto is_new = [this](const KeyValue& entry) { return !entries_.contains(entry.key); };
   const bool has_writes = std::ranges::any_of(result.entries, [&](const KeyValue& entry) {
     return is_new(entry) || entries_.at(entry.key).mod_revision != entry.mod_revision;
@@ -52,10 +53,11 @@ void PrefixMirror::synchronize_entries() {
   const bool has_deletions =
       entries_.size() + std::ranges::count_if(result.entries, is_new) != result.key_count;
   if (has_deletions) {
-    result = etcd_.get_prefix(prefix_, Consistency::kMonotonic);
+    result = etcd_.get_changes(prefix_, 0, stop_token);
     entries_.clear();
   }
   for (const KeyValue& entry : result.entries) entries_[entry.key] = entry;
+  next_synchronization_time_ = Clock::now() + kSynchronizationInterval;
   const bool is_first_read = revision_ == 0;
   revision_ = synchronized_revision_ = result.revision;
   if (is_first_read || has_deletions || has_writes) callback_(entries_, revision_);
@@ -66,25 +68,27 @@ bool PrefixMirror::watch_entries(const std::stop_token& stop_token) {
   bool is_burst = false;
   std::size_t event_count = 0;
   Clock::time_point window_end;
-  etcd_.watch_prefix(prefix_, revision_ + 1, stop_token, [&](const std::vector<WatchEvent>& events) {
-    if (events.front().entry.mod_revision <= revision_) return false;
-    for (const WatchEvent& event : events) {
-      if (event.is_deletion) {
-        entries_.erase(event.entry.key);
-      } else {
-        entries_[event.entry.key] = event.entry;
-      }
-    }
-    revision_ = events.back().entry.mod_revision;
-    callback_(entries_, revision_);
-    if (Clock::now() > window_end) {
-      window_end = Clock::now() + kBurstWindow;
-      event_count = 0;
-    }
-    event_count += events.size();
-    is_burst = burst_pause_per_key_.count() > 0 && event_count > kBurstEventCount;
-    return !is_burst;
-  });
+  const bool has_history =
+      etcd_.watch_prefix(prefix_, revision_ + 1, stop_token, [&](const std::vector<WatchEvent>& events) {
+        if (events.front().entry.mod_revision <= revision_) return false;
+        for (const WatchEvent& event : events) {
+          if (event.is_deletion) {
+            entries_.erase(event.entry.key);
+          } else {
+            entries_[event.entry.key] = event.entry;
+          }
+        }
+        revision_ = events.back().entry.mod_revision;
+        callback_(entries_, revision_);
+        if (Clock::now() > window_end) {
+          window_end = Clock::now() + kBurstWindow;
+          event_count = 0;
+        }
+        event_count += events.size();
+        is_burst = burst_pause_per_key_.count() > 0 && event_count > kBurstEventCount;
+        return !is_burst;
+      });
+  if (!has_history) next_synchronization_time_ = {};
   return is_burst;
 }
 

@@ -29,16 +29,17 @@ class PrefixMirror {
 
  private:
   void follow_prefix(const std::stop_token& stop_token);
-  void synchronize_entries();
+  void synchronize_entries(const std::stop_token& stop_token);
   bool watch_entries(const std::stop_token& stop_token);
 
   EtcdClient& etcd_;
   const std::string prefix_;
   const Callback callback_;
   const std::chrono::microseconds burst_pause_per_key_;
-  Entries entries_;  // Only thread_ uses entries_ and the revisions.
+  Entries entries_;  // Only thread_ uses this and the following members.
   Revision revision_ = 0;
   Revision synchronized_revision_ = 0;  // Of the last range read.
+  std::chrono::steady_clock::time_point next_synchronization_time_;
   std::jthread thread_;
 };
 

@@ -9,6 +9,7 @@
 namespace dfamin {
 namespace {
 
+constexpr int kRegistrationsPerTimeout = 250;
 /// JSON readers that use doubles represent smaller integers exactly.
 constexpr std::uint64_t kIncarnationLimit = std::uint64_t{1} << 53;
 
@@ -34,8 +35,28 @@ void Registration::renew_or_register() {
     lease_ = 0;
     lease_deadline_.store({});
   }
-  if (lease_ == 0) register_node();
+  if (lease_ == 0) {
+    if (!is_turn_to_register(*view)) return;
+    register_node();
+  }
   lease_deadline_ = std::chrono::steady_clock::now() + config_.failure_timeout;
+}
+
+/// etcd sends each registration to every node, so nodes that start together take turns in the order of IDs.
+bool Registration::is_turn_to_register(const ClusterView& view) {
+  if (view.revision == 0) return false;
+  const auto now = std::chrono::steady_clock::now();
+  if (!turn_time_) {
+    // After a full restart, the view still shows the previous processes as alive.
+    const NodeId rank = registration_revision_ == 0
+                            ? node_.address.id
+                            : std::count_if(view.nodes.begin(), view.nodes.lower_bound(node_.address.id),
+                                            [](const auto& entry) { return !entry.second.alive; });
+    turn_time_ = now + std::chrono::milliseconds(config_.failure_timeout) * rank / kRegistrationsPerTimeout;
+  }
+  if (now < *turn_time_) return false;
+  turn_time_.reset();
+  return true;
 }
 
 void Registration::register_node() {

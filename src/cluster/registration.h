@@ -26,12 +26,14 @@ class Registration {
   void renew_or_register();
 
  private:
+  bool is_turn_to_register(const ClusterView& view);
   void register_node();
 
   const NodeConfig& config_;
   EtcdClient& etcd_;
   const ViewCache& views_;
   const NodeInfo node_;
+  std::optional<std::chrono::steady_clock::time_point> turn_time_;
   Revision registration_revision_ = 0;
   std::atomic<LeaseId> lease_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> lease_deadline_{};

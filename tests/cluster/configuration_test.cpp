@@ -75,7 +75,7 @@ TEST_F(ClusterDirectoryTest, NodeConfigErrorsNameTheKey) {
   std::string valid = read_file(file);
   valid.insert(valid.find("threads ="), "# ");
   for (const std::string line : {"threads = -1", "threads = 'two'", "threads = 1.5", "thread = 2"}) {
-    write_file_atomically(file, line + '\n' + valid);
+    write_file_atomically(file, fmt::format("{}\n{}", line, valid));
     EXPECT_THAT([&] { load_node_config(file); }, ThrowsMessage<InvalidInputError>(HasSubstr("key 'thread")))
         << line;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include <thread>
 
@@ -16,6 +17,8 @@ namespace dfamin {
 
 class ClusterTest : public testing::Test {
  protected:
+  /// ThreadSanitizer cannot see how spdlog synchronizes its initialization.
+  ClusterTest() { spdlog::default_logger(); }
   ~ClusterTest() override { stop_all_nodes(); }
 
   void create_cluster(std::size_t node_count) {
