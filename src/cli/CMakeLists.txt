@@ -30,3 +30,9 @@ target_link_libraries(dfamin PRIVATE
 target_include_directories(dfamin PRIVATE "${PROJECT_SOURCE_DIR}/src")
 target_compile_definitions(dfamin PRIVATE DFAMIN_VERSION="${PROJECT_VERSION}")
 set_target_properties(dfamin PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
+
+if(NOT DFAMIN_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_sources(dfamin PRIVATE allocator.cpp)
+  target_link_libraries(dfamin PRIVATE PkgConfig::jemalloc)
+endif()
