@@ -1,22 +1,13 @@
 #include "node/node.h"
 
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/resource_limits.h"
 #include "cli/commands.h"
 
 namespace dfamin {
 namespace {
-
-/// A node holds a few sockets per peer.
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 void run_node(const std::string& config_file) {
   raise_open_file_limit();

@@ -11,6 +11,7 @@ dfamin_add_library(job
     job_record.cpp
     job_status.cpp
     job_table.cpp
+    link_survey.cpp
     part_table.cpp
     planning.cpp
     receipt.cpp

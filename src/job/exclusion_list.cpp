@@ -23,16 +23,6 @@ void ExclusionList::exclude_node(NodeId node_id, std::uint64_t incarnation, Faul
   exclusion = {kind, incarnation, earlier_count + 1, now + std::min(seconds, kMaxExclusionSeconds)};
 }
 
-std::vector<NodeId> ExclusionList::record_fault(const Fault& fault, const EpochPlan& plan, double now) {
-  std::vector<NodeId> suspects = fault.suspects;
-  if (fault.other_end && !retained_link_ends_.insert(*fault.other_end).second) suspects = {*fault.other_end};
-  for (const Participant& participant : plan.participants) {
-    if (std::ranges::count(suspects, participant.node) > 0)
-      exclude_node(participant.node, participant.incarnation, fault.kind, now);
-  }
-  return suspects;
-}
-
 std::set<NodeId> ExclusionList::select_eligible_nodes(const ClusterView& view, double now) const {
   std::set<NodeId> node_ids;
   for (const NodeId node_id : view.get_healthy_node_ids()) {

@@ -13,10 +13,6 @@ class ExclusionList {
  public:
   void exclude_node(NodeId node_id, std::uint64_t incarnation, FaultKind kind, double now);
 
-  /// Excludes the suspects of `fault`, and returns them. Of a broken link it prefers an end that has been an
-  /// end of another one.
-  std::vector<NodeId> record_fault(const Fault& fault, const EpochPlan& plan, double now);
-
   /// Returns the healthy nodes that are not excluded. A restart ends an exclusion, except a recurring one.
   std::set<NodeId> select_eligible_nodes(const ClusterView& view, double now) const;
 
@@ -35,7 +31,6 @@ class ExclusionList {
   const Exclusion* find_exclusion(const ClusterView& view, NodeId node_id, double now) const;
 
   std::map<NodeId, Exclusion> exclusions_;
-  std::set<NodeId> retained_link_ends_;
 };
 
 }  // namespace dfamin

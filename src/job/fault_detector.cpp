@@ -18,6 +18,10 @@ constexpr double kDeadlockTimeoutSeconds = 40;
 /// One reset connection does not prove that the process has ended.
 constexpr int kMaxRefusalCount = 2;
 
+constexpr double kMinOutageSeconds = 1;
+constexpr double kMaxOutageSeconds = 10;
+constexpr double kToleratedOutageFraction = 0.1;
+
 constexpr double kMinSlowSeconds = 8;
 constexpr double kMinSlowPollCount = 5;
 /// A node is slow if it has under 1 / kSlowFactor of the processor time or bandwidth that it should have.
@@ -80,6 +84,8 @@ void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
   }
   member.report = std::move(report);
   member.report_time = now_;
+  const double silence_seconds = now_ - member.unanswered_since.value_or(now_);
+  if (silence_seconds > kMinOutageSeconds) member.outage_seconds += silence_seconds;
   member.unanswered_since.reset();
   member.refusal_count = 0;
 }
@@ -93,6 +99,7 @@ std::optional<Fault> FaultDetector::detect_fault(double elapsed_seconds, const C
   if (auto fault = detect_error()) return fault;
   if (auto fault = detect_broken_link()) return fault;
   if (auto fault = detect_deadlock()) return fault;
+  if (auto fault = detect_flapping(elapsed_seconds)) return fault;
   return detect_slowness(elapsed_seconds);
 }
 
@@ -184,7 +191,7 @@ std::optional<Fault> FaultDetector::detect_broken_link() const {
                {suspect},
                fmt::format("messages are lost between node {} and {}", suspect,
                            describe_nodes(std::vector(peers.begin(), peers.end()))),
-               peers.size() == 1 ? std::optional(*peers.begin()) : std::nullopt};
+               *peers.begin()};
 }
 
 std::optional<Fault> FaultDetector::detect_deadlock() const {
@@ -193,6 +200,16 @@ std::optional<Fault> FaultDetector::detect_deadlock() const {
     if (member.report_time - idle_time < kDeadlockTimeoutSeconds) return std::nullopt;
   }
   return Fault{FaultKind::kTransientError, {}, "all nodes were waiting for each other"};
+}
+
+std::optional<Fault> FaultDetector::detect_flapping(double elapsed_seconds) {
+  for (auto& [node_id, member] : members_) {
+    member.outage_seconds = std::max(0.0, member.outage_seconds - kToleratedOutageFraction * elapsed_seconds);
+  }
+  const double limit_seconds = kMaxOutageSeconds + kSkewFactor * compute_median(&Member::outage_seconds);
+  return blame_members(
+      FaultKind::kSlow, "repeatedly stopped answering",
+      [&](NodeId /*node_id*/, const Member& member) { return member.outage_seconds > limit_seconds; });
 }
 
 // That the others wait for a node proves nothing, because it may have more work. Each test below therefore

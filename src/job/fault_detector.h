@@ -14,7 +14,7 @@ enum class FaultKind : std::uint8_t {
   kLost,            ///< The process has ended, or is silent and has lost its lease.
   kUnreachable,     ///< The node holds its lease but does not answer the coordinator.
   kCutOff,          ///< The node lacks a link to another participant or to etcd.
-  kSlow,            ///< The epoch could finish with the node, but much later.
+  kSlow,            ///< The node is slow or flaps. The epoch could finish, but much later.
   kTransientError,  ///< See EpochError.
   kInternalError,
 };
@@ -23,7 +23,7 @@ struct Fault {
   FaultKind kind = FaultKind::kLost;
   std::vector<NodeId> suspects;  ///< The nodes to exclude.
   std::string cause;
-  /// Of a broken link whose ends are equally suspicious: the end that is not in `suspects`.
+  /// Of a broken link, whose first end is the only suspect.
   std::optional<NodeId> other_end;
 };
 
@@ -59,7 +59,8 @@ class FaultDetector {
     double traffic_rate = 0;
     double peak_cpu_load = 0;
     double peak_traffic_rate = 0;
-    double slow_seconds = 0;  ///< Grows while the node looks slow, and shrinks otherwise.
+    double outage_seconds = 0;  ///< The sum of its recent silences.
+    double slow_seconds = 0;    ///< Grows while the node looks slow, and shrinks otherwise.
   };
 
   double compute_median(const std::function<double(const Member&)>& get_value) const;
@@ -69,6 +70,7 @@ class FaultDetector {
   std::optional<Fault> detect_error() const;
   std::optional<Fault> detect_broken_link() const;
   std::optional<Fault> detect_deadlock() const;
+  std::optional<Fault> detect_flapping(double elapsed_seconds);
   std::optional<Fault> detect_slowness(double elapsed_seconds);
   std::vector<NodeId> find_stragglers() const;
 

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "job/job_table.h"
+#include "job/link_survey.h"
 #include "job/planning.h"
 
 namespace dfamin {
@@ -97,15 +98,26 @@ void Scheduler::supervise_epoch(const Job& mirrored_job, const ClusterView& view
   std::optional<Job> job = find_job(node_.etcd, mirrored_job.name);
   if (!job || job->revision != mirrored_job.revision) return;
 
-  const double now = get_clock_seconds();
-  const std::vector<NodeId> excluded = term_.exclusions.record_fault(*fault, job->record.plan, now);
+  const std::vector<NodeId> excluded = exclude_suspects(*fault, job->record.plan);
   spdlog::warn("event=fault_detected job={} epoch={} excluded_nodes=[{}] cause=\"{}\"", job->name,
                job->revision, fmt::join(excluded, ","), fault->cause);
-  if (fault->kind == FaultKind::kSlow && !plan_epoch(job->record.specification, job->record.plan, view,
-                                                     term_.exclusions.select_eligible_nodes(view, now))) {
+  if (fault->kind == FaultKind::kSlow &&
+      !plan_epoch(job->record.specification, job->record.plan, view,
+                  term_.exclusions.select_eligible_nodes(view, get_clock_seconds()))) {
     return;  // The job needs the memory of the slow nodes.
   }
   if (!back_off_after_error(*job, *fault)) start_epoch(*job, truncate_message(fault->cause));
+}
+
+std::vector<NodeId> Scheduler::exclude_suspects(const Fault& fault, const EpochPlan& plan) {
+  std::vector<NodeId> node_ids = fault.other_end ? find_smaller_side(node_.transport, plan.get_node_ids(),
+                                                                     fault.suspects[0], *fault.other_end)
+                                                 : fault.suspects;
+  for (const Participant& participant : plan.participants) {
+    if (std::ranges::count(node_ids, participant.node) == 0) continue;
+    term_.exclusions.exclude_node(participant.node, participant.incarnation, fault.kind, get_clock_seconds());
+  }
+  return node_ids;
 }
 
 void Scheduler::start_next_job(const JobSnapshot& snapshot) {

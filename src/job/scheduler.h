@@ -36,6 +36,8 @@ class Scheduler {
   /// Returns whether this node is the coordinator and reaches etcd.
   bool update_term(const ClusterView& view);
   void supervise_epoch(const Job& mirrored_job, const ClusterView& view);
+  /// Returns the excluded nodes.
+  std::vector<NodeId> exclude_suspects(const Fault& fault, const EpochPlan& plan);
   void start_next_job(const JobSnapshot& snapshot);
   /// Returns whether the job has stalled or failed, instead of getting a new epoch at once.
   bool back_off_after_error(Job& job, const Fault& fault);

@@ -109,8 +109,10 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
   if (job.record.state != JobState::kUploading && job.record.specification.shape == part.shape) {
     return {job.id, /*is_stored=*/true};
   }
-  require_compatible_parts(job, read_part_records(node_.etcd, name, Consistency::kMonotonic),
-                           {&description, 1});
+  std::vector<PartRecord> other_parts = read_part_records(node_.etcd, name, Consistency::kMonotonic);
+  // Another client may have finished the same part since the transaction.
+  std::erase_if(other_parts, [&](const PartRecord& record) { return record.range == part; });
+  require_compatible_parts(job, other_parts, {&description, 1});
   return {job.id, /*is_stored=*/false, receipt_log_.collect_receipts(job.id, part, result.entries[2])};
 }
 

@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 
+#include "job/link_survey.h"
+
 namespace dfamin {
 
 Worker::Worker(const NodeContext& node, GroupRegistry& groups)
@@ -9,8 +11,7 @@ Worker::Worker(const NodeContext& node, GroupRegistry& groups)
       groups_(groups),
       task_("worker", std::chrono::seconds(1), [this] { follow_epoch(); }),
       subscription_(node.mirror.subscribe([this] { task_.request_run(); })) {
-  node_.transport.register_handler(kPingMethod, [](NodeId /*source*/, const Bytes& /*request*/,
-                                                   const Responder& responder) { responder.send_reply({}); });
+  register_survey_handlers(node_.transport);
   node_.transport.register_handler(
       kWorkerReportMethod, [this](NodeId /*source*/, const Bytes& request, const Responder& responder) {
         responder.send_reply(encode_message(make_report(decode_message<ReportRequest>(request))));

@@ -3,6 +3,7 @@ dfamin_add_test(job
     checkpoint_store_test.cpp
     committer_test.cpp
     fault_detector_test.cpp
+    link_survey_test.cpp
     planning_test.cpp
     receipt_test.cpp
   LIBRARIES dfamin_job

@@ -84,6 +84,19 @@ TEST_F(FaultDetectorTest, PauseOfTheCoordinatorIsNotSilenceOfOthers) {
   EXPECT_THAT(simulate_epoch(10, nullptr, compute_normally), blames_target(FaultKind::kUnreachable));
 }
 
+TEST_F(FaultDetectorTest, ToleratesRareOutagesButNotFrequentOnes) {
+  const auto simulate_outages = [&](int seconds_between) {
+    std::optional<Fault> fault;
+    for (int outage = 0; outage < 10 && !fault; ++outage) {
+      EXPECT_FALSE(simulate_epoch(3, nullptr, compute_normally));
+      fault = simulate_epoch(seconds_between, compute_normally, compute_normally);
+    }
+    return fault;
+  };
+  EXPECT_FALSE(simulate_outages(60));
+  EXPECT_THAT(simulate_outages(3), blames_target(FaultKind::kSlow));
+}
+
 TEST_F(FaultDetectorTest, KeepsANodeThatHasAllTheWork) {
   delay_target_by_one_operation();
   const auto compute_alone = [](WorkerReport& report) {

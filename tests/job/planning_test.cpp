@@ -84,11 +84,5 @@ TEST(ExclusionListTest, RestartsStopEndingTheExclusionOfAFlappingNode) {
   EXPECT_THAT(exclusions.select_eligible_nodes(view, 1000), ElementsAre(0, 1, 2));
 }
 
-TEST(ExclusionListTest, SecondBrokenLinkExcludesTheCommonEnd) {
-  ExclusionList exclusions;
-  EXPECT_THAT(exclusions.record_fault({FaultKind::kCutOff, {1}, "", 4}, {}, 0), ElementsAre(1));
-  EXPECT_THAT(exclusions.record_fault({FaultKind::kCutOff, {2}, "", 4}, {}, 0), ElementsAre(4));
-}
-
 }  // namespace
 }  // namespace dfamin

@@ -32,7 +32,7 @@ TEST(ReceiptTest, RejectsReceiptsThatDoNotMatchThePart) {
   ++parts.emplace_back(make_part()).range.row_count;
   --parts.emplace_back(make_part()).range.shape.state_count;
   parts.emplace_back(make_part()).receipts[0].token[0] = 'z';
-  parts.emplace_back(make_part()).receipts[0].token = "?";
+  parts.emplace_back(make_part()).receipts[0].token.pop_back();
   for (const FinishedPart& part : parts) EXPECT_THROW(redeem_receipts(part, kJobId), InvalidInputError);
 }
 
