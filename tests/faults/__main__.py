@@ -12,8 +12,8 @@ from .checker.coverage import count_coverage, format_coverage
 from .clients.client_group import LIVENESS_TIMEOUT_SECONDS, run_clients
 from .clients.workloads import DEFAULT_WORKLOADS, prepare_workloads
 from .history import HistoryWriter, read_history
-from .injector.sandbox import find_missing_requirement
 from .injector.schedule import NAMED_SCHEDULES
+from .mutations import MUTATIONS, run_mutations
 
 
 def run_record_command(arguments: argparse.Namespace) -> bool:
@@ -36,9 +36,11 @@ def run_check_command(arguments: argparse.Namespace) -> bool:
     return not violations
 
 
+def run_mutate_command(arguments: argparse.Namespace) -> bool:
+    return run_mutations(arguments.only or list(MUTATIONS), arguments.output.resolve())
+
+
 def run_campaign_command(arguments: argparse.Namespace) -> bool:
-    if requirement := find_missing_requirement():
-        sys.exit(requirement)
     names = [name for group in arguments.schedules for name in group]
     return Campaign(arguments.output).run_schedules(names, arguments.parallel) == 0
 
@@ -78,6 +80,11 @@ def parse_arguments() -> argparse.Namespace:
                           help=f"SEED, FIRST-LAST, or one of {', '.join(NAMED_SCHEDULES)}")
     campaign.add_argument("--output", type=Path, required=True, help="the directory for histories and logs")
     campaign.add_argument("--parallel", type=int, default=1, help="the number of concurrent schedules")
+
+    mutate = commands.add_parser("mutate", help="show that the checker catches removed safeguards, as root")
+    mutate.set_defaults(run_command=run_mutate_command)
+    mutate.add_argument("--output", type=Path, required=True, help="the directory for builds and histories")
+    mutate.add_argument("--only", choices=MUTATIONS, action="append")
     return parser.parse_args()
 
 

@@ -14,7 +14,7 @@ from .checker import Violation, check_history
 from .checker.coverage import count_coverage, format_coverage
 from .clients.workloads import prepare_workloads
 from .history import read_history
-from .injector.sandbox import make_sandbox_command
+from .injector.sandbox import find_missing_requirement, make_sandbox_command
 from .injector.testbed import HISTORY_FILE
 
 INPUT_DIRECTORY_NAME = "inputs"
@@ -29,6 +29,8 @@ class Outcome:
 class Campaign:
     def __init__(self, directory: Path, binary: Path = BINARY) -> None:
         """Tests `binary`. The expected results never come from it, unless it is the default."""
+        if requirement := find_missing_requirement():
+            raise SystemExit(requirement)
         self._directory = directory.resolve()
         self._binary = binary
         prepare_workloads(self._directory / INPUT_DIRECTORY_NAME)

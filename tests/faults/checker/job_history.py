@@ -55,7 +55,8 @@ def describe_reply(reply: Reply) -> str:
 
 
 def split_by_job(history: History) -> list[JobHistory]:
-    jobs = {event["job"]: JobHistory(event["job"], event["expected"]) for event in history.select_events("job")}
+    jobs = {event["job"]: JobHistory(event["job"], event["expected"])
+            for event in history.select_events("job")}
     for reply in sorted(history.replies, key=lambda reply: reply.end_time):
         if reply.command == "jobs" and reply.exit_code == 0:
             statuses = {status["name"]: status for status in reply.output}

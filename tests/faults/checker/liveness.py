@@ -12,7 +12,7 @@ def check_progress(history: History, jobs: list[JobHistory]) -> Iterator[str]:
     for event in history.select_events("progress"):
         if not any(event["start_time"] <= job.get_request_time("submit")
                    and job.get_confirmation_time("download") <= event["time"] for job in jobs):
-            yield (f"no job was accepted and completed from {event['start_time']:.3f} to {event['time']:.3f}, "
+            yield (f"no new job was completed from {event['start_time']:.3f} to {event['time']:.3f}, "
                    "although only a tolerated minority was faulty")
 
 

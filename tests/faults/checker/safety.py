@@ -47,8 +47,9 @@ def check_deletion_is_final(job: JobHistory) -> Iterator[str]:
 def check_committed_round(job: JobHistory) -> Iterator[str]:
     for earlier, later in job.find_decreases(lambda status: status["committed_round"]):
         if earlier.status["job_id"] == later.status["job_id"]:
-            yield (f"committed_round is {earlier.status['committed_round']} in {describe_reply(earlier.reply)}"
-                   f" and {later.status['committed_round']} in {describe_reply(later.reply)}")
+            yield (f"committed_round is {earlier.status['committed_round']} in "
+                   f"{describe_reply(earlier.reply)}, then {later.status['committed_round']} in "
+                   f"{describe_reply(later.reply)}")
 
 
 def check_recoveries(job: JobHistory) -> Iterator[str]:
@@ -61,13 +62,14 @@ def check_recoveries(job: JobHistory) -> Iterator[str]:
         committed_round = max((entry.status["committed_round"] for entry in job.observations
                                if entry.status["recovery_count"] <= index), default=0)
         if resumed_round < committed_round:
-            yield f"recovery {index} resumed from round {resumed_round} after committed_round {committed_round}"
+            yield f"recovery {index} resumed from round {resumed_round}, below {committed_round}"
 
 
 def check_end_is_final(job: JobHistory) -> Iterator[str]:
     for earlier, later in job.find_decreases(lambda status: status["state"] in FINAL_STATES):
         if earlier.status["job_id"] == later.status["job_id"]:
-            yield f"was {earlier.status['state']}, then {later.status['state']} in {describe_reply(later.reply)}"
+            yield (f"was {earlier.status['state']}, then {later.status['state']} in "
+                   f"{describe_reply(later.reply)}")
     final_states = {entry.status["state"] for entry in job.observations}.intersection(FINAL_STATES)
     if len(final_states) > 1:
         yield f"ended in several states: {sorted(final_states)}"

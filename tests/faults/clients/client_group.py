@@ -19,7 +19,8 @@ LIVENESS_TIMEOUT_SECONDS = 180
 
 @contextmanager
 def run_clients(config_file: Path, history: HistoryWriter, workloads: Sequence[Workload], seed: int,
-                client_count: int = 2, timeout: float = LIVENESS_TIMEOUT_SECONDS) -> Iterator[list[JobClient]]:
+                client_count: int = 2,
+                timeout: float = LIVENESS_TIMEOUT_SECONDS) -> Iterator[list[JobClient]]:
     """Leaving the context declares the faults healed, and gives the clients `timeout` seconds to finish."""
     healed = threading.Event()
     stop = threading.Event()

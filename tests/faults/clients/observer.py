@@ -5,6 +5,8 @@ import random
 import tempfile
 import threading
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from ..history import HistoryWriter
@@ -15,16 +17,23 @@ POLL_INTERVAL_SECONDS = 0.4
 EARLY_DOWNLOAD_PROBABILITY = 0.15
 
 
+def list_endpoints(config_file: Path) -> list[str]:
+    return tomllib.loads(config_file.read_text())["endpoints"]
+
+
+@contextmanager
+def connect_to_node(config_file: Path, endpoint: str, history: HistoryWriter) -> Iterator[RecordingClient]:
+    config = {**tomllib.loads(config_file.read_text()), "endpoints": [endpoint]}
+    with tempfile.NamedTemporaryFile() as file:
+        path = Path(file.name)
+        path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
+        yield RecordingClient(endpoint, path, history)
+
+
 def observe_cluster(config_file: Path, history: HistoryWriter, seed: str, stop: threading.Event) -> None:
     generator = random.Random(seed)
-    with tempfile.TemporaryDirectory() as directory:
-        single_node_config = Path(directory) / "client.toml"
-        while not stop.wait(generator.uniform(0, 2 * POLL_INTERVAL_SECONDS)):
-            config = tomllib.loads(config_file.read_text())
-            endpoint = generator.choice(config["endpoints"])
-            config["endpoints"] = [endpoint]
-            single_node_config.write_text("".join(f"{key} = {json.dumps(config[key])}\n" for key in config))
-            client = RecordingClient(endpoint, single_node_config, history)
+    while not stop.wait(generator.uniform(0, 2 * POLL_INTERVAL_SECONDS)):
+        with connect_to_node(config_file, generator.choice(list_endpoints(config_file)), history) as client:
             for status in client.run_command("jobs", None, "--retry-timeout", 0).output or []:
                 if status["state"] == "running" and generator.random() < EARLY_DOWNLOAD_PROBABILITY:
                     client.run_command("download", status["name"], "-o", RESULT_FILE, "--state-map",

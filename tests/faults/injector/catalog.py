@@ -1,7 +1,7 @@
 """All faults by name."""
 
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 
@@ -30,6 +30,7 @@ DISK_CHANGES: dict[str, disk_faults.DiskChange] = {
 }
 
 FAULTS = {
+    "none": Fault(lambda _testbed, _node_ids: nullcontext(), weight=0),
     "kill": Fault(process_faults.kill_nodes, ALL_SCOPES, weight=3),
     "kill_etcd": Fault(process_faults.kill_etcd, ALL_SCOPES),
     "power_loss": Fault(process_faults.cut_power, ALL_SCOPES, weight=4),

@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .machine import Machine
-from .process_faults import cut_power, kill_nodes, pause_processes
+from .process_faults import kill_nodes, pause_processes
 from .sandbox import STATE_DIRECTORY, run_tool
 from .testbed import Testbed
 

@@ -57,7 +57,8 @@ class Network:
     def drop_packets(self, *matches: str) -> Iterator[None]:
         table = f"fault{next(self._table_numbers)}"
         rules = "".join(f"{match} drop; " for match in matches)
-        run_tool("nft", f"table ip {table} {{ chain faults {{ type filter hook prerouting priority 0; {rules}}}; }}")
+        chain = f"chain faults {{ type filter hook prerouting priority 0; {rules}}}"
+        run_tool("nft", f"table ip {table} {{ {chain}; }}")
         yield
         run_tool("nft", f"delete table ip {table}")
 

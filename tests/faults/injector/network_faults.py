@@ -32,12 +32,14 @@ def drop_incoming_packets(testbed: Testbed, node_ids: list[int]) -> AbstractCont
 
 def break_link(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
     """Breaks the link to the other node with the lowest ID."""
-    return testbed.network.drop_packets(*match_both_directions(node_ids, testbed.list_other_nodes(node_ids)[:1]))
+    other_end = testbed.list_other_nodes(node_ids)[:1]
+    return testbed.network.drop_packets(*match_both_directions(node_ids, other_end))
 
 
 def lose_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
     matches = match_both_directions(node_ids, testbed.list_other_nodes(node_ids))
-    return testbed.network.drop_packets(*(f"{match} numgen random mod 100 < {LOSS_PERCENT}" for match in matches))
+    return testbed.network.drop_packets(*(f"{match} numgen random mod 100 < {LOSS_PERCENT}"
+                                          for match in matches))
 
 
 def delay_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:

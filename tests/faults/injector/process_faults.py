@@ -9,6 +9,8 @@ from .machine import Machine
 from .network import match_packets
 from .testbed import Testbed
 
+SignalSender = Callable[[Machine, int], None]
+
 
 @contextmanager
 def repeat_fault(make_fault: Callable[[], AbstractContextManager[None]], faulty_seconds: float,
@@ -65,7 +67,7 @@ def cut_power(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
 
 @contextmanager
 def pause_processes(testbed: Testbed, node_ids: list[int],
-                    send_signal: Callable[[Machine, int], None] = Machine.signal_all_processes) -> Iterator[None]:
+                    send_signal: SignalSender = Machine.signal_all_processes) -> Iterator[None]:
     for node_id in node_ids:
         send_signal(testbed.machines[node_id], signal.SIGSTOP)
     yield

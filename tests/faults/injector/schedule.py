@@ -9,6 +9,7 @@ from .log_watcher import TRIGGER_PATTERNS
 NODE_COUNTS = (3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 7, 12)
 ROLES = ("coordinator", "committer", "voter", "worker")
 SECOND_FAULTS = ("kill", "power_loss", "pause", "partition")
+FIRST_TRIGGERS = (*(name for name in TRIGGER_PATTERNS if name != "recovery"), "commit", "commit")
 STEP_COUNT = 3
 
 
@@ -43,7 +44,7 @@ def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:
         return StaleQuorumStep(generator.choice(list(DISK_CHANGES)))
     [name] = generator.choices(list(FAULTS), [fault.weight for fault in FAULTS.values()])
     scope = generator.choice(FAULTS[name].scopes)
-    trigger = generator.choice([*(name for name in TRIGGER_PATTERNS if name != "recovery"), "commit", "commit"])
+    trigger = generator.choice(FIRST_TRIGGERS)
     requires_progress = scope in TOLERATED_SCOPES and generator.random() < 0.5
     second_step = None
     if scope in TOLERATED_SCOPES and not requires_progress and generator.random() < 0.6:
@@ -55,16 +56,19 @@ def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:
 
 def generate_schedule(seed: int) -> Schedule:
     generator = random.Random(seed)
-    return Schedule(seed, generator.choice(NODE_COUNTS), tuple(generate_step(generator) for _ in range(STEP_COUNT)))
+    return Schedule(seed, generator.choice(NODE_COUNTS),
+                    tuple(generate_step(generator) for _ in range(STEP_COUNT)))
 
 
 NAMED_SCHEDULES = {
+    "no_faults": Schedule(2, 3, (FaultStep("none", "one", "worker", "commit", 10),)),
     "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3),
     "total_power_loss": Schedule(2, 3, (FaultStep("kill", "one", "worker", "rounds", 0, True),
                                         FaultStep("power_loss", "all", "worker", "commit"))),
     "stale_quorum": Schedule(3, 3, (StaleQuorumStep("old_disk_image"),)),
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),), True),
-    "minority_partition": Schedule(4, 5, (FaultStep("partition", "minority", "coordinator", "rounds", 0, True),)),
+    "minority_partition": Schedule(
+        4, 5, (FaultStep("partition", "minority", "coordinator", "rounds", 0, True),)),
 }
 
 

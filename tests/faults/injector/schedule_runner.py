@@ -94,8 +94,8 @@ class ScheduleRunner:
     def _require_progress(self) -> None:
         start_time = self._history.get_time()
         with suppress(TimeoutError):  # The checker decides from the history whether there was progress.
-            poll_until(lambda: any(client.last_completed_job_start_time > start_time for client in self._clients),
-                       "a new job completes")
+            poll_until(lambda: any(client.last_completed_job_start_time > start_time
+                                   for client in self._clients), "a new job completes")
         self._history.record_event("progress", start_time=start_time)
 
 

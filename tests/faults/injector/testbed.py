@@ -4,7 +4,7 @@ import json
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from local_cluster import CommandRunner
 
@@ -21,10 +21,8 @@ MAX_VOTER_COUNT = 9
 NODE_OPTIONS = ("--threads", 1, "--memory-mib", 2048)
 HISTORY_FILE = "history.jsonl"
 
-Value = TypeVar("Value")
 
-
-def poll_until(get_value: Callable[[], Value | None], condition: str) -> Value:
+def poll_until(get_value: Callable[[], Any], condition: str) -> Any:
     """Returns the first true result of `get_value`, or raises TimeoutError with `condition`."""
     deadline = time.monotonic() + LIVENESS_TIMEOUT_SECONDS
     while not (value := get_value()):
@@ -86,7 +84,8 @@ class Testbed:
         self.machines.pop(node_id).kill_node()
 
     def _is_redundant(self) -> bool:
-        nodes = [node for node in self.cluster_status["nodes"] if node["id"] in self.machines and node["healthy"]]
+        nodes = [node for node in self.cluster_status["nodes"]
+                 if node["id"] in self.machines and node["healthy"]]
         expected_voter_count = min(MAX_VOTER_COUNT, (len(self.machines) - 1) // 2 * 2 + 1)
         return (len(nodes) == len(self.machines) and self.cluster_status["fully_redundant"]
                 and sum(node["voter"] for node in nodes) >= expected_voter_count)
@@ -103,7 +102,8 @@ class Testbed:
     def _run_cluster_command(self, *arguments: object) -> str:
         """Repeats the command until it succeeds, and returns its standard output."""
         def run_once() -> Any:
-            process = CommandRunner().run("cluster", *arguments, "--directory", self._directory, exit_code=None)
+            process = CommandRunner().run("cluster", *arguments, "--directory", self._directory,
+                                          exit_code=None)
             self.history.record_event("cluster_command", arguments=list(map(str, arguments)),
                                       exit_code=process.returncode, error=process.stderr)
             return process if process.returncode == 0 else None

@@ -1,0 +1,81 @@
+"""Shows that the checker can fail: builds a copy of the tree without one safeguard at a time."""
+
+import re
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from local_cluster import PROJECT_DIRECTORY
+
+from .campaign import Campaign
+
+
+@dataclass(frozen=True)
+class Edit:
+    path: str
+    pattern: str  # Must match at least once.
+    replacement: str = ""
+
+
+@dataclass(frozen=True)
+class Mutation:
+    edits: tuple[Edit, ...]
+    schedule: str
+    expected_rules: frozenset[str]  # The checker must report one of them.
+    forbidden_rules: frozenset[str] = frozenset()
+
+
+WRONG_MERGE = Edit("src/refine/rounds.cpp", r"rows\.labels\[row\]\);", "rows.labels[row] % 2 + 1);")
+WRONG_RESULT_RULES = frozenset({"download_bytes", "result_fields"})
+
+MUTATIONS = {
+    "no_fencing": Mutation(
+        (Edit("src/job/job_table.cpp", r"transaction\.conditions\.push_back\(compare_mod_revision.*"),),
+        "stale_committer", frozenset({"committed_round", "end_final"})),
+    "no_fsync": Mutation(
+        (Edit("src/storage/fragment_disk.cpp", r"file\.sync_to_disk\(\);"),),
+        "total_power_loss", frozenset({"completion"})),
+    "no_verification": Mutation(
+        (WRONG_MERGE,
+         Edit("src/verify/shared_rows.cpp", r"void check_equal_rows\([^)]*\) \{", r"\g<0> return;"),
+         Edit("src/verify/verify.cpp", r"verify::check_minimality\(.*")),
+        "no_faults", WRONG_RESULT_RULES),
+    # The control: with verification, the same wrong merge fails the job and yields no result.
+    "wrong_merge": Mutation((WRONG_MERGE,), "no_faults", frozenset({"no_failure"}), WRONG_RESULT_RULES),
+}
+
+
+def build_mutant(mutation: Mutation, tree: Path, binary: Path) -> None:
+    """Leaves the sources in `tree` as they were."""
+    for edit in mutation.edits:
+        text, match_count = re.subn(edit.pattern, edit.replacement, (tree / edit.path).read_text())
+        if match_count == 0:
+            raise ValueError(f"the pattern {edit.pattern} does not match in {edit.path}; update the mutation")
+        (tree / edit.path).write_text(text)
+    for arguments in (["--preset", "release", "-DBUILD_TESTING=OFF"],
+                      ["--build", "--preset", "release", "--target", "dfamin"]):
+        subprocess.run(["cmake", *arguments], cwd=tree, check=True, stdout=sys.stderr)
+    shutil.copy(tree / "build/release/dfamin", binary)
+    for edit in mutation.edits:
+        shutil.copy(PROJECT_DIRECTORY / edit.path, tree / edit.path)
+
+
+def run_mutations(names: list[str], directory: Path) -> bool:
+    """Returns whether the checker caught every mutant."""
+    tree = directory / "tree"
+    shutil.copytree(PROJECT_DIRECTORY, tree, ignore=shutil.ignore_patterns("build", ".*"), dirs_exist_ok=True)
+    missed_count = 0
+    for name in names:
+        mutation = MUTATIONS[name]
+        binary = directory / f"dfamin-{name}"
+        build_mutant(mutation, tree, binary)
+        violations = Campaign(directory / name, binary).run_schedule(mutation.schedule).violations
+        examples = {violation.rule: violation for violation in reversed(violations)}
+        rules = set(examples)
+        is_caught = bool(rules & mutation.expected_rules) and not rules & mutation.forbidden_rules
+        missed_count += not is_caught
+        print(f"mutation {name}: {'caught' if is_caught else 'MISSED'}", *examples.values(), sep="\n  ",
+              flush=True)
+    return missed_count == 0

@@ -1,0 +1,98 @@
+"""The checker accepts a correct history, and rejects each kind of incorrect one by the right rule."""
+
+import pytest
+
+from .checker import check_history
+from .history import History
+
+FIELDS = {"digest": "00000000000000aa", "numbering_digest": "00000000000000bb"}
+FILES = {"result.dfa": "hash of the result", "result.map": "hash of the state map"}
+
+
+def make_status(state, committed_round=9, **fields):
+    return {"name": "job", "job_id": 1, "state": state, "reason": None, "attempt": 1, "recovery_count": 0,
+            "recoveries": [], "committed_round": committed_round, **FIELDS, **fields}
+
+
+def make_reply(command, start_time, output=None, **fields):
+    return {"type": "reply",
+            "reply": {"client": "client", "command": command, "job": None if command == "jobs" else "job",
+                      "start_time": start_time, "end_time": start_time + 1, "exit_code": 0, "output": output,
+                      **fields}}
+
+
+def make_recovered_status(resumed_from_round, recovery_count=1):
+    return make_status("running", recovery_count=recovery_count,
+                       recoveries=[{"resumed_from_round": resumed_from_round}])
+
+
+CORRECT_EVENTS = [
+    {"type": "job", "job": "job", "expected": {"fields": FIELDS, "files": FILES}},
+    make_reply("submit", 10, make_status("queued", 0)),
+    make_reply("jobs", 20, [make_status("running", 5)]),
+    make_reply("wait", 30, make_status("complete")),
+    {"type": "healed", "time": 35},
+    make_reply("download", 40, files=FILES),
+]
+
+ALLOWED_EVENTS = {
+    "nothing": [],
+    "concurrent_lower_round": [make_reply("status", 20.5, make_status("running", 4))],
+    "slow_stale_reply": [make_reply("status", 15, make_status("running", 1), end_time=50)],
+    "absent_during_submit": [make_reply("jobs", 10.5, [])],
+    "absent_after_unconfirmed_delete": [make_reply("delete", 50, exit_code=1), make_reply("jobs", 60, [])],
+    "failed_download_without_files": [make_reply("download", 25, exit_code=1)],
+    "stall_with_reason": [make_reply("status", 25, make_status("stalled", reason="no quorum"))],
+    "recovery_from_committed_round": [make_reply("status", 25, make_recovered_status(9))],
+    "progress": [{"type": "progress", "start_time": 5, "time": 45}],
+}
+
+FORBIDDEN_EVENTS = [
+    ("result_fields", [make_reply("status", 50, make_status("complete", digest="0"))]),
+    ("result_fields", [make_reply("status", 50, make_status("complete", numbering_digest="0"))]),
+    ("download_bytes", [make_reply("download", 50, files={**FILES, "result.dfa": "other hash"})]),
+    ("download_bytes", [make_reply("download", 50, files={})]),
+    ("download_bytes", [make_reply("download", 50, exit_code=1, files={"result.dfa": "hash of a prefix"})]),
+    ("job_retained", [make_reply("jobs", 25, [])]),
+    ("job_retained", [make_reply("wait", 25, exit_code=2, error="dfamin: job job does not exist")]),
+    ("job_retained", [make_reply("status", 15, make_status("uploading", 0))]),
+    ("job_retained", [make_reply("status", 25, make_status("running", job_id=2))]),
+    ("deletion_final", [make_reply("delete", 50), make_reply("status", 60, make_status("complete"))]),
+    ("committed_round", [make_reply("status", 25, make_status("running", 4), client="other")]),
+    ("resumed_round", [make_reply("status", 25, make_recovered_status(4))]),
+    ("resumed_round", [make_reply("status", 25, make_recovered_status(4, recovery_count=100))]),
+    ("end_final", [make_reply("status", 35, make_status("running"))]),
+    ("end_final", [make_reply("cancel", 35, make_status("cancelled"))]),
+    ("early_download", [make_reply("download", 15, files=FILES)]),
+    ("no_failure", [make_reply("status", 25, make_status("running", attempt=2))]),
+    ("no_failure", [make_reply("status", 25, make_status("failed"))]),
+    ("no_failure", [make_reply("status", 25, make_status("cancelled"))]),
+    ("stall_reason", [make_reply("status", 25, make_status("stalled"))]),
+    ("minority_progress", [{"type": "progress", "start_time": 15, "time": 45}]),
+    ("minority_progress", [{"type": "progress", "start_time": 5, "time": 25}]),
+    ("completion", [{"type": "healed", "time": 45}]),
+    ("timeout", [{"type": "timeout", "time": 45, "condition": "all nodes are healthy"}]),
+    ("exit_code", [{"type": "node_exit", "node": 1, "exit_code": -11}]),
+    ("exit_code", [make_reply("wait", 25, exit_code=-6)]),
+    ("exit_code", [make_reply("wait", 25, exit_code=None)]),
+    ("exit_code", [make_reply("upload", 5, exit_code=2)]),
+]
+
+
+def find_violated_rules(events):
+    return {violation.rule for violation in check_history(History(events))}
+
+
+@pytest.mark.parametrize("name", ALLOWED_EVENTS)
+def test_accepts_correct_history(name):
+    assert find_violated_rules(CORRECT_EVENTS + ALLOWED_EVENTS[name]) == set()
+
+
+@pytest.mark.parametrize("rule, events", FORBIDDEN_EVENTS)
+def test_rejects_incorrect_history(rule, events):
+    assert rule in find_violated_rules(CORRECT_EVENTS + events)
+
+
+@pytest.mark.parametrize("event_count", range(len(CORRECT_EVENTS)))
+def test_rejects_truncated_history(event_count):
+    assert find_violated_rules(CORRECT_EVENTS[:event_count]) == {"completion"}

@@ -1,0 +1,23 @@
+"""A short set of fault schedules. docs/testing.md shows how to run longer campaigns."""
+
+import pytest
+
+from .campaign import Campaign
+from .injector.sandbox import find_missing_requirement
+from .injector.schedule import NAMED_SCHEDULES
+
+SEEDS = ("1", "2", "3")
+
+
+@pytest.fixture(scope="module")
+def campaign(tmp_path_factory):
+    if requirement := find_missing_requirement():
+        pytest.skip(requirement)
+    return Campaign(tmp_path_factory.mktemp("campaign"))
+
+
+@pytest.mark.parametrize("name", [*NAMED_SCHEDULES, *SEEDS])
+def test_schedule_violates_no_guarantee(campaign, name):
+    outcome = campaign.run_schedule(name)
+    assert outcome.violations == []
+    assert outcome.coverage["faults"] > 0 and outcome.coverage["downloads"] > 0
