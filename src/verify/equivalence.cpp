@@ -82,13 +82,12 @@ class EquivalenceCheck {
     unpack_rows(piece.rows, mapped_targets, input_rows_);
     const LocalIndex first_index = get_first_index(piece);
     const StateId first_own_state = ranges_[first_index >> shard_.chunk_bits].first_state;
-    for (std::size_t row = 0; row < input_rows_.get_row_count(); ++row) {
-      const StateId output_state = state_map_[first_index + row];
-      if (output_state < first_own_state) {
-        shared_rows_.add_member(output_state, {input_rows_, row});
-      } else if (output_state != kNoState) {
-        check_equal_rows(output_state, {input_rows_, row}, {output_rows_, output_state - first_own_state});
-      }
+    const auto output_states = state_map_.subspan(first_index, input_rows_.get_row_count());
+    shared_rows_.add_members(input_rows_, output_states, first_own_state);
+    for (std::size_t row = 0; row < output_states.size(); ++row) {
+      const StateId output_state = output_states[row];
+      if (output_state < first_own_state || output_state == kNoState) continue;
+      check_equal_rows(output_state, {input_rows_, row}, {output_rows_, output_state - first_own_state});
     }
   }
 

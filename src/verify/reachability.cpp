@@ -77,10 +77,18 @@ void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Dept
   std::ranges::transform(source_depths, rows.patch_targets, source_depths.begin(), std::greater{});
 }
 
-StateId ReachabilityCheck::visit_target(Request request) {
-  Target& target = targets_[request.index];
-  target.unproved_depth *= static_cast<Depth>(request.source_depth >= target.unproved_depth);
-  return target.output_state;
+template <typename GetRequest>
+void ReachabilityCheck::answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies) {
+  replies.resize(count);
+  const std::span<Target> targets = targets_;
+  for (std::size_t index = 0; index < count; ++index) {
+    if (index + kPrefetchDistance < count)
+      __builtin_prefetch(&targets[get_request(index + kPrefetchDistance).index]);
+    const Request request = get_request(index);
+    Target& target = targets[request.index];
+    target.unproved_depth *= static_cast<Depth>(request.source_depth >= target.unproved_depth);
+    replies[index] = target.output_state;
+  }
 }
 
 void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
@@ -100,8 +108,8 @@ void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
                            });
   }
   const auto answer = [&](std::span<const Request> requests, Buffer<StateId>& replies) {
-    replies.resize(requests.size());
-    std::ranges::transform(requests, replies.begin(), [&](Request request) { return visit_target(request); });
+    answer_requests(
+        requests.size(), [&](std::size_t index) { return requests[index]; }, replies);
   };
   gather_values<StateId>(exchange_requests<StateId>(shard_, outbox, answer), plan.reply_indexes,
                          std::identity{}, output_states_);
@@ -113,13 +121,9 @@ std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch)
   for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths_));
   if (shard_.rank_count > 1) {
     visit_remote_targets(states);
-    return output_states_;
-  }
-  output_states_.resize(states.size());
-  for (std::size_t patch = 0; patch < states.size(); ++patch) {
-    if (patch + kPrefetchDistance < states.size())
-      __builtin_prefetch(&targets_[states[patch + kPrefetchDistance]]);
-    output_states_[patch] = visit_target({states[patch], source_depths_[patch]});
+  } else {
+    const auto get_request = [&](std::size_t patch) { return Request{states[patch], source_depths_[patch]}; };
+    answer_requests(states.size(), get_request, output_states_);
   }
   return output_states_;
 }

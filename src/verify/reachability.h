@@ -37,7 +37,8 @@ class ReachabilityCheck {
   };
 
   void initialize_targets();
-  StateId visit_target(Request request);
+  template <typename GetRequest>
+  void answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies);
   void visit_remote_targets(std::span<const StateId> states);
   void find_source_depths(const RowPiece& piece, std::span<Depth> source_depths);
 

@@ -73,25 +73,47 @@ void SharedRows::keep_rows(const Chunk& range, const DenseRows& rows) {
   }
 }
 
-void SharedRows::check_local_member(StateId output_state, RowView member) const {
-  check_equal_rows(output_state, member,
-                   {kept_rows_, kept_indexes_[numbering_.locate_state(output_state).index]});
+void SharedRows::check_local_members(const DenseRows& rows) {
+  constexpr std::size_t kPrefetchRowCount = 8;
+  constexpr std::size_t kTargetsPerCacheLine = 64 / sizeof(StateId);
+  for (std::size_t index = 0; index < local_members_.size(); ++index) {
+    const StateId later_row =
+        local_members_[std::min(index + kPrefetchRowCount, local_members_.size() - 1)].kept_row;
+    __builtin_prefetch(&kept_rows_.labels[later_row]);
+    for (std::size_t symbol = 0; symbol < std::min(rows.symbol_count, kSymbolsPerMask);
+         symbol += kTargetsPerCacheLine) {
+      __builtin_prefetch(&kept_rows_.get_row(later_row)[symbol]);
+    }
+    const LocalMember member = local_members_[index];
+    check_equal_rows(member.output_state, {rows, member.row}, {kept_rows_, member.kept_row});
+  }
+  local_members_.clear();
 }
 
-void SharedRows::add_member(StateId output_state, RowView member) {
-  const Rank owner = numbering_.locate_state(output_state).rank;
-  if (owner == shard_.rank) {
-    check_local_member(output_state, member);
-    return;
-  }
+void SharedRows::add_remote_member(Rank owner, StateId output_state, const DenseRows& rows,
+                                   std::uint32_t row) {
   const auto [entry, is_new] = member_indexes_.try_emplace(output_state, member_rows_.get_row_count());
   if (is_new) {
     unsent_members_[owner].push_back({output_state, entry->second});
-    member_rows_.labels.push_back(member.label);
-    member_rows_.targets.append(member.targets);
+    member_rows_.labels.push_back(rows.labels[row]);
+    member_rows_.targets.append(rows.get_row(row));
   } else {
-    check_equal_rows(output_state, member, {member_rows_, entry->second});
+    check_equal_rows(output_state, {rows, row}, {member_rows_, entry->second});
   }
+}
+
+void SharedRows::add_members(const DenseRows& rows, std::span<const StateId> output_states,
+                             StateId end_state) {
+  for (std::uint32_t row = 0; row < output_states.size(); ++row) {
+    if (output_states[row] >= end_state) continue;
+    const StateLocation owner = numbering_.locate_state(output_states[row]);
+    if (owner.rank == shard_.rank) {
+      local_members_.push_back({output_states[row], row, kept_indexes_[owner.index]});
+    } else {
+      add_remote_member(owner.rank, output_states[row], rows, row);
+    }
+  }
+  check_local_members(rows);
 }
 
 void SharedRows::write_members(std::span<const UnsentMember> members, ByteWriter& writer) {
@@ -122,8 +144,7 @@ void SharedRows::check_received_members(ByteReader& reader) {
     message_rows_.labels = reader.read_array<Buffer<Label>>();
     message_rows_.targets = reader.read_array<Buffer<StateId>>();
   }
-  for (std::size_t row = 0; row < output_states.size(); ++row)
-    check_local_member(output_states[row], {message_rows_, row});
+  add_members(message_rows_, output_states, kNoState);
 }
 
 void SharedRows::exchange_members() {

@@ -31,8 +31,9 @@ class SharedRows {
   /// Keeps the shared ones among `rows`, the output rows of `range`.
   void keep_rows(const Chunk& range, const DenseRows& rows);
 
-  /// Requires that keep_rows was called for all earlier local chunks.
-  void add_member(StateId output_state, RowView member);
+  /// Adds the `rows`, whose targets are mapped, for which the element of `output_states` is below
+  /// `end_state`. Requires that the rows of the local ones among those output states are kept.
+  void add_members(const DenseRows& rows, std::span<const StateId> output_states, StateId end_state);
 
   /// Collective. Completes the checks of all added members. Requires that their output rows are kept.
   void exchange_members();
@@ -43,7 +44,14 @@ class SharedRows {
     std::uint32_t row;
   };
 
-  void check_local_member(StateId output_state, RowView member) const;
+  struct LocalMember {
+    StateId output_state;
+    std::uint32_t row;
+    StateId kept_row;
+  };
+
+  void check_local_members(const DenseRows& rows);
+  void add_remote_member(Rank owner, StateId output_state, const DenseRows& rows, std::uint32_t row);
   void write_members(std::span<const UnsentMember> members, ByteWriter& writer);
   void check_received_members(ByteReader& reader);
 
@@ -54,7 +62,8 @@ class SharedRows {
   absl::flat_hash_map<StateId, std::uint32_t> member_indexes_;  ///< From output state to member row.
   DenseRows member_rows_;
   Outbox<UnsentMember> unsent_members_;
-  // Scratch memory of one message.
+  // Scratch memory.
+  Buffer<LocalMember> local_members_;
   DenseRows message_rows_;
   PackedRows packed_rows_;
 };

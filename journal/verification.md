@@ -1,0 +1,90 @@
+# Verification
+
+## Problem
+
+Verification is on every job's critical path. At 5 million states a node and 41 MB/s, one byte per state costs 0.12 s,
+so bytes come before processor time. It must also survive skew, resume after an interruption, and turn any bad
+certificate into the same error on every rank.
+
+All figures come from a throw-away driver that ran `verify_quotient` on the engine's results in one process, with
+counters around the communicator and the store. Byte counts are exact. Times are processor time on a shared 32-thread
+AMD EPYC at a load average of 70 to 120, so they are inflated and good only for comparisons within one table.
+
+## Decisions
+
+**Equal signatures: one global sum.** Each child adds a keyed hash of (parent, round, signature), and each parent
+subtracts its own hash once per child. A parent needs only its child count per round, which costs under 2 bytes a state;
+sending each child's hash would add 8. The price is that the error message names no state. The sum has 128 bits, because
+modulo 2^64 a count of 2^31 children would leave 33 effective bits.
+
+**Distinct signatures: 64 bits first.** A collision can only reject, so ranks exchange the lower halves of their 128-bit
+keys, and whole keys only if two halves are equal. All keys are spread by hash. Sending small splits to their parents
+instead would save the parents' keys (up to 0.9 a state), but needs a second path for giant splits. It was not built.
+
+**Members in other chunks: send the row to the owner.** That takes one exchange, and fetching takes two. Packed rows have
+no random access, so the owner keeps dense rows, but only those of output states with such members: at most 2 bytes per
+input transition.
+
+**Reachability travels with the state map requests**, as one bit or one depth per request, and needs no exchange of its own.
+
+**Failures: a communicator wrapper.** A check of an error flag after each step would not cover a decoder that throws
+between two exchanges of shared code. The wrapper gives every collective the same first exchange, which a failed rank can
+join from its exception handler.
+
+**Progress.** Saving the signature sweep means storing 16 bytes per part, about 60 bytes a state on `ids` after erasure
+coding. The sweep itself sends 16 to 25. So keys are saved only where there are 16 patches per key.
+
+## Bytes per input state
+
+16 ranks, one batch, compressed pieces.
+
+| Input | Read, no cache | Read | Sent | of which ancestors | keys | member rows | Exchanges |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| et_open_contents | 44.6 | 31.1 | 23.8 | 8.7 | 8.8 | 1.2 | 52 |
+| snort_dot_star | 31.4 | 23.0 | 36.7 | 15.9 | 5.5 | 4.2 | 55 |
+| snort_bounded_repeat | 2.9 | 2.7 | 15.0 | 5.6 | 7.7 | 0 | 43 |
+| `ids`, 4M states | 57.4 | 39.8 | 35.5 | 16.1 | 11.2 | 1.6 | 61 |
+| `ids`, 4M states, reduction 3 | 30.0 | 24.3 | 21.4 | 3.4 | 3.8 | 11.7 | 55 |
+
+The guess that ancestor lists would dominate was wrong: reading the rows does. Keeping up to 32 bytes a state of
+compressed output between the sweeps was the largest saving.
+
+Batch size matters on the wire. With 1 MiB batches, `ids` sent 75.2 bytes a state in 610 exchanges. At the intended load,
+30M states on 12 ranks, it read 41.1 and sent 45.2 in 82 exchanges, and the busiest rank sent 1.05 times the mean. With
+4M states on 200 ranks, the busiest sent 7.4 times the mean (11 MB): a hot *chunk* costs its owner one reply per rank and
+batch. In memory, batches of 2, 8 and 32 MiB took the same time within the noise.
+
+## Processor time
+
+The first version walked up from every target for every part, with a 128-bit linear hash. That took 28% to 56% of the
+time. The plan was to correct a row's final hash for the few targets that are born late, but they are not few:
+
+| Input | Parts per row | Targets born in round r - 1 or later | Distinct ones | Longest walk in a row, mean |
+| --- | --- | --- | --- | --- |
+| et_open_contents | 1.33 | 20.4 of 64 | 20.4 | 1.8 |
+| snort_dot_star | 1.86 | 33.3 of 55 | 7.2 | 1.8 |
+| zeek_long_offset | 1.41 | 50.0 of 64 | 1.5 | 0.9 |
+| `ids` | 1.88 | 19.2 of 64 | 17.6 | 1.1 |
+
+The walks are short, though. So three levels of ancestors are kept per symbol, updated in preorder of the row references,
+selected with vector blends and hashed with NH. Two thirds of the update time were then cache misses on parents, and
+ancestors are now prefetched level by level. Request deduplication and ancestor lists lost their unpredictable branches.
+Prefetching the requested states and the kept rows took `random` with reduction 4 from 3,176 to 2,156 ns. The noise was
+too high to separate the gains of the other steps.
+
+Nanoseconds per input state, sorted results of three alternating runs, each the better of two:
+
+| Input | Ranks | First version | Now |
+| --- | --- | --- | --- |
+| et_open_contents | 1 | 754, 962, 1,074 | 452, 561, 567 |
+| l7_protocols | 1 | 294, 309, 371 | 224, 226, 268 |
+| snort_bounded_repeat | 1 | 230, 340, 382 | 241, 264, 328 |
+| snort_dot_star | 1 | 417, 584, 596 | 292, 333, 508 |
+| zeek_long_offset, one jump | 1 | 398, 592, 602 | 316, 330, 498 |
+| `ids`, 4M states | 1 | 836, 974, 1,061 | 500, 673, 759 |
+| `ids`, 4M states | 4 | 1,281, 1,451, 1,473 | 866, 960, 990 |
+| `random`, 1M states | 1 | 3,273, 4,034, 4,299 | 2,134, 2,188, 2,457 |
+| `random`, 1M states | 4 | 5,174, 5,348, 7,280 | 3,650, 3,915, 4,425 |
+
+The goal of 100 to 150 ns a state on the samples was not shown. Under a similar load, a sequential Hopcroft minimizer
+took 2,640 ns a state on et_open_contents and 1,440 on snort_bounded_repeat.
