@@ -1,0 +1,57 @@
+# Epochs, commits and fault detection
+
+All times are single runs on one 32-core machine at a load average of 60 to 160, with a network namespace and
+one thread per node. Options marked *estimated* were rejected by arithmetic and not built.
+
+## One fence
+The problem: a paused worker or coordinator wakes after its successor has committed, and an etcd write that
+timed out can be applied at any later time.
+
+The epoch's participants are a field of the job record, and the epoch ID is that record's `mod_revision`. A new
+epoch, a cancellation and a deletion therefore fence the old writer by the same comparison, in `update_job`.
+That is not enough within an epoch: a late commit of round 10 could overwrite round 12. So each write also
+compares the revision of the progress record.
+
+Progress has a key of its own. All nodes watch the job records, and two commits a second to 1,000 watchers would
+be 2,000 messages a second from etcd (*estimated*). A status request reads both keys through the Raft log. We
+considered answering `stalled` from a cache when there is no quorum, but a node in a minority could then take
+back a `complete` that the majority has reported.
+
+A wrong first design: garbage collection took the set of live jobs from the watched copy. etcd 3.4 can drop
+watch events, and a dropped creation would have deleted a job's input. It now uses a range read.
+
+## Uploads write little to etcd
+A record per segment is 80,000 writes in about a minute for 400 uploaders (*estimated*). Instead the client
+carries receipts and hands them in once per part. Nodes save receipts in batches only for resumption.
+
+Known limit: two parts that overlap but start at different states, finished at the same moment, are both
+recorded. `submit` then names the overlap, and the job must be deleted. Preventing it needs a key on which all
+uploaders contend.
+
+## Checkpoint size
+A checkpoint lists every input and log segment. With 80,000 input segments and 800 ranks it has 3.9 MB. Erasure
+coded every 0.7 s, that is a quarter of the bandwidth of the node of rank 0. With content-defined slices that
+refer to earlier segments, four successive commits stored 55, 80, 89 and 80 kB. Leaving out only the input would
+not have bounded the log and the output lists.
+
+## Who is faulty
+| symptom | rejected rule | rule in use | seconds to the new epoch |
+| --- | --- | --- | --- |
+| dead process | wait for the lease: about 4 s | two refused polls | 0.2 |
+| silence | the lease alone: etcd can revoke all leases of healthy nodes | lease expired and a poll unanswered | 3.7 to 5.1 |
+| many nodes at once | a recovery per expired lease | probe all participants before each epoch | 4.2 to 5.2; the trigger named 2 of 6 cut-off nodes, and the probe found the other 4 |
+| broken link | a timeout on operations, which a long computation also exceeds | sent, and the idle receiver got no byte for 8 s | 11.4 |
+| slow processor | the node that others wait for, which skew also causes | gaps of a 10 ms timer, against the median | 8.5 at 90 of 100 ms stopped |
+| slow network | the same | awaited, and under a quarter of the peers' peak CPU and traffic; or 10 times their round trip | 18.6 at 20 Mbit/s |
+
+The round-trip rule has only a simulated test, because the kernel at hand had no delay injection.
+
+Two first attempts failed:
+- For a broken link we excluded the end with more broken links. A stalled tree operation reveals only one link,
+  so with one node cut off from three, a healthy node went first: two recoveries and 17.6 s to the next commit.
+  Now both ends ping all participants and the smaller side goes: one recovery and 12.2 s, and 13.9 s for a cut
+  between 5 and 10 nodes. A single broken link pays for that, with 12.2 s instead of 9.4 s.
+- A node stopped for 3 s in every 6 s kept its lease, looked slow only half of the time, and was still
+  halving the job's speed after 90 s. Outages now add up, and it is excluded after 27 s.
+
+The worker-count thresholds are *estimated* from the cost of a round on real machines, not measured.
