@@ -19,7 +19,7 @@ def deep_input(dfamin, tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def expected_result(dfamin, deep_input):
-    report = dfamin.run_json("minimize", deep_input, "-o", deep_input.with_name("minimal.dfa"), "--threads", 1)
+    report = dfamin.run_json("minimize", deep_input, "-o", deep_input.with_name("out.dfa"), "--threads", 1)
     return {field: report[field] for field in RESULT_FIELDS}
 
 
@@ -77,7 +77,7 @@ def test_job_resumes_after_all_nodes_are_killed(start_cluster, deep_input, expec
 
 
 @pytest.mark.parametrize("role", ["committer", "coordinator"])
-def test_node_that_wakes_after_its_replacement_changes_nothing(start_cluster, deep_input, expected_result, role):
+def test_replaced_node_changes_nothing_when_it_wakes(start_cluster, deep_input, expected_result, role):
     cluster = start_cluster(3)
     status = start_deep_job(cluster, deep_input)
     node_id = choose_node(cluster, status, role)
