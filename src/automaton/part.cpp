@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
 #include "automaton/part_layouts.h"
+#include "base/numbers.h"
 #include "base/serialization.h"
 
 namespace dfamin {
@@ -124,12 +124,6 @@ std::vector<Part> sort_non_empty_parts(std::span<const Part> parts) {
   return sorted;
 }
 
-std::optional<std::uint32_t> parse_number(std::string_view text) {
-  std::uint32_t value = 0;
-  const std::from_chars_result result = std::from_chars(text.begin(), text.end(), value);
-  return result.ec == std::errc() && result.ptr == text.end() ? std::optional(value) : std::nullopt;
-}
-
 }  // namespace
 
 std::optional<PartFormat> find_part_format(const fs::path& path) {
@@ -142,9 +136,10 @@ std::optional<PartFormat> find_part_format(const fs::path& path) {
 
 StateRange select_part_range(std::string_view selector, StateId state_count) {
   const std::size_t slash = selector.find('/');
-  const std::optional<std::uint32_t> index = parse_number(selector.substr(0, slash));
-  const std::optional<std::uint32_t> count =
-      slash == std::string_view::npos ? std::nullopt : parse_number(selector.substr(slash + 1));
+  const std::optional<std::uint32_t> index = parse_number<std::uint32_t>(selector.substr(0, slash));
+  const std::optional<std::uint32_t> count = slash == std::string_view::npos
+                                                 ? std::nullopt
+                                                 : parse_number<std::uint32_t>(selector.substr(slash + 1));
   if (!index || !count || *index >= *count) {
     throw InvalidInputError(fmt::format("part is \"{}\", expected I/N with 0 <= I < N", selector));
   }

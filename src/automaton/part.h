@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,6 +34,7 @@ struct Part {
   Shape shape;
   StateRange range;
   PartFormat format;
+  std::shared_ptr<const DenseRows> rows;  ///< If set, the valid rows of `range`, and no file is read.
 };
 
 /// Returns the format that the extension of `path` stands for: .dfa, .edges, .dfa.zst or .edges.zst.

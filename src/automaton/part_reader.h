@@ -34,4 +34,7 @@ using PieceConsumer = std::function<void(InputPiece)>;
 void read_part(const Part& part, const ReadOptions& options, const PieceEncoder& encode,
                const PieceConsumer& consume);
 
+/// Validates `parts`, and returns all their rows. Requires that they passed validate_coverage.
+Automaton load_parts(std::span<const Part> parts, const ReadOptions& options);
+
 }  // namespace dfamin

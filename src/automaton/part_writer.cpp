@@ -89,6 +89,14 @@ FormattedRows format_rows(PartFormat format, const DenseRows& rows, std::size_t 
 
 }  // namespace
 
+void require_digest(const std::string& path, std::uint64_t digest,
+                    std::optional<std::uint64_t> expected_digest) {
+  if (expected_digest && digest != *expected_digest) {
+    throw CorruptDataError(fmt::format("{}: digest is {}, expected {}", path, format_digest(digest),
+                                       format_digest(*expected_digest)));
+  }
+}
+
 class PartWriter::Implementation {
  public:
   Implementation(Part part, unsigned thread_count)
@@ -131,10 +139,7 @@ class PartWriter::Implementation {
   std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest) {
     pipeline_.drain_results();
     require_complete_range(part_.range, next_state_);
-    if (expected_digest && digest_ != *expected_digest) {
-      throw CorruptDataError(fmt::format("{}: digest is {}, expected {}", part_.path, format_digest(digest_),
-                                         format_digest(*expected_digest)));
-    }
+    require_digest(part_.path, digest_, expected_digest);
     if (record_file_) append_record_file(*record_file_);
     file_.commit_file();
     return digest_;

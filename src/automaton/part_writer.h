@@ -11,6 +11,10 @@
 
 namespace dfamin {
 
+/// Throws CorruptDataError if `expected_digest` is set and is not the `digest` of the file `path`.
+void require_digest(const std::string& path, std::uint64_t digest,
+                    std::optional<std::uint64_t> expected_digest);
+
 /// Writes the states `range` of an automaton as one part, expanding and compressing rows on `thread_count`
 /// threads. The extension of `path` selects the format; an unknown one means a table. Not thread-safe.
 class PartWriter {

@@ -23,10 +23,7 @@ StoredAutomaton store_automaton(SegmentStore& store, const Automaton& automaton)
   PackedRows packed;
   for (std::size_t first = 0; first < shape.state_count; first += chunk_size) {
     const std::size_t row_count = std::min(chunk_size, shape.state_count - first);
-    const DenseRows rows{
-        shape.symbol_count, Buffer<Label>(std::span(&automaton.rows.labels[first], row_count)),
-        Buffer<StateId>(std::span(automaton.rows.get_row(first).data(), row_count * shape.symbol_count))};
-    pack_rows(rows, packed);
+    pack_rows(automaton.rows.copy_rows(first, row_count), packed);
     writer.add_piece(first, row_count, encode_rows(packed, store.is_remote()));
   }
   return {shape, writer.take_segments()};

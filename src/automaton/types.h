@@ -47,6 +47,10 @@ struct DenseRows {
     return {targets.data() + row * symbol_count, symbol_count};
   }
   std::span<StateId> get_row(std::size_t row) { return {targets.data() + row * symbol_count, symbol_count}; }
+  DenseRows copy_rows(std::size_t first_row, std::size_t row_count) const {
+    return {symbol_count, Buffer<Label>(std::span(labels).subspan(first_row, row_count)),
+            Buffer<StateId>(std::span(targets).subspan(first_row * symbol_count, row_count * symbol_count))};
+  }
   /// New labels and targets are uninitialized.
   void resize_rows(std::size_t row_count, std::uint32_t new_symbol_count) {
     symbol_count = new_symbol_count;

@@ -24,6 +24,7 @@ target_link_libraries(dfamin PRIVATE
   dfamin_client
   dfamin_cluster
   dfamin_generate
+  dfamin_interchange
   dfamin_node
   spdlog::spdlog
 )

@@ -3,28 +3,29 @@
 
 #include "automaton/digest.h"
 #include "automaton/part_reader.h"
-#include "automaton/part_writer.h"
 #include "automaton/row_codec.h"
 #include "cli/local_commands.h"
+#include "interchange/automaton_writer.h"
 
 namespace dfamin {
 namespace {
 
-struct ConvertOptions : LocalOptions {
+struct ConvertOptions : InputOptions {
   std::string output;
 };
 
 void run_convert(const ConvertOptions& options) {
-  const std::vector<Part> parts = open_automaton(options.inputs);
-  const Shape shape = parts[0].shape;
-  PartWriter writer(options.output, shape, {0, shape.state_count}, options.thread_count);
+  const Input input = open_automaton(options.inputs, options.text);
+  const Shape shape = input.parts[0].shape;
+  AutomatonWriter writer(options.output, shape, {0, shape.state_count}, options.thread_count,
+                         {options.text.dialect, input.symbol_names});
   std::uint64_t digest = digest_shape(shape);
   const auto encode_piece = [](const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
     piece.digest = digest_rows(piece.range.first_state, rows);
     pack_rows(rows, packed);
     piece.encoded = encode_rows(packed, /*compress=*/false);
   };
-  for (const Part& part : parts) {
+  for (const Part& part : input.parts) {
     read_part(part, {options.thread_count}, encode_piece, [&](InputPiece piece) {
       digest += piece.digest;
       writer.add_piece(
@@ -32,10 +33,9 @@ void run_convert(const ConvertOptions& options) {
     });
   }
   writer.commit_file(digest);
-  print_report({{"state_count", shape.state_count},
-                {"symbol_count", shape.symbol_count},
-                {"digest", format_digest(digest)}},
-               options.is_json);
+  nlohmann::ordered_json report = describe_input(input);
+  report["digest"] = format_digest(digest);
+  print_report(report, options.is_json);
 }
 
 }  // namespace
@@ -43,7 +43,7 @@ void run_convert(const ConvertOptions& options) {
 void add_convert_command(CLI::App& app) {
   const auto options = std::make_shared<ConvertOptions>();
   CLI::App* command = app.add_subcommand("convert", "Write an automaton as one file in another format");
-  add_local_options(*command, *options);
+  add_input_options(*command, *options);
   command->add_option("-o,--output", options->output, "Output file; its extension selects the format")
       ->required();
   command->callback([options] { run_convert(*options); });

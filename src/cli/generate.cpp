@@ -1,9 +1,9 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
-#include "automaton/part_writer.h"
 #include "cli/local_commands.h"
 #include "generate/generator.h"
+#include "interchange/automaton_writer.h"
 
 namespace dfamin {
 namespace {
@@ -24,7 +24,7 @@ void run_generate(GenerateOptions options) {
     generator->generate_rows(first_state, rows.get_row_count(), rows);
   };
 
-  PartWriter writer(options.output, shape, range, options.thread_count);
+  AutomatonWriter writer(options.output, shape, range, options.thread_count);
   for (StateId remaining_count = range.row_count; remaining_count > 0;) {
     const StateId row_count = std::min(remaining_count, StateId{1} << get_chunk_bits(shape));
     writer.add_rows(row_count, produce_rows);
@@ -52,7 +52,7 @@ void add_generate_command(CLI::App& app) {
       ->check(CLI::IsMember(list_families()));
   command->add_option("--states", generator.state_count, "Number of states of the whole automaton")
       ->required();
-  command->add_option("-o,--output", options->output, "Output file: .dfa, .edges, .dfa.zst or .edges.zst")
+  command->add_option("-o,--output", options->output, "Output file; its extension selects the format")
       ->required();
   command->option_defaults()->always_capture_default();
   command->add_option("--part", options->part, "Write only part I (from 0) of N")->type_name("I/N");

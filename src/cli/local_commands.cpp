@@ -10,24 +10,42 @@
 namespace dfamin {
 
 void add_local_options(CLI::App& command, LocalOptions& options, const std::string& input_option) {
-  command.add_option(input_option, options.inputs, "Part files, or directories of them")->required();
+  command
+      .add_option(input_option, options.inputs, "Part files, directories of them, or text (.att, .csv, .tsv)")
+      ->required();
   add_thread_option(command, options.thread_count);
   command.add_flag("--json", options.is_json, "Print the report as JSON");
 }
 
-std::vector<Part> open_automaton(const std::vector<std::string>& inputs) {
-  std::vector<Part> parts = open_parts(inputs);
-  validate_coverage(parts);
-  return parts;
+void add_input_options(CLI::App& command, InputOptions& options, const std::string& input_option) {
+  add_local_options(command, options, input_option);
+  add_text_options(command, options.text);
+}
+
+Input open_automaton(const std::vector<std::string>& inputs, const TextOptions& options) {
+  Input input = open_input(inputs, options);
+  validate_coverage(input.parts);
+  return input;
+}
+
+nlohmann::ordered_json describe_input(const Input& input) {
+  nlohmann::ordered_json report = {{"state_count", input.parts[0].shape.state_count}};
+  if (input.file_state_count) report["file_state_count"] = *input.file_state_count;
+  report["symbol_count"] = input.parts[0].shape.symbol_count;
+  return report;
 }
 
 void print_report(const nlohmann::ordered_json& report, bool is_json) {
+  // A symbol name need not be valid UTF-8.
+  const auto format_json = [](const nlohmann::ordered_json& value) {
+    return value.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
+  };
   if (is_json) {
-    fmt::print("{}\n", report.dump());
+    fmt::print("{}\n", format_json(report));
     return;
   }
   for (const auto& [name, value] : report.items()) {
-    fmt::print("{}: {}\n", name, value.is_string() ? value.get<std::string>() : value.dump());
+    fmt::print("{}: {}\n", name, value.is_string() ? value.get<std::string>() : format_json(value));
   }
 }
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "automaton/part.h"
 #include "cli/commands.h"
+#include "interchange/input.h"
 
 namespace dfamin {
 
@@ -19,8 +19,18 @@ struct LocalOptions {
 /// Adds `--threads`, `--json`, and the list of inputs under `input_option`.
 void add_local_options(CLI::App& command, LocalOptions& options, const std::string& input_option = "INPUT");
 
-/// Returns the parts of the one whole automaton that `inputs` hold. Throws InvalidInputError.
-std::vector<Part> open_automaton(const std::vector<std::string>& inputs);
+/// For a command whose inputs are files.
+struct InputOptions : LocalOptions {
+  TextOptions text;
+};
+
+void add_input_options(CLI::App& command, InputOptions& options, const std::string& input_option = "INPUT");
+
+/// Opens the one whole automaton that `inputs` hold. Throws InvalidInputError.
+Input open_automaton(const std::vector<std::string>& inputs, const TextOptions& options);
+
+/// Returns the report fields for the size of `input`.
+nlohmann::ordered_json describe_input(const Input& input);
 
 /// Prints the object `report` to standard output, as JSON or as one "name: value" line per field.
 void print_report(const nlohmann::ordered_json& report, bool is_json);

@@ -6,16 +6,18 @@
 
 #include "automaton/digest.h"
 #include "automaton/input_segment.h"
-#include "automaton/part_writer.h"
+#include "automaton/stored_automaton.h"
 #include "base/memory_store.h"
 #include "cli/local_commands.h"
 #include "cli/shared_options.h"
 #include "engine/local_engine.h"
+#include "interchange/att.h"
+#include "interchange/automaton_writer.h"
 
 namespace dfamin {
 namespace {
 
-struct MinimizeOptions : LocalOptions {
+struct MinimizeOptions : InputOptions {
   OutputPaths paths;
   RefineOptions refine;
 };
@@ -52,9 +54,11 @@ class PhaseTimer {
   nlohmann::ordered_json phase_seconds_ = nlohmann::ordered_json::object();
 };
 
-void write_result(SegmentStore& store, const Checkpoint& result, const MinimizeOptions& options) {
+void write_result(SegmentStore& store, const Checkpoint& result, const SymbolNames& symbol_names,
+                  const MinimizeOptions& options) {
   const StoredAutomaton& output = result.quotient.output;
-  PartWriter writer(options.paths.output, output.shape, {0, output.shape.state_count}, options.thread_count);
+  AutomatonWriter writer(options.paths.output, output.shape, {0, output.shape.state_count},
+                         options.thread_count, {options.text.dialect, symbol_names});
   visit_pieces(store, output.rows, [&](const Piece& piece) { writer.add_piece(piece); });
   std::optional<StateMapWriter> map_writer;
   if (!options.paths.state_map.empty()) {
@@ -67,28 +71,31 @@ void write_result(SegmentStore& store, const Checkpoint& result, const MinimizeO
 
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
-  const std::vector<Part> parts = open_automaton(options.inputs);
+  const Input input = open_automaton(options.inputs, options.text);
   validate_output_paths(options.paths);
+  validate_state_map(options.paths, options.text.dialect, input.parts[0].shape.start_state);
   MemoryStore store;
-  const StoredInput input = store_parts(store, parts, {options.thread_count});
+  const StoredInput stored = store_parts(store, input.parts, {options.thread_count});
   const auto [result, attempt] =
-      minimize_in_process(store, input.automaton, input.checksum, options.thread_count, options.refine,
+      minimize_in_process(store, stored.automaton, stored.checksum, options.thread_count, options.refine,
                           [&](const Progress& progress) { timer.report_progress(progress); });
   timer.start_phase("write");
-  write_result(store, result, options);
+  write_result(store, result, input.symbol_names, options);
   timer.start_phase(get_phase_name(Phase::kDone));
-  print_report({{"state", "complete"},
-                {"phase", get_phase_name(Phase::kDone)},
-                {"phase_seconds", timer.get_phase_seconds()},
-                {"round", result.progress.round},
-                {"attempt", attempt},
-                {"state_count", input.automaton.shape.state_count},
-                {"symbol_count", input.automaton.shape.symbol_count},
-                {"block_count", result.progress.block_count},
-                {"minimal_state_count", result.quotient.output.shape.state_count},
-                {"digest", format_digest(result.digest)},
-                {"numbering_digest", format_digest(result.progress.numbering_digest)}},
-               options.is_json);
+  nlohmann::ordered_json report = {{"state", "complete"},
+                                   {"phase", get_phase_name(Phase::kDone)},
+                                   {"phase_seconds", timer.get_phase_seconds()},
+                                   {"round", result.progress.round},
+                                   {"attempt", attempt}};
+  report.update(describe_input(input));
+  report.update({{"block_count", result.progress.block_count},
+                 {"minimal_state_count", result.quotient.output.shape.state_count},
+                 {"digest", format_digest(result.digest)},
+                 {"numbering_digest", format_digest(result.progress.numbering_digest)}});
+  if (input.is_att()) {
+    report["trimmed_state_count"] = count_trimmed_states(load_automaton(store, result.quotient.output));
+  }
+  print_report(report, options.is_json);
 }
 
 }  // namespace
@@ -96,7 +103,7 @@ void run_minimize(const MinimizeOptions& options) {
 void add_minimize_command(CLI::App& app) {
   const auto options = std::make_shared<MinimizeOptions>();
   CLI::App* command = app.add_subcommand("minimize", "Minimize and verify an automaton in this process");
-  add_local_options(*command, *options);
+  add_input_options(*command, *options);
   add_output_options(*command, options->paths);
   add_jumps_option(*command, options->refine.jump_mode);
   command->callback([options] { run_minimize(*options); });

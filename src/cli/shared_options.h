@@ -3,7 +3,9 @@
 
 #include <string>
 
+#include "automaton/types.h"
 #include "cli/commands.h"
+#include "interchange/text_format.h"
 #include "refine/options.h"
 
 namespace dfamin {
@@ -12,6 +14,9 @@ namespace dfamin {
 void add_thread_option(CLI::App& command, unsigned& thread_count);
 
 void add_jumps_option(CLI::App& command, JumpMode& jump_mode);
+
+/// Adds `--att-dialect` and `--symbol-table`.
+void add_text_options(CLI::App& command, TextOptions& options);
 
 struct OutputPaths {
   std::string output;
@@ -22,5 +27,8 @@ void add_output_options(CLI::App& command, OutputPaths& paths);
 
 /// Finds an unusable path before the work instead of after it. Throws InvalidInputError.
 void validate_output_paths(const OutputPaths& paths);
+
+/// Throws InvalidInputError if the output file might number its states otherwise than the state map.
+void validate_state_map(const OutputPaths& paths, AttDialect dialect, StateId start_state);
 
 }  // namespace dfamin

@@ -10,6 +10,7 @@
 #include "cli/shared_options.h"
 #include "client/download.h"
 #include "client/upload.h"
+#include "interchange/symbol_table.h"
 
 namespace dfamin {
 namespace {
@@ -20,6 +21,7 @@ constexpr std::chrono::seconds kDefaultRetryTimeout{60};
 struct TransferOptions : ClientOptions {
   unsigned thread_count = 1;
   std::vector<std::string> inputs;
+  TextOptions text;
   SubmitOptions submission;
   bool should_wait = false;
   OutputPaths paths;
@@ -42,12 +44,19 @@ TransferObserver make_observer(ProgressDisplay& display, const std::string& stag
 /// Before any row is read, `validate_headers` gets the headers of the inputs and of the job's other parts.
 UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
                             void (*validate_headers)(std::span<const Part>)) {
-  const std::vector<Part> parts = open_parts(options.inputs);
-  validate_headers(merge_with_uploaded_parts(client, options.job_name, parts));
+  const Input input = open_input(options.inputs, options.text);
+  validate_headers(merge_with_uploaded_parts(client, options.job_name, input.parts));
   std::uint64_t state_count = 0;
-  for (const Part& part : parts) state_count += part.range.row_count;
-  return upload_parts(client, options.job_name, parts, options.thread_count,
-                      make_observer(display, "upload", state_count));
+  for (const Part& part : input.parts) state_count += part.range.row_count;
+  const UploadSummary summary = upload_parts(client, options.job_name, input.parts, options.thread_count,
+                                             make_observer(display, "upload", state_count));
+  // A job has only symbol numbers, so the numbering that the reader chose must be kept here.
+  if (input.symbol_names != options.text.symbol_names) {
+    write_symbol_table(options.job_name, input.symbol_names);
+    display.finish_line();
+    fmt::print(stderr, "saved the symbol names; download with --symbol-table {}.syms\n", options.job_name);
+  }
+  return summary;
 }
 
 void run_upload(const TransferOptions& options) {
@@ -81,11 +90,12 @@ void run_download(const TransferOptions& options) {
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
   const JobResult result = find_job_result(client, options.job_name);
+  validate_state_map(options.paths, options.text.dialect, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
-  download_result(
-      client, result,
-      {options.paths.output, options.paths.state_map, options.part_selector, options.thread_count},
-      make_observer(display, "download", range.row_count));
+  download_result(client, result,
+                  {options.paths.output, options.paths.state_map, options.part_selector, options.thread_count,
+                   options.text},
+                  make_observer(display, "download", range.row_count));
   display.finish_line();
   print_report({{"name", options.job_name},
                 {"first_state", range.first_state},
@@ -102,6 +112,7 @@ std::pair<CLI::App&, TransferOptions&> add_transfer_command(CLI::App& app, const
   CLI::App& command = add_job_command(app, name, description, *options);
   add_retry_option(command, *options, kDefaultRetryTimeout);
   add_thread_option(command, options->thread_count);
+  add_text_options(command, options->text);
   command.callback([options, run] { run(*options); });
   return {command, *options};
 }
@@ -109,13 +120,14 @@ std::pair<CLI::App&, TransferOptions&> add_transfer_command(CLI::App& app, const
 void add_upload_command(CLI::App& app) {
   const auto [command, options] =
       add_transfer_command(app, "upload", "Upload parts of a job's input", run_upload);
-  command.add_option("INPUT", options.inputs, "Part files, or directories of them")->required();
+  command.add_option("INPUT", options.inputs, "Part files, directories of them, or text (.att, .csv, .tsv)")
+      ->required();
 }
 
 void add_submit_command(CLI::App& app) {
   const auto [command, options] =
       add_transfer_command(app, "submit", "Seal the input of a job and queue it", run_submit);
-  command.add_option("INPUT", options.inputs, "Part files to upload first, or directories of them");
+  command.add_option("INPUT", options.inputs, "Inputs to upload first");
   command
       .add_option("--workers", options.submission.worker_count,
                   "Number of computing nodes (default: automatic)")

@@ -1,71 +1,65 @@
-// An output file carries no certificate, so its minimality is checked by minimizing the input again. Its
-// equivalence to the input is checked directly, by code that the minimizer does not use.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
 #include "automaton/digest.h"
-#include "automaton/equivalence.h"
-#include "automaton/input_segment.h"
-#include "automaton/stored_automaton.h"
-#include "base/memory_store.h"
+#include "automaton/part_reader.h"
 #include "cli/local_commands.h"
-#include "engine/local_engine.h"
+#include "engine/result_check.h"
 
 namespace dfamin {
 namespace {
 
-struct VerifyOptions : LocalOptions {
+struct VerifyOptions : InputOptions {
   std::vector<std::string> outputs;
 };
 
-nlohmann::ordered_json make_rejection(const std::string& reason) {
-  return {{"verified", false}, {"reason", reason}};
+/// Returns `word` as it is spelled in the files of `input`.
+std::vector<std::string> spell_word(const std::vector<std::uint32_t>& word, const Input& input) {
+  const std::uint32_t first_number = input.is_att() ? 1 : 0;
+  std::vector<std::string> names(word.size());
+  std::ranges::transform(word, names.begin(), [&](std::uint32_t symbol) {
+    return input.symbol_names.empty() ? std::to_string(first_number + symbol) : input.symbol_names[symbol];
+  });
+  return names;
 }
 
-nlohmann::ordered_json check_output(SegmentStore& store, const StoredInput& input, const Automaton& output,
-                                    unsigned thread_count) {
-  if (output.shape.symbol_count != input.automaton.shape.symbol_count) {
-    return make_rejection(fmt::format("output has symbol_count {}, expected {}", output.shape.symbol_count,
-                                      input.automaton.shape.symbol_count));
+nlohmann::ordered_json describe_fault(const ResultFault& fault, const Input& input) {
+  nlohmann::ordered_json report = {
+      {"verified", false}, {"failed_check", fault.check}, {"reason", fault.reason}};
+  if (const std::optional<DistinguishingWord>& word = fault.word) {
+    const std::vector<std::string> names = spell_word(word->symbols, input);
+    report["reason"] = fmt::format("{}: the word [{}] gives label {} in the input and {} in the output",
+                                   fault.reason, fmt::join(names, " "), word->left_label, word->right_label);
+    report["word"] = word->symbols;
+    if (input.is_att() || !input.symbol_names.empty()) report["word_names"] = names;
+    report["input_label"] = word->left_label;
+    report["output_label"] = word->right_label;
   }
-  if (const auto word = find_distinguishing_word(load_automaton(store, input.automaton), output)) {
-    nlohmann::ordered_json report = make_rejection(fmt::format(
-        "output is not equivalent: the word [{}] gives label {} in the input and {} in the output",
-        fmt::join(word->symbols, " "), word->left_label, word->right_label));
-    report.update(
-        {{"word", word->symbols}, {"input_label", word->left_label}, {"output_label", word->right_label}});
-    return report;
-  }
-  const Checkpoint result = minimize_in_process(store, input.automaton, input.checksum, thread_count, {},
-                                                [](const Progress& /*progress*/) {})
-                                .checkpoint;
-  const StoredAutomaton& expected = result.quotient.output;
-  if (output.shape.state_count != expected.shape.state_count) {
-    return make_rejection(fmt::format("output is equivalent but not minimal: it has {} states, expected {}",
-                                      output.shape.state_count, expected.shape.state_count));
-  }
-  if (output != load_automaton(store, expected)) {
-    return make_rejection(
-        "output is equivalent and minimal, but its states are not numbered in order of their smallest "
-        "reachable input state");
-  }
-  return {{"verified", true},
-          {"minimal_state_count", output.shape.state_count},
-          {"digest", format_digest(result.digest)}};
+  return report;
 }
 
 void run_verify(const VerifyOptions& options) {
-  const std::vector<Part> input_parts = open_automaton(options.inputs);
-  const std::vector<Part> output_parts = open_automaton(options.outputs);
-  MemoryStore store;
-  const StoredInput input = store_parts(store, input_parts, {options.thread_count});
-  const Automaton output =
-      load_automaton(store, store_parts(store, output_parts, {options.thread_count}).automaton);
-  const nlohmann::ordered_json report = check_output(store, input, output, options.thread_count);
+  Input input = open_automaton(options.inputs, options.text);
+  TextOptions output_text{.dialect = options.text.dialect,
+                          .min_symbol_count = input.parts[0].shape.symbol_count,
+                          .may_renumber_states = true};
+  if (find_text_format(options.outputs[0]) == TextFormat::kAtt) output_text.symbol_names = input.symbol_names;
+  Input output = open_automaton(options.outputs, output_text);
+  Automaton original = load_parts(std::exchange(input.parts, {}), {options.thread_count});
+  Automaton result = load_parts(std::exchange(output.parts, {}), {options.thread_count});
+  // The tools that write AT&T text, and this program too, renumber its states.
+  const ResultCheckOptions check{options.thread_count, /*should_check_numbering=*/!output.is_att()};
+  nlohmann::ordered_json report = {
+      {"verified", true},
+      {"numbering_checked", check.should_check_numbering},
+      {"minimal_state_count", result.shape.state_count},
+      {"digest", format_digest(digest_shape(result.shape) + digest_rows(0, result.rows))}};
+  const std::optional fault = find_result_fault(std::move(original), std::move(result), check);
+  if (fault) report = describe_fault(*fault, input);
   print_report(report, options.is_json);
-  if (report.contains("reason")) throw VerificationError(report.at("reason").get<std::string>());
+  if (fault) throw VerificationError(report.at("reason").get<std::string>());
 }
 
 }  // namespace
@@ -74,8 +68,8 @@ void add_verify_command(CLI::App& app) {
   const auto options = std::make_shared<VerifyOptions>();
   CLI::App* command =
       app.add_subcommand("verify", "Check that an output is the minimal automaton of an input");
-  add_local_options(*command, *options, "--input");
-  command->add_option("--output", options->outputs, "Part files of the result, or directories of them")
+  add_input_options(*command, *options, "--input");
+  command->add_option("--output", options->outputs, "Files of the result, or directories of them")
       ->required();
   command->callback([options] { run_verify(*options); });
 }

@@ -8,5 +8,5 @@ dfamin_add_library(client
     http_connection.cpp
     node_selector.cpp
     upload.cpp
-  LIBRARIES dfamin_api_protocol absl::strings CURL::libcurl spdlog::spdlog
+  LIBRARIES dfamin_api_protocol dfamin_interchange absl::strings CURL::libcurl spdlog::spdlog
 )

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "automaton/part_writer.h"
+#include "interchange/automaton_writer.h"
 
 namespace dfamin {
 namespace {
@@ -71,7 +71,7 @@ JobResult find_job_result(ApiClient& client, const std::string& name) {
 void download_result(ApiClient& client, const JobResult& result, const DownloadOptions& options,
                      const TransferObserver& observe) {
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
-  PartWriter part_writer(options.output_path, result.shape, range, options.thread_count);
+  AutomatonWriter part_writer(options.output_path, result.shape, range, options.thread_count, options.text);
   std::optional<StateMapWriter> map_writer;
   if (!options.state_map_path.empty()) {
     const StateRange input_range = select_part_range(options.part_selector, result.input_state_count);

@@ -4,6 +4,7 @@
 
 #include "automaton/part.h"
 #include "client/request_pipeline.h"
+#include "interchange/text_format.h"
 
 namespace dfamin {
 
@@ -25,6 +26,7 @@ struct DownloadOptions {
   /// "I/N" selects a range of the output states, and for the state map a range of the input states.
   std::string part_selector = "0/1";
   unsigned thread_count = 1;
+  TextOptions text;
 };
 
 /// Writes the files, or throws before either exists. Every response is checked against its checksum, and a

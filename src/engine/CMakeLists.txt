@@ -1,4 +1,4 @@
 dfamin_add_library(engine
-  SOURCES engine.cpp local_engine.cpp
+  SOURCES engine.cpp local_engine.cpp result_check.cpp
   LIBRARIES dfamin_refine dfamin_verify spdlog::spdlog
 )

@@ -14,6 +14,8 @@ function(dfamin_add_fuzzer name)
 endfunction()
 
 add_custom_target(fuzzers)
+dfamin_add_fuzzer(att dfamin_interchange)
+dfamin_add_fuzzer(csv dfamin_interchange)
 dfamin_add_fuzzer(part_reader dfamin_automaton)
 dfamin_add_fuzzer(record_codec dfamin_base)
 dfamin_add_fuzzer(row_codec dfamin_automaton)

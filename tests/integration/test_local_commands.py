@@ -3,16 +3,11 @@
 import struct
 
 import pytest
+from small_automata import write_table
 
 # Each row is a label and two targets. States 1 and 2 are equivalent, and state 4 is unreachable.
 INPUT_ROWS = [(0, 1, 2), (0, 1, 3), (0, 2, 3), (1, 3, 3), (7, 0, 0)]
 MINIMAL_ROWS = [(0, 1, 1), (0, 1, 2), (1, 2, 2)]
-
-
-def write_table(path, rows):
-    header = struct.pack("<8sIIQQQQ16x", b"DFATABLE", 1, len(rows[0]) - 1, len(rows), 0, 0, len(rows))
-    path.write_bytes(header + b"".join(struct.pack(f"<{len(row)}I", *row) for row in rows))
-    return path
 
 
 @pytest.fixture

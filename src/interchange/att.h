@@ -1,0 +1,25 @@
+// AT&T text acceptors. Label 1 is a final state, and a larger label is an arc to one added final state.
+#pragma once
+
+#include "automaton/types.h"
+#include "interchange/text_format.h"
+
+namespace dfamin {
+
+struct AttAcceptor {
+  Automaton automaton;  ///< Has a sink for the transitions that the file omits.
+  SymbolNames symbol_names;
+  StateId file_state_count = 0;
+};
+
+/// Reads the file twice, and keeps only the table in memory. Throws InvalidInputError.
+AttAcceptor read_att(const std::string& path, const TextOptions& options);
+
+/// Writes all transitions, and the symbol table. The start state comes first. Unless the dialect
+/// starts_on_first_line, it exchanges its number with state 0.
+void write_att(const std::string& path, const Automaton& automaton, const TextOptions& options);
+
+/// Returns the number of states of `minimal` without its dead state, which is how OpenFst and foma count.
+StateId count_trimmed_states(const Automaton& minimal);
+
+}  // namespace dfamin

@@ -1,0 +1,40 @@
+// The syntax of the lines of an unweighted AT&T acceptor.
+#pragma once
+
+#include "automaton/types.h"
+#include "interchange/line_reader.h"
+#include "interchange/text_format.h"
+
+namespace dfamin {
+
+/// An arc, or a declaration of whether `state` is final.
+struct AttLine {
+  StateId state = 0;
+  StateId target = kNoState;
+  std::string_view symbol;  ///< As spelled in the file.
+  bool is_final = false;
+
+  bool is_arc() const { return target != kNoState; }
+};
+
+class AttParser {
+ public:
+  AttParser(const std::string& path, const TextOptions& options) : reader_(path), options_(options) {}
+
+  /// The result is valid until the next call. Throws InvalidInputError for a weight, a transducer arc,
+  /// ambiguous columns or a second automaton.
+  std::optional<AttLine> parse_line();
+
+  const LineReader& get_reader() const { return reader_; }
+
+ private:
+  std::string_view parse_symbol(std::string_view field) const;
+  std::string_view parse_symbol_columns(LineReader::Fields fields);
+  void require_zero_weight(std::string_view field) const;
+
+  LineReader reader_;
+  const TextOptions& options_;
+  std::size_t first_arc_column_count_ = 0;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,244 @@
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include <map>
+
+#include "base/numbers.h"
+#include "interchange/att.h"
+#include "interchange/att_parser.h"
+#include "interchange/symbol_table.h"
+
+namespace dfamin {
+namespace {
+
+/// A table of at most this many transitions may consist mostly of states that the file does not mention.
+constexpr std::uint64_t kMaxSparseTransitionCount = 1 << 24;
+
+/// A distinct value of the symbol column.
+struct Token {
+  std::string text;
+  std::uint64_t line_number = 0;  ///< Of its first use.
+  std::uint32_t symbol = 0;
+};
+
+struct StateUse {
+  bool has_label : 1 = false;
+  bool has_arc : 1 = false;
+  bool is_entered : 1 = false;  ///< As the start state, or by an arc that is not a label arc.
+};
+
+class AttReader {
+ public:
+  AttReader(const std::string& path, const TextOptions& options)
+      : path_(path), options_(options), symbol_names_(options.symbol_names) {}
+
+  AttAcceptor read_acceptor() {
+    scan_file();
+    start_state_ = select_start_state();
+    const bool has_names =
+        options_.has_literal_names() || !std::ranges::all_of(tokens_, is_numeral, &Token::text);
+    allocate_rows(has_names ? resolve_names() : resolve_numbers());
+    if (!uses_.empty()) uses_[start_state_].is_entered = true;
+    AttParser parser(path_, options_);
+    while (const std::optional line = parser.parse_line()) apply_line(*line, parser.get_reader());
+    complete_rows();
+    const Shape shape{static_cast<StateId>(rows_.get_row_count()), rows_.symbol_count, start_state_};
+    return {{shape, std::move(rows_)}, std::move(symbol_names_), state_count_};
+  }
+
+ private:
+  void scan_file() {
+    AttParser parser(path_, options_);
+    while (const std::optional line = parser.parse_line()) {
+      const std::uint64_t line_number = parser.get_reader().get_line_number();
+      if (line_count_++ == 0) {
+        first_state_ = line->state;
+        first_line_number_ = line_number;
+      }
+      const StateId highest_state = std::max(line->state, line->is_arc() ? line->target : 0);
+      if (highest_state >= state_count_) {
+        state_count_ = highest_state + 1;
+        highest_state_line_number_ = line_number;
+      }
+      has_state_zero_ |= line->state == 0 || line->target == 0;
+      if (line->is_arc() && !line->symbol.starts_with(kLabelNamePrefix)) add_token(line->symbol, line_number);
+    }
+  }
+
+  void add_token(std::string_view text, std::uint64_t line_number) {
+    if (!token_indexes_.try_emplace(absl::string_view(text.data(), text.size()), tokens_.size()).second)
+      return;
+    if (is_epsilon_name(text)) {
+      reject_line(path_, line_number,
+                  fmt::format("symbol {} is epsilon, expected a deterministic automaton", text));
+    }
+    if (tokens_.size() == kMaxSymbolCount) {
+      reject_line(path_, line_number, fmt::format("file has more than {} symbols", kMaxSymbolCount));
+    }
+    tokens_.push_back({std::string(text), line_number});
+  }
+
+  StateId select_start_state() const {
+    if (options_.dialect == AttDialect::kPortable && first_state_ != 0 && has_state_zero_) {
+      reject_line(path_, first_line_number_,
+                  fmt::format("start state is ambiguous: it is {} with --att-dialect openfst, and 0 with "
+                              "--att-dialect foma or hfst",
+                              first_state_));
+    }
+    return options_.dialect == AttDialect::kFoma ? 0 : first_state_;
+  }
+
+  /// Sets the symbol of each token, and returns the symbol count.
+  std::uint32_t resolve_numbers() {
+    std::uint32_t symbol_count = options_.min_symbol_count;
+    for (Token& token : tokens_) {
+      const std::uint32_t number = parse_number<std::uint32_t>(token.text).value_or(0);
+      if (number == 0 || number > kMaxSymbolCount || token.text.starts_with('0')) {
+        reject_line(
+            path_, token.line_number,
+            fmt::format("symbol is {}{}, expected 1 to {}; if the symbols are names, use --att-dialect foma",
+                        quote_text(token.text), token.text == "0" ? " (epsilon)" : "", kMaxSymbolCount));
+      }
+      token.symbol = number - 1;
+      symbol_count = std::max(symbol_count, number);
+    }
+    return symbol_count;
+  }
+
+  /// As resolve_numbers. Names without a table are numbered by length and then by bytes.
+  std::uint32_t resolve_names() {
+    if (symbol_names_.empty()) {
+      std::map<std::pair<std::size_t, std::string>, std::string> spellings;
+      for (const Token& token : tokens_) {
+        const std::string name = unescape_symbol_name(token.text);
+        spellings.try_emplace({name.size(), name}, token.text);
+      }
+      for (const auto& [key, spelling] : spellings) symbol_names_.push_back(spelling);
+    }
+    std::map<std::string, std::uint32_t> symbols;
+    for (const std::string& name : symbol_names_) symbols.emplace(unescape_symbol_name(name), symbols.size());
+    for (Token& token : tokens_) {
+      const auto entry = symbols.find(unescape_symbol_name(token.text));
+      if (entry == symbols.end()) {
+        reject_line(
+            path_, token.line_number,
+            fmt::format("symbol {} is epsilon or is not in the symbol table", quote_text(token.text)));
+      }
+      token.symbol = entry->second;
+    }
+    return symbol_names_.empty() ? options_.min_symbol_count : symbol_names_.size();
+  }
+
+  void allocate_rows(std::uint32_t symbol_count) {
+    const std::uint64_t transition_count = std::uint64_t{state_count_} * symbol_count;
+    if (state_count_ > 2 * line_count_ && transition_count > kMaxSparseTransitionCount) {
+      reject_line(path_, highest_state_line_number_,
+                  fmt::format("state {} is too large for a file of {} lines; number the states consecutively",
+                              state_count_ - 1, line_count_));
+    }
+    rows_.symbol_count = symbol_count;
+    rows_.labels.assign(state_count_, 0);
+    rows_.targets.reserve(transition_count + symbol_count);  // Includes the sink.
+    rows_.targets.assign(transition_count, kNoState);
+    uses_.resize(state_count_);
+  }
+
+  void apply_line(const AttLine& line, const LineReader& reader) {
+    reader.require_unchanged_file(line.state < state_count_ &&
+                                  (!line.is_arc() || line.target < state_count_));
+    if (!line.is_arc()) return set_label(line.state, line.is_final ? 1 : 0, reader);
+    uses_[line.state].has_arc = true;
+    if (!line.symbol.starts_with(kLabelNamePrefix)) return set_target(line, reader);
+    const Label label = parse_label_name(line.symbol).value_or(0);
+    if (label == 0) {
+      reader.reject_line(fmt::format("symbol is {}, expected <label:1> to {}", quote_text(line.symbol),
+                                     format_label_name(std::numeric_limits<Label>::max())));
+    }
+    set_label(line.state, label, reader);
+    label_target_lines_.try_emplace(line.target, reader.get_line_number());
+  }
+
+  void set_label(StateId state, Label label, const LineReader& reader) {
+    if (uses_[state].has_label && rows_.labels[state] != label) {
+      reader.reject_line(
+          fmt::format("state {} has label {} here and label {} on an earlier line (final is 1)", state, label,
+                      rows_.labels[state]));
+    }
+    uses_[state].has_label = true;
+    rows_.labels[state] = label;
+  }
+
+  void set_target(const AttLine& arc, const LineReader& reader) {
+    const auto entry = token_indexes_.find(absl::string_view(arc.symbol.data(), arc.symbol.size()));
+    reader.require_unchanged_file(entry != token_indexes_.end());
+    StateId& target = rows_.get_row(arc.state)[tokens_[entry->second].symbol];
+    if (target != kNoState && target != arc.target) {
+      reader.reject_line(describe_nondeterminism(arc.state, quote_text(arc.symbol), target, arc.target));
+    }
+    target = arc.target;
+    uses_[target].is_entered = true;
+  }
+
+  /// Returns the number for the sink: that of a state that exists only to end label arcs, or else a new one.
+  StateId select_sink() const {
+    StateId sink = state_count_;
+    for (const auto& [state, line_number] : label_target_lines_) {
+      if (rows_.labels[state] != 1 || uses_[state].has_arc) {
+        reject_line(path_, line_number,
+                    fmt::format("label arc has target {}, expected a final state without arcs", state));
+      }
+      if (!uses_[state].is_entered) sink = state;
+    }
+    return sink;
+  }
+
+  void complete_rows() {
+    const StateId sink = select_sink();
+    const std::uint32_t sink_row_size = sink < state_count_ ? rows_.symbol_count : 0;
+    const bool needs_sink = state_count_ == 0 || std::ranges::count(rows_.targets, kNoState) > sink_row_size;
+    rows_.resize_rows(std::max(state_count_, sink + 1), rows_.symbol_count);
+    rows_.labels[sink] = 0;
+    std::ranges::fill(rows_.get_row(sink), sink);
+    std::ranges::replace(rows_.targets, kNoState, sink);
+    if (!needs_sink && (sink + 1 >= state_count_ || options_.may_renumber_states)) remove_state(sink);
+  }
+
+  /// Gives the number of the unreachable `state` to the last state.
+  void remove_state(StateId state) {
+    const StateId last_state = rows_.get_row_count() - 1;
+    if (state != last_state) {
+      rows_.labels[state] = rows_.labels[last_state];
+      std::ranges::copy(rows_.get_row(last_state), rows_.get_row(state).begin());
+      std::ranges::replace(rows_.targets, last_state, state);
+      if (start_state_ == last_state) start_state_ = state;
+    }
+    rows_.resize_rows(last_state, rows_.symbol_count);
+  }
+
+  const std::string& path_;
+  const TextOptions& options_;
+
+  // The results of the first pass.
+  std::uint64_t line_count_ = 0;
+  StateId first_state_ = 0;
+  std::uint64_t first_line_number_ = 0;
+  StateId state_count_ = 0;
+  std::uint64_t highest_state_line_number_ = 0;
+  bool has_state_zero_ = false;
+  std::vector<Token> tokens_;
+  absl::flat_hash_map<std::string, std::size_t> token_indexes_;
+
+  SymbolNames symbol_names_;
+  StateId start_state_ = 0;
+  DenseRows rows_;
+  std::vector<StateUse> uses_;
+  std::map<StateId, std::uint64_t> label_target_lines_;
+};
+
+}  // namespace
+
+AttAcceptor read_att(const std::string& path, const TextOptions& options) {
+  return AttReader(path, options).read_acceptor();
+}
+
+}  // namespace dfamin

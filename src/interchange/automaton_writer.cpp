@@ -1,0 +1,88 @@
+#include "interchange/automaton_writer.h"
+
+#include <fmt/core.h>
+
+#include "automaton/digest.h"
+#include "automaton/row_codec.h"
+#include "interchange/att.h"
+#include "interchange/csv.h"
+#include "interchange/dot_writer.h"
+#include "interchange/symbol_table.h"
+
+namespace dfamin {
+
+AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, StateRange range,
+                                 unsigned thread_count, TextOptions options)
+    : path_(path),
+      range_(range),
+      options_(std::move(options)),
+      format_(find_text_format(path)),
+      collected_{shape, {.symbol_count = shape.symbol_count}} {
+  validate_name_count(options_.symbol_names, shape);
+  if (!format_) {
+    part_writer_.emplace(path, shape, range, thread_count);
+    return;
+  }
+  if (!is_edge_list(format_) && range.row_count != shape.state_count) {
+    throw InvalidInputError(fmt::format("{}: this format holds only a whole automaton, not a part", path));
+  }
+  if (format_ == TextFormat::kDot && shape.state_count > kMaxDotStateCount) {
+    throw InvalidInputError(fmt::format("{}: automaton has {} states, expected at most {} for DOT", path,
+                                        shape.state_count, kMaxDotStateCount));
+  }
+  collected_.rows.targets.reserve(std::size_t{range.row_count} * shape.symbol_count);
+}
+
+void AutomatonWriter::add_rows(StateId row_count, PartWriter::RowProducer produce) {
+  if (part_writer_) return part_writer_->add_rows(row_count, std::move(produce));
+  DenseRows rows;
+  rows.resize_rows(row_count, collected_.shape.symbol_count);
+  produce(get_next_state(), rows);
+  collect_rows(get_next_state(), rows);
+}
+
+void AutomatonWriter::add_piece(const Piece& piece) {
+  if (part_writer_) return part_writer_->add_piece(piece);
+  PackedRows packed;
+  DenseRows rows;
+  decode_rows(piece.encoded.bytes, collected_.shape.symbol_count, packed);
+  unpack_rows(packed, rows);
+  collect_rows(piece.first_state, rows);
+}
+
+std::uint64_t AutomatonWriter::commit_file(std::optional<std::uint64_t> expected_digest) {
+  const std::uint64_t digest =
+      part_writer_ ? part_writer_->commit_file(expected_digest) : commit_text(expected_digest);
+  if ((part_writer_ || is_edge_list(format_)) && !options_.symbol_names.empty()) {
+    write_symbol_table(path_, options_.symbol_names);
+  }
+  return digest;
+}
+
+void AutomatonWriter::collect_rows(StateId first_state, const DenseRows& rows) {
+  for (std::size_t row = 0; row < rows.get_row_count() && get_next_state() < range_.get_end_state(); ++row) {
+    if (first_state + row != get_next_state()) continue;
+    collected_.rows.labels.push_back(rows.labels[row]);
+    collected_.rows.targets.append(rows.get_row(row));
+  }
+}
+
+std::uint64_t AutomatonWriter::commit_text(std::optional<std::uint64_t> expected_digest) const {
+  if (get_next_state() != range_.get_end_state()) {
+    throw CorruptDataError(fmt::format("{}: the row of state {} is missing", path_, get_next_state()));
+  }
+  const std::uint64_t digest =
+      digest_shape(collected_.shape) + digest_rows(range_.first_state, collected_.rows);
+  require_digest(path_, digest, expected_digest);
+  if (format_ == TextFormat::kAtt) {
+    write_att(path_, collected_, options_);
+  } else if (format_ == TextFormat::kDot) {
+    write_dot(path_, collected_, options_.symbol_names);
+  } else {
+    write_csv(path_, format_ == TextFormat::kCsv ? ',' : '\t', collected_.rows, range_.first_state,
+              collected_.shape.start_state);
+  }
+  return digest;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,34 @@
+// Writes the output file of a command, in any format.
+#pragma once
+
+#include "automaton/part_writer.h"
+#include "interchange/text_format.h"
+
+namespace dfamin {
+
+/// A PartWriter that also writes the text formats, for which it collects the rows in memory. Symbol names
+/// that the format cannot hold go to a symbol table.
+class AutomatonWriter {
+ public:
+  /// Throws InvalidInputError if the format of `path` cannot hold `range` of an automaton of `shape`.
+  AutomatonWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count,
+                  TextOptions options = {});
+
+  void add_rows(StateId row_count, PartWriter::RowProducer produce);
+  void add_piece(const Piece& piece);
+  std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest = std::nullopt);
+
+ private:
+  StateId get_next_state() const { return range_.first_state + collected_.rows.get_row_count(); }
+  void collect_rows(StateId first_state, const DenseRows& rows);
+  std::uint64_t commit_text(std::optional<std::uint64_t> expected_digest) const;
+
+  std::string path_;
+  StateRange range_;
+  TextOptions options_;
+  std::optional<TextFormat> format_;
+  std::optional<PartWriter> part_writer_;  ///< Set unless `format_` is.
+  Automaton collected_;                    ///< Its rows are those of `range_`.
+};
+
+}  // namespace dfamin

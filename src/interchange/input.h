@@ -1,0 +1,20 @@
+// Opens the input files of a command, in any format.
+#pragma once
+
+#include "automaton/part.h"
+#include "interchange/text_format.h"
+
+namespace dfamin {
+
+struct Input {
+  std::vector<Part> parts;  ///< As from open_parts. Text is one part with all rows in memory.
+  SymbolNames symbol_names;
+  std::optional<StateId> file_state_count;  ///< Of AT&T text, before a sink is added.
+
+  bool is_att() const { return file_state_count.has_value(); }
+};
+
+/// Selects the format by the extensions of `paths`. Throws InvalidInputError.
+Input open_input(std::span<const std::string> paths, const TextOptions& options);
+
+}  // namespace dfamin

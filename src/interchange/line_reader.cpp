@@ -1,0 +1,99 @@
+#include "interchange/line_reader.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include "base/numbers.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::size_t kMaxLineBytes = 64 << 10;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+}  // namespace
+
+void reject_line(std::string_view path, std::uint64_t line_number, std::string_view reason) {
+  throw InvalidInputError(fmt::format("{}: line {}: {}", path, line_number, reason));
+}
+
+std::string quote_text(std::string_view text) {
+  constexpr std::size_t kMaxQuotedBytes = 60;
+  return fmt::format("\"{}{}\"", absl::CHexEscape(std::string(text.substr(0, kMaxQuotedBytes))),
+                     text.size() > kMaxQuotedBytes ? "..." : "");
+}
+
+std::string describe_nondeterminism(StateId state, std::string_view symbol, StateId first_target,
+                                    StateId second_target) {
+  return fmt::format("automaton is nondeterministic: state {} has targets {} and {} on symbol {}", state,
+                     first_target, second_target, symbol);
+}
+
+LineReader::LineReader(const std::string& path) : path_(path), stream_(path) {
+  read_block();
+  if (remaining_.find('\0') != std::string_view::npos) {
+    dfamin::reject_line(path_, 1, "file is binary or UTF-16, expected UTF-8 text");
+  }
+  if (remaining_.starts_with(kByteOrderMark)) remaining_.remove_prefix(kByteOrderMark.size());
+}
+
+bool LineReader::read_block() {
+  const StreamSlice slice = stream_.take_slice(kReadBlockBytes);
+  if (slice.get_size() == 0) {
+    if (stream_.is_truncated()) throw InvalidInputError(fmt::format("{}: zstd stream is truncated", path_));
+    return false;
+  }
+  buffer_.erase(0, buffer_.size() - remaining_.size());
+  buffer_.append(slice.read_elements<char>(0, slice.get_size(), scratch_).data(), slice.get_size());
+  remaining_ = buffer_;
+  return true;
+}
+
+bool LineReader::read_line() {
+  do {
+    // The buffer holds a line of the maximum length with its CRLF, or else the rest of the file.
+    while (!is_at_end_ && remaining_.size() < kMaxLineBytes + 2) is_at_end_ = !read_block();
+    if (remaining_.empty()) return false;
+    ++line_number_;
+    line_ = {remaining_.begin(),
+             std::ranges::find_if(remaining_, [](char byte) { return byte == '\n' || byte == '\r'; })};
+    if (line_.size() > kMaxLineBytes) reject_line(fmt::format("line is longer than {} bytes", kMaxLineBytes));
+    remaining_.remove_prefix(line_.size());
+    if (remaining_.starts_with('\r')) remaining_.remove_prefix(1);
+    if (remaining_.starts_with('\n')) remaining_.remove_prefix(1);
+  } while (std::ranges::all_of(line_, [](char byte) { return byte == ' ' || byte == '\t'; }));
+  return true;
+}
+
+LineReader::Fields LineReader::split_line(char separator) {
+  fields_.clear();
+  const char* field_start = line_.begin();
+  for (const char& byte : line_) {
+    if (byte == separator) fields_.emplace_back(std::exchange(field_start, &byte + 1), &byte);
+  }
+  fields_.emplace_back(field_start, line_.end());
+  while (!fields_.empty() && fields_.back().empty()) fields_.pop_back();
+  return fields_;
+}
+
+LineReader::Fields LineReader::split_at_whitespace() {
+  if (line_.find('\t') != std::string_view::npos) return split_line('\t');
+  split_line(' ');
+  std::erase(fields_, std::string_view());
+  return fields_;
+}
+
+std::uint32_t LineReader::parse_number(std::string_view field, std::string_view name,
+                                       std::uint32_t maximum) const {
+  const std::optional value = dfamin::parse_number<std::uint32_t>(trim_spaces(field));
+  if (!value || *value > maximum) {
+    reject_line(fmt::format("{} is {}, expected an integer from 0 to {}", name, quote_text(field), maximum));
+  }
+  return *value;
+}
+
+void LineReader::reject_line(std::string_view reason) const {
+  dfamin::reject_line(path_, line_number_, reason);
+}
+
+}  // namespace dfamin

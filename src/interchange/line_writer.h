@@ -1,0 +1,45 @@
+#pragma once
+
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include "automaton/zstd_frame.h"
+#include "base/file.h"
+
+namespace dfamin {
+
+/// Writes a text file atomically, and compresses it if `path` ends in ".zst".
+class LineWriter {
+ public:
+  explicit LineWriter(const std::string& path) : file_(path), is_compressed_(path.ends_with(".zst")) {}
+
+  /// `format` is the result of FMT_COMPILE.
+  template <typename Format, typename... Arguments>
+  void write_line(const Format& format, const Arguments&... arguments) {
+    fmt::format_to(fmt::appender(buffer_), format, arguments...);
+    buffer_.push_back('\n');
+    if (buffer_.size() >= kBlockBytes) flush_buffer();
+  }
+
+  void flush_buffer() {
+    const ByteSpan text = std::as_bytes(std::span(buffer_.data(), buffer_.size()));
+    Bytes frame;
+    if (is_compressed_) compress_frame(text, /*level=*/1, frame);
+    file_.append_bytes(is_compressed_ ? frame : text);
+    buffer_.clear();
+  }
+
+  void commit_file() {
+    flush_buffer();
+    file_.commit_file();
+  }
+
+ private:
+  static constexpr std::size_t kBlockBytes = 1 << 20;
+
+  AtomicFile file_;
+  bool is_compressed_;
+  fmt::memory_buffer buffer_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,26 @@
+"""Automata as lists of rows. A row is a label followed by one target per symbol."""
+
+import struct
+from pathlib import Path
+
+Rows = list[tuple[int, ...]]
+
+HEADER = struct.Struct("<8sIIQQQQ16x")
+
+
+def write_table(path: Path, rows: Rows, start_state: int = 0) -> Path:
+    header = HEADER.pack(b"DFATABLE", 1, len(rows[0]) - 1, len(rows), start_state, 0, len(rows))
+    path.write_bytes(header + b"".join(struct.pack(f"<{len(row)}I", *row) for row in rows))
+    return path
+
+
+def read_table(path: Path) -> tuple[Rows, int]:
+    """Returns the rows and the start state."""
+    content = path.read_bytes()
+    _, _, symbol_count, _, start_state, _, _ = HEADER.unpack_from(content)
+    return list(struct.iter_unpack(f"<{1 + symbol_count}I", content[HEADER.size:])), start_state
+
+
+def write_text(path: Path, text: str) -> Path:
+    path.write_bytes(text.encode())
+    return path

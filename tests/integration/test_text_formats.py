@@ -1,0 +1,199 @@
+"""AT&T text, CSV, TSV and DOT, as inputs and outputs of the commands."""
+
+import pytest
+from small_automata import read_table, write_table, write_text
+
+ROWS = [(0, 1, 2), (1, 2, 0), (0, 2, 2)]
+ATT = "0\t1\t1\t1\n1\t0\t2\t2\n1\n"
+EDGES = "source,symbol,target\n0,0,1\n0,1,2\n1,0,2\n1,1,0\n2,0,2\n2,1,2\n"
+LABELS = "state,label\n0,0\n1,1\n2,0\n"
+LABELLED_ROWS = [(16777217, 1, 2), (16777216, 2, 3), (0, 0, 4), (0xFFFFFFFF, 3, 3), (1, 4, 0)]
+
+LINE_VARIANTS = {
+    "clean": lambda text: text,
+    "crlf": lambda text: text.replace("\n", "\r\n"),
+    "cr": lambda text: text.replace("\n", "\r"),
+    "trailing_spaces": lambda text: text.replace("\n", " \n"),
+    "bom": lambda text: "\ufeff" + text,
+    "blank_lines": lambda text: "\n" + text.replace("\n", "\n \t\n\n"),
+    "no_final_newline": lambda text: text.rstrip("\n"),
+}
+
+
+def map_fields(function):
+    return lambda text: "".join(",".join(function(line.split(","))) + "\n" for line in text.splitlines())
+
+
+CSV_VARIANTS = LINE_VARIANTS | {
+    "tabs": lambda text: text.replace(",", "\t"),
+    "semicolons": lambda text: "sep=;\n" + text.replace(",", ";"),
+    "spaces": lambda text: text.replace(",", " , "),
+    "upper_case": str.upper,
+    "concatenated": lambda text: text + text,
+    "quotes": map_fields(lambda fields: [f'"{field}"' for field in fields]),
+    "column_order": map_fields(reversed),
+    "padding": lambda text: text.replace("\n", ",,\n") + ",,,\n",
+}
+
+
+@pytest.fixture
+def load_files(dfamin, tmp_path):
+    """A function that returns the rows and the start state that `convert` reads from its arguments."""
+    def convert_to_table(*arguments):
+        dfamin.run("convert", *arguments, "-o", tmp_path / "loaded.dfa")
+        return read_table(tmp_path / "loaded.dfa")
+    return convert_to_table
+
+
+@pytest.mark.parametrize("separator", ["\t", "  "])
+@pytest.mark.parametrize("variant", LINE_VARIANTS)
+def test_att_variants_equal_clean_file(load_files, tmp_path, variant, separator):
+    text = LINE_VARIANTS[variant](ATT.replace("\t", separator))
+    assert load_files(write_text(tmp_path / "input.att", text)) == (ROWS, 0)
+
+
+@pytest.mark.parametrize("text, dialect, expected", [
+    ("0 1 1\n1 0 2\n1\n", None, (ROWS, 0)),
+    ("0 1 1\n1 0 2 0\n1\n", "openfst-acceptor", (ROWS, 0)),
+    (ATT + ATT, None, (ROWS, 0)),
+    ("0\t1\t \t \n1\t0\t@_IDENTITY_SYMBOL_@\t@_IDENTITY_SYMBOL_@\n1\n", None, (ROWS, 0)),
+    ("0\t1\t@_SPACE_@\t@_SPACE_@\t0.000000\n1\t0\t!\t!\t0.000000\n1\t0.000000\n", None, (ROWS, 0)),
+    ("0 1 0 0\n1 0 1 1\n1\n", "foma", (ROWS, 0)),
+    ("1 0 b b\n0 1 a a\n1\n", "hfst", (ROWS, 0)),
+    ("1 0 b b\n0 1 a a\n1\n", "openfst", (ROWS, 1)),
+    ("1\n0 1 a a\n1 0 b b\n", "openfst", (ROWS, 1)),
+    ("0 1 1 1\n1 Infinity\n", None, ([(0, 1), (0, 2), (0, 2)], 0)),
+    ("0 1 1\n1 2 1\n1\n2\n", None, ([(0, 1), (1, 2), (1, 3), (0, 3)], 0)),
+    ("0 1 1\n0 1 <label:9>\n1\n", None, ([(9, 1), (1, 2), (0, 2)], 0)),
+    ("0 2 1\n2 1 <label:9>\n1\n", None, ([(0, 2), (0, 1), (9, 1)], 0)),
+    ("", None, ([(0, 0)], 0)),
+])
+def test_att_conventions(load_files, tmp_path, text, dialect, expected):
+    options = ["--att-dialect", dialect] if dialect else []
+    assert load_files(write_text(tmp_path / "input.att", text), *options) == expected
+
+
+@pytest.mark.parametrize("text, message", [
+    ("0 1 a\r\n\r\n0 2 a\r\n", "line 3: automaton is nondeterministic: state 0 has targets 1 and 2"),
+    ("0 1 1 1\n1 2 0 0\n", 'line 2: symbol is "0" (epsilon)'),
+    ("0 1 a a\n1 2 @0@ @0@\n", "line 2: symbol @0@ is epsilon"),
+    ("0 1 <eps>\n", "line 1: symbol <eps> is epsilon"),
+    ("0 1 b @0@\n", "line 1: transducer arc"),
+    ("0 1 7 0\n", "line 1: transducer arc"),
+    ("0 1 1\n0 1 7 7\n", "line 2: columns are ambiguous"),
+    ("0 1 1 1 0.5\n", 'line 1: weight is "0.5"'),
+    ("0 1 1 1\n1 2\n", 'line 2: weight is "2"'),
+    ("0 1 1 1 0 0\n", "line 1: arc has 6 columns"),
+    ("0\n--\n0\n", 'line 2: "--" starts a second automaton'),
+    ("1 0 a a\n0 2 b b\n2\n", "line 1: start state is ambiguous"),
+    ("0 1 4294967297\n", 'line 1: symbol is "4294967297"'),
+    ("0 4294967297 1\n", 'line 1: target is "4294967297"'),
+    ("0 4000000000 1\n", "line 1: state 4000000000 is too large"),
+    ("0\n0 Infinity\n", "line 2: state 0 has label 0 here and label 1"),
+    ("0 1 <label:4294967296>\n1\n", 'line 1: symbol is "<label:4294967296>"'),
+    ("0 1 <label:2>\n", "line 1: label arc has target 1"),
+    ("0\0 \0", "line 1: file is binary or UTF-16"),
+])
+def test_invalid_att_is_rejected_with_line_number(dfamin, tmp_path, text, message):
+    path = write_text(tmp_path / "input.att", text)
+    process = dfamin.run("minimize", path, "-o", tmp_path / "output.att", exit_code=2)
+    assert f"{path}: {message}" in process.stderr
+    assert list(tmp_path.iterdir()) == [path]
+
+
+def test_fourth_column_is_weight_in_acceptor_dialect(dfamin, tmp_path):
+    path = write_text(tmp_path / "input.att", "0 1 7 7\n1\n")
+    assert dfamin.run_json("info", path)["symbol_count"] == 7
+    assert "weight" in dfamin.run("info", path, "--att-dialect", "openfst-acceptor", exit_code=2).stderr
+
+
+def test_dead_states_merge_with_added_sink(dfamin, tmp_path):
+    path = write_text(tmp_path / "input.att", "0 1 1\n1 2 1\n2 1 2\n0\n")
+    report = dfamin.run_json("minimize", path, "-o", tmp_path / "output.dfa")
+    assert read_table(tmp_path / "output.dfa") == ([(1, 1, 1), (0, 1, 1)], 0)
+    assert [report[f"{kind}state_count"] for kind in ["file_", "", "minimal_", "trimmed_"]] == [3, 4, 2, 1]
+
+
+def test_symbol_table_defines_numbers_and_epsilon(dfamin, load_files, tmp_path):
+    options = ["--symbol-table", write_text(tmp_path / "words.txt", "none 0\nz 1\na 2\n")]
+    assert load_files(write_text(tmp_path / "input.att", "0 1 z\n1 0 a\n1\n"), *options) == (ROWS, 0)
+    assert (tmp_path / "loaded.dfa.syms").read_text() == "<eps>\t0\nz\t1\na\t2\n"
+    path = write_text(tmp_path / "input.att", "0 1 none\n")
+    assert 'line 1: symbol "none" is epsilon' in dfamin.run("info", path, *options, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("variant", CSV_VARIANTS)
+def test_csv_variants_equal_clean_file(load_files, tmp_path, variant):
+    write_text(tmp_path / "input.labels.csv", CSV_VARIANTS[variant](LABELS))
+    assert load_files(write_text(tmp_path / "input.csv", CSV_VARIANTS[variant](EDGES))) == (ROWS, 0)
+
+
+@pytest.mark.parametrize("edges, labels, message", [
+    ("0,0,0\n", LABELS, "edges.csv: line 1: columns are ambiguous"),
+    ("source,target,label\n", LABELS, "edges.csv: line 1: columns are ambiguous"),
+    ("source,symbol,target,to\n", LABELS, "edges.csv: line 1: columns are ambiguous"),
+    ("source,symbol,target,weight\n", LABELS, 'line 1: columns are ambiguous: column name "weight"'),
+    (EDGES + "0,0,2\n", LABELS, "edges.csv: line 8: automaton is nondeterministic"),
+    (EDGES + "#REF!,0,0\n", LABELS, 'edges.csv: line 8: state is "#REF!"'),
+    (EDGES + "0,,2\n", LABELS, 'edges.csv: line 8: symbol is ""'),
+    (EDGES + '0,0,"1,000"\n', LABELS, "edges.csv: line 8: row"),
+    (EDGES + "0,2,3\n", LABELS, "edges.csv: line 8: state 3 has no label"),
+    (EDGES.replace("1,1,0\n", ""), LABELS, "edges.csv: state 1: transition on symbol 1 is missing"),
+    (EDGES, LABELS.replace("1,1\n", ""), "states.csv: state 1 has no label"),
+    (EDGES, LABELS + "1,2\n", "states.csv: line 5: state 1 has labels 1 and 2"),
+    (EDGES, LABELS + "3,4294967296\n", 'states.csv: line 5: label is "4294967296"'),
+    (EDGES, "state,label,start\n0,0,1\n1,0,1\n", "states.csv: line 3: states 0 and 1 both have start 1"),
+    (EDGES, "state,label,start\n0,0,0\n", "states.csv: no state has start 1"),
+    (EDGES, EDGES, "labels are missing"),
+])
+def test_invalid_csv_is_rejected(dfamin, tmp_path, edges, labels, message):
+    paths = [write_text(tmp_path / "states.csv", labels), write_text(tmp_path / "edges.csv", edges)]
+    assert message in dfamin.run("info", *paths, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("extension", ["att", "att.zst", "csv", "TSV", "csv.zst"])
+def test_round_trip_keeps_labels_and_numbering(dfamin, load_files, tmp_path, extension):
+    generated, text_path = tmp_path / "generated.dfa", tmp_path / f"text.{extension}"
+    dfamin.run("generate", "ids", "--states", 3000, "-o", generated)
+    for path in [write_table(tmp_path / "input.dfa", LABELLED_ROWS, start_state=2), generated]:
+        dfamin.run("convert", path, "-o", text_path, "--att-dialect", "openfst")
+        assert load_files(text_path, "--att-dialect", "openfst") == read_table(path)
+
+
+def test_portable_att_starts_at_state_zero(dfamin, tmp_path):
+    path, output = write_table(tmp_path / "input.dfa", [(7, 0), (1, 0)], start_state=1), tmp_path / "out.att"
+    dfamin.run("minimize", path, "-o", output, "--state-map", tmp_path / "states.map", exit_code=2)
+    dfamin.run("minimize", path, "-o", output)
+    assert output.read_text() == "0\t1\t1\t1\n0\n1\t1\t1\t1\n1\t2\t<label:7>\t<label:7>\n2\n"
+    assert (tmp_path / "out.att.syms").read_text() == "<eps>\t0\n1\t1\n<label:7>\t2\n"
+    assert dfamin.run_json("verify", "--input", path, "--output", output)["numbering_checked"] is False
+
+
+def test_dot_escapes_names_and_has_size_limit(dfamin, tmp_path, small_input):
+    output = tmp_path / "output.dot"
+    dfamin.run("convert", write_text(tmp_path / "input.att", '0 1 "\n0 1 \\\n1\n'), "-o", output)
+    assert r'0 -> 1 [label="\", \\"];' in output.read_text()
+    path = write_table(tmp_path / "input.dfa", [(0, 1, 1, 0, 1), (5, 1, 1, 1, 1)])
+    dfamin.run("convert", path, "-o", output)
+    assert '0 -> 1 [label="0-1, 3"];\n  1 [shape=doublecircle, label="1\\nlabel 5"];' in output.read_text()
+    assert "at most 1000" in dfamin.run("convert", small_input, "-o", output, exit_code=2).stderr
+
+
+def test_verify_spells_word_with_symbol_names(dfamin, tmp_path):
+    path = write_text(tmp_path / "input.att", "0 1 GET\n0 2 HEAD\n1 2 /\n2\n")
+    output = write_text(tmp_path / "output.att", "0 1 HEAD\n1\n")
+    report = dfamin.run_json("verify", "--input", path, "--output", output, exit_code=1)
+    assert (report["word_names"], report["input_label"], report["output_label"]) == (["GET", "/"], 1, 0)
+
+
+def test_job_reads_and_writes_text(cluster, job_name, load_files, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    path = write_text(tmp_path / "input.att", "0 1 a\n1 2 b\n2 1 a\n1\n")
+    cluster.run("submit", job_name, path, "--wait")
+    cluster.run("download", job_name, "-o", "output.att", "--symbol-table", f"{job_name}.syms")
+    assert cluster.run_json("verify", "--input", path, "--output", "output.att")["verified"]
+    cluster.run("download", job_name, "-o", "part.att", "--part", "0/2", exit_code=2)
+    (tmp_path / "parts").mkdir()
+    for index in range(2):
+        cluster.run("download", job_name, "-o", f"parts/{index}.tsv", "--part", f"{index}/2")
+    assert load_files("parts") == load_files("parts/1.tsv", "parts/0.tsv") == (ROWS, 0)
