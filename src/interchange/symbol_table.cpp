@@ -32,7 +32,7 @@ SymbolNames read_symbol_table(const std::string& path) {
     const LineReader::Fields fields = reader.split_at_whitespace();
     if (fields.size() != 2 || fields[0].empty()) reader.reject_line("expected a symbol name and a number");
     const std::string_view name = fields[0];
-    if (parse_label_name(name)) continue;
+    if (name.starts_with(kLabelNamePrefix)) continue;
     const std::size_t number = reader.parse_number(fields[1], "symbol number", kMaxSymbolCount);
     if (!seen_names.insert(unescape_symbol_name(name)).second) {
       reader.reject_line(fmt::format("symbol name {} is repeated", quote_text(name)));
