@@ -18,6 +18,18 @@ void add_to_summary(SegmentSummary& summary, const InputPiece& piece) {
   summary.checksum += piece.checksum;
 }
 
+StoredInput store_part(SegmentStore& store, const Part& part, const ReadOptions& options) {
+  StoredInput input{{part.shape}};
+  read_input_segments(part, options, store.is_remote(), [&](InputSegment segment) {
+    const SegmentSummary& summary = segment.summary;
+    input.automaton.rows.push_back({store.put_segment(std::move(segment.content), Retention::kInput).get(),
+                                    summary.range.first_state, summary.range.get_end_state(),
+                                    summary.piece_count});
+    input.checksum += summary.checksum;
+  });
+  return input;
+}
+
 }  // namespace
 
 void read_input_segments(const Part& part, const ReadOptions& options, bool compress,
@@ -39,10 +51,6 @@ void read_input_segments(const Part& part, const ReadOptions& options, bool comp
 }
 
 StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const ReadOptions& options) {
-  struct PendingSegment {
-    SegmentSummary summary;
-    std::future<SegmentRef> write;
-  };
   StoredInput input{{parts[0].shape}};
   // Only one thread can decompress a part, so compressed parts are read side by side.
   const unsigned reader_count = std::clamp<std::size_t>(
@@ -50,23 +58,12 @@ StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const 
       (options.thread_count + 1) / 2);
   const ReadOptions part_options{options.thread_count / reader_count,
                                  options.partition_memory_bytes / reader_count};
-  OrderedPipeline<std::monostate, std::vector<PendingSegment>> pipeline(
-      reader_count, [&](std::vector<PendingSegment> segments) {
-        for (auto& [summary, write] : segments) {
-          input.automaton.rows.push_back(
-              {write.get(), summary.range.first_state, summary.range.get_end_state(), summary.piece_count});
-          input.checksum += summary.checksum;
-        }
-      });
+  OrderedPipeline<std::monostate, StoredInput> pipeline(reader_count, [&](const StoredInput& stored) {
+    std::ranges::copy(stored.automaton.rows, std::back_inserter(input.automaton.rows));
+    input.checksum += stored.checksum;
+  });
   for (const Part& part : parts) {
-    pipeline.submit_task([&](std::monostate& /*scratch*/) {
-      std::vector<PendingSegment> segments;
-      read_input_segments(part, part_options, store.is_remote(), [&](InputSegment segment) {
-        segments.push_back(
-            {segment.summary, store.put_segment(std::move(segment.content), Retention::kInput)});
-      });
-      return segments;
-    });
+    pipeline.submit_task([&](std::monostate& /*scratch*/) { return store_part(store, part, part_options); });
   }
   pipeline.drain_results();
   return input;
