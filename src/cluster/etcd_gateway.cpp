@@ -35,6 +35,11 @@ bool may_have_been_processed(const PostResponse& response) {
          cause != "etcdserver: rpc not supported for learner";
 }
 
+std::string explain_failure(const PostResponse& response) {
+  return response.was_sent && !may_have_been_processed(response) ? "the voters have no quorum"
+                                                                 : describe_failure(response);
+}
+
 /// Any other member would refuse the request too.
 bool is_refusal(const PostResponse& response) {
   constexpr long kRequestTimeout = 408;
@@ -80,7 +85,7 @@ json EtcdGateway::call_method(const std::string& method, const json& request, co
     if (is_refusal(response) || (!options.is_idempotent && may_have_been_processed(response)) ||
         Clock::now() + 2 * backoff >= deadline) {
       throw UnavailableError(fmt::format("etcd call {} failed: {}", method,
-                                         reply ? "the member lags behind" : describe_failure(response)));
+                                         reply ? "the member lags behind" : explain_failure(response)));
     }
     if (response.status == 0)
       attempt_timeout = std::min(attempt_timeout * 5 / 4, 2 * options.attempt_timeout);

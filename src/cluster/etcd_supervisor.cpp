@@ -171,7 +171,8 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   } catch (const UnavailableError& error) {
     spdlog::debug("{}", error.what());  // etcd serves no client before it has had a leader.
   }
-  member_.record_leader(status.leader_id != 0);
+  // A member that cannot campaign, such as a learner, never forgets its last leader.
+  member_.record_leader(status.leader_id != 0 && !status.is_learner && context_.registration.is_connected());
   // A learner that has its log can vote, although it may serve no client for another 7 s.
   if (status.leader_id != 0) is_joining_ = status.is_learner;
   if (const RaftLogSummary log = member_.get_report().log; is_joining_ && log.position.index > 0) {

@@ -106,6 +106,24 @@ TEST_F(DiskTest, RestartsAfterEveryMachineRebooted) {
   expect_write_on(2);
 }
 
+TEST_F(DiskTest, LearnerDoesNotVouchForALostQuorum) {
+  start_cluster(1);
+  put_with_retries(get_etcd(0), "job", "accepted");
+  const NodeId learner = add_node();
+  start_node(learner);
+  // Stop the only voter between the learner's start and its promotion.
+  ASSERT_TRUE(wait_until([&] {
+    const nlohmann::json members =
+        get_etcd(0).get_gateway().call_method("cluster/member/list", nlohmann::json::object()).at("members");
+    return std::ranges::count_if(
+               members, [](const nlohmann::json& member) { return member.contains("clientURLs"); }) == 2;
+  }));
+  stop_node(0);
+  simulate_reboot(0);
+  start_node(0);
+  expect_write_on(learner);
+}
+
 TEST_F(DiskTest, OperatorRecoversFromOneVoter) {
   start_cluster(3);
   write_and_shut_down();

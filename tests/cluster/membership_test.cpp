@@ -17,11 +17,6 @@ class MembershipTest : public ClusterTest {
     }));
     return coordinator.value();
   }
-
-  NodeId add_node() {
-    return ClusterAdmin(get_directory())
-        .add_node(allocate_loopback_hosts(1, get_directory().load_nodes()).front(), {});
-  }
 };
 
 TEST_F(MembershipTest, FencesAReplacedCoordinator) {

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "cluster/cluster_admin.h"
 #include "cluster/local_cluster.h"
 #include "cluster/membership.h"
 #include "cluster/node_files.h"
@@ -29,6 +30,11 @@ class ClusterTest : public testing::Test {
     create_cluster(node_count);
     for (NodeId node_id = 0; node_id < node_count; ++node_id) start_node(node_id);
     wait_until_settled();
+  }
+
+  NodeId add_node() {
+    return ClusterAdmin(get_directory())
+        .add_node(allocate_loopback_hosts(1, get_directory().load_nodes()).front(), {});
   }
 
   void start_node(NodeId node_id) { nodes_[node_id] = std::make_unique<Node>(get_config(node_id)); }
