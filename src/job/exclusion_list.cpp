@@ -31,6 +31,12 @@ std::set<NodeId> ExclusionList::select_eligible_nodes(const ClusterView& view, d
   return node_ids;
 }
 
+void ExclusionList::lift_exclusions(double now) {
+  for (auto& [node_id, exclusion] : exclusions_) {
+    if (exclusion.fault_count < kRecurringFaultCount) exclusion.end_time = std::min(exclusion.end_time, now);
+  }
+}
+
 bool ExclusionList::is_majority_unreachable(const ClusterView& view, double now) const {
   const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
   const auto count = std::ranges::count_if(node_ids, [&](NodeId node_id) {

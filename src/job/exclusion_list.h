@@ -16,6 +16,9 @@ class ExclusionList {
   /// Returns the healthy nodes that are not excluded. A restart ends an exclusion, except a recurring one.
   std::set<NodeId> select_eligible_nodes(const ClusterView& view, double now) const;
 
+  /// Ends all exclusions except recurring ones. Their faults still count if they recur.
+  void lift_exclusions(double now);
+
   /// Whether most other healthy nodes, and at least two, are excluded as unreachable. Then the coordinator is
   /// probably the one that is cut off.
   bool is_majority_unreachable(const ClusterView& view, double now) const;

@@ -185,8 +185,9 @@ std::optional<Fault> FaultDetector::detect_broken_link() const {
     }
   }
   if (!has_timed_out) return std::nullopt;
-  const auto& [suspect, peers] =
-      *std::ranges::max_element(broken_links, {}, [](const auto& entry) { return entry.second.size(); });
+  const auto& [suspect, peers] = *std::ranges::max_element(broken_links, {}, [&](const auto& entry) {
+    return std::pair(entry.second.size(), members_.at(entry.first).report.round_trip_seconds);
+  });
   return Fault{FaultKind::kCutOff,
                {suspect},
                fmt::format("messages are lost between node {} and {}", suspect,

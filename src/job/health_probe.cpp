@@ -11,7 +11,10 @@ using namespace std::chrono_literals;
 constexpr auto kSampleInterval = 10ms;
 /// A longer time between two samples counts as a pause.
 constexpr double kMaxSampleGapSeconds = 0.02;
-constexpr double kPingIntervalSeconds = 0.3;
+constexpr double kPingIntervalSeconds = 0.1;
+/// With these two, one outage of any length barely moves the mean round trip.
+constexpr double kMaxRoundTripSeconds = 0.4;
+constexpr double kRoundTripWeight = 1.0 / 32;
 constexpr auto kPingTimeout = 2s;
 
 }  // namespace
@@ -31,9 +34,9 @@ ActivityCounters HealthProbe::get_counters() const {
 }
 
 double HealthProbe::get_round_trip_seconds() const {
-  double seconds = round_trips_->front();
+  double seconds = round_trips_->front().mean_seconds;
   for (std::size_t index = 1; index < peers_.size(); ++index)
-    seconds = std::min(seconds, round_trips_->at(index).load());
+    seconds = std::min(seconds, round_trips_->at(index).mean_seconds.load());
   return seconds;
 }
 
@@ -49,9 +52,13 @@ void HealthProbe::take_sample() {
   if (peers_.empty() || now < ping_time_ + kPingIntervalSeconds) return;
   ping_time_ = now;
   const std::size_t index = ping_count_++ % peers_.size();
+  if (round_trips_->at(index).is_pending.exchange(true)) return;
   transport_.call_method(peers_[index], Lane::kControl, kPingMethod, {}, kPingTimeout,
                          [round_trips = round_trips_, index, now](const CallResult& /*result*/) {
-                           round_trips->at(index) = get_clock_seconds() - now;
+                           RoundTrip& round_trip = round_trips->at(index);
+                           const double seconds = std::min(get_clock_seconds() - now, kMaxRoundTripSeconds);
+                           round_trip.mean_seconds += kRoundTripWeight * (seconds - round_trip.mean_seconds);
+                           round_trip.is_pending = false;
                          });
 }
 

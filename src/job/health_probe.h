@@ -20,7 +20,11 @@ class HealthProbe {
  private:
   /// With several peers, the lowest round trip is long only if this node is the slow end.
   static constexpr std::size_t kMaxPeerCount = 3;
-  using RoundTrips = std::array<std::atomic<double>, kMaxPeerCount>;
+  struct RoundTrip {
+    std::atomic<double> mean_seconds = 0;  ///< A moving average, so that it includes retransmissions.
+    std::atomic<bool> is_pending = false;
+  };
+  using RoundTrips = std::array<RoundTrip, kMaxPeerCount>;
 
   static std::vector<NodeId> choose_peers(NodeId self, std::vector<NodeId> participants);
   void take_sample();

@@ -27,7 +27,7 @@ bool has_missing_nodes(const ClusterView& view) {
 }
 
 /// Returns the healthy nodes that have not failed a probe. Leaves out excluded nodes and those with a full
-/// disk, unless the job needs their memory or starts with a requested worker count that needs them.
+/// disk, unless the job needs their memory.
 std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
                                    const ExclusionList& exclusions, const std::set<NodeId>& probed_nodes,
                                    const std::map<NodeId, WorkerReport>& reports) {
@@ -40,9 +40,7 @@ std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view
     if (has_answered || !probed_nodes.contains(node_id)) reachable.insert(node_id);
     if (has_answered ? report->second.is_disk_full : probed_nodes.contains(node_id)) preferred.erase(node_id);
   }
-  const bool lacks_workers =
-      job.started_at == 0 && preferred.size() < job.specification.requested_worker_count;
-  return lacks_workers || !plan_epoch(job.specification, job.plan, view, preferred) ? reachable : preferred;
+  return !plan_epoch(job.specification, job.plan, view, preferred) ? reachable : preferred;
 }
 
 }  // namespace
@@ -156,6 +154,12 @@ bool Scheduler::back_off_after_error(Job& job, const Fault& fault) {
 }
 
 void Scheduler::start_epoch(Job& job, const std::string& interruption) {
+  // A requested worker count means all healthy nodes, also those that had a fault during an earlier job.
+  if (job.record.started_at == 0 &&
+      job.record.specification.requested_worker_count >
+          term_.exclusions.select_eligible_nodes(*node_.membership.get_view(), get_clock_seconds()).size()) {
+    term_.exclusions.lift_exclusions(get_clock_seconds());
+  }
   const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job);
   const auto view = node_.membership.get_view();
   RetryState& retry = term_.retries[job.id];
