@@ -16,7 +16,7 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kMinSilenceTimeout = 4 * kHeartbeatInterval;
 constexpr milliseconds kMaxSilenceTimeout{20'000};
-/// This many nodes are tried without a pause.
+/// This many nodes are tried without a pause, whatever the retry timeout.
 constexpr std::size_t kImmediateAttemptCount = 8;
 constexpr milliseconds kPausePerFailure{10};
 constexpr milliseconds kMaxPause{500};
@@ -76,6 +76,7 @@ Bytes FailoverTransport::send_request(const ApiRequest& request) {
     selector_.record_failure(node, Clock::now());
     idle_connections_[node].clear();
     lock.unlock();
+    if (failure_count < std::min(config_.endpoints.size(), kImmediateAttemptCount)) continue;
     if (Clock::now() - *first_failure_time >= policy_.timeout) {
       throw UnavailableError("the cluster is unavailable: " + cause);
     }
@@ -111,7 +112,6 @@ Bytes FailoverTransport::send_to_node(std::size_t node, const ApiRequest& reques
 }
 
 void FailoverTransport::pause_before_retry(std::size_t failure_count, const std::string& cause) {
-  if (failure_count < std::min(config_.endpoints.size(), kImmediateAttemptCount)) return;
   if (policy_.report_outage) policy_.report_outage(cause);
   const milliseconds limit = std::min<milliseconds>(kPausePerFailure * failure_count, kMaxPause);
   std::random_device random;

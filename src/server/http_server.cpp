@@ -28,16 +28,22 @@ using net::ip::tcp;
 using Clock = ConnectionTable::Clock;
 using HeaderParser = http::request_parser<http::empty_body>;
 
-constexpr std::size_t kSocketThreadCount = 4;
+constexpr std::size_t kEventLoopCount = 4;
 constexpr std::chrono::seconds kLingerTimeout{2};
 constexpr std::chrono::milliseconds kSweepInterval{500};
 constexpr std::chrono::milliseconds kAcceptRetryInterval{50};
+
+/// Has one thread, so the operations of a connection never run concurrently.
+struct EventLoop : net::thread_pool {
+  EventLoop() : net::thread_pool(1) {}
+};
 
 struct ServerContext {
   Router router;
   net::ssl::context tls_context{net::ssl::context::tlsv13_server};
   ConnectionTable connections;
-  net::thread_pool socket_pool{kSocketThreadCount};
+  /// The last one accepts: it is destroyed first, with the socket that it has prepared for another loop.
+  std::array<EventLoop, kEventLoopCount> event_loops;
   /// Indexed by RequestClass.
   std::array<WorkerPool, 3> worker_pools{WorkerPool(kMaxControlThreadCount),
                                          WorkerPool(kMaxTransferThreadCount),
@@ -73,7 +79,7 @@ std::string format_response_header(const HttpResponse& response, bool keep_alive
   return text.str();
 }
 
-/// Serves the requests of one socket, one at a time, on the strand of the socket.
+/// Serves the requests of one socket, one at a time, on the event loop of the socket.
 class Connection {
  public:
   Connection(ServerContext& context, tcp::socket socket)
@@ -179,17 +185,17 @@ class Connection {
 
   awaitable<HttpResponse> run_handler(RequestHandler handler, Bytes body, bool send_heartbeats) {
     // The worker refers to these variables, so this coroutine does not end before `is_done`.
-    const auto strand = stream_.get_executor();
-    net::steady_timer timer(strand);
+    const auto executor = stream_.get_executor();
+    net::steady_timer timer(executor);
     HttpResponse response;
     bool is_done = false;
-    context_.worker_pools.at(static_cast<std::size_t>(handler.request_class)).submit_task([&, strand] {
+    context_.worker_pools.at(static_cast<std::size_t>(handler.request_class)).submit_task([&, executor] {
       try {
         response = handler.handle_body(std::move(body));
       } catch (const std::exception& error) {
         response = make_error_response(error);
       }
-      net::post(strand, [&] {
+      net::post(executor, [&] {
         is_done = true;
         timer.cancel();
       });
@@ -240,10 +246,10 @@ awaitable<void> serve_connection(ServerContext& context, tcp::socket socket) {
 }
 
 awaitable<void> accept_connections(ServerContext& context, tcp::acceptor& acceptor) {
-  net::steady_timer timer(context.socket_pool);
-  while (true) {
-    const auto strand = net::make_strand(context.socket_pool);
-    tcp::socket socket(strand);
+  net::steady_timer timer(acceptor.get_executor());
+  for (std::size_t index = 0;; ++index) {
+    const auto executor = context.event_loops.at(index % kEventLoopCount).get_executor();
+    tcp::socket socket(executor);
     boost::system::error_code error;
     co_await acceptor.async_accept(socket, net::redirect_error(use_awaitable, error));
     if (error) {
@@ -253,7 +259,7 @@ awaitable<void> accept_connections(ServerContext& context, tcp::acceptor& accept
       continue;
     }
     fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    net::co_spawn(strand, serve_connection(context, std::move(socket)), net::detached);
+    net::co_spawn(executor, serve_connection(context, std::move(socket)), net::detached);
   }
 }
 
@@ -261,7 +267,7 @@ awaitable<void> accept_connections(ServerContext& context, tcp::acceptor& accept
 
 struct HttpServer::State {
   ServerContext context;
-  tcp::acceptor acceptor{context.socket_pool};
+  tcp::acceptor acceptor{context.event_loops.back()};
   PeriodicTask sweeper{"HTTP timeouts", kSweepInterval,
                        [this] { context.connections.close_expired_connections(); }};
 };
@@ -273,19 +279,21 @@ HttpServer::HttpServer(const ListenerOptions& options, Router router) : state_(s
     context.tls_context.use_certificate_chain(net::buffer(options.certificate_pem));
     context.tls_context.use_private_key(net::buffer(options.private_key_pem), net::ssl::context::pem);
     state_->acceptor =
-        tcp::acceptor(context.socket_pool, {net::ip::make_address(options.address), options.port});
+        tcp::acceptor(context.event_loops.back(), {net::ip::make_address(options.address), options.port});
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot serve HTTPS on {}:{}: {}", options.address, options.port,
                                          error.code().message()));
   }
   fcntl(state_->acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-  net::co_spawn(context.socket_pool, accept_connections(context, state_->acceptor), net::detached);
+  net::co_spawn(context.event_loops.back(), accept_connections(context, state_->acceptor), net::detached);
 }
 
 HttpServer::~HttpServer() {
-  // The coroutines stay suspended, and are destroyed with `socket_pool`, after the workers have ended.
-  state_->context.socket_pool.stop();
-  state_->context.socket_pool.join();
+  // The coroutines stay suspended, and are destroyed with their loops, after the workers have ended.
+  for (EventLoop& loop : state_->context.event_loops) {
+    loop.stop();
+    loop.join();
+  }
 }
 
 std::uint16_t HttpServer::get_port() const { return state_->acceptor.local_endpoint().port(); }

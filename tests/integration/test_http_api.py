@@ -5,6 +5,7 @@ import json
 import re
 import resource
 import socket
+import subprocess
 from contextlib import ExitStack, closing
 from urllib.parse import quote, urlencode
 
@@ -59,6 +60,16 @@ def call_operation(cluster, operation_id, status=200, body=None, **values):
 
 def encode_basic_credentials(password):
     return "Basic " + base64.b64encode(f"operator:{password}".encode()).decode()
+
+
+def open_slow_requests(stack, cluster, request_count, target, body_size):
+    """Sends only the headers. The connections stay open until `stack` closes."""
+    headers = {"Authorization": f"Bearer {cluster.load_config()['token']}", "Content-Length": str(body_size),
+               "Expect": "100-continue"}
+    for _ in range(request_count):
+        connection = stack.enter_context(closing(cluster.open_connection()))
+        connection.request("POST", target, headers=headers)
+        assert connection.sock.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
 
 
 def test_description_has_exactly_the_routes_of_the_server():
@@ -155,16 +166,24 @@ def test_idle_and_slow_clients_do_not_block_others(start_cluster, small_input):
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     cluster = start_cluster(1)
     address = cluster.get_address()
-    headers = {"Authorization": f"Bearer {cluster.load_config()['token']}", "Content-Length": "100"}
     with ExitStack() as stack:
-        for _ in range(100):
-            connection = stack.enter_context(closing(cluster.open_connection()))
-            connection.request("POST", "/v1/jobs/slow/uploads", "{", headers)
+        open_slow_requests(stack, cluster, 100, "/v1/jobs/slow/uploads", body_size=100)
         idle_sockets = [stack.enter_context(socket.create_connection(address, TIMEOUT_SECONDS))
                         for _ in range(MAX_CONNECTION_COUNT)]
 
         assert cluster.run_json("submit", "job", small_input, "--wait")["state"] == "complete"
         assert idle_sockets[0].recv(1) == b""
+
+
+def test_upload_waits_for_transfer_memory(start_cluster, small_input):
+    cluster = start_cluster(1)
+    with ExitStack() as stack:
+        open_slow_requests(stack, cluster, 16, "/v1/jobs/slow/segments", body_size=16 << 20)
+        with cluster.start_process("upload", "job", small_input, stderr=subprocess.PIPE) as process:
+            assert any("too many transfers" in line for line in process.stderr)
+            assert cluster.run_json("status", "job")["state"] == "uploading"
+            stack.close()
+            assert process.wait(TIMEOUT_SECONDS) == 0
 
 
 def test_metrics_have_the_prometheus_format(cluster):
