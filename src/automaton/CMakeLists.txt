@@ -12,7 +12,6 @@ dfamin_add_library(automaton
     part_stream.cpp
     part_writer.cpp
     row_codec.cpp
-    row_ops.cpp
     row_streams.cpp
     stored_automaton.cpp
     table_reader.cpp

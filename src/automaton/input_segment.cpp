@@ -38,7 +38,7 @@ void read_input_segments(const Part& part, const ReadOptions& options, bool comp
   SegmentSummary summary;
   const auto flush_segment = [&] { consume({std::exchange(summary, {}), builder.take_segment()}); };
   const auto encode_piece = [compress](const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
-    pack_rows(rows, packed);
+    pack_rows(rows, packed, compress);
     piece.patch_count = packed.patch_targets.size();
     piece.encoded = encode_rows(packed, compress);
   };

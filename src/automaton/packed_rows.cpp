@@ -8,6 +8,23 @@
 
 #include "base/hash.h"
 
+// Highway includes this file once per target.
+#ifndef HWY_TARGET_INCLUDE
+namespace dfamin {
+
+constexpr std::uint16_t kNoReference = UINT16_MAX;
+
+struct PackingTask {
+  const DenseRows& rows;  ///< May be empty if every row is copied.
+  std::uint32_t max_patch_count = 0;
+  /// If set, each row i that already has a reference is a copy of its row `source_rows[i]`.
+  const PackedRows* source = nullptr;
+  std::span<const StateId> source_rows;
+};
+
+}  // namespace dfamin
+#endif
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "automaton/packed_rows.cpp"
 #include <hwy/foreach_target.h>
@@ -28,8 +45,11 @@ constexpr std::uint32_t kLiteralRunLength = 16;
 template <bool kIsNarrow>
 class RowPacker {
  public:
-  RowPacker(const DenseRows& rows, PackedRows& packed)
-      : targets_(rows.targets.data()), symbol_count_(rows.symbol_count), packed_(packed) {}
+  RowPacker(const DenseRows& rows, std::uint32_t max_patch_count, PackedRows& packed)
+      : targets_(rows.targets.data()),
+        symbol_count_(packed.symbol_count),
+        max_patch_count_(max_patch_count),
+        packed_(packed) {}
 
   /// Requires that the arrays of `packed_` have room for one patch per transition.
   void pack_row(std::uint32_t row) {
@@ -38,15 +58,41 @@ class RowPacker {
     if (!is_literal) {
       add_patched_row(row, find_reference(row));
       // A literal row has one patch per symbol, and encode_rows omits its symbols.
-      is_literal = 8 * (patch_count_ - first_patch) > 7 * std::size_t{symbol_count_};
+      is_literal = patch_count_ - first_patch > max_patch_count_;
     }
     if (is_literal) {
       patch_count_ = first_patch;
-      add_literal_row(row);
+      add_literal_row(row, get_row(row));
     }
     literal_run_ = is_literal ? literal_run_ + 1 : 0;
     packed_.patch_offsets[row + 1] = patch_count_;
   }
+
+  /// Gives `row` the patches of `source_row`. `symbols` maps each patch symbol of `source`, or has 0 for a
+  /// set
+  /// that is not copied yet.
+  void copy_row(std::uint32_t row, const PackedRows& source, std::uint32_t source_row,
+                std::span<std::uint16_t> symbols) {
+    const std::size_t first_patch = source.patch_offsets[source_row];
+    const std::size_t end_patch = source.patch_offsets[source_row + 1];
+    if (source.is_literal(source_row)) {
+      add_literal_row(row, &source.patch_targets[first_patch]);
+    } else {
+      for (std::size_t patch = first_patch; patch < end_patch; ++patch) {
+        const std::uint16_t symbol = source.patch_symbols[patch];
+        if (symbols[symbol] < std::min<std::uint32_t>(symbol, symbol_count_)) {
+          symbols[symbol] = add_symbol_set(source.symbol_sets[symbol - symbol_count_]);
+        }
+        get_last_row(source.patch_targets[patch]) = row;
+        packed_.patch_targets[patch_count_] = source.patch_targets[patch];
+        packed_.patch_symbols[patch_count_++] = symbols[symbol];
+      }
+    }
+    packed_.patch_offsets[row + 1] = patch_count_;
+  }
+
+  /// Keeps `count` patch symbols free for the sets of copy_row.
+  void reserve_sets(std::size_t count) { reserved_set_count_ = count; }
 
  private:
   const StateId* get_row(std::size_t row) const { return targets_ + row * symbol_count_; }
@@ -95,9 +141,9 @@ class RowPacker {
     return best_distance < symbol_count_ ? best_row : row;
   }
 
-  void add_literal_row(std::uint32_t row) {
+  void add_literal_row(std::uint32_t row, const StateId* targets) {
     packed_.references[row] = row;
-    std::copy_n(get_row(row), symbol_count_, &packed_.patch_targets[patch_count_]);
+    std::copy_n(targets, symbol_count_, &packed_.patch_targets[patch_count_]);
     std::uint16_t* symbols = &packed_.patch_symbols[patch_count_];
     std::iota(symbols, symbols + symbol_count_, std::uint16_t{0});
     patch_count_ += symbol_count_;
@@ -121,11 +167,18 @@ class RowPacker {
   SymbolMask add_patch(SymbolSet symbols, SymbolMask lowest, StateId target) {
     packed_.patch_targets[patch_count_] = target;
     std::uint16_t& patch_symbol = packed_.patch_symbols[patch_count_++];
-    Buffer<SymbolSet>& sets = packed_.symbol_sets;
-    if (symbols.mask == lowest || symbol_count_ + sets.size() > UINT16_MAX) {
+    if (symbols.mask == lowest ||
+        symbol_count_ + packed_.symbol_sets.size() + reserved_set_count_ > UINT16_MAX) {
       patch_symbol = symbols.first_symbol + std::countr_zero(lowest);
       return lowest;
     }
+    patch_symbol = add_symbol_set(symbols);
+    return symbols.mask;
+  }
+
+  /// Returns the patch symbol of `symbols`.
+  std::uint16_t add_symbol_set(SymbolSet symbols) {
+    Buffer<SymbolSet>& sets = packed_.symbol_sets;
     std::uint16_t& index =
         set_indexes_[hash_to_slot(symbols.mask + (symbols.mask >> 32) + symbols.first_symbol, kSetSlotBits)];
     if (index >= sets.size() || sets[index].mask != symbols.mask ||
@@ -133,13 +186,14 @@ class RowPacker {
       index = sets.size();
       sets.push_back(symbols);
     }
-    patch_symbol = symbol_count_ + index;
-    return symbols.mask;
+    return symbol_count_ + index;
   }
 
   const StateId* targets_;
   std::uint32_t symbol_count_;
+  std::uint32_t max_patch_count_;  ///< A row that needs more becomes literal.
   PackedRows& packed_;
+  std::size_t reserved_set_count_ = 0;
   std::size_t patch_count_ = 0;
   std::uint32_t literal_run_ = 0;
   // Both tables are direct-mapped caches: a collision costs compression only.
@@ -148,23 +202,39 @@ class RowPacker {
 };
 
 template <bool kIsNarrow>
-HWY_FLATTEN void run_packer(const DenseRows& rows, PackedRows& packed) {
-  RowPacker<kIsNarrow> packer(rows, packed);
-  for (std::uint32_t row = 0; row < rows.get_row_count(); ++row) packer.pack_row(row);
+HWY_FLATTEN void run_packer(const PackingTask& task, PackedRows& packed) {
+  RowPacker<kIsNarrow> packer(task.rows, task.max_patch_count, packed);
+  Buffer<std::uint16_t> symbols;
+  if (task.source != nullptr) {
+    packer.reserve_sets(task.source->symbol_sets.size());
+    symbols.assign(packed.symbol_count + task.source->symbol_sets.size(), 0);
+    std::iota(symbols.begin(), symbols.begin() + packed.symbol_count, 0);
+  }
+  for (std::uint32_t row = 0; row < packed.get_row_count(); ++row) {
+    if (task.source == nullptr || packed.references[row] == kNoReference) {
+      packer.pack_row(row);
+    } else {
+      packer.copy_row(row, *task.source, task.source_rows[row], symbols);
+    }
+  }
 }
 
 }  // namespace
 
-void find_patches(const DenseRows& rows, PackedRows& packed) {
-  (rows.symbol_count <= kSymbolsPerMask ? run_packer<true> : run_packer<false>)(rows, packed);
+void find_patches(const PackingTask& task, PackedRows& packed) {
+  (packed.symbol_count <= kSymbolsPerMask ? run_packer<true> : run_packer<false>)(task, packed);
 }
 
-void apply_patches(const PackedRows& packed, const StateId* patch_values, StateId* table) {
+HWY_FLATTEN void apply_patches(const PackedRows& packed, const StateId* patch_values, StateId* table) {
   const std::uint32_t symbol_count = packed.symbol_count;
   for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
     StateId* targets = table + row * symbol_count;
+    if (packed.is_literal(row)) {
+      copy_values(patch_values + packed.patch_offsets[row], symbol_count, targets);
+      continue;
+    }
     const std::size_t reference = packed.references[row];
-    if (reference != row) std::copy_n(table + reference * symbol_count, symbol_count, targets);
+    if (reference != row) copy_values(table + reference * symbol_count, symbol_count, targets);
     const std::size_t end_patch = packed.patch_offsets[row + 1];
     for (std::size_t patch = packed.patch_offsets[row]; patch < end_patch; ++patch) {
       const std::uint32_t symbol = packed.patch_symbols[patch];
@@ -189,19 +259,67 @@ namespace dfamin {
 HWY_EXPORT(find_patches);
 HWY_EXPORT(apply_patches);
 
-void pack_rows(const DenseRows& rows, PackedRows& packed) {
-  assert(rows.get_row_count() <= 1U << kMaxChunkBits);
+constexpr std::array<std::uint16_t, kMaxSymbolCount> kLiteralSymbols = [] {
+  std::array<std::uint16_t, kMaxSymbolCount> symbols{};
+  std::iota(symbols.begin(), symbols.end(), 0);
+  return symbols;
+}();
+
+namespace {
+
+/// Requires the symbol count, labels and size of `packed.references`.
+void run_packing_task(const PackingTask& task, PackedRows& packed) {
+  assert(packed.get_row_count() <= 1U << kMaxChunkBits);
+  packed.patch_offsets.assign(packed.get_row_count() + 1, 0);
+  packed.patch_targets.resize(packed.get_row_count() * packed.symbol_count);
+  packed.patch_symbols.resize(packed.patch_targets.size());
+  packed.symbol_sets.clear();
+  HWY_DYNAMIC_DISPATCH(find_patches)(task, packed);
+  packed.patch_targets.resize(packed.patch_offsets.back());
+  packed.patch_symbols.resize(packed.patch_offsets.back());
+}
+
+/// The patch count at which a row and its symbol sets take about as many bytes as a literal row.
+std::uint32_t get_max_patch_count(std::uint32_t symbol_count, bool compress) {
+  return compress ? 7 * symbol_count / 8 : symbol_count / 2;
+}
+
+}  // namespace
+
+void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress) {
   packed.symbol_count = rows.symbol_count;
   packed.labels.clear();
   packed.labels.append(rows.labels);
   packed.references.resize(rows.get_row_count());
-  packed.patch_offsets.assign(rows.get_row_count() + 1, 0);
-  packed.patch_targets.resize(rows.targets.size());
-  packed.patch_symbols.resize(rows.targets.size());
-  packed.symbol_sets.clear();
-  HWY_DYNAMIC_DISPATCH(find_patches)(rows, packed);
-  packed.patch_targets.resize(packed.patch_offsets.back());
-  packed.patch_symbols.resize(packed.patch_offsets.back());
+  run_packing_task({rows, get_max_patch_count(rows.symbol_count, compress)}, packed);
+}
+
+void keep_rows(DenseRows& rows, std::span<const StateId> selected) {
+  for (std::size_t row = 0; row < selected.size(); ++row) {
+    if (selected[row] == row) continue;
+    rows.labels[row] = rows.labels[selected[row]];
+    std::ranges::copy(rows.get_row(selected[row]), rows.get_row(row).data());
+  }
+  rows.resize_rows(selected.size(), rows.symbol_count);
+}
+
+void select_rows(const PackedRows& source, std::span<const StateId> selected, PackedRows& packed) {
+  packed.symbol_count = source.symbol_count;
+  packed.labels.resize(selected.size());
+  packed.references.resize(selected.size());
+  Buffer<std::uint16_t> new_rows(source.get_row_count(), kNoReference);
+  for (std::size_t row = 0; row < selected.size(); ++row) {
+    new_rows[selected[row]] = row;
+    packed.labels[row] = source.labels[selected[row]];
+    packed.references[row] = new_rows[source.references[selected[row]]];
+  }
+  DenseRows rows;
+  if (std::ranges::count(packed.references, kNoReference) != 0) {
+    unpack_rows(source, rows);
+    keep_rows(rows, selected);
+  }
+  run_packing_task({rows, get_max_patch_count(source.symbol_count, /*compress=*/true), &source, selected},
+                   packed);
 }
 
 void unpack_rows(const PackedRows& packed, std::span<const StateId> patch_values, DenseRows& rows) {

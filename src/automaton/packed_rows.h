@@ -15,6 +15,9 @@ struct SymbolSet {
   std::uint64_t first_symbol = 0;
 };
 
+/// 0, 1, 2, ...
+extern const std::array<std::uint16_t, kMaxSymbolCount> kLiteralSymbols;
+
 /// Up to 4,096 rows. Row i is a copy of row `references[i]` with patches applied; a patch sets the target of
 /// a set of symbols. `references[i] <= i`, and a row that refers to itself is defined by its patches alone.
 /// The patches of a row are disjoint and not empty. So every patch target is a target of its row, and the
@@ -30,11 +33,26 @@ struct PackedRows {
   Buffer<SymbolSet> symbol_sets;
 
   std::size_t get_row_count() const { return labels.size(); }
+
+  /// Whether `row` has one patch per symbol, in symbol order.
+  bool is_literal(std::size_t row) const {
+    if (patch_offsets[row + 1] - patch_offsets[row] != symbol_count) return false;
+    const std::uint16_t* symbols = &patch_symbols[patch_offsets[row]];
+    return std::equal(symbols, symbols + symbol_count, kLiteralSymbols.data());
+  }
 };
+
+/// Removes all rows but those at the ascending offsets `selected`.
+void keep_rows(DenseRows& rows, std::span<const StateId> selected);
 
 // The functions below overwrite their output parameter and reuse its memory.
 
-void pack_rows(const DenseRows& rows, PackedRows& packed);
+/// `compress` is the form of encode_rows whose size is to be minimized.
+void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress = true);
+
+/// Packs the rows of `source` at the ascending offsets `selected`. Only a row whose reference is not selected
+/// needs a search for another one.
+void select_rows(const PackedRows& source, std::span<const StateId> selected, PackedRows& packed);
 
 /// Expands `packed`, with `patch_values[i]` in place of `packed.patch_targets[i]`. This applies a function
 /// to every target at the cost of one evaluation per patch.

@@ -6,8 +6,6 @@
 
 #include <fmt/core.h>
 
-#include <numeric>
-
 #include "automaton/row_streams.h"
 #include "base/serialization.h"
 
@@ -16,14 +14,12 @@ namespace {
 
 enum class Form : std::uint8_t { kPlain = 1, kCompressed = 2 };
 
-constexpr auto kLiteralSymbols = [] {
-  std::array<std::uint16_t, kMaxSymbolCount> symbols{};
-  std::iota(symbols.begin(), symbols.end(), 0);
-  return symbols;
-}();
+[[noreturn]] void reject_rows(std::string_view reason) {
+  throw CorruptDataError(fmt::format("encoded rows are invalid: {}", reason));
+}
 
 void require(bool condition, std::string_view reason) {
-  if (!condition) throw CorruptDataError(fmt::format("encoded rows are invalid: {}", reason));
+  if (!condition) reject_rows(reason);
 }
 
 /// The stored form of `patch_offsets` and `patch_symbols`.
@@ -40,8 +36,7 @@ PatchList list_patches(const PackedRows& packed) {
     const std::size_t offset = packed.patch_offsets[row];
     const std::size_t count = packed.patch_offsets[row + 1] - offset;
     list.counts[row] = count;
-    if (count == packed.symbol_count &&
-        std::equal(&symbols[offset], &symbols[offset] + count, kLiteralSymbols.data())) {
+    if (packed.is_literal(row)) {
       ++list.counts[row];
       list.symbols.append(symbols.subspan(first_unlisted, offset - first_unlisted));
       first_unlisted = offset + count;
@@ -54,9 +49,7 @@ PatchList list_patches(const PackedRows& packed) {
 void expand_patches(const PatchList& list, PackedRows& packed) {
   const std::size_t row_count = packed.get_row_count();
   const std::uint32_t symbol_count = packed.symbol_count;
-  require(row_count <= kMaxPieceRowCount && list.counts.size() == row_count &&
-              packed.references.size() == row_count,
-          "row counts disagree");
+  require(list.counts.size() == row_count, "row counts disagree");
   packed.patch_offsets.resize(row_count + 1);
   packed.patch_offsets[0] = 0;
   packed.patch_symbols.clear();
@@ -91,20 +84,19 @@ void validate_symbols(const PatchList& list, const PackedRows& packed) {
   require(max_symbol < packed.symbol_count + packed.symbol_sets.size(), "a patch symbol is out of range");
 }
 
-/// Requires validate_symbols.
-void validate_rows(const PatchList& list, const PackedRows& packed) {
-  const std::uint32_t symbol_count = packed.symbol_count;
-  Buffer<SymbolSet> sets(symbol_count);
-  for (std::size_t symbol = 0; symbol < symbol_count; ++symbol) {
-    sets[symbol] = {SymbolMask{1} << (symbol % kSymbolsPerMask), symbol - symbol % kSymbolsPerMask};
-  }
-  sets.append(packed.symbol_sets);
+struct PatchFaults {
+  bool has_overlap;
+  bool has_undefined_target;
+};
 
+/// `sets` is indexed by patch symbol.
+PatchFaults find_patch_faults(const PatchList& list, const PackedRows& packed,
+                              std::span<const SymbolSet> sets) {
+  const std::uint32_t symbol_count = packed.symbol_count;
   std::array<SymbolMask, kMaxSymbolCount / kSymbolsPerMask> patched{};
   SymbolMask overlap = 0;
   SymbolMask undefined = 0;
   for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
-    require(packed.references[row] <= row, "a row refers to a later row");
     if (list.counts[row] > symbol_count) continue;
     for (std::size_t patch = packed.patch_offsets[row]; patch < packed.patch_offsets[row + 1]; ++patch) {
       const SymbolSet set = sets[packed.patch_symbols[patch]];
@@ -117,8 +109,46 @@ void validate_rows(const PatchList& list, const PackedRows& packed) {
       if (packed.references[row] == row) undefined |= mask ^ get_full_mask(symbol_count - first);
     }
   }
-  require(overlap == 0, "patches of a row overlap");
-  require(undefined == 0, "a row without a reference has an undefined target");
+  return {overlap != 0, undefined != 0};
+}
+
+/// find_patch_faults for rows of one mask, without an unpredictable loop per row. Masks are disjoint exactly
+/// if their XOR has as many bits as they have together.
+PatchFaults find_narrow_patch_faults(const PatchList& list, const PackedRows& packed,
+                                     std::span<const SymbolSet> sets) {
+  Buffer<SymbolMask> prefixes(list.symbols.size() + 1);
+  SymbolMask* prefix = prefixes.data();
+  SymbolMask combined = *prefix = 0;
+  std::size_t surplus_bit_count = 0;
+  for (const std::uint16_t symbol : list.symbols) {
+    surplus_bit_count += std::popcount(sets[symbol].mask);
+    *++prefix = combined ^= sets[symbol].mask;
+  }
+  prefix = prefixes.data();
+  SymbolMask undefined = 0;
+  for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
+    if (list.counts[row] > packed.symbol_count) continue;
+    const SymbolMask patched = prefix[0] ^ prefix[list.counts[row]];
+    prefix += list.counts[row];
+    surplus_bit_count -= std::popcount(patched);
+    if (packed.references[row] == row) undefined |= patched ^ get_full_mask(packed.symbol_count);
+  }
+  return {surplus_bit_count != 0, undefined != 0};
+}
+
+/// Requires validate_symbols.
+void validate_rows(const PatchList& list, const PackedRows& packed) {
+  const std::uint32_t symbol_count = packed.symbol_count;
+  Buffer<SymbolSet> sets(symbol_count);
+  for (std::size_t symbol = 0; symbol < symbol_count; ++symbol) {
+    sets[symbol] = {SymbolMask{1} << (symbol % kSymbolsPerMask), symbol - symbol % kSymbolsPerMask};
+  }
+  sets.append(packed.symbol_sets);
+
+  const PatchFaults faults =
+      (symbol_count <= kSymbolsPerMask ? find_narrow_patch_faults : find_patch_faults)(list, packed, sets);
+  require(!faults.has_overlap, "patches of a row overlap");
+  require(!faults.has_undefined_target, "a row without a reference has an undefined target");
 }
 
 template <typename T>
@@ -127,6 +157,24 @@ void read_into(ByteReader& reader, Buffer<T>& values) {
   require(count <= reader.get_remaining().size() / sizeof(T), "an array is truncated");
   values.resize(count);
   std::ranges::copy(reader.read_bytes(count * sizeof(T)), reinterpret_cast<std::byte*>(values.data()));
+}
+
+Form read_heads(ByteReader& reader, std::uint32_t symbol_count, PackedRows& packed) {
+  const auto form = reader.read_value<Form>();
+  require(form == Form::kPlain || form == Form::kCompressed, "the form is unknown");
+  packed.symbol_count = symbol_count;
+  if (form == Form::kCompressed) {
+    decompress_labels(reader, packed);
+    decompress_references(reader, packed);
+  } else {
+    read_into(reader, packed.labels);
+    read_into(reader, packed.references);
+  }
+  const std::size_t row_count = packed.get_row_count();
+  require(row_count <= kMaxPieceRowCount && packed.references.size() == row_count, "row counts disagree");
+  for (std::size_t row = 0; row < row_count; ++row)
+    require(packed.references[row] <= row, "a row refers to a later row");
+  return form;
 }
 
 }  // namespace
@@ -153,21 +201,20 @@ Bytes encode_rows(const PackedRows& packed, bool compress) {
   return writer.take_bytes();
 }
 
+void decode_row_heads(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
+  ByteReader reader(encoded);
+  read_heads(reader, symbol_count, packed);
+}
+
 void decode_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
   ByteReader reader(encoded);
-  const auto form = reader.read_value<Form>();
-  require(form == Form::kPlain || form == Form::kCompressed, "the form is unknown");
-  packed.symbol_count = symbol_count;
+  const Form form = read_heads(reader, symbol_count, packed);
   PatchList list;
   if (form == Form::kCompressed) {
-    decompress_labels(reader, packed);
-    decompress_references(reader, packed);
     decompress_symbol_sets(reader, packed);
     list.counts = decompress_numbers(reader, packed.get_row_count());
     list.symbols = decompress_symbols(reader, symbol_count, packed.get_row_count() * symbol_count);
   } else {
-    read_into(reader, packed.labels);
-    read_into(reader, packed.references);
     read_into(reader, packed.symbol_sets);
     read_into(reader, list.counts);
     read_into(reader, list.symbols);

@@ -44,6 +44,7 @@ HWY_INLINE SymbolMask get_mask_bits(Tag tag, simd::Mask<Tag> mask) {
   return stored;
 }
 
+/// Returns the mask of the indexes at which `left` and `right` differ.
 HWY_INLINE SymbolMask find_differences(const StateId* left, const StateId* right, std::uint32_t count) {
   SymbolMask mask = 0;
   visit_vectors(count, [&](auto tag, std::size_t index) HWY_ATTR {
@@ -59,6 +60,16 @@ HWY_INLINE SymbolMask find_value(const StateId* values, std::uint32_t count, Sta
     mask |= get_mask_bits(tag, simd::Eq(simd::LoadU(tag, values + index), simd::Set(tag, value))) << index;
   });
   return mask;
+}
+
+/// Unlike std::copy_n, costs no call. `count` may exceed 64.
+HWY_INLINE void copy_values(const StateId* source, std::size_t count, StateId* destination) {
+  for (std::size_t first = 0; first < count; first += kSymbolsPerMask) {
+    visit_vectors(std::min<std::size_t>(kSymbolsPerMask, count - first),
+                  [&](auto tag, std::size_t index) HWY_ATTR {
+                    simd::StoreU(simd::LoadU(tag, source + first + index), tag, destination + first + index);
+                  });
+  }
 }
 
 /// Sets the elements of `values` that `mask` selects to `value`.

@@ -39,14 +39,30 @@ Bytes compress_varints(std::size_t count, GetCode get_code) {
 /// Sets `values[index]` to `get_value(index, code)`, in order.
 template <typename T, typename GetValue>
 void decompress_varints(ByteSpan frame, std::size_t max_count, Buffer<T>& values, GetValue get_value) {
+  constexpr std::size_t kBlockSize = 512;
   const Bytes varints = decompress_frame(frame, max_count * kMaxVarint32Size);
-  ByteReader reader(varints);
   values.resize(std::min(max_count, varints.size()));
+  std::array<std::uint64_t, kBlockSize> codes;
   std::size_t count = 0;
-  for (; !reader.get_remaining().empty(); ++count) {
-    if (count == max_count) throw CorruptDataError("stream of encoded rows has too many values");
-    values[count] = get_value(count, read_varint(reader));
+  std::uint64_t code = 0;
+  std::uint64_t factor = 1;
+  for (std::size_t first = 0; first < varints.size(); first += kBlockSize) {
+    // The lengths of the varints are unpredictable, so each byte takes the same steps.
+    std::size_t code_count = 0;
+    for (const std::byte byte :
+         std::span(varints).subspan(first, std::min(kBlockSize, varints.size() - first))) {
+      const std::uint64_t continues = -(std::to_integer<std::uint64_t>(byte) >> 7);
+      code += (std::to_integer<std::uint64_t>(byte) & 0x7F) * factor;
+      codes[code_count] = code;
+      code_count += continues + 1;
+      code &= continues;
+      factor = (factor << 7 & continues) + (continues + 1);
+    }
+    if (code_count > max_count - count) throw CorruptDataError("stream of encoded rows has too many values");
+    for (std::size_t index = 0; index < code_count; ++index, ++count)
+      values[count] = get_value(count, codes[index]);
   }
+  if (factor != 1) throw CorruptDataError("stream of encoded rows ends inside a value");
   values.resize(count);
 }
 
@@ -65,14 +81,18 @@ class TargetModel {
   }
 
   StateId decode_target(std::uint16_t symbol, std::uint64_t code) {
-    const StateId target = decode_zigzag(code >> 1) + ((code & 1) != 0 ? last_targets_[symbol] : max_target_);
+    const StateId prediction = max_target_ ^ ((max_target_ ^ last_targets_[symbol]) & get_mask(code));
+    const StateId target = decode_zigzag(code >> 1) + prediction;
     record_target(symbol, target, code);
     return target;
   }
 
  private:
+  /// All ones if `code` is relative to the symbol's last target. A branch on that would be unpredictable.
+  static StateId get_mask(std::uint64_t code) { return -static_cast<StateId>(code & 1); }
+
   void record_target(std::uint16_t symbol, StateId target, std::uint64_t code) {
-    if ((code & 1) != 0) last_targets_[symbol] = target;
+    last_targets_[symbol] ^= (last_targets_[symbol] ^ target) & get_mask(code);
     max_target_ = std::max(max_target_, target);
   }
 

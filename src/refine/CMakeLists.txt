@@ -2,11 +2,13 @@ dfamin_add_library(refine
   SOURCES
     block_table.cpp
     checkpoint.cpp
+    distinct_targets.cpp
     edge_index.cpp
     edge_runs.cpp
     exchange_round.cpp
     fingerprints.cpp
     forward_edges.cpp
+    gather_round.cpp
     input_rows.cpp
     jump_planner.cpp
     jump_values.cpp

@@ -18,26 +18,36 @@ EdgeIndex::EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk
   const auto state_bits = static_cast<int>(std::bit_width(shard.shape.state_count));
   target_bits_ = std::clamp(state_bits - kPartitionCountBits, 1, free_bits - kMinSetBits);
   const unsigned set_bits = std::min<unsigned>(kMaxSetBits, free_bits - target_bits_);
-  format_ = {set_bits + kLengthBits, static_cast<std::uint32_t>((std::uint64_t{1} << position_bits) - 1),
-             (1U << set_bits) - 1};
-  partitions_.resize(((shard.shape.state_count - 1) >> target_bits_) + 1);
+  format_ = {64 - target_bits_, set_bits + kLengthBits,
+             static_cast<std::uint32_t>((std::uint64_t{1} << position_bits) - 1), (1U << set_bits) - 1};
+  row_order_.reserve(chunks.size() << chunk_bits_);
+  for (const Chunk& chunk : chunks) {
+    chunk_starts_.push_back(chunk.first_state);
+    append_row_order(input, chunk, row_order_);
+  }
+}
+
+void EdgeIndex::build_entries(const Shard& shard, InputRows& input) {
+  if (entry_count_ != 0) return;
+  // An earlier call may have ended in an exception.
+  partitions_.assign(((shard.shape.state_count - 1) >> target_bits_) + 1, {});
+  symbol_sets_.clear();
   for (std::uint32_t symbol = 0; symbol < shard.shape.symbol_count; ++symbol) {
     symbol_sets_.push_back({SymbolMask{1} << (symbol % kSymbolsPerMask), symbol - symbol % kSymbolsPerMask});
   }
 
   SymbolSetIds set_ids;
   Buffer<EdgeRun> runs;
-  for (const Chunk& chunk : chunks) {
-    const auto base_position = static_cast<std::uint32_t>(row_order_.size());
-    chunk_starts_.push_back(chunk.first_state);
-    find_edge_runs(input, chunk, row_order_, runs);
-    add_runs(runs, base_position,
-             static_cast<double>(chunk_starts_.size()) / static_cast<double>(chunks.size()), set_ids);
+  for (std::size_t chunk = 0; chunk < chunk_starts_.size(); ++chunk) {
+    const auto base_position = static_cast<std::uint32_t>(chunk << chunk_bits_);
+    const LocalIndex first_index = shard.placement.locate_state(chunk_starts_[chunk]).index;
+    find_edge_runs(input.unpack_chunk(shard.chunks[first_index >> chunk_bits_]),
+                   std::span(row_order_).subspan(base_position), runs);
+    add_runs(runs, base_position, static_cast<double>(chunk + 1) / static_cast<double>(chunk_starts_.size()),
+             set_ids);
   }
-  for (Partition& partition : partitions_) {
-    finish_partition(partition);
-    entry_count_ += partition.entries.size();
-  }
+  for (Partition& partition : partitions_) finish_partition(partition);
+  for (const Partition& partition : partitions_) entry_count_ += partition.entries.size();
 }
 
 void EdgeIndex::add_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, double progress,

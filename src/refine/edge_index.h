@@ -8,8 +8,8 @@
 
 namespace dfamin {
 
-/// The transitions of some chunks, as runs (edge_runs.h) sorted by target. Immutable, and independent of
-/// the placement, so that it outlives an epoch.
+/// The transitions of some chunks, as runs (edge_runs.h) sorted by target. Independent of the
+/// placement, so that it outlives an epoch.
 ///
 /// A run is one 64-bit entry: the low bits of its target, its first position, its length and its symbol
 /// set. The high bits of the target select one of about 1,024 partitions. Each partition is sorted by itself,
@@ -24,12 +24,22 @@ class EdgeIndex {
     std::uint32_t get_symbol_set(Entry entry) const { return (entry >> kLengthBits) & set_mask; }
     static std::uint32_t get_length(Entry entry) { return (entry & (kMaxLength - 1)) + 1; }
 
+    /// Requires that `entry` is in the partition of `target`.
+    bool has_target(Entry entry, StateId target) const {
+      return (entry ^ Entry{target} << target_shift) < Entry{1} << target_shift;
+    }
+
+    unsigned target_shift;
     unsigned position_shift;
     std::uint32_t position_mask;
     std::uint32_t set_mask;
   };
 
+  /// Only orders the rows. The members that concern entries or symbol sets require build_entries.
   EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk> chunks);
+
+  /// Has no effect the second time.
+  void build_entries(const Shard& shard, InputRows& input);
 
   /// Chunk i of this list has the positions from i * chunk size on.
   std::span<const StateId> get_chunk_starts() const { return chunk_starts_; }
@@ -51,26 +61,26 @@ class EdgeIndex {
     return {partitions_[target >> target_bits_].entries.data() + slot[0], slot[1] - slot[0]};
   }
 
-  /// Calls `visit` with each entry of `target`.
-  template <typename Visit>
-  void for_each_entry(StateId target, std::span<const Entry> candidates, Visit visit) const {
-    const unsigned shift = 64 - target_bits_;
-    const Entry first_key = Entry{target} << shift;
-    auto entry = candidates.begin();
-    if (entry != candidates.end() && *entry < first_key)
-      entry = std::lower_bound(entry, candidates.end(), first_key);
-    for (; entry != candidates.end() && (*entry ^ first_key) >> shift == 0; ++entry) visit(*entry);
+  /// Returns exactly the entries of `target` among `candidates`.
+  std::span<const Entry> select_entries(StateId target, std::span<const Entry> candidates) const {
+    if (candidates.empty() ||
+        (format_.has_target(candidates.front(), target) && format_.has_target(candidates.back(), target)))
+      return candidates;
+    const auto first =
+        std::lower_bound(candidates.begin(), candidates.end(), Entry{target} << format_.target_shift);
+    return {first, std::partition_point(first, candidates.end(),
+                                        [&](Entry entry) { return format_.has_target(entry, target); })};
   }
 
   /// Calls `visit(source, symbol)` for each row of each run into `target`, with the run's lowest symbol.
   template <typename Visit>
   void for_each_source(StateId target, Visit visit) const {
-    for_each_entry(target, find_candidates(target), [&](Entry entry) {
+    for (const Entry entry : select_entries(target, find_candidates(target))) {
       const SymbolSet& set = symbol_sets_[format_.get_symbol_set(entry)];
       for (std::uint32_t row = 0; row < EntryFormat::get_length(entry); ++row) {
         visit(get_state(format_.get_position(entry) + row), set.first_symbol + std::countr_zero(set.mask));
       }
-    });
+    }
   }
 
   /// Appends the distinct targets in [first_target, end_target) to `targets`, in ascending order.

@@ -18,8 +18,11 @@ struct EdgeRun {
 };
 
 /// Appends the rows of `chunk`, as offsets from its first state, to `row_order` in the order of their
-/// positions. Overwrites `runs` with runs that cover each transition of the chunk exactly once.
-void find_edge_runs(InputRows& input, const Chunk& chunk, Buffer<std::uint16_t>& row_order,
-                    Buffer<EdgeRun>& runs);
+/// positions.
+void append_row_order(InputRows& input, const Chunk& chunk, Buffer<std::uint16_t>& row_order);
+
+/// Overwrites `runs` with runs that cover each transition of a chunk exactly once. `row_order` starts with
+/// the order of `rows`.
+void find_edge_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order, Buffer<EdgeRun>& runs);
 
 }  // namespace dfamin

@@ -1,5 +1,7 @@
 #include "refine/exchange_round.h"
 
+#include "shard/lookup.h"
+
 namespace dfamin {
 namespace {
 
@@ -128,8 +130,14 @@ std::vector<Buffer<Key>> ExchangeRound::exchange_keys() {
 }
 
 Numbering ExchangeRound::number_owned_parts(std::span<const Tally> tallies) {
-  return number_parts(tallies, state_.layout,
-                      [&](BlockId block) -> StateId& { return state_.block_table.get_size(block); });
+  std::size_t later_index = kPrefetchDistance;
+  return number_parts(tallies, state_.layout, [&](BlockId block) -> StateId& {
+    if (++later_index < tallies.size()) {
+      __builtin_prefetch(&state_.block_table.get_size(state_.layout.get_block(tallies[later_index].order)),
+                         1);
+    }
+    return state_.block_table.get_size(block);
+  });
 }
 
 /// Returns the numbering of the blocks that this rank owns, but with the verdicts for `tallies`.

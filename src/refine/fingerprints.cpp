@@ -1,6 +1,7 @@
 #include "refine/fingerprints.h"
 
 #include <array>
+#include <numeric>
 
 #include "refine/sort.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr unsigned kMaxRegionBits = 13;
 constexpr std::uint32_t kValueWeightCount = 2;
 constexpr std::size_t kMinBatchSize = 1024;
+/// With one term per this many positions, scanning a whole region costs less than visiting the terms' ends.
+constexpr std::size_t kMaxDenseTermSpacing = 12;
 
 template <typename Term>
 void add_to_differences(const Term& term, const Uint128* weights, Uint128* differences) {
@@ -26,8 +29,8 @@ StateFingerprint truncate_fingerprint(Uint128 sum, std::size_t position) {
 
 }  // namespace
 
-Fingerprints::Fingerprints(const Shard& shard, std::span<const EdgeIndex> indexes, std::uint32_t seed)
-    : indexes_(indexes),
+Fingerprints::Fingerprints(const Shard& shard, std::uint32_t seed)
+    : symbol_weights_(shard.shape.symbol_count + kValueWeightCount),
       is_tracked_((shard.chunks.size() + 1) << shard.chunk_bits),
       region_bits_(std::min(shard.chunk_bits + 1, kMaxRegionBits)),
       bins_((shard.chunks.size() << shard.chunk_bits >> region_bits_) + 1),
@@ -38,13 +41,18 @@ Fingerprints::Fingerprints(const Shard& shard, std::span<const EdgeIndex> indexe
     counter += 2;
     return Uint128{mix_bits(mix_bits(counter))} << 64 | mix_bits(mix_bits(counter + 1));
   };
-  Buffer<Uint128> symbol_weights(shard.shape.symbol_count + kValueWeightCount);
-  std::ranges::generate(symbol_weights, draw_weight);
-  weights_.append(std::span(symbol_weights).last(kValueWeightCount));
+
+  std::ranges::generate(symbol_weights_, draw_weight);
+  weights_.append(std::span(symbol_weights_).last(kValueWeightCount));
+}
+
+void Fingerprints::attach_indexes(std::span<const EdgeIndex> indexes) {
+  indexes_ = indexes;
   for (const EdgeIndex& edges : indexes) {
     for (const SymbolSet& set : edges.get_symbol_sets()) {
       Uint128 weight = 0;
-      for_each_bit(set.mask, set.first_symbol, [&](std::size_t symbol) { weight += symbol_weights[symbol]; });
+      for_each_bit(set.mask, set.first_symbol,
+                   [&](std::size_t symbol) { weight += symbol_weights_[symbol]; });
       weights_.push_back(weight);
     }
   }
@@ -62,15 +70,34 @@ inline void Fingerprints::add_term(Position position, std::uint32_t length, std:
   if (bin.end() == bin.begin() + region_size) spill_bin(region);
 }
 
-void Fingerprints::spill_bin(std::size_t region) {
+Uint128* Fingerprints::get_spilled_differences(std::size_t region) {
   Buffer<Uint128>& spilled = spilled_differences_[region];
   if (spilled.empty()) {
     spilled.assign(differences_.size(), 0);
-  } else {
-    for (std::size_t index = 0; index < spilled.size(); index += 4) __builtin_prefetch(&spilled[index], 1, 2);
+    used_regions_.push_back(region);
   }
-  for (const Term& term : bins_[region]) add_to_differences(term, weights_.data(), spilled.data());
+  return spilled.data();
+}
+
+void Fingerprints::move_bin_to_differences(std::size_t region, Uint128* differences) {
+  const Uint128* weights = weights_.data();
+  for (const Term& term : bins_[region]) add_to_differences(term, weights, differences);
   bins_[region].clear();
+}
+
+void Fingerprints::spill_bin(std::size_t region) {
+  Uint128* spilled = get_spilled_differences(region);
+  for (std::size_t index = 0; index < differences_.size(); index += 4)
+    __builtin_prefetch(&spilled[index], 1, 2);
+  move_bin_to_differences(region, spilled);
+}
+
+void Fingerprints::add_row(Position position, std::span<const BlockId> new_blocks) {
+  const Uint128 sum =
+      std::inner_product(new_blocks.begin(), new_blocks.end(), symbol_weights_.begin(), Uint128{0});
+  Uint128* difference = get_spilled_differences(position >> region_bits_) + position % (1U << region_bits_);
+  difference[0] += sum;
+  difference[1] -= sum;
 }
 
 void Fingerprints::add_value(Position position, std::uint64_t value) {
@@ -78,52 +105,80 @@ void Fingerprints::add_value(Position position, std::uint64_t value) {
   if (get_high(value) != 0) add_term(position, 1, 1, get_high(value));
 }
 
-void Fingerprints::add_changes(std::span<const Change> changes) {
-  std::uint32_t first_weight = kValueWeightCount;
-  Position first_position = 0;
-  for (const EdgeIndex& edges : indexes_) {
-    add_index_changes(edges, first_weight, first_position, changes);
-    first_weight += edges.get_symbol_sets().size();
-    first_position += edges.get_position_count();
-  }
-}
-
-// A software pipeline: the directory is prefetched two stages ahead, and the entries one.
-void Fingerprints::add_index_changes(const EdgeIndex& edges, std::uint32_t first_weight,
-                                     Position first_position, std::span<const Change> changes) {
-  constexpr std::size_t kStageLength = 8;
+/// Calls `visit` with batches of the entries that lead from a tracked state to a changed one. A software
+/// pipeline: the directory is prefetched two stages ahead, and the entries one.
+template <typename Visit>
+void Fingerprints::find_changed_entries(const EdgeIndex& edges, Position first_position,
+                                        std::span<const Change> changes, Visit visit) const {
+  constexpr std::size_t kStageLength = 16;
+  // Filtering this many entries without a branch costs less than searching them.
+  constexpr std::size_t kMaxFilteredCount = 24;
   const EdgeIndex::EntryFormat format = edges.get_format();
   std::array<std::span<const EdgeIndex::Entry>, kStageLength> candidates;
   const auto prefetch_entries = [&](std::size_t index) {
-    candidates[index % kStageLength] = edges.find_candidates(changes[index].state);
-    const std::span<const EdgeIndex::Entry> entries = candidates[index % kStageLength];
+    const auto entries = candidates[index % kStageLength] = edges.find_candidates(changes[index].state);
     __builtin_prefetch(entries.data());
     __builtin_prefetch(entries.data() + entries.size() / 2);
+    __builtin_prefetch(entries.data() + entries.size());
+    if (entries.size() <= kMaxFilteredCount) return;
+    for (std::size_t offset = 8; offset < std::min<std::size_t>(entries.size(), 96); offset += 8)
+      __builtin_prefetch(&entries[offset]);
   };
   for (std::size_t index = 0; index < std::min(2 * kStageLength, changes.size()); ++index) {
     edges.prefetch_directory(changes[index].state);
   }
   for (std::size_t index = 0; index < std::min(kStageLength, changes.size()); ++index)
     prefetch_entries(index);
+
+  std::array<ChangedEntry, 256> batch;
+  std::size_t count = 0;
   for (std::size_t index = 0; index < changes.size(); ++index) {
-    const BlockId block = changes[index].block;
-    edges.for_each_entry(changes[index].state, candidates[index % kStageLength], [&](EdgeIndex::Entry entry) {
-      add_term(first_position + format.get_position(entry), EdgeIndex::EntryFormat::get_length(entry),
-               first_weight + format.get_symbol_set(entry), block);
-    });
+    const Change change = changes[index];
+    std::span<const EdgeIndex::Entry> entries = candidates[index % kStageLength];
     if (index + 2 * kStageLength < changes.size())
       edges.prefetch_directory(changes[index + 2 * kStageLength].state);
     if (index + kStageLength < changes.size()) prefetch_entries(index + kStageLength);
+    if (entries.size() > kMaxFilteredCount) entries = edges.select_entries(change.state, entries);
+    for (const EdgeIndex::Entry entry : entries) {
+      batch[count] = {entry, change.block};
+      count += static_cast<std::size_t>(format.has_target(entry, change.state)) &
+               static_cast<std::size_t>(is_tracked_.may_have_set_bit(
+                   first_position + format.get_position(entry), EdgeIndex::EntryFormat::get_length(entry)));
+      if (count == batch.size()) visit(std::span(batch).first(std::exchange(count, 0)));
+    }
+  }
+  visit(std::span(batch).first(count));
+}
+
+void Fingerprints::add_changes(std::span<const Change> changes) {
+  std::uint32_t first_weight = kValueWeightCount;
+  Position first_position = 0;
+  for (const EdgeIndex& edges : indexes_) {
+    find_changed_entries(edges, first_position, changes,
+                         [=, this, format = edges.get_format()](std::span<const ChangedEntry> batch) {
+                           for (const auto [entry, block] : batch) {
+                             add_term(first_position + format.get_position(entry),
+                                      EdgeIndex::EntryFormat::get_length(entry),
+                                      first_weight + format.get_symbol_set(entry), block);
+                           }
+                         });
+    first_weight += edges.get_symbol_sets().size();
+    first_position += edges.get_position_count();
   }
 }
 
 void Fingerprints::drain_states(absl::FunctionRef<void(std::span<const StateFingerprint>)> visit) {
   sort_distinct_keys(used_regions_);
   for (const std::uint32_t region : used_regions_) {
-    if (spilled_differences_[region].empty()) {
-      drain_sparse_region(region);
+    if (!spilled_differences_[region].empty()) {
+      spill_bin(region);
+      bins_[region] = {};
+      drain_dense_region(region, std::exchange(spilled_differences_[region], {}).data());
+    } else if (bins_[region].size() * kMaxDenseTermSpacing >= differences_.size()) {
+      move_bin_to_differences(region, differences_.data());
+      drain_dense_region(region, differences_.data());
     } else {
-      drain_dense_region(region);
+      drain_sparse_region(region);
     }
     if (batch_.size() >= kMinBatchSize || region == used_regions_.back()) {
       visit(batch_);
@@ -168,22 +223,24 @@ void Fingerprints::drain_sparse_region(std::size_t region) {
   });
 }
 
-void Fingerprints::drain_dense_region(std::size_t region) {
-  spill_bin(region);
-  bins_[region] = {};
-  const Buffer<Uint128> differences = std::move(spilled_differences_[region]);
-  const std::size_t first_position = region << region_bits_;
-  const std::size_t region_size = differences.size() - 1;
-  std::size_t count = batch_.size();
-  batch_.resize(count + region_size);
+/// Resets `differences`.
+void Fingerprints::drain_dense_region(std::size_t region, Uint128* differences) {
+  const std::size_t region_size = differences_.size() - 1;
+  const std::size_t group_size = std::min(region_size, Bitmap::kWordBits);
+  batch_.resize(batch_.size() + region_size);
+  StateFingerprint* output = batch_.end() - region_size;
   Uint128 sum = 0;
-  for (std::size_t offset = 0; offset < region_size; ++offset) {
-    sum += differences[offset];
-    batch_[count] = truncate_fingerprint(sum, first_position + offset);
-    count += static_cast<std::size_t>(sum != 0) &
-             static_cast<std::size_t>(is_tracked_.test_bit(first_position + offset));
+  for (std::size_t first = region * region_size; first < (region + 1) * region_size; first += group_size) {
+    std::uint64_t tracked_bits =
+        is_tracked_.get_word(first / Bitmap::kWordBits) >> (first % Bitmap::kWordBits);
+    for (std::size_t position = first; position < first + group_size; ++position, tracked_bits >>= 1) {
+      sum += std::exchange(*differences++, 0);
+      *output = truncate_fingerprint(sum, position);
+      output += static_cast<std::uint64_t>(sum != 0) & tracked_bits;
+    }
   }
-  batch_.resize(count);
+  *differences = 0;
+  batch_.resize(output - batch_.data());
 }
 
 }  // namespace dfamin

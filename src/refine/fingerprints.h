@@ -30,14 +30,21 @@ struct StateFingerprint {
 /// a difference array that stays in the cache.
 class Fingerprints {
  public:
-  /// `indexes` cover the chunks of `shard` and outlive this object. No state is tracked at first.
-  Fingerprints(const Shard& shard, std::span<const EdgeIndex> indexes, std::uint32_t seed);
+  /// No state is tracked at first.
+  Fingerprints(const Shard& shard, std::uint32_t seed);
+
+  /// Called once. `indexes` have their entries, cover the chunks of the shard and outlive this object.
+  void attach_indexes(std::span<const EdgeIndex> indexes);
 
   void track_state(Position position) { is_tracked_.set_bit(position); }
   void untrack_state(Position position) { is_tracked_.clear_bit(position); }
 
-  /// Adds each change to the predecessors of its state. A state changes at most once in a round.
+  /// Adds each change to the predecessors of its state. A state changes at most once in a round. Requires
+  /// attach_indexes, unless there are no changes.
   void add_changes(std::span<const Change> changes);
+
+  /// Adds the changes of all targets of one state: for each symbol the target's new block, or 0.
+  void add_row(Position position, std::span<const BlockId> new_blocks);
 
   /// Adds a label or a jump value to the fingerprint of one state. A `value` of 0 has no effect.
   void add_value(Position position, std::uint64_t value);
@@ -55,14 +62,23 @@ class Fingerprints {
     std::uint16_t end;
   };
 
-  void add_index_changes(const EdgeIndex& edges, std::uint32_t first_weight, Position first_position,
-                         std::span<const Change> changes);
+  struct ChangedEntry {
+    EdgeIndex::Entry entry;
+    BlockId block;
+  };
+
+  template <typename Visit>
+  void find_changed_entries(const EdgeIndex& edges, Position first_position, std::span<const Change> changes,
+                            Visit visit) const;
   void add_term(Position position, std::uint32_t length, std::uint32_t weight_index, std::uint32_t factor);
+  Uint128* get_spilled_differences(std::size_t region);
+  void move_bin_to_differences(std::size_t region, Uint128* differences);
   void spill_bin(std::size_t region);
   void drain_sparse_region(std::size_t region);
-  void drain_dense_region(std::size_t region);
+  void drain_dense_region(std::size_t region, Uint128* differences);
 
   std::span<const EdgeIndex> indexes_;
+  Buffer<Uint128> symbol_weights_;
   Buffer<Uint128> weights_;  ///< For the two halves of a value, then for the symbol sets of each index.
   Bitmap is_tracked_;
   unsigned region_bits_;

@@ -16,31 +16,17 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
   }
 }
 
-void append_distinct_targets(std::span<const StateId> row, Buffer<StateId>& targets) {
-  for (std::size_t first = 0; first < row.size(); first += kSymbolsPerMask) {
-    const std::span<const StateId> slice =
-        row.subspan(first, std::min<std::size_t>(kSymbolsPerMask, row.size() - first));
-    std::array<SymbolMask, kSymbolsPerMask> groups;
-    const std::uint32_t group_count = group_equal_values(
-        slice.data(), slice.size(), ~SymbolMask{0} >> (kSymbolsPerMask - slice.size()), groups.data());
-    targets.resize(targets.size() + group_count);
-    std::transform(groups.begin(), groups.begin() + group_count, targets.end() - group_count,
-                   [&](SymbolMask group) { return slice[std::countr_zero(group)]; });
-  }
-}
-
 ForwardEdges::ForwardEdges(const RefineContext& context, StateFilter is_selected)
-    : context_(context), end_offsets_(context.shard.local_state_count, 0) {
+    : context_(context), rows_(context.shard.local_state_count, Row{}) {
   Buffer<StateId> targets;
   for (const Chunk& chunk : context.shard.chunks) {
     targets.clear();
     for_each_row(context, {&chunk, 1}, is_selected, [&](LocalIndex index, std::span<const StateId> row) {
+      const auto offset = static_cast<std::uint32_t>(targets.size());
       append_distinct_targets(row, targets);
-      end_offsets_[index] = targets.size();
+      const auto count = static_cast<std::uint32_t>(targets.size() - offset);
+      rows_[index] = {count, count == 1 ? targets.back() : offset};
     });
-    for (LocalIndex index = chunk.first_index + 1; index < chunk.first_index + chunk.state_count; ++index) {
-      end_offsets_[index] = std::max(end_offsets_[index], end_offsets_[index - 1]);
-    }
     chunk_targets_.push_back(targets);
   }
 }

@@ -14,7 +14,8 @@ using StateFilter = absl::FunctionRef<bool(LocalIndex)>;
 void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, StateFilter is_selected,
                   absl::FunctionRef<void(LocalIndex, std::span<const StateId>)> visit);
 
-/// Appends the targets of `row` to `targets`, without the repetitions within each 64 symbols.
+/// Appends the targets of `row` to `targets`, without the repetitions within each 64 symbols unless those
+/// look random.
 void append_distinct_targets(std::span<const StateId> row, Buffer<StateId>& targets);
 
 /// The distinct targets of some states of this rank, for searches that ignore symbols.
@@ -29,10 +30,13 @@ class ForwardEdges {
 
   /// Empty for a state that is not selected.
   std::span<const StateId> get_targets(LocalIndex index) const {
-    const StateId* targets = chunk_targets_[index >> context_.shard.chunk_bits].data();
-    const bool is_first = (index & ((1U << context_.shard.chunk_bits) - 1)) == 0;
-    return {targets + (is_first ? 0 : end_offsets_[index - 1]), targets + end_offsets_[index]};
+    const Row& row = rows_[index];
+    if (row.count == 1) return {&row.offset_or_target, 1};
+    return {chunk_targets_[index >> context_.shard.chunk_bits].data() + row.offset_or_target, row.count};
   }
+
+  /// Prefetches what get_targets reads.
+  void prefetch_row(LocalIndex index) const { __builtin_prefetch(&rows_[index]); }
 
   /// Collective. Calls `visit(index, target, value)` for each edge, with the element of `values` that
   /// belongs to its target.
@@ -52,13 +56,20 @@ class ForwardEdges {
   Buffer<StateId> choose_successors(Buffer<std::uint32_t> costs) const;
 
  private:
+  struct Row {
+    std::uint32_t count = 0;
+    /// Into the targets of the chunk. A single target is stored here, so a step along a path is one cache
+    /// miss.
+    StateId offset_or_target = 0;
+  };
+
   /// Calls `visit(first, end, targets)` equally often on all ranks, for consecutive ranges of local states.
   void for_each_batch(absl::FunctionRef<void(LocalIndex, LocalIndex, std::span<const StateId>)> visit) const;
   void add_in_degrees(Buffer<std::uint32_t>& costs) const;
 
   const RefineContext& context_;
   std::vector<Buffer<StateId>> chunk_targets_;
-  Buffer<std::uint32_t> end_offsets_;  ///< By local index, into the targets of the state's chunk.
+  Buffer<Row> rows_;  ///< By local index.
 };
 
 }  // namespace dfamin

@@ -1,6 +1,5 @@
 #include "refine/input_rows.h"
 
-#include "automaton/row_codec.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
@@ -45,11 +44,6 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
   const std::uint64_t lower_bound = std::uint64_t{symbol_count_ / 16 + 1} << shard.chunk_bits;
   patches_per_chunk_ =
       std::max(all_reduce_value(shard.communicator, patch_count) / shard.rank_count, lower_bound);
-}
-
-const PackedRows& InputRows::decode_piece(const SharedBytes& piece) {
-  decode_rows(piece.bytes, symbol_count_, packed_piece_);
-  return packed_piece_;
 }
 
 const DenseRows& InputRows::unpack_chunk(const Chunk& chunk) {

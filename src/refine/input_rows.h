@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "automaton/dataset.h"
-#include "automaton/packed_rows.h"
+#include "automaton/row_codec.h"
 #include "shard/shard.h"
 
 namespace dfamin {
@@ -29,16 +29,20 @@ class InputRows {
   /// Calls `visit(first_state, rows)` with each piece of `chunk`, in ascending order.
   template <typename Visit>
   void for_each_piece(const Chunk& chunk, Visit visit) {
-    StateId first_state = chunk.first_state;
-    for (const SharedBytes& piece : pieces_.at(chunk.first_state)) {
-      const PackedRows& rows = decode_piece(piece);
-      visit(first_state, rows);
-      first_state += rows.get_row_count();
-    }
+    visit_decoded_pieces(chunk, decode_rows, visit);
+  }
+
+  /// Like for_each_piece, but `rows` has only labels and references.
+  template <typename Visit>
+  void for_each_piece_head(const Chunk& chunk, Visit visit) {
+    visit_decoded_pieces(chunk, decode_row_heads, visit);
   }
 
   /// The result is valid until the next call.
   const DenseRows& unpack_chunk(const Chunk& chunk);
+
+  /// An estimate. Equal on all ranks.
+  std::uint64_t get_patches_per_chunk() const { return patches_per_chunk_; }
 
   /// The number of chunks that have about `patch_count` patches. Equal on all ranks.
   std::uint64_t estimate_chunk_count(std::uint64_t patch_count) const {
@@ -46,7 +50,15 @@ class InputRows {
   }
 
  private:
-  const PackedRows& decode_piece(const SharedBytes& piece);
+  template <typename Decode, typename Visit>
+  void visit_decoded_pieces(const Chunk& chunk, Decode decode, Visit& visit) {
+    StateId first_state = chunk.first_state;
+    for (const SharedBytes& piece : pieces_.at(chunk.first_state)) {
+      decode(piece.bytes, symbol_count_, packed_piece_);
+      visit(first_state, std::as_const(packed_piece_));
+      first_state += packed_piece_.get_row_count();
+    }
+  }
 
   std::uint32_t symbol_count_ = 0;
   std::uint64_t patches_per_chunk_ = 1;

@@ -1,48 +1,105 @@
+// Whether a key is new is unpredictable, so no loop in this file branches on it.
 #include "refine/keys.h"
 
+#include "shard/lookup.h"
+
 namespace dfamin {
+namespace {
+
+constexpr unsigned kMinTableBits = 10;
+constexpr unsigned kMaxTableBits = 21;
+/// Leaves 15 bits of the last word, which encode_records sends as two bytes.
+constexpr unsigned kDroppedBitCount = 17;
+/// The cache lines that are prefetched for this many states fit the first-level cache.
+constexpr std::size_t kBatchSize = 256;
+
+}  // namespace
 
 void RoundKeys::collect_keys(Fingerprints& fingerprints, std::span<const Member> members,
                              const BlockLayout& layout) {
-  first_serial_ += keys.size();
+  previous_key_count_ = keys.size();
   keys.clear();
   touched_states.clear();
-  fingerprints.drain_states(
-      [&](std::span<const StateFingerprint> states) { add_states(states, members, layout); });
+  // Pages that are never written cost nothing, whereas growing leaves the old copies behind.
+  keys.reserve(members.size());
+  touched_states.reserve(members.size());
+  fingerprints.drain_states([&](std::span<const StateFingerprint> states) {
+    for (std::size_t first = 0; first < states.size(); first += kBatchSize) {
+      const auto batch = states.subspan(first, std::min(kBatchSize, states.size() - first));
+      touched_states.resize(touched_states.size() + batch.size());
+      const std::span<TouchedState> touched = std::span(touched_states).last(batch.size());
+      combine_adjacent_states(batch, members, touched);
+      hash_candidates(layout);
+      insert_candidates();
+      for (TouchedState& state : touched) state.key_index = slots_[state.key_index];
+    }
+  });
 }
 
-// Whether a key is new is unpredictable, so neither loop has a branch, and the cache misses of the first
-// overlap.
-void RoundKeys::add_states(std::span<const StateFingerprint> states, std::span<const Member> members,
-                           const BlockLayout& layout) {
-  blocks_and_low_words_.resize(states.size());
-  std::ranges::transform(states, blocks_and_low_words_.begin(), [&](const StateFingerprint& state) {
+/// Fills `candidates_`, with the block as `order` and the end of the run of states as `count`, and `touched`,
+/// with indexes into `candidates_`.
+void RoundKeys::combine_adjacent_states(std::span<const StateFingerprint> states,
+                                        std::span<const Member> members, std::span<TouchedState> touched) {
+  for (const StateFingerprint& state : states) __builtin_prefetch(&members[state.position]);
+  candidates_.resize(states.size());
+  Key* candidates = candidates_.data();
+  std::uint32_t count = 0;
+  std::uint64_t previous_high = 0;
+  std::uint64_t previous_rest = pack_pair(kNoBlock, 0);
+  for (std::uint32_t index = 0; index < states.size(); ++index) {
+    const StateFingerprint state = states[index];
     const Member& member = members[state.position];
     const auto is_heavy = static_cast<std::uint32_t>(member.size_class == SizeClass::kHeavy);
-    return pack_pair(member.block, (state.low >> kDroppedBitCount | 1) * is_heavy);
-  });
+    const std::uint64_t rest = pack_pair(member.block, (state.low >> kDroppedBitCount | 1) * is_heavy);
+    count += static_cast<std::uint32_t>(((state.high ^ previous_high) | (rest ^ previous_rest)) != 0);
+    candidates[count - 1] = {
+        get_high(rest), {get_high(state.high), get_low(state.high), get_low(rest)}, index + 1};
+    touched[index] = {state.position, count - 1};
+    previous_high = state.high;
+    previous_rest = rest;
+  }
+  candidates_.resize(count);
+}
 
-  std::uint64_t key_count = keys.size();
-  keys.resize(key_count + states.size());
-  touched_states.resize(touched_states.size() + states.size());
-  TouchedState* touched = touched_states.end() - states.size();
-  const std::uint64_t first_serial = first_serial_;
-  for (std::size_t index = 0; index < states.size(); ++index) {
-    const std::uint64_t high = states[index].high;
-    const std::uint64_t rest = blocks_and_low_words_[index];
-    keys[key_count] = {layout.get_order(get_high(rest)), {get_high(high), get_low(high), get_low(rest)}, 0};
-    CacheEntry& cached = cache_[hash_to_slot(high + get_high(rest), kCacheBits)];
-    const std::uint64_t cached_index = cached.serial - first_serial;
-    const std::uint64_t is_new =
-        static_cast<std::uint64_t>(((cached.high ^ high) | (cached.rest ^ rest)) != 0) |
-        static_cast<std::uint64_t>(cached_index >= key_count);
-    const std::uint64_t key_index = cached_index + ((key_count - cached_index) & -is_new);
-    cached = {high, rest, first_serial + key_index};
-    key_count += is_new;
-    ++keys[key_index].count;
-    touched[index] = {states[index].position, static_cast<std::uint32_t>(key_index)};
+/// Completes `candidates_` and fills `slots_`.
+void RoundKeys::hash_candidates(const BlockLayout& layout) {
+  // A narrow round uses a prefix of the table, which stays in the cache.
+  const unsigned table_bits = std::clamp<unsigned>(
+      std::bit_width(std::max(previous_key_count_, keys.size())) + 1, kMinTableBits, kMaxTableBits);
+  if (key_table_.size() >> table_bits == 0) key_table_.assign(std::size_t{1} << table_bits, 0);
+  slots_.resize(candidates_.size());
+  std::uint32_t* slot = slots_.data();
+  StateId run_start = 0;
+  for (Key& key : candidates_) {
+    *slot = hash_to_slot(pack_pair(key.fingerprint[0], key.order), table_bits);
+    __builtin_prefetch(&key_table_[*slot++], 1);
+    key.order = layout.get_order(key.order);
+    key.count -= std::exchange(run_start, key.count);
+  }
+}
+
+void RoundKeys::insert_candidates() {
+  std::uint32_t key_count = keys.size();
+  keys.resize(key_count + candidates_.size());
+  Key* all_keys = keys.data();
+  all_keys[key_count] = {};  // The first comparison of a round reads it.
+  std::uint32_t* table = key_table_.data();
+  for (const std::uint32_t slot : slots_) __builtin_prefetch(&all_keys[std::min(table[slot], key_count)], 1);
+  std::uint32_t* slot = slots_.data();
+  for (const Key& candidate : candidates_) {
+    const std::uint32_t found = table[*slot];
+    const bool is_current = found < key_count;
+    const bool is_equal = all_keys[select_value(is_current, found, 0U)].has_same_part(candidate);
+    const bool is_hit = select_value(is_current, is_equal, false);
+    all_keys[key_count] = candidate;
+    all_keys[key_count].count = 0;
+    table[*slot] = select_value(is_hit, found, key_count);
+    *slot++ = select_value(is_hit, found, key_count);
+    key_count += static_cast<std::uint32_t>(!is_hit);
   }
   keys.resize(key_count);
+  for (std::size_t index = 0; index < slots_.size(); ++index)
+    all_keys[slots_[index]].count += candidates_[index].count;
 }
 
 }  // namespace dfamin

@@ -20,6 +20,14 @@ struct Key {
   StateId count;
 
   bool is_heavy() const { return fingerprint[2] != 0; }
+  /// Compares the block and the fingerprint, without a branch.
+  bool has_same_part(const Key& other) const {
+    std::array<std::uint64_t, 2> left{};
+    std::array<std::uint64_t, 2> right{};
+    std::memcpy(left.data(), this, sizeof left);
+    std::memcpy(right.data(), &other, sizeof right);
+    return ((left[0] ^ right[0]) | (left[1] ^ right[1])) == 0;
+  }
 };
 
 /// A state with a nonzero fingerprint.
@@ -37,22 +45,16 @@ struct RoundKeys {
   Buffer<TouchedState> touched_states;
 
  private:
-  static constexpr unsigned kCacheBits = 13;
-  /// Leaves 15 bits of the last word, which encode_records sends as two bytes.
-  static constexpr unsigned kDroppedBitCount = 17;
+  void combine_adjacent_states(std::span<const StateFingerprint> states, std::span<const Member> members,
+                               std::span<TouchedState> touched);
+  void hash_candidates(const BlockLayout& layout);
+  void insert_candidates();
 
-  struct CacheEntry {
-    std::uint64_t high;
-    std::uint64_t rest;    ///< The block and the last word of the fingerprint.
-    std::uint64_t serial;  ///< Counts the keys of all rounds, so that old entries need no clearing.
-  };
-
-  void add_states(std::span<const StateFingerprint> states, std::span<const Member> members,
-                  const BlockLayout& layout);
-
-  Buffer<CacheEntry> cache_{std::size_t{1} << kCacheBits, CacheEntry{}};  ///< Recent keys, by hash.
-  std::uint64_t first_serial_ = 1;
-  Buffer<std::uint64_t> blocks_and_low_words_;
+  /// A direct-mapped table of indexes into `keys`. A hit is checked against the key, so it needs no clearing.
+  Buffer<std::uint32_t> key_table_;
+  std::size_t previous_key_count_ = 0;
+  Buffer<Key> candidates_;       ///< The keys of one batch of states.
+  Buffer<std::uint32_t> slots_;  ///< For each candidate, its slot in `key_table_`, and later its key index.
 };
 
 }  // namespace dfamin

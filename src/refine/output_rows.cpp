@@ -27,20 +27,17 @@ Buffer<StateId> find_first_output_states(const Shard& shard, std::span<const Sta
 }
 
 /// Returns the rows of `chunk` at the ascending offsets `selected`, with their input targets.
-PackedRows select_rows(InputRows& input, const Chunk& chunk, std::span<const StateId> selected) {
+PackedRows select_chunk_rows(InputRows& input, const Chunk& chunk, std::span<const StateId> selected) {
   PackedRows packed;
-  if (selected.size() == chunk.state_count) {
-    input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) { packed = rows; });
-    if (packed.get_row_count() == selected.size()) return packed;
+
+  input.for_each_piece(chunk, [&](StateId, const PackedRows& piece) {
+    if (piece.get_row_count() == chunk.state_count) select_rows(piece, selected, packed);
+  });
+  if (packed.get_row_count() == 0) {
+    DenseRows rows = input.unpack_chunk(chunk);
+    keep_rows(rows, selected);
+    pack_rows(rows, packed);
   }
-  const DenseRows& all_rows = input.unpack_chunk(chunk);
-  DenseRows rows{.symbol_count = all_rows.symbol_count};
-  rows.targets.reserve(selected.size() * rows.symbol_count);
-  for (const StateId row : selected) {
-    rows.labels.push_back(all_rows.labels[row]);
-    rows.targets.append(all_rows.get_row(row));
-  }
-  pack_rows(rows, packed);
   return {packed};  // A copy has no spare capacity.
 }
 
@@ -59,7 +56,7 @@ void write_batch(const RefineContext& context, std::span<const Chunk> chunks,
         representatives.push_back(row);
     }
     if (representatives.empty()) continue;
-    pieces.push_back({first_state, select_rows(context.input, chunk, representatives)});
+    pieces.push_back({first_state, select_chunk_rows(context.input, chunk, representatives)});
     targets.append(pieces.back().rows.patch_targets);
   }
   targets = look_up_states(shard, state_map, targets);

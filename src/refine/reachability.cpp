@@ -56,21 +56,32 @@ class Search {
  private:
   std::uint64_t count_visited_states() { return all_reduce_value(shard_.communicator, search_.queue.size()); }
 
+  // GCC drops a call of a function that only prefetches.
+  [[gnu::always_inline]] void prefetch_frontier() const {
+    constexpr std::size_t kRowPrefetchDistance = 8;
+    const std::span<const LocalIndex> frontier = search_.get_frontier();
+    if (frontier.size() <= 2 * kRowPrefetchDistance) return;
+    edges_.prefetch_row(frontier[2 * kRowPrefetchDistance]);
+    __builtin_prefetch(&search_.depths[frontier[kRowPrefetchDistance]]);
+    const std::span<const StateId> row = edges_.get_targets(frontier[kRowPrefetchDistance]);
+    for (std::size_t offset = 0; offset < row.size(); offset += 16) __builtin_prefetch(&row[offset]);
+  }
+
   /// Returns the number of remote targets.
   std::uint32_t expand_frontier() {
-    constexpr std::size_t kRowPrefetchDistance = 4;
     std::uint32_t sent_count = 0;
     while (!search_.get_frontier().empty() && sent_count < context_.options.batch_record_count) {
-      if (search_.get_frontier().size() > kRowPrefetchDistance) {
-        const std::span<const StateId> row = edges_.get_targets(search_.get_frontier()[kRowPrefetchDistance]);
-        for (std::size_t offset = 0; offset < row.size(); offset += 16) __builtin_prefetch(&row[offset]);
-      }
+      prefetch_frontier();
       const LocalIndex index = search_.queue[search_.expanded_count++];
+      const std::uint32_t depth = search_.depths[index] + 1;
+      if (shard_.rank_count == 1) {
+        for (const StateId target : edges_.get_targets(index)) search_.visit_state(target, depth);
+        continue;
+      }
       for (const StateId target : edges_.get_targets(index)) {
         const StateLocation owner = shard_.placement.locate_state(target);
         if (owner.rank == shard_.rank) {
-          if (!search_.is_visited.test_bit(owner.index))
-            search_.visit_state(owner.index, search_.depths[index] + 1);
+          search_.visit_state(owner.index, depth);
         } else if (sent_states_.insert_state(target)) {
           outbox_[owner.rank].push_back(owner.index);
           ++sent_count;

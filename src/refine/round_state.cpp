@@ -4,15 +4,14 @@
 
 namespace dfamin {
 
-RoundState::RoundState(const Shard& shard, std::span<const EdgeIndex> indexes, const RefineOptions& options,
+RoundState::RoundState(const Shard& shard, std::span<EdgeIndex> indexes, const RefineOptions& options,
                        const Partition& initial_partition, BlockId first_changed_block,
                        StateId initial_block_count)
     : shard(shard),
       options(options),
       indexes(indexes),
       layout(shard.shape.state_count, shard.rank_count),
-      subscriptions(shard, indexes, options.batch_record_count),
-      fingerprints(shard, indexes, options.seed),
+      fingerprints(shard, options.seed),
       block_table(shard, layout),
 
       block_count(initial_block_count),
@@ -35,6 +34,13 @@ RoundState::RoundState(const Shard& shard, std::span<const EdgeIndex> indexes, c
       changes.push_back({member.state, member.block});
   }
   count_blocks();
+}
+
+void RoundState::index_edges(InputRows& input) {
+  for (EdgeIndex& edges : indexes) edges.build_entries(shard, input);
+  subscriptions = Subscriptions(shard, indexes, options.batch_record_count);
+  fingerprints.attach_indexes(indexes);
+  is_indexed = true;
 }
 
 Partition RoundState::copy_partition() const {

@@ -23,8 +23,12 @@ struct RoundTotals {
 struct RoundState {
   /// Collective. Computes the size classes of `initial_partition`, which has `initial_block_count` blocks.
   /// The states in blocks from `first_changed_block` on are those that the last round renumbered.
-  RoundState(const Shard& shard, std::span<const EdgeIndex> indexes, const RefineOptions& options,
+  RoundState(const Shard& shard, std::span<EdgeIndex> indexes, const RefineOptions& options,
              const Partition& initial_partition, BlockId first_changed_block, StateId initial_block_count);
+
+  /// Collective, and called once. Builds the entries of `indexes`, and `subscriptions`. Sending changes, tree
+  /// rounds and jumps need them.
+  void index_edges(InputRows& input);
 
   /// Gives the state at each position the assignment `assignments[key_index]`, whose offset counts from block
   /// 0. Overwrites `states`.
@@ -39,7 +43,8 @@ struct RoundState {
 
   const Shard& shard;
   const RefineOptions& options;
-  std::span<const EdgeIndex> indexes;
+  std::span<EdgeIndex> indexes;
+  bool is_indexed = false;
   BlockLayout layout;
   Subscriptions subscriptions;
   Fingerprints fingerprints;

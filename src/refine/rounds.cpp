@@ -1,6 +1,7 @@
 #include "refine/rounds.h"
 
 #include "refine/exchange_round.h"
+#include "refine/gather_round.h"
 #include "refine/jump_planner.h"
 #include "refine/round_log.h"
 #include "refine/tree_round.h"
@@ -11,13 +12,25 @@ namespace {
 /// States with label 0 stay untouched, and so form the remainder of the root block.
 void add_labels(const RefineContext& context, RoundState& state) {
   for (const Chunk& chunk : context.shard.chunks) {
-    context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
+    context.input.for_each_piece_head(chunk, [&](StateId first_state, const PackedRows& rows) {
       for (StateId row = 0; row < rows.get_row_count(); ++row) {
         if (rows.labels[row] != 0)
           state.fingerprints.add_value(state.get_position(first_state + row), rows.labels[row]);
       }
     });
   }
+}
+
+/// Collective. Adds the last round's changes to the fingerprints of their predecessors.
+void deliver_changes(const RefineContext& context, RoundState& state) {
+  if (!state.is_indexed) {
+    if (is_gather_profitable(context, state)) {
+      gather_changes(context, state);
+    } else {
+      state.index_edges(context.input);
+    }
+  }
+  propagate_changes(state);
 }
 
 /// Ascending states make the lookups of subscribers and edges sequential, and compress best.
@@ -58,6 +71,7 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   update_edge_indexes(shard, context.input, indexes);
   RoundState state(shard, indexes, context.options, std::exchange(partition, {}),
                    checkpoint.get_first_block(std::max(progress.round, 1U) - 1), progress.block_count);
+  if (!may_gather(context)) state.index_edges(context.input);
   if (progress.round == 0) add_labels(context, state);
   context.report_phase(Phase::kRounds);
 
@@ -67,14 +81,14 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   bool prefers_tree = false;
   bool is_propagated = progress.round == 0;
   while (!is_stable()) {
-    if (!is_propagated) propagate_changes(state);
+    if (!is_propagated) deliver_changes(context, state);
     state.changes.clear();
     consider_jump(context, state, log);
     state.round_keys.collect_keys(state.fingerprints, state.members, state.layout);
 
     const RoundFlags flags = log.poll_flags();
     const std::optional<RoundTotals> tree_totals =
-        prefers_tree ? tree_round.split_blocks(flags) : std::nullopt;
+        prefers_tree && state.is_indexed ? tree_round.split_blocks(flags) : std::nullopt;
     const RoundTotals totals = tree_totals ? *tree_totals : exchange_round.split_blocks(flags);
     is_propagated = tree_totals.has_value();
     if (!tree_totals) {

@@ -1,6 +1,7 @@
 // Vectorized sorting of integer keys.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <span>
 
@@ -15,6 +16,12 @@ void sort_keys(std::span<Uint128> keys);
 
 /// Sorts `keys` and removes repetitions.
 void sort_distinct_keys(Buffer<std::uint32_t>& keys);
+
+/// `condition ? if_true : if_false` in a form that the compiler does not turn into a branch.
+template <std::unsigned_integral Value>
+constexpr Value select_value(bool condition, Value if_true, Value if_false) {
+  return if_false ^ ((if_true ^ if_false) & -static_cast<std::uint64_t>(condition));
+}
 
 /// A pair that sorts by `high`, then `low`.
 constexpr std::uint64_t pack_pair(std::uint32_t high, std::uint32_t low) {

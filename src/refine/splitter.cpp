@@ -1,6 +1,23 @@
 #include "refine/splitter.h"
 
+#include <numeric>
+
+#include "shard/lookup.h"
+
 namespace dfamin {
+namespace {
+
+/// Assignment::size_class for a new block and for a keeper: of one member, light, and heavy.
+constexpr std::array<std::array<SizeClass, 3>, 2> kSizeClasses{
+    {{SizeClass::kLeaf, SizeClass::kLight, SizeClass::kHeavy},
+     {SizeClass::kSingleton, SizeClass::kLight, SizeClass::kLight}}};
+
+int count_leading_zeros(Uint128 value) {
+  const auto high = static_cast<std::uint64_t>(value >> 64);
+  return high != 0 ? std::countl_zero(high) : 64 + std::countl_zero(static_cast<std::uint64_t>(value));
+}
+
+}  // namespace
 
 Numbering number_parts(std::span<const Tally> tallies, const BlockLayout& layout,
                        absl::FunctionRef<StateId&(BlockId)> get_size) {
@@ -31,86 +48,136 @@ Numbering number_parts(std::span<const Tally> tallies, const BlockLayout& layout
   return numbering;
 }
 
-/// Fills `items_`. Returns their sort keys: block order, 64 bits of the fingerprint, and an index.
-Buffer<Uint128> Splitter::sort_items(std::span<const Buffer<Key>> messages) {
-  message_sizes_.clear();
-  std::size_t key_count = 0;
-  for (const Buffer<Key>& message : messages) {
-    message_sizes_.push_back(message.size());
-    key_count += message.size();
-  }
-  Buffer<Uint128> keys(key_count);
-  Buffer<Item> unsorted(key_count);
-  std::uint32_t item = 0;
-  for (Rank source = 0; source < messages.size(); ++source) {
-    for (std::uint32_t key_index = 0; key_index < messages[source].size(); ++key_index, ++item) {
-      const Key& key = messages[source][key_index];
-      keys[item] =
-          Uint128{pack_pair(key.order, key.fingerprint[0])} << 64 | pack_pair(key.fingerprint[1], item);
-      unsorted[item] = {source, key_index, key.count, key.fingerprint[2]};
+/// Sorts `indexes` by the block and fingerprint of their keys, and then by value. Each index shares its word
+/// with the leading bits in which the keys differ. That decides almost every comparison, and 64-bit words
+/// sort over twice as fast as whole keys.
+void Splitter::sort_indexes(std::span<const SourcedKey> keys, std::uint64_t index_mask,
+                            std::span<std::uint64_t> indexes) {
+  const auto get_value = [&](std::uint64_t index) {
+    const Key& key = keys[index & index_mask].key;
+    return Uint128{pack_pair(key.order, key.fingerprint[0])} << 64 |
+           pack_pair(key.fingerprint[1], key.fingerprint[2]);
+  };
+  std::vector<std::span<std::uint64_t>> ranges{indexes};
+  while (!ranges.empty()) {
+    const std::span<std::uint64_t> range = ranges.back();
+    ranges.pop_back();
+    const Uint128 first_value = get_value(range[0]);
+    Uint128 differing_bits = 1;
+    for (const std::uint64_t index : range) differing_bits |= get_value(index) ^ first_value;
+    const int common_bit_count = count_leading_zeros(differing_bits);
+    for (std::uint64_t& index : range) {
+      index = (static_cast<std::uint64_t>(get_value(index) << common_bit_count >> 64) & ~index_mask) |
+              (index & index_mask);
+    }
+    sort_keys(range);
+    for (std::size_t next = 1; next < range.size(); ++next) {
+      __builtin_prefetch(&keys[range[std::min(next + kPrefetchDistance, range.size() - 1)] & index_mask]);
+      const bool is_tied = (range[next] ^ range[next - 1]) <= index_mask;
+      if (is_tied == keys[range[next] & index_mask].key.has_same_part(keys[range[next - 1] & index_mask].key))
+        continue;
+      const auto is_outside = [&](std::uint64_t index) { return (index ^ range[next]) > index_mask; };
+      const auto tied = range.begin() + static_cast<std::ptrdiff_t>(next);
+      const auto end = std::find_if(tied, range.end(), is_outside);
+      ranges.emplace_back(std::find_if(std::reverse_iterator(tied), range.rend(), is_outside).base(), end);
+      next = end - range.begin();
     }
   }
-  sort_keys(keys);
-  items_ = Buffer<Item>(key_count);
-  std::ranges::transform(keys, items_.begin(),
-                         [&](Uint128 key) { return unsorted[static_cast<std::uint32_t>(key)]; });
-  return keys;
+}
+
+// Most parts have one or two keys, and most blocks one or two parts. Nested loops over them would mispredict
+// once per part, so the loops below are flat and overwrite the current element until the next one starts.
+void Splitter::find_parts(std::span<const Buffer<Key>> messages) {
+  message_sizes_.resize(messages.size());
+  std::ranges::transform(messages, message_sizes_.begin(), &Buffer<Key>::size);
+  Buffer<SourcedKey> keys(std::reduce(message_sizes_.begin(), message_sizes_.end()));
+  SourcedKey* next_key = keys.data();
+  for (Rank source = 0; source < messages.size(); ++source) {
+    for (const Key& key : messages[source]) *next_key++ = {key, source};
+  }
+  key_parts_ = Buffer<std::uint32_t>(keys.size());
+  items_ = Buffer<Item>(keys.size());
+  parts_ = Buffer<Part>(keys.size());
+  if (keys.empty()) return;
+
+  Buffer<std::uint64_t> indexes(keys.size());
+  std::iota(indexes.begin(), indexes.end(), std::uint64_t{0});
+  const std::uint64_t index_mask = std::bit_ceil(keys.size()) - 1;
+  sort_indexes(keys, index_mask, indexes);
+  const Key* previous = &keys[indexes[0] & index_mask].key;
+  std::uint32_t part = 0;
+  StateId size = 0;
+  for (std::size_t item = 0; item < indexes.size(); ++item) {
+    const std::size_t later_index =
+        indexes[std::min(item + kPrefetchDistance, indexes.size() - 1)] & index_mask;
+    __builtin_prefetch(&keys[later_index]);
+    __builtin_prefetch(&key_parts_[later_index], 1);
+    const auto& [key, source] = keys[indexes[item] & index_mask];
+    const bool is_same_part = key.has_same_part(*std::exchange(previous, &key));
+    part += static_cast<std::uint32_t>(!is_same_part);
+    size = select_value(is_same_part, size, 0U) + key.count;
+    parts_[part] = {key.order, size};
+    items_[item] = {part, source, key.count};
+    key_parts_[indexes[item] & index_mask] = part;
+  }
+  parts_.resize(part + 1);
 }
 
 Buffer<Tally> Splitter::tally_keys(std::span<const Buffer<Key>> messages) {
-  const Buffer<Uint128> keys = sort_items(messages);
-  Buffer<Tally> tallies;
-  parts_.clear();
-  for (std::uint32_t item = 0; item < keys.size();) {
-    const auto order = static_cast<std::uint32_t>(keys[item] >> 96);
-    if (tallies.empty() || tallies.back().order != order) tallies.push_back({order, 0, 0, 0});
-    Tally& tally = tallies.back();
-
-    std::uint32_t end = item + 1;
-    bool is_one_part = true;
-    for (; end < keys.size() && (keys[end] ^ keys[item]) >> 32 == 0; ++end) {
-      is_one_part = is_one_part && items_[end].last_word == items_[item].last_word;
-    }
-    if (!is_one_part) {
-      std::stable_sort(items_.begin() + item, items_.begin() + end,
-                       [](const Item& left, const Item& right) { return left.last_word < right.last_word; });
-    }
-    while (item < end) {
-      const std::uint32_t last_word = items_[item].last_word;
-      StateId size = 0;
-      for (; item < end && items_[item].last_word == last_word; ++item) size += items_[item].count;
-      parts_.push_back({item, size});
-      ++tally.part_count;
-      tally.member_count += size;
-      tally.largest_part_size = std::max(tally.largest_part_size, size);
-    }
+  find_parts(messages);
+  Buffer<Tally> tallies(parts_.size());
+  if (parts_.empty()) return tallies;
+  std::size_t index = 0;
+  Tally tally{parts_[0].order, 0, 0, 0};
+  for (const Part part : parts_) {
+    const StateId kept_bits = select_value(part.order == tally.order, ~StateId{0}, 0U);
+    index += 1 & ~kept_bits;
+    tally = {part.order, (tally.part_count & kept_bits) + 1, (tally.member_count & kept_bits) + part.size,
+             std::max(tally.largest_part_size & kept_bits, part.size)};
+    tallies[index] = tally;
   }
+  tallies.resize(index + 1);
   return tallies;
 }
 
-Outbox<Assignment> Splitter::assign_keys(std::span<const Tally> tallies, std::span<const Verdict> verdicts) {
-  Outbox<Assignment> assignments;
-  assignments.reserve(message_sizes_.size());
-  for (const std::size_t size : message_sizes_) assignments.emplace_back(size);
-  new_parts_.clear();
-  const Part* part = parts_.begin();
-  std::uint32_t item = 0;
-  for (std::size_t index = 0; index < tallies.size(); ++index) {
-    const Tally& tally = tallies[index];
-    StateId offset = verdicts[index].first_offset;
-    StateId keeper_size = verdicts[index].has_keeper != 0 ? tally.largest_part_size : 0;
-    for (const Part* end = part + tally.part_count; part != end; ++part) {
-      Assignment assignment{0, part->size == 1 ? SizeClass::kSingleton : SizeClass::kLight};
-      if (part->size == keeper_size) {
-        keeper_size = 0;
-      } else {
-        if (part->size > 1) new_parts_.push_back({tally.order, offset, item, part->end_item});
-        assignment = {++offset, classify_new_block(part->size, heavy_block_size_)};
-      }
-      for (; item < part->end_item; ++item)
-        assignments[items_[item].source][items_[item].key_index] = assignment;
-    }
+void Splitter::assign_parts(std::span<const Tally> tallies, std::span<const Verdict> verdicts) {
+  part_assignments_ = Buffer<Assignment>(parts_.size());
+  std::size_t tally = 0;
+  StateId numbered_count = 0;  // In this tally, as is the following.
+  std::uint32_t keeper_count = 0;
+  for (std::size_t index = 0; index < parts_.size(); ++index) {
+    const Part part = parts_[index];
+    const bool is_first = part.order != parts_[std::max<std::size_t>(index, 1) - 1].order;
+    tally += static_cast<std::size_t>(is_first);
+    keeper_count = select_value(is_first, 0U, keeper_count);
+    const std::uint32_t is_keeper = select_value(part.size == tallies[tally].largest_part_size,
+                                                 verdicts[tally].has_keeper - keeper_count, 0U);
+    keeper_count += is_keeper;
+    numbered_count = select_value(is_first, 0U, numbered_count) + 1 - is_keeper;
+    const std::size_t size_level =
+        select_value<std::size_t>(part.size > 1, part.size < heavy_block_size_ ? 1 : 2, 0);
+    part_assignments_[index] = {(verdicts[tally].first_offset + numbered_count) * (1 - is_keeper),
+                                kSizeClasses[is_keeper][size_level]};
   }
+}
+
+Outbox<Assignment> Splitter::assign_keys(std::span<const Tally> tallies, std::span<const Verdict> verdicts) {
+  assign_parts(tallies, verdicts);
+  Outbox<Assignment> assignments(message_sizes_.size());
+  std::span<const std::uint32_t> key_parts = key_parts_;
+  for (Rank source = 0; source < assignments.size(); ++source) {
+    gather_values<Assignment>(part_assignments_, key_parts.first(message_sizes_[source]), std::identity{},
+                              assignments[source]);
+    key_parts = key_parts.subspan(message_sizes_[source]);
+  }
+  std::size_t count = 0;
+  for (const Item item : items_) {
+    const Assignment assignment = part_assignments_[item.part];
+    items_[count] = item;
+    count += static_cast<std::size_t>(assignment.offset_plus_one != 0) &
+             static_cast<std::size_t>(can_split(assignment.size_class));
+  }
+  items_.resize(count);
   return assignments;
 }
 

@@ -71,38 +71,39 @@ class Splitter {
   /// several members. The keys of a block are adjacent and ascend by source.
   template <typename Visit>
   void for_each_holding(Visit visit) const {
-    for (const NewPart& part : new_parts_) {
-      for (std::uint32_t item = part.first_item; item < part.end_item; ++item) {
-        visit(part.order, part.offset, items_[item].source, items_[item].count);
-      }
+    for (const Item& item : items_) {
+      const Part& part = parts_[item.part];
+      visit(part.order, part_assignments_[item.part].offset_plus_one - 1, item.source, item.count);
     }
   }
 
  private:
-  struct Item {
+  struct SourcedKey {
+    Key key;
     Rank source;
-    std::uint32_t key_index;  ///< In the message of `source`.
+  };
+  struct Item {
+    std::uint32_t part;
+    Rank source;
     StateId count;
-    std::uint32_t last_word;  ///< Of the fingerprint.
   };
   struct Part {
-    std::uint32_t end_item;
+    std::uint32_t order;
     StateId size;
   };
-  struct NewPart {
-    std::uint32_t order;
-    StateId offset;
-    std::uint32_t first_item;
-    std::uint32_t end_item;
-  };
 
-  Buffer<Uint128> sort_items(std::span<const Buffer<Key>> messages);
+  static void sort_indexes(std::span<const SourcedKey> keys, std::uint64_t index_mask,
+                           std::span<std::uint64_t> indexes);
+  void find_parts(std::span<const Buffer<Key>> messages);
+  void assign_parts(std::span<const Tally> tallies, std::span<const Verdict> verdicts);
 
   StateId heavy_block_size_;
   Buffer<std::size_t> message_sizes_;
-  Buffer<Item> items_;  ///< The keys, in ascending order.
+  Buffer<std::uint32_t> key_parts_;  ///< For each key of the concatenated messages, its part.
+  /// The keys in ascending order. After assign_keys, only those of new blocks with several members.
+  Buffer<Item> items_;
   Buffer<Part> parts_;
-  Buffer<NewPart> new_parts_;
+  Buffer<Assignment> part_assignments_;
 };
 
 }  // namespace dfamin

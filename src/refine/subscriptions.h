@@ -12,6 +12,7 @@ static_assert(kMaxRankCount <= std::numeric_limits<CompactRank>::max());
 /// each of them, however many transitions there are.
 class Subscriptions {
  public:
+  Subscriptions() = default;
   /// Collective.
   Subscriptions(const Shard& shard, std::span<const EdgeIndex> indexes, std::uint32_t batch_record_count);
 

@@ -19,26 +19,32 @@ struct LookupPlan {
   /// `locate(key)` returns the StateLocation of a key.
   template <typename Locate>
   LookupPlan(Rank rank_count, std::span<const StateId> keys, Locate locate)
-      : requests(rank_count), reply_locations(keys.size()) {
-    struct CacheEntry {
-      StateId key;
-      StateLocation reply;
-    };
+      : requests(rank_count), request_indexes(keys.size()) {
     const unsigned cache_bits = std::clamp<unsigned>(std::bit_width(keys.size()), 1, 16);
-    Buffer<CacheEntry> cache(std::size_t{1} << cache_bits, CacheEntry{kNoState, {}});
+    Buffer<StateId> cached_keys(std::size_t{1} << cache_bits, kNoState);
+    Buffer<std::uint32_t> cached_indexes(cached_keys.size(), 0);
+    Buffer<StateId> requested_keys(keys.size());
+    std::uint32_t request_count = 0;
     for (std::size_t index = 0; index < keys.size(); ++index) {
-      CacheEntry& entry = cache[hash_to_slot(keys[index], cache_bits)];
-      if (entry.key != keys[index]) {
-        const StateLocation owner = locate(keys[index]);
-        entry = {keys[index], {owner.rank, static_cast<LocalIndex>(requests[owner.rank].size())}};
-        requests[owner.rank].push_back(owner.index);
-      }
-      reply_locations[index] = entry.reply;
+      // Hits are unpredictable, so products replace the branch.
+      const std::uint32_t slot = hash_to_slot(keys[index], cache_bits);
+      const auto is_new =
+          static_cast<std::uint32_t>(std::exchange(cached_keys[slot], keys[index]) != keys[index]);
+      request_indexes[index] = cached_indexes[slot] += (request_count - cached_indexes[slot]) * is_new;
+      requested_keys[request_count] = keys[index];
+      request_count += is_new;
+    }
+    reply_locations.resize(request_count);
+    for (std::uint32_t request = 0; request < request_count; ++request) {
+      const StateLocation owner = locate(requested_keys[request]);
+      reply_locations[request] = {owner.rank, static_cast<LocalIndex>(requests[owner.rank].size())};
+      requests[owner.rank].push_back(owner.index);
     }
   }
 
   Outbox<LocalIndex> requests;
-  Buffer<StateLocation> reply_locations;  ///< For each key, its owner and its index in the request.
+  Buffer<StateLocation> reply_locations;  ///< For each request, its owner and its index in the message.
+  Buffer<std::uint32_t> request_indexes;  ///< For each key, its index in `reply_locations`.
 };
 
 /// Sets `results[i]` to `values[get_index(keys[i])]`.
@@ -46,7 +52,12 @@ template <typename Value, typename GetIndex>
 void gather_values(std::span<const Value> values, std::span<const StateId> keys, GetIndex get_index,
                    Buffer<Value>& results) {
   results.resize(keys.size());
-  for (std::size_t index = 0; index < keys.size(); ++index) results[index] = values[get_index(keys[index])];
+  constexpr std::size_t kDistance = 3 * kPrefetchDistance;  // The iterations are short.
+  Value* output = results.data();
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (index + kDistance < keys.size()) __builtin_prefetch(&values[get_index(keys[index + kDistance])]);
+    output[index] = values[get_index(keys[index])];
+  }
 }
 
 /// Returns, for each of `keys`, the element `locate(key).index` of `values` on the rank `locate(key).rank`.
@@ -55,7 +66,7 @@ template <Serializable Value, typename Locate>
 Buffer<Value> look_up_values(Communicator& communicator, std::span<const Value> values,
                              std::span<const StateId> keys, Locate locate) {
   const Rank rank_count = communicator.get_rank_count();
-  Buffer<Value> results(keys.size());
+  Buffer<Value> results;
   if (rank_count == 1) {
     const auto get_index = [&](StateId key) { return locate(key).index; };
     gather_values(values, keys, get_index, results);
@@ -68,10 +79,10 @@ Buffer<Value> look_up_values(Communicator& communicator, std::span<const Value> 
     gather_values(values, requests.messages[rank], std::identity{}, outbox[rank]);
   }
   const Delivery<Value> replies = exchange_records(communicator, outbox);
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    const StateLocation reply = plan.reply_locations[index];
-    results[index] = replies.messages[reply.rank][reply.index];
-  }
+  Buffer<Value> requested_values(plan.reply_locations.size());
+  std::ranges::transform(std::exchange(plan.reply_locations, {}), requested_values.begin(),
+                         [&](StateLocation reply) { return replies.messages[reply.rank][reply.index]; });
+  gather_values<Value>(requested_values, plan.request_indexes, std::identity{}, results);
   return results;
 }
 
@@ -79,6 +90,12 @@ Buffer<Value> look_up_values(Communicator& communicator, std::span<const Value> 
 template <Serializable Value>
 Buffer<Value> look_up_states(const Shard& shard, std::span<const Value> values,
                              std::span<const StateId> states) {
+  // With one rank, a state is its own local index.
+  if (shard.rank_count == 1) {
+    Buffer<Value> results;
+    gather_values(values, states, std::identity{}, results);
+    return results;
+  }
   return look_up_values(shard.communicator, values, states,
                         [&](StateId state) { return shard.placement.locate_state(state); });
 }

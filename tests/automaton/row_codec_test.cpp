@@ -22,18 +22,35 @@ void expect_round_trip(const DenseRows& expected) {
   }
 }
 
-TEST(RowOpsTest, HandlesEveryCount) {
-  for (std::uint32_t count = 1; count <= kSymbolsPerMask; ++count) {
-    std::vector<StateId> parities(count);
-    for (std::size_t index = 0; index < count; ++index) parities[index] = index % 2;
-    const SymbolMask odd = 0xAAAAAAAAAAAAAAAA & get_full_mask(count);
-    EXPECT_EQ(find_differences(parities.data(), std::vector<StateId>(count).data(), count), odd);
+TEST(RowCodecTest, RoundTripsEveryMaskWidth) {
+  for (std::uint32_t symbol_count = 1; symbol_count <= kSymbolsPerMask; ++symbol_count) {
+    expect_round_trip(make_automaton(50, symbol_count, 2).rows);
+  }
+}
 
-    std::vector<SymbolMask> expected = {odd, get_full_mask(count) - odd - 1};
-    std::erase(expected, 0);
-    std::vector<SymbolMask> groups(kSymbolsPerMask);
-    groups.resize(group_equal_values(parities.data(), count, get_full_mask(count) - 1, groups.data()));
-    EXPECT_EQ(groups, expected);
+TEST(RowCodecTest, SelectsRowsWithAndWithoutTheirReferences) {
+  for (const std::uint32_t symbol_count : {1, 7, 64, 130}) {
+    for (const unsigned mutation_count : {0, 2, 40}) {
+      for (const StateId stride : {1, 2, 9}) {
+        const DenseRows rows = make_automaton(500, symbol_count, mutation_count).rows;
+        Buffer<StateId> selected;
+        DenseRows expected{symbol_count};
+        for (StateId row = 0; row < rows.get_row_count(); ++row) {
+          if (row % stride == 1) continue;
+          selected.push_back(row);
+          expected.labels.push_back(rows.labels[row]);
+          expected.targets.append(rows.get_row(row));
+        }
+        PackedRows source;
+        PackedRows packed;
+        pack_rows(rows, source);
+        select_rows(source, selected, packed);
+        decode_rows(encode_rows(packed, /*compress=*/true), symbol_count, packed);
+        DenseRows actual;
+        unpack_rows(packed, actual);
+        EXPECT_TRUE(actual == expected);
+      }
+    }
   }
 }
 

@@ -71,6 +71,22 @@ TEST(EngineProperty, MinimizesAutomataWithLargeChunks) {
   });
 }
 
+// The sample of rows that decides on gather rounds depends on the rank count, so some cases compare them
+// with rounds on the edge index.
+TEST(EngineProperty, ResumesGatherRoundsWithTheSameNumbering) {
+  for_each_seed(kCaseCount / 20, [](RandomEngine& random) {
+    const Automaton input = make_dense_automaton(random, 300);
+    const Checkpoint expected = check_automaton(input, JumpMode::kOff, random);
+    SimulatedJob job(input, choose_rank_count(random), random());
+    for (std::uint64_t limit = 8; !job.run_epoch(choose_options(random, JumpMode::kOff), limit);
+         limit += 1 + limit / 4) {
+      job.change_membership();
+    }
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
+    EXPECT_EQ(job.get_checkpoint().digest, expected.digest);
+  });
+}
+
 TEST(EngineProperty, MinimizesDeepAutomataWithoutJumps) {
   for_each_seed(kCaseCount / 4, [](RandomEngine& random) {
     check_automaton(make_deep_automaton(random, 50), JumpMode::kOff, random);

@@ -75,6 +75,20 @@ Automaton make_shallow_automaton(RandomEngine& random, StateId max_state_count) 
   return copy_and_scramble(random, base);
 }
 
+Automaton make_dense_automaton(RandomEngine& random, StateId min_state_count) {
+  const StateId state_count = min_state_count + random() % min_state_count;
+  Automaton automaton = allocate_automaton(state_count, 40 + random() % 61);
+  const StateId dense_count = random() % 2 == 0 ? state_count : state_count / 2;
+  const std::uint64_t label_spacing = 2U << random() % 4;
+  for (StateId state = 0; state < state_count; ++state) {
+    automaton.rows.labels[state] = random() % label_spacing == 0 ? 1 : 0;
+    for (StateId& target : automaton.rows.get_row(state)) {
+      target = (state < dense_count + 16 ? random() : state + 1) % state_count;
+    }
+  }
+  return automaton;
+}
+
 Automaton make_deep_automaton(RandomEngine& random, StateId max_depth) {
   const StateId depth = 2 + random() % max_depth;
   const StateId width = 1 + random() % 4;

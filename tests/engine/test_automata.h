@@ -16,6 +16,9 @@ Automaton parse_automaton(std::string_view text);
 /// Random, sparse or skewed rows, often with equivalent and unreachable states.
 Automaton make_shallow_automaton(RandomEngine& random, StateId max_state_count);
 
+/// Rows of 40 to 100 symbols. Those in one half of the states, or all, have random targets.
+Automaton make_dense_automaton(RandomEngine& random, StateId min_state_count);
+
 /// Chains with resets, literals, back edges, cycles or periodic labels, which need many rounds.
 Automaton make_deep_automaton(RandomEngine& random, StateId max_depth);
 
