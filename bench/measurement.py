@@ -1,0 +1,57 @@
+"""What the benchmark scripts share: timing a process, generating an input and formatting a sample."""
+
+import json
+import os
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
+DEFAULT_BINARY = Path(os.environ.get("DFAMIN_BINARY", PROJECT_DIRECTORY / "build/release/dfamin"))
+FAMILIES = ("ids", "sink", "random", "counter", "literal", "layered", "cycle")
+
+
+@dataclass(frozen=True)
+class Measurement:
+    seconds: float
+    peak_bytes: int
+    output: str
+
+    def parse_report(self) -> dict[str, Any]:
+        return json.loads(self.output)
+
+
+def measure_process(*command: object) -> Measurement:
+    """Returns the wall time, peak resident memory and standard output of `command`. Exits if it fails."""
+    arguments = [str(argument) for argument in command]
+    with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryFile("w+") as errors:
+        start_time = time.perf_counter()
+        with subprocess.Popen(arguments, stdout=output, stderr=errors) as process:
+            _, status, usage = os.wait4(process.pid, 0)
+            process.returncode = os.waitstatus_to_exitcode(status)
+        seconds = time.perf_counter() - start_time
+        output.seek(0)
+        errors.seek(0)
+        if process.returncode != 0:
+            raise SystemExit(f"{' '.join(arguments)}: exit code {process.returncode}\n{errors.read()}")
+        return Measurement(seconds, usage.ru_maxrss * 1024, output.read())
+
+
+def run_json(*command: object) -> dict[str, Any]:
+    return measure_process(*command, "--json").parse_report()
+
+
+def require_equal(description: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise SystemExit(f"wrong result: {description} is {actual}, expected {expected}")
+
+
+def format_spread(values: Sequence[float]) -> str:
+    """Returns the median and, in parentheses, the range."""
+    digits = 3 if min(values) < 1 else 2
+    return f"{statistics.median(values):.{digits}f} ({min(values):.{digits}f}-{max(values):.{digits}f})"
