@@ -22,7 +22,7 @@ from faults.clients import observer, workloads  # noqa: E402
 from faults.injector import catalog, disk_faults, sandbox, targets, testbed  # noqa: E402
 
 NODE_COUNT = 5
-WORKLOAD = "layered --states 100000 --symbols 4 --depth 12000"
+WORKLOAD = "layered --states 200000 --symbols 4 --depth 30000"
 # FAULT:SCOPE:ROLE
 CASES = [
     *(f"{name}:one:worker" for name in catalog.FAULTS if "one" in catalog.FAULTS[name].scopes),
@@ -31,6 +31,7 @@ CASES = [
     "kill:all:worker",
     "power_loss:all:worker",
 ]
+FAILED_CELLS = ["failed"] * 3
 
 
 def time_job(cluster: testbed.Testbed, workload: workloads.Workload, job: str,
@@ -73,12 +74,14 @@ def measure_sample(case: str, input_directory: Path) -> dict[str, float]:
     return {"baseline": baseline_seconds, "added": seconds - baseline_seconds, "gap": gap_seconds}
 
 
-def measure_case(case: str, input_directory: Path, sample_count: int) -> str:
+def measure_case(case: str, input_directory: Path, sample_count: int) -> list[str]:
     command = sandbox.make_sandbox_command(__file__, case, input_directory)
-    samples = [json.loads(subprocess.check_output(command)) for _ in range(sample_count)]
+    try:
+        samples = [json.loads(subprocess.check_output(command)) for _ in range(sample_count)]
+    except subprocess.CalledProcessError:  # The sandbox has printed the cause.
+        return FAILED_CELLS
     columns = ([sample[key] for sample in samples] for key in ("gap", "added", "baseline"))
-    cells = [f"{statistics.median(values):.1f} ({max(values):.1f})" for values in columns]
-    return f"| {' | '.join([*case.split(':'), *cells])} |"
+    return [f"{statistics.median(values):.1f} ({max(values):.1f})" for values in columns]
 
 
 def print_cost_table() -> None:
@@ -94,9 +97,12 @@ def print_cost_table() -> None:
     print("| --- | --- | --- | ---: | ---: | ---: |")
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.parallel) as executor:
         workloads.prepare_workload(WORKLOAD, Path(directory))
-        for row in executor.map(lambda case: measure_case(case, Path(directory), arguments.samples),
-                                arguments.cases):
-            print(row, flush=True)
+        futures = [executor.submit(measure_case, case, Path(directory), arguments.samples)
+                   for case in arguments.cases]
+        for case, future in zip(arguments.cases, futures):
+            print(f"| {' | '.join(case.split(':') + future.result())} |", flush=True)
+    if any(future.result() == FAILED_CELLS for future in futures):
+        sys.exit("a job did not complete with the expected result")
 
 
 if __name__ == "__main__":

@@ -17,7 +17,8 @@ def count_coverage(history: History) -> Counter[str]:
         counts["downloads"] += len(job.select_successes("download"))
         counts["recoveries"] += max((status["recovery_count"] for status in statuses), default=0)
     for event in history.select_events("fault_start"):
-        counts.update(["faults", f"fault {event['fault']}", f"trigger {event['trigger']}"])
+        if event["fault"] != "none":
+            counts.update(["faults", f"fault {event['fault']}", f"trigger {event['trigger']}"])
     return counts
 
 

@@ -16,6 +16,7 @@ TRIGGER_PATTERNS = {
     "completion": "event=phase_started .*phase=done",
     "download": '"command": "download", "client": "[^"]*client',
     "recovery": "event=fault_detected",
+    "immediate": "",
 }
 POLL_INTERVAL_SECONDS = 0.004
 

@@ -9,8 +9,12 @@ from .log_watcher import TRIGGER_PATTERNS
 NODE_COUNTS = (3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 7, 12)
 ROLES = ("coordinator", "committer", "voter", "worker")
 SECOND_FAULTS = ("kill", "power_loss", "pause", "partition")
-FIRST_TRIGGERS = (*(name for name in TRIGGER_PATTERNS if name != "recovery"), "commit", "commit")
+FIRST_TRIGGERS = (*(name for name in TRIGGER_PATTERNS if name not in ("recovery", "immediate")),
+                  "commit", "commit")
 STEP_COUNT = 3
+BURST_PREFIX = "burst"
+BURST_FAULTS = ("power_loss", "power_loss", *SECOND_FAULTS, "kill_etcd", "pause_etcd", "full_disk")
+BURST_LENGTH = 12
 
 
 @dataclass(frozen=True)
@@ -60,6 +64,19 @@ def generate_schedule(seed: int) -> Schedule:
                     tuple(generate_step(generator) for _ in range(STEP_COUNT)))
 
 
+def generate_burst(seed: int) -> Schedule:
+    """One fault that destroys data, then short faults that leave no time to finish any recovery."""
+    generator = random.Random(seed)
+    names = [generator.choice([name for name, fault in FAULTS.items() if fault.destroys_data]),
+             *generator.choices(BURST_FAULTS, k=BURST_LENGTH)]
+    steps = []
+    for name in names:
+        scope, role = generator.choice(("one", *FAULTS[name].scopes)), generator.choice(ROLES)
+        steps += [FaultStep(name, scope, role, "immediate", generator.choice((0, 0, 0.5, 2))),
+                  FaultStep("none", scope, role, "immediate", generator.uniform(0, 3))]
+    return Schedule(seed, generator.choice(NODE_COUNTS), tuple(steps))
+
+
 NAMED_SCHEDULES = {
     "no_faults": Schedule(2, 3, (FaultStep("none", "one", "worker", "commit", 10),)),
     "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3),
@@ -73,5 +90,7 @@ NAMED_SCHEDULES = {
 
 
 def get_schedule(name: str) -> Schedule:
-    """`name` is a seed or a key of NAMED_SCHEDULES."""
+    """`name` is a seed, BURST_PREFIX and a seed, or a key of NAMED_SCHEDULES."""
+    if name.startswith(BURST_PREFIX):
+        return generate_burst(int(name.removeprefix(BURST_PREFIX)))
     return generate_schedule(int(name)) if name.isdigit() else NAMED_SCHEDULES[name]
