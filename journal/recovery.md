@@ -44,9 +44,10 @@ not have bounded the log and the output lists.
 | slow processor | the node that others wait for, which skew also causes | gaps of a 10 ms timer, against the median | 8.5 at 90 of 100 ms stopped |
 | slow network | the same | awaited, and under a quarter of the peers' peak CPU and traffic; or 10 times their round trip | 18.6 at 20 Mbit/s |
 
-The round-trip rule has only a simulated test, because the kernel at hand had no delay injection.
-
-Two first attempts failed:
+Three first attempts failed:
+- The round-trip rule used the latest ping. At 10% packet loss most pings arrive on time, so a job ran 50 times
+  slower and nobody was excluded. With a moving average and a floor of 20 ms, a lossy coordinator still added 28
+  to 61 s (8 runs); with a floor of 10 ms it added 8.3 to 14.3 s (4 runs). A delayed node added 11.5 and 11.7 s.
 - For a broken link we excluded the end with more broken links. A stalled tree operation reveals only one link,
   so with one node cut off from three, a healthy node went first: two recoveries and 17.6 s to the next commit.
   Now both ends ping all participants and the smaller side goes: one recovery and 12.2 s, and 13.9 s for a cut

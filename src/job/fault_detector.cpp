@@ -29,7 +29,7 @@ constexpr double kSlowFactor = 4;
 /// Lower, because the health probe misses the first 20 ms of each pause.
 constexpr double kThrottledFactor = 2.5;
 constexpr double kSlowRoundTripFactor = 10;
-constexpr double kMinSlowRoundTripSeconds = 0.02;
+constexpr double kMinSlowRoundTripSeconds = 0.01;
 constexpr double kMinStragglerWaitSeconds = 0.3;
 /// A node with this multiple of the median load may just have more work.
 constexpr double kSkewFactor = 1.5;

@@ -13,7 +13,7 @@ constexpr auto kSampleInterval = 10ms;
 constexpr double kMaxSampleGapSeconds = 0.02;
 constexpr double kPingIntervalSeconds = 0.1;
 /// With these two, one outage of any length barely moves the mean round trip.
-constexpr double kMaxRoundTripSeconds = 0.4;
+constexpr double kMaxRoundTripSeconds = 0.3;
 constexpr double kRoundTripWeight = 1.0 / 32;
 constexpr auto kPingTimeout = 2s;
 
