@@ -49,6 +49,7 @@ MUTATIONS = {
 
 def build_mutant(mutation: Mutation, tree: Path, binary: Path) -> None:
     """Leaves the sources in `tree` as they were."""
+    original_texts = {edit.path: (tree / edit.path).read_text() for edit in mutation.edits}
     for edit in mutation.edits:
         text, match_count = re.subn(edit.pattern, edit.replacement, (tree / edit.path).read_text())
         if match_count == 0:
@@ -58,8 +59,8 @@ def build_mutant(mutation: Mutation, tree: Path, binary: Path) -> None:
                       ["--build", "--preset", "release", "--target", "dfamin"]):
         subprocess.run(["cmake", *arguments], cwd=tree, check=True, stdout=sys.stderr)
     shutil.copy(tree / "build/release/dfamin", binary)
-    for edit in mutation.edits:
-        shutil.copy(PROJECT_DIRECTORY / edit.path, tree / edit.path)
+    for path, text in original_texts.items():
+        (tree / path).write_text(text)
 
 
 def run_mutations(names: list[str], directory: Path) -> bool:

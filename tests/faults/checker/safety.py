@@ -46,7 +46,7 @@ def check_deletion_is_final(job: JobHistory) -> Iterator[str]:
 
 def check_committed_round(job: JobHistory) -> Iterator[str]:
     for earlier, later in job.find_decreases(lambda status: status["committed_round"]):
-        if earlier.status["job_id"] == later.status["job_id"]:
+        if all(earlier.status[name] == later.status[name] for name in ("job_id", "attempt")):
             yield (f"committed_round is {earlier.status['committed_round']} in "
                    f"{describe_reply(earlier.reply)}, then {later.status['committed_round']} in "
                    f"{describe_reply(later.reply)}")

@@ -83,7 +83,9 @@ NAMED_SCHEDULES = {
     "total_power_loss": Schedule(2, 3, (FaultStep("kill", "one", "worker", "rounds", 0, True),
                                         FaultStep("power_loss", "all", "worker", "commit"))),
     "stale_quorum": Schedule(3, 3, (StaleQuorumStep("old_disk_image"),)),
-    "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),), True),
+    "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
+                                         FaultStep("kill", "one", "worker", "commit", 0, True)),
+                                  starts_jobs_during_repair=True),
     "minority_partition": Schedule(
         4, 5, (FaultStep("partition", "minority", "coordinator", "rounds", 0, True),)),
 }
