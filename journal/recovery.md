@@ -28,6 +28,12 @@ Known limit: two parts that overlap but start at different states, finished at t
 recorded. `submit` then names the overlap, and the job must be deleted. Preventing it needs a key on which all
 uploaders contend.
 
+## Writes in a new cluster
+One kill test stalled for good: a segment of a three-node cluster existed on node 0 only. Storage takes its
+members from the nodes that have registered, and it wrote with whichever placement it had loaded, even one
+with fewer nodes. Now it gets no members until as many nodes as the initial voters have registered, and a write
+waits while the placement is narrower than the healthy members allow.
+
 ## Checkpoint size
 A checkpoint lists every input and log segment. With 80,000 input segments and 800 ranks it has 3.9 MB. Erasure
 coded every 0.7 s, that is a quarter of the bandwidth of the node of rank 0. With content-defined slices that

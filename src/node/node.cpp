@@ -16,7 +16,9 @@ Node::Node(NodeConfig config)
       placement_register_(membership_.get_etcd()),
       storage_({.directory = config_.data_directory / "fragments"}, transport_, placement_register_),
       view_subscription_(membership_.subscribe([this](const std::shared_ptr<const ClusterView>& view) {
-        if (!view->nodes.empty()) storage_.set_members(list_storage_members(*view));
+        // The first node to register must not take itself for the whole cluster.
+        if (!view->nodes.empty() && view->nodes.size() >= config_.initial_voters.size())
+          storage_.set_members(list_storage_members(*view));
       })),
       mirror_(membership_.get_etcd()),
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},

@@ -94,6 +94,10 @@ void PlacementTracker::publish_view(std::shared_ptr<const PlacementLog> placemen
   }
   view.cluster_size = members_.size() - view.removed_nodes.size();
   view.is_settled = view.cluster_size > 0 && propose_events(*view.placement).empty();
+  view.is_writable =
+      view.cluster_size > 0 &&
+      view.placement->get_topology().size() >=
+          std::clamp<std::size_t>(std::ranges::count_if(members_, is_active), 1, kMaxStripeWidth);
   view_ = std::make_shared<PlacementView>(std::move(view));
   reload_requested_.notify_one();
 }

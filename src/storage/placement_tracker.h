@@ -20,6 +20,9 @@ struct PlacementView {
   std::size_t cluster_size = 0;      ///< The members that are not removed.
   std::uint64_t recovery_count = 0;  ///< How often a node has become healthy again.
   bool is_settled = false;           ///< `placement` agrees with the membership.
+  /// The stripes of `placement` are as wide as the healthy members allow. Right after nodes join they are
+  /// not, and a write would tolerate fewer failures than the cluster promises.
+  bool is_writable = false;
 };
 
 /// Keeps a node's copy of the placement log current, on its own thread. The healthy node with the lowest ID

@@ -134,7 +134,7 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
   std::list<Attempt>& attempts = write->attempts;
   if (!attempts.empty() && !needs_retry(attempts.back())) return;
   const std::shared_ptr<const PlacementView> view = tracker_.get_view();
-  if (view->placement->get_version() == 0) return;
+  if (!view->is_writable) return;
 
   WritePlan plan = plan_attempt(*write, *view);
   // Without a feasible plan, every slot gets a full copy. One large write at a time bounds the memory.

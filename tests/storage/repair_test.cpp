@@ -138,6 +138,24 @@ TEST_F(RepairTest, SpreadsSegmentsOfSingleNodeWhenClusterGrows) {
   expect_readable_from({1, 2});
 }
 
+TEST(GrowthTest, WriteWaitsUntilThePlacementIncludesNewNodes) {
+  StorageCluster cluster(1, {.reserved_disk_bytes = 0}, 2);
+  ASSERT_TRUE(wait_until([&] { return cluster.is_fully_redundant(); }));
+  cluster.is_placement_frozen = true;
+  cluster.add_node();
+  cluster.add_node();
+  const Bytes content = make_random_bytes(1000, 1);
+  auto store = cluster.open_store(0);
+  std::future<SegmentRef> write = store->put_segment(content, Retention::kInput);
+  ASSERT_EQ(write.wait_for(std::chrono::milliseconds(300)), std::future_status::timeout);
+
+  cluster.is_placement_frozen = false;
+  const std::array ranges = {SegmentRange{write.get(), 0, content.size()}};
+  store.reset();
+  cluster.stop_node(0);
+  EXPECT_EQ(Bytes(cluster.open_store(1)->read_ranges(ranges)[0].bytes), content);
+}
+
 TEST_F(RepairTest, ReportsLossBeyondTheTolerance) {
   start_cluster(5);
   for (const NodeId node : {1, 2, 3, 4}) cluster->stop_node(node);

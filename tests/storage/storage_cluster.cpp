@@ -124,6 +124,7 @@ PlacementRegister::Snapshot StorageCluster::load_value() {
 }
 
 bool StorageCluster::compare_and_swap(std::int64_t expected_version, const std::string& value) {
+  if (is_placement_frozen) return false;
   const std::scoped_lock lock(mutex_);
   if (snapshot_.version != expected_version) return false;
   snapshot_ = {value, expected_version + 1};

@@ -1,6 +1,7 @@
 // Storage services with real transports and directories in one process.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 
@@ -49,6 +50,7 @@ class StorageCluster : private PlacementRegister {
   bool is_fully_redundant() const;
 
   StorageOptions options;
+  std::atomic<bool> is_placement_frozen = false;  ///< Makes writes of the placement log fail.
 
  private:
   Snapshot load_value() override;
