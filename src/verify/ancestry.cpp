@@ -1,5 +1,6 @@
 #include "verify/ancestry.h"
 
+#include "base/record_codec.h"
 #include "verify/failure_propagation.h"
 #include "verify/request_plan.h"
 #include "verify/row_sweep.h"
@@ -7,45 +8,82 @@
 namespace dfamin::verify {
 namespace {
 
-/// One state in the reply that lists a state's ancestors. The list ends at a `parent_block` of 0.
-struct AncestorLink {
-  Birth birth;
-  StateId parent_block;
+struct AncestorRequest {
+  std::uint32_t node_index;
+  Birth birth_limit;
 };
-
-/// A reply has at least this many links written without a branch. Most states have fewer ancestors.
-constexpr std::size_t kUnrolledLinkCount = 4;
 
 /// Unless it is the root, the new node has the parent's state as its `parent_index`.
 void append_node(StateId state, Lineage lineage, Buffer<AncestorNode>& nodes) {
   nodes.push_back(lineage.parent == kNoState
-                      ? AncestorNode{0, kRootBirth, static_cast<std::uint32_t>(nodes.size())}
-                      : AncestorNode{state + 1, get_birth(lineage.birth_round), lineage.parent});
+                      ? AncestorNode{state, kRootBirth, static_cast<std::uint32_t>(nodes.size())}
+                      : AncestorNode{state, get_birth(lineage.birth_round), lineage.parent});
 }
 
-void list_ancestors(std::span<const AncestorNode> nodes, std::span<const LocalIndex> indexes,
-                    Buffer<AncestorLink>& links) {
-  std::array<std::uint32_t, 256> window{};
-  links.reserve(kUnrolledLinkCount * indexes.size());
-  for (std::size_t request = 0; request < indexes.size(); ++request) {
-    if (request % window.size() == 0) {
-      const std::size_t count = std::min(window.size(), indexes.size() - request);
-      std::copy_n(&indexes[request], count, window.begin());
-      prefetch_ancestors(nodes, {window.data(), count}, kUnrolledLinkCount);
-    }
-    const std::size_t first_link = links.size();
-    links.resize(first_link + kUnrolledLinkCount);
-    std::size_t link_count = 0;
-    AncestorNode node = nodes[indexes[request]];
-    for (std::size_t level = 0; level < kUnrolledLinkCount; ++level) {
-      const AncestorNode child = std::exchange(node, nodes[node.parent_index]);
-      links[first_link + level] = {child.birth, node.block};
-      link_count += static_cast<std::size_t>(child.birth != kRootBirth);
-    }
-    links.resize(first_link + std::max<std::size_t>(link_count, 1));
-    for (; node.birth != kRootBirth; node = nodes[node.parent_index])
-      links.push_back({node.birth, nodes[node.parent_index].block});
+void write_words(const Shard& shard, std::span<const std::uint32_t> words, ByteWriter& writer) {
+  if (shard.store.is_remote()) {
+    writer.write_array(encode_records(std::as_bytes(words), 1));
+  } else {
+    writer.write_array(std::as_bytes(words));
   }
+}
+
+Buffer<std::uint32_t> read_words(const Shard& shard, ByteReader& reader) {
+  auto bytes = reader.read_array<Bytes>();
+  if (shard.store.is_remote()) bytes = decode_records(bytes);
+  return std::move(bytes).reinterpret_as<std::uint32_t>();
+}
+
+/// A reply lists nodes in breadth-first order: the requested ones, and then the parent of each listed node
+/// whose birth is above its limit. It has the births of all, with kRootBirth for any within its limit, and
+/// then the blocks of the parents.
+Bytes write_reply(const Shard& shard, std::span<const AncestorNode> nodes, Buffer<AncestorRequest> queue) {
+  const std::size_t request_count = queue.size();
+  Buffer<Birth> births;
+  Buffer<StateId> blocks;
+  for (std::size_t level_begin = 0; level_begin < queue.size(); level_begin = births.size()) {
+    const std::size_t level_end = queue.size();
+    births.resize(level_end);
+    blocks.resize(level_end);
+    queue.resize(2 * level_end - level_begin);
+    std::size_t queue_size = level_end;
+    for (std::size_t index = level_begin; index < level_end; ++index) {
+      __builtin_prefetch(&nodes[queue[std::min(index + 2 * kPrefetchDistance, queue_size - 1)].node_index]);
+      const AncestorRequest request = queue[index];
+      const AncestorNode node = nodes[request.node_index];
+      // A product replaces an unpredictable branch.
+      const auto needs_parent = static_cast<std::uint32_t>(node.birth > request.birth_limit);
+      births[index] = needs_parent * node.birth;
+      blocks[index] = node.block;
+      queue[queue_size] = {node.parent_index, request.birth_limit};
+      queue_size += needs_parent;
+    }
+    queue.resize(queue_size);
+  }
+  ByteWriter writer;
+  write_words(shard, births, writer);
+  write_words(shard, std::span(blocks).subspan(request_count), writer);
+  return writer.take_bytes();
+}
+
+/// Sets the nodes of the requested `states`, which start at `first_index`, and appends their ancestors.
+void read_reply(const Shard& shard, ByteSpan reply, std::span<const StateId> states,
+                std::uint32_t first_index, Buffer<AncestorNode>& nodes) {
+  ByteReader reader(reply);
+  const Buffer<Birth> births = read_words(shard, reader);
+  const Buffer<StateId> blocks = read_words(shard, reader);
+  const std::uint32_t first_parent = nodes.size();
+  nodes.resize(first_parent + blocks.size());
+  std::uint32_t next_parent = first_parent;
+  const auto set_node = [&](std::uint32_t index, StateId block, Birth birth) {
+    const auto has_parent = static_cast<std::uint32_t>(birth != kRootBirth);
+    nodes[index] = {block, birth, index + has_parent * (next_parent - index)};
+    next_parent += has_parent;
+  };
+  for (std::uint32_t index = 0; index < states.size(); ++index)
+    set_node(first_index + index, states[index], births[index]);
+  for (std::uint32_t index = 0; index < blocks.size(); ++index)
+    set_node(first_parent + index, blocks[index], births[states.size() + index]);
 }
 
 }  // namespace
@@ -133,45 +171,40 @@ void Ancestry::check_births(std::size_t local_count) const {
     if (node.birth == kRootBirth) continue;
     const AncestorNode* ancestor = &nodes_[node.parent_index];
     if (ancestor->birth >= node.birth) {
-      fail_check("in the lineage, output state {} is not younger than its parent {}", node.block - 1,
-                 ancestor->block - 1);
+      fail_check("in the lineage, output state {} is not younger than its parent {}", node.block,
+                 ancestor->block);
     }
     // Births descend, so the birth of an ancestor bounds the remaining depth.
     for (std::uint32_t depth = 1; ancestor->birth > kMaxLineageDepth - depth; ++depth) {
       if (depth == kMaxLineageDepth)
-        fail_check("output state {} has a lineage depth above {}", node.block - 1, kMaxLineageDepth);
+        fail_check("output state {} has a lineage depth above {}", node.block, kMaxLineageDepth);
       ancestor = &nodes_[ancestor->parent_index];
     }
   }
 }
 
-AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states) {
-  if (context_.shard.rank_count == 1) return {nodes_, output_states};
-  RequestPlan plan = plan_output_requests(context_.shard, context_.numbering, output_states);
-  const auto answer = [&](std::span<const LocalIndex> indexes, Buffer<AncestorLink>& links) {
-    list_ancestors(nodes_, indexes, links);
-  };
-  const auto links = exchange_requests<AncestorLink>(context_.shard, plan.requests, answer);
+AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
+                                         const std::function<Buffer<Birth>()>& find_birth_limits) {
+  const Shard& shard = context_.shard;
+  if (shard.rank_count == 1) return {nodes_, output_states};
+  fetched_indexes_ = {};
+  RequestPlan plan = plan_output_requests(shard, context_.numbering, output_states);
+  Outbox<AncestorRequest> requests = attach_minimum_values<AncestorRequest>(plan, find_birth_limits());
+  std::vector<Bytes> replies;
+  for (Buffer<AncestorRequest>& message : exchange_records(shard.communicator, requests).messages)
+    replies.push_back(message.empty() ? Bytes() : write_reply(shard, nodes_, std::move(message)));
+  replies = shard.communicator.exchange_bytes(std::move(replies), 0, {}).messages;
 
-  // Each link becomes the node with its index, and the root follows them.
-  const std::uint32_t root_index = links.size();
-  fetched_nodes_.resize(links.size() + 1);
-  fetched_nodes_[root_index] = {0, kRootBirth, root_index};
-  Buffer<std::uint32_t> first_nodes(plan.requested_states.size() + 1);
-  first_nodes[0] = 0;
-  StateId parent_block = 0;
-  for (std::uint32_t index = 0, request = 0; index < root_index; ++index) {
-    // Products replace branches, because the lengths of the lists are unpredictable.
-    const AncestorLink link = links[index];
-    const std::uint32_t is_first = parent_block == 0 && link.birth != kRootBirth;
-    const std::uint32_t is_last = link.parent_block == 0;
-    fetched_nodes_[index] = {parent_block + is_first * (plan.requested_states[request] + 1), link.birth,
-                             std::max(index + 1, is_last * root_index)};
-    parent_block = link.parent_block;
-    first_nodes[request + 1] = index + 1;
-    request += is_last;
+  fetched_nodes_.clear();
+  fetched_nodes_.resize(plan.requested_states.size());
+  std::uint32_t first_index = 0;
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+    const auto states = std::span(plan.requested_states).subspan(first_index, plan.requests[rank].size());
+    if (!states.empty())
+      read_reply(shard, std::exchange(replies[rank], {}), states, first_index, fetched_nodes_);
+    first_index += states.size();
   }
-  gather_values<std::uint32_t>(first_nodes, plan.reply_indexes, std::identity{}, fetched_indexes_);
+  fetched_indexes_ = std::move(plan.reply_indexes);
   return {fetched_nodes_, fetched_indexes_};
 }
 

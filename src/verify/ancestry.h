@@ -15,12 +15,12 @@ constexpr Birth get_birth(std::uint32_t round) { return round + 2; }
 
 /// An output state in a copy of a part of the lineage tree.
 struct AncestorNode {
-  StateId block;  ///< The output state plus 1, or 0 for the root.
+  StateId block;  ///< The output state.
   Birth birth;
   std::uint32_t parent_index;  ///< The root is its own parent.
 };
 
-/// Some output states with all their ancestors.
+/// Some output states with their ancestors.
 struct AncestorForest {
   std::span<const AncestorNode> nodes;
   std::span<const std::uint32_t> node_indexes;  ///< One per requested state.
@@ -42,8 +42,11 @@ class Ancestry {
   /// and that no state has more than kMaxLineageDepth proper ancestors.
   Ancestry(const Context& context, std::span<const Lineage> lineage);
 
-  /// Collective: two exchanges. The result is valid until the next call, while `output_states` is.
-  AncestorForest fetch_ancestors(std::span<const StateId> output_states);
+  /// Collective: two exchanges. `find_birth_limits` returns a limit for each of `output_states`. A state's
+  /// nearest ancestor whose birth is at most that limit may appear as a root. The result is valid until the
+  /// next call, while `output_states` is.
+  AncestorForest fetch_ancestors(std::span<const StateId> output_states,
+                                 const std::function<Buffer<Birth>()>& find_birth_limits);
 
  private:
   void fetch_parents(std::span<const Lineage> lineage);

@@ -50,9 +50,20 @@ class SignatureSweep {
     keys_.add_key({key.low64, key.high64});
   }
 
-  void add_piece(const RowPiece& piece, const AncestorForest& targets) {
+  std::span<const std::size_t> get_part_offsets(const RowPiece& piece) const {
     const LocalIndex first_index = context_.numbering.locate_state(piece.first_state).index;
-    const auto offsets = std::span(splits_.offsets).subspan(first_index, piece.rows.get_row_count() + 1);
+    return std::span(splits_.offsets).subspan(first_index, piece.rows.get_row_count() + 1);
+  }
+
+  Buffer<Birth> find_batch_limits(const RowBatch& batch) const {
+    Buffer<Birth> limits(batch.patch_targets.size());
+    for (const RowPiece& piece : batch.pieces)
+      find_birth_limits(piece.rows, get_part_offsets(piece), splits_.parts, piece.select_patches(limits));
+    return limits;
+  }
+
+  void add_piece(const RowPiece& piece, const AncestorForest& targets) {
+    const std::span<const std::size_t> offsets = get_part_offsets(piece);
     std::size_t part = offsets.front();
     std::size_t row = 0;
     for (const TargetHashes& hashes : hasher_.hash_parts(piece.rows, targets, offsets, splits_.parts)) {
@@ -64,7 +75,8 @@ class SignatureSweep {
   }
 
   void add_batch(const RowBatch& batch) {
-    const AncestorForest targets = ancestry_.fetch_ancestors(batch.patch_targets);
+    const AncestorForest targets =
+        ancestry_.fetch_ancestors(batch.patch_targets, [&] { return find_batch_limits(batch); });
     for (const RowPiece& piece : batch.pieces)
       add_piece(piece, {targets.nodes, piece.select_patches(targets.node_indexes)});
     unsaved_patch_count_ += batch.patch_targets.size();

@@ -93,20 +93,9 @@ void ReachabilityCheck::answer_requests(std::size_t count, GetRequest get_reques
 
 void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
   RequestPlan plan = plan_input_requests(shard_, states);
-  Buffer<Depth> lowest_depths(plan.requested_states.size(), kInfiniteDepth);
-  for (std::size_t patch = 0; patch < states.size(); ++patch) {
-    Depth& depth = lowest_depths[plan.reply_indexes[patch]];
-    depth = std::min(depth, source_depths_[patch]);
-  }
-  Outbox<Request> outbox(shard_.rank_count);
-  const Depth* depth = lowest_depths.data();
-  for (Rank rank = 0; rank < shard_.rank_count; ++rank) {
-    outbox[rank].resize(plan.requests[rank].size());
-    std::ranges::transform(std::exchange(plan.requests[rank], {}), outbox[rank].begin(),
-                           [&](LocalIndex index) {
-                             return Request{index, *depth++};
-                           });
-  }
+  Outbox<Request> outbox = attach_minimum_values<Request>(plan, source_depths_);
+  plan.requests.clear();
+  plan.requested_states = {};
   const auto answer = [&](std::span<const Request> requests, Buffer<StateId>& replies) {
     answer_requests(
         requests.size(), [&](std::size_t index) { return requests[index]; }, replies);

@@ -17,6 +17,25 @@ RequestPlan plan_input_requests(const Shard& shard, std::span<const StateId> inp
 RequestPlan plan_output_requests(const Shard& shard, const Numbering& numbering,
                                  std::span<const StateId> output_states);
 
+/// `values` has an element for each state of the planned list. Returns `Request{index, value}` for each
+/// request of `plan`, with the minimum of the values of its state.
+template <typename Request>
+Outbox<Request> attach_minimum_values(const RequestPlan& plan, std::span<const std::uint32_t> values) {
+  Buffer<std::uint32_t> minimums(plan.requested_states.size(), std::numeric_limits<std::uint32_t>::max());
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    std::uint32_t& minimum = minimums[plan.reply_indexes[index]];
+    minimum = std::min(minimum, values[index]);
+  }
+  Outbox<Request> outbox;
+  const std::uint32_t* minimum = minimums.data();
+  for (const Buffer<LocalIndex>& indexes : plan.requests) {
+    std::ranges::transform(indexes, outbox.emplace_back(indexes.size()).begin(), [&](LocalIndex index) {
+      return Request{index, *minimum++};
+    });
+  }
+  return outbox;
+}
+
 template <typename Record>
 Buffer<Record> concatenate_messages(Delivery<Record> delivery) {
   std::size_t record_count = 0;

@@ -229,6 +229,18 @@ namespace dfamin::verify {
 
 HWY_EXPORT(hash_rows);
 
+void find_birth_limits(const PackedRows& rows, std::span<const std::size_t> offsets,
+                       std::span<const SplitPart> parts, std::span<Birth> limits) {
+  // A patch is visible at most in its row and in the rows that refer to that, directly or not.
+  Buffer<Birth> row_limits(rows.get_row_count(), get_birth(kMaxRound));
+  for (std::size_t row = rows.get_row_count(); row-- > 0;) {
+    Birth limit = row_limits[row];
+    if (offsets[row] != offsets[row + 1]) limit = std::min(limit, get_birth(parts[offsets[row]].round) - 2);
+    row_limits[rows.references[row]] = std::min(row_limits[rows.references[row]], limit);
+    std::fill(limits.begin() + rows.patch_offsets[row], limits.begin() + rows.patch_offsets[row + 1], limit);
+  }
+}
+
 TargetHasher::TargetHasher(std::uint64_t seed, std::uint32_t symbol_count) {
   const std::size_t key_count =
       hwy::RoundUpTo(symbol_count, HWY_NAMESPACE::kGroupSize) * HWY_NAMESPACE::kHashCount;

@@ -17,6 +17,11 @@ struct TargetHashes {
   std::array<std::uint64_t, 3> distinguishing;  ///< Of the targets' blocks after round r - 1.
 };
 
+/// Sets each patch's element of `limits` to a birth such that TargetHasher, with the same arguments, needs
+/// no parent of a node with that birth or a lower one.
+void find_birth_limits(const PackedRows& rows, std::span<const std::size_t> offsets,
+                       std::span<const SplitPart> parts, std::span<Birth> limits);
+
 /// Computes TargetHashes. They depend on neither the coding of the rows nor the processor's vector width.
 class TargetHasher {
  public:
