@@ -13,11 +13,18 @@ struct AncestorRequest {
   Birth birth_limit;
 };
 
-/// Unless it is the root, the new node has the parent's state as its `parent_index`.
-void append_node(StateId state, Lineage lineage, Buffer<AncestorNode>& nodes) {
-  nodes.push_back(lineage.parent == kNoState
-                      ? AncestorNode{state, kRootBirth, static_cast<std::uint32_t>(nodes.size())}
-                      : AncestorNode{state, get_birth(lineage.birth_round), lineage.parent});
+/// The `parent_index` of the result is `node_index` for the root, and otherwise the parent's state.
+AncestorNode make_node(StateId state, Lineage lineage, std::uint32_t node_index) {
+  if (lineage.parent == kNoState) return {state, kRootBirth, node_index};
+  return {state, get_birth(lineage.birth_round), lineage.parent};
+}
+
+/// Returns the state of each request of the `plan` for `states`.
+Buffer<StateId> list_requested_states(const RequestPlan& plan, std::span<const StateId> states) {
+  Buffer<StateId> requested_states(plan.count_requests());
+  for (std::size_t index = 0; index < states.size(); ++index)
+    requested_states[plan.reply_indexes[index]] = states[index];
+  return requested_states;
 }
 
 void write_words(const Shard& shard, std::span<const std::uint32_t> words, ByteWriter& writer) {
@@ -35,8 +42,8 @@ Buffer<std::uint32_t> read_words(const Shard& shard, ByteReader& reader) {
 }
 
 /// A reply lists nodes in breadth-first order: the requested ones, and then the parent of each listed node
-/// whose birth is above its limit. It has the births of all, with kRootBirth for any within its limit, and
-/// then the blocks of the parents.
+/// whose birth is above its limit. It has the number of parents, the births of all nodes, with kRootBirth for
+/// any within its limit, and the blocks of the parents.
 Bytes write_reply(const Shard& shard, std::span<const AncestorNode> nodes, Buffer<AncestorRequest> queue) {
   const std::size_t request_count = queue.size();
   Buffer<Birth> births;
@@ -61,19 +68,28 @@ Bytes write_reply(const Shard& shard, std::span<const AncestorNode> nodes, Buffe
     queue.resize(queue_size);
   }
   ByteWriter writer;
+  writer.write_value(static_cast<std::uint32_t>(blocks.size() - request_count));
   write_words(shard, births, writer);
   write_words(shard, std::span(blocks).subspan(request_count), writer);
   return writer.take_bytes();
+}
+
+std::size_t count_parents(std::span<const Bytes> replies) {
+  std::size_t count = 0;
+  for (const Bytes& reply : replies) {
+    if (!reply.empty()) count += ByteReader(reply).read_value<std::uint32_t>();
+  }
+  return count;
 }
 
 /// Sets the nodes of the requested `states`, which start at `first_index`, and appends their ancestors.
 void read_reply(const Shard& shard, ByteSpan reply, std::span<const StateId> states,
                 std::uint32_t first_index, Buffer<AncestorNode>& nodes) {
   ByteReader reader(reply);
+  const std::uint32_t first_parent = nodes.size();
+  nodes.resize(first_parent + reader.read_value<std::uint32_t>());
   const Buffer<Birth> births = read_words(shard, reader);
   const Buffer<StateId> blocks = read_words(shard, reader);
-  const std::uint32_t first_parent = nodes.size();
-  nodes.resize(first_parent + blocks.size());
   std::uint32_t next_parent = first_parent;
   const auto set_node = [&](std::uint32_t index, StateId block, Birth birth) {
     const auto has_parent = static_cast<std::uint32_t>(birth != kRootBirth);
@@ -130,7 +146,7 @@ Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage) : c
   nodes_.reserve(lineage.size());
   for (const Chunk& range : context.numbering.get_ranges()) {
     for (StateId row = 0; row < range.state_count; ++row) {
-      append_node(range.first_state + row, lineage[range.first_index + row], nodes_);
+      nodes_.push_back(make_node(range.first_state + row, lineage[range.first_index + row], nodes_.size()));
     }
   }
   // With one rank, a state is its own local index.
@@ -141,29 +157,37 @@ Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage) : c
 /// Appends the parents of the nodes, level by level, and replaces each parent's state by its node index.
 void Ancestry::fetch_parents(std::span<const Lineage> lineage) {
   const Shard& shard = context_.shard;
-  std::size_t level_begin = 0;
-  for (std::uint32_t depth = 0;; ++depth) {
-    const std::span<AncestorNode> level = std::span(nodes_).subspan(level_begin);
-    level_begin = nodes_.size();
+  // The levels are joined at the end, because growing `nodes_` would copy it once per level.
+  std::vector<Buffer<AncestorNode>> levels;
+  std::uint32_t node_count = nodes_.size();
+  levels.push_back(std::move(nodes_));
+  while (true) {
     Buffer<StateId> parents;
-    for (const AncestorNode& node : level) {
+    parents.reserve(levels.back().size());
+    for (const AncestorNode& node : levels.back()) {
       if (node.birth != kRootBirth) parents.push_back(node.parent_index);
     }
-    if (!is_true_on_any_rank(shard.communicator, !parents.empty())) return;
-    if (depth == kMaxLineageDepth)
+    RequestPlan plan = plan_output_requests(shard, context_.numbering, parents);
+    const Buffer<StateId> requested_states = list_requested_states(plan, parents);
+    const std::uint32_t* reply_index = plan.reply_indexes.data();
+    for (AncestorNode& node : levels.back()) {
+      if (node.birth != kRootBirth) node.parent_index = node_count + *reply_index++;
+    }
+    Delivery<LocalIndex> requests =
+        exchange_records(shard.communicator, plan.requests, {.summary = {parents.empty() ? 0U : 1U}});
+    if (sum_summaries(requests.summaries, 0) == 0) break;
+    if (levels.size() > kMaxLineageDepth)
       fail_check("the lineage has a cycle or a depth above {}", kMaxLineageDepth);
 
-    RequestPlan plan = plan_output_requests(shard, context_.numbering, parents);
-    const std::uint32_t* reply_index = plan.reply_indexes.data();
-    for (AncestorNode& node : level) {
-      if (node.birth != kRootBirth) node.parent_index = level_begin + *reply_index++;
-    }
-    const Buffer<Lineage> replies = fetch_values(shard, plan, lineage);
-    nodes_.reserve(nodes_.size() + replies.size());
-    for (std::size_t index = 0; index < replies.size(); ++index) {
-      append_node(plan.requested_states[index], replies[index], nodes_);
-    }
+    const Buffer<Lineage> replies = exchange_replies<Lineage>(
+        shard, std::move(requests), [&](std::span<const LocalIndex> indexes, Buffer<Lineage>& values) {
+          gather_values(lineage, indexes, std::identity{}, values);
+        });
+    Buffer<AncestorNode>& level = levels.emplace_back(replies.size());
+    for (std::size_t index = 0; index < replies.size(); ++index)
+      level[index] = make_node(requested_states[index], replies[index], node_count++);
   }
+  nodes_ = concatenate_messages(Delivery<AncestorNode>{.messages = std::move(levels)});
 }
 
 void Ancestry::check_births(std::size_t local_count) const {
@@ -188,18 +212,20 @@ AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
   const Shard& shard = context_.shard;
   if (shard.rank_count == 1) return {nodes_, output_states};
   fetched_indexes_ = {};
+  fetched_nodes_ = {};
   RequestPlan plan = plan_output_requests(shard, context_.numbering, output_states);
+  const Buffer<StateId> requested_states = list_requested_states(plan, output_states);
   Outbox<AncestorRequest> requests = attach_minimum_values<AncestorRequest>(plan, find_birth_limits());
   std::vector<Bytes> replies;
   for (Buffer<AncestorRequest>& message : exchange_records(shard.communicator, requests).messages)
     replies.push_back(message.empty() ? Bytes() : write_reply(shard, nodes_, std::move(message)));
   replies = shard.communicator.exchange_bytes(std::move(replies), 0, {}).messages;
 
-  fetched_nodes_.clear();
-  fetched_nodes_.resize(plan.requested_states.size());
+  fetched_nodes_.reserve(requested_states.size() + count_parents(replies));
+  fetched_nodes_.resize(requested_states.size());
   std::uint32_t first_index = 0;
   for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-    const auto states = std::span(plan.requested_states).subspan(first_index, plan.requests[rank].size());
+    const auto states = std::span(requested_states).subspan(first_index, plan.requests[rank].size());
     if (!states.empty())
       read_reply(shard, std::exchange(replies[rank], {}), states, first_index, fetched_nodes_);
     first_index += states.size();

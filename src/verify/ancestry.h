@@ -38,7 +38,7 @@ Buffer<Lineage> read_lineage(const Context& context);
 /// The ancestors of the local output states.
 class Ancestry {
  public:
-  /// Collective: three exchanges per level of the tree. Checks that every parent is older than its child,
+  /// Collective: two exchanges per level of the tree. Checks that every parent is older than its child,
   /// and that no state has more than kMaxLineageDepth proper ancestors.
   Ancestry(const Context& context, std::span<const Lineage> lineage);
 

@@ -9,7 +9,7 @@
 namespace dfamin::verify {
 
 /// Keeps the first `capacity` bytes that it reads from `inner`, for repeated sweeps over the same ranges.
-/// Unlike other stores, it serves a single thread.
+/// Unlike other stores, it serves one read at a time.
 class CachingStore : public SegmentStore {
  public:
   CachingStore(SegmentStore& inner, std::size_t capacity) : inner_(inner), free_bytes_(capacity) {}

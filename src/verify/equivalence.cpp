@@ -92,6 +92,7 @@ class EquivalenceCheck {
   }
 
   void check_batch(const RowBatch& batch) {
+    output_reader_.start_read_ahead();
     const std::span<const StateId> mapped_targets = reachability_.visit_targets(batch);
     for (const RowPiece& piece : batch.pieces) check_piece(piece, piece.select_patches(mapped_targets));
     read_output_rows(batch.end_state);

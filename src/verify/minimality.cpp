@@ -80,7 +80,7 @@ class SignatureSweep {
     for (const RowPiece& piece : batch.pieces)
       add_piece(piece, {targets.nodes, piece.select_patches(targets.node_indexes)});
     unsaved_patch_count_ += batch.patch_targets.size();
-    if (!progress_.is_save_due() || !is_save_economical()) return;
+    if (!is_save_economical() || !progress_.is_save_due()) return;
     keys_.save_keys();
     progress_.save_position(sweep_, batch.end_state);
     unsaved_patch_count_ = 0;
@@ -88,9 +88,11 @@ class SignatureSweep {
 
   /// Collective. Returns the same value on all ranks.
   bool is_save_economical() const {
-    const auto surplus =
-        static_cast<std::int64_t>(unsaved_patch_count_ - kMinPatchesPerSavedKey * keys_.get_unsaved_count());
-    return all_reduce_value(context_.shard.communicator, surplus) >= 0;
+    const std::vector<Summary> counts =
+        exchange_summaries(context_.shard.communicator,
+                           {static_cast<std::uint32_t>(unsaved_patch_count_ / kMinPatchesPerSavedKey),
+                            static_cast<std::uint32_t>(keys_.get_unsaved_count())});
+    return sum_summaries(counts, 0) >= sum_summaries(counts, 1);
   }
 
   const Context& context_;

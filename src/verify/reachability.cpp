@@ -95,7 +95,6 @@ void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
   RequestPlan plan = plan_input_requests(shard_, states);
   Outbox<Request> outbox = attach_minimum_values<Request>(plan, source_depths_);
   plan.requests.clear();
-  plan.requested_states = {};
   const auto answer = [&](std::span<const Request> requests, Buffer<StateId>& replies) {
     answer_requests(
         requests.size(), [&](std::size_t index) { return requests[index]; }, replies);

@@ -9,8 +9,10 @@ namespace dfamin::verify {
 /// which minimizes their encoded size and that of the replies. Otherwise only most repetitions are removed.
 struct RequestPlan {
   Outbox<LocalIndex> requests;
-  Buffer<StateId> requested_states;     ///< The states in the concatenation of `requests`.
-  Buffer<std::uint32_t> reply_indexes;  ///< For each state of the list, its index in `requested_states`.
+  /// For each state of the list, its index in the concatenation of `requests`.
+  Buffer<std::uint32_t> reply_indexes;
+
+  std::size_t count_requests() const;
 };
 
 RequestPlan plan_input_requests(const Shard& shard, std::span<const StateId> input_states);
@@ -21,7 +23,7 @@ RequestPlan plan_output_requests(const Shard& shard, const Numbering& numbering,
 /// request of `plan`, with the minimum of the values of its state.
 template <typename Request>
 Outbox<Request> attach_minimum_values(const RequestPlan& plan, std::span<const std::uint32_t> values) {
-  Buffer<std::uint32_t> minimums(plan.requested_states.size(), std::numeric_limits<std::uint32_t>::max());
+  Buffer<std::uint32_t> minimums(plan.count_requests(), std::numeric_limits<std::uint32_t>::max());
   for (std::size_t index = 0; index < values.size(); ++index) {
     std::uint32_t& minimum = minimums[plan.reply_indexes[index]];
     minimum = std::min(minimum, values[index]);
@@ -46,24 +48,20 @@ Buffer<Record> concatenate_messages(Delivery<Record> delivery) {
   return records;
 }
 
-/// Collective: two exchanges. Calls `answer(requests, replies)` with the requests of each rank, and returns
-/// the concatenated replies to this rank's `requests`.
+/// Collective: one exchange. Calls `answer(requests, replies)` with the `received` requests of each rank, and
+/// returns the concatenated replies to this rank's requests.
 template <typename Reply, typename Request, typename Answer>
-Buffer<Reply> exchange_requests(const Shard& shard, Outbox<Request>& requests, Answer answer) {
-  Delivery<Request> received = exchange_records(shard.communicator, requests);
+Buffer<Reply> exchange_replies(const Shard& shard, Delivery<Request> received, Answer answer) {
   Outbox<Reply> replies(shard.rank_count);
   for (Rank rank = 0; rank < shard.rank_count; ++rank)
     answer(std::exchange(received.messages[rank], {}), replies[rank]);
   return concatenate_messages(exchange_records(shard.communicator, replies));
 }
 
-/// Collective. Returns the element of its owner's `values` for each request of `plan`.
-template <typename Value>
-Buffer<Value> fetch_values(const Shard& shard, RequestPlan& plan, std::span<const Value> values) {
-  return exchange_requests<Value>(shard, plan.requests,
-                                  [&](std::span<const LocalIndex> indexes, Buffer<Value>& replies) {
-                                    gather_values(values, indexes, std::identity{}, replies);
-                                  });
+/// Collective: two exchanges. Sends `requests`, and then calls exchange_replies.
+template <typename Reply, typename Request, typename Answer>
+Buffer<Reply> exchange_requests(const Shard& shard, Outbox<Request>& requests, Answer answer) {
+  return exchange_replies<Reply>(shard, exchange_records(shard.communicator, requests), answer);
 }
 
 }  // namespace dfamin::verify

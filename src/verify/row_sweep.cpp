@@ -75,13 +75,22 @@ class PieceQueue {
 
 }  // namespace
 
+void PieceReader::start_read_ahead() {
+  const std::span<const PieceLocation> unread = pieces_.subspan(buffered_.size());
+  if (pending_.valid() || unread.empty()) return;
+  std::size_t count = 0;
+  for (std::size_t bytes = 0; count < unread.size() && bytes < kReadAheadBytes; ++count) {
+    bytes += unread[count].range.size;
+  }
+  pending_ = std::async(store_.is_remote() ? std::launch::async : std::launch::deferred, read_pieces,
+                        std::ref(store_), unread.first(count));
+}
+
 SharedBytes PieceReader::read_piece() {
   if (buffered_.empty()) {
-    std::size_t count = 0;
-    for (std::size_t bytes = 0; count < pieces_.size() && bytes < kReadAheadBytes; ++count) {
-      bytes += pieces_[count].range.size;
-    }
-    std::ranges::move(read_pieces(store_, pieces_.first(count)), std::back_inserter(buffered_));
+    start_read_ahead();
+    std::ranges::move(pending_.get(), std::back_inserter(buffered_));
+    start_read_ahead();
   }
   SharedBytes encoded = std::move(buffered_.front());
   buffered_.pop_front();

@@ -9,13 +9,17 @@
 
 namespace dfamin::verify {
 
-/// Decodes pieces in order, and reads several MiB ahead. Each read requires that a piece remains.
+/// Decodes pieces in order, and reads several MiB ahead: on another thread if the store is remote. Each read
+/// requires that a piece remains. The destructor waits for a read in progress.
 class PieceReader {
  public:
   PieceReader(SegmentStore& store, std::span<const PieceLocation> pieces) : store_(store), pieces_(pieces) {}
 
   /// Returns the first state of the next piece, or kNoState if none remains.
   StateId get_next_state() const { return pieces_.empty() ? kNoState : pieces_.front().first_state; }
+
+  /// Starts to read the pieces after the buffered ones, unless such a read is pending.
+  void start_read_ahead();
 
   /// Checks the row count, and that all targets are below `shape.state_count`.
   void read_rows(const Shape& shape, PackedRows& rows);
@@ -31,8 +35,9 @@ class PieceReader {
   Bytes read_record_bytes(std::size_t record_size);
 
   SegmentStore& store_;
-  std::span<const PieceLocation> pieces_;  ///< Those that remain.
-  std::deque<SharedBytes> buffered_;       ///< The bytes of a prefix of `pieces_`.
+  std::span<const PieceLocation> pieces_;          ///< Those that remain.
+  std::deque<SharedBytes> buffered_;               ///< The bytes of a prefix of `pieces_`.
+  std::future<std::vector<SharedBytes>> pending_;  ///< The bytes of the pieces after that prefix.
 };
 
 struct RowPiece {
