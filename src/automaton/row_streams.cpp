@@ -36,41 +36,67 @@ Bytes compress_varints(std::size_t count, GetCode get_code) {
   return compress_bytes({varints.data(), end});
 }
 
+/// Parses varints from consecutive blocks of bytes.
+class VarintParser {
+ public:
+  /// Writes the values that end in `bytes` to `codes`, which has room for one per byte. Returns their count.
+  std::size_t parse_block(ByteSpan bytes, std::uint64_t* codes) {
+    std::byte all_bits{};
+    for (const std::byte byte : bytes) all_bits |= byte;
+    if (!is_inside_value() && all_bits < std::byte{0x80}) {
+      std::ranges::transform(bytes, codes,
+                             [](std::byte byte) { return std::to_integer<std::uint64_t>(byte); });
+      return bytes.size();
+    }
+    // The lengths are unpredictable, so each byte takes the same steps.
+    std::size_t count = 0;
+    for (const std::byte byte : bytes) {
+      const std::uint64_t continues = -(std::to_integer<std::uint64_t>(byte) >> 7);
+      code_ |= (std::to_integer<std::uint64_t>(byte) & 0x7F) << (shift_ % 64);
+      codes[count] = code_;
+      count += continues + 1;
+      code_ &= continues;
+      shift_ = (shift_ + 7) & continues;
+    }
+    return count;
+  }
+
+  bool is_inside_value() const { return shift_ != 0; }
+
+ private:
+  std::uint64_t code_ = 0;
+  std::uint64_t shift_ = 0;
+};
+
 /// Sets `values[index]` to `get_value(index, code)`, in order.
 template <typename T, typename GetValue>
-void decompress_varints(ByteSpan frame, std::size_t max_count, Buffer<T>& values, GetValue get_value) {
+[[gnu::flatten]] void decompress_varints(ByteSpan frame, std::size_t max_count, Buffer<T>& values,
+                                         GetValue get_value) {
   constexpr std::size_t kBlockSize = 512;
   const Bytes varints = decompress_frame(frame, max_count * kMaxVarint32Size);
   values.resize(std::min(max_count, varints.size()));
   std::array<std::uint64_t, kBlockSize> codes;
+  VarintParser parser;
   std::size_t count = 0;
-  std::uint64_t code = 0;
-  std::uint64_t factor = 1;
   for (std::size_t first = 0; first < varints.size(); first += kBlockSize) {
-    // The lengths of the varints are unpredictable, so each byte takes the same steps.
-    std::size_t code_count = 0;
-    for (const std::byte byte :
-         std::span(varints).subspan(first, std::min(kBlockSize, varints.size() - first))) {
-      const std::uint64_t continues = -(std::to_integer<std::uint64_t>(byte) >> 7);
-      code += (std::to_integer<std::uint64_t>(byte) & 0x7F) * factor;
-      codes[code_count] = code;
-      code_count += continues + 1;
-      code &= continues;
-      factor = (factor << 7 & continues) + (continues + 1);
-    }
+    const std::size_t code_count =
+        parser.parse_block({&varints[first], std::min(kBlockSize, varints.size() - first)}, codes.data());
     if (code_count > max_count - count) throw CorruptDataError("stream of encoded rows has too many values");
     for (std::size_t index = 0; index < code_count; ++index, ++count)
       values[count] = get_value(count, codes[index]);
   }
-  if (factor != 1) throw CorruptDataError("stream of encoded rows ends inside a value");
+  if (parser.is_inside_value()) throw CorruptDataError("stream of encoded rows ends inside a value");
   values.resize(count);
 }
 
 /// Codes a target as its difference from the nearest of two predictions.
 class TargetModel {
  public:
-  explicit TargetModel(const PackedRows& packed)
-      : last_targets_(packed.symbol_count + packed.symbol_sets.size(), 0) {}
+  /// The model owns no memory, so that a loop can keep it in registers.
+  TargetModel(const PackedRows& packed, Buffer<StateId>& storage) {
+    storage.assign(packed.symbol_count + packed.symbol_sets.size(), 0);
+    last_targets_ = storage;
+  }
 
   std::uint64_t encode_target(std::uint16_t symbol, StateId target) {
     const std::uint64_t code =
@@ -96,7 +122,7 @@ class TargetModel {
     max_target_ = std::max(max_target_, target);
   }
 
-  Buffer<StateId> last_targets_;
+  std::span<StateId> last_targets_;
   StateId max_target_ = 0;
 };
 
@@ -168,10 +194,11 @@ void decompress_symbol_sets(ByteReader& reader, PackedRows& packed) {
 void compress_targets(const PackedRows& packed, ByteWriter& writer) {
   const Bytes bit_packed = encode_records(std::as_bytes(std::span(packed.patch_targets)), 1);
   if (packed.patch_targets.size() <= kMaxModeledPatchCount * packed.get_row_count()) {
-    TargetModel model(packed);
-    const Bytes modeled = compress_varints(packed.patch_targets.size(), [&](std::size_t patch) {
-      return model.encode_target(packed.patch_symbols[patch], packed.patch_targets[patch]);
-    });
+    Buffer<StateId> storage;
+    const Bytes modeled = compress_varints(
+        packed.patch_targets.size(), [&, model = TargetModel(packed, storage)](std::size_t patch) mutable {
+          return model.encode_target(packed.patch_symbols[patch], packed.patch_targets[patch]);
+        });
     if (modeled.size() < bit_packed.size()) {
       writer.write_value(TargetCoding::kModeled);
       write_stream(modeled, writer);
@@ -187,11 +214,12 @@ void decompress_targets(ByteReader& reader, PackedRows& packed) {
     packed.patch_targets = decode_records(read_stream(reader)).reinterpret_as<StateId>();
     return;
   }
-  TargetModel model(packed);
-  decompress_varints(read_stream(reader), packed.patch_symbols.size(), packed.patch_targets,
-                     [&](std::size_t patch, std::uint64_t code) {
-                       return model.decode_target(packed.patch_symbols[patch], code);
-                     });
+  Buffer<StateId> storage;
+  decompress_varints(
+      read_stream(reader), packed.patch_symbols.size(), packed.patch_targets,
+      [&, model = TargetModel(packed, storage)](std::size_t patch, std::uint64_t code) mutable {
+        return model.decode_target(packed.patch_symbols[patch], code);
+      });
 }
 
 }  // namespace dfamin

@@ -1,4 +1,4 @@
-// Whether a key is new is unpredictable, so no loop in this file branches on it.
+// Whether a key is new is unpredictable, so the main loops of this file do not branch on it.
 #include "refine/keys.h"
 
 #include "shard/lookup.h"
@@ -78,28 +78,39 @@ void RoundKeys::hash_candidates(const BlockLayout& layout) {
   }
 }
 
+/// First compares the candidates with the keys of earlier batches, where no comparison waits for another.
+/// The rest are mostly distinct.
 void RoundKeys::insert_candidates() {
-  std::uint32_t key_count = keys.size();
-  keys.resize(key_count + candidates_.size());
+  const std::uint32_t old_count = keys.size();
+  keys.resize(old_count + candidates_.size());
   Key* all_keys = keys.data();
-  all_keys[key_count] = {};  // The first comparison of a round reads it.
-  std::uint32_t* table = key_table_.data();
-  for (const std::uint32_t slot : slots_) __builtin_prefetch(&all_keys[std::min(table[slot], key_count)], 1);
-  std::uint32_t* slot = slots_.data();
-  for (const Key& candidate : candidates_) {
-    const std::uint32_t found = table[*slot];
-    const bool is_current = found < key_count;
-    const bool is_equal = all_keys[select_value(is_current, found, 0U)].has_same_part(candidate);
-    const bool is_hit = select_value(is_current, is_equal, false);
-    all_keys[key_count] = candidate;
-    all_keys[key_count].count = 0;
-    table[*slot] = select_value(is_hit, found, key_count);
-    *slot++ = select_value(is_hit, found, key_count);
-    key_count += static_cast<std::uint32_t>(!is_hit);
+  all_keys[old_count] = {.fingerprint = {0, 0, 2}};  // Equal to no candidate, and the target of stale slots.
+  std::array<std::uint32_t, kBatchSize> found;
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    found[index] = std::min(key_table_[slots_[index]], old_count);
+    __builtin_prefetch(&all_keys[found[index]], 1);
   }
+  std::array<std::uint32_t, kBatchSize> misses;
+  std::size_t miss_count = 0;
+  for (std::uint32_t index = 0; index < slots_.size(); ++index) {
+    const bool is_hit = all_keys[found[index]].has_same_part(candidates_[index]);
+    all_keys[found[index]].count += select_value(is_hit, candidates_[index].count, 0U);
+    misses[miss_count] = index;
+    miss_count += static_cast<std::size_t>(!is_hit);
+  }
+  std::uint32_t key_count = old_count;
+  for (const std::uint32_t index : std::span(misses).first(miss_count)) {
+    std::uint32_t& entry = key_table_[slots_[index]];
+    if (entry - old_count < key_count - old_count && all_keys[entry].has_same_part(candidates_[index])) {
+      all_keys[entry].count += candidates_[index].count;
+    } else {
+      entry = key_count++;
+      all_keys[entry] = candidates_[index];
+    }
+    found[index] = entry;
+  }
+  std::copy_n(found.begin(), slots_.size(), slots_.begin());
   keys.resize(key_count);
-  for (std::size_t index = 0; index < slots_.size(); ++index)
-    all_keys[slots_[index]].count += candidates_[index].count;
 }
 
 }  // namespace dfamin

@@ -111,11 +111,16 @@ Buffer<TouchedState> RoundState::find_remainders(std::span<const BlockId> blocks
   if (blocks.empty()) return remainders;
   for (const TouchedState& state : round_keys.touched_states) is_touched_.set_bit(state.position);
   Buffer<Position> positions;
-  for (std::uint32_t block_index = 0; block_index < blocks.size(); ++block_index) {
+  // In ascending order, consecutive binary searches share their cache lines.
+  Buffer<std::uint64_t> pairs(blocks.size());
+  for (std::uint32_t index = 0; index < blocks.size(); ++index)
+    pairs[index] = pack_pair(blocks[index], index);
+  sort_keys(pairs);
+  for (const std::uint64_t pair : pairs) {
     positions.clear();
-    member_index.find_members(members, blocks[block_index], positions);
+    member_index.find_members(members, get_high(pair), positions);
     for (const Position position : positions) {
-      if (!is_touched_.test_bit(position)) remainders.push_back({position, block_index});
+      if (!is_touched_.test_bit(position)) remainders.push_back({position, get_low(pair)});
     }
   }
   for (const TouchedState& state : round_keys.touched_states) is_touched_.clear_bit(state.position);

@@ -23,25 +23,21 @@ ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const Sta
   if (has_depths_) depths_ = read_column<Depth>(shard_, context.task.quotient.search_depths);
   initialize_targets();
   if (context.progress.get_resume_state(kEquivalenceSweep) == 0) return;
-  const auto is_unproved = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
-  for (LocalIndex index = 0; index < targets_.size(); ++index) {
-    if (is_unproved[index] == 0) targets_[index].unproved_depth = 0;
-  }
+  const auto saved_flags = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
+  for (LocalIndex index = 0; index < state_map_.size(); ++index)
+    prove_state_if(index, saved_flags[index] == 0);
 }
 
 void ReachabilityCheck::initialize_targets() {
-  targets_.resize(state_map_.size());
-  for (LocalIndex index = 0; index < targets_.size(); ++index) {
-    Depth depth = 0;
-    if (state_map_[index] != kNoState) {
-      const bool is_start = shard_.get_state(index) == shard_.shape.start_state;
-      depth = has_depths_ ? depths_[index] : static_cast<Depth>(!is_start);
-      if ((depth == 0) != is_start) {
-        fail_check("state {} has search depth {}, expected 0 for the start state and no other",
-                   shard_.get_state(index), depth);
-      }
+  unproved_bits_.assign(state_map_.size() / 64 + 1, 0);
+  for (LocalIndex index = 0; index < state_map_.size(); ++index) {
+    if (state_map_[index] == kNoState) continue;
+    const bool is_start = shard_.get_state(index) == shard_.shape.start_state;
+    if (has_depths_ && (depths_[index] == 0) != is_start) {
+      fail_check("state {} has search depth {}, expected 0 for the start state and no other",
+                 shard_.get_state(index), depths_[index]);
     }
-    targets_[index] = {state_map_[index], depth};
+    if (!is_start) unproved_bits_[index / 64] |= std::uint64_t{1} << (index % 64);
   }
 }
 
@@ -80,14 +76,20 @@ void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Dept
 template <typename GetRequest>
 void ReachabilityCheck::answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies) {
   replies.resize(count);
-  const std::span<Target> targets = targets_;
-  for (std::size_t index = 0; index < count; ++index) {
-    if (index + kPrefetchDistance < count)
-      __builtin_prefetch(&targets[get_request(index + kPrefetchDistance).index]);
-    const Request request = get_request(index);
-    Target& target = targets[request.index];
-    target.unproved_depth *= static_cast<Depth>(request.source_depth >= target.unproved_depth);
-    replies[index] = target.output_state;
+  constexpr std::size_t kDistance = 3 * kPrefetchDistance;
+  std::array<Request, 1024> unproved;
+  for (std::size_t first = 0; first < count; first += unproved.size()) {
+    std::size_t unproved_count = 0;
+    for (std::size_t index = first; index < std::min(first + unproved.size(), count); ++index) {
+      if (index + kDistance < count) __builtin_prefetch(&state_map_[get_request(index + kDistance).index]);
+      const Request request = get_request(index);
+      replies[index] = state_map_[request.index];
+      unproved[unproved_count] = request;
+      unproved_count += static_cast<std::size_t>(is_unproved(request.index));
+    }
+    for (const Request request : std::span(unproved).first(unproved_count)) {
+      prove_state_if(request.index, request.source_depth < (has_depths_ ? depths_[request.index] : 1));
+    }
   }
 }
 
@@ -117,15 +119,14 @@ std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch)
 }
 
 void ReachabilityCheck::save_unproved_states() const {
-  Buffer<std::uint32_t> is_unproved(targets_.size());
-  std::ranges::transform(targets_, is_unproved.begin(),
-                         [](Target target) { return target.unproved_depth != 0; });
-  context_.progress.unproved_states = write_column<std::uint32_t>(shard_, is_unproved, Retention::kScratch);
+  Buffer<std::uint32_t> flags(state_map_.size());
+  for (LocalIndex index = 0; index < flags.size(); ++index) flags[index] = is_unproved(index) ? 1 : 0;
+  context_.progress.unproved_states = write_column<std::uint32_t>(shard_, flags, Retention::kScratch);
 }
 
 void ReachabilityCheck::check_all_proved() const {
-  for (LocalIndex index = 0; index < targets_.size(); ++index) {
-    if (targets_[index].unproved_depth != 0) {
+  for (LocalIndex index = 0; index < state_map_.size(); ++index) {
+    if (is_unproved(index)) {
       fail_check("state {} is mapped but not proved reachable: no mapped predecessor has a lower depth",
                  shard_.get_state(index));
     }

@@ -26,17 +26,16 @@ class ReachabilityCheck {
   /// and depth 1 if not. A request then carries one bit.
   using Depth = std::uint32_t;
 
-  struct Target {
-    StateId output_state;
-    Depth unproved_depth;  ///< The depth of the state, or 0 once it needs no further predecessor.
-  };
-
   struct Request {
     LocalIndex index;
     Depth source_depth;
   };
 
   void initialize_targets();
+  bool is_unproved(LocalIndex index) const { return (unproved_bits_[index / 64] >> (index % 64) & 1) != 0; }
+  void prove_state_if(LocalIndex index, bool condition) {
+    unproved_bits_[index / 64] &= ~(static_cast<std::uint64_t>(condition) << (index % 64));
+  }
   template <typename GetRequest>
   void answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies);
   void visit_remote_targets(std::span<const StateId> states);
@@ -46,8 +45,8 @@ class ReachabilityCheck {
   const Shard& shard_;
   std::span<const StateId> state_map_;
   bool has_depths_;
-  Buffer<Depth> depths_;    ///< By local index, if `has_depths_`.
-  Buffer<Target> targets_;  ///< By local index.
+  Buffer<Depth> depths_;                 ///< By local index, if `has_depths_`.
+  Buffer<std::uint64_t> unproved_bits_;  ///< By local index: the states that still need a predecessor.
   // Scratch memory of one batch.
   Buffer<Depth> source_depths_;
   Buffer<StateId> output_states_;

@@ -201,15 +201,18 @@ void prefetch_window(const PackedRows& rows, std::span<const std::uint16_t> wind
 void hash_rows(const PackedRows& rows, const DenseRows& node_rows, const AncestorForest& targets,
                std::span<const std::size_t> offsets, std::span<const SplitPart> parts,
                const std::uint64_t* keys, std::span<TargetHashes> hashes) {
-  constexpr std::size_t kWindowRowCount = 32;
+  // The ancestors of a window should fit the first-level cache.
+  constexpr std::size_t kWindowPatchCount = 256;
+  const std::size_t window_size = std::clamp<std::size_t>(
+      kWindowPatchCount * rows.get_row_count() / (rows.patch_targets.size() + 1), 1, 32);
   // A sequential pass brings the rounds into the cache, before they are visited out of order.
   Buffer<std::uint32_t> rounds(hashes.size());
   std::ranges::transform(parts.subspan(offsets.front(), hashes.size()), rounds.begin(), &SplitPart::round);
   const Buffer<std::uint16_t> order = list_rows_in_preorder(rows.references);
   CurrentRow current(targets.nodes, rows.symbol_count);
   Buffer<std::uint32_t> scratch;
-  for (std::size_t first = 0; first < order.size(); first += kWindowRowCount) {
-    const auto window = std::span(order).subspan(first, std::min(kWindowRowCount, order.size() - first));
+  for (std::size_t first = 0; first < order.size(); first += window_size) {
+    const auto window = std::span(order).subspan(first, std::min(window_size, order.size() - first));
     for (const std::size_t row : window) __builtin_prefetch(&offsets[row]);
     prefetch_window(rows, window, targets, scratch);
     for (const std::size_t row : window) {
