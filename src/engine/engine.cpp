@@ -33,10 +33,11 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOpt
 
   sink.report_progress(checkpoint.progress);
   const Bytes saved_progress = checkpoint.verification_progress;
-  const auto save_progress = [&](Bytes progress) {
+  std::function<void(Bytes)> save_progress = [&](Bytes progress) {
     checkpoint.verification_progress = std::move(progress);
     sink.commit_checkpoint(checkpoint);
   };
+  if (shard.rank == 0 && !sink.is_resumable()) save_progress = nullptr;
   checkpoint.digest = verify_quotient(shard, {checkpoint.input, checkpoint.input_checksum,
                                               checkpoint.quotient, saved_progress, save_progress});
   checkpoint.progress.phase = Phase::kDone;
@@ -45,8 +46,8 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOpt
 
 ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_count,
                                     std::uint64_t input_bytes) {
-  // Partition, fingerprints, block table, and the keys of a round that touches every state.
-  constexpr std::uint64_t kMemoryPerState = 200;
+  // Partition, fingerprints, block table, the keys of a round that touches every state, and allocator slack.
+  constexpr std::uint64_t kMemoryPerState = 400;
   // An index entry, its share of the directory, and a subscription.
   constexpr std::uint64_t kMemoryPerRun = 11;
   // The log, the state map, the lineage, search depths and a jump.

@@ -7,6 +7,9 @@ using namespace std::chrono_literals;
 
 /// With the time to store the log and the checkpoint, a commit then lags by under 2 s.
 constexpr double kCheckpointIntervalSeconds = 0.7;
+/// On many nodes the writes of a checkpoint delay several exchanges. Commits still lag by under 2 s.
+constexpr double kLargeJobCheckpointIntervalSeconds = 1.2;
+constexpr std::size_t kLargeJobNodeCount = 64;
 constexpr double kProgressIntervalSeconds = 0.5;
 /// A job that ends sooner writes only its result.
 constexpr double kMinCommitIntervalSeconds = 0.1;
@@ -61,7 +64,9 @@ void Committer::report_progress(const Progress& progress) {
 bool Committer::poll_checkpoint_timer() {
   const double now = get_clock_seconds();
   const std::lock_guard lock(mutex_);
-  if (now < checkpoint_clock_ + kCheckpointIntervalSeconds) return false;
+  const bool is_large_job = epoch_record_.plan.participants.size() >= kLargeJobNodeCount;
+  const double interval = is_large_job ? kLargeJobCheckpointIntervalSeconds : kCheckpointIntervalSeconds;
+  if (now < checkpoint_clock_ + interval) return false;
   checkpoint_clock_ = now;
   return true;
 }

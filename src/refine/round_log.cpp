@@ -9,7 +9,7 @@ constexpr RoundFlags kCutRequested = 1;
 constexpr RoundFlags kWriteInProgress = 2;
 
 /// A segment costs a message to each machine of a stripe, so ranks with fewer changes share one.
-constexpr std::uint64_t kMinSegmentChangeCount = 1U << 15;
+constexpr std::uint64_t kMinSegmentChangeCount = 1U << 17;
 /// The checkpoint is rewritten at each commit, so a list of more segments moves to an index segment.
 constexpr std::size_t kMaxListedSegmentCount = 64;
 
@@ -117,7 +117,7 @@ void RoundLog::regroup_changes() {
   const std::uint64_t rotation = mix_bits(context_.checkpoint.progress.round) % group_size;
   Outbox<Change> outbox(shard.rank_count);
   outbox[(shard.rank - shard.rank % group_size + rotation) % shard.rank_count].swap(changes_);
-  const ExchangeOptions options{.is_sparse = total_change_count_ < kMinSegmentChangeCount / 8};
+  const ExchangeOptions options{.is_sparse = total_change_count_ < kMinSegmentChangeCount / 32};
   for (const Buffer<Change>& message : exchange_records(shard.communicator, outbox, options).messages) {
     changes_.append(message);
   }

@@ -17,13 +17,18 @@ std::vector<Rank> list_ranks(Rank rank_count) {
   return ranks;
 }
 
-Rank choose_rank(std::uint64_t chunk, std::span<const Rank> shard_ranks) {
+/// Consecutive chunks share targets, so dealing them in runs halves the traffic. Longer runs gain little
+/// more, and fewer cycles would unbalance the rounds. See journal/scaling.md.
+constexpr std::uint64_t kChunksPerRun = 8;
+constexpr std::uint64_t kMinCycleCount = 40;
+
+Rank choose_rank(std::uint64_t run, std::span<const Rank> shard_ranks) {
   const std::uint64_t shard_count = shard_ranks.size();
   // Each cycle starts at another shard, so that a periodic input does not send its hot chunks to one rank.
-  const std::uint64_t rotation = mix_bits(chunk / shard_count) % shard_count;
-  Rank rank = shard_ranks[(chunk + rotation) % shard_count];
+  const std::uint64_t rotation = mix_bits(run / shard_count) % shard_count;
+  Rank rank = shard_ranks[(run + rotation) % shard_count];
   for (std::uint64_t probe = 1; rank == kNoRank; ++probe) {
-    rank = shard_ranks[mix_bits(probe << 32 | chunk) % shard_count];
+    rank = shard_ranks[mix_bits(probe << 32 | run) % shard_count];
   }
   return rank;
 }
@@ -38,8 +43,12 @@ Placement::Placement(const Shape& shape, std::span<const Rank> shard_ranks)
   }
   std::vector<LocalIndex> chunk_counts(rank_count);
   chunk_locations_.resize(((shape.state_count - 1) >> chunk_bits_) + 1);
-  for (std::size_t chunk = 0; chunk < chunk_locations_.size(); ++chunk) {
-    const Rank rank = choose_rank(chunk, shard_ranks);
+  const std::uint64_t chunk_count = chunk_locations_.size();
+  const std::uint64_t cycle_count =
+      std::max(chunk_count / (kChunksPerRun * shard_ranks.size()), kMinCycleCount);
+  const std::uint64_t run_count = std::min(cycle_count * shard_ranks.size(), chunk_count);
+  for (std::uint64_t chunk = 0; chunk < chunk_count; ++chunk) {
+    const Rank rank = choose_rank(chunk * run_count / chunk_count, shard_ranks);
     chunk_locations_[chunk] = {rank, chunk_counts.at(rank)++ << chunk_bits_};
   }
 }

@@ -23,9 +23,9 @@ struct StateLocation {
 
 /// Assigns the chunks of an automaton to ranks. Immutable, so the ranks of a node share one instance.
 ///
-/// Chunks are dealt to shards in cycles, and a job starts with one shard per rank. When a rank is lost its
-/// shard becomes vacant, and the chunks of vacant shards are spread over all others by hashing. So a
-/// survivor keeps every chunk that it had, and the lost work spreads over all survivors.
+/// Short runs of chunks are dealt to shards in cycles, and a job starts with one shard per rank. When a rank
+/// is lost its shard becomes vacant, and the chunks of vacant shards are spread over all others by hashing.
+/// So a survivor keeps every chunk that it had, and the lost work spreads over all survivors.
 class Placement {
  public:
   /// `shard_ranks[s]` is the rank of shard s, or kNoRank if it is vacant. Each rank occurs exactly once.

@@ -17,8 +17,7 @@ TEST(Placement, GivesEachRankConsecutiveIndexesUpToTheStateLimit) {
     ASSERT_EQ(owner.index, next_indexes.at(owner.rank));
     next_indexes[owner.rank] += 1U << placement.get_chunk_bits();
   }
-  EXPECT_LE(std::ranges::max(next_indexes) - std::ranges::min(next_indexes),
-            1U << placement.get_chunk_bits());
+  EXPECT_LE(std::ranges::max(next_indexes), 1.001 * std::ranges::min(next_indexes));
   EXPECT_EQ(Placement(kLargestShape, 1).locate_state(kMaxStateCount - 1).index, kMaxStateCount - 1);
 }
 
