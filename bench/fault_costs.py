@@ -68,6 +68,7 @@ def time_job(cluster: testbed.Testbed, workload: workloads.Workload, job: str,
 def measure_sample(case: str, input_directory: Path) -> dict[str, float]:
     workload = workloads.prepare_workload(WORKLOAD, input_directory)
     cluster = testbed.Testbed(NODE_COUNT, sandbox.STATE_DIRECTORY)
+    cluster.wait_until_redundant()
     disk_faults.back_up_disks(cluster, list(cluster.machines))
     baseline_seconds, _ = time_job(cluster, workload, "baseline", "none:one:worker")
     seconds, gap_seconds = time_job(cluster, workload, "faulty", case)

@@ -41,6 +41,7 @@ class Schedule:
     node_count: int
     steps: tuple[FaultStep | StaleQuorumStep, ...]
     starts_jobs_during_repair: bool = False  # Otherwise no job starts while the schedule awaits redundancy.
+    waits_for_cluster: bool = True  # Otherwise the clients start together with the nodes.
 
 
 def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:
@@ -82,6 +83,8 @@ NAMED_SCHEDULES = {
     "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3),
     "total_power_loss": Schedule(2, 3, (FaultStep("kill", "one", "worker", "rounds", 0, True),
                                         FaultStep("power_loss", "all", "worker", "commit"))),
+    "first_start": Schedule(6, 3, (FaultStep("kill", "one", "committer", "queue", 0, True),),
+                            waits_for_cluster=False),
     "stale_quorum": Schedule(3, 3, (StaleQuorumStep("old_disk_image"),)),
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
                                          FaultStep("kill", "one", "worker", "commit", 0, True)),

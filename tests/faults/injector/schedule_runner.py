@@ -102,9 +102,12 @@ class ScheduleRunner:
 def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory: Path) -> None:
     """Must run in the sandbox, once per process."""
     testbed = Testbed(schedule.node_count, output_directory)
+    if schedule.waits_for_cluster:
+        testbed.wait_until_redundant()
     with run_clients(testbed.config_file, testbed.history, workloads, schedule.seed) as clients:
         runner = ScheduleRunner(testbed, clients, schedule)
         try:
+            poll_until(testbed.refresh_cluster_status, "the cluster has a coordinator")
             for step in schedule.steps:
                 runner.run_step(step)
             runner.wait_until_redundant()

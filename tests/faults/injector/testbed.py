@@ -52,7 +52,6 @@ class Testbed:
         self._run_cluster_command("init", "--hosts", hosts_file, *NODE_OPTIONS)
         for node_id in range(node_count):
             self._start_machine(node_id)
-        self.wait_until_redundant()
 
     def get_source_directory(self, node_id: int) -> Path:
         return self._directory / f"node-{node_id}"
