@@ -5,6 +5,7 @@ dfamin_add_test(verify
     minimality_test.cpp
     naive_proof.cpp
     progress_test.cpp
+    request_plan_test.cpp
     signatures_test.cpp
     stored_proof.cpp
   LIBRARIES dfamin_verify

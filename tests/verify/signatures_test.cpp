@@ -81,6 +81,26 @@ TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllInstructionSets
   }
 }
 
+TEST(BirthLimitsTest, NoRowQueriesATargetBelowItsLimit) {
+  std::mt19937 random(2);
+  for (int iteration = 0; iteration < 60; ++iteration) {
+    PackedRows rows;
+    pack_rows(generate_automaton(random, 60).rows, rows);
+    std::vector<std::size_t> offsets{0};
+    std::vector<SplitPart> parts;
+    while (parts.size() < rows.get_row_count()) {
+      parts.push_back({static_cast<std::uint32_t>(random() % kRoundCount), 0, 0});
+      offsets.push_back(parts.size());
+    }
+    std::vector<Birth> limits(rows.patch_targets.size());
+    find_birth_limits(rows, offsets, parts, limits);
+    DenseRows limit_rows;
+    unpack_rows(rows, limits, limit_rows);
+    for (std::size_t row = 0; row < parts.size(); ++row)
+      EXPECT_LE(std::ranges::max(limit_rows.get_row(row)), get_birth(parts[row].round) - 2);
+  }
+}
+
 TEST(DistinctKeysTest, ComparesWholeKeysIfLowerHalvesCollide) {
   MemoryStore store(/*is_remote=*/true);
   const Placement placement({1, 1, 0}, 3);
