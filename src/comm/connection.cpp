@@ -142,6 +142,7 @@ void Connection::connect_locked(const Endpoints::const_iterator& endpoint) {
 
 void Connection::start_handshake_locked() {
   configure_connected_socket(socket_, context_.options.connection_timeout);
+  if (context_.lane == Lane::kCollective) select_loss_based_congestion_control(socket_);
   state_ = State::kHandshaking;
   tls_.advance_handshake();
   write_batch_locked();

@@ -33,6 +33,14 @@ void configure_connected_socket(asio::ip::tcp::socket& socket, std::chrono::mill
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
 }
 
+void select_loss_based_congestion_control(asio::ip::tcp::socket& socket) {
+  constexpr std::string_view kAlgorithm = "reno";  // The one that every kernel allows every user.
+  if (setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size()) !=
+      0) {
+    throw std::system_error(errno, std::generic_category(), "setsockopt TCP_CONGESTION");
+  }
+}
+
 void configure_acceptor(asio::ip::tcp::acceptor& acceptor, std::chrono::milliseconds timeout) {
   set_close_on_exec(acceptor.native_handle());
   set_option(acceptor.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT,

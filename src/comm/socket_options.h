@@ -12,4 +12,8 @@ void configure_connected_socket(asio::ip::tcp::socket& socket, std::chrono::mill
 /// Makes `acceptor` report a connection only when its first byte has arrived or `timeout` has passed.
 void configure_acceptor(asio::ip::tcp::acceptor& acceptor, std::chrono::milliseconds timeout);
 
+/// For one-way streams of small messages. BBR periodically limits a connection to four packets in flight, and
+/// the fifth message then waits 40 ms for a delayed acknowledgment. See journal/scaling.md.
+void select_loss_based_congestion_control(asio::ip::tcp::socket& socket);
+
 }  // namespace dfamin
