@@ -7,7 +7,7 @@ install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME dfamin.c
 install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME dfamin.conf)
 install(FILES CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)
-install(DIRECTORY docs TYPE DOC)
+install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The dfamin developers")

@@ -1,0 +1,27 @@
+"""Checks the includes of src/ against the module table of docs/architecture.md."""
+
+import re
+
+from local_cluster import PROJECT_DIRECTORY
+
+SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
+
+
+def read_allowed_dependencies():
+    """Returns the transitive closure of the table, whose rows name only earlier modules."""
+    page = (PROJECT_DIRECTORY / "docs/architecture.md").read_text()
+    allowed = {}
+    for module, dependencies in re.findall(r"^\| `(\w+)` \|.*\|(.*)\|$", page, re.MULTILINE):
+        allowed[module] = {module}.union(*(allowed[name] for name in re.findall(r"\w+", dependencies)))
+    return allowed
+
+
+def test_modules_include_only_their_documented_dependencies():
+    allowed = read_allowed_dependencies()
+    assert set(allowed) == {path.name for path in SOURCE_DIRECTORY.iterdir()}
+    for path in SOURCE_DIRECTORY.glob("*/*.*"):
+        assert set(re.findall(r'#include "(\w+)/', path.read_text())) <= allowed[path.parent.name], path
+
+
+def test_verifier_is_independent_of_the_refinement():
+    assert "refine" not in read_allowed_dependencies()["verify"]
