@@ -14,11 +14,13 @@ function(dfamin_add_library name)
   target_link_libraries(dfamin_${name} PUBLIC ${ARG_LIBRARIES})
 endfunction()
 
-# dfamin_add_test(NAME SOURCES ... LIBRARIES ...) defines the GoogleTest program NAME_test.
+# dfamin_add_test(NAME SOURCES ... LIBRARIES ...) defines the GoogleTest program NAME_test. CTest runs each of its
+# tests in a separate process, as NAME.SUITE.TEST.
 function(dfamin_add_test name)
   cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "SOURCES;LIBRARIES")
   add_executable(${name}_test ${ARG_SOURCES})
   target_include_directories(${name}_test PRIVATE "${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_test PRIVATE ${ARG_LIBRARIES} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name} COMMAND ${name}_test)
+  add_dependencies(unit_tests ${name}_test)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
