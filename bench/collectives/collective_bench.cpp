@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 
+#include "base/clock.h"
 #include "comm/collectives.h"
 #include "comm/in_process.h"
 #include "tests/support/test_groups.h"
@@ -15,7 +16,6 @@
 namespace dfamin {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
 struct Options {

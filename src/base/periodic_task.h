@@ -10,10 +10,12 @@
 #include <thread>
 #include <utility>
 
+#include "base/clock.h"
+
 namespace dfamin {
 
 /// Returns early if a stop is requested.
-inline void sleep_until(std::chrono::steady_clock::time_point deadline, const std::stop_token& stop_token) {
+inline void sleep_until(Clock::time_point deadline, const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_until(lock, stop_token, deadline, [] { return false; });

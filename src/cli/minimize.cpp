@@ -7,6 +7,7 @@
 #include "automaton/digest.h"
 #include "automaton/input_segment.h"
 #include "automaton/stored_automaton.h"
+#include "base/clock.h"
 #include "base/memory_store.h"
 #include "cli/local_commands.h"
 #include "cli/shared_options.h"
@@ -45,7 +46,6 @@ class PhaseTimer {
   const nlohmann::ordered_json& get_phase_seconds() const { return phase_seconds_; }
 
  private:
-  using Clock = std::chrono::steady_clock;
   static constexpr std::chrono::seconds kLogInterval{2};
 
   std::string phase_ = "read";

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "base/clock.h"
+
 namespace dfamin {
 namespace {
 
@@ -35,7 +37,7 @@ void ProgressDisplay::show_progress(const std::string& stage, double fraction, c
 
 void ProgressDisplay::show_message(const std::string& stage, const std::string& details) {
   const std::scoped_lock lock(mutex_);
-  const auto now = std::chrono::steady_clock::now();
+  const auto now = Clock::now();
   if (stage == stage_ && now < next_update_time_) return;
   stage_ = stage;
   next_update_time_ = now + (is_terminal_ ? kTerminalInterval : kLogInterval);

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <chrono>
 #include <mutex>
 #include <string>
+
+#include "base/clock.h"
 
 namespace dfamin {
 
@@ -27,7 +28,7 @@ class ProgressDisplay {
   std::mutex mutex_;   ///< Guards all members below.
   std::string stage_;  ///< Empty if nothing was shown since finish_line.
   double fraction_ = 0;
-  std::chrono::steady_clock::time_point next_update_time_;
+  Clock::time_point next_update_time_;
 };
 
 }  // namespace dfamin

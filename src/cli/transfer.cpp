@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "automaton/digest.h"
+#include "base/clock.h"
 #include "base/units.h"
 #include "cli/client_commands.h"
 #include "cli/local_commands.h"
@@ -30,10 +31,10 @@ struct TransferOptions : ClientOptions {
 
 TransferObserver make_observer(ProgressDisplay& display, const std::string& stage,
                                std::uint64_t total_count) {
-  const auto start_time = std::chrono::steady_clock::now();
+  const auto start_time = Clock::now();
   return [=, &display, finished_count = std::uint64_t{0}](StateId state_count) mutable {
     finished_count = std::min(finished_count + state_count, total_count);
-    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+    const std::chrono::duration<double> elapsed = Clock::now() - start_time;
     display.show_progress(
         stage, static_cast<double>(finished_count) / total_count,
         fmt::format("{} of {} states, {} states/s", abbreviate_count(finished_count),

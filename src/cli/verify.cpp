@@ -16,7 +16,7 @@ struct VerifyOptions : InputOptions {
 };
 
 /// Returns `word` as it is spelled in the files of `input`.
-std::vector<std::string> spell_word(const std::vector<std::uint32_t>& word, const Input& input) {
+std::vector<std::string> get_symbol_names(const std::vector<std::uint32_t>& word, const Input& input) {
   const std::uint32_t first_number = input.is_att() ? 1 : 0;
   std::vector<std::string> names(word.size());
   std::ranges::transform(word, names.begin(), [&](std::uint32_t symbol) {
@@ -29,7 +29,7 @@ nlohmann::ordered_json describe_fault(const ResultFault& fault, const Input& inp
   nlohmann::ordered_json report = {
       {"verified", false}, {"failed_check", fault.check}, {"reason", fault.reason}};
   if (const std::optional<DistinguishingWord>& word = fault.word) {
-    const std::vector<std::string> names = spell_word(word->symbols, input);
+    const std::vector<std::string> names = get_symbol_names(word->symbols, input);
     report["reason"] = fmt::format("{}: the word [{}] gives label {} in the input and {} in the output",
                                    fault.reason, fmt::join(names, " "), word->left_label, word->right_label);
     report["word"] = word->symbols;

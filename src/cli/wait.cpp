@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/clock.h"
 #include "base/periodic_task.h"
 #include "base/units.h"
 #include "cli/client_commands.h"
@@ -11,7 +12,6 @@
 namespace dfamin {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 using std::chrono::milliseconds;
 

@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <random>
 
+#include "base/clock.h"
 #include "base/periodic_task.h"
 #include "server/protocol.h"
 
 namespace dfamin {
 namespace {
 
-using Clock = NodeSelector::Clock;
 using std::chrono::milliseconds;
 
 constexpr milliseconds kMinSilenceTimeout = 4 * kHeartbeatInterval;

@@ -4,12 +4,12 @@
 
 #include <array>
 
+#include "base/clock.h"
 #include "server/protocol.h"
 
 namespace dfamin {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
 constexpr long kSocketBufferSize = 256 << 10;

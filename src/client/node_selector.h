@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
+
 namespace dfamin {
 
 /// Whether the host of the URL `endpoint` is this machine's name or one of its addresses. Resolves no name,
@@ -16,8 +18,6 @@ bool is_local_endpoint(const std::string& endpoint);
 /// random order, so that many clients spread evenly. Not thread-safe.
 class NodeSelector {
  public:
-  using Clock = std::chrono::steady_clock;
-
   /// A node that failed is avoided for this long.
   static constexpr std::chrono::seconds kFailurePenalty{30};
   /// Bulk requests rotate over at most this many equally preferred nodes. Other requests stay on one.

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/clock.h"
 #include "cluster/node_files.h"
 #include "cluster/process.h"
 #include "cluster/raft_log.h"
@@ -70,7 +71,7 @@ NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& setting
 }
 
 void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const auto deadline = Clock::now() + timeout;
   const ClusterView view = fetch_view(etcd_);
   if (!view.nodes.contains(node_id) && !directory_.load_nodes().contains(node_id) &&
       !etcd_.get_key(make_node_key(kRemovedPrefix, node_id))) {
@@ -82,7 +83,7 @@ void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout) {
   for (std::string logged_obstacle;; std::this_thread::sleep_for(kPollInterval)) {
     const std::string obstacle = advance_removal(etcd_, node_id);
     if (obstacle.empty()) break;
-    if (std::chrono::steady_clock::now() > deadline) {
+    if (Clock::now() > deadline) {
       throw UnavailableError(
           fmt::format("the removal of node {} continues, so leave it running: {}", node_id, obstacle));
     }

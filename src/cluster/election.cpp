@@ -45,7 +45,7 @@ void Election::request_resignation(std::chrono::milliseconds hold_off) {
 
 /// Nodes without an etcd member go first: they have less to do, and their failure does not disturb etcd. Each
 /// turn admits twice as many candidates as the previous one, in case many nodes have just failed.
-Election::Clock::duration Election::get_campaign_delay(const ClusterView& view) const {
+Clock::duration Election::get_campaign_delay(const ClusterView& view) const {
   const auto get_order = [&](NodeId node_id) { return std::pair(view.nodes.at(node_id).voter, node_id); };
   const std::vector<NodeId> candidates = view.get_healthy_node_ids();
   if (Clock::now() < hold_off_deadline_.load())

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/clock.h"
 #include "cluster/registration.h"
 
 namespace dfamin {
@@ -19,8 +20,6 @@ class Election {
   void request_resignation(std::chrono::milliseconds hold_off);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   Clock::duration get_campaign_delay(const ClusterView& view) const;
 
   const MembershipContext context_;

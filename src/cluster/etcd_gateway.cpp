@@ -4,11 +4,12 @@
 
 #include <thread>
 
+#include "base/clock.h"
+
 namespace dfamin {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 
 constexpr std::size_t kMaxIdleConnections = 8;

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/clock.h"
 #include "base/periodic_task.h"
 #include "cluster/local_member.h"
 #include "cluster/registration.h"
@@ -23,8 +24,6 @@ class EtcdSupervisor {
   bool is_ready() const { return is_ready_; }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   void supervise_member();
   void start_empty_member(const VoterReport& self);
   bool bootstrap_cluster(const VoterReport& self);

@@ -11,6 +11,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/clock.h"
 #include "cluster/node_files.h"
 #include "cluster/process.h"
 
@@ -18,7 +19,6 @@ namespace dfamin {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 namespace fs = std::filesystem;
 
 constexpr unsigned kPortsPerNode = 4;

@@ -2,6 +2,7 @@
 
 #include <absl/random/random.h>
 
+#include "base/clock.h"
 #include "cluster/election.h"
 #include "cluster/etcd_gateway.h"
 #include "cluster/etcd_supervisor.h"
@@ -101,7 +102,7 @@ class Membership::Impl {
   /// A voter that lost its disk first rejoins etcd, so that "healthy" tells an operator that the next node
   /// may be stopped.
   void keep_registered() {
-    const auto now = std::chrono::steady_clock::now();
+    const auto now = Clock::now();
     if (views_.get_view()->revision == 0) rejoin_deadline_ = now + kRejoinTimeout;
     if (supervisor_.is_ready() || now > rejoin_deadline_) registration_.renew_or_register();
   }
@@ -122,7 +123,7 @@ class Membership::Impl {
   const NodeConfig config_;
   Transport& transport_;
   std::atomic<bool> is_stopping_ = false;
-  std::chrono::steady_clock::time_point rejoin_deadline_ = std::chrono::steady_clock::now() + kRejoinTimeout;
+  Clock::time_point rejoin_deadline_ = Clock::now() + kRejoinTimeout;
   const File lock_ = lock_node_directories(config_);
   VoterDiscovery discovery_{config_, transport_};
   EtcdClient& etcd_ = discovery_.get_etcd();

@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/clock.h"
 #include "base/periodic_task.h"
 
 namespace dfamin {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kBurstEventCount = 8;
 constexpr auto kBurstWindow = 500ms;

@@ -5,6 +5,7 @@
 #include <string>
 #include <thread>
 
+#include "base/clock.h"
 #include "cluster/etcd_client.h"
 
 namespace dfamin {
@@ -39,7 +40,7 @@ class PrefixMirror {
   Entries entries_;  // Only thread_ uses this and the following members.
   Revision revision_ = 0;
   Revision synchronized_revision_ = 0;  // Of the last range read.
-  std::chrono::steady_clock::time_point next_synchronization_time_;
+  Clock::time_point next_synchronization_time_;
   std::jthread thread_;
 };
 

@@ -10,6 +10,8 @@
 #include <csignal>
 #include <thread>
 
+#include "base/clock.h"
+
 namespace dfamin {
 namespace {
 
@@ -60,9 +62,9 @@ ChildProcess::ChildProcess(const std::vector<std::string>& arguments,
 ChildProcess::~ChildProcess() {
   if (has_exited()) return;
   kill(process_id_, SIGTERM);
-  const auto deadline = std::chrono::steady_clock::now() + 1s;
+  const auto deadline = Clock::now() + 1s;
   while (!has_exited()) {
-    if (std::chrono::steady_clock::now() > deadline) kill(process_id_, SIGKILL);
+    if (Clock::now() > deadline) kill(process_id_, SIGKILL);
     std::this_thread::sleep_for(5ms);
   }
 }

@@ -3,6 +3,7 @@
 #include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 
+#include "base/clock.h"
 #include "cluster/node_files.h"
 #include "cluster/records.h"
 
@@ -29,7 +30,7 @@ void Registration::renew_or_register() {
   const bool is_revoked =
       view->revision >= registration_revision_ && (self == view->nodes.end() || !self->second.alive);
   const auto renewal_time = lease_deadline_.load() - config_.failure_timeout + get_renewal_interval();
-  if (lease_ != 0 && !is_revoked && std::chrono::steady_clock::now() < renewal_time) return;
+  if (lease_ != 0 && !is_revoked && Clock::now() < renewal_time) return;
   if (lease_ != 0 && (is_revoked || !etcd_.renew_lease(lease_, get_renewal_interval()))) {
     spdlog::warn("the lease of node {} has expired; registering again", node_.address.id);
     lease_ = 0;
@@ -39,13 +40,13 @@ void Registration::renew_or_register() {
     if (!is_turn_to_register(*view)) return;
     register_node();
   }
-  lease_deadline_ = std::chrono::steady_clock::now() + config_.failure_timeout;
+  lease_deadline_ = Clock::now() + config_.failure_timeout;
 }
 
 /// etcd sends each registration to every node, so nodes that start together take turns in the order of IDs.
 bool Registration::is_turn_to_register(const ClusterView& view) {
   if (view.revision == 0) return false;
-  const auto now = std::chrono::steady_clock::now();
+  const auto now = Clock::now();
   if (!turn_time_) {
     // After a full restart, the view still shows the previous processes as alive.
     const NodeId rank = registration_revision_ == 0

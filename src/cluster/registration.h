@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/clock.h"
 #include "cluster/usage_reporter.h"
 #include "cluster/view_cache.h"
 
@@ -16,7 +17,7 @@ class Registration {
   std::uint64_t get_incarnation() const { return node_.incarnation; }
   /// 0 while the node is not registered.
   LeaseId get_lease() const { return lease_; }
-  bool is_connected() const { return std::chrono::steady_clock::now() < lease_deadline_.load(); }
+  bool is_connected() const { return Clock::now() < lease_deadline_.load(); }
   /// Leaves time for renewals through three different members.
   std::chrono::milliseconds get_renewal_interval() const {
     return std::chrono::milliseconds(config_.failure_timeout) / 4;
@@ -33,10 +34,10 @@ class Registration {
   EtcdClient& etcd_;
   const ViewCache& views_;
   const NodeInfo node_;
-  std::optional<std::chrono::steady_clock::time_point> turn_time_;
+  std::optional<Clock::time_point> turn_time_;
   Revision registration_revision_ = 0;
   std::atomic<LeaseId> lease_ = 0;
-  std::atomic<std::chrono::steady_clock::time_point> lease_deadline_{};
+  std::atomic<Clock::time_point> lease_deadline_{};
 };
 
 /// What the background tasks of a node's membership share.

@@ -3,6 +3,7 @@
 #include <ctime>
 #include <mutex>
 
+#include "base/clock.h"
 #include "cluster/cluster_view.h"
 
 namespace dfamin {
@@ -24,8 +25,6 @@ class UsageReporter {
   std::map<NodeId, NodeUsage> get_cached_usage();
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   const NodeConfig& config_;
   EtcdClient& etcd_;
   Clock::time_point report_time_ = Clock::now();

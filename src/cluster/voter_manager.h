@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.h"
 #include "cluster/registration.h"
 #include "cluster/voter_selection.h"
 
@@ -15,8 +16,6 @@ class VoterManager {
   void manage_voters();
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   void register_absent_founder(const NodeAddress& address);
   std::vector<VoterCandidate> list_candidates(const ClusterView& view,
                                               const std::set<NodeId>& current_voters);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/clock.h"
 #include "base/serialization.h"
 
 namespace dfamin {
@@ -55,7 +56,7 @@ void EpochTable::retransmit_messages(NodeId peer) {
 }
 
 void EpochTable::expire_pending_epochs_locked() {
-  const auto cutoff_time = std::chrono::steady_clock::now() - kPendingEpochLifetime;
+  const auto cutoff_time = Clock::now() - kPendingEpochLifetime;
   for (const auto& [epoch, pending] : pending_epochs_) {
     if (pending.first_arrival_time < cutoff_time) used_epochs_.insert(epoch);
   }

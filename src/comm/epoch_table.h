@@ -1,11 +1,11 @@
 #pragma once
 
-#include <chrono>
 #include <memory>
 #include <mutex>
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/clock.h"
 #include "comm/router.h"
 
 namespace dfamin {
@@ -25,7 +25,7 @@ class EpochTable {
 
  private:
   struct PendingEpoch {
-    std::chrono::steady_clock::time_point first_arrival_time = std::chrono::steady_clock::now();
+    Clock::time_point first_arrival_time = Clock::now();
     std::vector<std::pair<NodeId, Bytes>> messages;
   };
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "base/clock.h"
 #include "comm/network_communicator.h"
 #include "comm/reliable_sender.h"
 #include "comm/routed_operation.h"
@@ -39,8 +40,6 @@ class Router {
   GroupProgress get_progress() const;
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct EarlyMessage {
     NodeId source;
     Bytes message;

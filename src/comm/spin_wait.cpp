@@ -4,10 +4,10 @@
 #include <chrono>
 #include <thread>
 
+#include "base/clock.h"
+
 namespace dfamin {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr Clock::duration kSpinDuration = std::chrono::milliseconds(1);
 /// A longer yield means that a compute-bound thread shares the core.

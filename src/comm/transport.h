@@ -76,12 +76,6 @@ struct CallResult {
   Bytes reply;
   /// Set after a timeout, a connection failure or a handler's error. The handler may or may not have run.
   std::optional<std::string> error;
-
-  /// Returns the reply, or throws UnavailableError with `error`.
-  Bytes take_reply() {
-    if (error) throw UnavailableError(*error);
-    return std::move(reply);
-  }
 };
 
 class Connection;

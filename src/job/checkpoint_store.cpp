@@ -16,7 +16,7 @@ constexpr std::size_t kMinSliceSize = 4 << 10;
 constexpr unsigned kBoundaryBits = 13;  ///< A slice exceeds the minimum by 2^kBoundaryBits bytes on average.
 
 /// Cuts after the bytes at which a Gear hash of the last 64 bytes has kBoundaryBits leading zeros.
-std::vector<std::string> cut_slices(ByteSpan bytes) {
+std::vector<std::string> split_into_slices(ByteSpan bytes) {
   std::vector<std::string> slices;
   std::uint64_t hash = 0;
   std::size_t begin = 0;
@@ -35,7 +35,7 @@ bool is_new_slice(const SegmentRange& range) { return range.segment.size == 0; }
 }  // namespace
 
 SegmentRef CheckpointWriter::write_checkpoint(const Checkpoint& checkpoint) {
-  std::vector<std::string> slices = cut_slices(encode_checkpoint(checkpoint));
+  std::vector<std::string> slices = split_into_slices(encode_checkpoint(checkpoint));
   std::vector<SegmentRange> ranges;
   Bytes new_slices;
   for (const std::string& slice : slices) {

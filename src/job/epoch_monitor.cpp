@@ -4,11 +4,12 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
+
 namespace dfamin {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr double kPollSecondsPerNode = 0.005;
 constexpr double kMinPollIntervalSeconds = 0.25;

@@ -31,7 +31,7 @@ std::set<NodeId> ExclusionList::select_eligible_nodes(const ClusterView& view, d
   return node_ids;
 }
 
-void ExclusionList::lift_exclusions(double now) {
+void ExclusionList::clear_exclusions(double now) {
   for (auto& [node_id, exclusion] : exclusions_) {
     if (exclusion.fault_count < kRecurringFaultCount) exclusion.end_time = std::min(exclusion.end_time, now);
   }

@@ -17,7 +17,7 @@ class ExclusionList {
   std::set<NodeId> select_eligible_nodes(const ClusterView& view, double now) const;
 
   /// Ends all exclusions except recurring ones. Their faults still count if they recur.
-  void lift_exclusions(double now);
+  void clear_exclusions(double now);
 
   /// Whether most other healthy nodes, and at least two, are excluded as unreachable. Then the coordinator is
   /// probably the one that is cut off.

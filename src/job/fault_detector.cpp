@@ -119,7 +119,7 @@ double FaultDetector::compute_median(const std::function<double(const Member&)>&
   return *median;
 }
 
-std::optional<Fault> FaultDetector::blame_members(
+std::optional<Fault> FaultDetector::detect_member_fault(
     FaultKind kind, std::string_view symptom,
     const std::function<bool(NodeId, const Member&)>& is_faulty) const {
   std::vector<NodeId> suspects;
@@ -146,12 +146,13 @@ std::optional<Fault> FaultDetector::detect_silence(const ClusterView& view) cons
   const auto has_missed_epoch = [&](NodeId /*node_id*/, const Member& member) {
     return member.report_time > kJoinTimeoutSeconds && member.report.mirror_revision < epoch_;
   };
-  if (auto fault = blame_members(FaultKind::kLost, "stopped or restarted", has_stopped)) return fault;
-  if (auto fault = blame_members(FaultKind::kLost, "stopped answering and lost the lease", has_expired))
+  if (auto fault = detect_member_fault(FaultKind::kLost, "stopped or restarted", has_stopped)) return fault;
+  if (auto fault = detect_member_fault(FaultKind::kLost, "stopped answering and lost the lease", has_expired))
     return fault;
-  if (auto fault = blame_members(FaultKind::kUnreachable, "did not answer the coordinator", is_unreachable))
+  if (auto fault =
+          detect_member_fault(FaultKind::kUnreachable, "did not answer the coordinator", is_unreachable))
     return fault;
-  return blame_members(FaultKind::kCutOff, "did not receive the epoch from etcd", has_missed_epoch);
+  return detect_member_fault(FaultKind::kCutOff, "did not receive the epoch from etcd", has_missed_epoch);
 }
 
 std::optional<Fault> FaultDetector::detect_error() const {
@@ -208,7 +209,7 @@ std::optional<Fault> FaultDetector::detect_flapping(double elapsed_seconds) {
     member.outage_seconds = std::max(0.0, member.outage_seconds - kToleratedOutageFraction * elapsed_seconds);
   }
   const double limit_seconds = kMaxOutageSeconds + kSkewFactor * compute_median(&Member::outage_seconds);
-  return blame_members(
+  return detect_member_fault(
       FaultKind::kSlow, "repeatedly stopped answering",
       [&](NodeId /*node_id*/, const Member& member) { return member.outage_seconds > limit_seconds; });
 }
@@ -241,7 +242,7 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
         std::max(0.0, member.slow_seconds + (looks_slow ? elapsed_seconds : -elapsed_seconds));
   }
   const double limit_seconds = std::max(kMinSlowSeconds, kMinSlowPollCount * poll_interval_seconds_);
-  return blame_members(
+  return detect_member_fault(
       FaultKind::kSlow, "ran much slower than the others",
       [&](NodeId /*node_id*/, const Member& member) { return member.slow_seconds > limit_seconds; });
 }

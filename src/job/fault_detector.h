@@ -64,8 +64,8 @@ class FaultDetector {
   };
 
   double compute_median(const std::function<double(const Member&)>& get_value) const;
-  std::optional<Fault> blame_members(FaultKind kind, std::string_view symptom,
-                                     const std::function<bool(NodeId, const Member&)>& is_faulty) const;
+  std::optional<Fault> detect_member_fault(FaultKind kind, std::string_view symptom,
+                                           const std::function<bool(NodeId, const Member&)>& is_faulty) const;
   std::optional<Fault> detect_silence(const ClusterView& view) const;
   std::optional<Fault> detect_error() const;
   std::optional<Fault> detect_broken_link() const;

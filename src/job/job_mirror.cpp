@@ -1,5 +1,6 @@
 #include "job/job_mirror.h"
 
+#include "base/clock.h"
 #include "job/job_table.h"
 
 namespace dfamin {
@@ -24,7 +25,7 @@ std::shared_ptr<const JobSnapshot> JobMirror::get_snapshot() const {
   return snapshot_;
 }
 
-void JobMirror::wait_for_change(const Job& job, std::chrono::steady_clock::time_point deadline) const {
+void JobMirror::wait_for_change(const Job& job, Clock::time_point deadline) const {
   std::unique_lock lock(mutex_);
   changed_.wait_until(lock, deadline, [&] {
     const Job* mirrored = snapshot_->find_job(job.name);

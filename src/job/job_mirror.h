@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/clock.h"
 #include "cluster/prefix_mirror.h"
 #include "job/job_record.h"
 
@@ -31,7 +32,7 @@ class JobMirror {
   std::shared_ptr<const JobSnapshot> get_snapshot() const;
 
   /// Returns once the mirror shows that the record of `job` was changed or deleted, or at `deadline`.
-  void wait_for_change(const Job& job, std::chrono::steady_clock::time_point deadline) const;
+  void wait_for_change(const Job& job, Clock::time_point deadline) const;
 
   /// Makes all current and later calls of wait_for_change throw UnavailableError.
   void interrupt_waits();

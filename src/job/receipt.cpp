@@ -43,7 +43,7 @@ SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const S
           absl::WebSafeBase64Escape(std::string(view_as_text(std::as_bytes(std::span(&token, 1)))))};
 }
 
-StoredPart redeem_receipts(const FinishedPart& part, JobId job_id) {
+StoredPart assemble_part(const FinishedPart& part, JobId job_id) {
   StoredPart stored;
   std::uint64_t checksum = 0;
   for (const SegmentReceipt& receipt : part.receipts) {

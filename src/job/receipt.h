@@ -25,6 +25,6 @@ struct StoredPart {
 /// Throws InvalidInputError unless the receipts of `part` were issued for this job and shape, cover its range
 /// exactly, and add up to its checksum. This detects accidents; an authenticated client is trusted not to
 /// forge a token, and the verifier checks the stored rows against the checksum in any case.
-StoredPart redeem_receipts(const FinishedPart& part, JobId job_id);
+StoredPart assemble_part(const FinishedPart& part, JobId job_id);
 
 }  // namespace dfamin

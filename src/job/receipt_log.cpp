@@ -1,12 +1,12 @@
 #include "job/receipt_log.h"
 
+#include "base/clock.h"
 #include "job/job_table.h"
 
 namespace dfamin {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 /// With an uploader on every node, etcd gets 40 batches a second.
 constexpr auto kBatchDelayPerNode = 25ms;

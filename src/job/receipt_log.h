@@ -3,6 +3,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/periodic_task.h"
 #include "job/node_context.h"
 
@@ -25,7 +26,7 @@ class ReceiptLog {
     std::string name;
     JobId job_id = 0;
     PartRange part;
-    std::chrono::steady_clock::time_point due_time;
+    Clock::time_point due_time;
     std::vector<SegmentReceipt> receipts;
   };
 

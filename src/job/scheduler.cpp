@@ -158,7 +158,7 @@ void Scheduler::start_epoch(Job& job, const std::string& interruption) {
   if (job.record.started_at == 0 &&
       job.record.specification.requested_worker_count >
           term_.exclusions.select_eligible_nodes(*node_.membership.get_view(), get_clock_seconds()).size()) {
-    term_.exclusions.lift_exclusions(get_clock_seconds());
+    term_.exclusions.clear_exclusions(get_clock_seconds());
   }
   const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job);
   const auto view = node_.membership.get_view();

@@ -161,7 +161,7 @@ bool UploadService::try_record_parts(const Job& job, std::span<const FinishedPar
   const auto store = node_.storage.open_store(job.id);
   std::vector<std::pair<PartRecord, std::future<SegmentRef>>> writes;
   for (const FinishedPart* part : parts) {
-    const StoredPart stored = redeem_receipts(*part, job.id);
+    const StoredPart stored = assemble_part(*part, job.id);
     writes.emplace_back(
         PartRecord{part->range, part->checksum, stored.patch_count},
         store->put_segment(Bytes(std::as_bytes(std::span(stored.segments))), Retention::kInput));

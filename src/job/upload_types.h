@@ -19,8 +19,6 @@ namespace dfamin {
 /// Distinguishes a job from earlier and later jobs of the same name. Increases with the creation time.
 using JobId = std::uint64_t;
 
-inline constexpr std::size_t kMaxUploadSegmentSize = std::size_t{32} << 20;
-
 /// The header of a part.
 struct PartRange {
   Shape shape;

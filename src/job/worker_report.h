@@ -3,6 +3,7 @@
 
 #include <chrono>
 
+#include "base/clock.h"
 #include "job/usage_meter.h"
 
 namespace dfamin {
@@ -14,7 +15,7 @@ inline constexpr MethodId kSurveyMethod = 303;         ///< Node IDs to the unre
 
 /// Of the monotonic clock.
 inline double get_clock_seconds() {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+  return std::chrono::duration<double>(Clock::now().time_since_epoch()).count();
 }
 
 struct ReportRequest {

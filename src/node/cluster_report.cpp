@@ -1,5 +1,6 @@
 #include "node/cluster_report.h"
 
+#include "base/clock.h"
 #include "job/worker_report.h"
 
 namespace dfamin {
@@ -84,7 +85,7 @@ std::vector<NodeId> ClusterReporter::find_drained_nodes() {
 
 std::map<NodeId, StorageStatus> ClusterReporter::fetch_storage_statuses(const ClusterView& view) {
   const std::lock_guard lock(mutex_);
-  if (std::chrono::steady_clock::now() < expiry_time_) return statuses_;
+  if (Clock::now() < expiry_time_) return statuses_;
   std::map<NodeId, std::future<Bytes>> replies;
   for (const NodeId node_id : view.get_healthy_node_ids()) {
     replies[node_id] =
@@ -98,7 +99,7 @@ std::map<NodeId, StorageStatus> ClusterReporter::fetch_storage_statuses(const Cl
       continue;
     }
   }
-  expiry_time_ = std::chrono::steady_clock::now() + kCacheTimePerNode * std::ssize(replies);
+  expiry_time_ = Clock::now() + kCacheTimePerNode * std::ssize(replies);
   return statuses_;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/clock.h"
 #include "job/node_context.h"
 
 namespace dfamin {
@@ -26,7 +27,7 @@ class ClusterReporter {
   NodeContext node_;
   std::mutex mutex_;  ///< Guards the members below.
   std::map<NodeId, StorageStatus> statuses_;
-  std::chrono::steady_clock::time_point expiry_time_;
+  Clock::time_point expiry_time_;
 };
 
 }  // namespace dfamin

@@ -1,5 +1,6 @@
 #include "node/node_job_service.h"
 
+#include "base/clock.h"
 #include "job/job_status.h"
 #include "job/job_table.h"
 #include "job/part_table.h"
@@ -10,8 +11,6 @@
 
 namespace dfamin {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 /// The mirror announces a change of the state at once, but nobody watches the progress.
 constexpr auto kProgressPollInterval = std::chrono::milliseconds(500);

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <map>
 #include <mutex>
+
+#include "base/clock.h"
 
 namespace dfamin {
 
@@ -14,8 +15,6 @@ enum class ConnectionState : std::uint8_t { kUnauthenticated, kIdle, kBusy };
 /// shutdown(2), which fails the pending operation of the owner. Thread-safe.
 class ConnectionTable {
  public:
-  using Clock = std::chrono::steady_clock;
-
   /// If the table is full, evicts the oldest unauthenticated connection, or else the longest idle one.
   /// Returns false if all are busy.
   bool add_connection(int descriptor);

@@ -11,6 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <sstream>
 
+#include "base/clock.h"
 #include "base/periodic_task.h"
 #include "server/connection_table.h"
 #include "server/limits.h"
@@ -25,7 +26,6 @@ namespace http = boost::beast::http;
 using net::awaitable;
 using net::use_awaitable;
 using net::ip::tcp;
-using Clock = ConnectionTable::Clock;
 using HeaderParser = http::request_parser<http::empty_body>;
 
 constexpr std::size_t kEventLoopCount = 4;

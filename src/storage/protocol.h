@@ -3,11 +3,10 @@
 
 #include <chrono>
 
+#include "base/clock.h"
 #include "comm/transport.h"
 
 namespace dfamin::storage {
-
-using Clock = std::chrono::steady_clock;
 
 /// At 40 MB/s, a node's share of the network. A hedge starts only after the wait has cost as much as it will.
 constexpr Clock::duration estimate_transfer_time(std::uint64_t size) {

@@ -17,7 +17,7 @@ class ClusterStore : public JobStore {
   }
 
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
-    node_.last_read_time = storage::Clock::now();
+    node_.last_read_time = Clock::now();
     return node_.reader.read_ranges(*session_, job_id_, ranges);
   }
 

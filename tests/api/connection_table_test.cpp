@@ -6,12 +6,12 @@
 
 #include <array>
 
+#include "base/clock.h"
 #include "server/limits.h"
 
 namespace dfamin {
 namespace {
 
-using Clock = ConnectionTable::Clock;
 constexpr Clock::time_point kNoDeadline = Clock::time_point::max();
 
 class SocketPair {

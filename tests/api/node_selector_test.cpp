@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::SizeIs;
 
-constexpr NodeSelector::Clock::time_point kStartTime;
+constexpr Clock::time_point kStartTime;
 
 std::set<std::size_t> collect_selections(NodeSelector& selector, bool is_bulk,
                                          std::chrono::seconds elapsed = 0s) {

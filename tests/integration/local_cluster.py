@@ -27,6 +27,11 @@ def wait_until(get_value):
     return value
 
 
+def run_program(*arguments, **options):
+    """Returns the standard output of a program that must succeed. `options` are those of subprocess.run."""
+    return subprocess.check_output(arguments, text=True, timeout=TIMEOUT_SECONDS, **options)
+
+
 class CommandRunner:
     def __init__(self):
         self.environment = {name: value for name, value in os.environ.items() if name != "DFAMIN_CONFIG"}

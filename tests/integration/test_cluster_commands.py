@@ -44,14 +44,14 @@ def download_result(cluster, tmp_path):
 
 def test_killed_coordinator_is_replaced_and_up_restarts_only_it(start_cluster):
     cluster = start_cluster(3)
-    victim = get_status(cluster)["coordinator"]
-    survivor_pid_file = cluster.directory / f"node-{(victim + 1) % 3}/node.pid"
+    coordinator = get_status(cluster)["coordinator"]
+    survivor_pid_file = cluster.directory / f"node-{(coordinator + 1) % 3}/node.pid"
     survivor_pid = survivor_pid_file.read_text()
 
-    cluster.signal_node(victim, signal.SIGKILL)
-    wait_until(lambda: not is_listening(get_node_address(cluster, victim, "etcd_client_port")))
-    wait_until(lambda: get_status(cluster)["coordinator"] not in (victim, None))
-    wait_until(lambda: victim not in list_nodes(cluster, "healthy"))
+    cluster.signal_node(coordinator, signal.SIGKILL)
+    wait_until(lambda: not is_listening(get_node_address(cluster, coordinator, "etcd_client_port")))
+    wait_until(lambda: get_status(cluster)["coordinator"] not in (coordinator, None))
+    wait_until(lambda: coordinator not in list_nodes(cluster, "healthy"))
 
     cluster.start_nodes()
     assert list_nodes(cluster, "healthy") == [0, 1, 2]

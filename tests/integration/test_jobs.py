@@ -7,7 +7,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import BINARY, PROJECT_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from local_cluster import BINARY, PROJECT_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
 
 RESULT_FIELDS = ["digest", "numbering_digest", "minimal_state_count", "state_count", "round"]
 
@@ -125,6 +125,6 @@ def test_examples(cluster, job_name, tmp_path):
     parts, output = tmp_path / "all parts", tmp_path / "minimal rules.dfa"
     environment = {**cluster.environment, "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
     for command in [examples / "write_parts.py", parts], [examples / "nightly.sh", parts, output, job_name]:
-        subprocess.run(command, env=environment, check=True, timeout=TIMEOUT_SECONDS)
+        run_program(*command, env=environment)
     assert cluster.run_json("info", output)["state_count"] == 7
     cluster.run("status", job_name, exit_code=2)

@@ -2,30 +2,25 @@
 
 import random
 import re
-import subprocess
 
 import pytest
-from local_cluster import TIMEOUT_SECONDS
+from local_cluster import run_program
 from small_automata import write_text
 
 AUTOMATA_PER_SEED = 30
 
 
-def run_tool(*arguments):
-    return subprocess.check_output(arguments, text=True, timeout=TIMEOUT_SECONDS)
-
-
 def compile_fst(path, *options):
-    run_tool("fstcompile", *options, path, path.with_suffix(".fst"))
+    run_program("fstcompile", *options, path, path.with_suffix(".fst"))
     return path.with_suffix(".fst")
 
 
 def count_fst_states(path):
-    return int(re.search(r"# of states +(\d+)", run_tool("fstinfo", path))[1])
+    return int(re.search(r"# of states +(\d+)", run_program("fstinfo", path))[1])
 
 
 def run_foma(*commands):
-    return run_tool("foma", *[argument for command in commands for argument in ["-e", command]], "-s")
+    return run_program("foma", *[argument for command in commands for argument in ["-e", command]], "-s")
 
 
 def generate_acceptor(generator):
@@ -51,18 +46,18 @@ def test_minimize_agrees_with_fstminimize(dfamin, tmp_path, seed):
     for _ in range(AUTOMATA_PER_SEED):
         path = write_text(tmp_path / "input.att", generate_acceptor(generator))
         report = dfamin.run_json("minimize", path, "-o", output)
-        run_tool("fstminimize", compile_fst(path), expected)
+        run_program("fstminimize", compile_fst(path), expected)
         assert report["trimmed_state_count"] == count_fst_states(expected)
-        run_tool("fstequivalent", compile_fst(output), expected)
+        run_program("fstequivalent", compile_fst(output), expected)
 
 
 @pytest.mark.parametrize("extension", ["att", "dfa", "csv"])
 def test_round_trip_agrees_with_fstequivalent(dfamin, tmp_path, extension):
     original = compile_fst(write_text(tmp_path / "original.att", generate_acceptor(random.Random(extension))))
-    printed = write_text(tmp_path / "printed.att", run_tool("fstprint", original))
+    printed = write_text(tmp_path / "printed.att", run_program("fstprint", original))
     dfamin.run("convert", printed, "-o", tmp_path / f"converted.{extension}")
     dfamin.run("convert", tmp_path / f"converted.{extension}", "-o", tmp_path / "restored.att")
-    run_tool("fstequivalent", original, compile_fst(tmp_path / "restored.att"))
+    run_program("fstequivalent", original, compile_fst(tmp_path / "restored.att"))
 
 
 def test_labels_survive_fstminimize(dfamin, tmp_path):
@@ -70,8 +65,8 @@ def test_labels_survive_fstminimize(dfamin, tmp_path):
     generated = dfamin.run_json("generate", "ids", "--states", 3000, "--reduction", 2, "-o", table)
     dfamin.run("convert", table, "-o", text)
     options = [f"--isymbols={text}.syms", f"--osymbols={text}.syms"]
-    run_tool("fstminimize", compile_fst(text, *options), minimal)
-    output = write_text(tmp_path / "output.att", run_tool("fstprint", *options, minimal))
+    run_program("fstminimize", compile_fst(text, *options), minimal)
+    output = write_text(tmp_path / "output.att", run_program("fstprint", *options, minimal))
 
     assert "<label:" in output.read_text()
     report = dfamin.run_json("verify", "--input", table, "--output", output, "--att-dialect", "openfst")

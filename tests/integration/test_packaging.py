@@ -1,15 +1,10 @@
 """Both ways to install, into temporary directories."""
 
 import json
-import subprocess
 
-from local_cluster import BINARY
+from local_cluster import BINARY, run_program
 
 BUILD_DIRECTORY = BINARY.parent
-
-
-def run_program(*arguments, cwd):
-    return subprocess.run(arguments, cwd=cwd, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 def check_installation(prefix):

@@ -30,7 +30,7 @@ void wait_for_node(WorkerReport& report, NodeId node_id) {
 
 void wait_for_target(WorkerReport& report) { wait_for_node(report, kTarget); }
 
-auto blames_target(FaultKind kind) {
+auto is_target_fault(FaultKind kind) {
   return Optional(testing::AllOf(Field(&Fault::kind, kind), Field(&Fault::suspects, ElementsAre(kTarget))));
 }
 
@@ -75,13 +75,13 @@ class FaultDetectorTest : public testing::Test {
 TEST_F(FaultDetectorTest, LostLeaseCountsOnlyWithSilence) {
   revoke_all_leases();
   EXPECT_FALSE(simulate_epoch(600, compute_normally, compute_normally));
-  EXPECT_THAT(simulate_epoch(1, nullptr, compute_normally), blames_target(FaultKind::kLost));
+  EXPECT_THAT(simulate_epoch(1, nullptr, compute_normally), is_target_fault(FaultKind::kLost));
 }
 
 TEST_F(FaultDetectorTest, PauseOfTheCoordinatorIsNotSilenceOfOthers) {
   EXPECT_FALSE(simulate_epoch(1, nullptr, compute_normally));
   EXPECT_FALSE(pause_coordinator(600));
-  EXPECT_THAT(simulate_epoch(10, nullptr, compute_normally), blames_target(FaultKind::kUnreachable));
+  EXPECT_THAT(simulate_epoch(10, nullptr, compute_normally), is_target_fault(FaultKind::kUnreachable));
 }
 
 TEST_F(FaultDetectorTest, ToleratesRareOutagesButNotFrequentOnes) {
@@ -94,7 +94,7 @@ TEST_F(FaultDetectorTest, ToleratesRareOutagesButNotFrequentOnes) {
     return fault;
   };
   EXPECT_FALSE(simulate_outages(60));
-  EXPECT_THAT(simulate_outages(3), blames_target(FaultKind::kSlow));
+  EXPECT_THAT(simulate_outages(3), is_target_fault(FaultKind::kSlow));
 }
 
 TEST_F(FaultDetectorTest, KeepsANodeThatHasAllTheWork) {
@@ -114,7 +114,7 @@ TEST_F(FaultDetectorTest, ExcludesANodeWithATenthOfTheProcessorAndBandwidth) {
     report.counters.cpu_seconds += kStepSeconds / 10;
     report.counters.traffic_bytes += kBytesPerStep / 10;
   };
-  EXPECT_THAT(simulate_epoch(15, compute_slowly, wait_for_target), blames_target(FaultKind::kSlow));
+  EXPECT_THAT(simulate_epoch(15, compute_slowly, wait_for_target), is_target_fault(FaultKind::kSlow));
 }
 
 TEST_F(FaultDetectorTest, ExcludesAThrottledNodeUnlessAllAreThrottled) {
@@ -123,7 +123,7 @@ TEST_F(FaultDetectorTest, ExcludesAThrottledNodeUnlessAllAreThrottled) {
     report.counters.paused_seconds += 0.8 * kStepSeconds;
   };
   EXPECT_FALSE(simulate_epoch(600, compute_with_pauses, compute_with_pauses));
-  EXPECT_THAT(simulate_epoch(15, compute_with_pauses, compute_normally), blames_target(FaultKind::kSlow));
+  EXPECT_THAT(simulate_epoch(15, compute_with_pauses, compute_normally), is_target_fault(FaultKind::kSlow));
 }
 
 TEST_F(FaultDetectorTest, ExcludesADelayedNodeUnlessAllAreDelayed) {
@@ -135,7 +135,7 @@ TEST_F(FaultDetectorTest, ExcludesADelayedNodeUnlessAllAreDelayed) {
   };
   EXPECT_FALSE(simulate_epoch(600, compute_with_round_trip(0.1), compute_with_round_trip(0.05)));
   EXPECT_THAT(simulate_epoch(15, compute_with_round_trip(0.1), compute_with_round_trip(0.002)),
-              blames_target(FaultKind::kSlow));
+              is_target_fault(FaultKind::kSlow));
 }
 
 TEST_F(FaultDetectorTest, ExcludesTheNodeWhoseMessagesAreLost) {
@@ -153,7 +153,7 @@ TEST_F(FaultDetectorTest, ExcludesTheNodeWhoseMessagesAreLost) {
   };
   EXPECT_FALSE(simulate_epoch(600, send_long_message, receive_long_message));
   EXPECT_THAT(simulate_epoch(15, wait_for_next_operation, wait_for_target),
-              blames_target(FaultKind::kCutOff));
+              is_target_fault(FaultKind::kCutOff));
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ TEST(ExclusionListTest, RestartsStopEndingTheExclusionOfAFlappingNode) {
   }
   EXPECT_THAT(is_eligible_after_restart, ElementsAre(true, true, false));
   exclusions.exclude_node(2, 0, FaultKind::kSlow, 41);
-  exclusions.lift_exclusions(42);
+  exclusions.clear_exclusions(42);
   EXPECT_THAT(exclusions.select_eligible_nodes(view, 42), ElementsAre(0, 2));
   EXPECT_THAT(exclusions.select_eligible_nodes(view, 1000), ElementsAre(0, 1, 2));
 }

@@ -15,15 +15,15 @@ FinishedPart make_part(StateId second_first_state = 30) {
            issue_receipt({{{}, 10, 30}, 2, 6}, kJobId, kShape)}};
 }
 
-TEST(ReceiptTest, RedeemsReceiptsInAnyOrder) {
-  const StoredPart part = redeem_receipts(make_part(), kJobId);
+TEST(ReceiptTest, AcceptsReceiptsInAnyOrder) {
+  const StoredPart part = assemble_part(make_part(), kJobId);
   ASSERT_EQ(part.segments.size(), 2);
   EXPECT_EQ(part.segments[0].first_state, 10);
   EXPECT_EQ(part.patch_count, 3);
 }
 
 TEST(ReceiptTest, RejectsReceiptsOfAnotherJob) {
-  EXPECT_THROW(redeem_receipts(make_part(), kJobId + 1), InvalidInputError);
+  EXPECT_THROW(assemble_part(make_part(), kJobId + 1), InvalidInputError);
 }
 
 TEST(ReceiptTest, RejectsReceiptsThatDoNotMatchThePart) {
@@ -33,7 +33,7 @@ TEST(ReceiptTest, RejectsReceiptsThatDoNotMatchThePart) {
   --parts.emplace_back(make_part()).range.shape.state_count;
   parts.emplace_back(make_part()).receipts[0].token[0] = 'z';
   parts.emplace_back(make_part()).receipts[0].token.pop_back();
-  for (const FinishedPart& part : parts) EXPECT_THROW(redeem_receipts(part, kJobId), InvalidInputError);
+  for (const FinishedPart& part : parts) EXPECT_THROW(assemble_part(part, kJobId), InvalidInputError);
 }
 
 }  // namespace
