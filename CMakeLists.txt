@@ -12,6 +12,7 @@ endif()
 set(DFAMIN_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty for none")
 if(DFAMIN_SANITIZERS)
   add_compile_options(-O1 -g1 -fsanitize=${DFAMIN_SANITIZERS} -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # Asio has fences, which ThreadSanitizer ignores.
   add_link_options(-fsanitize=${DFAMIN_SANITIZERS})
 endif()
 
