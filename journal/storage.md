@@ -68,3 +68,11 @@ and 1.0 to 2.1 s with none down. Healthy reads moved 1.00 times the payload desp
 - One fragment that could not be rebuilt ended the repair pass, and so blocked all fragments after it.
 - Wrong guess: that coding would matter. ISA-L was about 3% of a profile of the benchmark; the kernel's allocation of
   fresh pages and copying were the largest items.
+
+## Reporting redundancy under load
+
+The first version cleared `is_fully_redundant` while any fragment was in flight, and told a node about its missed
+writes only when the writer was idle. With jobs back to back the flag stayed false for all 180 s of the schedule
+`repair_under_load`. Ignoring calls younger than a few seconds would have let the flag claim fragments that no disk
+has. Instead only acknowledged writes count, and a busy writer notifies every 9 s. The flag also waits for the
+scrub at start; before, a node that restarted with corrupt fragments could report true.

@@ -10,6 +10,8 @@ namespace dfamin::storage {
 namespace {
 
 constexpr std::size_t kMaxConcurrentCallCount = 32;
+/// Each notification costs its receiver a pass, so a node that serves a job sends them less often.
+constexpr int kTicksPerBusyNotification = 3;
 
 /// Adds the present and former holders of the stripes of `version` in which `node` has a slot.
 void add_stripe_peers(const PlacementLog& placement, std::uint32_t version, NodeId node,
@@ -39,12 +41,14 @@ Repairer::~Repairer() {
 void Repairer::report_status(StorageStatus& status) const {
   const std::shared_ptr<const PlacementView> view = node_.tracker.get_view();
   const Topology& topology = view->placement->get_topology();
+  // Read before the triggers, which then include the corruption that the scrub has found.
+  const bool has_scrubbed = has_scrubbed_;
   const bool is_repaired = view->is_settled && get_completed_triggers() == get_triggers(*view);
   status.missing_fragment_count = missing_count_;
   status.repaired_fragment_count = repaired_count_;
   status.unrecoverable_fragment_count = unrecoverable_count_;
   if (!is_repaired) return;
-  status.is_fully_redundant = !node_.writer.has_pending_calls() && node_.writer.get_lagging_nodes().empty() &&
+  status.is_fully_redundant = has_scrubbed && !node_.writer.has_undelivered_fragments() &&
                               std::ranges::all_of(topology, [&](const auto& node) {
                                 return view->healthy_nodes.contains(node.first);
                               });
@@ -104,7 +108,8 @@ void Repairer::run_tick() {
   const std::shared_ptr<const PlacementView> view = node_.tracker.get_view();
   if (view->placement->get_version() == 0 || view->cluster_size == 0) return;
   try {
-    if (!is_busy()) notify_lagging_nodes(*view);
+    start_scrub_if_due();
+    if (!is_busy() || Clock::now() >= next_notification_time_) notify_lagging_nodes(*view);
     if (Clock::now() >= next_pass_time_ || get_completed_triggers() != get_triggers(*view)) run_pass(*view);
     scrub_until(Clock::now() + get_tick_interval());
   } catch (const AbortedError&) {
@@ -113,16 +118,18 @@ void Repairer::run_tick() {
 }
 
 void Repairer::notify_lagging_nodes(const PlacementView& view) {
+  next_notification_time_ = Clock::now() + kTicksPerBusyNotification * get_tick_interval();
+  const std::map<NodeId, std::uint64_t> lagging_nodes = node_.writer.get_lagging_nodes();
   std::set<NodeId> peers;
-  for (const NodeId node : node_.writer.get_lagging_nodes()) {
+  for (const auto& [node, version] : lagging_nodes) {
     if (!view.placement->get_topology().contains(node)) {
-      node_.writer.clear_lagging_node(node);
+      node_.writer.clear_lagging_node(node, version);
     } else if (view.healthy_nodes.contains(node)) {
       peers.insert(node);
     }
   }
   for (const auto& reply : call_peers(peers, kRequestRepair, [](NodeId) { return Bytes(); })) {
-    node_.writer.clear_lagging_node(reply.first);
+    node_.writer.clear_lagging_node(reply.first, lagging_nodes.at(reply.first));
   }
 }
 
@@ -200,20 +207,22 @@ bool Repairer::rebuild_fragment(const FragmentId& fragment) {
   return true;
 }
 
-void Repairer::scrub_until(Clock::time_point deadline) {
+void Repairer::start_scrub_if_due() {
   if (unscrubbed_fragments_.empty() && Clock::now() >= next_scrub_time_) {
     unscrubbed_fragments_ = node_.disk.list_fragments();
     next_scrub_time_ = Clock::now() + node_.options.scrub_interval;
   }
-  while (!unscrubbed_fragments_.empty()) {
+}
+
+void Repairer::scrub_until(Clock::time_point deadline) {
+  while (!unscrubbed_fragments_.empty() && Clock::now() < deadline) {
     const FragmentId fragment = unscrubbed_fragments_.back();
     unscrubbed_fragments_.pop_back();
     const std::uint64_t size = get_fragment_size(fragment.segment);
-    throttle_transfer(size);
     Bytes payload;
-    node_.disk.read_range({fragment, 0, size}, payload);
-    if (Clock::now() >= deadline) return;
+    if (node_.disk.read_range({fragment, 0, size}, payload)) throttle_transfer(size);
   }
+  if (unscrubbed_fragments_.empty()) has_scrubbed_ = true;
 }
 
 }  // namespace dfamin::storage

@@ -47,6 +47,7 @@ class Repairer {
   bool find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments);
   /// Returns false if another attempt may succeed.
   bool rebuild_fragment(const FragmentId& fragment);
+  void start_scrub_if_due();
   void scrub_until(Clock::time_point deadline);
 
   StorageNode& node_;
@@ -55,11 +56,13 @@ class Repairer {
   std::atomic<std::uint64_t> missing_count_ = 0;
   std::atomic<std::uint64_t> repaired_count_ = 0;
   std::atomic<std::uint64_t> unrecoverable_count_ = 0;
+  std::atomic<bool> has_scrubbed_ = false;  ///< The fragments that the process started with are verified.
 
   mutable std::mutex mutex_;                    ///< Guards `completed_triggers_`.
   std::optional<Triggers> completed_triggers_;  ///< Of the last pass, if it left nothing to rebuild.
 
   // Used only by `task_`.
+  Clock::time_point next_notification_time_{};
   Clock::time_point next_pass_time_{};
   Clock::time_point next_transfer_time_{};
   Clock::time_point next_scrub_time_{};

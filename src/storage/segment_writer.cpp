@@ -38,6 +38,7 @@ struct SegmentWriter::Attempt {
   std::vector<FragmentState> states;
   Clock::time_point send_time{};
   Clock::time_point progress_time{};  ///< Of the last send or acknowledgment.
+  bool is_acknowledged = false;       ///< The caller has its SegmentRef.
 
   unsigned count_fragments(FragmentState state) const { return std::ranges::count(states, state); }
 };
@@ -94,19 +95,20 @@ std::future<SegmentRef> SegmentWriter::put_segment(std::shared_ptr<Session> sess
   return future;
 }
 
-std::set<NodeId> SegmentWriter::get_lagging_nodes() const {
+std::map<NodeId, std::uint64_t> SegmentWriter::get_lagging_nodes() const {
   const Lock lock(mutex_);
   return lagging_nodes_;
 }
 
-void SegmentWriter::clear_lagging_node(NodeId node) {
+void SegmentWriter::clear_lagging_node(NodeId node, std::uint64_t version) {
   const Lock lock(mutex_);
-  lagging_nodes_.erase(node);
+  const auto entry = lagging_nodes_.find(node);
+  if (entry != lagging_nodes_.end() && entry->second == version) lagging_nodes_.erase(entry);
 }
 
-bool SegmentWriter::has_pending_calls() const {
+bool SegmentWriter::has_undelivered_fragments() const {
   const Lock lock(mutex_);
-  return std::ranges::any_of(holders_, [](const auto& holder) { return holder.second.pending_bytes > 0; });
+  return straggler_count_ > 0 || !lagging_nodes_.empty();
 }
 
 void SegmentWriter::run_loop(std::stop_token stop_token) {
@@ -191,7 +193,6 @@ void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lo
     holders_[plan.holders[index]].pending_bytes += get_record_size(plan.segment);
     indexes.push_back(index);
   }
-  lagging_nodes_.insert(plan.holders.begin() + fragment_count, plan.holders.end());
   attempt.send_time = attempt.progress_time = Clock::now();
   if (indexes.empty()) return;
 
@@ -215,10 +216,11 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
   Holder& holder = holders_[node];
   holder.pending_bytes -= get_record_size(attempt.plan.segment);
   holder.is_stalled = false;
+  if (attempt.is_acknowledged) --straggler_count_;
   attempt.states[index] = result.error ? FragmentState::kFailed : FragmentState::kDurable;
   if (result.error) {
     holder.backoff_deadline = Clock::now() + kFailureBackoff;
-    lagging_nodes_.insert(node);
+    if (attempt.is_acknowledged) ++lagging_nodes_[node];
     last_error_ = result.error;
     has_new_failure_ = true;
     work_available_.notify_one();
@@ -227,10 +229,22 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
   holder.backoff_deadline = {};
   attempt.progress_time = write->progress_time = Clock::now();
   if (write->content && attempt.count_fragments(FragmentState::kDurable) >= attempt.plan.quorum) {
-    if (active_writes_.size() == 1) last_error_.reset();
-    write->promise.set_value(attempt.plan.segment);
-    release_write(write);
+    acknowledge_write(write, attempt);
   }
+}
+
+void SegmentWriter::acknowledge_write(const std::shared_ptr<Write>& write, Attempt& attempt) {
+  attempt.is_acknowledged = true;
+  straggler_count_ += attempt.count_fragments(FragmentState::kPending);
+  for (std::size_t index = 0; index < attempt.states.size(); ++index) {
+    const FragmentState state = attempt.states[index];
+    if (state == FragmentState::kUnsent || state == FragmentState::kFailed) {
+      ++lagging_nodes_[attempt.plan.holders[index]];
+    }
+  }
+  if (active_writes_.size() == 1) last_error_.reset();
+  write->promise.set_value(attempt.plan.segment);
+  release_write(write);
 }
 
 void SegmentWriter::fail_write(const std::shared_ptr<Write>& write, std::exception_ptr error) {

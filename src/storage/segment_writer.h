@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <future>
 #include <list>
+#include <map>
 #include <mutex>
 
 #include "storage/call_scope.h"
@@ -25,11 +26,12 @@ class SegmentWriter {
 
   std::future<SegmentRef> put_segment(std::shared_ptr<Session> session, SegmentGroup group, Bytes content);
 
-  /// The nodes that have missed a fragment from this writer since their last clear_lagging_node.
-  std::set<NodeId> get_lagging_nodes() const;
-  void clear_lagging_node(NodeId node);
-  /// Whether any fragment, even of a completed write, awaits its holder's reply.
-  bool has_pending_calls() const;
+  /// The nodes that have missed a fragment from this writer, each with a version that every miss increases.
+  std::map<NodeId, std::uint64_t> get_lagging_nodes() const;
+  /// Does nothing if `node` has missed another fragment since `version`.
+  void clear_lagging_node(NodeId node, std::uint64_t version);
+  /// Whether a node lags, or a fragment of an acknowledged write still awaits its holder's reply.
+  bool has_undelivered_fragments() const;
 
  private:
   struct Attempt;
@@ -52,6 +54,7 @@ class SegmentWriter {
   void send_fragments(const std::shared_ptr<Write>& write, Lock& lock);
   void handle_reply(const std::shared_ptr<Write>& write, Attempt& attempt, unsigned index,
                     const CallResult& result);
+  void acknowledge_write(const std::shared_ptr<Write>& write, Attempt& attempt);
   void fail_write(const std::shared_ptr<Write>& write, std::exception_ptr error);
   void release_write(const std::shared_ptr<Write>& write);
 
@@ -68,7 +71,8 @@ class SegmentWriter {
   std::uint64_t active_bytes_ = 0;
   std::vector<std::shared_ptr<Write>> active_writes_;
   absl::flat_hash_map<NodeId, Holder> holders_;
-  std::set<NodeId> lagging_nodes_;
+  std::map<NodeId, std::uint64_t> lagging_nodes_;
+  std::uint64_t straggler_count_ = 0;  ///< Pending fragments of acknowledged attempts.
   std::optional<std::string> last_error_;
   CallScope calls_;
   std::jthread thread_;

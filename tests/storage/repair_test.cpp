@@ -84,6 +84,33 @@ TEST_F(RepairTest, CompletesDegradedWritesWhenHolderReturns) {
   expect_readable_from({2});
 }
 
+TEST_F(RepairTest, RestoresRedundancyWhileWritesContinue) {
+  start_cluster(3);
+  const auto store = cluster->open_store(0);
+  const std::jthread writer([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      store->put_segment(make_random_bytes(1000, 1), Retention::kScratch).get();
+      std::this_thread::sleep_for(20ms);
+    }
+  });
+  cluster->set_healthy(2, false);
+  stored.write_segments(*store);
+  EXPECT_FALSE(get_status(0).is_fully_redundant);
+  cluster->set_healthy(2, true);
+  wait_for_redundancy();
+  EXPECT_GT(get_status(2).repaired_fragment_count, 0);
+}
+
+TEST_F(RepairTest, RestartedNodeIsRedundantOnlyAfterItsScrub) {
+  start_cluster(3);
+  corrupt_fragment();
+  cluster->stop_node(1);
+  cluster->options.idle_repair_bytes_per_second = 1 << 20;
+  cluster->start_node(1);
+  wait_for_redundancy();
+  expect_readable_from({1});
+}
+
 TEST_F(RepairTest, ReadAvoidsCorruptFragmentAndTriggersItsRepair) {
   start_cluster(3);
   corrupt_fragment();
