@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <set>
 #include <sstream>
 
 #include "base/file.h"
 #include "cluster/machine.h"
+#include "cluster/toml_reader.h"
 
 namespace dfamin {
 namespace {
@@ -19,79 +19,11 @@ constexpr int kMebibyteShift = 20;
 constexpr std::uint32_t kMinimumLeaseSeconds = 2;
 constexpr std::size_t kMinimumTokenLength = 16;
 
-/// Typed access to a TOML table that remembers which keys were read.
-class TableReader {
- public:
-  TableReader(toml::table table, fs::path file) : table_(std::move(table)), file_(std::move(file)) {}
-
-  template <typename T>
-  T read_value(const std::string& key) {
-    const toml::node* node = find_node(key);
-    if (node == nullptr) reject_key(key, "is missing");
-    return convert_node<T>(key, *node);
-  }
-
-  template <typename T>
-  T read_value(const std::string& key, const T& default_value) {
-    return table_.contains(key) ? read_value<T>(key) : default_value;
-  }
-
-  std::uint32_t read_count(const std::string& key, std::uint32_t default_value, std::uint32_t minimum) {
-    const auto count = read_value(key, default_value);
-    if (count < minimum) reject_key(key, fmt::format("is {}, expected at least {}", count, minimum));
-    return count;
-  }
-
-  fs::path read_path(const std::string& key, const fs::path& default_value) {
-    return fs::absolute(file_).parent_path() / read_value(key, default_value.string());
-  }
-
-  template <typename T>
-  std::vector<T> read_array(const std::string& key) {
-    const toml::node* node = find_node(key);
-    if (node == nullptr) return {};
-    if (!node->is_array()) reject_key(key, "is not an array");
-    std::vector<T> values;
-    for (const toml::node& element : *node->as_array()) values.push_back(convert_node<T>(key, element));
-    return values;
-  }
-
-  void reject_unknown_keys() const {
-    for (const auto& [key, node] : table_) {
-      if (!read_keys_.contains(std::string(key.str()))) reject_key(key.str(), "is unknown");
-    }
-  }
-
-  [[noreturn]] void reject_key(std::string_view key, std::string_view problem) const {
-    throw InvalidInputError(fmt::format("{}: key '{}' {}", file_.string(), key, problem));
-  }
-
- private:
-  const toml::node* find_node(const std::string& key) {
-    read_keys_.insert(key);
-    return table_.get(key);
-  }
-
-  template <typename T>
-  T convert_node(const std::string& key, const toml::node& node) const {
-    if constexpr (std::is_same_v<T, TableReader>) {
-      if (node.is_table()) return TableReader(*node.as_table(), file_);
-    } else if (const auto value = node.value<T>(); value && !node.is_boolean()) {
-      return *value;
-    }
-    reject_key(key, "has the wrong type or is out of range");
-  }
-
-  toml::table table_;
-  fs::path file_;
-  std::set<std::string> read_keys_;
-};
-
-TableReader parse_config_file(const fs::path& file) {
+TomlReader parse_config_file(const fs::path& file) {
   if (!fs::is_regular_file(file))
     throw InvalidInputError(fmt::format("{}: no such configuration file", file.string()));
   try {
-    TableReader reader(toml::parse(read_file(file)), file);
+    TomlReader reader(toml::parse(read_file(file)), file);
     const int version = reader.read_value("version", kConfigVersion);
     if (version != kConfigVersion)
       reader.reject_key("version", fmt::format("is {}, expected {}", version, kConfigVersion));
@@ -109,7 +41,7 @@ void write_config_file(toml::table table, const fs::path& file) {
   write_file_atomically(file, text.str(), kPrivateFileMode);
 }
 
-NodeAddress read_address(TableReader& reader) {
+NodeAddress read_address(TomlReader& reader) {
   return {.id = reader.read_value<NodeId>("id"),
           .host = reader.read_value<std::string>("host"),
           .api_port = reader.read_value<std::uint16_t>("api_port"),
@@ -134,7 +66,7 @@ toml::array make_array(const std::vector<T>& values) {
   return array;
 }
 
-void read_resources(TableReader& reader, NodeConfig& config) {
+void read_resources(TomlReader& reader, NodeConfig& config) {
   config.nodes_per_host = reader.read_count("nodes_per_host", 1, 1);
   config.thread_count = reader.read_value("threads", 0U);
   if (config.thread_count == 0)
@@ -144,7 +76,7 @@ void read_resources(TableReader& reader, NodeConfig& config) {
     config.memory_limit_bytes = get_available_memory_bytes() / config.nodes_per_host;
 }
 
-void read_paths(TableReader& reader, NodeConfig& config) {
+void read_paths(TomlReader& reader, NodeConfig& config) {
   config.data_directory = reader.read_path("data_directory", config.data_directory);
   config.runtime_directory = reader.read_path("runtime_directory", config.runtime_directory);
   if (*fs::relative(config.runtime_directory, config.data_directory).begin() != "..") {
@@ -157,8 +89,8 @@ void read_paths(TableReader& reader, NodeConfig& config) {
                         reader.read_path("key_file", config.credentials.key_file)};
 }
 
-void read_seeds(TableReader& reader, NodeConfig& config) {
-  for (TableReader& seed : reader.read_array<TableReader>("seeds")) {
+void read_seeds(TomlReader& reader, NodeConfig& config) {
+  for (TomlReader& seed : reader.read_array<TomlReader>("seeds")) {
     config.seeds.push_back(read_address(seed));
     seed.reject_unknown_keys();
   }
@@ -195,7 +127,7 @@ std::vector<NodeAddress> NodeConfig::get_initial_voter_addresses() const {
 }
 
 NodeConfig load_node_config(const fs::path& file) {
-  TableReader reader = parse_config_file(file);
+  TomlReader reader = parse_config_file(file);
   NodeConfig config;
   config.cluster_name = reader.read_value<std::string>("cluster_name");
   config.address = read_address(reader);
@@ -217,7 +149,7 @@ NodeConfig load_node_config(const fs::path& file) {
 }
 
 ClientConfig load_client_config(const fs::path& file) {
-  TableReader reader = parse_config_file(file);
+  TomlReader reader = parse_config_file(file);
   ClientConfig config;
   config.endpoints = reader.read_array<std::string>("endpoints");
   if (config.endpoints.empty()) reader.reject_key("endpoints", "is missing or empty");
