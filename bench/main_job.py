@@ -29,6 +29,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--family", choices=FAMILIES, default="ids", help="of the input")
     parser.add_argument("--states", type=int, default=10_000_000, help="of the input; each takes 772 bytes")
     parser.add_argument("--seed", type=int, default=1, help="of the input")
+    parser.add_argument("--depth", type=int, default=1000, help="of the input, in a deep family")
+    parser.add_argument("--jumps", choices=("auto", "off"), default="auto", help="of the jobs")
     parser.add_argument("--nodes", type=int, default=8, help="all of which compute")
     parser.add_argument("--repeats", type=int, default=3, help="jobs to run, one after another")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="to measure")
@@ -40,20 +42,22 @@ def generate_workload(options: argparse.Namespace, directory: Path) -> Workload:
     parts = [directory / f"part-{index}.edges" for index in range(options.nodes)]
     for index, part in enumerate(parts):
         generated = run_json(options.binary, "generate", options.family, "--states", options.states,
-                             "--seed", options.seed, "--part", f"{index}/{len(parts)}", "-o", part)
+                             "--seed", options.seed, "--depth", options.depth,
+                             "--part", f"{index}/{len(parts)}", "-o", part)
     minimized = run_json(options.binary, "minimize", *parts, "-o", directory / "expected.dfa")
     (directory / "expected.dfa").unlink()
     return Workload(parts, generated["minimal_state_count"], minimized["digest"])
 
 
-def time_job(binary: Path, directory: Path, workload: Workload, job: str) -> float:
+def time_job(binary: Path, directory: Path, workload: Workload, job: str, jump_mode: str) -> float:
     """Runs, checks and deletes one job, prints its details, and returns its time in seconds."""
     config = ("--config", directory / "cluster/client.toml")
     start_time = time.perf_counter()
     with ThreadPoolExecutor(len(workload.parts)) as uploaders:
         list(uploaders.map(lambda part: run_json(binary, "upload", job, part, *config), workload.parts))
     upload_seconds = time.perf_counter() - start_time
-    status = run_json(binary, "submit", job, "--workers", len(workload.parts), "--wait", *config)
+    status = run_json(binary, "submit", job, "--workers", len(workload.parts), "--jumps", jump_mode,
+                      "--wait", *config)
     seconds = time.perf_counter() - start_time
 
     result_path = directory / "result.dfa"
@@ -78,7 +82,7 @@ def main() -> None:
         cluster = ("--directory", directory / "cluster")
         try:
             measure_process(options.binary, "cluster", "up", "--nodes", options.nodes, *cluster)
-            times = [time_job(options.binary, directory, workload, f"job-{index}")
+            times = [time_job(options.binary, directory, workload, f"job-{index}", options.jumps)
                      for index in range(options.repeats)]
         finally:
             measure_process(options.binary, "cluster", "down", *cluster)
