@@ -62,3 +62,8 @@ Three first attempts failed:
   halving the job's speed after 90 s. Outages now add up, and it is excluded after 27 s.
 
 The worker-count thresholds are *estimated* from the cost of a round on real machines, not measured.
+A round costs about 25 ms on 16 machines, 45 ms on 100 and 110 ms on 400, and a machine refines about 50,000 `ids`
+states a second. With 600 rounds, S states on n machines take S / (50,000 n) + 0.13 n + 13 seconds, which is least
+at 123 machines for 1e8 states and 552 for 2e9; hence the square-root limit. Clusters of 200 nodes or more used to
+keep the voters and the coordinator out of jobs. Now they are only chosen last: that adds 2.5% of the cores of 400
+machines, but etcd takes up to an eighth of a voter's. The two were not compared on real machines.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/units.h"
 #include "job/job_service.h"
@@ -20,10 +21,9 @@ constexpr std::uint64_t kDiskBytesPerStoredPercent = 240;
 constexpr std::uint64_t kSingleNodeTransitionsPerThread = 1 << 27;
 constexpr std::uint64_t kDistributedTransitionsPerThread = 1 << 24;
 constexpr std::uint64_t kMinTransitionsPerRank = 1 << 18;
-
-/// From this many candidates on, the coordinator and the etcd voters would delay every barrier by more than
-/// their cores contribute.
-constexpr std::size_t kDedicatedControlNodeCount = 200;
+/// Computing time falls as 1 / n on n nodes, but the latency of a round grows in proportion to n. Their sum
+/// is least where n is the square root of the transitions per thread of one node divided by this value.
+constexpr double kTransitionsPerSquaredNodeCount = 1 << 18;
 
 std::uint64_t get_transition_count(const Shape& shape) {
   return std::uint64_t{shape.state_count} * shape.symbol_count;
@@ -47,18 +47,12 @@ std::size_t count_nodes_for_memory(const ClusterView& view, std::span<const Node
 std::vector<NodeId> choose_workers(const JobSpecification& job, const ClusterView& view,
                                    std::vector<NodeId> node_ids) {
   std::ranges::stable_sort(node_ids, {}, [&](NodeId node_id) { return get_control_load(view, node_id); });
-  std::size_t limit = node_ids.size();
-  if (job.requested_worker_count == 0 && node_ids.size() >= kDedicatedControlNodeCount) {
-    limit =
-        std::ranges::count_if(node_ids, [&](NodeId node_id) { return get_control_load(view, node_id) == 0; });
-  }
   std::size_t count =
-      std::min(limit, get_preferred_worker_count(job, view.nodes.at(node_ids[0]).thread_count));
+      std::min(node_ids.size(), get_preferred_worker_count(job, view.nodes.at(node_ids[0]).thread_count));
   if (job.requested_worker_count == 0) {
     // With this headroom, the survivors of a fault can take over the lost shards.
-    const std::size_t ample_count =
-        count_nodes_for_memory(view, std::span(node_ids).first(limit), count, job.memory_bytes / 2 * 3);
-    count = ample_count == 0 ? limit : ample_count;
+    const std::size_t ample_count = count_nodes_for_memory(view, node_ids, count, job.memory_bytes / 2 * 3);
+    count = ample_count == 0 ? node_ids.size() : ample_count;
   }
   node_ids.resize(count_nodes_for_memory(view, node_ids, count, job.memory_bytes));
   return node_ids;
@@ -135,9 +129,11 @@ std::optional<EpochPlan> plan_epoch(const JobSpecification& job, const EpochPlan
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {
   if (job.requested_worker_count > 0) return job.requested_worker_count;
   const std::uint64_t single_node_load = get_transition_count(job.shape) / threads_per_node;
-  return single_node_load <= kSingleNodeTransitionsPerThread
-             ? 1
-             : single_node_load / kDistributedTransitionsPerThread;
+  if (single_node_load <= kSingleNodeTransitionsPerThread) return 1;
+  const double latency_limit =
+      std::sqrt(static_cast<double>(single_node_load) / kTransitionsPerSquaredNodeCount);
+  return std::min(single_node_load / kDistributedTransitionsPerThread,
+                  static_cast<std::uint64_t>(latency_limit));
 }
 
 }  // namespace dfamin

@@ -26,10 +26,14 @@ TEST(PlanningTest, RequestedWorkerCountIsLimitedToHealthyNodes) {
               ElementsAre(3, 1, 2, 0));
 }
 
-TEST(PlanningTest, LargeClusterUsesControlNodesOnlyForTheirMemory) {
+TEST(PlanningTest, RoundLatencyLimitsTheWorkersOfAMediumJob) {
+  EXPECT_EQ(plan_on_healthy_nodes({.shape = {100'000'000, 64}}, make_view(400)).participants.size(), 110);
+}
+
+TEST(PlanningTest, LargeJobUsesAllNodesIfTheirMemorySuffices) {
   const ClusterView view = make_view(400);
   JobSpecification job = kLargeJob;
-  EXPECT_EQ(plan_on_healthy_nodes(job, view).participants.size(), 397);
+  EXPECT_EQ(plan_on_healthy_nodes(job, view).participants.size(), 400);
   job.memory_bytes = get_usable_memory(view, view.get_healthy_node_ids());
   EXPECT_EQ(plan_on_healthy_nodes(job, view).participants.size(), 400);
   ++job.memory_bytes;
