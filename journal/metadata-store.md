@@ -88,6 +88,12 @@ watch with another read. The three remedies were measured only together. The lon
 voter spends about 25 core-seconds on a start of 1,000 nodes, which the shorter turns would ask of a two-core machine
 within 16 s. At 1,000 nodes the lease is 8 s.
 
+On 400 real two-core machines, with turns of 16 ms, 305 leases expired, all but one within 22 s of the first
+registration. We suspected the uploads, but they began later; and a voter with broken links, but a renewal leaves a silent
+member after a quarter of the lease, and all nine voters logged abandoned requests. The likely cause is the 25,000 watch
+messages a second, at about 0.5 ms of processor time each. A turn is now at least 32 ms; that change is not measured on
+real machines.
+
 | Idle nodes | Cores per follower | Cores of the leader | Memory per voter |
 | --- | --- | --- | --- |
 | 30 | 0.04 to 0.05 | 0.07 | 80 MiB |

@@ -11,6 +11,8 @@ namespace dfamin {
 namespace {
 
 constexpr int kRegistrationsPerTimeout = 250;
+/// At 400 nodes, this lets each of 9 voters send about 1,400 watch messages a second.
+constexpr std::chrono::milliseconds kMinRegistrationInterval{32};
 /// JSON readers that use doubles represent smaller integers exactly.
 constexpr std::uint64_t kIncarnationLimit = std::uint64_t{1} << 53;
 
@@ -53,7 +55,8 @@ bool Registration::is_turn_to_register(const ClusterView& view) {
                             ? node_.address.id
                             : std::count_if(view.nodes.begin(), view.nodes.lower_bound(node_.address.id),
                                             [](const auto& entry) { return !entry.second.alive; });
-    turn_time_ = now + std::chrono::milliseconds(config_.failure_timeout) * rank / kRegistrationsPerTimeout;
+    const auto interval = std::chrono::milliseconds(config_.failure_timeout) / kRegistrationsPerTimeout;
+    turn_time_ = now + rank * std::max(interval, kMinRegistrationInterval);
   }
   if (now < *turn_time_) return false;
   turn_time_.reset();

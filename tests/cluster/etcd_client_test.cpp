@@ -1,5 +1,8 @@
 #include "cluster/etcd_client.h"
 
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+
 #include "cluster/etcd_admin.h"
 #include "cluster/etcd_gateway.h"
 #include "tests/cluster/test_cluster.h"
@@ -68,6 +71,16 @@ TEST_F(EtcdClientTest, WriteSkipsAMemberThatIsDown) {
   options.endpoints.insert(options.endpoints.begin(),
                            get_config(0).address.get_api_url());  // Not served here.
   EXPECT_GT(EtcdClient(options).put_key("key", ""), 0);
+}
+
+TEST_F(EtcdClientTest, RenewalLeavesASilentMemberWithinOneCall) {
+  asio::io_context io;
+  const asio::ip::tcp::acceptor silent_member(io, {asio::ip::address_v4::loopback(), 0});
+  EtcdClientOptions options = make_options();
+  options.endpoints.insert(options.endpoints.begin(),
+                           fmt::format("https://127.0.0.1:{}", silent_member.local_endpoint().port()));
+  options.timeout = 60s;
+  EXPECT_TRUE(EtcdClient(options).renew_lease(get_etcd(0).grant_lease(600s), 1s));
 }
 
 TEST_F(EtcdClientTest, RefusesAStoreThatLostWrites) {
