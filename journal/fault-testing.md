@@ -26,7 +26,7 @@ No schedule produced a wrong result, a lost job or a decreasing `committed_round
 | seed 11 | Permanent stall with all five nodes up, after four reboots within 8 s | An etcd learner never campaigns, so it kept reporting its old leader. Two rebooted voters took that as proof of a quorum, and waited for it instead of forming it. | fixed |
 | `minority_partition` | Nearly every command took 5 or 10 s, or reported an outage, although a majority was healthy | A cut-off node sent heartbeats while its etcd call timed out, and the client gave up before it had tried all nodes. | fixed |
 | seed 30 | With 10% packet loss at one node, jobs of 0.6 s took about 30 s. After 89 s the healthy end of a link was excluded. | The slowness detector missed retransmission delays. It now uses the mean round trip. | fixed |
-| `repair_under_load` | `fully_redundant` stayed false for 180 s after a node was down for 4 s | Any write in flight cleared the flag, and a busy node never told a peer about the writes that it had missed. | open |
+| `repair_under_load` | `fully_redundant` stayed false for 180 s after a node was down for 4 s | Any write in flight cleared the flag, and a busy node never told a peer about the writes that it had missed. | fixed |
 
 Because of the last one, seeded schedules start no new job while they wait for redundancy. `repair_under_load`
 keeps the case with load. Burst schedules were added after seed 11, to interrupt recoveries more often.

@@ -74,6 +74,9 @@ void read_resources(TomlReader& reader, NodeConfig& config) {
   config.memory_limit_bytes = std::uint64_t{reader.read_value("memory_limit_mib", 0U)} << kMebibyteShift;
   if (config.memory_limit_bytes == 0)
     config.memory_limit_bytes = get_available_memory_bytes() / config.nodes_per_host;
+  config.disk_reserve_bytes =
+      std::uint64_t{reader.read_count("disk_reserve_mib", config.disk_reserve_bytes >> kMebibyteShift, 0)}
+      << kMebibyteShift;
 }
 
 void read_paths(TomlReader& reader, NodeConfig& config) {
@@ -141,6 +144,8 @@ NodeConfig load_node_config(const fs::path& file) {
       reader.read_count("failure_timeout_seconds", config.failure_timeout.count(), kMinimumLeaseSeconds));
   config.upload_expiry =
       std::chrono::seconds(reader.read_count("upload_expiry_seconds", config.upload_expiry.count(), 1));
+  config.repair_delay =
+      std::chrono::seconds(reader.read_count("repair_delay_seconds", config.repair_delay.count(), 1));
   read_resources(reader, config);
   read_paths(reader, config);
   read_seeds(reader, config);
@@ -180,6 +185,8 @@ void save_node_config(const NodeConfig& config, const fs::path& file) {
   table.insert("client_token", config.client_token);
   table.insert("failure_timeout_seconds", config.failure_timeout.count());
   table.insert("upload_expiry_seconds", config.upload_expiry.count());
+  table.insert("repair_delay_seconds", config.repair_delay.count());
+  table.insert("disk_reserve_mib", static_cast<std::int64_t>(config.disk_reserve_bytes >> kMebibyteShift));
   table.insert("initial_voters", make_array(config.initial_voters));
   table.insert("seeds", make_seed_array(config.seeds));
   write_config_file(std::move(table), file);

@@ -14,7 +14,10 @@ Node::Node(NodeConfig config)
       groups_(transport_),
       membership_(config_, transport_),
       placement_register_(membership_.get_etcd()),
-      storage_({.directory = config_.data_directory / "fragments"}, transport_, placement_register_),
+      storage_({.directory = config_.data_directory / "fragments",
+                .reserved_disk_bytes = config_.disk_reserve_bytes,
+                .replacement_delay = config_.repair_delay},
+               transport_, placement_register_),
       view_subscription_(membership_.subscribe([this](const std::shared_ptr<const ClusterView>& view) {
         // The first node to register must not take itself for the whole cluster.
         if (!view->nodes.empty() && view->nodes.size() >= config_.initial_voters.size())

@@ -119,7 +119,9 @@ class NodeJobService : public JobService {
   void require_connection() const {
     if (!node_.membership.is_connected()) {
       throw UnavailableError(
-          "this node reaches no etcd quorum; if no node does, jobs are stalled until it returns");
+          "this node reaches no etcd quorum; unfinished jobs are stalled for lack of a quorum unless a "
+          "majority "
+          "runs elsewhere, and resume when it returns");
     }
   }
 

@@ -1,5 +1,6 @@
 """A job keeps its committed rounds and its result when processes are killed or paused."""
 
+import json
 import re
 import signal
 
@@ -85,6 +86,34 @@ def test_replaced_node_changes_nothing_when_it_wakes(start_cluster, deep_input, 
         final_status = assert_recovers(cluster, status, expected_result)
     wait_until(lambda: cluster.run_json("cluster", "status")["nodes"][node_id]["healthy"])
     assert cluster.run_json("status", "deep") == final_status
+
+
+def test_status_and_wait_name_the_missing_quorum(start_cluster, small_input):
+    cluster = start_cluster(3)
+    status = cluster.run_json("submit", "small", small_input, "--wait")
+    for node_id in (1, 2):
+        cluster.signal_node(node_id, signal.SIGKILL)
+    wait_until(lambda: "lack of a quorum" in cluster.run("status", "small", "--retry-timeout", 0,
+                                                         exit_code=None).stderr)
+    for arguments in (("status", "small", "--retry-timeout", 0), ("wait", "small", "--timeout", 1)):
+        process = cluster.run(*arguments, "--json", exit_code=1)
+        assert "stalled for lack of a quorum" in process.stderr
+        assert process.stdout == ""
+    cluster.start_nodes()
+    assert cluster.run_json("wait", "small") == status
+
+
+def test_storage_settings_take_effect(start_cluster, small_input):
+    cluster = start_cluster(3)
+    cluster.run("upload", "small", small_input)
+    restart_with_setting(cluster, "repair_delay_seconds", 1)
+    cluster.signal_node(2, signal.SIGKILL)
+    wait_until(lambda: (process := cluster.run("cluster", "status", "--json", exit_code=None)).returncode == 0
+               and not (report := json.loads(process.stdout))["nodes"][2]["healthy"]
+               and report["fully_redundant"])
+
+    restart_with_setting(cluster, "disk_reserve_mib", 2**31)
+    wait_until(lambda: all(node.get("disk_full") for node in cluster.run_json("cluster", "status")["nodes"]))
 
 
 def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, expected_result, small_input):
