@@ -88,3 +88,50 @@ Nanoseconds per input state, sorted results of three alternating runs, each the 
 
 The goal of 100 to 150 ns a state on the samples was not shown. Under a similar load, a sequential Hopcroft minimizer
 took 2,640 ns a state on et_open_contents and 1,440 on snort_bounded_repeat.
+
+## At two billion states
+
+On 400 machines (800 ranks, 2.5M states each), verification of `ids` took 73 s, with 15 s of processor time a rank and
+900 MB sent a node. The goal was 35 s. The slowest machine paces each step. A trace of every exchange showed:
+
+| Step | Seconds | Cause |
+| --- | --- | --- |
+| Input sweep, with its setup | 17 | Sorting requests, and about 3 s of waiting for storage. |
+| Copying ancestors | 10 | 14 levels of three exchanges. About 3 s went to reallocating the node array at every level. |
+| Child counts | 3 | Two sorts. |
+| Output sweep | 41 | Replies of 133, 126 and 60 MB a rank, 1.7 times that on the busiest; 3.6 s of processor time to build them and 4.6 s to use them. |
+| Distinct keys | 2 | |
+
+So the conclusion above, that ancestor lists do not dominate, held only for small inputs on few ranks. At full size a
+state has about 4 distinct remote targets, each with 6 to 8 ancestors.
+
+The changes, cumulatively, on `ids` with 24M states and 64 ranks in one process, with the cluster's encodings. Times are
+the sorted results of three alternating runs, each the better of two. Memory is the most that was allocated at an exchange.
+
+| Change | Sent, bytes a state | Memory, bytes a state | Exchanges | Processor time, ns a state |
+| --- | --- | --- | --- | --- |
+| Whole ancestor lists | 66.0 | 286 | 87 | 2,326, 2,370, 2,371 |
+| A birth limit in each request; breadth-first replies, coded one peer at a time | 37.5 | 237 | 87 | 2,041, 2,087, 2,195 |
+| Requests deduplicated by a bitmap; levels joined once, with two exchanges each; reads on another thread | 37.5 | 197 | 77 | 2,066, 2,105, 2,280 |
+| Child counts grouped by a counting sort | 37.5 | 208 | 77 | 1,961, 2,065, 2,206 |
+
+On 128 ranks the limits cut ancestor requests and replies from 57.9 to 16.9 bytes a state. The last two rows are within
+the noise in total time. In single runs on 10 and 12 ranks, the steps that plan requests fell from 603 to 401 ns a state,
+and those that count children from 209 to 171. One process cannot show the gain of overlapped reads or of fewer exchanges.
+
+**The limit is a bound.** A patch gets the earliest round of its row and of all rows that refer to that row, even those
+that overwrite the patch. Exact limits need the rows unpacked once more, and cut the replies only from 13.0 to 11.3 bytes a
+state. An upper limit, and requests for single rounds, were not tried.
+
+**Costs.** Where lineages are shallow a limit saves nothing: `sink` with 1M states on 8 ranks sends 82.8 bytes a state
+instead of 71.3, and `random` 228.6 instead of 234.8. Both take one more exchange per batch, because the test of whether
+keys are worth saving now precedes the timer's; on `ids` that order saves two whenever a save is due. One thread is
+unaffected:
+
+| Input, ns a state | Before | After |
+| --- | --- | --- |
+| et_open_contents | 378, 412, 444 | 353, 371, 614 |
+| l7_protocols | 185, 244, 260 | 173, 229, 250 |
+| snort_bounded_repeat | 261, 309, 333 | 256, 296, 313 |
+| snort_dot_star | 296, 330, 371 | 281, 306, 367 |
+| zeek_long_offset | 308, 441, 462 | 349, 432, 438 |
