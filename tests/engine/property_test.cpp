@@ -1,5 +1,5 @@
 // Differential tests of the engine against the naive Moore minimizer.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <set>
 
@@ -125,8 +125,24 @@ TEST(EngineProperty, ResumesAfterCrashesWithTheSameNumbering) {
               undisturbed.get_checkpoint().progress.numbering_digest);
     EXPECT_EQ(job.get_checkpoint().digest, undisturbed.get_checkpoint().digest);
   });
-  EXPECT_EQ(resumed_phases, (std::set{Phase::kLoad, Phase::kReachability, Phase::kRounds, Phase::kOutput,
-                                      Phase::kVerification}));
+  EXPECT_THAT(resumed_phases,
+              testing::IsSupersetOf({Phase::kLoad, Phase::kRounds, Phase::kOutput, Phase::kVerification}));
+}
+
+// Few of the automata above have a search that is long enough for a checkpoint.
+TEST(EngineProperty, ResumesTheReachabilitySearch) {
+  constexpr std::uint64_t kSearchCount = kCaseCount / 20;
+  std::uint64_t resumed_search_count = 0;
+  for_each_seed(kSearchCount, [&](RandomEngine& random) {
+    const Automaton input = make_scrambled_cycles(random, 400);
+    SimulatedJob job(input, 4 + random() % 4, random());
+    for (std::uint64_t limit = 100; !job.run_epoch({}, limit); limit += limit / 8) {
+      resumed_search_count += job.get_checkpoint().progress.phase == Phase::kReachability;
+      job.change_membership();
+    }
+    expect_minimal_output(job, minimize_with_moore(input));
+  });
+  EXPECT_GE(resumed_search_count, kSearchCount / 2);
 }
 
 TEST(EngineProperty, AutomaticJumpsDependOnNeitherRanksNorCrashes) {

@@ -121,4 +121,16 @@ Automaton make_deep_automaton(RandomEngine& random, StateId max_depth) {
   return copy_and_scramble(random, base);
 }
 
+Automaton make_scrambled_cycles(RandomEngine& random, StateId cycle_length) {
+  Automaton automaton = allocate_automaton(2 * cycle_length, 1);
+  std::vector<StateId> states(automaton.shape.state_count);
+  std::iota(states.begin(), states.end(), 0);
+  std::shuffle(states.begin(), states.end(), random);
+  for (StateId index = 0; index < states.size(); ++index) {
+    automaton.rows.labels[states[index]] = random() % 2;
+    automaton.rows.targets[states[index]] = states[(index + 2) % states.size()];
+  }
+  return automaton;
+}
+
 }  // namespace dfamin

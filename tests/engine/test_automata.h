@@ -22,4 +22,7 @@ Automaton make_dense_automaton(RandomEngine& random, StateId min_state_count);
 /// Chains with resets, literals, back edges, cycles or periodic labels, which need many rounds.
 Automaton make_deep_automaton(RandomEngine& random, StateId max_depth);
 
+/// A reachable and an unreachable cycle, whose edges mostly lead to another rank.
+Automaton make_scrambled_cycles(RandomEngine& random, StateId cycle_length);
+
 }  // namespace dfamin
