@@ -40,7 +40,7 @@ struct ClusterArguments {
   }
 };
 
-/// Whether `node` accepts jobs and sees all of `nodes` alive.
+/// Whether `node` accepts jobs, knows the voters and sees all of `nodes` alive.
 bool is_node_ready(ClientConfig client, const NodeConfig& node,
                    const std::map<NodeId, NodeConfig>& nodes) try {
   client.endpoints = {node.address.get_api_url()};
@@ -48,7 +48,10 @@ bool is_node_ready(ClientConfig client, const NodeConfig& node,
   const std::size_t alive_count = std::ranges::count_if(status.at("nodes"), [&](const json& entry) {
     return nodes.contains(entry.at("id")) && (entry.at("healthy") || entry.at("removed"));
   });
-  return status.at("connected") && !status.at("coordinator").is_null() && alive_count == nodes.size();
+  const bool has_voter = std::ranges::any_of(status.at("nodes"),
+                                             [](const json& entry) { return entry.at("voter").get<bool>(); });
+  return status.at("connected") && has_voter && !status.at("coordinator").is_null() &&
+         alive_count == nodes.size();
 } catch (const UnavailableError&) {
   return false;
 }
@@ -126,6 +129,7 @@ void print_cluster_status(const ClusterArguments& arguments) {
   }
   if (!status.at("connected"))
     fmt::print("The node that answered cannot reach an etcd quorum; this list may be stale.\n");
+  fmt::print("fully_redundant: {}\n", status.at("fully_redundant").get<bool>());
 }
 
 void add_node(const ClusterArguments& arguments) {

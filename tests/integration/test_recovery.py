@@ -111,6 +111,7 @@ def test_storage_settings_take_effect(start_cluster, small_input):
     wait_until(lambda: (process := cluster.run("cluster", "status", "--json", exit_code=None)).returncode == 0
                and not (report := json.loads(process.stdout))["nodes"][2]["healthy"]
                and report["fully_redundant"])
+    wait_until(lambda: "fully_redundant: true" in cluster.run("cluster", "status").stdout)
 
     restart_with_setting(cluster, "disk_reserve_mib", 2**31)
     wait_until(lambda: all(node.get("disk_full") for node in cluster.run_json("cluster", "status")["nodes"]))
