@@ -38,7 +38,7 @@ smaller differences prove nothing. The changes were built in two batches, and a 
 | the same, and lookups prefetch | `random`: output | 0.78 | 0.37 |
 | adjacent equal keys are combined first; the key table grows with the round | `ids`: collecting keys | 0.32 | 0.30 |
 | a batch of keys is first compared with earlier batches only | `ids`: `insert_candidates` | 0.15 | 0.06 |
-| the splitter sorts 64-bit prefixes, and has flat loops | `ids`: vqsort's share | 5.4% | 2.6% |
+| the splitter sorts 64-bit prefixes, and has flat loops | `ids`: vqsort's share; the second profile also had no member index to sort | 5.4% | 2.6% |
 | a region is scanned from one term per 12 positions; terms of singletons are dropped | `ids`: fingerprints | 0.38 | 0.38 to 0.46 |
 | | `layered`: `drain_sparse_region` | 0.57 | 0.26 |
 | patches are validated by prefix XOR; labels are decoded without the patches | `ids`: `decode_rows` | 0.12 | 0.06 |
