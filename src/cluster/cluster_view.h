@@ -60,7 +60,7 @@ struct ClusterView {
 
 /// Values that change too often to be part of the view.
 struct NodeUsage {
-  std::uint64_t free_disk_bytes = 0;  ///< Of the data directory's file system, divided by nodes_per_host.
+  std::uint64_t free_disk_bytes = 0;  ///< Beyond the disk reserve, divided by nodes_per_host.
   std::uint64_t resident_bytes = 0;
   double cpu_load = 0;  ///< Cores that the node process used, averaged since its previous report.
 };

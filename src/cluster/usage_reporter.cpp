@@ -10,8 +10,9 @@ namespace dfamin {
 using namespace std::chrono_literals;
 
 NodeUsage measure_usage(const NodeConfig& config) {
-  return {.free_disk_bytes = std::filesystem::space(config.data_directory).available / config.nodes_per_host,
-          .resident_bytes = get_resident_bytes()};
+  const std::uint64_t available_bytes = std::filesystem::space(config.data_directory).available;
+  const std::uint64_t usable_bytes = available_bytes - std::min(available_bytes, config.disk_reserve_bytes);
+  return {.free_disk_bytes = usable_bytes / config.nodes_per_host, .resident_bytes = get_resident_bytes()};
 }
 
 void UsageReporter::report_usage(LeaseId lease, std::size_t node_count) {

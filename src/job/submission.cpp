@@ -28,7 +28,7 @@ Checkpoint assemble_initial_checkpoint(SegmentStore& store, std::span<const Part
 /// Counts a healthy node that has not reported yet like this one.
 std::uint64_t estimate_free_disk_bytes(const NodeContext& node, const ClusterView& view) {
   const std::map<NodeId, NodeUsage> usage = node.membership.fetch_usage();
-  const std::uint64_t local_free_bytes = node.storage.get_status().free_bytes;
+  const std::uint64_t local_free_bytes = node.storage.get_status().free_bytes / node.config.nodes_per_host;
   std::uint64_t free_bytes = 0;
   for (const NodeId node_id : view.get_healthy_node_ids()) {
     free_bytes += usage.contains(node_id) ? usage.at(node_id).free_disk_bytes : local_free_bytes;

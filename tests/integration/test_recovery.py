@@ -115,6 +115,7 @@ def test_storage_settings_take_effect(start_cluster, small_input):
 
     restart_with_setting(cluster, "disk_reserve_mib", 2**31)
     wait_until(lambda: all(node.get("disk_full") for node in cluster.run_json("cluster", "status")["nodes"]))
+    assert "does not fit" in cluster.run("submit", "small", exit_code=1).stderr
 
 
 def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, expected_result, small_input):
