@@ -130,6 +130,13 @@ void print_cluster_status(const ClusterArguments& arguments) {
   if (!status.at("connected"))
     fmt::print("The node that answered cannot reach an etcd quorum; this list may be stale.\n");
   fmt::print("fully_redundant: {}\n", status.at("fully_redundant").get<bool>());
+  std::uint64_t unrecoverable_count = 0;
+  for (const json& node : status.at("nodes"))
+    unrecoverable_count += node.value("unrecoverable_fragment_count", std::uint64_t{0});
+  if (unrecoverable_count > 0) {
+    fmt::print("unrecoverable_fragment_count: {} (of interrupted writes, or of lost data)\n",
+               unrecoverable_count);
+  }
 }
 
 void add_node(const ClusterArguments& arguments) {

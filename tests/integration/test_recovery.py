@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 
 import pytest
@@ -116,6 +117,17 @@ def test_storage_settings_take_effect(start_cluster, small_input):
     restart_with_setting(cluster, "disk_reserve_mib", 2**31)
     wait_until(lambda: all(node.get("disk_full") for node in cluster.run_json("cluster", "status")["nodes"]))
     assert "does not fit" in cluster.run("submit", "small", exit_code=1).stderr
+
+
+def test_cluster_status_reports_a_loss_beyond_the_tolerance(start_cluster, deep_input):
+    cluster = start_cluster(5)
+    cluster.run("upload", "deep", deep_input)
+    wait_until(lambda: cluster.run_json("cluster", "status")["fully_redundant"])
+    cluster.stop_nodes()
+    for node_id in range(1, cluster.node_count):
+        shutil.rmtree(cluster.directory / f"node-{node_id}/data/fragments")
+    cluster.start_nodes()
+    wait_until(lambda: "unrecoverable_fragment_count" in cluster.run("cluster", "status").stdout)
 
 
 def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, expected_result, small_input):
