@@ -34,7 +34,9 @@ the root decides, and only changes travel down.
 
 ### When jumps fail
 `layered`, 400,000 states, depth 50,000, 8 nodes on one 8-core machine, three jobs each, one mode after the other:
-27.9, 31.4 and 38.6 s with jumps, and 21.1, 23.9 and 28.1 s without. JUMPCOST
+27.9, 31.4 and 38.6 s with jumps, and 21.1, 23.9 and 28.1 s without. The medians differ by 31%, above the
+15% target. Three alternating pairs gave ratios of 0.91, 1.93 and 1.63 while the machine slowed down threefold, so they settle
+nothing. In one process the failed attempts cost 1.5 to 1.7 s of processor time, which would be 7% of such a job.
 
 ## Reachability
 We did not build a search without barriers: it needs point-to-point messages and termination detection, which nothing else

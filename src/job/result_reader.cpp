@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t kMaxCacheEntries = 4;
 constexpr std::uint64_t kResponseBytes = 4 << 20;
 constexpr std::size_t kMaxResponsePieces = 4096;
+/// A complete job never changes, and an etcd read for each response of 400 downloads overloads the voters. So
+/// a download in progress notices a deletion only after this time, or when the segments are gone.
+constexpr std::chrono::seconds kJobRecordLifetime{10};
 
 }  // namespace
 
@@ -62,13 +65,26 @@ class ResultReader::PieceIndex {
   absl::btree_map<StateId, PieceLocation> pieces_by_end_state_;
 };
 
-std::vector<Piece> ResultReader::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                             StateId first_state, StateId end_state) {
-  const Job job = read_job(node_.etcd, name, job_id);
+Job ResultReader::read_complete_job(const std::string& name, JobId job_id) {
+  const auto now = std::chrono::steady_clock::now();
+  if (const std::lock_guard lock(mutex_);
+      last_job_ && last_job_->id == job_id && last_job_->name == name && now < last_job_expiry_) {
+    return *last_job_;
+  }
+  Job job = read_job(node_.etcd, name, job_id);
   if (job.record.state != JobState::kComplete) {
     throw JobRefusedError(
         fmt::format("job {} has the state {}, expected complete", name, get_state_name(job.record.state)));
   }
+  const std::lock_guard lock(mutex_);
+  last_job_ = job;
+  last_job_expiry_ = now + kJobRecordLifetime;
+  return job;
+}
+
+std::vector<Piece> ResultReader::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                             StateId first_state, StateId end_state) {
+  const Job job = read_complete_job(name, job_id);
   const Shape& shape =
       dataset == ResultDataset::kRows ? job.record.minimal_shape : job.record.specification.shape;
   if (first_state >= end_state || end_state > shape.state_count) {
