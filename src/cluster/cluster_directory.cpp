@@ -18,7 +18,7 @@ constexpr std::size_t kClusterNameBytes = 8;
 constexpr std::size_t kClientTokenBytes = 32;
 /// etcd sends each registration to every node, and the timeout paces the registrations. With a shorter one,
 /// leases expire faster than two-core voters can announce them. See journal/scaling.md.
-constexpr std::size_t kNodePairsPerTimeoutSecond = 50'000;
+constexpr std::size_t kNodesPerTimeoutSecond = 50;
 
 /// Gives each node its API port and the next three ports that no node of the same host uses.
 class PortAllocator {
@@ -125,8 +125,8 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
   NodeConfig config;
   config.cluster_name = generate_token(kClusterNameBytes);
   config.client_token = generate_token(kClientTokenBytes);
-  config.failure_timeout = std::max(
-      config.failure_timeout, std::chrono::seconds(hosts.size() * hosts.size() / kNodePairsPerTimeoutSecond));
+  config.failure_timeout =
+      std::max(config.failure_timeout, std::chrono::seconds(hosts.size() / kNodesPerTimeoutSecond));
   for (const NodeId voter : select_voters(std::move(candidates))) {
     config.initial_voters.push_back(voter);
     config.seeds.push_back(addresses[voter]);
