@@ -135,3 +135,5 @@ unaffected:
 | snort_bounded_repeat | 261, 309, 333 | 256, 296, 313 |
 | snort_dot_star | 296, 330, 371 | 281, 306, 367 |
 | zeek_long_offset | 308, 441, 462 | 349, 432, 438 |
+
+With these changes and runs of chunks, verification on 400 machines took 29.6 s and sent 281 MB a node (one run).
