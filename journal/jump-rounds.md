@@ -37,6 +37,8 @@ the root decides, and only changes travel down.
 27.9, 31.4 and 38.6 s with jumps, and 21.1, 23.9 and 28.1 s without. The medians differ by 31%, above the
 15% target. Three alternating pairs gave ratios of 0.91, 1.93 and 1.63 while the machine slowed down threefold, so they settle
 nothing. In one process the failed attempts cost 1.5 to 1.7 s of processor time, which would be 7% of such a job.
+Three alternating pairs on a quiet 32-core machine agree with that: 18.7, 18.8 and 21.4 s with jumps, and 44.4, 17.1 and 18.2 s
+without. The medians differ by 4%; during the 44 s run the host withheld the processors.
 
 ## Reachability
 We did not build a search without barriers: it needs point-to-point messages and termination detection, which nothing else
