@@ -20,5 +20,5 @@ dfamin_add_library(comm
     spin_wait.cpp
     tls_session.cpp
     transport.cpp
-  LIBRARIES dfamin_base OpenSSL::SSL absl::function_ref spdlog::spdlog
+  LIBRARIES dfamin_base OpenSSL::SSL absl::cleanup absl::function_ref spdlog::spdlog
 )

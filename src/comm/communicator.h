@@ -3,6 +3,8 @@
 // is aborted.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstdint>
 #include <vector>
@@ -28,6 +30,9 @@ struct Delivery {
   std::vector<Summary> summaries;        ///< Indexed by source rank.
 };
 
+/// Receives the memory of every rank, indexed by rank.
+using SharedMemoryVisitor = absl::FunctionRef<void(std::span<const ByteSpan>)>;
+
 class Communicator {
  public:
   virtual ~Communicator() = default;
@@ -46,6 +51,11 @@ class Communicator {
 
   /// Returns the `message` of rank 0 on every rank. Travels down a tree.
   virtual Bytes broadcast_bytes(Bytes message) = 0;
+
+  /// Lets the ranks read each other's `memory` in place. If they do not share an address space, returns false
+  /// on every rank without communication. Otherwise calls `visit`, and neither returns nor throws until that
+  /// call has ended on every rank. `visit` must not call a collective operation.
+  virtual bool visit_shared_memory(ByteSpan /*memory*/, SharedMemoryVisitor /*visit*/) { return false; }
 };
 
 }  // namespace dfamin

@@ -1,5 +1,7 @@
 #include "comm/in_process.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <exception>
 #include <mutex>
 #include <stdexcept>
@@ -8,10 +10,42 @@
 #include "comm/local_communicator.h"
 
 namespace dfamin {
+namespace {
+
+struct ProcessRanks : LocalRanks {
+  explicit ProcessRanks(Rank rank_count)
+      : LocalRanks(0, rank_count, rank_count), visit_end_barrier(rank_count), shared_memory(rank_count) {}
+
+  RankBarrier visit_end_barrier;  ///< Never aborted, so that no rank frees memory that another is reading.
+  std::vector<ByteSpan> shared_memory;
+};
+
+void pass_barrier(RankBarrier& barrier) {
+  barrier.arrive_and_wait([&] { barrier.release_ranks(); });
+}
+
+class ProcessCommunicator final : public LocalCommunicator {
+ public:
+  ProcessCommunicator(ProcessRanks& ranks, Rank rank) : LocalCommunicator(ranks, rank), ranks_(ranks) {}
+
+  bool visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
+    ranks_.shared_memory[get_rank()] = memory;
+    // Only a rank that is not waiting aborts the group, so either all ranks pass this barrier or none.
+    pass_barrier(ranks_.barrier);
+    const absl::Cleanup wait_for_readers = [this] { pass_barrier(ranks_.visit_end_barrier); };
+    visit(ranks_.shared_memory);
+    return true;
+  }
+
+ private:
+  ProcessRanks& ranks_;
+};
+
+}  // namespace
 
 void run_in_process(Rank rank_count, const std::function<void(Communicator&)>& run_rank) {
   if (rank_count == 0) throw std::invalid_argument("rank_count is 0, expected at least 1");
-  LocalRanks ranks(0, rank_count, rank_count);
+  ProcessRanks ranks(rank_count);
   std::once_flag failure_once;
   std::exception_ptr first_exception;
   const auto record_failure = [&] {
@@ -20,7 +54,7 @@ void run_in_process(Rank rank_count, const std::function<void(Communicator&)>& r
   };
   const auto run_guarded = [&](Rank rank) {
     try {
-      LocalCommunicator communicator(ranks, rank);
+      ProcessCommunicator communicator(ranks, rank);
       run_rank(communicator);
     } catch (...) {
       record_failure();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <span>
 
@@ -47,31 +48,47 @@ struct LookupPlan {
   Buffer<std::uint32_t> request_indexes;  ///< For each key, its index in `reply_locations`.
 };
 
+/// Sets `results[i]` to `*get_address(keys[i])`.
+template <typename Value, typename GetAddress>
+void gather_addresses(std::span<const StateId> keys, GetAddress get_address, Buffer<Value>& results) {
+  results.resize(keys.size());
+  constexpr std::size_t kDistance = 64;  // The iterations are short.
+  std::array<const Value*, kDistance> addresses;
+  const auto prefetch_value = [&](std::size_t index) {
+    __builtin_prefetch(addresses[index % kDistance] = get_address(keys[index]));
+  };
+  for (std::size_t index = 0; index < std::min(kDistance, keys.size()); ++index) prefetch_value(index);
+  Value* output = results.data();
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    output[index] = *addresses[index % kDistance];
+    if (index + kDistance < keys.size()) prefetch_value(index + kDistance);
+  }
+}
+
 /// Sets `results[i]` to `values[get_index(keys[i])]`.
 template <typename Value, typename GetIndex>
 void gather_values(std::span<const Value> values, std::span<const StateId> keys, GetIndex get_index,
                    Buffer<Value>& results) {
-  results.resize(keys.size());
-  constexpr std::size_t kDistance = 3 * kPrefetchDistance;  // The iterations are short.
-  Value* output = results.data();
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    if (index + kDistance < keys.size()) __builtin_prefetch(&values[get_index(keys[index + kDistance])]);
-    output[index] = values[get_index(keys[index])];
-  }
+  const auto get_address = [=](StateId key) { return &values[get_index(key)]; };
+  gather_addresses(keys, get_address, results);
 }
 
 /// Returns, for each of `keys`, the element `locate(key).index` of `values` on the rank `locate(key).rank`.
-/// Collective: two exchanges. No key is kNoState.
+/// Collective: two exchanges, or direct reads if the ranks share memory. No key is kNoState.
 template <Serializable Value, typename Locate>
 Buffer<Value> look_up_values(Communicator& communicator, std::span<const Value> values,
                              std::span<const StateId> keys, Locate locate) {
-  const Rank rank_count = communicator.get_rank_count();
   Buffer<Value> results;
-  if (rank_count == 1) {
-    const auto get_index = [&](StateId key) { return locate(key).index; };
-    gather_values(values, keys, get_index, results);
-    return results;
-  }
+  const auto read_directly = [&](std::span<const ByteSpan> memory) {
+    const auto get_address = [=](StateId key) {
+      const StateLocation owner = locate(key);
+      return reinterpret_cast<const Value*>(&memory[owner.rank][owner.index * sizeof(Value)]);
+    };
+    gather_addresses(keys, get_address, results);
+  };
+  if (communicator.visit_shared_memory(std::as_bytes(values), read_directly)) return results;
+
+  const Rank rank_count = communicator.get_rank_count();
   LookupPlan plan(rank_count, keys, locate);
   const Delivery<LocalIndex> requests = exchange_records(communicator, plan.requests);
   Outbox<Value> outbox(rank_count);

@@ -1,4 +1,5 @@
 // One suite for the in-process and the network communicator.
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include <atomic>
@@ -102,6 +103,24 @@ TEST(InProcessTest, RethrowsFirstExceptionAndAbortsOtherRanks) {
     ADD_FAILURE() << "broadcast returned after an abort";
   };
   EXPECT_THROW(run_in_process(5, run_rank), InvalidInputError);
+}
+
+TEST(InProcessTest, KeepsSharedMemoryAliveWhenVisitorThrows) {
+  constexpr Rank kRankCount = 5;
+  std::atomic<Rank> reader_count = 0;
+  const auto run_rank = [&](Communicator& communicator) {
+    const Bytes own_memory(100, static_cast<std::byte>(communicator.get_rank()));
+    const auto read_memory = [&](std::span<const ByteSpan> memory) {
+      if (communicator.get_rank() == 2) throw InvalidInputError("rank 2 failed");
+      for (Rank rank = 0; rank < kRankCount; ++rank) {
+        EXPECT_EQ(Bytes(memory[rank]), Bytes(100, static_cast<std::byte>(rank)));
+      }
+      ++reader_count;
+    };
+    const absl::Cleanup check_readers = [&] { EXPECT_EQ(reader_count, kRankCount - 1); };
+    EXPECT_TRUE(communicator.visit_shared_memory(own_memory, read_memory));
+  };
+  EXPECT_THROW(run_in_process(kRankCount, run_rank), InvalidInputError);
 }
 
 TEST(InProcessTest, RejectsWrongMessageCount) {
