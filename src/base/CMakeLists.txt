@@ -6,3 +6,7 @@ dfamin_add_library(base
     units.cpp
   LIBRARIES fmt::fmt Threads::Threads
 )
+
+find_package(CURL 7.85 REQUIRED)
+dfamin_add_library(curl SOURCES curl_library.cpp LIBRARIES fmt::fmt ${CMAKE_DL_LIBS})
+target_include_directories(dfamin_curl SYSTEM PUBLIC ${CURL_INCLUDE_DIRS})

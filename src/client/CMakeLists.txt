@@ -1,5 +1,3 @@
-find_package(CURL 7.85 REQUIRED)
-
 dfamin_add_library(client
   SOURCES
     api_client.cpp
@@ -8,5 +6,5 @@ dfamin_add_library(client
     http_connection.cpp
     node_selector.cpp
     upload.cpp
-  LIBRARIES dfamin_api_protocol dfamin_interchange absl::strings CURL::libcurl spdlog::spdlog
+  LIBRARIES dfamin_api_protocol dfamin_interchange absl::strings dfamin_curl spdlog::spdlog
 )

@@ -53,9 +53,9 @@ int check_progress(void* context, curl_off_t /*download_size*/, curl_off_t recei
 }
 
 HeaderList make_header_list(std::initializer_list<std::string> lines) {
-  HeaderList list(nullptr, curl_slist_free_all);
+  HeaderList list(nullptr, get_curl().slist_free_all);
   for (const std::string& line : lines) {
-    curl_slist* head = curl_slist_append(list.get(), line.c_str());
+    curl_slist* head = get_curl().slist_append(list.get(), line.c_str());
     if (head == nullptr) throw std::bad_alloc();
     if (!list) list.reset(head);
   }
@@ -64,9 +64,9 @@ HeaderList make_header_list(std::initializer_list<std::string> lines) {
 
 template <typename Value>
 void set_option(CURL* handle, CURLoption option, Value value) {
-  if (const CURLcode code = curl_easy_setopt(handle, option, value); code != CURLE_OK) {
-    throw std::runtime_error(
-        fmt::format("cannot set libcurl option {}: {}", static_cast<int>(option), curl_easy_strerror(code)));
+  if (const CURLcode code = get_curl().easy_setopt(handle, option, value); code != CURLE_OK) {
+    throw std::runtime_error(fmt::format("cannot set libcurl option {}: {}", static_cast<int>(option),
+                                         get_curl().easy_strerror(code)));
   }
 }
 
@@ -75,7 +75,7 @@ void set_option(CURL* handle, CURLoption option, Value value) {
 HttpConnection::HttpConnection(const ClientConfig& config, std::string endpoint)
     : endpoint_(std::move(endpoint)),
       authorization_header_("Authorization: Bearer " + config.token),
-      handle_(curl_easy_init(), curl_easy_cleanup) {
+      handle_(get_curl().easy_init(), get_curl().easy_cleanup) {
   CURL* handle = handle_.get();
   std::string authority = config.ca_certificate;
   curl_blob authority_blob{authority.data(), authority.size(), CURL_BLOB_COPY};
@@ -114,7 +114,7 @@ ApiResponse HttpConnection::send_request(const ApiRequest& request, std::chrono:
   }
   set_option(handle, CURLOPT_NOPROGRESS, 0L);
   set_option(handle, CURLOPT_ERRORBUFFER, error_text.data());
-  const CURLcode code = curl_easy_perform(handle);
+  const CURLcode code = get_curl().easy_perform(handle);
   set_option(handle, CURLOPT_NOPROGRESS, 1L);
   set_option(handle, CURLOPT_ERRORBUFFER, nullptr);
 
@@ -127,9 +127,9 @@ ApiResponse HttpConnection::send_request(const ApiRequest& request, std::chrono:
   }
   if (code == CURLE_PEER_FAILED_VERIFICATION) throw UntrustedNodeError(error_text.data());
   if (code != CURLE_OK)
-    throw UnavailableError(error_text[0] != 0 ? error_text.data() : curl_easy_strerror(code));
+    throw UnavailableError(error_text[0] != 0 ? error_text.data() : get_curl().easy_strerror(code));
   long status = 0;
-  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+  get_curl().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
   if (status < http_status::kOk) throw UnavailableError("the connection ended before the response");
   transfer.response.status = status;
   return std::move(transfer.response);

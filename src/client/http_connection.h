@@ -1,13 +1,12 @@
 #pragma once
 
-#include <curl/curl.h>
-
 #include <chrono>
 #include <memory>
 #include <stop_token>
 #include <string>
 
 #include "base/buffer.h"
+#include "base/curl_library.h"
 #include "cluster/config.h"
 
 namespace dfamin {

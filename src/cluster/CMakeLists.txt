@@ -1,4 +1,3 @@
-find_package(CURL REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
@@ -33,5 +32,5 @@ dfamin_add_library(cluster
     voter_selection.cpp
   LIBRARIES
     dfamin_base dfamin_comm absl::cleanup absl::random_random absl::strings nlohmann_json::nlohmann_json
-    spdlog::spdlog OpenSSL::Crypto CURL::libcurl tomlplusplus::tomlplusplus PkgConfig::isal
+    spdlog::spdlog OpenSSL::Crypto dfamin_curl tomlplusplus::tomlplusplus PkgConfig::isal
 )

@@ -22,54 +22,54 @@ int allow_first_send(void* response, char* /*remote_address*/, char* /*local_add
 }  // namespace
 
 EtcdConnection::EtcdConnection(const TransportCredentials& credentials) {
-  [[maybe_unused]] static const CURLcode kInitialization = curl_global_init(CURL_GLOBAL_DEFAULT);
-  multi_.reset(curl_multi_init());
-  easy_.reset(curl_easy_init());
+  multi_.reset(get_curl().multi_init());
+  easy_.reset(get_curl().easy_init());
   if (!multi_ || !easy_) throw std::bad_alloc();
-  curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, 1L);
+  get_curl().multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, 1L);
   CURL* easy = easy_.get();
-  curl_easy_setopt(easy, CURLOPT_CAINFO, credentials.ca_file.c_str());
-  curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
-  curl_easy_setopt(easy, CURLOPT_SSLCERT, credentials.certificate_file.c_str());
-  curl_easy_setopt(easy, CURLOPT_SSLKEY, credentials.key_file.c_str());
-  curl_easy_setopt(easy, CURLOPT_PROXY, "");
-  curl_easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(easy, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-  curl_easy_setopt(easy, CURLOPT_WRITEFUNCTION, append_body);
-  curl_easy_setopt(easy, CURLOPT_PREREQFUNCTION, allow_first_send);
+  get_curl().easy_setopt(easy, CURLOPT_CAINFO, credentials.ca_file.c_str());
+  get_curl().easy_setopt(easy, CURLOPT_CAPATH, nullptr);
+  get_curl().easy_setopt(easy, CURLOPT_SSLCERT, credentials.certificate_file.c_str());
+  get_curl().easy_setopt(easy, CURLOPT_SSLKEY, credentials.key_file.c_str());
+  get_curl().easy_setopt(easy, CURLOPT_PROXY, "");
+  get_curl().easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
+  get_curl().easy_setopt(easy, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  get_curl().easy_setopt(easy, CURLOPT_WRITEFUNCTION, append_body);
+  get_curl().easy_setopt(easy, CURLOPT_PREREQFUNCTION, allow_first_send);
 }
 
 PostResponse EtcdConnection::post_request(const PostRequest& request) {
-  curl_slist* headers = curl_slist_append(nullptr, "Expect:");
-  if (request.requires_leader) headers = curl_slist_append(headers, "Grpc-Metadata-hasleader: true");
-  const absl::Cleanup free_headers = [headers] { curl_slist_free_all(headers); };
+  curl_slist* headers = get_curl().slist_append(nullptr, "Expect:");
+  if (request.requires_leader) headers = get_curl().slist_append(headers, "Grpc-Metadata-hasleader: true");
+  const absl::Cleanup free_headers = [headers] { get_curl().slist_free_all(headers); };
 
   PostResponse response;
   CURL* easy = easy_.get();
-  curl_easy_setopt(easy, CURLOPT_URL, request.url.c_str());
-  curl_easy_setopt(easy, CURLOPT_HTTPHEADER, headers);
-  curl_easy_setopt(easy, CURLOPT_POSTFIELDS, request.body.c_str());
-  curl_easy_setopt(easy, CURLOPT_TIMEOUT_MS, std::max<long>(1, request.timeout.count()));
-  curl_easy_setopt(easy, CURLOPT_WRITEDATA, &response);
-  curl_easy_setopt(easy, CURLOPT_PREREQDATA, &response);
+  get_curl().easy_setopt(easy, CURLOPT_URL, request.url.c_str());
+  get_curl().easy_setopt(easy, CURLOPT_HTTPHEADER, headers);
+  get_curl().easy_setopt(easy, CURLOPT_POSTFIELDS, request.body.c_str());
+  get_curl().easy_setopt(easy, CURLOPT_TIMEOUT_MS, std::max<long>(1, request.timeout.count()));
+  get_curl().easy_setopt(easy, CURLOPT_WRITEDATA, &response);
+  get_curl().easy_setopt(easy, CURLOPT_PREREQDATA, &response);
   const CURLcode code = run_transfer([&] { return request.on_progress(response.body); });
   if (code == CURLE_OK) {
-    curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &response.status);
+    get_curl().easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &response.status);
   } else {
-    response.body = code == CURLE_ABORTED_BY_CALLBACK ? "connection closed" : curl_easy_strerror(code);
+    response.body = code == CURLE_ABORTED_BY_CALLBACK ? "connection closed" : get_curl().easy_strerror(code);
   }
   return response;
 }
 
 CURLcode EtcdConnection::run_transfer(const std::function<bool()>& should_continue) {
-  curl_multi_add_handle(multi_.get(), easy_.get());
-  const absl::Cleanup remove_handle = [this] { curl_multi_remove_handle(multi_.get(), easy_.get()); };
+  get_curl().multi_add_handle(multi_.get(), easy_.get());
+  const absl::Cleanup remove_handle = [this] { get_curl().multi_remove_handle(multi_.get(), easy_.get()); };
   while (true) {
     int count = 0;
-    if (curl_multi_perform(multi_.get(), &count) != CURLM_OK) return CURLE_FAILED_INIT;
-    if (const CURLMsg* message = curl_multi_info_read(multi_.get(), &count)) return message->data.result;
+    if (get_curl().multi_perform(multi_.get(), &count) != CURLM_OK) return CURLE_FAILED_INIT;
+    if (const CURLMsg* message = get_curl().multi_info_read(multi_.get(), &count))
+      return message->data.result;
     if (!should_continue()) return CURLE_ABORTED_BY_CALLBACK;
-    curl_multi_poll(multi_.get(), nullptr, 0, kPollIntervalMilliseconds, nullptr);
+    get_curl().multi_poll(multi_.get(), nullptr, 0, kPollIntervalMilliseconds, nullptr);
   }
 }
 

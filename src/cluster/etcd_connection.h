@@ -1,12 +1,11 @@
 #pragma once
 
-#include <curl/curl.h>
-
 #include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
 
+#include "base/curl_library.h"
 #include "comm/transport.h"
 
 namespace dfamin {
@@ -38,8 +37,8 @@ class EtcdConnection {
  private:
   CURLcode run_transfer(const std::function<bool()>& should_continue);
 
-  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{nullptr, curl_multi_cleanup};
-  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_{nullptr, curl_easy_cleanup};
+  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{nullptr, get_curl().multi_cleanup};
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_{nullptr, get_curl().easy_cleanup};
 };
 
 }  // namespace dfamin
