@@ -9,3 +9,13 @@ find_package(OpenSSL REQUIRED)
 pkg_check_modules(highway REQUIRED IMPORTED_TARGET libhwy libhwy-contrib)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+
+# Abseil is linked from its archives, because loading 17 small shared libraries would slow every command's start.
+get_directory_property(abseil_targets IMPORTED_TARGETS)
+list(FILTER abseil_targets INCLUDE REGEX "^absl::")
+foreach(target IN LISTS abseil_targets)
+  get_target_property(location ${target} IMPORTED_LOCATION_NONE)
+  if(location MATCHES "^(.*)\\.so\\.")
+    set_target_properties(${target} PROPERTIES IMPORTED_LOCATION_NONE "${CMAKE_MATCH_1}.a")
+  endif()
+endforeach()

@@ -5,6 +5,7 @@ add_executable(dfamin
   cluster.cpp
   convert.cpp
   generate.cpp
+  highway_timer.cpp
   info.cpp
   jobs.cpp
   local_commands.cpp
