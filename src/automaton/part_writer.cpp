@@ -99,16 +99,16 @@ void require_digest(const std::string& path, std::uint64_t digest,
 
 class PartWriter::Implementation {
  public:
-  Implementation(Part part, unsigned thread_count)
+  Implementation(Part part, unsigned thread_count, std::unique_ptr<AtomicFile> file)
       : part_(std::move(part)),
-        file_(part_.path),
+        file_(file ? std::move(file) : std::make_unique<AtomicFile>(part_.path)),
         next_state_(part_.range.first_state),
         digest_(digest_shape(part_.shape)),
         pipeline_(limit_thread_count(part_, thread_count),
                   [this](const FormattedRows& formatted) { write_rows(formatted); }) {
     Bytes header = encode_part_header(part_);
     if (part_.format.is_compressed) compress_frame(std::exchange(header, {}), kCompressionLevel, header);
-    file_.append_bytes(header);
+    file_->append_bytes(header);
     if (part_.format.is_compressed && part_.format.layout == PartLayout::kEdgeList) {
       record_file_.emplace(create_scratch_file(std::filesystem::absolute(part_.path).parent_path()));
     }
@@ -141,19 +141,19 @@ class PartWriter::Implementation {
     require_complete_range(part_.range, next_state_);
     require_digest(part_.path, digest_, expected_digest);
     if (record_file_) append_record_file(*record_file_);
-    file_.commit_file();
+    file_->commit_file();
     return digest_;
   }
 
  private:
   void write_rows(const FormattedRows& formatted) {
     digest_ += formatted.digest;
-    file_.append_bytes(formatted.rows);
+    file_->append_bytes(formatted.rows);
     if (record_file_) {
       record_file_->write_at(records_size_, formatted.records);
     } else {
-      file_.write_at(kPartHeaderSize + part_.range.row_count * sizeof(Label) + records_size_,
-                     formatted.records);
+      file_->write_at(kPartHeaderSize + part_.range.row_count * sizeof(Label) + records_size_,
+                      formatted.records);
     }
     records_size_ += formatted.records.size();
   }
@@ -161,12 +161,12 @@ class PartWriter::Implementation {
   void append_record_file(const File& record_file) {
     Bytes block(kReadBlockBytes);
     for (std::uint64_t offset = 0; offset < records_size_; offset += block.size()) {
-      file_.append_bytes({block.data(), record_file.read_at(offset, block)});
+      file_->append_bytes({block.data(), record_file.read_at(offset, block)});
     }
   }
 
   Part part_;
-  AtomicFile file_;
+  std::unique_ptr<AtomicFile> file_;
   /// Holds the records of a compressed edge list until the size of the labels before them is known.
   std::optional<File> record_file_;
   std::uint64_t records_size_ = 0;
@@ -175,11 +175,12 @@ class PartWriter::Implementation {
   OrderedPipeline<Scratch, FormattedRows> pipeline_;
 };
 
-PartWriter::PartWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count)
+PartWriter::PartWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count,
+                       std::unique_ptr<AtomicFile> file)
     : implementation_(std::make_unique<Implementation>(
           Part{path, shape, range,
                find_part_format(path).value_or(PartFormat{.is_compressed = path.ends_with(".zst")})},
-          thread_count)) {}
+          thread_count, std::move(file))) {}
 
 PartWriter::~PartWriter() = default;
 

@@ -22,7 +22,9 @@ class PartWriter {
   /// Sets all labels and targets of `rows`, which is already sized. Called concurrently with others.
   using RowProducer = std::function<void(StateId first_state, DenseRows& rows)>;
 
-  PartWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count);
+  /// `file`, if set, is an empty file for `path` that the caller has already created.
+  PartWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count,
+             std::unique_ptr<AtomicFile> file = nullptr);
   ~PartWriter();
 
   /// Appends the next `row_count` rows, which should be about one chunk.

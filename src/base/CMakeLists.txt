@@ -3,6 +3,7 @@ dfamin_add_library(base
     file.cpp
     memory_store.cpp
     record_codec.cpp
+    space_reserver.cpp
     units.cpp
   LIBRARIES fmt::fmt Threads::Threads
 )

@@ -95,6 +95,11 @@ AtomicFile::AtomicFile(const fs::path& path, mode_t mode)
 
 AtomicFile::~AtomicFile() { unlink(temporary_path_.c_str()); }
 
+void AtomicFile::reserve_space(std::uint64_t offset, std::uint64_t size) const {
+  fallocate(file_.get_descriptor(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+            static_cast<off_t>(size));
+}
+
 void AtomicFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
   file_.write_at(offset, bytes);
   const auto first_offset = static_cast<off_t>(offset / kWritebackBytes * kWritebackBytes);

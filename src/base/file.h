@@ -52,6 +52,9 @@ class AtomicFile {
   /// Absolute, and without symbolic links.
   const std::filesystem::path& get_path() const { return path_; }
 
+  /// Allocates a range that will be written, without changing the file size. A failure is left to that write.
+  void reserve_space(std::uint64_t offset, std::uint64_t size) const;
+
   /// Also starts the writeback of large files, which shortens the wait in commit_file.
   void write_at(std::uint64_t offset, ByteSpan bytes) const;
 

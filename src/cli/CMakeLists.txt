@@ -12,6 +12,7 @@ add_executable(dfamin
   main.cpp
   minimize.cpp
   progress_display.cpp
+  result_writer.cpp
   shared_options.cpp
   transfer.cpp
   verify.cpp

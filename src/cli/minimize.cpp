@@ -10,10 +10,10 @@
 #include "base/clock.h"
 #include "base/memory_store.h"
 #include "cli/local_commands.h"
+#include "cli/result_writer.h"
 #include "cli/shared_options.h"
 #include "engine/local_engine.h"
 #include "interchange/att.h"
-#include "interchange/automaton_writer.h"
 
 namespace dfamin {
 namespace {
@@ -54,21 +54,6 @@ class PhaseTimer {
   nlohmann::ordered_json phase_seconds_ = nlohmann::ordered_json::object();
 };
 
-void write_result(SegmentStore& store, const Checkpoint& result, const SymbolNames& symbol_names,
-                  const MinimizeOptions& options) {
-  const StoredAutomaton& output = result.quotient.output;
-  AutomatonWriter writer(options.paths.output, output.shape, {0, output.shape.state_count},
-                         options.thread_count, {options.text.dialect, symbol_names});
-  visit_pieces(store, output.rows, [&](const Piece& piece) { writer.add_piece(piece); });
-  std::optional<StateMapWriter> map_writer;
-  if (!options.paths.state_map.empty()) {
-    map_writer.emplace(options.paths.state_map, StateRange{0, result.input.shape.state_count});
-    visit_pieces(store, result.quotient.state_map, [&](const Piece& piece) { map_writer->add_piece(piece); });
-  }
-  writer.commit_file(result.digest);
-  if (map_writer) map_writer->commit_file();
-}
-
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
   const Input input = open_automaton(options.inputs, options.text);
@@ -76,11 +61,17 @@ void run_minimize(const MinimizeOptions& options) {
   validate_state_map(options.paths, options.text.dialect, input.parts[0].shape.start_state);
   MemoryStore store;
   const StoredInput stored = store_parts(store, input.parts, {options.thread_count});
+  ResultWriter writer(store, options.paths, options.thread_count, {options.text.dialect, input.symbol_names});
+  const auto report_progress = [&](const Progress& progress) {
+    timer.report_progress(progress);
+    writer.reserve_states(progress.block_count, stored.automaton.shape.symbol_count);
+  };
+  const auto report_quotient = [&](const Checkpoint& checkpoint) { writer.start_writing(checkpoint); };
   const auto [result, attempt] =
       minimize_in_process(store, stored.automaton, stored.checksum, options.thread_count, options.refine,
-                          [&](const Progress& progress) { timer.report_progress(progress); });
+                          {report_progress, report_quotient});
   timer.start_phase("write");
-  write_result(store, result, input.symbol_names, options);
+  writer.commit_files(result.digest);
   timer.start_phase(get_phase_name(Phase::kDone));
   nlohmann::ordered_json report = {{"state", "complete"},
                                    {"phase", get_phase_name(Phase::kDone)},

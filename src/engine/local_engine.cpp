@@ -18,24 +18,28 @@ constexpr std::uint32_t kInProcessSpreadKeyCount = 256;
 
 class CallbackSink final : public ProgressSink {
  public:
-  explicit CallbackSink(std::function<void(const Progress&)> callback) : callback_(std::move(callback)) {}
+  explicit CallbackSink(LocalObserver observer) : observer_(std::move(observer)) {}
 
   void report_progress(const Progress& progress) override {
-    if (callback_) callback_(progress);
+    if (observer_.report_progress) observer_.report_progress(progress);
   }
   bool poll_checkpoint_timer() override { return false; }
-  void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
+  void commit_checkpoint(const Checkpoint& checkpoint) override {
+    if (checkpoint.progress.phase == Phase::kVerification && observer_.report_quotient) {
+      std::exchange(observer_.report_quotient, nullptr)(checkpoint);
+    }
+  }
   bool is_resumable() const override { return false; }
 
  private:
-  std::function<void(const Progress&)> callback_;
+  LocalObserver observer_;
 };
 
 }  // namespace
 
 LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& input,
                                 std::uint64_t input_checksum, unsigned thread_count, RefineOptions options,
-                                const std::function<void(const Progress&)>& report_progress) {
+                                const LocalObserver& observer) {
   const std::uint64_t transition_count = std::uint64_t{input.shape.state_count} * input.shape.symbol_count;
   const auto rank_count = static_cast<Rank>(std::clamp<std::uint64_t>(
       transition_count / kMinTransitionsPerRank, 1, std::clamp<Rank>(thread_count, 1, kMaxRankCount)));
@@ -47,7 +51,7 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
     try {
       run_in_process(rank_count, [&](Communicator& communicator) {
         const Shard shard(communicator, store, placement);
-        CallbackSink sink(shard.rank == 0 ? report_progress : nullptr);
+        CallbackSink sink(shard.rank == 0 ? observer : LocalObserver{});
         Checkpoint checkpoint =
             run_engine(shard, {input, input_checksum}, options, sink, *create_shard_cache());
         if (shard.rank == 0) result.checkpoint = std::move(checkpoint);

@@ -12,10 +12,17 @@ struct LocalResult {
   std::uint32_t attempt = 1;
 };
 
+/// Optional callbacks. They run on the thread that calls minimize_in_process.
+struct LocalObserver {
+  std::function<void(const Progress&)> report_progress;
+  /// Called once per attempt, when its quotient is complete but not yet verified.
+  std::function<void(const Checkpoint&)> report_quotient;
+};
+
 /// Minimizes and verifies `input` on up to `thread_count` threads of this process. A failed verification
 /// gets one more attempt with the next seed; a second one throws VerificationError.
 LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& input,
                                 std::uint64_t input_checksum, unsigned thread_count, RefineOptions options,
-                                const std::function<void(const Progress&)>& report_progress);
+                                const LocalObserver& observer = {});
 
 }  // namespace dfamin

@@ -67,9 +67,7 @@ std::optional<ResultFault> find_redundant_state(Automaton output, unsigned threa
   const StoredAutomaton stored = store_automaton(store, output);
   const std::uint64_t checksum = checksum_rows(0, output.rows);
   output = {};
-  const Quotient minimal =
-      minimize_in_process(store, stored, checksum, thread_count, {}, [](const Progress& /*progress*/) {
-      }).checkpoint.quotient;
+  const Quotient minimal = minimize_in_process(store, stored, checksum, thread_count, {}).checkpoint.quotient;
   if (minimal.output.shape.state_count == stored.shape.state_count) return std::nullopt;
   // All states before the first redundant one keep their numbers.
   const Buffer<StateId> state_map = load_column<StateId>(store, minimal.state_map);

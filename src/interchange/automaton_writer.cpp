@@ -12,7 +12,8 @@
 namespace dfamin {
 
 AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, StateRange range,
-                                 unsigned thread_count, TextOptions options)
+                                 unsigned thread_count, TextOptions options,
+                                 std::unique_ptr<AtomicFile> part_file)
     : path_(path),
       range_(range),
       options_(std::move(options)),
@@ -20,7 +21,7 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
       collected_{shape, {.symbol_count = shape.symbol_count}} {
   validate_name_count(options_.symbol_names, shape);
   if (!format_) {
-    part_writer_.emplace(path, shape, range, thread_count);
+    part_writer_.emplace(path, shape, range, thread_count, std::move(part_file));
     return;
   }
   if (!is_edge_list(format_) && range.row_count != shape.state_count) {

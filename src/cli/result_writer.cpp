@@ -1,0 +1,51 @@
+#include "cli/result_writer.h"
+
+namespace dfamin {
+
+ResultWriter::ResultWriter(SegmentStore& store, OutputPaths paths, unsigned thread_count,
+                           TextOptions text_options)
+    : store_(store),
+      paths_(std::move(paths)),
+      thread_count_(thread_count),
+      text_options_(std::move(text_options)) {
+  const std::optional<PartFormat> format = find_part_format(paths_.output);
+  if (thread_count > 1 && format && !format->is_compressed) {
+    reserved_file_ = std::make_unique<AtomicFile>(paths_.output);
+    reserver_.emplace(*reserved_file_);
+  }
+}
+
+void ResultWriter::reserve_states(std::uint64_t state_count, std::uint32_t symbol_count) {
+  if (reserver_) reserver_->request_size(state_count * (sizeof(Label) + symbol_count * sizeof(StateId)));
+}
+
+void ResultWriter::start_writing(const Checkpoint& checkpoint) {
+  reserver_.reset();
+  pending_files_ = {};
+  pending_files_ = std::async(thread_count_ > 1 ? std::launch::async : std::launch::deferred,
+                              &ResultWriter::write_files, this, checkpoint, std::move(reserved_file_));
+}
+
+void ResultWriter::commit_files(std::uint64_t verified_digest) {
+  const PendingFiles files = pending_files_.get();
+  files.automaton->commit_file(verified_digest);
+  if (files.state_map) files.state_map->commit_file();
+}
+
+ResultWriter::PendingFiles ResultWriter::write_files(const Checkpoint& checkpoint,
+                                                     std::unique_ptr<AtomicFile> reserved_file) const {
+  const StoredAutomaton& output = checkpoint.quotient.output;
+  PendingFiles files{std::make_unique<AutomatonWriter>(paths_.output, output.shape,
+                                                       StateRange{0, output.shape.state_count}, thread_count_,
+                                                       text_options_, std::move(reserved_file))};
+  visit_pieces(store_, output.rows, [&](const Piece& piece) { files.automaton->add_piece(piece); });
+  if (!paths_.state_map.empty()) {
+    files.state_map =
+        std::make_unique<StateMapWriter>(paths_.state_map, StateRange{0, checkpoint.input.shape.state_count});
+    visit_pieces(store_, checkpoint.quotient.state_map,
+                 [&](const Piece& piece) { files.state_map->add_piece(piece); });
+  }
+  return files;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <future>
+
+#include "base/space_reserver.h"
+#include "cli/shared_options.h"
+#include "interchange/automaton_writer.h"
+#include "refine/checkpoint.h"
+
+namespace dfamin {
+
+/// Writes the output files of `dfamin minimize`. The kernel serializes the writes to one file, so with a
+/// `thread_count` above 1 they overlap the computation. No file appears before commit_files.
+class ResultWriter {
+ public:
+  ResultWriter(SegmentStore& store, OutputPaths paths, unsigned thread_count, TextOptions text_options);
+
+  /// Announces that the result has at least `state_count` states.
+  void reserve_states(std::uint64_t state_count, std::uint32_t symbol_count);
+
+  /// Starts to write the quotient of `checkpoint`, and discards that of an earlier call.
+  void start_writing(const Checkpoint& checkpoint);
+
+  /// Finishes the files and gives them their names. Throws CorruptDataError unless the written rows have
+  /// `verified_digest`.
+  void commit_files(std::uint64_t verified_digest);
+
+ private:
+  struct PendingFiles {
+    std::unique_ptr<AutomatonWriter> automaton;
+    std::unique_ptr<StateMapWriter> state_map;
+  };
+
+  PendingFiles write_files(const Checkpoint& checkpoint, std::unique_ptr<AtomicFile> reserved_file) const;
+
+  SegmentStore& store_;
+  OutputPaths paths_;
+  unsigned thread_count_;
+  TextOptions text_options_;
+  std::unique_ptr<AtomicFile> reserved_file_;
+  std::optional<SpaceReserver> reserver_;
+  std::future<PendingFiles> pending_files_;  ///< Last, because its destructor waits for write_files.
+};
+
+}  // namespace dfamin
