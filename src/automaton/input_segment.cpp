@@ -18,14 +18,19 @@ void add_to_summary(SegmentSummary& summary, const InputPiece& piece) {
   summary.checksum += piece.checksum;
 }
 
+/// Makes a segment of each piece, so that the one thread that consumes the pieces copies nothing.
 StoredInput store_part(SegmentStore& store, const Part& part, const ReadOptions& options) {
+  const auto encode_segment = [&](const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
+    pack_rows(rows, packed, store.is_remote());
+    SegmentBuilder builder;
+    builder.add_piece(piece.range.first_state, piece.range.row_count, encode_rows(packed, store.is_remote()));
+    piece.encoded = builder.take_segment();
+  };
   StoredInput input{{part.shape}};
-  read_input_segments(part, options, store.is_remote(), [&](InputSegment segment) {
-    const SegmentSummary& summary = segment.summary;
-    input.automaton.rows.push_back({store.put_segment(std::move(segment.content), Retention::kInput).get(),
-                                    summary.range.first_state, summary.range.get_end_state(),
-                                    summary.piece_count});
-    input.checksum += summary.checksum;
+  read_part(part, options, encode_segment, [&](InputPiece piece) {
+    input.automaton.rows.push_back({store.put_segment(std::move(piece.encoded), Retention::kInput).get(),
+                                    piece.range.first_state, piece.range.get_end_state(), /*piece_count=*/1});
+    input.checksum += piece.checksum;
   });
   return input;
 }

@@ -259,12 +259,6 @@ namespace dfamin {
 HWY_EXPORT(find_patches);
 HWY_EXPORT(apply_patches);
 
-constexpr std::array<std::uint16_t, kMaxSymbolCount> kLiteralSymbols = [] {
-  std::array<std::uint16_t, kMaxSymbolCount> symbols{};
-  std::iota(symbols.begin(), symbols.end(), 0);
-  return symbols;
-}();
-
 namespace {
 
 /// Requires the symbol count, labels and size of `packed.references`.

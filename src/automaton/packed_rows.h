@@ -15,9 +15,6 @@ struct SymbolSet {
   std::uint64_t first_symbol = 0;
 };
 
-/// 0, 1, 2, ...
-extern const std::array<std::uint16_t, kMaxSymbolCount> kLiteralSymbols;
-
 /// Up to 4,096 rows. Row i is a copy of row `references[i]` with patches applied; a patch sets the target of
 /// a set of symbols. `references[i] <= i`, and a row that refers to itself is defined by its patches alone.
 /// The patches of a row are disjoint and not empty. So every patch target is a target of its row, and the
@@ -34,11 +31,9 @@ struct PackedRows {
 
   std::size_t get_row_count() const { return labels.size(); }
 
-  /// Whether `row` has one patch per symbol, in symbol order.
+  /// Whether `row` has one patch per symbol. The patches of such a row are in symbol order.
   bool is_literal(std::size_t row) const {
-    if (patch_offsets[row + 1] - patch_offsets[row] != symbol_count) return false;
-    const std::uint16_t* symbols = &patch_symbols[patch_offsets[row]];
-    return std::equal(symbols, symbols + symbol_count, kLiteralSymbols.data());
+    return patch_offsets[row + 1] - patch_offsets[row] == symbol_count;
   }
 };
 

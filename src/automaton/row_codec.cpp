@@ -6,6 +6,8 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "automaton/row_streams.h"
 #include "base/serialization.h"
 
@@ -24,7 +26,7 @@ void require(bool condition, std::string_view reason) {
 
 /// The stored form of `patch_offsets` and `patch_symbols`.
 struct PatchList {
-  Buffer<std::uint16_t> counts;  ///< Per row; `symbol_count` + 1 for a literal row.
+  Buffer<std::uint16_t> counts;  ///< Per row.
   Buffer<std::uint16_t> symbols;
 };
 
@@ -37,7 +39,6 @@ PatchList list_patches(const PackedRows& packed) {
     const std::size_t count = packed.patch_offsets[row + 1] - offset;
     list.counts[row] = count;
     if (packed.is_literal(row)) {
-      ++list.counts[row];
       list.symbols.append(symbols.subspan(first_unlisted, offset - first_unlisted));
       first_unlisted = offset + count;
     }
@@ -46,30 +47,40 @@ PatchList list_patches(const PackedRows& packed) {
   return list;
 }
 
-void expand_patches(const PatchList& list, PackedRows& packed) {
-  const std::size_t row_count = packed.get_row_count();
+void expand_counts(const PatchList& list, PackedRows& packed) {
+  require(list.counts.size() == packed.get_row_count(), "row counts disagree");
+  packed.patch_offsets.resize(list.counts.size() + 1);
   const std::uint32_t symbol_count = packed.symbol_count;
-  require(list.counts.size() == row_count, "row counts disagree");
-  packed.patch_offsets.resize(row_count + 1);
-  packed.patch_offsets[0] = 0;
-  packed.patch_symbols.clear();
-  std::span<const std::uint16_t> remaining = list.symbols;
-  const auto copy_symbols = [&](std::size_t end_offset) {
-    const std::size_t count = end_offset - packed.patch_symbols.size();
-    require(count <= remaining.size(), "patch symbols are missing");
-    packed.patch_symbols.append(remaining.first(count));
-    remaining = remaining.subspan(count);
-  };
-  std::uint32_t offset = 0;
-  for (std::size_t row = 0; row < row_count; ++row) {
-    if (list.counts[row] > symbol_count) {
-      copy_symbols(offset);
-      packed.patch_symbols.append(std::span(kLiteralSymbols).first(symbol_count));
-    }
-    packed.patch_offsets[row + 1] = offset += std::min<std::uint32_t>(list.counts[row], symbol_count);
+  std::uint32_t* offset = packed.patch_offsets.data();
+  std::uint32_t patch_count = *offset = 0;
+  std::size_t literal_count = 0;
+  for (const std::uint16_t count : list.counts) {
+    require(count <= symbol_count, "a row has more patches than symbols");
+    literal_count += count == symbol_count ? 1 : 0;
+    *++offset = patch_count += count;
   }
-  copy_symbols(offset);
-  require(remaining.empty(), "patch symbols belong to no row");
+  require(list.symbols.size() + literal_count * symbol_count == patch_count,
+          "patch symbols and counts disagree");
+}
+
+/// Requires expand_counts.
+void expand_symbols(const PatchList& list, PackedRows& packed) {
+  const std::size_t symbol_count = packed.symbol_count;
+  packed.patch_symbols.resize(packed.patch_offsets.back());
+  const std::uint16_t* listed = list.symbols.begin();
+  std::uint16_t* symbol = packed.patch_symbols.begin();
+  const auto find_literal = [&](const std::uint16_t* first) {
+    return std::find(first, list.counts.end(), symbol_count);
+  };
+  for (const auto* count = find_literal(list.counts.begin()); count != list.counts.end();
+       count = find_literal(count + 1)) {
+    std::uint16_t* row_symbols = &packed.patch_symbols[packed.patch_offsets[count - list.counts.begin()]];
+    std::copy_n(listed, row_symbols - symbol, symbol);
+    listed += row_symbols - symbol;
+    symbol = row_symbols + symbol_count;
+    std::iota(row_symbols, symbol, std::uint16_t{0});
+  }
+  std::copy(listed, list.symbols.end(), symbol);
 }
 
 void validate_symbols(const PatchList& list, const PackedRows& packed) {
@@ -97,7 +108,7 @@ PatchFaults find_patch_faults(const PatchList& list, const PackedRows& packed,
   SymbolMask overlap = 0;
   SymbolMask undefined = 0;
   for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
-    if (list.counts[row] > symbol_count) continue;
+    if (list.counts[row] == symbol_count) continue;
     for (std::size_t patch = packed.patch_offsets[row]; patch < packed.patch_offsets[row + 1]; ++patch) {
       const SymbolSet set = sets[packed.patch_symbols[patch]];
       SymbolMask& mask = patched[set.first_symbol / kSymbolsPerMask];
@@ -127,7 +138,7 @@ PatchFaults find_narrow_patch_faults(const PatchList& list, const PackedRows& pa
   prefix = prefixes.data();
   SymbolMask undefined = 0;
   for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
-    if (list.counts[row] > packed.symbol_count) continue;
+    if (list.counts[row] == packed.symbol_count) continue;
     const SymbolMask patched = prefix[0] ^ prefix[list.counts[row]];
     prefix += list.counts[row];
     surplus_bit_count -= std::popcount(patched);
@@ -156,7 +167,7 @@ void read_into(ByteReader& reader, Buffer<T>& values) {
   const auto count = reader.read_value<std::uint64_t>();
   require(count <= reader.get_remaining().size() / sizeof(T), "an array is truncated");
   values.resize(count);
-  std::ranges::copy(reader.read_bytes(count * sizeof(T)), reinterpret_cast<std::byte*>(values.data()));
+  if (count > 0) std::memcpy(values.data(), reader.read_bytes(count * sizeof(T)).data(), count * sizeof(T));
 }
 
 Form read_heads(ByteReader& reader, std::uint32_t symbol_count, PackedRows& packed) {
@@ -219,7 +230,8 @@ void decode_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packe
     read_into(reader, list.counts);
     read_into(reader, list.symbols);
   }
-  expand_patches(list, packed);
+  expand_counts(list, packed);
+  expand_symbols(list, packed);
   validate_symbols(list, packed);
   validate_rows(list, packed);
   if (form == Form::kCompressed) {
