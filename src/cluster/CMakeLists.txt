@@ -19,6 +19,9 @@ dfamin_add_library(cluster
     local_member.cpp
     machine.cpp
     membership.cpp
+    metadata_mirror.cpp
+    mirror_relay.cpp
+    mirror_snapshot.cpp
     node_files.cpp
     prefix_mirror.cpp
     process.cpp
@@ -32,5 +35,5 @@ dfamin_add_library(cluster
     voter_selection.cpp
   LIBRARIES
     dfamin_base dfamin_comm absl::cleanup absl::random_random absl::strings nlohmann_json::nlohmann_json
-    spdlog::spdlog OpenSSL::Crypto dfamin_curl tomlplusplus::tomlplusplus PkgConfig::isal
+    spdlog::spdlog OpenSSL::Crypto dfamin_curl tomlplusplus::tomlplusplus PkgConfig::isal PkgConfig::xxhash
 )

@@ -16,9 +16,8 @@ namespace fs = std::filesystem;
 constexpr std::uint16_t kDefaultApiPort = 7400;
 constexpr std::size_t kClusterNameBytes = 8;
 constexpr std::size_t kClientTokenBytes = 32;
-/// etcd sends each registration to every node, and the timeout paces the registrations. With a shorter one,
-/// leases expire faster than two-core voters can announce them. See journal/scaling.md.
-constexpr std::size_t kNodesPerTimeoutSecond = 50;
+/// Limits the lease renewals of all nodes to 400 a second. See journal/control-plane.md.
+constexpr std::size_t kNodesPerTimeoutSecond = 100;
 
 /// Gives each node its API port and the next three ports that no node of the same host uses.
 class PortAllocator {

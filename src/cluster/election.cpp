@@ -15,7 +15,7 @@ constexpr std::chrono::milliseconds kTurnDuration{300};
 
 void Election::advance_election() {
   const NodeId node_id = context_.config.address.id;
-  const auto view = context_.views.get_view();
+  const auto view = context_.views.get_value();
   const LeaseId lease = context_.registration.get_lease();
   if (view->is_coordinator(node_id) &&
       (view->coordinator->fencing_token == resigned_term_ || !view->is_healthy(node_id))) {
@@ -39,7 +39,7 @@ void Election::advance_election() {
 
 void Election::request_resignation(std::chrono::milliseconds hold_off) {
   hold_off_deadline_ = Clock::now() + hold_off;
-  if (const auto view = context_.views.get_view(); view->coordinator)
+  if (const auto view = context_.views.get_value(); view->coordinator)
     resigned_term_ = view->coordinator->fencing_token;
 }
 

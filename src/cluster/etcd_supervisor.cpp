@@ -67,7 +67,7 @@ void EtcdSupervisor::supervise_member() {
 }
 
 void EtcdSupervisor::start_empty_member(const VoterReport& self) {
-  const auto view = context_.views.get_view();
+  const auto view = context_.views.get_value();
   if (bootstrap_cluster(self) || (view->revision != 0 && !view->desired_voters.contains(self.node_id))) {
     is_ready_ = true;
   } else if (view->revision != 0) {
@@ -200,7 +200,7 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
 }
 
 void EtcdSupervisor::record_member_list(const std::vector<EtcdMember>& etcd_members) {
-  const auto view = context_.views.get_view();
+  const auto view = context_.views.get_value();
   std::vector<KnownMember> members;
   for (const EtcdMember& member : etcd_members) {
     const std::optional<NodeAddress> address =

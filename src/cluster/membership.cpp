@@ -6,6 +6,7 @@
 #include "cluster/election.h"
 #include "cluster/etcd_gateway.h"
 #include "cluster/etcd_supervisor.h"
+#include "cluster/metadata_mirror.h"
 #include "cluster/records.h"
 #include "cluster/voter_discovery.h"
 #include "cluster/voter_manager.h"
@@ -21,7 +22,7 @@ constexpr auto kVoterCheckInterval = 500ms;
 constexpr auto kReportInterval = 1s;
 constexpr auto kDiscoveryInterval = 2s;
 constexpr std::size_t kDiscoveryFanOut = 3;
-constexpr auto kBurstPausePerKey = 500us;
+
 constexpr auto kRejoinTimeout = 8s;
 constexpr auto kDeregistrationTimeout = 500ms;
 
@@ -44,10 +45,11 @@ class Membership::Impl {
  private:
   friend class Membership;
 
-  void update_view(const PrefixMirror::Entries& entries, Revision revision) {
-    const auto previous = views_.get_view();
-    ClusterView view = decode_view(entries, revision, *previous);
-    hide_previous_process(entries, view);
+  void update_view(const MirrorSnapshot& snapshot) {
+    if (snapshot.get_revision() == 0) return;
+    const auto previous = views_.get_value();
+    ClusterView view = decode_view(snapshot.get_entries(), snapshot.get_revision(), *previous);
+    hide_previous_process(snapshot.get_entries(), view);
     for (const auto& [node_id, node] : view.nodes) {
       const auto known = previous->nodes.find(node_id);
       if (known == previous->nodes.end() || known->second.address != node.address) {
@@ -57,13 +59,13 @@ class Membership::Impl {
       }
     }
     discovery_.observe_view(view);
-    views_.publish_view(std::move(view));
+    views_.publish_value(std::make_shared<const ClusterView>(std::move(view)));
     election_task_.request_run();
-    if (views_.get_view()->coordinator != previous->coordinator) voter_task_.request_run();
+    if (views_.get_value()->coordinator != previous->coordinator) voter_task_.request_run();
   }
 
   /// The keys of this node's previous process outlive it by up to the failure timeout.
-  void hide_previous_process(const PrefixMirror::Entries& entries, ClusterView& view) const {
+  void hide_previous_process(const MirrorSnapshot::Entries& entries, ClusterView& view) const {
     const NodeId node_id = config_.address.id;
     const auto self = view.nodes.find(node_id);
     if (self == view.nodes.end()) return;
@@ -79,7 +81,7 @@ class Membership::Impl {
   /// A disconnected node asks others for the voters. The coordinator tells the nodes that are down or
   /// pending, which reaches a node whose seeds are all gone.
   void spread_voter_list() {
-    const auto view = views_.get_view();
+    const auto view = views_.get_value();
     const bool is_connected = registration_.is_connected();
     if (is_connected && !view->is_coordinator(config_.address.id)) return;
     std::set<NodeId> candidates;
@@ -103,13 +105,13 @@ class Membership::Impl {
   /// may be stopped.
   void keep_registered() {
     const auto now = Clock::now();
-    if (views_.get_view()->revision == 0) rejoin_deadline_ = now + kRejoinTimeout;
+    if (views_.get_value()->revision == 0) rejoin_deadline_ = now + kRejoinTimeout;
     if (supervisor_.is_ready() || now > rejoin_deadline_) registration_.renew_or_register();
   }
 
   void report_state() {
     if (!registration_.is_connected()) return;
-    usage_.report_usage(registration_.get_lease(), views_.get_view()->nodes.size());
+    usage_.report_usage(registration_.get_lease(), views_.get_value()->nodes.size());
     discovery_.save_state();
   }
 
@@ -127,7 +129,8 @@ class Membership::Impl {
   const File lock_ = lock_node_directories(config_);
   VoterDiscovery discovery_{config_, transport_};
   EtcdClient& etcd_ = discovery_.get_etcd();
-  ViewCache views_;
+  Observable<MirrorSnapshot> snapshots_;
+  Observable<ClusterView> views_;
   UsageReporter usage_{config_, etcd_};
   Registration registration_{config_, etcd_, views_};
   const MembershipContext context_{config_, etcd_, views_, registration_};
@@ -144,7 +147,8 @@ class Membership::Impl {
   PeriodicTask report_task_ = start_task("state report", kReportInterval, [this] { report_state(); });
   PeriodicTask discovery_task_ =
       start_task("voter discovery", kDiscoveryInterval, [this] { spread_voter_list(); });
-  PrefixMirror mirror_{etcd_, kViewPrefix, std::bind_front(&Impl::update_view, this), kBurstPausePerKey};
+  const Subscription view_subscription_ = snapshots_.subscribe(std::bind_front(&Impl::update_view, this));
+  MetadataMirror mirror_{transport_, discovery_, registration_, snapshots_};
 };
 
 Membership::Membership(const NodeConfig& config, Transport& transport)
@@ -153,12 +157,18 @@ Membership::~Membership() = default;
 
 EtcdClient& Membership::get_etcd() { return impl_->etcd_; }
 std::uint64_t Membership::get_incarnation() const { return impl_->registration_.get_incarnation(); }
-std::shared_ptr<const ClusterView> Membership::get_view() const { return impl_->views_.get_view(); }
+std::shared_ptr<const ClusterView> Membership::get_view() const { return impl_->views_.get_value(); }
 bool Membership::is_connected() const { return impl_->registration_.is_connected(); }
 
-Membership::Subscription Membership::subscribe(ViewCallback callback) {
+Subscription Membership::subscribe_to_view(Observable<ClusterView>::Callback callback) {
   return impl_->views_.subscribe(std::move(callback));
 }
+
+Subscription Membership::subscribe_to_mirror(Observable<MirrorSnapshot>::Callback callback) {
+  return impl_->snapshots_.subscribe(std::move(callback));
+}
+
+std::shared_ptr<const MirrorSnapshot> Membership::get_mirror() const { return impl_->snapshots_.get_value(); }
 
 void Membership::resign_coordinator(std::chrono::milliseconds hold_off) {
   impl_->election_.request_resignation(hold_off);

@@ -6,19 +6,17 @@
 #include <map>
 #include <memory>
 
+#include "base/observable.h"
 #include "cluster/cluster_view.h"
+#include "cluster/mirror_snapshot.h"
 
 namespace dfamin {
 
 /// Supervises the node's etcd member if it has one, keeps the node registered, takes part in the coordinator
 /// election, maintains etcd, and keeps the transport's peer addresses current. Owns the etcd keys under
-/// "cluster/". Thread-safe.
+/// "cluster/" and "mirrored/cluster/". Thread-safe.
 class Membership {
  public:
-  using ViewCallback = std::function<void(const std::shared_ptr<const ClusterView>& view)>;
-  /// Destroying it unsubscribes and waits for a running callback. Must not outlive the Membership.
-  using Subscription = std::shared_ptr<void>;
-
   /// Creates and locks the data directory. Does not wait for etcd, which may lack quorum for any time.
   /// `transport` must outlive this object.
   Membership(const NodeConfig& config, Transport& transport);
@@ -39,9 +37,13 @@ class Membership {
   /// or that etcd has no quorum.
   bool is_connected() const;
 
-  /// Invokes `callback` with the current view before returning, and then after each change. Callbacks run one
-  /// at a time. They must return quickly, and must not subscribe or unsubscribe.
-  [[nodiscard]] Subscription subscribe(ViewCallback callback);
+  /// Both have the contract of Observable::subscribe. The view is updated before the mirror's subscribers
+  /// run.
+  [[nodiscard]] Subscription subscribe_to_view(Observable<ClusterView>::Callback callback);
+  [[nodiscard]] Subscription subscribe_to_mirror(Observable<MirrorSnapshot>::Callback callback);
+
+  /// The keys under kMirroredPrefix. Cached like the view.
+  std::shared_ptr<const MirrorSnapshot> get_mirror() const;
 
   /// Ends this node's term, if it has one, and lets all other nodes go first in elections for `hold_off`.
   /// Does not block.

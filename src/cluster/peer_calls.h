@@ -10,6 +10,7 @@ namespace dfamin {
 
 inline constexpr MethodId kExchangeVotersMethod = 200;
 inline constexpr MethodId kGetVoterReportMethod = 201;
+inline constexpr MethodId kPollMirrorMethod = 202;  ///< Binary; see MirrorRelay.
 
 inline Bytes encode_json_message(const nlohmann::json& message) {
   return Bytes(view_as_bytes(message.dump()));

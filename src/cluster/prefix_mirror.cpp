@@ -10,28 +10,24 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kBurstEventCount = 8;
-constexpr auto kBurstWindow = 500ms;
 constexpr auto kSynchronizationInterval = 30s;
 constexpr auto kRetryInterval = 100ms;
 
 }  // namespace
 
-PrefixMirror::PrefixMirror(EtcdClient& etcd, std::string prefix, Callback callback,
-                           std::chrono::microseconds burst_pause_per_key)
+PrefixMirror::PrefixMirror(EtcdClient& etcd, std::string prefix, Callback callback)
     : etcd_(etcd),
       prefix_(std::move(prefix)),
       callback_(std::move(callback)),
-      burst_pause_per_key_(burst_pause_per_key),
+
       thread_([this](const std::stop_token& stop_token) { follow_prefix(stop_token); }) {}
 
 void PrefixMirror::follow_prefix(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
-    auto next_watch_time = Clock::now() + kRetryInterval;
+    const auto next_watch_time = Clock::now() + kRetryInterval;
     try {
       if (Clock::now() >= next_synchronization_time_) synchronize_entries(stop_token);
-      if (watch_entries(stop_token)) next_watch_time = Clock::now();
-      next_watch_time += burst_pause_per_key_ * std::ssize(entries_);
+      watch_entries(stop_token);
     } catch (const UnavailableError& error) {
       spdlog::debug("mirror of {}: {}", prefix_, error.what());
     } catch (const std::exception& error) {
@@ -41,8 +37,7 @@ void PrefixMirror::follow_prefix(const std::stop_token& stop_token) {
   }
 }
 
-/// Does not rely on what watches have delivered, because
-/// etcd 3.4 can drop events.
+/// Does not rely on what watches have delivered, because etcd 3.4 can drop events.
 void PrefixMirror::synchronize_entries(const std::stop_token& stop_token) {
   etcd_.get_key(prefix_, Consistency::kMonotonic);  // Finds a member that answers, with short timeouts.
   RangeResult result = etcd_.get_changes(prefix_, synchronized_revision_, stop_token);
@@ -63,11 +58,7 @@ void PrefixMirror::synchronize_entries(const std::stop_token& stop_token) {
   if (is_first_read || has_deletions || has_writes) callback_(entries_, revision_);
 }
 
-/// Returns whether the watch was ended because of a burst.
-bool PrefixMirror::watch_entries(const std::stop_token& stop_token) {
-  bool is_burst = false;
-  std::size_t event_count = 0;
-  Clock::time_point window_end;
+void PrefixMirror::watch_entries(const std::stop_token& stop_token) {
   const bool has_history =
       etcd_.watch_prefix(prefix_, revision_ + 1, stop_token, [&](const std::vector<WatchEvent>& events) {
         if (events.front().entry.mod_revision <= revision_) return false;
@@ -80,16 +71,9 @@ bool PrefixMirror::watch_entries(const std::stop_token& stop_token) {
         }
         revision_ = events.back().entry.mod_revision;
         callback_(entries_, revision_);
-        if (Clock::now() > window_end) {
-          window_end = Clock::now() + kBurstWindow;
-          event_count = 0;
-        }
-        event_count += events.size();
-        is_burst = burst_pause_per_key_.count() > 0 && event_count > kBurstEventCount;
-        return !is_burst;
+        return true;
       });
   if (!has_history) next_synchronization_time_ = {};
-  return is_burst;
 }
 
 }  // namespace dfamin

@@ -18,7 +18,7 @@ bool ClusterView::is_healthy(NodeId node_id) const {
   return nodes.contains(node_id) && nodes.at(node_id).is_healthy();
 }
 
-ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision,
+ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
                         const ClusterView& previous) {
   ClusterView view{.revision = revision};
   VoterRecord voters;
@@ -49,7 +49,7 @@ ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision,
 
 ClusterView fetch_view(EtcdClient& etcd) {
   const RangeResult result = etcd.get_prefix(kViewPrefix);
-  PrefixMirror::Entries entries;
+  MirrorSnapshot::Entries entries;
   for (const KeyValue& entry : result.entries) entries.emplace(entry.key, entry);
   return decode_view(entries, result.revision);
 }

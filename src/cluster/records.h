@@ -4,19 +4,19 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/cluster_view.h"
-#include "cluster/prefix_mirror.h"
+#include "cluster/mirror_snapshot.h"
 
 namespace dfamin {
 
-/// Every node mirrors this prefix.
-inline constexpr const char* kViewPrefix = "cluster/v1/view/";
-inline constexpr const char* kNodePrefix = "cluster/v1/view/node/";        // NodeInfo.
-inline constexpr const char* kAlivePrefix = "cluster/v1/view/alive/";      // Empty; under the node's lease.
-inline constexpr const char* kRemovedPrefix = "cluster/v1/view/removed/";  // Empty.
-inline constexpr const char* kPendingPrefix = "cluster/v1/view/pending/";  // NodeAddress.
+/// Within kMirroredPrefix.
+inline constexpr const char* kViewPrefix = "mirrored/cluster/v1/";
+inline constexpr const char* kNodePrefix = "mirrored/cluster/v1/node/";    // NodeInfo.
+inline constexpr const char* kAlivePrefix = "mirrored/cluster/v1/alive/";  // Empty; under the node's lease.
+inline constexpr const char* kRemovedPrefix = "mirrored/cluster/v1/removed/";  // Empty.
+inline constexpr const char* kPendingPrefix = "mirrored/cluster/v1/pending/";  // NodeAddress.
 inline constexpr const char* kCoordinatorKey =
-    "cluster/v1/view/coordinator";                                   // NodeId; under the node's lease.
-inline constexpr const char* kVotersKey = "cluster/v1/view/voters";  // VoterRecord.
+    "mirrored/cluster/v1/coordinator";                                   // NodeId; under the node's lease.
+inline constexpr const char* kVotersKey = "mirrored/cluster/v1/voters";  // VoterRecord.
 
 inline constexpr const char* kUsagePrefix = "cluster/v1/usage/";      // NodeUsage; under the node's lease.
 inline constexpr const char* kDrainedPrefix = "cluster/v1/drained/";  // Empty.
@@ -40,7 +40,7 @@ inline std::string make_node_key(const char* prefix, NodeId node_id) {
 inline NodeId parse_node_key(const std::string& key) { return std::stoul(key.substr(key.rfind('/') + 1)); }
 
 /// `entries` are those under kViewPrefix. Node records that `previous` already has are not parsed again.
-ClusterView decode_view(const PrefixMirror::Entries& entries, Revision revision,
+ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
                         const ClusterView& previous = {});
 /// A linearizable read.
 ClusterView fetch_view(EtcdClient& etcd);

@@ -10,15 +10,14 @@
 namespace dfamin {
 namespace {
 
-constexpr int kRegistrationsPerTimeout = 250;
-/// At 400 nodes, this lets each of 9 voters send about 1,400 watch messages a second.
-constexpr std::chrono::milliseconds kMinRegistrationInterval{32};
+/// A registration takes a TLS handshake and two writes.
+constexpr std::chrono::milliseconds kRegistrationInterval{8};
 /// JSON readers that use doubles represent smaller integers exactly.
 constexpr std::uint64_t kIncarnationLimit = std::uint64_t{1} << 53;
 
 }  // namespace
 
-Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const ViewCache& views)
+Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const Observable<ClusterView>& views)
     : config_(config),
       etcd_(etcd),
       views_(views),
@@ -26,7 +25,7 @@ Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const Vie
             absl::Uniform<std::uint64_t>(absl::BitGen(), 1, kIncarnationLimit)} {}
 
 void Registration::renew_or_register() {
-  const auto view = views_.get_view();
+  const auto view = views_.get_value();
   const auto self = view->nodes.find(node_.address.id);
   // etcd 3.4 can acknowledge the renewal of a lease that it has revoked.
   const bool is_revoked =
@@ -45,7 +44,7 @@ void Registration::renew_or_register() {
   lease_deadline_ = Clock::now() + config_.failure_timeout;
 }
 
-/// etcd sends each registration to every node, so nodes that start together take turns in the order of IDs.
+/// Nodes that start together take turns in the order of IDs, so that etcd keeps up with the lease renewals.
 bool Registration::is_turn_to_register(const ClusterView& view) {
   if (view.revision == 0) return false;
   const auto now = Clock::now();
@@ -55,8 +54,7 @@ bool Registration::is_turn_to_register(const ClusterView& view) {
                             ? node_.address.id
                             : std::count_if(view.nodes.begin(), view.nodes.lower_bound(node_.address.id),
                                             [](const auto& entry) { return !entry.second.alive; });
-    const auto interval = std::chrono::milliseconds(config_.failure_timeout) / kRegistrationsPerTimeout;
-    turn_time_ = now + rank * std::max(interval, kMinRegistrationInterval);
+    turn_time_ = now + rank * kRegistrationInterval;
   }
   if (now < *turn_time_) return false;
   turn_time_.reset();

@@ -3,8 +3,8 @@
 #include <atomic>
 
 #include "base/clock.h"
+#include "base/observable.h"
 #include "cluster/usage_reporter.h"
-#include "cluster/view_cache.h"
 
 namespace dfamin {
 
@@ -12,7 +12,7 @@ namespace dfamin {
 /// methods are thread-safe.
 class Registration {
  public:
-  Registration(const NodeConfig& config, EtcdClient& etcd, const ViewCache& views);
+  Registration(const NodeConfig& config, EtcdClient& etcd, const Observable<ClusterView>& views);
 
   std::uint64_t get_incarnation() const { return node_.incarnation; }
   /// 0 while the node is not registered.
@@ -32,7 +32,7 @@ class Registration {
 
   const NodeConfig& config_;
   EtcdClient& etcd_;
-  const ViewCache& views_;
+  const Observable<ClusterView>& views_;
   const NodeInfo node_;
   std::optional<Clock::time_point> turn_time_;
   Revision registration_revision_ = 0;
@@ -44,7 +44,7 @@ class Registration {
 struct MembershipContext {
   const NodeConfig& config;
   EtcdClient& etcd;
-  const ViewCache& views;
+  const Observable<ClusterView>& views;
   const Registration& registration;
 };
 

@@ -36,6 +36,13 @@ VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
 
 VoterDiscovery::~VoterDiscovery() { transport_.unregister_handler(kExchangeVotersMethod); }
 
+std::vector<NodeId> VoterDiscovery::list_voter_ids() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeId> node_ids(voters_.addresses.size());
+  std::ranges::transform(voters_.addresses, node_ids.begin(), &NodeAddress::id);
+  return node_ids;
+}
+
 void VoterDiscovery::observe_view(const ClusterView& view) {
   VoterList voters{.revision = view.voters_revision};
   for (const auto& [node_id, node] : view.nodes) {

@@ -18,6 +18,9 @@ class VoterDiscovery {
 
   EtcdClient& get_etcd() { return etcd_; }
 
+  /// The current and the desired voters, in an order that differs between nodes.
+  std::vector<NodeId> list_voter_ids() const;
+
   void observe_view(const ClusterView& view);
 
   /// Afterwards both nodes have the newer of their voter lists. Waits briefly; an unreachable peer is no

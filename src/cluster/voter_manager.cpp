@@ -15,7 +15,7 @@ constexpr std::chrono::minutes kExclusionDuration{10};
 }  // namespace
 
 void VoterManager::manage_voters() {
-  const auto view = context_.views.get_view();
+  const auto view = context_.views.get_value();
   if (!view->is_coordinator(context_.config.address.id) || !context_.registration.is_connected()) {
     absence_start_times_.clear();
     return;

@@ -2,13 +2,12 @@
 
 #include <condition_variable>
 #include <functional>
-#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
 
 #include "base/clock.h"
-#include "cluster/prefix_mirror.h"
+#include "cluster/membership.h"
 #include "job/job_record.h"
 
 namespace dfamin {
@@ -26,10 +25,10 @@ struct JobSnapshot {
 /// A node's cached copy of the job records. It may be stale. Thread-safe.
 class JobMirror {
  public:
-  explicit JobMirror(EtcdClient& etcd);
+  explicit JobMirror(Membership& membership);
 
   /// Never null.
-  std::shared_ptr<const JobSnapshot> get_snapshot() const;
+  std::shared_ptr<const JobSnapshot> get_snapshot() const { return snapshots_.get_value(); }
 
   /// Returns once the mirror shows that the record of `job` was changed or deleted, or at `deadline`.
   void wait_for_change(const Job& job, Clock::time_point deadline) const;
@@ -37,19 +36,19 @@ class JobMirror {
   /// Makes all current and later calls of wait_for_change throw UnavailableError.
   void interrupt_waits();
 
-  /// Calls `listener`, which must not block or use the mirror, after each change until the result is
-  /// released.
-  [[nodiscard]] std::shared_ptr<void> subscribe(std::function<void()> listener);
+  /// See Observable::subscribe.
+  [[nodiscard]] Subscription subscribe(Observable<JobSnapshot>::Callback callback) {
+    return snapshots_.subscribe(std::move(callback));
+  }
 
  private:
-  void apply_entries(const PrefixMirror::Entries& entries, Revision revision);
+  void decode_jobs(const MirrorSnapshot& mirror);
 
-  mutable std::mutex mutex_;  ///< Guards `snapshot_`, `listeners_` and `is_interrupted_`.
+  Observable<JobSnapshot> snapshots_;
+  mutable std::mutex mutex_;  ///< Guards `is_interrupted_`, and is held to notify `changed_`.
   mutable std::condition_variable changed_;
-  std::shared_ptr<const JobSnapshot> snapshot_ = std::make_shared<JobSnapshot>();
-  std::list<std::function<void()>> listeners_;
   bool is_interrupted_ = false;
-  PrefixMirror prefix_mirror_;
+  Subscription mirror_subscription_;
 };
 
 }  // namespace dfamin

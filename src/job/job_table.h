@@ -10,7 +10,7 @@
 
 namespace dfamin {
 
-inline constexpr const char* kRecordPrefix = "job/record/";
+inline constexpr const char* kRecordPrefix = "mirrored/job/";  ///< Within kMirroredPrefix.
 inline constexpr const char* kProgressPrefix = "job/progress/";
 
 /// All keys of a job. Each write to them is conditional on the record, and they are deleted together, so a

@@ -48,7 +48,7 @@ std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view
 Scheduler::Scheduler(const NodeContext& node)
     : node_(node),
       task_("scheduler", std::chrono::milliseconds(100), [this] { schedule_jobs(); }),
-      subscription_(node.mirror.subscribe([this] { task_.request_run(); })) {}
+      subscription_(node.mirror.subscribe([this](const JobSnapshot&) { task_.request_run(); })) {}
 
 void Scheduler::schedule_jobs() {
   const auto view = node_.membership.get_view();

@@ -56,7 +56,7 @@ class Scheduler {
   bool has_cluster_started_ = false;
 
   PeriodicTask task_;
-  std::shared_ptr<void> subscription_;
+  Subscription subscription_;
 };
 
 }  // namespace dfamin

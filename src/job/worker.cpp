@@ -10,7 +10,7 @@ Worker::Worker(const NodeContext& node, GroupRegistry& groups)
     : node_(node),
       groups_(groups),
       task_("worker", std::chrono::seconds(1), [this] { follow_epoch(); }),
-      subscription_(node.mirror.subscribe([this] { task_.request_run(); })) {
+      subscription_(node.mirror.subscribe([this](const JobSnapshot&) { task_.request_run(); })) {
   register_survey_handlers(node_.transport);
   node_.transport.register_handler(
       kWorkerReportMethod, [this](NodeId /*source*/, const Bytes& request, const Responder& responder) {

@@ -22,7 +22,7 @@ class Worker {
   mutable std::mutex mutex_;             ///< Guards the pointer `run_`, which only `task_` changes.
   std::unique_ptr<EpochRun> run_;
   PeriodicTask task_;
-  std::shared_ptr<void> subscription_;
+  Subscription subscription_;
 };
 
 }  // namespace dfamin

@@ -13,17 +13,17 @@ Node::Node(NodeConfig config)
       transport_(make_transport_options(config_)),
       groups_(transport_),
       membership_(config_, transport_),
-      placement_register_(membership_.get_etcd()),
+      placement_register_(membership_),
       storage_({.directory = config_.data_directory / "fragments",
                 .reserved_disk_bytes = config_.disk_reserve_bytes,
                 .replacement_delay = config_.repair_delay},
                transport_, placement_register_),
-      view_subscription_(membership_.subscribe([this](const std::shared_ptr<const ClusterView>& view) {
+      view_subscription_(membership_.subscribe_to_view([this](const ClusterView& view) {
         // The first node to register must not take itself for the whole cluster.
-        if (!view->nodes.empty() && view->nodes.size() >= config_.initial_voters.size())
-          storage_.set_members(list_storage_members(*view));
+        if (!view.nodes.empty() && view.nodes.size() >= config_.initial_voters.size())
+          storage_.set_members(list_storage_members(view));
       })),
-      mirror_(membership_.get_etcd()),
+      mirror_(membership_),
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
       worker_(context_, groups_),
       scheduler_(context_),
@@ -49,9 +49,11 @@ void Node::collect_garbage() {
   constexpr std::size_t kNodesPerTurn = 10;
   const std::size_t turn_count = membership_.get_view()->nodes.size() / kNodesPerTurn + 1;
   const Revision revision = mirror_.get_snapshot()->revision;
-  if ((++collection_turn_ + config_.address.id) % turn_count != 0 || revision == collected_revision_) return;
-  storage_.retain_groups(fetch_live_groups(context_.etcd));
-  collected_revision_ = revision;
+  if ((++collection_turn_ + config_.address.id) % turn_count != 0 || revision <= collected_revision_) return;
+  // Not the mirror's records, because a watch event that etcd dropped would delete a job's data.
+  const RangeResult records = context_.etcd.get_prefix(kRecordPrefix, Consistency::kMonotonic);
+  storage_.retain_groups(list_live_groups(records));
+  collected_revision_ = records.revision;
 }
 
 void Node::run_coordinator_maintenance() {

@@ -27,7 +27,7 @@ class Node {
   Membership membership_;
   EtcdPlacementRegister placement_register_;
   StorageService storage_;
-  Membership::Subscription view_subscription_;
+  Subscription view_subscription_;
   JobMirror mirror_;
   const NodeContext context_;
   Worker worker_;

@@ -5,17 +5,19 @@
 namespace dfamin {
 namespace {
 
-constexpr const char* kPlacementKey = "storage/placement";
+constexpr const char* kPlacementKey = "mirrored/storage/placement";
 
 }  // namespace
 
 PlacementRegister::Snapshot EtcdPlacementRegister::load_value() {
-  const KeyValue entry = etcd_.get_key(kPlacementKey).value_or(KeyValue{});
-  return {entry.value, entry.mod_revision};
+  const auto mirror = membership_.get_mirror();
+  const auto entry = mirror->get_entries().find(kPlacementKey);
+  if (entry == mirror->get_entries().end()) return {};
+  return {entry->second.value, entry->second.mod_revision};
 }
 
 bool EtcdPlacementRegister::compare_and_swap(std::int64_t expected_version, const std::string& value) {
-  return etcd_
+  return membership_.get_etcd()
       .commit_transaction(
           {{compare_mod_revision(kPlacementKey, expected_version)}, {make_put(kPlacementKey, value)}})
       .succeeded;
@@ -29,10 +31,9 @@ std::vector<StorageMember> list_storage_members(const ClusterView& view) {
   return members;
 }
 
-LiveGroups fetch_live_groups(EtcdClient& etcd) {
-  const RangeResult snapshot = etcd.get_prefix(kRecordPrefix, Consistency::kMonotonic);
-  LiveGroups live{.job_id_limit = static_cast<JobId>(snapshot.revision) + 1};
-  for (const KeyValue& entry : snapshot.entries) {
+LiveGroups list_live_groups(const RangeResult& job_records) {
+  LiveGroups live{.job_id_limit = static_cast<JobId>(job_records.revision) + 1};
+  for (const KeyValue& entry : job_records.entries) {
     const Job job = decode_job(entry);
     if (!job.record.has_ended()) {
       live.groups.insert(

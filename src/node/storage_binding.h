@@ -5,21 +5,21 @@
 
 namespace dfamin {
 
+/// Reads the mirror, and writes to etcd.
 class EtcdPlacementRegister : public PlacementRegister {
  public:
-  explicit EtcdPlacementRegister(EtcdClient& etcd) : etcd_(etcd) {}
+  explicit EtcdPlacementRegister(Membership& membership) : membership_(membership) {}
 
   Snapshot load_value() override;
   bool compare_and_swap(std::int64_t expected_version, const std::string& value) override;
 
  private:
-  EtcdClient& etcd_;
+  Membership& membership_;
 };
 
 std::vector<StorageMember> list_storage_members(const ClusterView& view);
 
 /// An unfinished job keeps all its segments, a complete one its result, and any other none.
-/// Does not use the mirror, because a watch event that etcd dropped would delete a job's data.
-LiveGroups fetch_live_groups(EtcdClient& etcd);
+LiveGroups list_live_groups(const RangeResult& job_records);
 
 }  // namespace dfamin

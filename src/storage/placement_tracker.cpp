@@ -71,6 +71,7 @@ void PlacementTracker::synchronize_log() {
   const PlacementRegister::Snapshot snapshot = register_.load_value();
   auto placement = std::make_shared<const PlacementLog>(snapshot.value);
   std::unique_lock lock(mutex_);
+  if (placement->get_version() < view_->placement->get_version()) return;
   // An unchanged log keeps its cached stripes.
   publish_view(placement->get_version() == view_->placement->get_version() ? view_->placement : placement);
   const std::vector<PlacementEvent> events = propose_events(*placement);

@@ -22,9 +22,9 @@ struct StorageMember {
   bool is_removed = false;  ///< Its fragments are rebuilt elsewhere. It is still read while it is healthy.
 };
 
-/// One linearizable, durable value that all nodes share. It takes 20 bytes per node that ever joined or left.
-/// A node loads it about twice a minute; it is written only after a membership change. Both methods may
-/// block for a few seconds and may throw.
+/// One durable value that all nodes share. It takes 20 bytes per node that ever joined or left, and is
+/// written only after a membership change. A load may return an earlier value; a swap is linearizable. Both
+/// methods may block for a few seconds and may throw.
 class PlacementRegister {
  public:
   struct Snapshot {

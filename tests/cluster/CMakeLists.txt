@@ -3,6 +3,7 @@ dfamin_add_test(cluster
     configuration_test.cpp
     etcd_client_test.cpp
     membership_test.cpp
+    mirror_test.cpp
     voter_selection_test.cpp
   LIBRARIES dfamin_cluster
 )

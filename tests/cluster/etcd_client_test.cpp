@@ -5,6 +5,7 @@
 
 #include "cluster/etcd_admin.h"
 #include "cluster/etcd_gateway.h"
+#include "cluster/prefix_mirror.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {
@@ -100,13 +101,10 @@ TEST_F(EtcdClientTest, MirrorFollowsBurstsAndCompactions) {
   EtcdClient& etcd = get_etcd(0);
   std::atomic<std::size_t> key_count = 0;
   Revision previous_revision = 0;
-  const PrefixMirror mirror(
-      etcd, "m/",
-      [&](const PrefixMirror::Entries& entries, Revision revision) {
-        EXPECT_GT(revision, std::exchange(previous_revision, revision));
-        key_count = entries.size();
-      },
-      1ms);
+  const PrefixMirror mirror(etcd, "m/", [&](const PrefixMirror::Entries& entries, Revision revision) {
+    EXPECT_GT(revision, std::exchange(previous_revision, revision));
+    key_count = entries.size();
+  });
   for (int index = 0; index < 120; ++index) etcd.put_key("m/" + std::to_string(index), "");
   EXPECT_TRUE(wait_until([&] { return key_count == 120; }));
   for (int index = 0; index < 119; ++index)

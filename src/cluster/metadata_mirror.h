@@ -1,0 +1,41 @@
+#pragma once
+
+#include <thread>
+
+#include "base/observable.h"
+#include "cluster/mirror_relay.h"
+#include "cluster/prefix_mirror.h"
+#include "cluster/registration.h"
+#include "cluster/voter_discovery.h"
+
+namespace dfamin {
+
+/// Keeps a node's copy of kMirroredPrefix current. A voter watches etcd, and any other node polls a voter, so
+/// etcd has at most about ten watchers whatever the size of the cluster.
+class MetadataMirror {
+ public:
+  /// Publishes each new snapshot to `snapshots`. Their revisions never decrease; some may be skipped.
+  MetadataMirror(Transport& transport, VoterDiscovery& discovery, const Registration& registration,
+                 Observable<MirrorSnapshot>& snapshots);
+
+ private:
+  void follow_source(const std::stop_token& stop_token);
+  /// Returns the pause before the next poll.
+  Clock::duration poll_voter(NodeId voter, const std::stop_token& stop_token);
+  /// Calls do not overlap, because a node has one source at a time.
+  void adopt_snapshot(MirrorSnapshot snapshot);
+
+  Transport& transport_;
+  VoterDiscovery& discovery_;
+  const Registration& registration_;
+  Observable<MirrorSnapshot>& snapshots_;
+
+  MirrorRelay relay_{transport_};
+
+  // Only `thread_` uses these.
+  std::size_t voter_index_ = 0;
+  unsigned failure_count_ = 1;  ///< Of consecutive polls; positive until one has succeeded.
+  std::jthread thread_;
+};
+
+}  // namespace dfamin
