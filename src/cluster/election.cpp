@@ -10,6 +10,9 @@ namespace dfamin {
 namespace {
 
 constexpr std::chrono::milliseconds kTurnDuration{300};
+/// From this size on, an etcd member and the coordinator's polls together slow a two-core machine.
+constexpr std::size_t kMinNodeCountForHandover = 64;
+constexpr std::chrono::minutes kHandoverInterval{10};
 
 }  // namespace
 
@@ -17,6 +20,12 @@ void Election::advance_election() {
   const NodeId node_id = context_.config.address.id;
   const auto view = context_.views.get_value();
   const LeaseId lease = context_.registration.get_lease();
+  // A voter wins when the cluster starts, because the voters register first.
+  if (view->is_coordinator(node_id) && view->nodes.at(node_id).voter &&
+      Clock::now() >= hold_off_deadline_.load() &&
+      view->get_healthy_node_ids().size() >= kMinNodeCountForHandover) {
+    request_resignation(kHandoverInterval);
+  }
   if (view->is_coordinator(node_id) &&
       (view->coordinator->fencing_token == resigned_term_ || !view->is_healthy(node_id))) {
     context_.etcd.commit_transaction({{view->coordinator->get_fence()}, {make_delete(kCoordinatorKey)}});

@@ -30,6 +30,10 @@ json encode_operation(const Operation& operation) {
   using Type = Operation::Type;
   const bool has_prefix = operation.type == Type::kGetPrefix || operation.type == Type::kDeletePrefix;
   json request = has_prefix ? encode_prefix(operation.key) : encode_key(operation.key);
+  if (operation.type == Type::kGetRange) {
+    request["range_end"] = encode_base64(operation.end_key);
+    request["limit"] = std::to_string(operation.limit);
+  }
   if (operation.is_read()) return {{"request_range", request}};
   if (operation.type != Type::kPut) return {{"request_delete_range", request}};
   request["value"] = encode_base64(operation.value);
@@ -73,8 +77,11 @@ Revision get_revision(const json& reply) { return get_integer(reply.at("header")
 
 TransactionResult decode_transaction(json& reply, Revision revision) {
   TransactionResult result{.succeeded = reply.value("succeeded", false), .revision = revision};
-  for (json& response : reply["responses"])
-    result.entries.push_back(decode_entries(response["response_range"]["kvs"]));
+  for (json& response : reply["responses"]) {
+    json& range = response["response_range"];
+    result.entries.push_back(decode_entries(range["kvs"]));
+    result.key_counts.push_back(get_integer(range, "count"));
+  }
   return result;
 }
 

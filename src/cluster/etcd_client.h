@@ -48,18 +48,28 @@ inline Compare compare_mod_revision(std::string key, Revision expected) {
 }
 
 struct Operation {
-  enum class Type : std::uint8_t { kGet, kGetPrefix, kPut, kDelete, kDeletePrefix };
+  enum class Type : std::uint8_t { kGet, kGetPrefix, kGetRange, kPut, kDelete, kDeletePrefix };
   Type type;
   std::string key;
   std::string value;
   LeaseId lease = 0;
+  std::string end_key;
+  std::size_t limit = 0;
 
-  bool is_read() const { return type == Type::kGet || type == Type::kGetPrefix; }
+  bool is_read() const { return type == Type::kGet || type == Type::kGetPrefix || type == Type::kGetRange; }
 };
 
 inline Operation make_get(std::string key) { return {Operation::Type::kGet, std::move(key)}; }
 inline Operation make_get_prefix(std::string prefix) {
   return {Operation::Type::kGetPrefix, std::move(prefix)};
+}
+/// Gets the first `limit` keys from `first_key` up to but not including `end_key`; all of them if `limit` is
+/// 0.
+inline Operation make_get_range(std::string first_key, std::string end_key, std::size_t limit = 0) {
+  return {.type = Operation::Type::kGetRange,
+          .key = std::move(first_key),
+          .end_key = std::move(end_key),
+          .limit = limit};
 }
 inline Operation make_put(std::string key, std::string value, LeaseId lease = 0) {
   return {Operation::Type::kPut, std::move(key), std::move(value), lease};
@@ -84,6 +94,7 @@ struct TransactionResult {
   Revision revision = 0;  ///< Also the mod_revision of every key that the transaction wrote.
   /// One element per operation of the branch that ran; empty unless the operation is a get.
   std::vector<std::vector<KeyValue>> entries;
+  std::vector<std::size_t> key_counts;  ///< Likewise: the keys in the range of a get, whatever its limit.
 };
 
 enum class Consistency : std::uint8_t {

@@ -173,6 +173,8 @@ void Committer::write_records(PendingWrite write) {
     progress.checkpoint = stored_segment_;
     progress.committed_round = stored_checkpoint_->progress.round;
     progress.checkpoint_epoch = job_.revision;
+    if (write.final_record && write.final_record->state == JobState::kComplete)
+      write.final_record->result = stored_segment_;
   }
   const UpdateOutcome outcome = update_job(etcd_, job_, {write.final_record, std::move(progress)});
   if (outcome == UpdateOutcome::kFenced) {

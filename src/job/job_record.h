@@ -69,7 +69,7 @@ struct JobSpecification {
   Revision queue_position = 0;
 };
 
-/// Changes only with the state or the epoch, so that all nodes can watch it.
+/// Changes only with the state or the epoch, so that all nodes can mirror it.
 struct JobRecord {
   JobState state = JobState::kUploading;
   std::string reason;
@@ -79,6 +79,7 @@ struct JobRecord {
   std::string interruption;          ///< Why the last epoch ended, until the next one starts.
   std::vector<Recovery> recoveries;  ///< The latest ones.
   std::uint32_t recovery_count = 0;
+  SegmentRef result;  ///< The last checkpoint of a complete job, which lists the segments of its result.
   Shape minimal_shape;
   std::uint64_t digest = 0;
   double created_at = 0;
@@ -142,7 +143,7 @@ struct Job {
 /// Shortens text that goes into a record.
 std::string truncate_message(const std::string& message);
 
-// An array instead of an object, because etcd sends every participant to every node.
+// An array instead of an object, because every node receives every participant.
 void to_json(nlohmann::json& json, const Participant& participant);
 void from_json(const nlohmann::json& json, Participant& participant);
 
@@ -153,7 +154,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, t
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSpecification, shape, initial_checkpoint, input_checksum, input_bytes,
                                    memory_bytes, requested_worker_count, jump_mode, queue_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobRecord, state, reason, specification, attempt, plan, interruption,
-                                   recoveries, recovery_count, minimal_shape, digest, created_at,
+                                   recoveries, recovery_count, result, minimal_shape, digest, created_at,
                                    submitted_at, started_at, finished_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSummary, workers, bytes_sent, peak_memory_bytes, phase_bytes_sent)

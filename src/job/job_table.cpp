@@ -26,8 +26,8 @@ JobKeys::JobKeys(const std::string& name)
   validate_job_name(name);
 }
 
-std::string JobKeys::get_part_key(StateId first_state) const {
-  return fmt::format("{}{:016x}", part_prefix, first_state);
+std::string JobKeys::get_part_key(std::uint64_t end_state) const {
+  return fmt::format("{}{:016x}", part_prefix, end_state);
 }
 
 std::string JobKeys::get_receipt_prefix(StateId part_first_state) const {

@@ -19,7 +19,8 @@ struct JobKeys {
   /// Throws InvalidInputError for an invalid `name`.
   explicit JobKeys(const std::string& name);
 
-  std::string get_part_key(StateId first_state) const;
+  /// Keys are ordered by `end_state`, so the first key after a state is that of the part that may contain it.
+  std::string get_part_key(std::uint64_t end_state) const;
   std::string get_receipt_prefix(StateId part_first_state) const;
   /// Holds until the job `job_id` is sealed, cancelled or deleted: nothing else changes a new record.
   Compare compare_is_uploading(JobId job_id) const {

@@ -16,6 +16,26 @@ std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& n
   return records;
 }
 
+NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name, StateId first_state,
+                                        StateId end_state) {
+  const JobKeys keys(name);
+  const std::string following_key = keys.get_part_key(std::uint64_t{end_state} + 1);
+  const std::string end_key = keys.get_part_key(UINT64_MAX);
+  const TransactionResult result =
+      etcd.commit_transaction({.on_success = {make_get_range(keys.part_prefix, end_key, 1),
+                                              make_get_range(keys.get_part_key(first_state), following_key),
+                                              make_get_range(following_key, end_key, 1)}});
+  NeighboringParts parts{.total_count = result.key_counts.at(0)};
+  std::string previous_key;
+  for (const std::vector<KeyValue>& entries : result.entries) {
+    for (const KeyValue& entry : entries) {
+      if (std::exchange(previous_key, entry.key) != entry.key)
+        parts.records.push_back(decode_record(entry.value).get<PartRecord>());
+    }
+  }
+  return parts;
+}
+
 Part describe_part(const PartRange& range, std::string_view adjective) {
   return {
       fmt::format("{} part (first_state {}, row_count {})", adjective, range.first_state, range.row_count),

@@ -56,12 +56,12 @@ std::optional<ReceiptLog::Batch> ReceiptLog::take_due_batch() {
 void ReceiptLog::save_due_batches() {
   while (const std::optional<Batch> batch = take_due_batch()) {
     const JobKeys keys(batch->name);
-    const StateId first_state = batch->part.first_state;
+
     const std::string key =
-        keys.get_receipt_prefix(first_state) + std::to_string(batch->receipts[0].first_state);
+        keys.get_receipt_prefix(batch->part.first_state) + std::to_string(batch->receipts[0].first_state);
     node_.etcd.commit_transaction(
         {{keys.compare_is_uploading(batch->job_id),
-          compare_create_revision(keys.get_part_key(first_state), 0)},
+          compare_create_revision(keys.get_part_key(batch->part.get_end_state()), 0)},
          {make_put(key, encode_record({{"part", batch->part}, {"receipts", batch->receipts}})),
           keys.make_activity_update()}});
   }

@@ -12,9 +12,6 @@ namespace {
 constexpr std::size_t kMaxCacheEntries = 4;
 constexpr std::uint64_t kResponseBytes = 4 << 20;
 constexpr std::size_t kMaxResponsePieces = 4096;
-/// A complete job never changes, and an etcd read for each response of 400 downloads overloads the voters. So
-/// a download in progress notices a deletion only after this time, or when the segments are gone.
-constexpr std::chrono::seconds kJobRecordLifetime{10};
 
 }  // namespace
 
@@ -66,19 +63,17 @@ class ResultReader::PieceIndex {
 };
 
 Job ResultReader::read_complete_job(const std::string& name, JobId job_id) {
-  const auto now = std::chrono::steady_clock::now();
-  if (const std::lock_guard lock(mutex_);
-      last_job_ && last_job_->id == job_id && last_job_->name == name && now < last_job_expiry_) {
-    return *last_job_;
-  }
+  // A complete job never changes, so a download in progress needs no etcd.
+  const auto snapshot = node_.mirror.get_snapshot();
+  const Job* mirrored = snapshot->find_job(name);
+  if (mirrored != nullptr && mirrored->id == job_id && mirrored->record.state == JobState::kComplete)
+    return *mirrored;
+  node_.require_quorum();
   Job job = read_job(node_.etcd, name, job_id);
   if (job.record.state != JobState::kComplete) {
     throw JobRefusedError(
         fmt::format("job {} has the state {}, expected complete", name, get_state_name(job.record.state)));
   }
-  const std::lock_guard lock(mutex_);
-  last_job_ = job;
-  last_job_expiry_ = now + kJobRecordLifetime;
   return job;
 }
 
@@ -110,7 +105,7 @@ std::shared_ptr<ResultReader::PieceIndex> ResultReader::open_index(const Job& jo
     if (entry.job_id == job.id && entry.dataset == dataset) return entry.index;
   }
   if (cache_.size() == kMaxCacheEntries) cache_.pop_front();
-  cache_.push_back({job.id, dataset, std::make_shared<PieceIndex>(job.progress.checkpoint, dataset)});
+  cache_.push_back({job.id, dataset, std::make_shared<PieceIndex>(job.record.result, dataset)});
   return cache_.back().index;
 }
 

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <chrono>
 #include <deque>
 #include <memory>
 #include <mutex>
-#include <optional>
 
 #include "job/job_service.h"
 #include "job/node_context.h"
@@ -32,10 +30,8 @@ class ResultReader {
   std::shared_ptr<PieceIndex> open_index(const Job& job, ResultDataset dataset);
 
   NodeContext node_;
-  std::mutex mutex_;  ///< Guards the members below.
-  std::deque<CacheEntry> cache_;
-  std::optional<Job> last_job_;
-  std::chrono::steady_clock::time_point last_job_expiry_;  ///< Oldest first.
+  std::mutex mutex_;              ///< Guards `cache_`.
+  std::deque<CacheEntry> cache_;  ///< Oldest first.
 };
 
 }  // namespace dfamin

@@ -17,13 +17,13 @@ constexpr std::size_t kPartsPerTransaction = (kMaxTransactionOperations - 1) / 2
 }
 
 /// Throws JobConflictError if `new_parts` overlap the stored ones or have another header.
-void require_compatible_parts(const Job& job, std::span<const PartRecord> stored,
+void require_compatible_parts(const Job& job, const NeighboringParts& stored,
                               std::span<const Part> new_parts) {
-  if (stored.size() + new_parts.size() > kMaxPartCount) {
+  if (stored.total_count + new_parts.size() > kMaxPartCount) {
     throw InvalidInputError(fmt::format("job {} would have {} parts, expected at most {}", job.name,
-                                        stored.size() + new_parts.size(), kMaxPartCount));
+                                        stored.total_count + new_parts.size(), kMaxPartCount));
   }
-  std::vector<Part> parts = describe_stored_parts(stored);
+  std::vector<Part> parts = describe_stored_parts(stored.records);
   parts.insert(parts.end(), new_parts.begin(), new_parts.end());
   try {
     validate_parts(parts);
@@ -46,14 +46,15 @@ bool is_whole_input(const Job& job, std::span<const FinishedPart> parts) {
 }
 
 /// Returns the non-empty `parts` that are not stored. Throws if one differs from its stored version.
-std::vector<const FinishedPart*> select_new_parts(const Job& job, std::span<const PartRecord> stored,
+std::vector<const FinishedPart*> select_new_parts(const Job& job, const NeighboringParts& stored,
                                                   std::span<const FinishedPart> parts) {
   std::vector<const FinishedPart*> new_parts;
   std::vector<Part> descriptions;
   for (const FinishedPart& part : parts) {
-    const auto record = std::ranges::partition_point(
-        stored, [&](const PartRecord& other) { return other.range.first_state < part.range.first_state; });
-    if (record == stored.end() || record->range != part.range) {
+    const auto record = std::ranges::partition_point(stored.records, [&](const PartRecord& other) {
+      return other.range.get_end_state() < part.range.get_end_state();
+    });
+    if (record == stored.records.end() || record->range != part.range) {
       descriptions.push_back(describe_part(part.range, "new"));
       if (part.range.row_count > 0) new_parts.push_back(&part);
     } else if (record->checksum != part.checksum) {
@@ -93,7 +94,7 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
       {{compare_create_revision(keys.record, 0)},
        {make_put(keys.record, encode_record(JobRecord{.created_at = get_unix_time()})),
         keys.make_activity_update()},
-       {make_get(keys.record), make_get(keys.get_part_key(part.first_state)),
+       {make_get(keys.record), make_get(keys.get_part_key(part.get_end_state())),
         make_get_prefix(keys.get_receipt_prefix(part.first_state)), keys.make_activity_update()}});
   if (result.succeeded) {
     spdlog::info("event=job_created job={} job_id={}", name, result.revision);
@@ -109,9 +110,11 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
   if (job.record.state != JobState::kUploading && job.record.specification.shape == part.shape) {
     return {job.id, /*is_stored=*/true};
   }
-  std::vector<PartRecord> other_parts = read_part_records(node_.etcd, name, Consistency::kMonotonic);
+  NeighboringParts other_parts =
+      read_neighboring_parts(node_.etcd, name, part.first_state, part.get_end_state());
   // Another client may have finished the same part since the transaction.
-  std::erase_if(other_parts, [&](const PartRecord& record) { return record.range == part; });
+  other_parts.total_count -=
+      std::erase_if(other_parts.records, [&](const PartRecord& record) { return record.range == part; });
   require_compatible_parts(job, other_parts, {&description, 1});
   return {job.id, /*is_stored=*/false, receipt_log_.collect_receipts(job.id, part, result.entries[2])};
 }
@@ -122,6 +125,7 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
   const auto snapshot = node_.mirror.get_snapshot();
   const Job* mirrored = snapshot->find_job(name);
   if (mirrored == nullptr || mirrored->id != job_id || mirrored->record.has_ended()) {
+    node_.require_quorum();
     const Job job = read_job(node_.etcd, name, job_id);
     require_not_abandoned(job);
     job_id = job.id;
@@ -140,11 +144,17 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
 
 void UploadService::finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) {
   std::vector<Part> descriptions;
-  for (const FinishedPart& part : parts) descriptions.push_back(describe_part(part.range, "new"));
+  StateId first_state = std::numeric_limits<StateId>::max();
+  StateId end_state = 0;
+  for (const FinishedPart& part : parts) {
+    descriptions.push_back(describe_part(part.range, "new"));
+    first_state = std::min(first_state, part.range.first_state);
+    end_state = std::max<StateId>(end_state, part.range.get_end_state());
+  }
   validate_parts(descriptions);
   for (;;) {
     // The job is read last, which proves that the parts are its own.
-    const std::vector<PartRecord> stored = read_part_records(node_.etcd, name, Consistency::kLinearizable);
+    const NeighboringParts stored = read_neighboring_parts(node_.etcd, name, first_state, end_state);
     const Job job = read_job(node_.etcd, name, job_id);
     require_not_abandoned(job);
     const bool is_sealed = job.record.state != JobState::kUploading;
@@ -170,7 +180,7 @@ bool UploadService::try_record_parts(const Job& job, std::span<const FinishedPar
   Transaction transaction{{keys.compare_is_uploading(job.id)}, {keys.make_activity_update()}};
   for (auto& [record, write] : writes) {
     record.manifest = write.get();
-    const std::string key = keys.get_part_key(record.range.first_state);
+    const std::string key = keys.get_part_key(record.range.get_end_state());
     transaction.conditions.push_back(compare_create_revision(key, 0));
     transaction.on_success.push_back(make_put(key, encode_record(record)));
     transaction.on_success.push_back(make_delete_prefix(keys.get_receipt_prefix(record.range.first_state)));

@@ -12,8 +12,10 @@
 namespace dfamin {
 namespace {
 
-/// The mirror announces a change of the state at once, but nobody watches the progress.
-constexpr auto kProgressPollInterval = std::chrono::milliseconds(500);
+/// The mirror announces a change of the state at once, but the progress must be read from etcd. With a
+/// waiting client on every node, etcd serves at most 100 such reads a second.
+constexpr auto kMinProgressPollInterval = std::chrono::milliseconds(500);
+constexpr auto kProgressPollIntervalPerNode = std::chrono::milliseconds(10);
 
 class NodeJobService : public JobService {
  public:
@@ -21,23 +23,22 @@ class NodeJobService : public JobService {
       : node_(node), reporter_(reporter), uploads_(node), results_(node) {}
 
   UploadSession begin_upload(const std::string& name, const PartRange& part) override {
-    require_connection();
+    node_.require_quorum();
     return uploads_.begin_upload(name, part);
   }
 
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                std::uint64_t checksum, Bytes segment) override {
-    require_connection();
     return uploads_.store_segment(name, job_id, part, checksum, std::move(segment));
   }
 
   void finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) override {
-    require_connection();
+    node_.require_quorum();
     uploads_.finish_parts(name, job_id, parts);
   }
 
   std::vector<PartRange> list_parts(const std::string& name) override {
-    require_connection();
+    node_.require_quorum();
     const std::vector<PartRecord> records = read_part_records(node_.etcd, name, Consistency::kLinearizable);
     std::vector<PartRange> ranges(records.size());
     std::ranges::transform(records, ranges.begin(), &PartRecord::range);
@@ -45,30 +46,41 @@ class NodeJobService : public JobService {
   }
 
   nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) override {
-    require_connection();
+    node_.require_quorum();
     return describe_job(seal_job(node_, name, options));
   }
 
   nlohmann::json get_status(const std::string& name) override {
-    require_connection();
+    node_.require_quorum();
     return describe_job(read_job(node_.etcd, name));
   }
 
   nlohmann::json wait_for_status(const std::string& name, std::int64_t revision,
                                  std::chrono::milliseconds timeout) override {
-    require_connection();
+    node_.require_quorum();
     const auto deadline = Clock::now() + timeout;
+    const auto poll_interval =
+        std::max(kMinProgressPollInterval,
+                 kProgressPollIntervalPerNode * std::ssize(node_.membership.get_view()->nodes));
+    const auto wait_for_change = [&](const Job& job) {
+      node_.mirror.wait_for_change(
+          job, job.record.has_epoch() ? std::min(deadline, Clock::now() + poll_interval) : deadline);
+    };
+    const auto snapshot = node_.mirror.get_snapshot();
+    // The progress of a running job is nearly always newer than the client's, so the wait comes first.
+    if (const Job* known = snapshot->find_job(name);
+        known != nullptr && known->record.has_epoch() && known->revision <= revision)
+      wait_for_change(*known);
     for (;;) {
       const Job job = read_job(node_.etcd, name);
       if (std::max(job.revision, job.progress_revision) > revision || Clock::now() >= deadline)
         return describe_job(job);
-      node_.mirror.wait_for_change(
-          job, job.record.has_epoch() ? std::min(deadline, Clock::now() + kProgressPollInterval) : deadline);
+      wait_for_change(job);
     }
   }
 
   nlohmann::json list_jobs() override {
-    require_connection();
+    node_.require_quorum();
     auto statuses = nlohmann::json::array();
     for (const Job& job : read_all_jobs(node_.etcd)) {
       nlohmann::json& status = statuses.emplace_back(describe_job(job));
@@ -79,7 +91,7 @@ class NodeJobService : public JobService {
   }
 
   nlohmann::json cancel_job(const std::string& name, JobId job_id) override {
-    require_connection();
+    node_.require_quorum();
     Job job = read_job(node_.etcd, name, job_id);
     while (!job.record.has_ended()) {
       JobRecord record = job.record;
@@ -94,7 +106,7 @@ class NodeJobService : public JobService {
   }
 
   void delete_job(const std::string& name, JobId job_id) override {
-    require_connection();
+    node_.require_quorum();
     // Conditional even without a `job_id`, because a transaction that timed out may be applied much later.
     const std::optional<Job> job = find_job(node_.etcd, name);
     if (job && (job_id == 0 || job_id == job->id) &&
@@ -106,7 +118,6 @@ class NodeJobService : public JobService {
 
   std::vector<Piece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                  StateId first_state, StateId end_state) override {
-    require_connection();
     return results_.read_result(name, job_id, dataset, first_state, end_state);
   }
 
@@ -115,16 +126,6 @@ class NodeJobService : public JobService {
   bool is_coordinator() const override { return node_.is_coordinator(); }
 
  private:
-  /// Fails at once instead of after etcd's timeout, so that the client moves on to another node.
-  void require_connection() const {
-    if (!node_.membership.is_connected()) {
-      throw UnavailableError(
-          "this node reaches no etcd quorum; unfinished jobs are stalled for lack of a quorum unless a "
-          "majority "
-          "runs elsewhere, and resume when it returns");
-    }
-  }
-
   NodeContext node_;
   ClusterReporter& reporter_;
   UploadService uploads_;
