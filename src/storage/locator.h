@@ -11,7 +11,9 @@
 
 namespace dfamin::storage {
 
-/// Segments up to this size are replicated: a message costs as much as about 20 KB of payload.
+/// A message costs as much as this payload.
+inline constexpr std::uint64_t kMessageCostBytes = 20 << 10;
+/// Segments up to this size are replicated, which takes fewer messages than coding.
 inline constexpr std::uint64_t kMaxReplicatedSize = 32 << 10;
 
 /// The content of SegmentRef::locator. Fragments 0, 1, ... belong to the slots in `preferred_slots`, in

@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 using SourceState = ReadPart::SourceState;
 
 constexpr std::uint64_t kMaxBytesInFlight = 16 << 20;
+/// When all nodes read from all others at once, more calls only queue, and each may need a handshake.
+constexpr std::size_t kMaxCallsInFlight = 32;
 constexpr std::size_t kMaxCallsPerHolder = 2;
 /// Bounds the memory of the inputs of incomplete reconstructions.
 constexpr std::uint64_t kMaxReconstructionBytes = 128 << 20;
@@ -133,7 +135,8 @@ class ReadTask {
 
   void send_calls() {
     for (std::size_t call_count = 0; call_count < kMaxCallsPerHolder; ++call_count) {
-      for (std::size_t visit = 0; visit < holders_.size() && bytes_in_flight_ < kMaxBytesInFlight; ++visit) {
+      for (std::size_t visit = 0; visit < holders_.size(); ++visit) {
+        if (bytes_in_flight_ >= kMaxBytesInFlight || calls_in_flight_ >= kMaxCallsInFlight) return;
         if (next_holder_ == holders_.end()) next_holder_ = holders_.begin();
         Holder& holder = (next_holder_++)->second;
         if (holder.calls.size() == call_count && !holder.queue.empty()) send_call(holder);
@@ -155,6 +158,7 @@ class ReadTask {
     }
     if (call.fetches.empty()) return;
     bytes_in_flight_ += call.size;
+    ++calls_in_flight_;
     if (holder.node != node_) session_.bytes_sent += call.fetches.size() * sizeof(FragmentRange);
     const auto position = holder.calls.insert(holder.calls.end(), std::move(call));
     calls_.call_method(holder.node, kReadFragments, request.take_bytes(),
@@ -163,6 +167,11 @@ class ReadTask {
                          replies_.push_back({&holder, position, std::move(result)});
                          reply_arrived_.notify_one();
                        });
+  }
+
+  void release_window(const Call& call) {
+    bytes_in_flight_ -= call.size;
+    --calls_in_flight_;
   }
 
   std::vector<Reply> wait_for_replies() {
@@ -175,7 +184,7 @@ class ReadTask {
     Holder& holder = *reply.holder;
     const Call call = std::move(*reply.call);
     holder.calls.erase(reply.call);
-    if (!call.is_overdue) bytes_in_flight_ -= call.size;
+    if (!call.is_overdue) release_window(call);
     if (reply.result.error) {
       last_error_ = reply.result.error;
       context_.history.mark_slow(holder.node);
@@ -254,6 +263,8 @@ class ReadTask {
       const auto oldest = std::ranges::find(holder.calls, false, &Call::is_overdue);
       if (oldest == holder.calls.end() || oldest->start_time > late_time) continue;
       late_holders.push_back(&holder);
+      hedge_bytes += kMessageCostBytes *
+                     get_locator(oldest->fetches.front().part->get_range().fragment.segment).data_count;
       std::ranges::for_each(holder.queue, add_cost);
       for (const Call& call : holder.calls) std::ranges::for_each(call.fetches, add_cost);
     }
@@ -263,7 +274,7 @@ class ReadTask {
         continue;
       context_.history.mark_slow(holder->node);
       for (Call& call : holder->calls) {
-        if (!std::exchange(call.is_overdue, true)) bytes_in_flight_ -= call.size;
+        if (!std::exchange(call.is_overdue, true)) release_window(call);
       }
     }
   }
@@ -286,6 +297,7 @@ class ReadTask {
   std::map<std::uint64_t, Holder>::iterator next_holder_ = holders_.end();
   std::size_t remaining_count_ = 0;
   std::uint64_t bytes_in_flight_ = 0;
+  std::size_t calls_in_flight_ = 0;
   std::uint64_t reconstruction_bytes_ = 0;
   bool has_deferred_parts_ = false;
   Clock::time_point progress_time_ = Clock::now();

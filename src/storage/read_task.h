@@ -1,4 +1,4 @@
-// Fetches many fragment ranges at once: batches them by holder, bounds the bytes in flight, and hedges.
+// Fetches many fragment ranges at once: batches them by holder, bounds the calls in flight, and hedges.
 #pragma once
 
 #include <span>
