@@ -29,7 +29,7 @@ void PlacementTracker::set_members(std::vector<StorageMember> members) {
   members_ = std::move(members);
   for (const StorageMember& member : members_) {
     if (member.is_healthy) {
-      recovery_count_ += unhealthy_since_.erase(member.node);
+      if (unhealthy_since_.erase(member.node) > 0) latest_recoveries_[member.node] = ++recovery_count_;
     } else {
       unhealthy_since_.try_emplace(member.node, Clock::now());
     }
@@ -88,7 +88,9 @@ void PlacementTracker::synchronize_log() {
 }
 
 void PlacementTracker::publish_view(std::shared_ptr<const PlacementLog> placement) {
-  PlacementView view{.placement = std::move(placement), .recovery_count = recovery_count_};
+  PlacementView view{.placement = std::move(placement),
+                     .recovery_count = recovery_count_,
+                     .latest_recoveries = latest_recoveries_};
   for (const StorageMember& member : members_) {
     if (member.is_healthy) view.healthy_nodes.insert(member.node);
     if (member.is_removed) view.removed_nodes.push_back(member.node);

@@ -17,9 +17,10 @@ struct PlacementView {
   std::shared_ptr<const PlacementLog> placement = std::make_shared<PlacementLog>();
   absl::flat_hash_set<NodeId> healthy_nodes;
   std::vector<NodeId> removed_nodes;
-  std::size_t cluster_size = 0;      ///< The members that are not removed.
-  std::uint64_t recovery_count = 0;  ///< How often a node has become healthy again.
-  bool is_settled = false;           ///< `placement` agrees with the membership.
+  std::size_t cluster_size = 0;                       ///< The members that are not removed.
+  std::uint64_t recovery_count = 0;                   ///< How often a node has become healthy again.
+  std::map<NodeId, std::uint64_t> latest_recoveries;  ///< The `recovery_count` after each node's latest one.
+  bool is_settled = false;                            ///< `placement` agrees with the membership.
   /// The stripes of `placement` are as wide as the healthy members allow. Right after nodes join they are
   /// not, and a write would tolerate fewer failures than the cluster promises.
   bool is_writable = false;
@@ -53,6 +54,7 @@ class PlacementTracker {
   bool is_reload_requested_ = true;
   std::vector<StorageMember> members_;
   std::uint64_t recovery_count_ = 0;
+  std::map<NodeId, std::uint64_t> latest_recoveries_;
   std::map<NodeId, Clock::time_point> unhealthy_since_;
   std::shared_ptr<const PlacementView> view_ = std::make_shared<PlacementView>();
   std::jthread thread_;

@@ -9,7 +9,7 @@
 namespace dfamin::storage {
 namespace {
 
-constexpr std::size_t kMaxConcurrentCallCount = 32;
+constexpr std::size_t kMaxConcurrentCallCount = 8;
 /// Each notification costs its receiver a pass, so a node that serves a job sends them less often.
 constexpr int kTicksPerBusyNotification = 3;
 
@@ -138,7 +138,9 @@ void Repairer::run_pass(const PlacementView& view) {
   next_pass_time_ = Clock::now() + node_.options.repair_interval;
   if (get_completed_triggers() != triggers) unrecoverable_fragments_.clear();
   std::set<FragmentId> missing_fragments;
-  const bool has_all_replies = find_missing_fragments(view, missing_fragments);
+  add_unchecked_peers(view, triggers);
+  const std::set<NodeId> silent_peers = find_missing_fragments(view, missing_fragments);
+  const bool has_all_replies = silent_peers.empty();
   // Keeps the unrecoverable fragments that are still missing, and does not try those again.
   std::erase_if(unrecoverable_fragments_,
                 [&](const FragmentId& fragment) { return missing_fragments.erase(fragment) == 0; });
@@ -149,6 +151,7 @@ void Repairer::run_pass(const PlacementView& view) {
     if (!node_.disk.lacks_fragment(fragment) || rebuild_fragment(fragment)) --missing_count_;
   }
   unrecoverable_count_ = unrecoverable_fragments_.size();
+  if (missing_count_ == 0) unchecked_peers_ = silent_peers;
   if (has_all_replies && missing_count_ == 0) set_completed_triggers(triggers);
   if (missing_count_ < missing_fragments.size()) {
     spdlog::info("storage repair pass finished: repaired_count={} missing_count={} unrecoverable_count={}",
@@ -156,19 +159,31 @@ void Repairer::run_pass(const PlacementView& view) {
   }
 }
 
-bool Repairer::find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments) {
+/// The peers of all versions can be the whole cluster, so a node's recovery adds only that node.
+void Repairer::add_unchecked_peers(const PlacementView& view, const Triggers& triggers) {
+  Triggers previous = std::exchange(started_triggers_, triggers);
+  if (previous == triggers) return;
+  std::set<NodeId> peers;
+  for (std::uint32_t version = 1; version <= view.placement->get_version(); ++version)
+    add_stripe_peers(*view.placement, version, node_.transport.get_node_id(), peers);
+  const std::uint64_t known_recovery_count = std::exchange(previous.recovery_count, triggers.recovery_count);
+  if (previous != triggers) return unchecked_peers_.merge(peers);
+  for (const auto& [node, recovery_count] : view.latest_recoveries) {
+    if (recovery_count > known_recovery_count && peers.contains(node)) unchecked_peers_.insert(node);
+  }
+}
+
+std::set<NodeId> Repairer::find_missing_fragments(const PlacementView& view,
+                                                  std::set<FragmentId>& missing_fragments) {
   const NodeId self = node_.transport.get_node_id();
   const PlacementLog& placement = *view.placement;
   const std::vector<FragmentId> known_fragments = node_.disk.list_fragments();
   const Inventory inventory(placement, known_fragments);
 
-  // A periodic pass skips the earlier versions of which this node has no data: nothing is written to them.
+  // Nothing is written to earlier versions, so their other peers need no periodic comparison.
   std::set<NodeId> peers = inventory.list_holders();
-  const bool is_periodic = get_completed_triggers() == get_triggers(view);
-  for (std::uint32_t version = is_periodic ? placement.get_version() : 1; version <= placement.get_version();
-       ++version) {
-    add_stripe_peers(placement, version, self, peers);
-  }
+  add_stripe_peers(placement, placement.get_version(), self, peers);
+  peers.insert(unchecked_peers_.begin(), unchecked_peers_.end());
   std::erase_if(peers, [&](NodeId peer) { return peer == self || !view.healthy_nodes.contains(peer); });
   std::map<NodeId, Bytes> replies =
       call_peers(peers, kCompareInventory, [&](NodeId peer) { return inventory.make_request(peer); });
@@ -186,7 +201,8 @@ bool Repairer::find_missing_fragments(const PlacementView& view, std::set<Fragme
         missing_fragments.insert(fragment);
     }
   }
-  return replies.size() == peers.size();
+  std::erase_if(peers, [&](NodeId peer) { return replies.contains(peer); });
+  return peers;
 }
 
 bool Repairer::rebuild_fragment(const FragmentId& fragment) {

@@ -43,8 +43,9 @@ class Repairer {
   void run_tick();
   void notify_lagging_nodes(const PlacementView& view);
   void run_pass(const PlacementView& view);
-  /// Returns whether every healthy peer has replied.
-  bool find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments);
+  void add_unchecked_peers(const PlacementView& view, const Triggers& triggers);
+  /// Returns the healthy peers that have not replied.
+  std::set<NodeId> find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments);
   /// Returns false if another attempt may succeed.
   bool rebuild_fragment(const FragmentId& fragment);
   void start_scrub_if_due();
@@ -66,6 +67,9 @@ class Repairer {
   Clock::time_point next_pass_time_{};
   Clock::time_point next_transfer_time_{};
   Clock::time_point next_scrub_time_{};
+  Triggers started_triggers_;  ///< Of the last pass.
+  /// Peers of any placement version that may know segments of which this node has no fragment.
+  std::set<NodeId> unchecked_peers_;
   std::vector<FragmentId> unscrubbed_fragments_;
   std::set<FragmentId> unrecoverable_fragments_;
   PeriodicTask task_;
