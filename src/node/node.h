@@ -5,6 +5,7 @@
 #include "job/scheduler.h"
 #include "job/worker.h"
 #include "node/cluster_report.h"
+#include "node/peer_connector.h"
 #include "node/storage_binding.h"
 #include "server/api_server.h"
 
@@ -25,6 +26,7 @@ class Node {
   Transport transport_;
   GroupRegistry groups_;
   Membership membership_;
+  PeerConnector connector_{config_, transport_, membership_};
   EtcdPlacementRegister placement_register_;
   StorageService storage_;
   Subscription view_subscription_;

@@ -1,0 +1,28 @@
+#include "node/peer_connector.h"
+
+namespace dfamin {
+namespace {
+
+/// For all nodes of a host together. Either end opens a connection, so 400 hosts need 10 s.
+constexpr std::chrono::milliseconds kConnectInterval{50};
+
+}  // namespace
+
+PeerConnector::PeerConnector(const NodeConfig& config, Transport& transport, const Membership& membership)
+    : config_(config),
+      transport_(transport),
+      membership_(membership),
+      previous_peer_(config.address.id),
+      task_("peer connector", kConnectInterval * config.nodes_per_host, [this] { connect_next_peer(); }) {}
+
+void PeerConnector::connect_next_peer() {
+  const auto view = membership_.get_view();
+  if (!view->is_healthy(config_.address.id)) return;
+  const auto successor = view->nodes.upper_bound(previous_peer_);
+  const auto& [node_id, node] = successor == view->nodes.end() ? *view->nodes.begin() : *successor;
+  previous_peer_ = node_id;
+  if (!node.is_healthy() || node.address.host == config_.address.host) return;
+  for (const Lane lane : {Lane::kBulk, Lane::kCollective}) transport_.connect_peer(node_id, lane);
+}
+
+}  // namespace dfamin
