@@ -8,6 +8,7 @@ dfamin_add_library(comm
     in_process.cpp
     listener.cpp
     local_communicator.cpp
+    mailbox.cpp
     network_communicator.cpp
     node_aggregator.cpp
     rank_barrier.cpp

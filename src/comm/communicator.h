@@ -10,10 +10,9 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "comm/datagram_port.h"
 
 namespace dfamin {
-
-using Rank = std::uint32_t;
 
 /// Counters that an exchange delivers from every rank to every rank. Zero and small values cost least.
 using Summary = std::array<std::uint32_t, 4>;
@@ -56,6 +55,8 @@ class Communicator {
   /// on every rank without communication. Otherwise calls `visit`, and neither returns nor throws until that
   /// call has ended on every rank. `visit` must not call a collective operation.
   virtual bool visit_shared_memory(ByteSpan /*memory*/, SharedMemoryVisitor /*visit*/) { return false; }
+
+  virtual DatagramPort& get_datagram_port() = 0;
 };
 
 }  // namespace dfamin

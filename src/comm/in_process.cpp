@@ -21,7 +21,8 @@ struct ProcessRanks : LocalRanks {
 };
 
 void pass_barrier(RankBarrier& barrier) {
-  barrier.arrive_and_wait([&] { barrier.release_ranks(); });
+  const std::uint32_t arrival_state = barrier.record_arrival([&] { barrier.release_ranks(); });
+  barrier.wait_for_release(arrival_state, /*local_index=*/0, /*interrupt_flag=*/nullptr);
 }
 
 class ProcessCommunicator final : public LocalCommunicator {

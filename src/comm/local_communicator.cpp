@@ -49,6 +49,24 @@ Bytes LocalCommunicator::broadcast_bytes(Bytes message) {
 
 void LocalCommunicator::complete_operation(std::span<RankSlot> /*slots*/) { ranks_.barrier.release_ranks(); }
 
+void LocalCommunicator::route_datagram(Rank destination, SessionNumber session, Bytes datagram) {
+  ranks_.deliver_datagram(destination, session, std::move(datagram));
+}
+
+void LocalCommunicator::open_session(Handler handler) {
+  ++session_;
+  datagram_handler_ = std::move(handler);
+}
+
+void LocalCommunicator::send_datagram(Rank destination, Bytes datagram) {
+  if (destination >= get_rank_count()) {
+    throw std::invalid_argument(
+        fmt::format("destination is {}, expected less than rank_count {}", destination, get_rank_count()));
+  }
+  ranks_.barrier.throw_if_aborted();
+  route_datagram(destination, session_, std::move(datagram));
+}
+
 RankSlot& LocalCommunicator::get_own_slot() {
   ranks_.barrier.throw_if_aborted();
   return ranks_.slots[slot_set_][local_index_];
@@ -56,7 +74,12 @@ RankSlot& LocalCommunicator::get_own_slot() {
 
 std::span<RankSlot> LocalCommunicator::synchronize_ranks() {
   const std::span<RankSlot> slots = ranks_.slots[slot_set_];
-  ranks_.barrier.arrive_and_wait([&] { complete_operation(slots); });
+  const std::uint32_t arrival_state = ranks_.barrier.record_arrival([&] { complete_operation(slots); });
+  Mailbox& mailbox = ranks_.mailboxes[local_index_];
+  const std::atomic<bool>* has_datagrams = datagram_handler_ ? &mailbox.get_nonempty_flag() : nullptr;
+  do {
+    if (has_datagrams != nullptr && *has_datagrams) datagram_handler_(mailbox.take_datagrams(session_));
+  } while (!ranks_.barrier.wait_for_release(arrival_state, local_index_, has_datagrams));
   slot_set_ ^= 1U;
   return slots;
 }

@@ -12,30 +12,38 @@ namespace dfamin {
 
 void RankBarrier::release_ranks() {
   state_.fetch_add(kGenerationIncrement);
-  wake_sleepers();
+  wake_sleepers(FUTEX_BITSET_MATCH_ANY);
 }
 
 void RankBarrier::abort(const std::string& reason) {
   std::call_once(abort_once_, [&] { abort_reason_ = reason; });
   state_.fetch_or(kAbortedFlag);
-  wake_sleepers();
+  wake_sleepers(FUTEX_BITSET_MATCH_ANY);
 }
 
-void RankBarrier::wait_for_release(std::uint32_t arrival_state) {
-  const auto has_changed = [&] { return state_.load() != arrival_state; };
-  if (!has_changed() && !spin_until(has_changed)) {
+bool RankBarrier::wait_for_release(std::uint32_t arrival_state, Rank local_index,
+                                   const std::atomic<bool>* interrupt_flag) {
+  const auto is_ready = [&] {
+    return state_.load() != arrival_state || (interrupt_flag != nullptr && interrupt_flag->load());
+  };
+  if (!is_ready() && !spin_until(is_ready)) {
     ++sleeper_count_;
-    while (!has_changed()) {
-      syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, arrival_state, nullptr);
+    for (std::uint32_t wake_count = wake_count_; !is_ready(); wake_count = wake_count_) {
+      syscall(SYS_futex, &wake_count_, FUTEX_WAIT_BITSET_PRIVATE, wake_count, nullptr, nullptr,
+              get_wake_mask(local_index));
     }
     --sleeper_count_;
   }
   // A release that preceded the abort still counts.
-  if (state_.load() == (arrival_state | kAbortedFlag)) throw AbortedError(abort_reason_);
+  const std::uint32_t state = state_.load();
+  if (state == (arrival_state | kAbortedFlag)) throw AbortedError(abort_reason_);
+  return state != arrival_state;
 }
 
-void RankBarrier::wake_sleepers() {
-  if (sleeper_count_.load() > 0) syscall(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, INT_MAX);
+void RankBarrier::wake_sleepers(std::uint32_t wake_mask) {
+  if (sleeper_count_.load() == 0) return;
+  ++wake_count_;
+  syscall(SYS_futex, &wake_count_, FUTEX_WAKE_BITSET_PRIVATE, INT_MAX, nullptr, nullptr, wake_mask);
 }
 
 }  // namespace dfamin

@@ -1,5 +1,6 @@
 dfamin_add_library(refine
   SOURCES
+    async_search.cpp
     block_table.cpp
     checkpoint.cpp
     distinct_targets.cpp
@@ -13,6 +14,7 @@ dfamin_add_library(refine
     jump_planner.cpp
     jump_values.cpp
     keys.cpp
+    local_search.cpp
     order_proof.cpp
     output_rows.cpp
     partition.cpp

@@ -1,8 +1,8 @@
 #include "refine/reachability.h"
 
+#include "refine/async_search.h"
 #include "refine/order_proof.h"
 #include "refine/path_search.h"
-#include "refine/recent_states.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
@@ -15,20 +15,21 @@ constexpr std::uint32_t kTicksPerCheckpoint = 8;
 constexpr std::uint64_t kPathInterval = 16;
 /// An attempt takes about this many exchanges, and must promise to save more steps.
 constexpr std::uint64_t kPathCost = 256;
-constexpr std::uint64_t kMaxSparseRecordCount = 4096;
+/// The search turns asynchronous after this many narrow steps, by which a shallow automaton has widened.
+constexpr std::uint64_t kMinNarrowStepCount = 4;
 
-enum StepCounter { kSentCount, kFrontierSize, kMaxDepth, kTimerTick };
+enum StepCounter { kSentCount, kFrontierSize, kMaxDepth, kNeedsCheckpoint };
 
 /// A breadth-first search in steps. In a step each rank expands its frontier to closure over its own states,
-/// or until it has a batch of remote targets, and one exchange delivers those.
+/// or until it has a batch of remote targets, and one exchange delivers those. While the frontier is narrow,
+/// waves of the asynchronous search replace most steps.
 class Search {
  public:
   Search(const RefineContext& context, SearchState& search)
       : context_(context),
         shard_(context.shard),
         search_(search),
-        edges_(context, [](LocalIndex) { return true; }),
-        sent_states_(shard_.shape.state_count),
+        local_search_(context, search),
         outbox_(shard_.rank_count) {}
 
   void visit_reachable_states() {
@@ -36,16 +37,14 @@ class Search {
     std::uint64_t interval = is_forced ? 1 : kPathInterval;
     std::uint64_t visited_count = count_visited_states();
     for (std::uint32_t attempt = 0;;) {
-      for (std::uint64_t step = 0; step < interval; ++step) {
-        if (!run_step()) return;
-      }
+      if (!run_steps(interval)) return;
       const std::uint64_t old_count = std::exchange(visited_count, count_visited_states());
       const std::uint64_t break_even_count = (visited_count - old_count) * kPathCost / interval;
       if (!is_forced && shard_.shape.state_count - visited_count < 2 * break_even_count) {
         interval += interval / 2;
         continue;
       }
-      visit_long_paths(context_, edges_, attempt, search_);
+      visit_long_paths(context_, local_search_.edges, attempt, search_);
       const std::uint64_t count_before = std::exchange(visited_count, count_visited_states());
       // After both rules have failed, they wait longer.
       if (visited_count - count_before <= break_even_count && ++attempt % 2 == 0)
@@ -56,72 +55,65 @@ class Search {
  private:
   std::uint64_t count_visited_states() { return all_reduce_value(shard_.communicator, search_.queue.size()); }
 
-  // GCC drops a call of a function that only prefetches.
-  [[gnu::always_inline]] void prefetch_frontier() const {
-    constexpr std::size_t kRowPrefetchDistance = 8;
-    const std::span<const LocalIndex> frontier = search_.get_frontier();
-    if (frontier.size() <= 2 * kRowPrefetchDistance) return;
-    edges_.prefetch_row(frontier[2 * kRowPrefetchDistance]);
-    __builtin_prefetch(&search_.depths[frontier[kRowPrefetchDistance]]);
-    const std::span<const StateId> row = edges_.get_targets(frontier[kRowPrefetchDistance]);
-    for (std::size_t offset = 0; offset < row.size(); offset += 16) __builtin_prefetch(&row[offset]);
+  /// Returns whether the search goes on. Ends with a step, so that no target is left undelivered.
+  bool run_steps(std::uint64_t step_count) {
+    const bool has_fast_datagrams = shard_.communicator.get_datagram_port().is_faster_than_collectives();
+    for (; step_count != 0; --step_count) {
+      if (has_fast_datagrams && narrow_step_count_ >= kMinNarrowStepCount && step_count > 1) {
+        const std::uint64_t wave_count =
+            search_asynchronously(local_search_, step_count - 1, [this] { return poll_checkpoint_timer(); });
+        step_count -= wave_count;
+        if (wave_count == 1) narrow_step_count_ = 1;
+      }
+      if (!run_step()) return false;
+    }
+    return true;
   }
 
-  /// Returns the number of remote targets.
-  std::uint32_t expand_frontier() {
-    std::uint32_t sent_count = 0;
-    while (!search_.get_frontier().empty() && sent_count < context_.options.batch_record_count) {
-      prefetch_frontier();
-      const LocalIndex index = search_.queue[search_.expanded_count++];
-      const std::uint32_t depth = search_.depths[index] + 1;
-      if (shard_.rank_count == 1) {
-        for (const StateId target : edges_.get_targets(index)) search_.visit_state(target, depth);
-        continue;
-      }
-      for (const StateId target : edges_.get_targets(index)) {
-        const StateLocation owner = shard_.placement.locate_state(target);
-        if (owner.rank == shard_.rank) {
-          search_.visit_state(owner.index, depth);
-        } else if (sent_states_.insert_state(target)) {
-          outbox_[owner.rank].push_back(owner.index);
-          ++sent_count;
-        }
-      }
-    }
-    return sent_count;
+  /// Returns whether a checkpoint is due. Only rank 0 knows.
+  bool poll_checkpoint_timer() {
+    if (context_.is_resumable && shard_.rank == 0 && context_.sink.poll_checkpoint_timer()) ++tick_count_;
+    return tick_count_ >= kTicksPerCheckpoint;
   }
 
   /// Returns whether the search goes on.
   bool run_step() {
-    const std::uint32_t sent_count = expand_frontier();
-    const bool is_tick = context_.is_resumable && shard_.rank == 0 && context_.sink.poll_checkpoint_timer();
+    local_search_.expand_frontier(context_.options.batch_record_count);
+    const auto sent_count = static_cast<std::uint32_t>(local_search_.remote_targets.size());
+    for (const StateId target : local_search_.remote_targets) {
+      const StateLocation owner = shard_.placement.locate_state(target);
+      outbox_[owner.rank].push_back(owner.index);
+    }
+    local_search_.remote_targets.clear();
     const Summary summary{sent_count, static_cast<std::uint32_t>(search_.get_frontier().size()),
-                          sent_count == 0 ? 0 : search_.max_depth, is_tick ? 1U : 0U};
-    const Delivery<LocalIndex> delivery =
-        exchange_records(shard_.communicator, outbox_, {.summary = summary, .is_sparse = is_sparse_});
+                          sent_count == 0 ? 0 : search_.max_depth, poll_checkpoint_timer() ? 1U : 0U};
+    const Delivery<LocalIndex> delivery = exchange_records(
+        shard_.communicator, outbox_, {.summary = summary, .is_sparse = narrow_step_count_ != 0});
     std::uint32_t depth = 0;
     for (const Summary& source : delivery.summaries) depth = std::max(depth, source[kMaxDepth] + 1);
     for (const Buffer<LocalIndex>& message : delivery.messages) {
       for (const LocalIndex index : message) search_.visit_state(index, depth);
     }
     const std::uint64_t total_sent_count = sum_summaries(delivery.summaries, kSentCount);
-    is_sparse_ = total_sent_count <= kMaxSparseRecordCount;
-    if (delivery.summaries[0][kTimerTick] != 0 && ++tick_count_ % kTicksPerCheckpoint == 0) {
-      context_.checkpoint.quotient.search_depths =
-          write_column<std::uint32_t>(shard_, search_.depths, Retention::kScratch);
-      context_.commit_checkpoint();
-    }
+    narrow_step_count_ = total_sent_count <= kMaxNarrowTargetCount ? narrow_step_count_ + 1 : 0;
+    if (delivery.summaries[0][kNeedsCheckpoint] != 0) save_depths();
     return total_sent_count + sum_summaries(delivery.summaries, kFrontierSize) != 0;
+  }
+
+  void save_depths() {
+    tick_count_ = 0;
+    context_.checkpoint.quotient.search_depths =
+        write_column<std::uint32_t>(shard_, search_.depths, Retention::kScratch);
+    context_.commit_checkpoint();
   }
 
   const RefineContext& context_;
   const Shard& shard_;
   SearchState& search_;
-  ForwardEdges edges_;
-  RecentStates sent_states_;
+  LocalSearch local_search_;
   Outbox<LocalIndex> outbox_;
-  bool is_sparse_ = false;
-  std::uint32_t tick_count_ = 0;
+  std::uint64_t narrow_step_count_ = 0;  ///< Since the last wide step.
+  std::uint32_t tick_count_ = 0;         ///< Since the last checkpoint.
 };
 
 /// Visits the start and the states below `end_state`, whose order proves them reachable.

@@ -18,6 +18,7 @@ class CheckedCommunicator : public Communicator {
 
   Rank get_rank() const override { return inner_.get_rank(); }
   Rank get_rank_count() const override { return inner_.get_rank_count(); }
+  DatagramPort& get_datagram_port() override { return inner_.get_datagram_port(); }
 
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {

@@ -9,44 +9,9 @@
 #include "automaton/row_codec.h"
 #include "automaton/stored_automaton.h"
 #include "comm/in_process.h"
+#include "tests/engine/faulty_communicator.h"
 
 namespace dfamin {
-namespace {
-
-struct SimulatedCrash : std::exception {};
-
-/// Counts operations, crashes at the limit, and yields at random so that messages arrive in varying order.
-class CrashingCommunicator final : public Communicator {
- public:
-  CrashingCommunicator(Communicator& inner, std::uint64_t operation_limit, std::uint64_t seed)
-      : inner_(inner), operation_limit_(operation_limit), random_(seed) {}
-
-  std::uint64_t get_operation_count() const { return operation_count_; }
-  Rank get_rank() const override { return inner_.get_rank(); }
-  Rank get_rank_count() const override { return inner_.get_rank_count(); }
-  Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
-                                     const ExchangeOptions& options) override {
-    return count_operation().exchange_bytes(std::move(messages), word_count, options);
-  }
-  std::vector<Bytes> gather_bytes(Bytes message) override {
-    return count_operation().gather_bytes(std::move(message));
-  }
-  Bytes broadcast_bytes(Bytes message) override {
-    return count_operation().broadcast_bytes(std::move(message));
-  }
-
- private:
-  Communicator& count_operation() {
-    if (++operation_count_ == operation_limit_) throw SimulatedCrash();
-    if (random_() % 64 == 0) std::this_thread::yield();
-    return inner_;
-  }
-
-  Communicator& inner_;
-  std::uint64_t operation_limit_;
-  std::uint64_t operation_count_ = 0;
-  std::minstd_rand random_;
-};
 
 Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, RandomEngine& random) {
   const StateId chunk_size = StateId{1} << get_chunk_bits(input.shape);
@@ -66,8 +31,6 @@ Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, Rand
   }
   return writer.take_segments();
 }
-
-}  // namespace
 
 SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed)
     : random_(seed), store_(/*is_remote=*/random_() % 4 == 0), caches_(rank_count) {
@@ -92,7 +55,11 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
   try {
     run_in_process(rank_shards.size(), [&](Communicator& inner) {
       const Rank rank = inner.get_rank();
-      CrashingCommunicator communicator(inner, rank == crashing_rank ? operation_limit : 0, seed + rank);
+      FaultyCommunicator communicator(inner, {.seed = seed + rank,
+                                              .operation_limit = rank == crashing_rank ? operation_limit : 0,
+                                              .has_fast_datagrams = seed % 2 == 0,
+                                              .datagram_fault_percent = static_cast<unsigned>(seed % 3 * 20),
+                                              .received_datagram_count = &received_datagram_count_});
       Checkpoint result =
           run_engine(Shard(communicator, store_, placement), rank == 0 ? checkpoint_ : Checkpoint{}, options,
                      *this, *caches_[rank_shards[rank]]);

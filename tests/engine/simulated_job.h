@@ -1,15 +1,19 @@
 // Runs the engine on threads, with seeded crashes in the middle of any collective operation.
 #pragma once
 
+#include <atomic>
+
 #include "base/memory_store.h"
 #include "engine/engine.h"
 #include "tests/engine/test_automata.h"
 
 namespace dfamin {
 
+/// Stores `input` in pieces of random sizes, as uploads of unequal parts do.
+Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, RandomEngine& random);
+
 class SimulatedJob final : private ProgressSink {
  public:
-  /// Stores `input` in pieces of random sizes, as uploads of unequal parts do.
   SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed);
 
   /// Runs from the last committed checkpoint. If `operation_limit` is not 0, a rank crashes at that many
@@ -22,6 +26,7 @@ class SimulatedJob final : private ProgressSink {
   const Checkpoint& get_checkpoint() const { return checkpoint_; }
   /// The collective operations of the last epoch.
   std::uint64_t get_operation_count() const { return operation_count_; }
+  std::uint64_t get_received_datagram_count() const { return received_datagram_count_; }
   Automaton load_output();
   std::vector<StateId> load_state_map();
 
@@ -36,6 +41,7 @@ class SimulatedJob final : private ProgressSink {
   Checkpoint checkpoint_;
   std::vector<std::shared_ptr<ShardCache>> caches_;  ///< By shard. Null for a vacant one.
   std::uint64_t operation_count_ = 0;
+  std::atomic<std::uint64_t> received_datagram_count_ = 0;
 };
 
 }  // namespace dfamin

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "refine/forward_edges.h"
+#include "refine/recent_states.h"
+#include "refine/search_state.h"
+
+namespace dfamin {
+
+/// The part of the reachability search that needs no communication.
+struct LocalSearch {
+  LocalSearch(const RefineContext& context, SearchState& state);
+
+  /// Expands the frontier to closure over this rank's states, or until `remote_targets` has `target_limit`
+  /// elements.
+  void expand_frontier(std::size_t target_limit);
+
+  const Shard& shard;
+  SearchState& state;
+  ForwardEdges edges;
+  RecentStates known_states;       ///< Visited, or in the `remote_targets` of some rank.
+  Buffer<StateId> remote_targets;  ///< Of expanded states. No collective operation has delivered them yet.
+};
+
+}  // namespace dfamin
