@@ -14,6 +14,8 @@ constexpr auto kCheckInterval = 500ms;
 constexpr auto kLocalTimeout = 1s;
 /// After this many exits in a row, the member's directory counts as damaged.
 constexpr unsigned kMaxExitCount = 3;
+/// About 20 s. Checks are counted instead of time, because the whole machine may have been paused.
+constexpr unsigned kMaxUnansweredCount = 14;
 constexpr std::size_t kBootstrapTokenBytes = 16;
 
 }  // namespace
@@ -46,6 +48,7 @@ EtcdSupervisor::~EtcdSupervisor() {
 void EtcdSupervisor::supervise_member() {
   if (member_.reap_process()) {
     spdlog::warn("the etcd member has exited");
+    unanswered_count_.reset();
     next_check_time_ = Clock::now() + std::min(exit_count_++, 20U) * kCheckInterval;
     return;
   }
@@ -168,8 +171,10 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   MemberStatus status;
   try {
     status = fetch_member_status(local_etcd_);
+    unanswered_count_ = 0;
   } catch (const UnavailableError& error) {
     spdlog::debug("{}", error.what());  // etcd serves no client before it has had a leader.
+    stop_member_if_hung();
   }
   // A member that cannot campaign, such as a learner, never forgets its last leader.
   member_.record_leader(status.leader_id != 0 && !status.is_learner && context_.registration.is_connected());
@@ -197,6 +202,17 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   }
   maintain_database(local_etcd_, status);
   wait_reason_.clear();
+}
+
+/// The node renews its lease through other members, so nobody else would notice the missing vote. The next
+/// check restarts the member.
+void EtcdSupervisor::stop_member_if_hung() {
+  if (!unanswered_count_ || ++*unanswered_count_ < kMaxUnansweredCount ||
+      !context_.registration.is_connected())
+    return;
+  spdlog::warn("the etcd member has not answered {} checks; restarting it", *unanswered_count_);
+  unanswered_count_.reset();
+  member_.stop_process();
 }
 
 void EtcdSupervisor::record_member_list(const std::vector<EtcdMember>& etcd_members) {

@@ -33,6 +33,7 @@ class EtcdSupervisor {
   void restart_intact_member(const VoterReport& self);
   void restart_uncertain_member(const VoterReport& self);
   void monitor_member(const VoterReport& self);
+  void stop_member_if_hung();
   void record_member_list(const std::vector<EtcdMember>& etcd_members);
   void log_wait_reason(const std::string& reason);
   void expire_if_unreachable(const KnownMember& former_leader);
@@ -48,6 +49,8 @@ class EtcdSupervisor {
   bool may_be_founder_ = true;
   bool is_joining_ = false;
   unsigned exit_count_ = 0;  // Since the member last had a leader.
+  std::optional<unsigned>
+      unanswered_count_;  // Of consecutive checks; unset until the process has answered one.
   std::uint64_t leader_id_ = 0;
   std::string wait_reason_;
   PeriodicTask task_;

@@ -1,6 +1,7 @@
 """dfamin cluster: life cycle, membership changes and access to etcd."""
 
 import http.client
+import os
 import signal
 import socket
 import ssl
@@ -9,7 +10,7 @@ import tomllib
 from contextlib import closing
 
 import pytest
-from local_cluster import TIMEOUT_SECONDS, wait_until
+from local_cluster import TIMEOUT_SECONDS, run_program, wait_until
 
 
 def get_status(cluster):
@@ -56,6 +57,17 @@ def test_killed_coordinator_is_replaced_and_up_restarts_only_it(start_cluster):
     cluster.start_nodes()
     assert list_nodes(cluster, "healthy") == [0, 1, 2]
     assert survivor_pid_file.read_text() == survivor_pid
+
+
+def test_hung_etcd_member_is_restarted_and_votes_again(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    wait_until(lambda: get_status(cluster)["fully_redundant"])
+    node_pid = (cluster.directory / "node-0/node.pid").read_text().strip()
+    etcd_pid = int(run_program("pgrep", "--parent", node_pid))
+    os.kill(etcd_pid, signal.SIGSTOP)
+    wait_until(lambda: not os.path.exists(f"/proc/{etcd_pid}"))
+    cluster.signal_node(1, signal.SIGKILL)
+    assert complete_job(cluster, tmp_path)
 
 
 def test_stale_pid_file_neither_blocks_up_nor_kills_another_process(start_cluster):
