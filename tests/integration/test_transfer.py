@@ -1,5 +1,6 @@
 """Uploads and downloads, through the commands."""
 
+import itertools
 import json
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -62,6 +63,24 @@ def test_part_that_does_not_match_an_earlier_upload_is_rejected(cluster, job_nam
     cluster.run("upload", job_name, first)
     assert str(second) in cluster.run("submit", job_name, second, exit_code=2).stderr
     assert cluster.run_json("status", job_name)["state"] == "uploading"
+
+
+def test_upload_is_rejected_for_every_overlap_with_stored_parts(cluster, job_name, tmp_path):
+    state_count = 9
+
+    def upload_states(states, exit_code=0):
+        content = encode_table([0] * len(states), state_count=state_count, first_state=states.start)
+        cluster.run("upload", job_name, *write_parts(tmp_path, [content]), exit_code=exit_code)
+
+    stored_ranges = [range(1, 2), range(3, 6), range(7, 8)]
+    for states in stored_ranges:
+        upload_states(states)
+    for states in itertools.starmap(range, itertools.combinations(range(state_count + 1), 2)):
+        if states not in stored_ranges and any(set(states) & set(stored) for stored in stored_ranges):
+            upload_states(states, exit_code=2)
+    for state in (6, 0, 8, 2):
+        upload_states(range(state, state + 1))
+    assert cluster.run_json("submit", job_name, "--wait")["minimal_state_count"] == 1
 
 
 @pytest.mark.parametrize("command", ["upload", "submit"])
