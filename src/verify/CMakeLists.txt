@@ -2,19 +2,25 @@ dfamin_add_library(verify
   SOURCES
     ancestry.cpp
     caching_store.cpp
+    dense_signatures.cpp
     distinct_keys.cpp
     equivalence.cpp
     failure_propagation.cpp
     jumps.cpp
+    mapped_rows.cpp
     minimality.cpp
     numbering.cpp
     progress.cpp
     reachability.cpp
     request_plan.cpp
+    row_edges.cpp
     row_sweep.cpp
+    row_table.cpp
     shared_rows.cpp
     signatures.cpp
     splits.cpp
+    state_array.cpp
+    symbol_weights.cpp
     verify.cpp
   LIBRARIES dfamin_shard absl::flat_hash_map fmt::fmt PkgConfig::highway PkgConfig::xxhash
 )

@@ -1,5 +1,7 @@
 #include "verify/ancestry.h"
 
+#include <numeric>
+
 #include "base/record_codec.h"
 #include "verify/failure_propagation.h"
 #include "verify/request_plan.h"
@@ -19,6 +21,16 @@ AncestorNode make_node(StateId state, Lineage lineage, std::uint32_t node_index)
   return {state, get_birth(lineage.birth_round), lineage.parent};
 }
 
+/// Sets the nodes of `range`, from `nodes[first_node]` on.
+void make_nodes(const Chunk& range, std::span<const Lineage> lineage, std::uint32_t first_node,
+                AncestorNode* nodes) {
+  StateId state = range.first_state;
+  for (const Lineage origin : lineage.subspan(range.first_index, range.state_count)) {
+    nodes[first_node] = make_node(state++, origin, first_node);
+    ++first_node;
+  }
+}
+
 /// Returns the state of each request of the `plan` for `states`.
 Buffer<StateId> list_requested_states(const RequestPlan& plan, std::span<const StateId> states) {
   Buffer<StateId> requested_states(plan.count_requests());
@@ -27,24 +39,18 @@ Buffer<StateId> list_requested_states(const RequestPlan& plan, std::span<const S
   return requested_states;
 }
 
-void write_words(const Shard& shard, std::span<const std::uint32_t> words, ByteWriter& writer) {
-  if (shard.store.is_remote()) {
-    writer.write_array(encode_records(std::as_bytes(words), 1));
-  } else {
-    writer.write_array(std::as_bytes(words));
-  }
+void write_words(std::span<const std::uint32_t> words, ByteWriter& writer) {
+  writer.write_array(encode_records(std::as_bytes(words), 1));
 }
 
-Buffer<std::uint32_t> read_words(const Shard& shard, ByteReader& reader) {
-  auto bytes = reader.read_array<Bytes>();
-  if (shard.store.is_remote()) bytes = decode_records(bytes);
-  return std::move(bytes).reinterpret_as<std::uint32_t>();
+Buffer<std::uint32_t> read_words(ByteReader& reader) {
+  return decode_records(reader.read_array<Bytes>()).reinterpret_as<std::uint32_t>();
 }
 
 /// A reply lists nodes in breadth-first order: the requested ones, and then the parent of each listed node
 /// whose birth is above its limit. It has the number of parents, the births of all nodes, with kRootBirth for
 /// any within its limit, and the blocks of the parents.
-Bytes write_reply(const Shard& shard, std::span<const AncestorNode> nodes, Buffer<AncestorRequest> queue) {
+Bytes write_reply(std::span<const AncestorNode> nodes, Buffer<AncestorRequest> queue) {
   const std::size_t request_count = queue.size();
   Buffer<Birth> births;
   Buffer<StateId> blocks;
@@ -69,8 +75,8 @@ Bytes write_reply(const Shard& shard, std::span<const AncestorNode> nodes, Buffe
   }
   ByteWriter writer;
   writer.write_value(static_cast<std::uint32_t>(blocks.size() - request_count));
-  write_words(shard, births, writer);
-  write_words(shard, std::span(blocks).subspan(request_count), writer);
+  write_words(births, writer);
+  write_words(std::span(blocks).subspan(request_count), writer);
   return writer.take_bytes();
 }
 
@@ -83,13 +89,13 @@ std::size_t count_parents(std::span<const Bytes> replies) {
 }
 
 /// Sets the nodes of the requested `states`, which start at `first_index`, and appends their ancestors.
-void read_reply(const Shard& shard, ByteSpan reply, std::span<const StateId> states,
-                std::uint32_t first_index, Buffer<AncestorNode>& nodes) {
+void read_reply(ByteSpan reply, std::span<const StateId> states, std::uint32_t first_index,
+                Buffer<AncestorNode>& nodes) {
   ByteReader reader(reply);
   const std::uint32_t first_parent = nodes.size();
   nodes.resize(first_parent + reader.read_value<std::uint32_t>());
-  const Buffer<Birth> births = read_words(shard, reader);
-  const Buffer<StateId> blocks = read_words(shard, reader);
+  const Buffer<Birth> births = read_words(reader);
+  const Buffer<StateId> blocks = read_words(reader);
   std::uint32_t next_parent = first_parent;
   const auto set_node = [&](std::uint32_t index, StateId block, Birth birth) {
     const auto has_parent = static_cast<std::uint32_t>(birth != kRootBirth);
@@ -143,24 +149,28 @@ Buffer<Lineage> read_lineage(const Context& context) {
 }
 
 Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage) : context_(context) {
-  nodes_.reserve(lineage.size());
-  for (const Chunk& range : context.numbering.get_ranges()) {
-    for (StateId row = 0; row < range.state_count; ++row) {
-      nodes_.push_back(make_node(range.first_state + row, lineage[range.first_index + row], nodes_.size()));
-    }
+  const std::vector<Chunk>& ranges = context.numbering.get_ranges();
+  if (context.is_shared) {
+    nodes_ = make_output_array<AncestorNode>(context);
+    for (const Chunk& range : ranges)
+      make_nodes(range, lineage, range.first_state, nodes_.get_values().data());
+    exchange_summaries(context.shard.communicator, {});
+  } else {
+    fetch_parents(lineage);
   }
-  // With one rank, a state is its own local index.
-  if (context.shard.rank_count > 1) fetch_parents(lineage);
-  check_births(lineage.size());
+  for (const Chunk& range : ranges) check_depths(range);
 }
 
-/// Appends the parents of the nodes, level by level, and replaces each parent's state by its node index.
+/// Appends the parents to the local nodes, level by level, and replaces each parent's state by its node
+/// index.
 void Ancestry::fetch_parents(std::span<const Lineage> lineage) {
   const Shard& shard = context_.shard;
   // The levels are joined at the end, because growing `nodes_` would copy it once per level.
   std::vector<Buffer<AncestorNode>> levels;
-  std::uint32_t node_count = nodes_.size();
-  levels.push_back(std::move(nodes_));
+  std::uint32_t node_count = lineage.size();
+  levels.emplace_back(node_count);
+  for (const Chunk& range : context_.numbering.get_ranges())
+    make_nodes(range, lineage, range.first_index, levels[0].data());
   while (true) {
     Buffer<StateId> parents;
     parents.reserve(levels.back().size());
@@ -187,30 +197,33 @@ void Ancestry::fetch_parents(std::span<const Lineage> lineage) {
     for (std::size_t index = 0; index < replies.size(); ++index)
       level[index] = make_node(requested_states[index], replies[index], node_count++);
   }
-  nodes_ = concatenate_messages(Delivery<AncestorNode>{.messages = std::move(levels)});
+  nodes_ = StateArray(concatenate_messages(Delivery<AncestorNode>{.messages = std::move(levels)}));
 }
 
-void Ancestry::check_births(std::size_t local_count) const {
-  for (const AncestorNode& node : std::span(nodes_).first(local_count)) {
-    if (node.birth == kRootBirth) continue;
-    const AncestorNode* ancestor = &nodes_[node.parent_index];
-    if (ancestor->birth >= node.birth) {
-      fail_check("in the lineage, output state {} is not younger than its parent {}", node.block,
-                 ancestor->block);
+void Ancestry::check_depths(const Chunk& range) const {
+  const std::span<const AncestorNode> nodes = nodes_.get_values();
+  Buffer<std::uint32_t> ancestors(range.state_count);
+  std::iota(ancestors.begin(), ancestors.end(), nodes_.get_first_index(range));
+  for (std::uint32_t distance = 0; !ancestors.empty(); ++distance) {
+    if (distance > kMaxLineageDepth) {
+      fail_check("one of the output states {} to {} has a lineage depth above {}", range.first_state,
+                 range.first_state + range.state_count - 1, kMaxLineageDepth);
     }
-    // Births descend, so the birth of an ancestor bounds the remaining depth.
-    for (std::uint32_t depth = 1; ancestor->birth > kMaxLineageDepth - depth; ++depth) {
-      if (depth == kMaxLineageDepth)
-        fail_check("output state {} has a lineage depth above {}", node.block, kMaxLineageDepth);
-      ancestor = &nodes_[ancestor->parent_index];
+    std::size_t count = 0;
+    for (const std::uint32_t index : ancestors) {
+      // Births descend, so the birth of an ancestor bounds the remaining depth.
+      const AncestorNode node = nodes[index];
+      ancestors[count] = node.parent_index;
+      count += static_cast<std::size_t>(node.birth > kMaxLineageDepth - distance);
     }
+    ancestors.resize(count);
   }
 }
 
 AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
                                          const std::function<Buffer<Birth>()>& find_birth_limits) {
   const Shard& shard = context_.shard;
-  if (shard.rank_count == 1) return {nodes_, output_states};
+  if (context_.is_shared) return {nodes_.get_values(), output_states};
   fetched_indexes_ = {};
   fetched_nodes_ = {};
   RequestPlan plan = plan_output_requests(shard, context_.numbering, output_states);
@@ -218,7 +231,7 @@ AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
   Outbox<AncestorRequest> requests = attach_minimum_values<AncestorRequest>(plan, find_birth_limits());
   std::vector<Bytes> replies;
   for (Buffer<AncestorRequest>& message : exchange_records(shard.communicator, requests).messages)
-    replies.push_back(message.empty() ? Bytes() : write_reply(shard, nodes_, std::move(message)));
+    replies.push_back(message.empty() ? Bytes() : write_reply(nodes_.get_values(), std::move(message)));
   replies = shard.communicator.exchange_bytes(std::move(replies), 0, {}).messages;
 
   fetched_nodes_.reserve(requested_states.size() + count_parents(replies));
@@ -226,8 +239,7 @@ AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
   std::uint32_t first_index = 0;
   for (Rank rank = 0; rank < shard.rank_count; ++rank) {
     const auto states = std::span(requested_states).subspan(first_index, plan.requests[rank].size());
-    if (!states.empty())
-      read_reply(shard, std::exchange(replies[rank], {}), states, first_index, fetched_nodes_);
+    if (!states.empty()) read_reply(std::exchange(replies[rank], {}), states, first_index, fetched_nodes_);
     first_index += states.size();
   }
   fetched_indexes_ = std::move(plan.reply_indexes);

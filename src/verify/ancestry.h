@@ -1,6 +1,6 @@
 #pragma once
 
-#include "verify/context.h"
+#include "verify/state_array.h"
 
 namespace dfamin::verify {
 
@@ -38,22 +38,22 @@ Buffer<Lineage> read_lineage(const Context& context);
 /// The ancestors of the local output states.
 class Ancestry {
  public:
-  /// Collective: two exchanges per level of the tree. Checks that every parent is older than its child,
-  /// and that no state has more than kMaxLineageDepth proper ancestors.
+  /// Collective: two exchanges per level of the tree, unless Context::is_shared. Checks that no state has
+  /// more than kMaxLineageDepth proper ancestors, provided that parents are older than their children.
   Ancestry(const Context& context, std::span<const Lineage> lineage);
 
-  /// Collective: two exchanges. `find_birth_limits` returns a limit for each of `output_states`. A state's
-  /// nearest ancestor whose birth is at most that limit may appear as a root. The result is valid until the
-  /// next call, while `output_states` is.
+  /// Collective unless Context::is_shared: two exchanges. `find_birth_limits` returns a limit for each of
+  /// `output_states`. A state's nearest ancestor whose birth is at most that limit may appear as a root. The
+  /// result is valid until the next call, while `output_states` is.
   AncestorForest fetch_ancestors(std::span<const StateId> output_states,
                                  const std::function<Buffer<Birth>()>& find_birth_limits);
 
  private:
   void fetch_parents(std::span<const Lineage> lineage);
-  void check_births(std::size_t local_count) const;
+  void check_depths(const Chunk& range) const;
 
   const Context& context_;
-  Buffer<AncestorNode> nodes_;  ///< The local output states by local index, and then copies of ancestors.
+  StateArray<AncestorNode> nodes_;  ///< If not shared, copies of ancestors follow the local output states.
   Buffer<AncestorNode> fetched_nodes_;
   Buffer<std::uint32_t> fetched_indexes_;
 };

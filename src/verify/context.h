@@ -15,6 +15,8 @@ struct Context {
   std::vector<PieceLocation> output_pieces;  ///< The rows of this rank's output states.
   SegmentStore& output_store;                ///< For reading `output_pieces`.
   Progress& progress;
+  /// The ranks share each StateArray, and read it in place of exchanging requests and replies.
+  bool is_shared;
 };
 
 }  // namespace dfamin::verify

@@ -2,6 +2,8 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include <numeric>
+
 #include "verify/failure_propagation.h"
 #include "verify/request_plan.h"
 
@@ -21,22 +23,90 @@ bool remove_duplicates(const hwy::Sorter& sort, Buffer<Value>& values) {
   return values.size() != old_size;
 }
 
-/// Sends `project(key)` to the rank that the upper half of the key selects. Returns whether two equal values
-/// have the same destination.
-template <typename Project>
-bool has_equal_projections(const Shard& shard, std::span<const Key> keys, Project project) {
-  using Value = decltype(project(Key{}));
+Rank choose_rank(const Shard& shard, Key key) { return Uint128{key.hi} * shard.rank_count >> 64; }
+
+/// Collective. Returns whether two keys are equal.
+bool has_equal_keys(const Shard& shard, std::span<const Key> keys) {
   const hwy::Sorter sort;
-  Outbox<Value> outbox(shard.rank_count);
-  for (Buffer<Value>& message : outbox) message.reserve(keys.size() / shard.rank_count * 9 / 8);
-  for (const Key& key : keys) outbox[Uint128{key.hi} * shard.rank_count >> 64].push_back(project(key));
+  Outbox<Key> outbox(shard.rank_count);
+  for (const Key& key : keys) outbox[choose_rank(shard, key)].push_back(key);
   bool has_equal = false;
-  if (shard.store.is_remote()) {
-    // The leading bits of sorted values compress, and a frequent value cannot flood its destination.
-    for (Buffer<Value>& message : outbox) has_equal |= remove_duplicates(sort, message);
+  // Without repetitions, a frequent key cannot flood its destination.
+  for (Buffer<Key>& message : outbox) has_equal |= remove_duplicates(sort, message);
+  Buffer<Key> received = concatenate_messages(exchange_records(shard.communicator, outbox));
+  return is_true_on_any_rank(shard.communicator, has_equal || remove_duplicates(sort, received));
+}
+
+/// A *bucket* has the values with the same leading bits. Its hash table should fit the second-level cache.
+unsigned choose_bucket_bits(const Shard& shard) {
+  constexpr std::size_t kStatesPerBucket = 2048;
+  return std::clamp<unsigned>(std::bit_width(shard.shape.state_count / shard.rank_count / kStatesPerBucket),
+                              1, 10);
+}
+
+/// Returns the lower halves of `keys` for the ranks that the upper halves select, in ascending order of
+/// bucket.
+Outbox<std::uint64_t> group_lower_halves(const Shard& shard, std::span<const Key> keys,
+                                         unsigned bucket_bits) {
+  const auto get_group = [&](Key key) {
+    return std::size_t{choose_rank(shard, key)} << bucket_bits | key.lo >> 1 >> (63 - bucket_bits);
+  };
+  Buffer<std::size_t> sizes(std::size_t{shard.rank_count} << bucket_bits, 0);
+  for (const Key& key : keys) ++sizes[get_group(key)];
+  Outbox<std::uint64_t> outbox;
+  Buffer<std::uint64_t*> cursors;
+  while (outbox.size() < shard.rank_count) {
+    const auto bucket_sizes = std::span(sizes).subspan(cursors.size(), std::size_t{1} << bucket_bits);
+    std::uint64_t* cursor = outbox.emplace_back(std::reduce(bucket_sizes.begin(), bucket_sizes.end())).data();
+    for (const std::size_t size : bucket_sizes) cursors.push_back(std::exchange(cursor, cursor + size));
   }
-  Buffer<Value> values = concatenate_messages(exchange_records(shard.communicator, outbox));
-  has_equal |= remove_duplicates(sort, values);
+  for (const Key& key : keys) *cursors[get_group(key)]++ = key.lo;
+  return outbox;
+}
+
+/// Returns whether two values in `parts`, which are all in one bucket, are equal.
+bool has_equal_values(std::span<const std::span<const std::uint64_t>> parts, Buffer<std::uint64_t>& table) {
+  std::size_t count = 0;
+  for (const auto& part : parts) count += part.size();
+  table.assign(std::bit_ceil(4 * count), 0);
+  const std::size_t mask = table.size() - 1;
+  for (const auto& part : parts) {
+    for (std::uint64_t value : part) {
+      value |= std::uint64_t{1} << 63;  // All values agree in this bit, so it can mark a used slot.
+      std::size_t slot = value & mask;
+      for (; table[slot] != 0; slot = (slot + 1) & mask) {
+        if (table[slot] == value) return true;
+      }
+      table[slot] = value;
+    }
+  }
+  return false;
+}
+
+/// Collective. Returns whether two keys with the same rank have equal lower halves.
+bool has_equal_lower_halves(const Shard& shard, std::span<const Key> keys) {
+  const unsigned bucket_bits = choose_bucket_bits(shard);
+  const bool is_sorted = shard.store.is_remote();
+  Outbox<std::uint64_t> outbox = group_lower_halves(shard, keys, is_sorted ? 0 : bucket_bits);
+  bool has_equal = false;
+  if (is_sorted) {
+    // The leading bits of sorted values compress, and a frequent value cannot flood its destination.
+    const hwy::Sorter sort;
+    for (Buffer<std::uint64_t>& message : outbox) has_equal |= remove_duplicates(sort, message);
+  }
+  const Outbox<std::uint64_t> messages = exchange_records(shard.communicator, outbox).messages;
+  std::vector<std::span<const std::uint64_t>> parts;
+  for (const Buffer<std::uint64_t>& message : messages) parts.push_back(std::span(message).first(0));
+  Buffer<std::uint64_t> table;
+  for (std::uint64_t bucket = 0; bucket >> bucket_bits == 0 && !has_equal; ++bucket) {
+    for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+      const std::uint64_t* first = std::to_address(parts[rank].end());
+      parts[rank] = {first, std::find_if(first, messages[rank].end(), [&](std::uint64_t value) {
+                       return value >> (64 - bucket_bits) > bucket;
+                     })};
+    }
+    has_equal = has_equal_values(parts, table);
+  }
   return is_true_on_any_rank(shard.communicator, has_equal);
 }
 
@@ -70,8 +140,7 @@ void DistinctKeys::save_keys() {
 
 bool DistinctKeys::has_duplicate() const {
   // The lower halves almost always suffice to prove that the keys are distinct.
-  return has_equal_projections(shard_, keys_, [](Key key) { return key.lo; }) &&
-         has_equal_projections(shard_, keys_, [](Key key) { return key; });
+  return has_equal_lower_halves(shard_, keys_) && has_equal_keys(shard_, keys_);
 }
 
 }  // namespace dfamin::verify

@@ -2,6 +2,7 @@
 
 #include "automaton/digest.h"
 #include "shard/shard_io.h"
+#include "verify/mapped_rows.h"
 #include "verify/reachability.h"
 #include "verify/shared_rows.h"
 
@@ -25,7 +26,9 @@ class EquivalenceCheck {
     const std::vector<PieceLocation> input_pieces = locate_owned_pieces(shard_, context_.task.input.rows);
     const RowSweep sweep{shard_.store, shard_.shape, input_pieces, resume_state_,
                          [&](const RowPiece& piece) { return estimate_member_bytes(piece); }};
-    sweep_rows(context_, sweep, [&](const RowBatch& batch) { check_batch(batch); });
+    sweep_rows(context_, sweep,
+               {std::bind_front(&EquivalenceCheck::check_batch, this),
+                std::bind_front(&EquivalenceCheck::finish_range, this)});
   }
 
  private:
@@ -60,34 +63,37 @@ class EquivalenceCheck {
     return member_count * shard_.shape.symbol_count * sizeof(StateId);
   }
 
-  /// Reads the output rows of the local chunks that start below `end_state`. The last stay in `output_rows_`.
+  /// Reads the output rows of the local chunks that start below `end_state`. The last stay in `output_`.
   void read_output_rows(StateId end_state) {
     for (; next_chunk_ < ranges_.size() && shard_.chunks[next_chunk_].first_state < end_state;
          ++next_chunk_) {
+      output_.first_state = ranges_[next_chunk_].first_state;
+      output_.packed.labels.clear();
       if (!needs_output_rows(next_chunk_)) continue;
-      output_reader_.read_rows(context_.numbering.get_shape(), packed_output_);
-      unpack_rows(packed_output_, output_rows_);
-      shared_rows_.keep_rows(ranges_[next_chunk_], output_rows_);
-      if (shard_.chunks[next_chunk_].first_state >= resume_state_) {
-        context_.progress.totals.output_digest += digest_rows(ranges_[next_chunk_].first_state, output_rows_);
-      }
+      output_reader_.read_rows(context_.numbering.get_shape(), output_.packed);
+      unpack_rows(output_.packed, output_.dense);
+      shared_rows_.add_output_rows(ranges_[next_chunk_], output_.dense);
+      if (shard_.chunks[next_chunk_].first_state >= resume_state_)
+        context_.progress.totals.output_digest += digest_rows(output_.first_state, output_.dense);
     }
   }
 
   void check_piece(const RowPiece& piece, std::span<const StateId> mapped_targets) {
-    read_output_rows(piece.first_state + 1);
     unpack_rows(piece.rows, input_rows_);
     context_.progress.totals.input_checksum += checksum_rows(piece.first_state, input_rows_);
 
-    unpack_rows(piece.rows, mapped_targets, input_rows_);
-    const LocalIndex first_index = get_first_index(piece);
-    const StateId first_own_state = ranges_[first_index >> shard_.chunk_bits].first_state;
-    const auto output_states = state_map_.subspan(first_index, input_rows_.get_row_count());
-    shared_rows_.add_members(input_rows_, output_states, first_own_state);
+    read_output_rows(piece.first_state + 1);
+    mapped_rows_.expand_rows(
+        {piece.rows, state_map_.subspan(get_first_index(piece), piece.rows.get_row_count()), mapped_targets},
+        output_);
+    const DenseRows& rows = mapped_rows_.get_rows();
+    const std::span<const StateId> output_states = mapped_rows_.get_output_states();
+    shared_rows_.add_members(rows, output_states, output_.first_state);
     for (std::size_t row = 0; row < output_states.size(); ++row) {
       const StateId output_state = output_states[row];
-      if (output_state < first_own_state || output_state == kNoState) continue;
-      check_equal_rows(output_state, {input_rows_, row}, {output_rows_, output_state - first_own_state});
+      if (output_state < output_.first_state || output_state == kNoState) continue;
+      check_equal_rows(output_state, view_row(rows, row),
+                       view_row(output_.dense, output_state - output_.first_state));
     }
   }
 
@@ -95,10 +101,13 @@ class EquivalenceCheck {
     output_reader_.start_read_ahead();
     const std::span<const StateId> mapped_targets = reachability_.visit_targets(batch);
     for (const RowPiece& piece : batch.pieces) check_piece(piece, piece.select_patches(mapped_targets));
-    read_output_rows(batch.end_state);
+  }
+
+  void finish_range(StateId end_state) {
+    read_output_rows(end_state);
     shared_rows_.exchange_members();
 
-    const bool is_last = batch.end_state == kNoState;
+    const bool is_last = end_state == kNoState;
     if (is_last) {
       reachability_.check_all_proved();
       context_.progress.unproved_states.clear();
@@ -106,7 +115,7 @@ class EquivalenceCheck {
     // The last save stores no column, and spares a resumed run the whole setup of this sweep.
     if (!context_.progress.is_save_due(is_last ? 0.1 : 1)) return;
     if (!is_last) reachability_.save_unproved_states();
-    context_.progress.save_position(kEquivalenceSweep, batch.end_state);
+    context_.progress.save_position(kEquivalenceSweep, end_state);
   }
 
   const Context& context_;
@@ -119,8 +128,8 @@ class EquivalenceCheck {
   std::vector<PieceLocation> output_pieces_;
   PieceReader output_reader_;
   std::size_t next_chunk_ = 0;  ///< The first local chunk whose output rows have not been read.
-  PackedRows packed_output_;
-  DenseRows output_rows_;
+  OutputPiece output_;
+  MappedRows mapped_rows_;
   DenseRows input_rows_;
 };
 

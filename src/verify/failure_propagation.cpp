@@ -46,6 +46,11 @@ class CheckedCommunicator : public Communicator {
     return inner_.broadcast_bytes(std::move(message));
   }
 
+  bool visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
+    exchange_summaries(*this, {});
+    return inner_.visit_shared_memory(memory, visit);
+  }
+
  private:
   void transform_messages(std::vector<Bytes>& messages,
                           const std::function<Bytes(ByteSpan)>& transform) const {

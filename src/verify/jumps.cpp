@@ -4,7 +4,9 @@
 #include "verify/failure_propagation.h"
 #include "verify/keyed_hash.h"
 #include "verify/request_plan.h"
+#include "verify/row_edges.h"
 #include "verify/row_sweep.h"
+#include "verify/state_array.h"
 
 namespace dfamin::verify {
 namespace {
@@ -57,7 +59,15 @@ Buffer<JumpRecord> read_jump_records(const Context& context, const JumpCertifica
 class EquationCheck {
  public:
   EquationCheck(const Context& context, const JumpCertificate& jump, std::span<const JumpRecord> records)
-      : context_(context), jump_(jump), records_(records) {}
+      : context_(context), jump_(jump), records_(records), values_(make_output_array<JumpValue>(context)) {
+    for (const Chunk& range : context.numbering.get_ranges()) {
+      std::ranges::transform(
+          records.subspan(range.first_index, range.state_count), values_.select_range(range).begin(),
+          [](const JumpRecord& record) {
+            return record.role == JumpRecord::kExcluded ? JumpValue{} : JumpValue{record.length, record.tag};
+          });
+    }
+  }
 
   void check_all_rows(std::uint32_t sweep) {
     std::vector<PieceLocation> pieces = context_.output_pieces;
@@ -65,11 +75,14 @@ class EquationCheck {
       return std::ranges::none_of(get_records(piece.first_state, piece.row_count), &JumpRecord::is_active);
     });
     Progress& progress = context_.progress;
-    sweep_output_rows(context_, pieces, sweep, [&](const RowBatch& batch) {
+    const auto check_batch = [&](const RowBatch& batch) {
       fetch_patch_values(batch);
       visit_active_rows(batch, std::bind_front(&EquationCheck::check_row, this));
-      if (progress.is_save_due()) progress.save_position(sweep, batch.end_state);
-    });
+    };
+    const auto finish_range = [&](StateId end_state) {
+      if (progress.is_save_due()) progress.save_position(sweep, end_state);
+    };
+    sweep_output_rows(context_, pieces, sweep, {check_batch, finish_range});
   }
 
  private:
@@ -77,55 +90,60 @@ class EquationCheck {
     return records_.subspan(context_.numbering.locate_state(first_state).index, count);
   }
 
-  /// Calls `visit(state, record, patches)` with the indexes in the batch of the patches that the value of
-  /// each active state depends on.
+  /// Calls `visit(piece, row, record)` for each active state, while `edges_` has the edges of its piece.
   template <typename Visit>
   void visit_active_rows(const RowBatch& batch, Visit visit) {
-    while (patch_indexes_.size() < batch.patch_targets.size())
-      patch_indexes_.push_back(patch_indexes_.size());
     for (const RowPiece& piece : batch.pieces) {
-      if (std::exchange(unpacked_state_, piece.first_state) != piece.first_state) {
-        unpack_rows(piece.rows, piece.select_patches(patch_indexes_), patch_rows_);
-      }
+      if (std::exchange(listed_state_, piece.first_state) != piece.first_state) edges_.list_edges(piece.rows);
       const std::span<const JumpRecord> records = get_records(piece.first_state, piece.rows.get_row_count());
       for (StateId row = 0; row < records.size(); ++row) {
-        if (!records[row].is_active()) continue;
-        const std::span<const std::uint32_t> patches = patch_rows_.get_row(row);
-        visit(piece.first_state + row, records[row],
-              jump_.rule == JumpRule::kWitness ? patches.subspan(records[row].role, 1) : patches);
+        if (records[row].is_active()) visit(piece, row, records[row]);
       }
     }
+  }
+
+  bool depends_on_edge(const JumpRecord& record, const RowEdge& edge) const {
+    return jump_.rule == JumpRule::kDistance || edge.has_symbol(record.role);
+  }
+
+  Buffer<JumpValue> fetch_values(std::span<const StateId> states) const {
+    const auto answer = [&](std::span<const LocalIndex> indexes, Buffer<JumpValue>& values) {
+      gather_values<JumpValue>(values_.get_values(), indexes, std::identity{}, values);
+    };
+    Buffer<JumpValue> values;
+    if (context_.is_shared) {
+      answer(states, values);
+    } else {
+      RequestPlan plan = plan_output_requests(context_.shard, context_.numbering, states);
+      gather_values<JumpValue>(exchange_requests<JumpValue>(context_.shard, plan.requests, answer),
+                               plan.reply_indexes, std::identity{}, values);
+    }
+    return values;
   }
 
   void fetch_patch_values(const RowBatch& batch) {
-    Buffer<std::uint8_t> is_needed(batch.patch_targets.size(), 0);
-    visit_active_rows(batch, [flags = is_needed.data()](StateId, const JumpRecord&,
-                                                        std::span<const std::uint32_t> patches) {
-      for (const std::uint32_t patch : patches) flags[patch] = 1;
-    });
-    Buffer<StateId> targets;
-    for (std::size_t patch = 0; patch < is_needed.size(); ++patch) {
-      if (is_needed[patch] != 0) targets.push_back(batch.patch_targets[patch]);
-    }
-    RequestPlan plan = plan_output_requests(context_.shard, context_.numbering, targets);
-    const auto answer = [&](std::span<const LocalIndex> indexes, Buffer<JumpValue>& values) {
-      for (const LocalIndex index : indexes) {
-        const JumpRecord& record = records_[index];
-        values.push_back(record.role == JumpRecord::kExcluded ? JumpValue{}
-                                                              : JumpValue{record.length, record.tag});
+    value_indexes_.assign(batch.patch_targets.size(), 0);
+    visit_active_rows(batch, [&](const RowPiece& piece, StateId row, const JumpRecord& record) {
+      for (const RowEdge& edge : edges_.get_edges(row)) {
+        if (depends_on_edge(record, edge)) value_indexes_[piece.first_patch + edge.patch] = 1;
       }
-    };
-    const auto values = exchange_requests<JumpValue>(context_.shard, plan.requests, answer);
-    patch_values_.resize(is_needed.size());
-    const std::uint32_t* reply_index = plan.reply_indexes.data();
-    for (std::size_t patch = 0; patch < is_needed.size(); ++patch) {
-      if (is_needed[patch] != 0) patch_values_[patch] = values[*reply_index++].get_key();
+    });
+    Buffer<StateId> targets(value_indexes_.size());
+    std::uint32_t count = 0;
+    for (std::size_t patch = 0; patch < targets.size(); ++patch) {
+      targets[count] = batch.patch_targets[patch];
+      count += std::exchange(value_indexes_[patch], count);
     }
+    fetched_values_ = fetch_values(std::span(targets).first(count));
   }
 
-  void check_row(StateId state, const JumpRecord& record, std::span<const std::uint32_t> patches) const {
+  void check_row(const RowPiece& piece, StateId row, const JumpRecord& record) const {
     std::uint64_t minimum = JumpValue{}.get_key();
-    for (const std::uint32_t patch : patches) minimum = std::min(minimum, patch_values_[patch]);
+    for (const RowEdge& edge : edges_.get_edges(row)) {
+      if (depends_on_edge(record, edge))
+        minimum =
+            std::min(minimum, fetched_values_[value_indexes_[piece.first_patch + edge.patch]].get_key());
+    }
     JumpValue expected;
     if (const std::uint64_t length = (minimum >> 32) + 1; length < jump_.cutoff) {
       expected = {static_cast<std::uint32_t>(length), static_cast<std::uint32_t>(minimum)};
@@ -133,44 +151,49 @@ class EquationCheck {
     }
     if (record.length != expected.length || record.tag != expected.tag) {
       fail_check("jump of round {}: output state {} has length {} and tag {}, expected {} and {}",
-                 jump_.round, state, record.length, record.tag, expected.length, expected.tag);
+                 jump_.round, piece.first_state + row, record.length, record.tag, expected.length,
+                 expected.tag);
     }
   }
 
   const Context& context_;
   const JumpCertificate& jump_;
   std::span<const JumpRecord> records_;
-  Buffer<std::uint64_t> patch_values_;   ///< JumpValue::get_key of each needed patch target of the batch.
-  Buffer<std::uint32_t> patch_indexes_;  ///< 0, 1, 2, ...
-  DenseRows patch_rows_;                 ///< The patch index of each transition of one piece.
-  StateId unpacked_state_ = kNoState;    ///< The first state of that piece.
+  StateArray<JumpValue> values_;
+  Buffer<JumpValue> fetched_values_;  ///< Of the patch targets of the batch that an active state depends on.
+  Buffer<std::uint32_t> value_indexes_;  ///< For each such patch, its index in `fetched_values_`.
+  RowEdges edges_;
+  StateId listed_state_ = kNoState;  ///< The first state of the piece of `edges_`.
 };
 
-void add_jump_terms(std::uint64_t seed, std::uint32_t jump_round, std::span<const JumpRecord> records,
-                    const SplitParts& splits, std::span<JumpTerms> terms) {
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    const JumpRecord& record = records[index];
-    for (std::size_t part = splits.offsets[index]; part < splits.offsets[index + 1]; ++part) {
-      if (splits.parts[part].round < jump_round) continue;
+void add_jump_terms(const Context& context, std::uint32_t jump_round, std::span<const JumpRecord> records,
+                    const Splits& splits, std::span<JumpTerms> terms) {
+  const std::uint64_t seed = context.progress.get_seed();
+  PieceParts parts;
+  for (const Chunk& range : context.numbering.get_ranges()) {
+    splits.list_parts(range, parts);
+    for (std::size_t index = 0; index < parts.list.size(); ++index) {
+      const SplitPart& part = parts.list[index];
+      if (part.round < jump_round) continue;
+      const JumpRecord& record = records[range.first_index + part.row];
+      JumpTerms& term = terms[parts.first_index + index];
       std::uint64_t value = join_words(record.length, record.tag);
-      if (splits.parts[part].round == jump_round && record.is_active())
-        terms[part].distinguishing = std::exchange(value, 0);
-      terms[part].common =
-          hash_to_64_bits(seed, terms[part].common, join_words(record.role, record.block), value);
+      if (part.round == jump_round && record.is_active()) term.distinguishing = std::exchange(value, 0);
+      term.common = hash_to_64_bits(seed, term.common, join_words(record.role, record.block), value);
     }
   }
 }
 
 }  // namespace
 
-Buffer<JumpTerms> check_jumps(const Context& context, const SplitParts& splits) {
+Buffer<JumpTerms> check_jumps(const Context& context, const Splits& splits) {
   const std::vector<JumpCertificate>& jumps = context.task.quotient.jumps;
   check_jump_headers(jumps);
-  Buffer<JumpTerms> terms(jumps.empty() ? 0 : splits.parts.size(), JumpTerms{});
+  Buffer<JumpTerms> terms(jumps.empty() ? 0 : splits.get_part_count(), JumpTerms{});
   for (std::uint32_t index = 0; index < jumps.size(); ++index) {
     const Buffer<JumpRecord> records = read_jump_records(context, jumps[index]);
     EquationCheck(context, jumps[index], records).check_all_rows(kFirstJumpSweep + index);
-    add_jump_terms(context.progress.get_seed(), jumps[index].round, records, splits, terms);
+    add_jump_terms(context, jumps[index].round, records, splits, terms);
   }
   return terms;
 }

@@ -14,7 +14,7 @@ struct JumpTerms {
 };
 
 /// Collective. Checks that the values of each jump solve its equation on the output. Returns the terms of
-/// each of `splits.parts`, or nothing if there are no jumps.
-Buffer<JumpTerms> check_jumps(const Context& context, const SplitParts& splits);
+/// each part of `splits`, or nothing if there are no jumps.
+Buffer<JumpTerms> check_jumps(const Context& context, const Splits& splits);
 
 }  // namespace dfamin::verify

@@ -14,64 +14,75 @@ namespace {
 /// saved only where that adds little to the work that it protects.
 constexpr std::size_t kMinPatchesPerSavedKey = 16;
 
+struct Signature {
+  const SplitPart& part;
+  Label label;
+  const TargetHashes& targets;
+  JumpTerms jump;
+
+  /// Each child adds its hash, and the parent subtracts its own once per child.
+  Uint128 get_balance_term(std::uint64_t seed) const {
+    const Uint128 common = hash_to_64_bits(seed, join_words(part.parent, part.round), targets.common[0],
+                                           targets.common[1], jump.common + (part.round == 0 ? 0 : label));
+    return common * (static_cast<std::int64_t>(part.child_count == 0) - part.child_count);
+  }
+
+  DistinctKeys::Key get_key(std::uint64_t seed) const {
+    // Round 0 splits by label and has no jump.
+    const auto& [first, second, third] = targets.distinguishing;
+    const XXH128_hash_t key = hash_to_128_bits(seed, join_words(part.parent, part.round), first, second,
+                                               third, part.round == 0 ? label : jump.distinguishing);
+    return {key.low64, key.high64};
+  }
+};
+
 /// Adds each part's common signature to Totals::signature_balance, and its distinguishing one to `keys`.
 class SignatureSweep {
  public:
-  SignatureSweep(const Context& context, std::span<const Lineage> lineage, DistinctKeys& keys)
+  SignatureSweep(const Context& context, Buffer<Lineage> lineage, DistinctKeys& keys)
       : context_(context),
         progress_(context.progress),
         keys_(keys),
         sweep_(kFirstJumpSweep + context.task.quotient.jumps.size()),
         ancestry_(context, lineage),
-        splits_(find_split_parts(context, lineage)),
+        splits_(context, std::move(lineage)),
         jump_terms_(check_jumps(context, splits_)),
         hasher_(progress_.get_seed(), context.shard.shape.symbol_count) {}
 
   void add_all_rows() {
-    keys_.reserve_keys(splits_.parts.size());
+    keys_.reserve_keys(splits_.get_part_count());
     sweep_output_rows(context_, context_.output_pieces, sweep_,
-                      [&](const RowBatch& batch) { add_batch(batch); });
+                      {std::bind_front(&SignatureSweep::add_batch, this),
+                       std::bind_front(&SignatureSweep::finish_range, this)});
   }
 
  private:
-  void add_part(const SplitPart& part, Label label, const TargetHashes& targets, const JumpTerms& jump) {
-    const std::uint64_t seed = progress_.get_seed();
-    const std::uint64_t split = join_words(part.parent, part.round);
-    const Uint128 common = hash_to_64_bits(seed, split, targets.common[0], targets.common[1],
-                                           jump.common + (part.round == 0 ? 0 : label));
-    // Each child adds its hash, and the parent subtracts its own once per child.
-    progress_.totals.signature_balance +=
-        common * (static_cast<std::int64_t>(part.child_count == 0) - part.child_count);
-
-    // Round 0 splits by label and has no jump.
-    const auto& [first, second, third] = targets.distinguishing;
-    const XXH128_hash_t key =
-        hash_to_128_bits(seed, split, first, second, third, part.round == 0 ? label : jump.distinguishing);
-    keys_.add_key({key.low64, key.high64});
+  Chunk get_range(const RowPiece& piece) const {
+    return context_.numbering.locate_range(piece.first_state, piece.rows.get_row_count());
   }
 
-  std::span<const std::size_t> get_part_offsets(const RowPiece& piece) const {
-    const LocalIndex first_index = context_.numbering.locate_state(piece.first_state).index;
-    return std::span(splits_.offsets).subspan(first_index, piece.rows.get_row_count() + 1);
-  }
-
-  Buffer<Birth> find_batch_limits(const RowBatch& batch) const {
+  Buffer<Birth> find_batch_limits(const RowBatch& batch) {
     Buffer<Birth> limits(batch.patch_targets.size());
-    for (const RowPiece& piece : batch.pieces)
-      find_birth_limits(piece.rows, get_part_offsets(piece), splits_.parts, piece.select_patches(limits));
+    for (const RowPiece& piece : batch.pieces) {
+      splits_.list_parts(get_range(piece), parts_);
+      find_birth_limits(piece.rows, parts_, piece.select_patches(limits));
+    }
     return limits;
   }
 
   void add_piece(const RowPiece& piece, const AncestorForest& targets) {
-    const std::span<const std::size_t> offsets = get_part_offsets(piece);
-    std::size_t part = offsets.front();
-    std::size_t row = 0;
-    for (const TargetHashes& hashes : hasher_.hash_parts(piece.rows, targets, offsets, splits_.parts)) {
-      add_part(splits_.parts[part], piece.rows.labels[row], hashes,
-               jump_terms_.empty() ? JumpTerms{} : jump_terms_[part]);
-      // Every state has a part, unless it is the only one.
-      row += static_cast<std::size_t>(++part == offsets[row + 1]);
+    splits_.list_parts(get_range(piece), parts_);
+    const std::span<const TargetHashes> hashes = hasher_.hash_parts({piece.rows, targets, parts_});
+    const std::uint64_t seed = progress_.get_seed();
+    Uint128 balance = 0;
+    for (std::size_t index = 0; index < hashes.size(); ++index) {
+      const SplitPart& part = parts_.list[index];
+      const Signature signature{part, piece.rows.labels[part.row], hashes[index],
+                                jump_terms_.empty() ? JumpTerms{} : jump_terms_[parts_.first_index + index]};
+      balance += signature.get_balance_term(seed);
+      keys_.add_key(signature.get_key(seed));
     }
+    progress_.totals.signature_balance += balance;
   }
 
   void add_batch(const RowBatch& batch) {
@@ -80,9 +91,12 @@ class SignatureSweep {
     for (const RowPiece& piece : batch.pieces)
       add_piece(piece, {targets.nodes, piece.select_patches(targets.node_indexes)});
     unsaved_patch_count_ += batch.patch_targets.size();
+  }
+
+  void finish_range(StateId end_state) {
     if (!is_save_economical() || !progress_.is_save_due()) return;
     keys_.save_keys();
-    progress_.save_position(sweep_, batch.end_state);
+    progress_.save_position(sweep_, end_state);
     unsaved_patch_count_ = 0;
   }
 
@@ -100,7 +114,8 @@ class SignatureSweep {
   DistinctKeys& keys_;
   std::uint32_t sweep_;
   Ancestry ancestry_;
-  SplitParts splits_;
+  Splits splits_;
+  PieceParts parts_;
   Buffer<JumpTerms> jump_terms_;
   TargetHasher hasher_;
   std::size_t unsaved_patch_count_ = 0;

@@ -64,20 +64,25 @@ void Numbering::assign_ranges(const Shard& shard, std::span<const StateId> state
 }
 
 void Numbering::find_representatives(const Shard& shard, std::span<const StateId> state_map) {
-  representatives_.reserve(state_map.size());
+  representatives_.resize(state_map.size());
+  LocalIndex* end = representatives_.data();
   for (std::size_t chunk_index = 0; chunk_index < ranges_.size(); ++chunk_index) {
-    const Chunk& chunk = shard.chunks[chunk_index];
+    const Chunk chunk = shard.chunks[chunk_index];
     StateId next_state = ranges_[chunk_index].first_state;
     for (LocalIndex index = chunk.first_index; index < chunk.first_index + chunk.state_count; ++index) {
-      if (state_map[index] < next_state || state_map[index] == kNoState) continue;
-      if (state_map[index] != next_state) {
+      const StateId output_state = state_map[index];
+      // kNoState wraps to 0.
+      if (output_state + 1 > std::uint64_t{next_state} + 1) {
         fail_check("wrong numbering: state {} maps to {}, expected at most {}", shard.get_state(index),
-                   state_map[index], next_state);
+                   output_state, next_state);
       }
-      representatives_.push_back(index);
-      ++next_state;
+      const auto is_representative = static_cast<StateId>(output_state == next_state);
+      *end = index;
+      end += is_representative;
+      next_state += is_representative;
     }
   }
+  representatives_.resize(end - representatives_.data());
 }
 
 void Numbering::index_owners() {

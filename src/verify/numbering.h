@@ -38,6 +38,11 @@ class Numbering {
     return {owner->location.rank, owner->location.index + (output_state - owner->first_state)};
   }
 
+  /// Returns the range of the local piece with `row_count` rows from `first_state` on.
+  Chunk locate_range(StateId first_state, std::size_t row_count) const {
+    return {first_state, static_cast<StateId>(row_count), locate_state(first_state).index};
+  }
+
   /// Collective. Returns this rank's pieces of a dataset that is indexed by output state, and checks that
   /// there is exactly one for each non-empty range.
   std::vector<PieceLocation> locate_pieces(const Shard& shard, const Dataset& dataset) const;

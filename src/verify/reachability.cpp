@@ -1,5 +1,7 @@
 #include "verify/reachability.h"
 
+#include <numeric>
+
 #include "shard/shard_io.h"
 #include "verify/failure_propagation.h"
 #include "verify/request_plan.h"
@@ -19,25 +21,28 @@ ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const Sta
     : context_(context),
       shard_(context.shard),
       state_map_(state_map),
-      has_depths_(has_segments(shard_, context.task.quotient.search_depths)) {
+      has_depths_(has_segments(shard_, context.task.quotient.search_depths)),
+      targets_(context, shard_.shape.state_count, state_map.size()) {
   if (has_depths_) depths_ = read_column<Depth>(shard_, context.task.quotient.search_depths);
-  initialize_targets();
-  if (context.progress.get_resume_state(kEquivalenceSweep) == 0) return;
-  const auto saved_flags = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
-  for (LocalIndex index = 0; index < state_map_.size(); ++index)
-    prove_state_if(index, saved_flags[index] == 0);
+  Buffer<std::uint32_t> saved_flags;
+  if (context.progress.get_resume_state(kEquivalenceSweep) != 0)
+    saved_flags = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
+  for (const Chunk& chunk : shard_.chunks) initialize_targets(chunk, saved_flags);
 }
 
-void ReachabilityCheck::initialize_targets() {
-  unproved_bits_.assign(state_map_.size() / 64 + 1, 0);
-  for (LocalIndex index = 0; index < state_map_.size(); ++index) {
-    if (state_map_[index] == kNoState) continue;
-    const bool is_start = shard_.get_state(index) == shard_.shape.start_state;
-    if (has_depths_ && (depths_[index] == 0) != is_start) {
+void ReachabilityCheck::initialize_targets(const Chunk& chunk, std::span<const std::uint32_t> saved_flags) {
+  const std::span<Target> targets = targets_.select_range(chunk);
+  const StateId start_row = shard_.shape.start_state - chunk.first_state;
+  for (StateId row = 0; row < targets.size(); ++row) {
+    const LocalIndex index = chunk.first_index + row;
+    const Depth depth = has_depths_ ? depths_[index] : static_cast<Depth>(row != start_row);
+    const bool is_mapped = state_map_[index] != kNoState;
+    if (is_mapped && (depth == 0) != (row == start_row)) {
       fail_check("state {} has search depth {}, expected 0 for the start state and no other",
-                 shard_.get_state(index), depths_[index]);
+                 chunk.first_state + row, depth);
     }
-    if (!is_start) unproved_bits_[index / 64] |= std::uint64_t{1} << (index % 64);
+    const bool is_unproved = is_mapped && (saved_flags.empty() || saved_flags[index] != 0);
+    targets[row] = {state_map_[index], is_unproved ? depth : 0};
   }
 }
 
@@ -45,51 +50,54 @@ void ReachabilityCheck::initialize_targets() {
 void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Depth> source_depths) {
   const PackedRows& rows = piece.rows;
   const StateId row_count = rows.get_row_count();
-  const LocalIndex first_index = shard_.placement.locate_state(piece.first_state).index;
-  const std::span<const StateId> state_map = state_map_.subspan(first_index, row_count);
-  const StateId start_row = shard_.shape.start_state - piece.first_state;
-  const auto get_order = [&](StateId row) -> Depth {
-    if (state_map[row] == kNoState) return kInfiniteDepth;
-    if (has_depths_) return depths_[first_index + row];
-    return row == start_row ? 0 : piece.first_state + row + 1;
-  };
+  const StateId first_state = piece.first_state;
+  const std::size_t first_index = shard_.placement.locate_state(first_state).index;
+  row_depths_.resize(row_count);
+  if (has_depths_) {
+    std::copy_n(&depths_[first_index], row_count, row_depths_.begin());
+  } else {
+    std::iota(row_depths_.begin(), row_depths_.end(), first_state + 1);
+    if (const StateId row = shard_.shape.start_state - first_state; row < row_count) row_depths_[row] = 0;
+  }
+  std::ranges::transform(
+      row_depths_, state_map_.subspan(first_index, row_count), row_depths_.begin(),
+      [](Depth depth, StateId output_state) { return output_state == kNoState ? kInfiniteDepth : depth; });
+  spread_row_values(rows, row_depths_, source_depths);
 
-  // A row can lower the depth of an inherited patch only if it precedes its reference in the order.
-  bool is_unpacked = false;
+  // A row can lower the depth of an inherited patch only if its depth is below that of its reference.
+  bool has_edges = false;
   for (StateId row = 0; row < row_count; ++row) {
-    const Depth order = get_order(row);
-    std::fill(source_depths.begin() + rows.patch_offsets[row],
-              source_depths.begin() + rows.patch_offsets[row + 1], order);
-    if (order >= get_order(rows.references[row])) continue;
-    if (!std::exchange(is_unpacked, true)) {
-      while (patch_indexes_.size() < source_depths.size()) patch_indexes_.push_back(patch_indexes_.size());
-      unpack_rows(rows, patch_indexes_, patch_rows_);
-    }
-    for (const std::uint32_t patch : patch_rows_.get_row(row)) {
-      if (order < source_depths[patch]) source_depths[patch] = order;
-    }
+    const Depth depth = row_depths_[row];
+    if (depth >= row_depths_[rows.references[row]]) continue;
+    if (!std::exchange(has_edges, true)) edges_.list_edges(rows);
+    for (const RowEdge& edge : edges_.get_edges(row))
+      source_depths[edge.patch] = std::min(source_depths[edge.patch], depth);
   }
   if (has_depths_) return;
-  std::ranges::transform(source_depths, rows.patch_targets, source_depths.begin(), std::greater{});
+  std::transform(source_depths.begin(), source_depths.end(), rows.patch_targets.begin(),
+                 source_depths.begin(), std::greater{});
 }
 
 template <typename GetRequest>
 void ReachabilityCheck::answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies) {
   replies.resize(count);
   constexpr std::size_t kDistance = 3 * kPrefetchDistance;
-  std::array<Request, 1024> unproved;
-  for (std::size_t first = 0; first < count; first += unproved.size()) {
-    std::size_t unproved_count = 0;
-    for (std::size_t index = first; index < std::min(first + unproved.size(), count); ++index) {
-      if (index + kDistance < count) __builtin_prefetch(&state_map_[get_request(index + kDistance).index]);
+  Target* targets = targets_.get_values().data();
+  StateId* output_states = replies.data();
+  std::array<StateId, 256> proved;
+  for (std::size_t first = 0; first < count; first += proved.size()) {
+    const std::size_t end = std::min(first + proved.size(), count);
+    std::size_t proved_count = 0;
+    for (std::size_t index = first; index < end; ++index) {
+      if (index + kDistance < count) __builtin_prefetch(&targets[get_request(index + kDistance).index]);
       const Request request = get_request(index);
-      replies[index] = state_map_[request.index];
-      unproved[unproved_count] = request;
-      unproved_count += static_cast<std::size_t>(is_unproved(request.index));
+      Target& target = targets[request.index];
+      output_states[index] = target.output_state;
+      proved[proved_count] = request.index;
+      proved_count += static_cast<std::size_t>(request.source_depth < load_relaxed(target.unproved_depth));
     }
-    for (const Request request : std::span(unproved).first(unproved_count)) {
-      prove_state_if(request.index, request.source_depth < (has_depths_ ? depths_[request.index] : 1));
-    }
+    for (const StateId index : std::span(proved).first(proved_count))
+      store_relaxed(targets[index].unproved_depth, 0);
   }
 }
 
@@ -99,7 +107,7 @@ void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
   plan.requests.clear();
   const auto answer = [&](std::span<const Request> requests, Buffer<StateId>& replies) {
     answer_requests(
-        requests.size(), [&](std::size_t index) { return requests[index]; }, replies);
+        requests.size(), [=](std::size_t index) { return requests[index]; }, replies);
   };
   gather_values<StateId>(exchange_requests<StateId>(shard_, outbox, answer), plan.reply_indexes,
                          std::identity{}, output_states_);
@@ -109,10 +117,12 @@ std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch)
   const std::span<const StateId> states = batch.patch_targets;
   source_depths_.resize(states.size());
   for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths_));
-  if (shard_.rank_count > 1) {
+  if (!context_.is_shared) {
     visit_remote_targets(states);
   } else {
-    const auto get_request = [&](std::size_t patch) { return Request{states[patch], source_depths_[patch]}; };
+    const auto get_request = [states, depths = source_depths_.data()](std::size_t patch) {
+      return Request{states[patch], depths[patch]};
+    };
     answer_requests(states.size(), get_request, output_states_);
   }
   return output_states_;
@@ -120,16 +130,21 @@ std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch)
 
 void ReachabilityCheck::save_unproved_states() const {
   Buffer<std::uint32_t> flags(state_map_.size());
-  for (LocalIndex index = 0; index < flags.size(); ++index) flags[index] = is_unproved(index) ? 1 : 0;
+  for (const Chunk& chunk : shard_.chunks) {
+    std::ranges::transform(targets_.select_range(chunk), &flags[chunk.first_index],
+                           [](Target target) { return target.unproved_depth != 0; });
+  }
   context_.progress.unproved_states = write_column<std::uint32_t>(shard_, flags, Retention::kScratch);
 }
 
 void ReachabilityCheck::check_all_proved() const {
-  for (LocalIndex index = 0; index < state_map_.size(); ++index) {
-    if (is_unproved(index)) {
-      fail_check("state {} is mapped but not proved reachable: no mapped predecessor has a lower depth",
-                 shard_.get_state(index));
-    }
+  for (const Chunk& chunk : shard_.chunks) {
+    const std::span<const Target> targets = targets_.select_range(chunk);
+    const auto unproved =
+        std::ranges::find_if(targets, [](Target target) { return target.unproved_depth != 0; });
+    if (unproved == targets.end()) continue;
+    fail_check("state {} is mapped but not proved reachable: no mapped predecessor has a lower depth",
+               chunk.first_state + (unproved - targets.begin()));
   }
 }
 

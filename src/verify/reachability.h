@@ -1,6 +1,8 @@
 #pragma once
 
+#include "verify/row_edges.h"
 #include "verify/row_sweep.h"
+#include "verify/state_array.h"
 
 namespace dfamin::verify {
 
@@ -11,8 +13,8 @@ class ReachabilityCheck {
   /// Collective. Restores the saved progress.
   ReachabilityCheck(const Context& context, std::span<const StateId> state_map);
 
-  /// Collective. Records the edges of `batch`, and returns the output state of each of its patch targets.
-  /// The result is valid until the next call.
+  /// Collective unless Context::is_shared. Records the edges of `batch`, and returns the output state of each
+  /// of its patch targets. The result is valid until the next call.
   std::span<const StateId> visit_targets(const RowBatch& batch);
 
   /// Collective. Stores which states still lack a predecessor, in Progress::unproved_states.
@@ -31,11 +33,13 @@ class ReachabilityCheck {
     Depth source_depth;
   };
 
-  void initialize_targets();
-  bool is_unproved(LocalIndex index) const { return (unproved_bits_[index / 64] >> (index % 64) & 1) != 0; }
-  void prove_state_if(LocalIndex index, bool condition) {
-    unproved_bits_[index / 64] &= ~(static_cast<std::uint64_t>(condition) << (index % 64));
-  }
+  /// All that a request needs, in one cache line.
+  struct Target {
+    StateId output_state;
+    Depth unproved_depth;  ///< The depth while the state needs a predecessor, and then 0.
+  };
+
+  void initialize_targets(const Chunk& chunk, std::span<const std::uint32_t> saved_flags);
   template <typename GetRequest>
   void answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies);
   void visit_remote_targets(std::span<const StateId> states);
@@ -45,13 +49,13 @@ class ReachabilityCheck {
   const Shard& shard_;
   std::span<const StateId> state_map_;
   bool has_depths_;
-  Buffer<Depth> depths_;                 ///< By local index, if `has_depths_`.
-  Buffer<std::uint64_t> unproved_bits_;  ///< By local index: the states that still need a predecessor.
+  Buffer<Depth> depths_;  ///< By local index, if `has_depths_`.
+  StateArray<Target> targets_;
   // Scratch memory of one batch.
   Buffer<Depth> source_depths_;
   Buffer<StateId> output_states_;
-  Buffer<std::uint32_t> patch_indexes_;
-  DenseRows patch_rows_;
+  Buffer<Depth> row_depths_;
+  RowEdges edges_;
 };
 
 }  // namespace dfamin::verify

@@ -1,39 +1,9 @@
 #include "verify/request_plan.h"
 
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <numeric>
 
 namespace dfamin::verify {
 namespace {
-
-constexpr unsigned kMaxCacheBits = 15;
-
-/// A list of states, in the form `states[indexes[i]]`.
-struct IndexedStates {
-  Buffer<StateId> states;
-  Buffer<std::uint32_t> indexes;
-};
-
-/// Removes the repetitions that a direct-mapped cache finds. Hits are unpredictable, so it has no branch.
-IndexedStates remove_recent_duplicates(std::span<const StateId> states) {
-  const unsigned cache_bits = std::clamp<unsigned>(std::bit_width(states.size()), 1, kMaxCacheBits);
-  // An entry has a state in its lower half, and the state's index in the upper.
-  Buffer<std::uint64_t> cache(std::size_t{1} << cache_bits, kNoState);
-  IndexedStates result{Buffer<StateId>(states.size()), Buffer<std::uint32_t>(states.size())};
-  std::uint64_t count = 0;
-  for (std::size_t index = 0; index < states.size(); ++index) {
-    const StateId state = states[index];
-    std::uint64_t& entry = cache[hash_to_slot(state, cache_bits)];
-    const std::uint64_t is_miss = static_cast<StateId>(entry) != state;
-    entry ^= (entry ^ (count << 32 | state)) & -is_miss;
-    result.indexes[index] = entry >> 32;
-    result.states[count] = state;
-    count += is_miss;
-  }
-  result.states.resize(count);
-  return result;
-}
 
 /// Sorts and deduplicates lists of local indexes with a two-level bitmap, which stays in cache.
 class IndexDeduplicator {
@@ -73,9 +43,8 @@ class IndexDeduplicator {
   Buffer<std::uint32_t> positions_;   ///< The position of the lowest index of each used word.
 };
 
-/// Removes repetitions only if the store is remote.
 template <typename Locator>
-RequestPlan group_by_rank(const Shard& shard, const Locator& locator, std::span<const StateId> states) {
+RequestPlan plan_requests(const Shard& shard, const Locator& locator, std::span<const StateId> states) {
   // A stable counting sort. `reply_indexes` holds local indexes, then positions in `grouped`.
   RequestPlan plan{.reply_indexes = Buffer<std::uint32_t>(states.size())};
   static_assert(kMaxRankCount <= std::numeric_limits<std::uint16_t>::max());
@@ -98,10 +67,6 @@ RequestPlan group_by_rank(const Shard& shard, const Locator& locator, std::span<
   const auto get_group = [&](Rank rank) {
     return std::span(grouped.data() + offsets[rank], grouped.data() + offsets[rank + 1]);
   };
-  if (!shard.store.is_remote()) {
-    for (Rank rank = 0; rank < shard.rank_count; ++rank) plan.requests.emplace_back(get_group(rank));
-    return plan;
-  }
   IndexDeduplicator deduplicator(max_index);
   std::uint32_t request_count = 0;
   for (Rank rank = 0; rank < shard.rank_count; ++rank) {
@@ -109,16 +74,6 @@ RequestPlan group_by_rank(const Shard& shard, const Locator& locator, std::span<
     request_count += plan.requests.back().size();
   }
   for (std::uint32_t& index : plan.reply_indexes) index = grouped[index];
-  return plan;
-}
-
-template <typename Locator>
-RequestPlan plan_requests(const Shard& shard, const Locator& locator, std::span<const StateId> states) {
-  if (shard.store.is_remote()) return group_by_rank(shard, locator, states);
-  IndexedStates list = remove_recent_duplicates(states);
-  RequestPlan plan = group_by_rank(shard, locator, list.states);
-  for (std::uint32_t& index : list.indexes) index = plan.reply_indexes[index];
-  plan.reply_indexes = std::move(list.indexes);
   return plan;
 }
 

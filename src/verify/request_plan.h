@@ -5,8 +5,8 @@
 
 namespace dfamin::verify {
 
-/// The requests for a list of states. If they cross a network, each rank's requests are distinct and ascend,
-/// which minimizes their encoded size and that of the replies. Otherwise only most repetitions are removed.
+/// The requests for a list of states. Each rank's requests are distinct and ascend, which minimizes their
+/// encoded size and that of the replies.
 struct RequestPlan {
   Outbox<LocalIndex> requests;
   /// For each state of the list, its index in the concatenation of `requests`.

@@ -14,24 +14,26 @@ constexpr std::size_t kMaxBatchBytes = 320 << 20;
 /// An estimate for a patch, its request and its reply.
 constexpr std::size_t kBytesPerPatch = 48;
 
-/// Over a network, large batches save exchanges and repeated requests. In memory, small ones stay in cache.
+/// Large batches save exchanges and repeated requests.
 std::size_t choose_batch_bytes(const Context& context) {
   const Shard& shard = context.shard;
   if (context.task.batch_bytes != 0) return context.task.batch_bytes;
-  if (shard.rank_count == 1) return 1;
-  if (!shard.store.is_remote()) return kMinBatchBytes;
   const std::size_t transition_count = std::size_t{shard.local_state_count} * shard.shape.symbol_count;
   return std::clamp(2 * transition_count, kMinBatchBytes, kMaxBatchBytes);
+}
+
+/// Returns how many of `pieces` start in their first `byte_count` bytes.
+std::size_t count_leading_pieces(std::span<const PieceLocation> pieces, std::size_t byte_count) {
+  std::size_t count = 0;
+  for (std::size_t bytes = 0; count < pieces.size() && bytes < byte_count; ++count)
+    bytes += pieces[count].range.size;
+  return count;
 }
 
 /// The decoded pieces that no batch has consumed. Reuses the memory of consumed pieces.
 class PieceQueue {
  public:
-  explicit PieceQueue(const RowSweep& sweep)
-      : sweep_(sweep),
-        reader_(sweep.store,
-                {std::ranges::lower_bound(sweep.pieces, sweep.resume_state, {}, &PieceLocation::first_state),
-                 sweep.pieces.end()}) {}
+  PieceQueue(const RowSweep& sweep, PieceReader& reader) : sweep_(sweep), reader_(reader) {}
 
   /// Replaces the last batch with new pieces. Returns the first state that is not decoded, or kNoState.
   StateId decode_pieces(std::size_t batch_bytes) {
@@ -56,7 +58,7 @@ class PieceQueue {
       piece.first_patch = patch_targets_.size();
       patch_targets_.append(piece.rows.patch_targets);
     }
-    return {std::span(pieces_).first(consumed_count_), patch_targets_, end_state};
+    return {std::span(pieces_).first(consumed_count_), patch_targets_};
   }
 
  private:
@@ -66,7 +68,7 @@ class PieceQueue {
   }
 
   const RowSweep& sweep_;
-  PieceReader reader_;
+  PieceReader& reader_;
   std::vector<RowPiece> pieces_;
   std::size_t consumed_count_ = 0;
   std::size_t decoded_count_ = 0;
@@ -75,15 +77,16 @@ class PieceQueue {
 
 }  // namespace
 
+StateId PieceReader::find_state_after(std::size_t byte_count) const {
+  const std::size_t count = count_leading_pieces(pieces_, byte_count);
+  return count == pieces_.size() ? kNoState : pieces_[count].first_state;
+}
+
 void PieceReader::start_read_ahead() {
   const std::span<const PieceLocation> unread = pieces_.subspan(buffered_.size());
   if (pending_.valid() || unread.empty()) return;
-  std::size_t count = 0;
-  for (std::size_t bytes = 0; count < unread.size() && bytes < kReadAheadBytes; ++count) {
-    bytes += unread[count].range.size;
-  }
   pending_ = std::async(store_.is_remote() ? std::launch::async : std::launch::deferred, read_pieces,
-                        std::ref(store_), unread.first(count));
+                        std::ref(store_), unread.first(count_leading_pieces(unread, kReadAheadBytes)));
 }
 
 SharedBytes PieceReader::read_piece() {
@@ -123,22 +126,29 @@ Bytes PieceReader::read_record_bytes(std::size_t record_size) {
   return records;
 }
 
-void sweep_rows(const Context& context, const RowSweep& sweep,
-                const std::function<void(const RowBatch&)>& check_batch) {
+void sweep_rows(const Context& context, const RowSweep& sweep, const SweepVisitor& visitor) {
   const std::size_t batch_bytes = choose_batch_bytes(context);
-  PieceQueue queue(sweep);
-  for (StateId end_state = sweep.resume_state; end_state != kNoState;) {
-    end_state = std::ranges::min(
-        exchange_summaries(context.shard.communicator, {queue.decode_pieces(batch_bytes)}))[0];
-    check_batch(queue.take_batch(end_state));
+  const auto first =
+      std::ranges::lower_bound(sweep.pieces, sweep.resume_state, {}, &PieceLocation::first_state);
+  PieceReader reader(sweep.store, {first, sweep.pieces.end()});
+  PieceQueue queue(sweep, reader);
+  RowPiece piece;
+  for (StateId end_state = sweep.resume_state; end_state != kNoState; visitor.finish_range(end_state)) {
+    end_state = context.is_shared ? reader.find_state_after(batch_bytes) : queue.decode_pieces(batch_bytes);
+    end_state = std::ranges::min(exchange_summaries(context.shard.communicator, {end_state}))[0];
+    if (!context.is_shared) visitor.check_batch(queue.take_batch(end_state));
+    while (context.is_shared && reader.get_next_state() < end_state) {
+      piece.first_state = reader.get_next_state();
+      reader.read_rows(sweep.shape, piece.rows);
+      visitor.check_batch({{&piece, 1}, piece.rows.patch_targets});
+    }
   }
 }
 
 void sweep_output_rows(const Context& context, std::span<const PieceLocation> pieces, std::uint32_t sweep,
-                       const std::function<void(const RowBatch&)>& check_batch) {
+                       const SweepVisitor& visitor) {
   const StateId resume_state = context.progress.get_resume_state(sweep);
-  sweep_rows(context, {context.output_store, context.numbering.get_shape(), pieces, resume_state},
-             check_batch);
+  sweep_rows(context, {context.output_store, context.numbering.get_shape(), pieces, resume_state}, visitor);
 }
 
 }  // namespace dfamin::verify

@@ -18,6 +18,9 @@ class PieceReader {
   /// Returns the first state of the next piece, or kNoState if none remains.
   StateId get_next_state() const { return pieces_.empty() ? kNoState : pieces_.front().first_state; }
 
+  /// Returns what get_next_state would after the pieces that start in the next `byte_count` stored bytes.
+  StateId find_state_after(std::size_t byte_count) const;
+
   /// Starts to read the pieces after the buffered ones, unless such a read is pending.
   void start_read_ahead();
 
@@ -52,11 +55,19 @@ struct RowPiece {
   }
 };
 
-/// One rank's pieces in a range of states that is the same on all ranks.
+/// Decoded pieces whose targets are looked up together.
 struct RowBatch {
   std::span<const RowPiece> pieces;
   std::span<const StateId> patch_targets;  ///< Of all `pieces`.
-  StateId end_state = 0;                   ///< The end of the range; kNoState in the last batch.
+};
+
+/// A sweep advances through ascending ranges of states, which are the same on all ranks.
+struct SweepVisitor {
+  /// Collective, with all of a rank's pieces in one range. If Context::is_shared, it is called with one piece
+  /// at a time instead, which stays in the cache, and must not communicate.
+  std::function<void(const RowBatch&)> check_batch;
+  /// Collective, with the end of each range. That of the last is kNoState.
+  std::function<void(StateId)> finish_range;
 };
 
 struct RowSweep {
@@ -68,12 +79,11 @@ struct RowSweep {
   std::function<std::size_t(const RowPiece&)> get_extra_bytes;
 };
 
-/// Collective: one exchange per batch. Calls `check_batch` equally often on all ranks, in ascending order.
-void sweep_rows(const Context& context, const RowSweep& sweep,
-                const std::function<void(const RowBatch&)>& check_batch);
+/// Collective: one exchange before each range.
+void sweep_rows(const Context& context, const RowSweep& sweep, const SweepVisitor& visitor);
 
 /// Sweeps over `pieces` of the output, from the saved position of the sweep with the number `sweep`.
 void sweep_output_rows(const Context& context, std::span<const PieceLocation> pieces, std::uint32_t sweep,
-                       const std::function<void(const RowBatch&)>& check_batch);
+                       const SweepVisitor& visitor);
 
 }  // namespace dfamin::verify

@@ -6,6 +6,7 @@
 #include "verify/equivalence.h"
 #include "verify/failure_propagation.h"
 #include "verify/minimality.h"
+#include "verify/state_array.h"
 
 namespace dfamin {
 namespace {
@@ -19,8 +20,13 @@ std::uint64_t run_checks(const Shard& shard, const VerificationTask& task) {
   Buffer<StateId> state_map = read_column<StateId>(shard, task.quotient.state_map);
   const verify::Numbering numbering(shard, output.shape, state_map);
   verify::CachingStore output_store(shard.store, kOutputCacheBytesPerState * shard.local_state_count);
-  const verify::Context context{shard,        task,    numbering, numbering.locate_pieces(shard, output.rows),
-                                output_store, progress};
+  const verify::Context context{shard,
+                                task,
+                                numbering,
+                                numbering.locate_pieces(shard, output.rows),
+                                output_store,
+                                progress,
+                                verify::can_share_arrays(shard)};
 
   verify::check_equivalence(context, state_map);
   state_map = {};

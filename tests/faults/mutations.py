@@ -39,7 +39,7 @@ MUTATIONS = {
         "total_power_loss", frozenset({"completion"})),
     "no_verification": Mutation(
         (WRONG_MERGE,
-         Edit("src/verify/shared_rows.cpp", r"void check_equal_rows\([^)]*\) \{", r"\g<0> return;"),
+         Edit("src/verify/row_table.cpp", r"void check_equal_rows\([^)]*\) \{", r"\g<0> return;"),
          Edit("src/verify/verify.cpp", r"verify::check_minimality\(.*")),
         "no_faults", WRONG_RESULT_RULES),
     # The control: with verification, the same wrong merge fails the job and yields no result.

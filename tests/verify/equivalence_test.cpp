@@ -52,6 +52,19 @@ TEST(EquivalenceTest, RejectsWrongMergeOfEachMemberOfLargeBlock) {
   }
 }
 
+TEST(EquivalenceTest, RejectsRandomChangeInPiecesOfManyRows) {
+  for (std::uint32_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Proof proof = build_proof(generate_automaton(random, 1500));
+    const StateId state_count = proof.output.shape.state_count;
+    if (state_count == 1) continue;
+    StateId& target = proof.output.rows.targets[random() % proof.output.rows.targets.size()];
+    target = (target + 1 + random() % (state_count - 1)) % state_count;
+    expect_verdict(proof, "and its members lead to");
+  }
+}
+
 TEST(EquivalenceTest, RejectsTargetsOutOfRange) {
   Proof proof = build_example();
   proof.output.rows.targets[0] = 4;
@@ -104,6 +117,16 @@ TEST(ReachabilityTest, CountsEdgesThatRowInheritsFromUnreachableRow) {
   expect_verdict(proof, kAccepted);
   proof.search_depths.clear();
   expect_verdict(proof, kAccepted);
+}
+
+TEST(ReachabilityTest, IgnoresPatchThatRowOverwrites) {
+  std::vector<std::vector<StateId>> rows(512, {0, 100, 3, 3, 3});
+  rows[3][1] = rows[100][1] = 3;
+  Automaton input = make_automaton(rows);
+  input.shape.start_state = 3;
+  Proof proof = build_proof(input);
+  proof.state_map[100] = 0;
+  expect_verdict(proof, "state 100 is mapped but not proved reachable");
 }
 
 TEST(ReachabilityTest, RejectsMappedUnreachableState) {

@@ -32,7 +32,6 @@ void check_random_plan(const Shard& shard, std::size_t list_size) {
   std::vector<std::pair<Rank, Request>> requests;
   for (Rank rank = 0; rank < kRankCount; ++rank) {
     for (const Request& request : outbox[rank]) requests.emplace_back(rank, request);
-    if (!shard.store.is_remote()) continue;
     EXPECT_EQ(std::ranges::adjacent_find(plan.requests[rank], std::greater_equal{}),
               plan.requests[rank].end());
   }
@@ -49,13 +48,11 @@ void check_random_plan(const Shard& shard, std::size_t list_size) {
 
 TEST(RequestPlanTest, RequestsEachStateFromItsOwnerWithItsMinimumValue) {
   const Placement placement({kStateCount, 1, 0}, kRankCount);
-  for (const bool is_remote : {false, true}) {
-    MemoryStore store(is_remote);
-    run_in_process(kRankCount, [&](Communicator& communicator) {
-      for (const std::size_t list_size : {0, 1, 300, 50'000})
-        check_random_plan(Shard(communicator, store, placement), list_size);
-    });
-  }
+  MemoryStore store;
+  run_in_process(kRankCount, [&](Communicator& communicator) {
+    for (const std::size_t list_size : {0, 1, 300, 50'000})
+      check_random_plan(Shard(communicator, store, placement), list_size);
+  });
 }
 
 }  // namespace

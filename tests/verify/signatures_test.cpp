@@ -21,7 +21,7 @@ std::vector<AncestorNode> generate_tree(std::mt19937& random, StateId state_coun
   for (StateId state = 1; state < state_count; ++state) {
     const StateId parent = state - 1 - random() % std::min<StateId>(state, 8);
     nodes.push_back(
-        {state + 1, std::max<Birth>(get_birth(0), nodes[parent].birth + 1 + random() % 2), parent});
+        {state * 0x9E3779B1, std::max<Birth>(get_birth(0), nodes[parent].birth + 1 + random() % 2), parent});
   }
   return nodes;
 }
@@ -50,32 +50,35 @@ class BijectionChecker {
   std::map<Hash, std::vector<StateId>> blocks_;
 };
 
-TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllInstructionSets) {
+TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllPaths) {
   std::mt19937 random(1);
   for (int iteration = 0; iteration < 60; ++iteration) {
     const Automaton automaton = generate_automaton(random, 60);
     const std::vector<AncestorNode> nodes = generate_tree(random, automaton.shape.state_count);
     PackedRows rows;
     pack_rows(automaton.rows, rows);
-    std::vector<std::size_t> offsets{0};
-    std::vector<SplitPart> parts;
-    while (offsets.size() <= nodes.size()) {
-      for (std::uint32_t round = 0; round < kRoundCount; ++round) parts.push_back({round, 0, 0});
-      offsets.push_back(parts.size());
+    PieceParts parts{.offsets = {0}};
+    for (std::uint32_t row = 0; row < nodes.size(); ++row) {
+      for (std::uint32_t round = 0; round < kRoundCount; ++round) parts.list.push_back({row, round, 0, 0});
+      parts.offsets.push_back(parts.list.size());
     }
 
     TargetHasher hasher(random(), rows.symbol_count);
     BijectionChecker<decltype(TargetHashes::common)> common;
     BijectionChecker<decltype(TargetHashes::distinguishing)> distinguishing;
-    for (const std::int64_t instruction_set : hwy::SupportedAndGeneratedTargets()) {
-      hwy::SetSupportedTargetsForTest(instruction_set);
-      const auto hashes = hasher.hash_parts(rows, {nodes, rows.patch_targets}, offsets, parts);
-      for (std::size_t part = 0; part < parts.size(); ++part) {
-        const std::span<const StateId> targets = automaton.rows.get_row(part / kRoundCount);
-        const Birth birth = get_birth(parts[part].round);
+    const auto record_hashes = [&](std::size_t max_mean_edge_count) {
+      const auto hashes = hasher.hash_parts({rows, {nodes, rows.patch_targets}, parts}, max_mean_edge_count);
+      for (std::size_t part = 0; part < parts.list.size(); ++part) {
+        const std::span<const StateId> targets = automaton.rows.get_row(parts.list[part].row);
+        const Birth birth = get_birth(parts.list[part].round);
         common.record_pair(find_blocks(nodes, targets, birth - 2), hashes[part].common);
         distinguishing.record_pair(find_blocks(nodes, targets, birth - 1), hashes[part].distinguishing);
       }
+    };
+    record_hashes(kMaxSymbolCount);
+    for (const std::int64_t instruction_set : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(instruction_set);
+      record_hashes(0);
     }
     hwy::SetSupportedTargetsForTest(0);
   }
@@ -86,18 +89,17 @@ TEST(BirthLimitsTest, NoRowQueriesATargetBelowItsLimit) {
   for (int iteration = 0; iteration < 60; ++iteration) {
     PackedRows rows;
     pack_rows(generate_automaton(random, 60).rows, rows);
-    std::vector<std::size_t> offsets{0};
-    std::vector<SplitPart> parts;
-    while (parts.size() < rows.get_row_count()) {
-      parts.push_back({static_cast<std::uint32_t>(random() % kRoundCount), 0, 0});
-      offsets.push_back(parts.size());
+    PieceParts parts{.offsets = {0}};
+    for (std::uint32_t row = 0; row < rows.get_row_count(); ++row) {
+      parts.list.push_back({row, static_cast<std::uint32_t>(random() % kRoundCount), 0, 0});
+      parts.offsets.push_back(row + 1);
     }
     std::vector<Birth> limits(rows.patch_targets.size());
-    find_birth_limits(rows, offsets, parts, limits);
+    find_birth_limits(rows, parts, limits);
     DenseRows limit_rows;
     unpack_rows(rows, limits, limit_rows);
-    for (std::size_t row = 0; row < parts.size(); ++row)
-      EXPECT_LE(std::ranges::max(limit_rows.get_row(row)), get_birth(parts[row].round) - 2);
+    for (std::size_t row = 0; row < parts.list.size(); ++row)
+      EXPECT_LE(std::ranges::max(limit_rows.get_row(row)), get_birth(parts.list[row].round) - 2);
   }
 }
 
@@ -113,6 +115,27 @@ TEST(DistinctKeysTest, ComparesWholeKeysIfLowerHalvesCollide) {
     if (shard.rank == 2) keys.add_key({.lo = 7, .hi = 1});
     EXPECT_TRUE(keys.has_duplicate());
   });
+}
+
+TEST(DistinctKeysTest, FindsOneRepetitionInEachBucket) {
+  const Placement placement({1 << 15, 1, 0}, 3);
+  for (const bool is_remote : {false, true}) {
+    MemoryStore store(is_remote);
+    run_in_process(3, [&](Communicator& communicator) {
+      const Shard shard(communicator, store, placement);
+      for (std::uint64_t prefix = 0; prefix < 32; ++prefix) {
+        std::mt19937_64 random(shard.rank);
+        std::vector<SegmentRef> segments;
+        DistinctKeys keys(shard, segments);
+        const DistinctKeys::Key repeated{.lo = prefix << 59, .hi = mix_bits(prefix)};
+        if (shard.rank == 0) keys.add_key(repeated);
+        for (int index = 0; index < 1000; ++index) keys.add_key({random(), random()});
+        EXPECT_FALSE(keys.has_duplicate());
+        if (shard.rank == prefix % 3) keys.add_key(repeated);
+        EXPECT_TRUE(keys.has_duplicate());
+      }
+    });
+  }
 }
 
 }  // namespace

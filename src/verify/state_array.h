@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "verify/context.h"
+
+namespace dfamin::verify {
+
+/// Collective. Returns the value for Context::is_shared.
+bool can_share_arrays(const Shard& shard);
+
+/// Collective. Returns uninitialized memory. If Context::is_shared, all ranks get that of rank 0.
+std::shared_ptr<Bytes> allocate_array(const Context& context, std::size_t byte_count);
+
+/// An uninitialized array with one element per state. If Context::is_shared, all ranks have the same array,
+/// which is indexed by state. Otherwise each has the elements of its own states, by local index. An exchange
+/// orders the accesses of different ranks, and the memory lives as long as any rank refers to it.
+template <typename Value>
+class StateArray {
+ public:
+  StateArray() = default;
+
+  /// Collective.
+  StateArray(const Context& context, std::size_t total_count, std::size_t local_count)
+      : is_shared_(context.is_shared),
+        bytes_(allocate_array(context, (is_shared_ ? total_count : local_count) * sizeof(Value))) {}
+
+  /// An array that is not shared.
+  explicit StateArray(Buffer<Value> values)
+      : bytes_(std::make_shared<Bytes>(std::move(values).template reinterpret_as<std::byte>())) {}
+
+  std::span<Value> get_values() const {
+    return {reinterpret_cast<Value*>(bytes_->data()), bytes_->size() / sizeof(Value)};
+  }
+
+  /// Returns the index of the first element of `range`, whose states are local.
+  StateId get_first_index(const Chunk& range) const {
+    return is_shared_ ? range.first_state : range.first_index;
+  }
+
+  std::span<Value> select_range(const Chunk& range) const {
+    return get_values().subspan(get_first_index(range), range.state_count);
+  }
+
+ private:
+  bool is_shared_ = false;
+  std::shared_ptr<Bytes> bytes_;
+};
+
+/// Collective. Returns an array with one element per output state.
+template <typename Value>
+StateArray<Value> make_output_array(const Context& context) {
+  return {context, context.numbering.get_shape().state_count, context.numbering.get_representatives().size()};
+}
+
+/// For an element that several ranks access between two exchanges.
+inline std::uint32_t load_relaxed(std::uint32_t& word) {
+  return std::atomic_ref(word).load(std::memory_order_relaxed);
+}
+inline void store_relaxed(std::uint32_t& word, std::uint32_t value) {
+  std::atomic_ref(word).store(value, std::memory_order_relaxed);
+}
+
+}  // namespace dfamin::verify
