@@ -2,6 +2,7 @@ dfamin_add_library(refine
   SOURCES
     async_search.cpp
     block_table.cpp
+    change_forwarder.cpp
     checkpoint.cpp
     distinct_targets.cpp
     edge_index.cpp
@@ -20,6 +21,7 @@ dfamin_add_library(refine
     partition.cpp
     path_search.cpp
     paths.cpp
+    propagation.cpp
     reachability.cpp
     refine.cpp
     round_log.cpp

@@ -1,58 +1,42 @@
 #include "refine/exchange_round.h"
 
+#include "refine/sections.h"
 #include "shard/lookup.h"
 
 namespace dfamin {
 namespace {
 
-// Changes and holdings share an exchange. A message is holdings, then changes, then a trailer with the
-// number of holdings; or it is empty.
-static_assert(sizeof(Holding) == sizeof(Change));
+enum KeyCounter { kHeavyKeyCount, kRequestLoad };
+enum AssignmentCounter { kNewBlockCount, kRenumberedCount, kTouchedCount, kSplitCountAndFlags };
+constexpr unsigned kFlagBits = std::bit_width(kHasUnsentChanges);
+constexpr StateId kMaxSplitCount = 65535;
 
-void receive_changes(RoundState& state, Buffer<Change> message) {
-  if (message.empty()) return;
-  const std::size_t holding_count = message.back().block;
-  state.fingerprints.add_changes({message.begin() + holding_count, message.end() - 1});
-  const Buffer<Holding> holdings = std::move(message).reinterpret_as<Holding>();
-  state.block_table.add_blocks(std::span(holdings).first(holding_count));
+/// Also returns the first new block of each owner in `first_blocks`.
+RoundTotals sum_totals(std::span<const Summary> summaries, StateId block_count,
+                       Buffer<BlockId>& first_blocks) {
+  RoundTotals totals;
+  for (const Summary& summary : summaries) {
+    first_blocks.push_back(block_count + totals.new_block_count);
+    totals.new_block_count += summary[kNewBlockCount];
+    totals.renumbered_count += summary[kRenumberedCount];
+    totals.touched_count += summary[kTouchedCount];
+    totals.max_rank_touched_count = std::max(totals.max_rank_touched_count, summary[kTouchedCount]);
+    totals.flags |= summary[kSplitCountAndFlags] % (1U << kFlagBits);
+    totals.split_block_count += summary[kSplitCountAndFlags] >> kFlagBits;
+  }
+  return totals;
 }
 
-enum AssignmentCounter { kNewBlockCount, kRenumberedCount, kTouchedCount, kFlags };
+/// Like exchange_sections, for one outbox.
+template <typename Record>
+std::vector<Summary> exchange_in_place(Communicator& communicator, const Summary& summary,
+                                       Outbox<Record>& outbox) {
+  Delivery<Record> delivery = exchange_records(communicator, outbox, {.summary = summary});
+  outbox = std::move(delivery.messages);
+  return std::move(delivery.summaries);
+}
 
 }  // namespace
-
-void propagate_changes(RoundState& state) {
-  const Shard& shard = state.shard;
-  if (shard.rank_count == 1) {
-    state.fingerprints.add_changes(state.changes);
-    state.block_table.add_blocks(state.holdings[0]);
-    state.holdings[0].clear();
-    return;
-  }
-  Outbox<Change> outbox(shard.rank_count);
-  Buffer<std::uint32_t> holding_counts(shard.rank_count);
-  const Change* change = state.changes.begin();
-  for (bool has_more = true; has_more;) {
-    for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-      holding_counts[rank] = state.holdings[rank].size();
-      outbox[rank] = std::move(state.holdings[rank]).reinterpret_as<Change>();
-    }
-    for (std::size_t count = 0; change != state.changes.end() && count < state.options.batch_record_count;
-         ++change) {
-      const auto subscribers =
-          state.subscriptions.get_subscribers(shard.placement.locate_state(change->state).index);
-      for (const Rank rank : subscribers) outbox[rank].push_back(*change);
-      count += subscribers.size();
-    }
-    for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-      if (!outbox[rank].empty()) outbox[rank].push_back({outbox[rank].back().state, holding_counts[rank]});
-    }
-    const auto remains = static_cast<std::uint32_t>(change != state.changes.end());
-    Delivery<Change> delivery = exchange_records(shard.communicator, outbox, {.summary = {remains}});
-    for (Buffer<Change>& message : delivery.messages) receive_changes(state, std::move(message));
-    has_more = sum_summaries(delivery.summaries, 0) != 0;
-  }
-}
 
 RoundTotals ExchangeRound::split_blocks(RoundFlags flags) {
   const Buffer<Tally> tallies = state_.splitter.tally_keys(exchange_keys());
@@ -68,65 +52,96 @@ RoundTotals ExchangeRound::split_blocks(RoundFlags flags) {
       outbox[holder].push_back({move.offset + 1, size_class});
     }
   }
-  const auto touched_count = static_cast<StateId>(state_.round_keys.touched_states.size());
-  const Delivery<Assignment> delivery = exchange_records(
-      state_.shard.communicator, outbox,
-      {.summary = {numbering.new_block_count, numbering.renumbered_count, touched_count, flags}});
-
-  RoundTotals totals;
+  if (is_forwarding_ && (forwarder_.is_withholding() || !numbering.remainder_moves.empty()))
+    flags |= kHasUnsentChanges;
+  const Summary summary{numbering.new_block_count, numbering.renumbered_count,
+                        static_cast<StateId>(state_.round_keys.touched_states.size()),
+                        std::min(numbering.split_block_count, kMaxSplitCount) << kFlagBits | flags};
+  Communicator& communicator = state_.shard.communicator;
+  Outbox<Change> forwarded = is_forwarding_ ? forward_changes(requests_, outbox) : Outbox<Change>();
   Buffer<BlockId> first_blocks;
-  for (const Summary& summary : delivery.summaries) {
-    first_blocks.push_back(state_.block_count + totals.new_block_count);
-    totals.new_block_count += summary[kNewBlockCount];
-    totals.renumbered_count += summary[kRenumberedCount];
-    totals.touched_count += summary[kTouchedCount];
-    totals.max_rank_touched_count = std::max(totals.max_rank_touched_count, summary[kTouchedCount]);
-    totals.flags |= summary[kFlags];
-  }
-  apply_assignments(delivery.messages, first_blocks);
+  const RoundTotals totals =
+      sum_totals(is_forwarding_ ? exchange_sections(communicator, summary, outbox, forwarded)
+                                : exchange_in_place(communicator, summary, outbox),
+                 state_.block_count, first_blocks);
+
+  apply_assignments(outbox, first_blocks);
   announce_blocks(numbering, first_blocks);
+  if (is_forwarding_) add_forwarded_changes(forwarded, first_blocks);
+  state_.backlog = is_forwarding_ && (totals.flags & kHasUnsentChanges) == 0 ? Backlog::kHoldings
+                                                                             : Backlog::kHoldingsAndChanges;
   return totals;
 }
 
-// The ranks must agree on spreading before they send, so they predict it from the last round. A rank that
-// would overload an owner withholds its keys, and the exchange is repeated with spreading.
-std::vector<Buffer<Key>> ExchangeRound::exchange_keys() {
+/// Returns the most heavy keys that this rank has for one owner.
+std::uint32_t ExchangeRound::count_heavy_keys() {
+  if (state_.shard.rank_count == 1) return 0;
+  key_counts_.assign(state_.shard.rank_count, 0);
+  for (const Key& key : state_.round_keys.keys)
+    key_counts_[state_.layout.get_order_owner(key.order)] += key.is_heavy() ? 1 : 0;
+  return std::ranges::max(key_counts_);
+}
+
+/// Fills `key_routes_` and `key_counts_`.
+void ExchangeRound::route_keys() {
   const Rank rank_count = state_.shard.rank_count;
   const Buffer<Key>& keys = state_.round_keys.keys;
-  std::uint32_t load = 0;
-  if (rank_count > 1) {
-    key_counts_.assign(rank_count, 0);
-    for (const Key& key : keys)
-      key_counts_[state_.layout.get_order_owner(key.order)] += key.is_heavy() ? 1 : 0;
-    load = std::ranges::max(key_counts_);
-  }
-  const std::uint64_t load_limit = state_.options.spread_key_count;
-  const std::uint64_t total_load_limit = load_limit * std::max<Rank>(rank_count / 64, 6);
-
   key_routes_.resize(keys.size());
-  for (is_spread_ = expects_spread_;; is_spread_ = true) {
-    Outbox<Key> outbox(rank_count);
-    if (is_spread_ || load <= load_limit) {
-      key_counts_.assign(rank_count, 0);
-      for (std::size_t index = 0; index < keys.size(); ++index) {
-        const Rank owner = state_.layout.get_order_owner(keys[index].order);
-        const Rank receiver = is_spread_ && keys[index].is_heavy()
-                                  ? get_high(std::uint64_t{keys[index].fingerprint[0]} * rank_count)
-                                  : owner;
-        key_routes_[index] = {static_cast<CompactRank>(owner), static_cast<CompactRank>(receiver),
-                              key_counts_[receiver]++};
-      }
-      for (Rank rank = 0; rank < rank_count; ++rank) outbox[rank].resize(key_counts_[rank]);
-      for (std::size_t index = 0; index < keys.size(); ++index) {
-        outbox[key_routes_[index].receiver][key_routes_[index].index] = keys[index];
-      }
-    }
-    Delivery<Key> delivery = exchange_records(state_.shard.communicator, outbox, {.summary = {load}});
-    const bool is_overloaded = std::ranges::any_of(
-        delivery.summaries, [&](const Summary& summary) { return summary[0] > load_limit; });
-    expects_spread_ = is_overloaded || sum_summaries(delivery.summaries, 0) > total_load_limit;
-    if (is_spread_ || !is_overloaded) return std::move(delivery.messages);
+  key_counts_.assign(rank_count, 0);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const Rank owner = state_.layout.get_order_owner(keys[index].order);
+    const Rank receiver = is_spread_ && keys[index].is_heavy()
+                              ? get_high(std::uint64_t{keys[index].fingerprint[0]} * rank_count)
+                              : owner;
+    key_routes_[index] = {static_cast<CompactRank>(owner), static_cast<CompactRank>(receiver),
+                          key_counts_[receiver]++};
   }
+}
+
+Outbox<Key> ExchangeRound::distribute_keys() const {
+  Outbox<Key> outbox(state_.shard.rank_count);
+  for (Rank rank = 0; rank < outbox.size(); ++rank) outbox[rank].resize(key_counts_[rank]);
+  for (std::size_t index = 0; index < key_routes_.size(); ++index)
+    outbox[key_routes_[index].receiver][key_routes_[index].index] = state_.round_keys.keys[index];
+  return outbox;
+}
+
+// The ranks must agree on spreading and forwarding before they send, so they predict both from the last
+// round. A rank that would overload an owner withholds its keys, and the exchange is repeated with spreading.
+std::vector<Buffer<Key>> ExchangeRound::exchange_keys() {
+  Communicator& communicator = state_.shard.communicator;
+  const Rank rank_count = state_.shard.rank_count;
+  const std::uint64_t heavy_limit = state_.options.spread_key_count;
+  is_forwarding_ = can_carry_holdings();
+  is_spread_ = expects_spread_;
+  const std::uint32_t heavy_count = count_heavy_keys();
+  route_keys();
+  forwarder_.count_requests(key_routes_);
+
+  Outbox<Key> keys = is_spread_ || heavy_count <= heavy_limit ? distribute_keys() : Outbox<Key>(rank_count);
+  const Summary own_summary{heavy_count, forwarder_.get_load()};
+  std::vector<Summary> summaries;
+  if (is_forwarding_) {
+    requests_ = forwarder_.list_requests(key_routes_);
+    summaries = exchange_sections(communicator, own_summary, keys, requests_, state_.holdings);
+    for (Buffer<Holding>& holdings : state_.holdings)
+      state_.block_table.add_blocks(std::exchange(holdings, {}));
+  } else {
+    summaries = exchange_in_place(communicator, own_summary, keys);
+  }
+
+  const bool is_overloaded = std::ranges::any_of(
+      summaries, [&](const Summary& summary) { return summary[kHeavyKeyCount] > heavy_limit; });
+  expects_spread_ = is_overloaded || sum_summaries(summaries, kHeavyKeyCount) >
+                                         heavy_limit * std::max<Rank>(rank_count / 64, 6);
+  forwarder_.predict_next_round(sum_summaries(summaries, kRequestLoad));
+  if (is_spread_ || !is_overloaded) return keys;
+
+  is_forwarding_ = false;
+  is_spread_ = true;
+  route_keys();
+  keys = distribute_keys();
+  return exchange_records(communicator, keys).messages;
 }
 
 Numbering ExchangeRound::number_owned_parts(std::span<const Tally> tallies) {
@@ -186,12 +201,24 @@ void ExchangeRound::apply_assignments(std::span<const Buffer<Assignment>> assign
   }
   Buffer<TouchedState> remainders = state_.find_remainders(moved_blocks);
   state_.apply_assignments(remainders, rebased);
+  state_.unsent_change_count = state_.changes.size();
 
   rebased.resize(key_routes_.size());
   std::ranges::transform(key_routes_, rebased.begin(), [&](const KeyRoute& route) {
     return assignments[route.receiver][route.index].add_base(first_blocks[route.owner]);
   });
   state_.apply_assignments(state_.round_keys.touched_states, rebased);
+  if (!is_forwarding_ || forwarder_.is_withholding()) state_.unsent_change_count = state_.changes.size();
+}
+
+void ExchangeRound::add_forwarded_changes(std::span<const Buffer<Change>> messages,
+                                          std::span<const BlockId> first_blocks) {
+  Buffer<Change> changes;
+  for (Rank owner = 0; owner < messages.size(); ++owner) {
+    for (const Change& change : messages[owner])
+      changes.push_back({change.state, first_blocks[owner] + change.block});
+  }
+  state_.fingerprints.add_changes(changes);
 }
 
 void ExchangeRound::announce_blocks(const Numbering& numbering, std::span<const BlockId> first_blocks) {

@@ -32,7 +32,7 @@ void gather_changes(const RefineContext& context, RoundState& state) {
   Buffer<BlockId> new_blocks(shard.local_state_count, 0);
   for (const Change& change : state.changes)
     new_blocks[shard.placement.locate_state(change.state).index] = change.block;
-  state.changes.clear();
+  state.unsent_change_count = 0;
 
   const auto get_position = [&](LocalIndex index) { return state.get_position(shard.get_state(index)); };
   const auto is_selected = [&](LocalIndex index) {

@@ -16,7 +16,7 @@ bool may_gather(const RefineContext& context);
 /// split.
 bool is_gather_profitable(const RefineContext& context, const RoundState& state);
 
-/// Collective. Adds `state.changes` of all ranks to the fingerprints, and clears them.
+/// Collective. Adds `state.changes` of all ranks to the fingerprints, and marks them as sent.
 void gather_changes(const RefineContext& context, RoundState& state);
 
 }  // namespace dfamin

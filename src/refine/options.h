@@ -25,7 +25,10 @@ struct RefineOptions {
   /// Heavy blocks are spread in rounds in which a rank has more of their keys than this for one owner.
   std::uint32_t spread_key_count = 8192;
   /// A round takes the tree path if the last one touched at most this many states per rank. 0 disables it.
-  std::uint32_t narrow_state_count = 32;
+  std::uint32_t narrow_state_count = 64;
+  /// Changes are forwarded if a rank's touched states have fewer subscriptions than this, times the rank
+  /// count. 0 disables it.
+  std::uint32_t forward_request_count = 128;
 };
 
 }  // namespace dfamin

@@ -5,9 +5,6 @@
 namespace dfamin {
 namespace {
 
-constexpr RoundFlags kCutRequested = 1;
-constexpr RoundFlags kWriteInProgress = 2;
-
 /// A segment costs a message to each machine of a stripe, so ranks with fewer changes share one.
 constexpr std::uint64_t kMinSegmentChangeCount = 1U << 17;
 /// The checkpoint is rewritten at each commit, so a list of more segments moves to an index segment.

@@ -33,6 +33,7 @@ RoundState::RoundState(const Shard& shard, std::span<EdgeIndex> indexes, const R
     if (member.block != kNoBlock && member.block >= first_changed_block)
       changes.push_back({member.state, member.block});
   }
+  unsent_change_count = changes.size();
   count_blocks();
 }
 

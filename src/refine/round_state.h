@@ -6,11 +6,18 @@
 
 namespace dfamin {
 
-/// Bits that each round combines by OR over all ranks, at no extra cost. The round log uses them.
+/// Bits that each round combines by OR over all ranks, at no extra cost.
 using RoundFlags = std::uint32_t;
+inline constexpr RoundFlags kCutRequested = 1;
+inline constexpr RoundFlags kWriteInProgress = 2;
+inline constexpr RoundFlags kHasUnsentChanges = 4;
+
+/// What the last round has left to send. Equal on all ranks.
+enum class Backlog : std::uint8_t { kNone, kHoldings, kHoldingsAndChanges };
 
 /// The outcome of a round. Equal on all ranks.
 struct RoundTotals {
+  StateId split_block_count = 0;  ///< Exact up to 65,535, and at least that otherwise.
   StateId new_block_count = 0;
   StateId renumbered_count = 0;
   StateId touched_count = 0;
@@ -58,6 +65,8 @@ struct RoundState {
   Splitter splitter;
   Buffer<Change> changes;    ///< Of local states in the last round.
   Outbox<Holding> holdings;  ///< Of the last round's new blocks, if their owners do not have them yet.
+  std::size_t unsent_change_count = 0;  ///< The leading `changes` that their subscribers do not have yet.
+  Backlog backlog = Backlog::kHoldingsAndChanges;
 
  private:
   void count_blocks();

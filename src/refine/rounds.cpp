@@ -3,6 +3,7 @@
 #include "refine/exchange_round.h"
 #include "refine/gather_round.h"
 #include "refine/jump_planner.h"
+#include "refine/propagation.h"
 #include "refine/round_log.h"
 #include "refine/tree_round.h"
 
@@ -34,7 +35,7 @@ void deliver_changes(const RefineContext& context, RoundState& state) {
 }
 
 /// Ascending states make the lookups of subscribers and edges sequential, and compress best.
-void sort_changes(Buffer<Change>& changes) {
+void sort_changes(std::span<Change> changes) {
   Buffer<std::uint64_t> pairs(changes.size());
   std::ranges::transform(changes, pairs.begin(),
                          [](Change change) { return pack_pair(change.state, change.block); });
@@ -79,9 +80,12 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   ExchangeRound exchange_round(state);
   TreeRound tree_round(state);
   bool prefers_tree = false;
-  bool is_propagated = progress.round == 0;
+  if (progress.round == 0) state.backlog = Backlog::kNone;
   while (!is_stable()) {
-    if (!is_propagated) deliver_changes(context, state);
+    if (state.backlog == Backlog::kHoldingsAndChanges ||
+        (state.backlog == Backlog::kHoldings && (prefers_tree || !exchange_round.can_carry_holdings()))) {
+      deliver_changes(context, state);
+    }
     state.changes.clear();
     consider_jump(context, state, log);
     state.round_keys.collect_keys(state.fingerprints, state.members, state.layout);
@@ -90,10 +94,10 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     const std::optional<RoundTotals> tree_totals =
         prefers_tree && state.is_indexed ? tree_round.split_blocks(flags) : std::nullopt;
     const RoundTotals totals = tree_totals ? *tree_totals : exchange_round.split_blocks(flags);
-    is_propagated = tree_totals.has_value();
     if (!tree_totals) {
       tree_round.invalidate_sizes();
-      sort_changes(state.changes);
+      sort_changes(std::span(state.changes).first(state.unsent_change_count));
+      sort_changes(std::span(state.changes).subspan(state.unsent_change_count));
     }
     prefers_tree = tree_round.is_profitable(totals);
 

@@ -33,7 +33,10 @@ Numbering number_parts(std::span<const Tally> tallies, const BlockLayout& layout
       remainder_size -= tallies[end].member_count;
       if (tallies[end].largest_part_size > tallies[largest].largest_part_size) largest = end;
     }
-    const StateId keeper_size = std::max(remainder_size, tallies[largest].largest_part_size);
+    const StateId largest_size = tallies[largest].largest_part_size;
+    const StateId keeper_size =
+        remainder_size != 0 && largest_size <= std::uint64_t{remainder_size} + kRemainderBias ? remainder_size
+                                                                                              : largest_size;
     if (remainder_size != 0 && remainder_size != keeper_size) {
       numbering.remainder_moves.push_back({block, numbering.new_block_count++, remainder_size});
     }
@@ -43,6 +46,7 @@ Numbering number_parts(std::span<const Tally> tallies, const BlockLayout& layout
       numbering.new_block_count += tallies[index].part_count - has_keeper;
     }
     numbering.renumbered_count += size - keeper_size;
+    numbering.split_block_count += size != keeper_size ? 1 : 0;
     size = keeper_size;
   }
   return numbering;

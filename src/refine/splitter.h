@@ -3,7 +3,7 @@
 //
 // The parts of a block are its untouched remainder, then one part per distinct fingerprint in ascending
 // order. The first largest part keeps the block's number, so a state is renumbered at most log2(state_count)
-// times. The other parts are numbered consecutively, in the order of BlockLayout.
+// + kRemainderBias times. The other parts are numbered consecutively, in the order of BlockLayout.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,6 +11,11 @@
 #include "refine/keys.h"
 
 namespace dfamin {
+
+/// A remainder counts as larger by this many members. No key names its states, so renumbering it costs an
+/// exchange, and without the bias some small block would need that in every other round. A larger bias
+/// renumbers hot targets more often (journal/small-rounds.md).
+inline constexpr StateId kRemainderBias = 2;
 
 /// The touched parts of one block in one range of fingerprints.
 struct Tally {
@@ -36,6 +41,7 @@ struct RemainderMove {
 struct Numbering {
   Buffer<Verdict> verdicts;  ///< One per tally.
   Buffer<RemainderMove> remainder_moves;
+  StateId split_block_count = 0;
   StateId new_block_count = 0;
   StateId renumbered_count = 0;  ///< The members of the new blocks.
 };

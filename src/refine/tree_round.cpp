@@ -1,23 +1,22 @@
 #include "refine/tree_round.h"
 
+#include "refine/sections.h"
+
 namespace dfamin {
 namespace {
 
-// Rank 0 receives 28 bytes per touched state, and every node forwards 8 bytes per change to all its children.
-constexpr StateId kMaxTouchedCount = 4096;
-constexpr StateId kMaxRankTouchedCount = 512;
-constexpr StateId kMaxRenumberedCount = 512;
+// Rank 0 receives about 16 bytes per touched state, and every node forwards 3 or 4 bytes per change to all
+// its children. At these limits, either takes less than half as long as a small exchange on hundreds of
+// machines.
+constexpr StateId kMaxTouchedCount = 32768;
+constexpr StateId kMaxRankTouchedCount = 1024;
+constexpr StateId kMaxRenumberedCount = 8192;
+constexpr StateId kMaxSplitBlockCount = 1024;  ///< Their sizes travel down too.
 constexpr std::size_t kMaxCachedSizeCount = std::size_t{1} << 20;
 
 struct BlockSize {
   BlockId block;
   StateId size;
-};
-
-struct RequestHeader {
-  std::uint16_t flags;
-  std::uint16_t key_count;
-  StateId touched_count;
 };
 
 struct KeyedState {
@@ -27,6 +26,8 @@ struct KeyedState {
 
 enum class Reply : std::uint8_t { kOverflow, kSizeQuery, kOutcome };
 
+Bytes start_reply(Reply reply) { return {static_cast<std::byte>(reply)}; }
+
 }  // namespace
 
 /// What rank 0 received.
@@ -35,14 +36,12 @@ struct TreeRound::Requests {
     for (Rank source = 0; source < messages.size(); ++source) {
       if (messages[source].empty()) continue;
       ByteReader reader(messages[source]);
-      const auto header = reader.read_value<RequestHeader>();
-      totals.flags |= header.flags;
-      totals.touched_count += header.touched_count;
-      totals.max_rank_touched_count = std::max(totals.max_rank_touched_count, header.touched_count);
-      if (header.touched_count > kMaxRankTouchedCount) continue;
-      while (keys[source].size() < header.key_count) keys[source].push_back(reader.read_value<Key>());
-      while (states[source].size() < header.touched_count)
-        states[source].push_back(reader.read_value<KeyedState>());
+      totals.flags |= read_varint(reader);
+      const auto touched_count = static_cast<StateId>(read_varint(reader));
+      totals.touched_count += touched_count;
+      totals.max_rank_touched_count = std::max(totals.max_rank_touched_count, touched_count);
+      read_section(reader, keys[source]);
+      read_section(reader, states[source]);
     }
   }
 
@@ -74,7 +73,7 @@ bool TreeRound::is_profitable(const RoundTotals& totals) const {
       std::uint64_t{state_.options.narrow_state_count} * state_.shard.rank_count, kMaxTouchedCount);
   return state_.shard.rank_count > 1 && totals.touched_count <= touched_limit &&
          totals.max_rank_touched_count <= kMaxRankTouchedCount &&
-         totals.renumbered_count <= kMaxRenumberedCount;
+         totals.renumbered_count <= kMaxRenumberedCount && totals.split_block_count <= kMaxSplitBlockCount;
 }
 
 std::optional<RoundTotals> TreeRound::split_blocks(RoundFlags flags) {
@@ -83,32 +82,20 @@ std::optional<RoundTotals> TreeRound::split_blocks(RoundFlags flags) {
   const Buffer<Tally> tallies = state_.splitter.tally_keys(requests.keys);
   if (cached_sizes_.size() > kMaxCachedSizeCount) invalidate_sizes();
 
-  const auto encode_reply = [&] {
-    ByteWriter writer;
-    if (requests.totals.max_rank_touched_count > kMaxRankTouchedCount) {
-      writer.write_value(Reply::kOverflow);
-    } else if (const Buffer<BlockId> blocks = find_uncached_blocks(tallies); !blocks.empty()) {
-      writer.write_value(Reply::kSizeQuery);
-      writer.write_array(blocks);
-    } else {
-      Outcome outcome = decide_round(requests, tallies);
-      writer.write_value(Reply::kOutcome);
-      writer.write_value(outcome.totals);
-      outcome.for_each_array([&](const auto& array) { writer.write_array(array); });
-    }
-    return writer.take_bytes();
-  };
   while (true) {
-    const Bytes message = communicator.broadcast_bytes(state_.shard.rank == 0 ? encode_reply() : Bytes());
+    const Bytes message =
+        communicator.broadcast_bytes(state_.shard.rank == 0 ? encode_reply(requests, tallies) : Bytes());
     ByteReader reader(message);
     const auto reply = reader.read_value<Reply>();
     if (reply == Reply::kOverflow) return std::nullopt;
     if (reply == Reply::kSizeQuery) {
-      fetch_sizes(reader.read_array<Buffer<BlockId>>());
+      Buffer<BlockId> blocks;
+      read_section(reader, blocks);
+      fetch_sizes(blocks);
       continue;
     }
     Outcome outcome{.totals = reader.read_value<RoundTotals>()};
-    outcome.for_each_array([&]<typename Array>(Array& array) { array = reader.read_array<Array>(); });
+    outcome.for_each_array([&](auto& array) { read_section(reader, array); });
     apply_outcome(outcome);
     return outcome.totals;
   }
@@ -116,18 +103,31 @@ std::optional<RoundTotals> TreeRound::split_blocks(RoundFlags flags) {
 
 Bytes TreeRound::encode_request(RoundFlags flags) const {
   const RoundKeys& round_keys = state_.round_keys;
-  const auto touched_count = static_cast<StateId>(round_keys.touched_states.size());
-  if (touched_count == 0 && flags == 0) return {};
-  ByteWriter writer;
-  writer.write_value(RequestHeader{static_cast<std::uint16_t>(flags),
-                                   static_cast<std::uint16_t>(round_keys.keys.size()), touched_count});
-  if (touched_count <= kMaxRankTouchedCount) {
-    writer.write_bytes(std::as_bytes(std::span(round_keys.keys)));
-    for (const TouchedState& state : round_keys.touched_states) {
-      writer.write_value(KeyedState{state_.members[state.position].state, state.key_index});
-    }
+  Bytes message;
+  if (round_keys.touched_states.empty() && flags == 0) return message;
+  append_varint(message, flags);
+  append_varint(message, round_keys.touched_states.size());
+  if (round_keys.touched_states.size() > kMaxRankTouchedCount) return message;
+  Buffer<KeyedState> states;
+  for (const TouchedState& state : round_keys.touched_states)
+    states.push_back({state_.members[state.position].state, state.key_index});
+  append_section(message, round_keys.keys);
+  append_section(message, states);
+  return message;
+}
+
+Bytes TreeRound::encode_reply(const Requests& requests, std::span<const Tally> tallies) {
+  if (requests.totals.max_rank_touched_count > kMaxRankTouchedCount) return start_reply(Reply::kOverflow);
+  if (const Buffer<BlockId> blocks = find_uncached_blocks(tallies); !blocks.empty()) {
+    Bytes message = start_reply(Reply::kSizeQuery);
+    append_section(message, blocks);
+    return message;
   }
-  return writer.take_bytes();
+  Outcome outcome = decide_round(requests, tallies);
+  Bytes message = start_reply(Reply::kOutcome);
+  message.append(std::as_bytes(std::span(&outcome.totals, 1)));
+  outcome.for_each_array([&](const auto& array) { append_section(message, array); });
+  return message;
 }
 
 Buffer<BlockId> TreeRound::find_uncached_blocks(std::span<const Tally> tallies) const {
@@ -136,6 +136,7 @@ Buffer<BlockId> TreeRound::find_uncached_blocks(std::span<const Tally> tallies) 
     const BlockId block = state_.layout.get_block(tally.order);
     if (!cached_sizes_.contains(block)) blocks.push_back(block);
   }
+  sort_keys(blocks);
   return blocks;
 }
 
@@ -159,6 +160,7 @@ TreeRound::Outcome TreeRound::decide_round(const Requests& requests, std::span<c
     return size;
   });
   Outcome outcome{.totals = requests.totals, .remainder_moves = std::move(numbering.remainder_moves)};
+  outcome.totals.split_block_count = numbering.split_block_count;
   outcome.totals.new_block_count = numbering.new_block_count;
   outcome.totals.renumbered_count = numbering.renumbered_count;
   for (const BlockSize& old : old_sizes) {
@@ -169,17 +171,21 @@ TreeRound::Outcome TreeRound::decide_round(const Requests& requests, std::span<c
   outcome.new_sizes.assign(numbering.new_block_count, 0);
   for (const RemainderMove& move : outcome.remainder_moves) outcome.new_sizes[move.offset] = move.size;
   const Outbox<Assignment> assignments = state_.splitter.assign_keys(tallies, numbering.verdicts);
+  Buffer<std::uint64_t> pairs;
   for (Rank source = 0; source < assignments.size(); ++source) {
     for (const KeyedState& keyed : requests.states[source]) {
       const Assignment assignment = assignments[source][keyed.key_index];
       if (assignment.offset_plus_one != 0) {
-        outcome.changes.push_back({keyed.state, state_.block_count + assignment.offset_plus_one - 1});
+        pairs.push_back(pack_pair(state_.block_count + assignment.offset_plus_one - 1, keyed.state));
         ++outcome.new_sizes[assignment.offset_plus_one - 1];
       } else if (!can_split(assignment.size_class)) {
         outcome.singletons.push_back(keyed.state);
       }
     }
   }
+  // In this order, the block of a change takes one bit.
+  sort_keys(pairs);
+  for (const std::uint64_t pair : pairs) outcome.changes.push_back({get_low(pair), get_high(pair)});
   for (StateId offset = 0; offset < outcome.new_sizes.size(); ++offset) {
     if (outcome.new_sizes[offset] > 1) cached_sizes_[state_.block_count + offset] = outcome.new_sizes[offset];
   }

@@ -1,5 +1,5 @@
 // The form of a round that touches few states: keys travel up a tree, rank 0 splits and numbers the blocks,
-// and the changes travel down to every rank. That is one traversal in place of three exchanges. It takes one
+// and the changes travel down to every rank. That is one traversal in place of two exchanges. It takes one
 // more if rank 0 lacks the size of a touched block, and one more if a remainder is renumbered.
 #pragma once
 
@@ -30,6 +30,7 @@ class TreeRound {
   struct Outcome;
 
   Bytes encode_request(RoundFlags flags) const;
+  Bytes encode_reply(const Requests& requests, std::span<const Tally> tallies);
   Buffer<BlockId> find_uncached_blocks(std::span<const Tally> tallies) const;
   void fetch_sizes(std::span<const BlockId> blocks);
   Outcome decide_round(const Requests& requests, std::span<const Tally> tallies);

@@ -23,7 +23,8 @@ RefineOptions choose_options(RandomEngine& random, JumpMode jump_mode) {
           .batch_record_count = 64U << random() % 6,
           .heavy_block_size = 2U << random() % 7,
           .spread_key_count = 1U << random() % 6,
-          .narrow_state_count = (1U << random() % 8) - 1};
+          .narrow_state_count = (1U << random() % 8) - 1,
+          .forward_request_count = (1U << random() % 10) - 1};
 }
 
 void expect_minimal_output(SimulatedJob& job, const MooreResult& expected) {
@@ -91,6 +92,25 @@ TEST(EngineProperty, MinimizesDeepAutomataWithoutJumps) {
   for_each_seed(kCaseCount / 4, [](RandomEngine& random) {
     check_automaton(make_deep_automaton(random, 50), JumpMode::kOff, random);
   });
+}
+
+TEST(EngineProperty, ForwardingSavesAnExchangeInMostSmallRounds) {
+  std::int64_t round_count = 0;
+  std::int64_t saved_count = 0;
+  for_each_seed(kCaseCount / 20, [&](RandomEngine& random) {
+    const Automaton input = make_deep_automaton(random, 200);
+    const Rank rank_count = 2 + random() % 6;
+    const std::uint64_t seed = random();
+    SimulatedJob plain(input, rank_count, seed);
+    plain.run_epoch({.jump_mode = JumpMode::kOff, .narrow_state_count = 0, .forward_request_count = 0});
+    SimulatedJob forwarding(input, rank_count, seed);
+    forwarding.run_epoch({.jump_mode = JumpMode::kOff, .narrow_state_count = 0});
+    EXPECT_EQ(forwarding.get_checkpoint().progress.numbering_digest,
+              plain.get_checkpoint().progress.numbering_digest);
+    round_count += plain.get_checkpoint().progress.round;
+    saved_count += static_cast<std::int64_t>(plain.get_operation_count() - forwarding.get_operation_count());
+  });
+  EXPECT_GT(saved_count, round_count * 3 / 4);
 }
 
 TEST(EngineProperty, MinimizesDeepAutomataWithForcedJumps) {

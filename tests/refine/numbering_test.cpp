@@ -51,5 +51,14 @@ TEST(NumberParts, MovesASmallerRemainderOfABlockAbove2To31) {
   EXPECT_EQ(numbering.verdicts[1].has_keeper, 1);
 }
 
+TEST(NumberParts, MovesARemainderOnlyIfAPartExceedsItByMoreThanTheBias) {
+  for (const StateId excess : {kRemainderBias, kRemainderBias + 1}) {
+    StateId size = 20 + excess;
+    const Buffer<Tally> tallies{{0, 1, 10 + excess, 10 + excess}};
+    number_parts(tallies, BlockLayout(100, 1), [&](BlockId) -> StateId& { return size; });
+    EXPECT_EQ(size, excess == kRemainderBias ? 10 : 10 + excess);
+  }
+}
+
 }  // namespace
 }  // namespace dfamin
