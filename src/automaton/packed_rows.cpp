@@ -17,7 +17,8 @@ constexpr std::uint16_t kNoReference = UINT16_MAX;
 struct PackingTask {
   const DenseRows& rows;  ///< May be empty if every row is copied.
   std::uint32_t max_patch_count = 0;
-  /// If set, each row i that already has a reference is a copy of its row `source_rows[i]`.
+  /// If set, the packed form of `rows`. Row i is then its row `source_rows[i]`, and keeps its patches if it
+  /// already has a reference.
   const PackedRows* source = nullptr;
   std::span<const StateId> source_rows;
 };
@@ -45,10 +46,11 @@ constexpr std::uint32_t kLiteralRunLength = 16;
 template <bool kIsNarrow>
 class RowPacker {
  public:
-  RowPacker(const DenseRows& rows, std::uint32_t max_patch_count, PackedRows& packed)
-      : targets_(rows.targets.data()),
+  RowPacker(const PackingTask& task, PackedRows& packed)
+      : targets_(task.rows.targets.data()),
+        source_rows_(task.source_rows),
         symbol_count_(packed.symbol_count),
-        max_patch_count_(max_patch_count),
+        max_patch_count_(task.max_patch_count),
         packed_(packed) {}
 
   /// Requires that the arrays of `packed_` have room for one patch per transition.
@@ -69,8 +71,7 @@ class RowPacker {
   }
 
   /// Gives `row` the patches of `source_row`. `symbols` maps each patch symbol of `source`, or has 0 for a
-  /// set
-  /// that is not copied yet.
+  /// set that is not copied yet.
   void copy_row(std::uint32_t row, const PackedRows& source, std::uint32_t source_row,
                 std::span<std::uint16_t> symbols) {
     const std::size_t first_patch = source.patch_offsets[source_row];
@@ -95,7 +96,9 @@ class RowPacker {
   void reserve_sets(std::size_t count) { reserved_set_count_ = count; }
 
  private:
-  const StateId* get_row(std::size_t row) const { return targets_ + row * symbol_count_; }
+  const StateId* get_row(std::size_t row) const {
+    return targets_ + (source_rows_.empty() ? row : source_rows_[row]) * symbol_count_;
+  }
 
   /// Calls `visit(first_symbol, count)` for the symbols of each mask.
   template <typename Visit>
@@ -190,6 +193,7 @@ class RowPacker {
   }
 
   const StateId* targets_;
+  std::span<const StateId> source_rows_;
   std::uint32_t symbol_count_;
   std::uint32_t max_patch_count_;  ///< A row that needs more becomes literal.
   PackedRows& packed_;
@@ -203,7 +207,7 @@ class RowPacker {
 
 template <bool kIsNarrow>
 HWY_FLATTEN void run_packer(const PackingTask& task, PackedRows& packed) {
-  RowPacker<kIsNarrow> packer(task.rows, task.max_patch_count, packed);
+  RowPacker<kIsNarrow> packer(task, packed);
   Buffer<std::uint16_t> symbols;
   if (task.source != nullptr) {
     packer.reserve_sets(task.source->symbol_sets.size());
@@ -292,12 +296,16 @@ void keep_rows(DenseRows& rows, std::span<const StateId> selected) {
   for (std::size_t row = 0; row < selected.size(); ++row) {
     if (selected[row] == row) continue;
     rows.labels[row] = rows.labels[selected[row]];
-    std::ranges::copy(rows.get_row(selected[row]), rows.get_row(row).data());
+    std::copy_n(rows.get_row(selected[row]).data(), rows.symbol_count, rows.get_row(row).data());
   }
   rows.resize_rows(selected.size(), rows.symbol_count);
 }
 
 void select_rows(const PackedRows& source, std::span<const StateId> selected, PackedRows& packed) {
+  if (selected.size() == source.get_row_count()) {
+    packed = source;
+    return;
+  }
   packed.symbol_count = source.symbol_count;
   packed.labels.resize(selected.size());
   packed.references.resize(selected.size());
@@ -308,10 +316,7 @@ void select_rows(const PackedRows& source, std::span<const StateId> selected, Pa
     packed.references[row] = new_rows[source.references[selected[row]]];
   }
   DenseRows rows;
-  if (std::ranges::count(packed.references, kNoReference) != 0) {
-    unpack_rows(source, rows);
-    keep_rows(rows, selected);
-  }
+  if (std::ranges::count(packed.references, kNoReference) != 0) unpack_rows(source, rows);
   run_packing_task({rows, get_max_patch_count(source.symbol_count, /*compress=*/true), &source, selected},
                    packed);
 }

@@ -71,7 +71,7 @@ FormattedRows format_rows(PartFormat format, const DenseRows& rows, std::size_t 
   std::uint32_t* word = table.data();
   for (std::size_t row = first_row; row < first_row + range.row_count; ++row) {
     *word++ = rows.labels[row];
-    word = std::ranges::copy(rows.get_row(row), word).out;
+    word = std::copy_n(rows.get_row(row).data(), rows.symbol_count, word);
   }
   FormattedRows formatted{.digest = digest_table(range.first_state, rows.symbol_count, table)};
   if (format.layout == PartLayout::kTable) {

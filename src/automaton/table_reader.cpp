@@ -18,9 +18,10 @@ void validate_targets(const Part& part, StateId first_state, std::span<const Sta
     return target >= state_count;
   };
   // Unlike a search, this loop is vectorized.
-  std::uint32_t invalid_count = 0;
-  for (const StateId target : targets) invalid_count += is_invalid(target) ? 1 : 0;
-  if (invalid_count == 0) return;
+  StateId max_target = 0;
+#pragma GCC unroll 4
+  for (const StateId target : targets) max_target = std::max(max_target, target);
+  if (!is_invalid(max_target)) return;
   const std::size_t index = std::ranges::find_if(targets, is_invalid) - targets.begin();
   reject_target(part, first_state + index / part.shape.symbol_count, index % part.shape.symbol_count,
                 targets[index]);
@@ -41,7 +42,7 @@ std::uint64_t parse_rows(const Part& part, StateRange range, const StreamSlice& 
     checksum += checksum_table(range.first_state + first, symbol_count, table);
     for (std::size_t row = 0; row < count; ++row) {
       rows.labels[first + row] = table[row * row_words];
-      std::ranges::copy(table.subspan(row * row_words + 1, symbol_count), rows.get_row(first + row).data());
+      std::copy_n(&table[row * row_words + 1], symbol_count, rows.get_row(first + row).data());
     }
     validate_targets(part, range.first_state + first, {rows.get_row(first).data(), count * symbol_count});
   }

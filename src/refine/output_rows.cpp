@@ -10,7 +10,7 @@ namespace {
 
 struct OutputPiece {
   StateId first_state = 0;
-  PackedRows rows;
+  PackedRows rows;  ///< Without `patch_targets`.
 };
 
 /// Returns, for each owned chunk, the number of output states that have a member in a lower chunk.
@@ -38,7 +38,19 @@ PackedRows select_chunk_rows(InputRows& input, const Chunk& chunk, std::span<con
     keep_rows(rows, selected);
     pack_rows(rows, packed);
   }
-  return {packed};  // A copy has no spare capacity.
+  return packed;
+}
+
+/// Returns the offsets in `chunk_map` at which the output states from `first_state` on first occur.
+Buffer<StateId> find_representatives(std::span<const StateId> chunk_map, StateId first_state) {
+  Buffer<StateId> offsets(chunk_map.size());
+  StateId count = 0;
+  for (StateId offset = 0; offset < chunk_map.size(); ++offset) {
+    offsets[count] = offset;
+    count += static_cast<StateId>(chunk_map[offset] == first_state + count);
+  }
+  offsets.resize(count);
+  return offsets;
 }
 
 void write_batch(const RefineContext& context, std::span<const Chunk> chunks,
@@ -47,25 +59,23 @@ void write_batch(const RefineContext& context, std::span<const Chunk> chunks,
   const Shard& shard = context.shard;
   std::vector<OutputPiece> pieces;
   Buffer<StateId> targets;
-  Buffer<StateId> representatives;
   for (const Chunk& chunk : chunks) {
     const StateId first_state = first_output_states[chunk.first_index >> shard.chunk_bits];
-    representatives.clear();
-    for (StateId row = 0; row < chunk.state_count; ++row) {
-      if (state_map[chunk.first_index + row] == first_state + representatives.size())
-        representatives.push_back(row);
-    }
+    const Buffer<StateId> representatives =
+        find_representatives(state_map.subspan(chunk.first_index, chunk.state_count), first_state);
     if (representatives.empty()) continue;
-    pieces.push_back({first_state, select_chunk_rows(context.input, chunk, representatives)});
-    targets.append(pieces.back().rows.patch_targets);
+    PackedRows rows = select_chunk_rows(context.input, chunk, representatives);
+    if (targets.empty()) targets.swap(rows.patch_targets);
+    targets.append(std::exchange(rows.patch_targets, {}));
+    pieces.push_back({first_state, rows});  // A copy has no spare capacity.
   }
   targets = look_up_states(shard, state_map, targets);
   const StateId* target = targets.begin();
   for (OutputPiece& piece : pieces) {
-    std::copy_n(target, piece.rows.patch_targets.size(), piece.rows.patch_targets.begin());
-    target += piece.rows.patch_targets.size();
-    writer.add_piece(piece.first_state, piece.rows.get_row_count(),
-                     encode_rows(piece.rows, shard.store.is_remote()));
+    PackedRows rows = std::move(piece.rows);
+    rows.patch_targets.append({target, rows.patch_symbols.size()});
+    target += rows.patch_symbols.size();
+    writer.add_piece(piece.first_state, rows.get_row_count(), encode_rows(rows, shard.store.is_remote()));
   }
 }
 
