@@ -6,6 +6,7 @@ dfamin_add_library(automaton
     edge_partition.cpp
     equivalence.cpp
     input_segment.cpp
+    ordered_row.cpp
     packed_rows.cpp
     part.cpp
     part_reader.cpp

@@ -29,8 +29,11 @@ extern const std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumWeights;
 
 /// The terms of the transition checksum. The factors are odd, so that any single wrong value changes the sum.
 inline std::uint64_t get_checksum_factor(StateId state) { return mix_bits(state) | 1; }
+inline std::uint64_t weigh_transition(std::size_t symbol, StateId target) {
+  return std::uint64_t{kChecksumWeights[1 + symbol]} * (target + 1);
+}
 inline std::uint64_t checksum_transition(StateId source, std::uint32_t symbol, StateId target) {
-  return get_checksum_factor(source) * kChecksumWeights[1 + symbol] * (target + 1);
+  return get_checksum_factor(source) * weigh_transition(symbol, target);
 }
 
 /// Returns 16 lower-case hexadecimal digits.

@@ -6,6 +6,7 @@
 
 #include "automaton/digest.h"
 #include "automaton/edge_partition.h"
+#include "automaton/ordered_row.h"
 #include "automaton/part_layouts.h"
 #include "base/ordered_pipeline.h"
 
@@ -89,9 +90,26 @@ class RowAssembler {
     return true;
   }
 
+  /// Adds the longest prefix of `records` that consists of whole new rows in symbol order, which is how most
+  /// files are written. Returns the other records.
+  std::span<const EdgeRecord> add_ordered_rows(std::span<const EdgeRecord> records) {
+    const std::size_t symbol_count = part_.shape.symbol_count;
+    for (; records.size() >= symbol_count; records = records.subspan(symbol_count)) {
+      const StateId source = records[0].source;
+      if (source - range_.first_state >= range_.row_count) break;
+      StateId* targets = &scratch_.table[(source - range_.first_state) * symbol_count];
+      const std::optional checksum =
+          copy_ordered_row(records.first(symbol_count), part_.shape.state_count, targets);
+      if (!checksum) break;
+      checksums_[get_chunk_index(source)] += *checksum;
+      record_count_ += symbol_count;
+    }
+    return records;
+  }
+
   bool is_complete() const { return record_count_ - duplicate_count_ == scratch_.table.size(); }
 
-  /// Returns the pieces that start at `first_state` or later. `labels` are those of the range.
+  /// Returns the pieces that start at `first_state` or later. `labels` are those of the range. Called once.
   std::vector<InputPiece> encode_pieces(StateId first_state, const StreamSlice& labels,
                                         const PieceEncoder& encode) {
     const std::uint32_t symbol_count = part_.shape.symbol_count;
@@ -108,7 +126,11 @@ class RowAssembler {
       rows.resize_rows(range.row_count, symbol_count);
       const auto file_labels = labels.read_elements<Label>(first_row, range.row_count, scratch_.block);
       std::ranges::copy(file_labels, rows.labels.data());
-      std::copy_n(&scratch_.table[first_row * symbol_count], rows.targets.size(), rows.targets.data());
+      if (range == range_) {
+        rows.targets.swap(scratch_.table);
+      } else {
+        std::copy_n(&scratch_.table[first_row * symbol_count], rows.targets.size(), rows.targets.data());
+      }
       pieces.push_back({range, checksums_[get_chunk_index(state)] + checksum_table(state, 0, file_labels)});
       encode(rows, scratch_.packed, pieces.back());
       state = range.get_end_state();
@@ -194,13 +216,14 @@ class EdgeListReader {
   /// Returns no piece unless `records` are exactly the transitions of `range`.
   Pieces assemble_chunk(StateRange range, const StreamSlice& labels, const StreamSlice& records,
                         Scratch& scratch) const {
-    constexpr std::size_t kBlockRecordCount = kReadBlockBytes / sizeof(EdgeRecord);
+    const std::size_t symbol_count = part_.shape.symbol_count;
+    const std::size_t block_record_count = kReadBlockBytes / sizeof(EdgeRecord) / symbol_count * symbol_count;
     const std::size_t record_count = records.get_size() / sizeof(EdgeRecord);
     RowAssembler assembler(part_, range, scratch);
-    for (std::size_t first = 0; first < record_count; first += kBlockRecordCount) {
+    for (std::size_t first = 0; first < record_count; first += block_record_count) {
       const auto block = records.read_elements<EdgeRecord>(
-          first, std::min(kBlockRecordCount, record_count - first), scratch.block);
-      if (!assembler.add_records(block)) {
+          first, std::min(block_record_count, record_count - first), scratch.block);
+      if (!assembler.add_records(assembler.add_ordered_rows(block))) {
         validate_records(part_, block);
         return {};
       }

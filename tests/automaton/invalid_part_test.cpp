@@ -86,6 +86,14 @@ TEST_F(InvalidPartTest, RejectsEdgeListContent) {
   expect_rejection(make_edge_list(automaton, kAllStates, edges), "state 100: missing transition on symbol 1");
 }
 
+TEST_F(InvalidPartTest, RejectsRepeatedRowInSortedEdgeList) {
+  std::copy_n(&edges[300], 3, &edges[303]);
+  expect_rejection(make_edge_list(automaton, kAllStates, edges), "state 101: missing transition on symbol 0");
+  edges[305][2] = (edges[305][2] + 1) % 300;
+  expect_rejection(make_edge_list(automaton, kAllStates, edges),
+                   "state 100: conflicting transitions on symbol 2");
+}
+
 TEST_F(InvalidPartTest, RejectsDamageToEndOfZstdStream) {
   for (const Words& words : {table, edge_list}) {
     Bytes frames = compress_in_frames(copy_as_bytes(words));

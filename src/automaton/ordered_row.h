@@ -1,0 +1,15 @@
+// The vectorized path of the edge-list reader. Private to this module.
+#pragma once
+
+#include <optional>
+
+#include "automaton/part_layouts.h"
+
+namespace dfamin {
+
+/// If `records` have one source, the symbols 0, 1, 2, ... and targets below `state_count`, and as many
+/// `targets` are all kNoState, sets those and returns the checksum of the records. Otherwise changes nothing.
+std::optional<std::uint64_t> copy_ordered_row(std::span<const EdgeRecord> records, StateId state_count,
+                                              StateId* targets);
+
+}  // namespace dfamin
