@@ -17,6 +17,7 @@ namespace dfamin {
 std::filesystem::path find_executable(const std::filesystem::path& name);
 
 /// A process that the kernel kills when the thread that started it ends, also by SIGKILL of this process.
+/// It runs with a raised priority if RLIMIT_NICE or the user allows that, so that jobs cannot starve it.
 class ChildProcess {
  public:
   /// `arguments[0]` is the executable's path. `environment` is the whole environment.
