@@ -188,6 +188,14 @@ Form read_heads(ByteReader& reader, std::uint32_t symbol_count, PackedRows& pack
   return form;
 }
 
+PatchList read_plain_patch_list(ByteReader& reader, PackedRows& packed) {
+  PatchList list;
+  read_into(reader, packed.symbol_sets);
+  read_into(reader, list.counts);
+  read_into(reader, list.symbols);
+  return list;
+}
+
 }  // namespace
 
 Bytes encode_rows(const PackedRows& packed, bool compress) {
@@ -207,9 +215,23 @@ Bytes encode_rows(const PackedRows& packed, bool compress) {
     writer.write_array(packed.symbol_sets);
     writer.write_array(list.counts);
     writer.write_array(list.symbols);
+    const std::size_t unaligned_size = sizeof(Form) + std::span(list.symbols).size_bytes();
+    writer.write_bytes(Bytes(-unaligned_size % sizeof(StateId), std::byte{0}));
     writer.write_array(packed.patch_targets);
   }
   return writer.take_bytes();
+}
+
+const StateId* find_stored_targets(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
+  if (ByteReader(encoded).read_value<Form>() != Form::kPlain) return nullptr;
+  ByteReader reader(encoded);
+  read_heads(reader, symbol_count, packed);
+  expand_counts(read_plain_patch_list(reader, packed), packed);
+  const std::size_t size = packed.patch_offsets.back() * sizeof(StateId);
+  require(size <= reader.get_remaining().size(), "an array is truncated");
+  const std::byte* targets = encoded.last(size).data();
+  if (reinterpret_cast<std::uintptr_t>(targets) % alignof(StateId) != 0) return nullptr;
+  return reinterpret_cast<const StateId*>(targets);
 }
 
 void decode_row_heads(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
@@ -226,9 +248,7 @@ void decode_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packe
     list.counts = decompress_numbers(reader, packed.get_row_count());
     list.symbols = decompress_symbols(reader, symbol_count, packed.get_row_count() * symbol_count);
   } else {
-    read_into(reader, packed.symbol_sets);
-    read_into(reader, list.counts);
-    read_into(reader, list.symbols);
+    list = read_plain_patch_list(reader, packed);
   }
   expand_counts(list, packed);
   expand_symbols(list, packed);
@@ -237,6 +257,7 @@ void decode_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packe
   if (form == Form::kCompressed) {
     decompress_targets(reader, packed);
   } else {
+    reader.read_bytes(reader.get_remaining().size() % sizeof(StateId));
     read_into(reader, packed.patch_targets);
   }
   require(packed.patch_targets.size() == packed.patch_symbols.size(), "patch counts disagree");

@@ -12,6 +12,10 @@ Bytes encode_rows(const PackedRows& packed, bool compress);
 /// and satisfies every invariant of PackedRows. Does not check the range of the targets.
 void decode_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed);
 
+/// Returns the patch targets within `encoded`, and decodes only the labels, references and patch offsets.
+/// Returns null if the targets are compressed or misaligned. Uncompressed pieces are aligned in a segment.
+const StateId* find_stored_targets(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed);
+
 /// Like decode_rows, but only for the labels and references. The other arrays keep their old content.
 void decode_row_heads(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed);
 

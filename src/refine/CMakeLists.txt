@@ -15,6 +15,7 @@ dfamin_add_library(refine
     jump_planner.cpp
     jump_values.cpp
     keys.cpp
+    known_states.cpp
     local_search.cpp
     order_proof.cpp
     output_rows.cpp

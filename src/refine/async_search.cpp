@@ -1,5 +1,7 @@
 #include "refine/async_search.h"
 
+#include "refine/sort.h"
+
 namespace dfamin {
 namespace {
 
@@ -47,8 +49,7 @@ Bytes merge_waves(std::span<const Bytes> messages, bool is_last) {
     source_depth = std::max(source_depth, header.source_depth);
     is_last |= header.is_last != 0;
   }
-  std::ranges::sort(states);
-  states.resize(std::unique(states.begin(), states.end()) - states.begin());
+  sort_distinct_keys(states);
   is_last |= states.empty() || states.size() > kMaxNarrowTargetCount;
   return encode_wave({source_depth, is_last ? 1U : 0U}, states);
 }

@@ -22,6 +22,7 @@ class Bitmap {
   bool test_bit(std::size_t index) const { return (words_[index / kWordBits] & get_mask(index)) != 0; }
   void set_bit(std::size_t index) { words_[index / kWordBits] |= get_mask(index); }
   void clear_bit(std::size_t index) { words_[index / kWordBits] &= ~get_mask(index); }
+  std::uint64_t get_word(std::size_t word_index) const { return words_[word_index]; }
   std::uint64_t& get_word(std::size_t word_index) { return words_[word_index]; }
 
   /// Returns false only if the `count` bits from `begin` are all clear. One load, and exact up to 56 bits.

@@ -3,6 +3,17 @@
 #include "refine/sort.h"
 
 namespace dfamin {
+namespace {
+
+bool inherits_targets(const PackedRows& packed, std::size_t row) {
+  return packed.references[row] != row && !packed.is_literal(row);
+}
+
+std::span<const StateId> select_patches(const PackedRows& packed, std::size_t row, const StateId* targets) {
+  return {targets + packed.patch_offsets[row], targets + packed.patch_offsets[row + 1]};
+}
+
+}  // namespace
 
 void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, StateFilter is_selected,
                   absl::FunctionRef<void(LocalIndex, std::span<const StateId>)> visit) {
@@ -22,30 +33,78 @@ ForwardEdges::ForwardEdges(const RefineContext& context, StateFilter is_selected
   for (const Chunk& chunk : context.shard.chunks) {
     targets.clear();
     for_each_row(context, {&chunk, 1}, is_selected, [&](LocalIndex index, std::span<const StateId> row) {
-      const auto offset = static_cast<std::uint32_t>(targets.size());
-      append_distinct_targets(row, targets);
-      const auto count = static_cast<std::uint32_t>(targets.size() - offset);
-      rows_[index] = {count, count == 1 ? targets.back() : offset};
+      rows_[index] = copy_row(row, targets);
     });
-    chunk_targets_.push_back(targets);
+    finish_chunk(targets, nullptr);
   }
+}
+
+ForwardEdges::ForwardEdges(const RefineContext& context)
+    : context_(context), rows_(context.shard.local_state_count, Row{}) {
+  Buffer<StateId> targets;
+  PackedRows layout;
+  DenseRows unpacked;
+  for (const Chunk& chunk : context.shard.chunks) {
+    targets.clear();
+    const StateId* stored_targets =
+        find_stored_targets(context.input.get_first_piece(chunk), context.shard.shape.symbol_count, layout);
+    if (stored_targets == nullptr ||
+        add_stored_rows(chunk.first_index, layout, stored_targets) < chunk.state_count) {
+      context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& packed) {
+        copy_missing_rows(chunk.first_index + (first_state - chunk.first_state), packed, unpacked, targets);
+      });
+    }
+    finish_chunk(targets, stored_targets);
+  }
+}
+
+ForwardEdges::Row ForwardEdges::copy_row(std::span<const StateId> row, Buffer<StateId>& targets) {
+  const std::size_t offset = targets.size();
+  append_distinct_targets(row, targets);
+  return make_row(std::span(targets).subspan(offset), kCopied, offset);
+}
+
+StateId ForwardEdges::add_stored_rows(LocalIndex first_index, const PackedRows& packed,
+                                      const StateId* stored_targets) {
+  StateId added_count = 0;
+  for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
+    if (inherits_targets(packed, row)) continue;
+    rows_[first_index + row] =
+        make_row(select_patches(packed, row, stored_targets), kStored, packed.patch_offsets[row]);
+    ++added_count;
+  }
+  return added_count;
+}
+
+void ForwardEdges::copy_missing_rows(LocalIndex first_index, const PackedRows& packed, DenseRows& unpacked,
+                                     Buffer<StateId>& targets) {
+  bool is_unpacked = false;
+  for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
+    if (rows_[first_index + row].count != 0) continue;
+    const bool inherits = inherits_targets(packed, row);
+    if (inherits && !std::exchange(is_unpacked, true)) unpack_rows(packed, unpacked);
+    rows_[first_index + row] = copy_row(
+        inherits ? unpacked.get_row(row) : select_patches(packed, row, packed.patch_targets.data()), targets);
+  }
+}
+
+void ForwardEdges::finish_chunk(std::span<const StateId> copied_targets, const StateId* stored_targets) {
+  chunk_bases_.push_back({copied_targets_.emplace_back(copied_targets).data(), stored_targets});
 }
 
 void ForwardEdges::for_each_batch(
     absl::FunctionRef<void(LocalIndex, LocalIndex, std::span<const StateId>)> visit) const {
   const Shard& shard = context_.shard;
   Buffer<StateId> targets;
-  std::size_t chunk = 0;
   LocalIndex end = 0;
   do {
     const LocalIndex first = end;
     targets.clear();
-    for (; chunk < shard.chunks.size() && targets.size() < context_.options.batch_record_count; ++chunk) {
-      targets.append(chunk_targets_[chunk]);
-      end += shard.chunks[chunk].state_count;
+    while (end < shard.local_state_count && targets.size() < context_.options.batch_record_count) {
+      targets.append(get_targets(end++));
     }
     visit(first, end, targets);
-  } while (all_reduce_value(shard.communicator, shard.chunks.size() - chunk) != 0);
+  } while (all_reduce_value(shard.communicator, shard.local_state_count - end) != 0);
 }
 
 void ForwardEdges::add_in_degrees(Buffer<std::uint32_t>& costs) const {

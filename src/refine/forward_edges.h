@@ -18,7 +18,7 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
 /// look random.
 void append_distinct_targets(std::span<const StateId> row, Buffer<StateId>& targets);
 
-/// The distinct targets of some states of this rank, for searches that ignore symbols.
+/// The targets, with few repetitions, of some states of this rank, for searches that ignore symbols.
 class ForwardEdges {
  public:
   /// A state whose cost is this is never chosen as a successor.
@@ -26,13 +26,17 @@ class ForwardEdges {
   /// A state whose cost is this costs that plus its in-degree.
   static constexpr std::uint32_t kDegreeCost = 1U << 31;
 
+  /// The targets of a state, and so the result of choose_successors, depend only on the automaton.
   ForwardEdges(const RefineContext& context, StateFilter is_selected);
+  /// Selects all states, and refers to the stored targets of `context.input` where it can. Their order and
+  /// repetitions depend on how the rows were packed.
+  explicit ForwardEdges(const RefineContext& context);
 
   /// Empty for a state that is not selected.
   std::span<const StateId> get_targets(LocalIndex index) const {
     const Row& row = rows_[index];
     if (row.count == 1) return {&row.offset_or_target, 1};
-    return {chunk_targets_[index >> context_.shard.chunk_bits].data() + row.offset_or_target, row.count};
+    return {chunk_bases_[index >> context_.shard.chunk_bits][row.source] + row.offset_or_target, row.count};
   }
 
   /// Prefetches what get_targets reads.
@@ -52,24 +56,38 @@ class ForwardEdges {
   }
 
   /// Collective. Returns the target of lowest cost of each state, other than itself, or kNoState. On a long
-  /// path, the next state usually has the lowest in-degree. The result depends on no placement.
+  /// path, the next state usually has the lowest in-degree.
   Buffer<StateId> choose_successors(Buffer<std::uint32_t> costs) const;
 
  private:
+  enum Source : std::uint16_t { kCopied, kStored };
+
   struct Row {
-    std::uint32_t count = 0;
+    std::uint16_t count = 0;
+    Source source = kCopied;
     /// Into the targets of the chunk. A single target is stored here, so a step along a path is one cache
     /// miss.
     StateId offset_or_target = 0;
   };
+
+  static Row make_row(std::span<const StateId> targets, Source source, std::uint32_t offset) {
+    return {static_cast<std::uint16_t>(targets.size()), source, targets.size() == 1 ? targets[0] : offset};
+  }
+  static Row copy_row(std::span<const StateId> row, Buffer<StateId>& targets);
+  /// Returns the number of rows that `stored_targets` defines without a reference.
+  StateId add_stored_rows(LocalIndex first_index, const PackedRows& packed, const StateId* stored_targets);
+  void copy_missing_rows(LocalIndex first_index, const PackedRows& packed, DenseRows& unpacked,
+                         Buffer<StateId>& targets);
+  void finish_chunk(std::span<const StateId> copied_targets, const StateId* stored_targets);
 
   /// Calls `visit(first, end, targets)` equally often on all ranks, for consecutive ranges of local states.
   void for_each_batch(absl::FunctionRef<void(LocalIndex, LocalIndex, std::span<const StateId>)> visit) const;
   void add_in_degrees(Buffer<std::uint32_t>& costs) const;
 
   const RefineContext& context_;
-  std::vector<Buffer<StateId>> chunk_targets_;
-  Buffer<Row> rows_;  ///< By local index.
+  std::vector<Buffer<StateId>> copied_targets_;             ///< By chunk.
+  std::vector<std::array<const StateId*, 2>> chunk_bases_;  ///< By chunk and Source.
+  Buffer<Row> rows_;                                        ///< By local index.
 };
 
 }  // namespace dfamin

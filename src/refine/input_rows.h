@@ -38,6 +38,9 @@ class InputRows {
     visit_decoded_pieces(chunk, decode_row_heads, visit);
   }
 
+  /// Returns the encoded rows at the start of `chunk`, which are valid until load_chunks.
+  ByteSpan get_first_piece(const Chunk& chunk) const { return pieces_.at(chunk.first_state)[0].bytes; }
+
   /// The result is valid until the next call.
   const DenseRows& unpack_chunk(const Chunk& chunk);
 

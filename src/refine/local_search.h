@@ -1,7 +1,7 @@
 #pragma once
 
 #include "refine/forward_edges.h"
-#include "refine/recent_states.h"
+#include "refine/known_states.h"
 #include "refine/search_state.h"
 
 namespace dfamin {
@@ -17,8 +17,13 @@ struct LocalSearch {
   const Shard& shard;
   SearchState& state;
   ForwardEdges edges;
-  RecentStates known_states;       ///< Visited, or in the `remote_targets` of some rank.
+  KnownStates known_states;        ///< Visited, or in the `remote_targets` of some rank.
   Buffer<StateId> remote_targets;  ///< Of expanded states. No collective operation has delivered them yet.
+
+ private:
+  void sort_wide_frontier();
+
+  std::size_t level_end_ = 0;  ///< In `state.queue`: the end of the part that sort_wide_frontier has seen.
 };
 
 }  // namespace dfamin

@@ -23,6 +23,16 @@ void for_each_proved_state(const RefineContext& context, const Chunk& chunk, Vis
   });
 }
 
+/// The first batch is small, because a scrambled numbering fails in it.
+std::vector<ChunkBatch> plan_proof_batches(const RefineContext& context) {
+  const ChunkBatch first_batch = plan_batches(context.shard, 0, 1)[0];
+  const std::uint64_t patch_count = 2 * std::uint64_t{context.options.batch_record_count};
+  std::vector<ChunkBatch> batches =
+      plan_batches(context.shard, first_batch.end_chunk, context.input.estimate_chunk_count(patch_count));
+  batches.insert(batches.begin(), first_batch);
+  return batches;
+}
+
 }  // namespace
 
 StateId find_first_unproved_state(const RefineContext& context) {
@@ -47,9 +57,7 @@ StateId find_first_unproved_state(const RefineContext& context) {
   }
 
   // Batches ascend, so the states of a batch are decided after it, and a failure ends the pass early.
-  for (const ChunkBatch& batch : plan_batches(
-           shard, 0,
-           context.input.estimate_chunk_count(2 * std::uint64_t{context.options.batch_record_count}))) {
+  for (const ChunkBatch& batch : plan_proof_batches(context)) {
     for (const Chunk& chunk : batch.owned_chunks) for_each_proved_state(context, chunk, prove_state);
     for (const Buffer<LocalIndex>& message : exchange_records(shard.communicator, outbox).messages) {
       for (const LocalIndex index : message) is_proved.set_bit(index);

@@ -43,8 +43,10 @@ Buffer<StateId> choose_successors(const RefineContext& context, const ForwardEdg
   }
   const std::uint32_t symbol = choose_symbol(context, search, attempt);
   Buffer<StateId> successors(search.depths.size());
+  for (LocalIndex index = 0; index < successors.size(); ++index)
+    successors[index] = edges.get_targets(index)[0];
   for_each_row(
-      context, context.shard.chunks, [](LocalIndex) { return true; },
+      context, context.shard.chunks, [&](LocalIndex index) { return edges.get_targets(index).size() > 1; },
       [&](LocalIndex index, std::span<const StateId> row) { successors[index] = row[symbol]; });
   const Buffer<std::uint32_t> depths =
       look_up_states<std::uint32_t>(context.shard, search.depths, successors);
@@ -56,11 +58,13 @@ Buffer<StateId> choose_successors(const RefineContext& context, const ForwardEdg
 
 /// Removes one edge of each cycle from `successors`, and returns the contracted links of the rest.
 Buffer<Link> contract_acyclic_paths(const Shard& shard, Buffer<StateId>& successors) {
-  Buffer<Link> links(successors.size());
+  Buffer<Link> links(successors.size(), kEndlessLink);
   Buffer<LocalIndex> cycle_leaders;
   do {
     for (const LocalIndex index : cycle_leaders) successors[index] = kNoState;
     for (LocalIndex index = 0; index < successors.size(); ++index) {
+      // Only an endless link can contain a removed edge.
+      if (links[index].next != kNoState || links[index].length != kInfiniteLength) continue;
       if (successors[index] == shard.get_state(index)) successors[index] = kNoState;
       links[index] = {successors[index], successors[index] == kNoState ? 0U : 1U};
     }

@@ -76,9 +76,18 @@ class Search {
     return tick_count_ >= kTicksPerCheckpoint;
   }
 
+  /// Once the ranks have sent about this many targets each, it costs less to tell them all visited states
+  /// than to let them send those again.
+  std::uint32_t get_sharing_threshold() const {
+    constexpr StateId kStatesPerTarget = 32;
+    constexpr std::uint32_t kMinThreshold = 16;
+    if (!local_search_.known_states.is_exact()) return std::numeric_limits<std::uint32_t>::max();
+    return shard_.shape.state_count / kStatesPerTarget + kMinThreshold;
+  }
+
   /// Returns whether the search goes on.
   bool run_step() {
-    local_search_.expand_frontier(context_.options.batch_record_count);
+    local_search_.expand_frontier(std::min(context_.options.batch_record_count, get_sharing_threshold()));
     const auto sent_count = static_cast<std::uint32_t>(local_search_.remote_targets.size());
     for (const StateId target : local_search_.remote_targets) {
       const StateLocation owner = shard_.placement.locate_state(target);
@@ -95,6 +104,8 @@ class Search {
       for (const LocalIndex index : message) search_.visit_state(index, depth);
     }
     const std::uint64_t total_sent_count = sum_summaries(delivery.summaries, kSentCount);
+    if (2 * total_sent_count / shard_.rank_count >= get_sharing_threshold())
+      local_search_.known_states.insert_visited_states(search_.is_visited);
     narrow_step_count_ = total_sent_count <= kMaxNarrowTargetCount ? narrow_step_count_ + 1 : 0;
     if (delivery.summaries[0][kNeedsCheckpoint] != 0) save_depths();
     return total_sent_count + sum_summaries(delivery.summaries, kFrontierSize) != 0;

@@ -1,38 +1,27 @@
 #pragma once
 
-#include <bit>
-
 #include "automaton/types.h"
+#include "base/hash.h"
 
 namespace dfamin {
 
-/// A lossy set of the states that a rank need not send again: a direct-mapped cache of the words of a bitmap.
-/// It is exact up to 2^23 states.
+/// A lossy set of the states that a rank has sent lately, so that it does not send a hot target again.
 class RecentStates {
  public:
   explicit RecentStates(StateId state_count)
-      : slots_(std::min(std::bit_ceil(state_count / kWordBits + 1), 1U << kMaxSlotBits), Slot{}) {}
+      : slot_bits_(std::min<unsigned>(std::bit_width(state_count), kMaxSlotBits)),
+        states_(std::size_t{1} << slot_bits_, kNoState) {}
 
   /// Returns false only if `state` was inserted before.
   bool insert_state(StateId state) {
-    const std::uint32_t word_index = state / kWordBits;
-    const std::uint32_t mask = 1U << (state % kWordBits);
-    Slot& slot = slots_[(word_index ^ word_index >> kMaxSlotBits) % (1U << kMaxSlotBits)];
-    const std::uint32_t bits = slot.bits * static_cast<std::uint32_t>(slot.word_index == word_index);
-    slot = {word_index, bits | mask};
-    return (bits & mask) == 0;
+    return std::exchange(states_[hash_to_slot(state, slot_bits_)], state) != state;
   }
 
  private:
-  static constexpr unsigned kWordBits = 32;
-  static constexpr unsigned kMaxSlotBits = 18;
+  static constexpr unsigned kMaxSlotBits = 16;
 
-  struct Slot {
-    std::uint32_t word_index = 0;
-    std::uint32_t bits = 0;
-  };
-
-  Buffer<Slot> slots_;
+  unsigned slot_bits_;
+  Buffer<StateId> states_;
 };
 
 }  // namespace dfamin

@@ -12,7 +12,9 @@ inline constexpr std::uint32_t kUnvisitedDepth = std::numeric_limits<std::uint32
 /// shortest, and are below the number of visited states.
 struct SearchState {
   explicit SearchState(LocalIndex state_count)
-      : depths(state_count, kUnvisitedDepth), is_visited(state_count) {}
+      : depths(state_count, kUnvisitedDepth), is_visited(state_count) {
+    queue.reserve(state_count);
+  }
 
   /// Has no effect on a visited state.
   void visit_state(LocalIndex index, std::uint32_t depth) {

@@ -28,6 +28,19 @@ TEST(RowCodecTest, RoundTripsEveryMaskWidth) {
   }
 }
 
+TEST(RowCodecTest, FindsTheTargetsOfUncompressedRowsInPlace) {
+  for (std::uint32_t symbol_count = 1; symbol_count <= 20; ++symbol_count) {
+    const PackedRows packed = make_packed_rows(make_automaton(30 + symbol_count, symbol_count, 2).rows);
+    PackedRows layout;
+    EXPECT_EQ(find_stored_targets(encode_rows(packed, /*compress=*/true), symbol_count, layout), nullptr);
+    const Bytes encoded = encode_rows(packed, /*compress=*/false);
+    const StateId* targets = find_stored_targets(encoded, symbol_count, layout);
+    ASSERT_NE(targets, nullptr);
+    EXPECT_EQ(layout.patch_offsets, packed.patch_offsets);
+    EXPECT_TRUE(std::equal(packed.patch_targets.begin(), packed.patch_targets.end(), targets));
+  }
+}
+
 TEST(RowCodecTest, SelectsRowsWithAndWithoutTheirReferences) {
   for (const std::uint32_t symbol_count : {1, 7, 64, 130}) {
     for (const unsigned mutation_count : {0, 2, 40}) {
