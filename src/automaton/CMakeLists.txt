@@ -16,6 +16,7 @@ dfamin_add_library(automaton
     row_streams.cpp
     stored_automaton.cpp
     table_reader.cpp
+    unpack_rows.cpp
     zstd_frame.cpp
   LIBRARIES dfamin_base PkgConfig::highway PkgConfig::xxhash PkgConfig::zstd
 )

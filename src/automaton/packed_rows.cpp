@@ -229,31 +229,6 @@ void find_patches(const PackingTask& task, PackedRows& packed) {
   (packed.symbol_count <= kSymbolsPerMask ? run_packer<true> : run_packer<false>)(task, packed);
 }
 
-HWY_FLATTEN void apply_patches(const PackedRows& packed, const StateId* patch_values, StateId* table) {
-  const std::uint32_t symbol_count = packed.symbol_count;
-  for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
-    StateId* targets = table + row * symbol_count;
-    if (packed.is_literal(row)) {
-      copy_values(patch_values + packed.patch_offsets[row], symbol_count, targets);
-      continue;
-    }
-    const std::size_t reference = packed.references[row];
-    if (reference != row) copy_values(table + reference * symbol_count, symbol_count, targets);
-    const std::size_t end_patch = packed.patch_offsets[row + 1];
-    for (std::size_t patch = packed.patch_offsets[row]; patch < end_patch; ++patch) {
-      const std::uint32_t symbol = packed.patch_symbols[patch];
-      if (symbol < symbol_count) {
-        targets[symbol] = patch_values[patch];
-      } else {
-        const SymbolSet& set = packed.symbol_sets[symbol - symbol_count];
-        fill_values(targets + set.first_symbol,
-                    std::min<std::uint32_t>(kSymbolsPerMask, symbol_count - set.first_symbol), set.mask,
-                    patch_values[patch]);
-      }
-    }
-  }
-}
-
 }  // namespace dfamin::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -261,7 +236,6 @@ HWY_AFTER_NAMESPACE();
 namespace dfamin {
 
 HWY_EXPORT(find_patches);
-HWY_EXPORT(apply_patches);
 
 namespace {
 
@@ -319,15 +293,6 @@ void select_rows(const PackedRows& source, std::span<const StateId> selected, Pa
   if (std::ranges::count(packed.references, kNoReference) != 0) unpack_rows(source, rows);
   run_packing_task({rows, get_max_patch_count(source.symbol_count, /*compress=*/true), &source, selected},
                    packed);
-}
-
-void unpack_rows(const PackedRows& packed, std::span<const StateId> patch_values, DenseRows& rows) {
-  assert(patch_values.size() >= packed.patch_symbols.size());
-  rows.symbol_count = packed.symbol_count;
-  rows.labels.clear();
-  rows.labels.append(packed.labels);
-  rows.targets.resize(packed.get_row_count() * packed.symbol_count);
-  HWY_DYNAMIC_DISPATCH(apply_patches)(packed, patch_values.data(), rows.targets.data());
 }
 
 }  // namespace dfamin

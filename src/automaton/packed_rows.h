@@ -37,6 +37,9 @@ struct PackedRows {
   }
 };
 
+/// The spare elements that RowUnpacker needs after a row.
+inline constexpr std::size_t kRowPadding = 16;
+
 /// Removes all rows but those at the ascending offsets `selected`.
 void keep_rows(DenseRows& rows, std::span<const StateId> selected);
 
@@ -56,5 +59,8 @@ void unpack_rows(const PackedRows& packed, std::span<const StateId> patch_values
 inline void unpack_rows(const PackedRows& packed, DenseRows& rows) {
   unpack_rows(packed, packed.patch_targets, rows);
 }
+
+/// Expands `packed` as in a table part: each row is a label and `symbol_count` targets.
+void unpack_table(const PackedRows& packed, Buffer<std::uint32_t>& table);
 
 }  // namespace dfamin

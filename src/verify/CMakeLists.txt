@@ -10,6 +10,7 @@ dfamin_add_library(verify
     mapped_rows.cpp
     minimality.cpp
     numbering.cpp
+    origin_table.cpp
     progress.cpp
     reachability.cpp
     request_plan.cpp
@@ -21,6 +22,7 @@ dfamin_add_library(verify
     splits.cpp
     state_array.cpp
     symbol_weights.cpp
+    state_map_cache.cpp
     verify.cpp
   LIBRARIES dfamin_shard absl::flat_hash_map fmt::fmt PkgConfig::highway PkgConfig::xxhash
 )

@@ -63,7 +63,7 @@ Bytes write_reply(std::span<const AncestorNode> nodes, Buffer<AncestorRequest> q
     for (std::size_t index = level_begin; index < level_end; ++index) {
       __builtin_prefetch(&nodes[queue[std::min(index + 2 * kPrefetchDistance, queue_size - 1)].node_index]);
       const AncestorRequest request = queue[index];
-      const AncestorNode node = nodes[request.node_index];
+      const AncestorNode& node = nodes[request.node_index];
       // A product replaces an unpredictable branch.
       const auto needs_parent = static_cast<std::uint32_t>(node.birth > request.birth_limit);
       births[index] = needs_parent * node.birth;
@@ -155,6 +155,7 @@ Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage) : c
     for (const Chunk& range : ranges)
       make_nodes(range, lineage, range.first_state, nodes_.get_values().data());
     exchange_summaries(context.shard.communicator, {});
+    origins_ = OriginTable::try_build(context, nodes_.get_values());
   } else {
     fetch_parents(lineage);
   }
@@ -223,7 +224,7 @@ void Ancestry::check_depths(const Chunk& range) const {
 AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
                                          const std::function<Buffer<Birth>()>& find_birth_limits) {
   const Shard& shard = context_.shard;
-  if (context_.is_shared) return {nodes_.get_values(), output_states};
+  if (context_.is_shared) return {nodes_.get_values(), output_states, origins_.get()};
   fetched_indexes_ = {};
   fetched_nodes_ = {};
   RequestPlan plan = plan_output_requests(shard, context_.numbering, output_states);

@@ -1,10 +1,11 @@
 #pragma once
 
-#include "verify/state_array.h"
+#include "verify/origin_table.h"
 
 namespace dfamin::verify {
 
-/// The largest part of a split keeps its block, so a block has at most half the states of its parent.
+/// The largest part of a split keeps its block, so a block has at most half the states of its parent, plus
+/// one.
 inline constexpr std::uint32_t kMaxLineageDepth = std::numeric_limits<StateId>::digits + 1;
 
 /// A birth round plus 2, or 0 for the root. So "round r - 1" is above the root for every round r.
@@ -24,6 +25,7 @@ struct AncestorNode {
 struct AncestorForest {
   std::span<const AncestorNode> nodes;
   std::span<const std::uint32_t> node_indexes;  ///< One per requested state.
+  const OriginTable* origins = nullptr;         ///< If set, a compact copy of most `nodes`.
 };
 
 /// Brings the nodes `indexes` and their ancestors, `level_count` levels in all, into the cache. Level by
@@ -54,6 +56,7 @@ class Ancestry {
 
   const Context& context_;
   StateArray<AncestorNode> nodes_;  ///< If not shared, copies of ancestors follow the local output states.
+  std::unique_ptr<OriginTable> origins_;
   Buffer<AncestorNode> fetched_nodes_;
   Buffer<std::uint32_t> fetched_indexes_;
 };

@@ -9,192 +9,11 @@
 #define HWY_TARGET_INCLUDE "verify/dense_signatures.cpp"
 #include <hwy/foreach_target.h>
 
-#include "automaton/row_ops-inl.h"
+#include "automaton/unpack_row-inl.h"
+#include "verify/current_row-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::verify::HWY_NAMESPACE {
-
-namespace simd = hwy::HWY_NAMESPACE;
-namespace row_ops = dfamin::HWY_NAMESPACE;
-using row_ops::kTag;
-
-/// The target, its parent and its grandparent. Few signatures need a more distant ancestor.
-constexpr std::size_t kLevelCount = 3;
-constexpr std::size_t kGroupsPerMask = kSymbolsPerMask / kSymbolsPerGroup;
-
-/// The current targets on kSymbolsPerGroup consecutive symbols. Symbols beyond the last lead to the root.
-struct alignas(64) SymbolGroup {
-  using Lanes = std::array<std::uint32_t, kSymbolsPerGroup>;
-
-  std::array<Lanes, kLevelCount> births{};
-  std::array<Lanes, kLevelCount> blocks{};
-};
-
-constexpr simd::CappedTag<std::uint64_t, kSymbolsPerGroup / 2> kSumTag;
-
-/// With GCC and AVX-512, SumOfLanes adds signed integers, which must not overflow.
-HWY_INLINE std::uint64_t sum_lanes(simd::Vec<decltype(kSumTag)> sums) {
-#if HWY_TARGET <= HWY_AVX3
-  const simd::Half<decltype(kSumTag)> half;
-  return simd::GetLane(
-      simd::SumOfLanes(half, simd::Add(simd::LowerHalf(half, sums), simd::UpperHalf(half, sums))));
-#else
-  return simd::GetLane(simd::SumOfLanes(kSumTag, sums));
-#endif
-}
-
-/// The lanes of each word of TargetHashes.
-class HashLanes {
- public:
-  HashLanes() {
-    for (auto& sum : sums_) sum = simd::Zero(kSumTag);
-  }
-
-  /// Adds the symbols from `lane` on in a group.
-  template <typename Blocks>
-  HWY_INLINE void add_blocks(Blocks older, Blocks newer, const WeightGroup& weights, std::size_t lane) {
-    for (std::size_t hash = 0; hash < kHashCount; ++hash) {
-      const Blocks blocks = hash < std::tuple_size_v<decltype(TargetHashes::common)> ? older : newer;
-      const auto add_products = [&](Blocks factors, const WeightGroup::Lanes& lanes) HWY_ATTR {
-        const auto weight = simd::BitCast(kTag, simd::Load(kSumTag, &lanes[lane / 2]));
-        sums_[hash] = simd::Add(sums_[hash], simd::MulEven(factors, weight));
-      };
-#if HWY_TARGET == HWY_SCALAR
-      add_products(blocks, (lane % 2 == 0 ? weights.even_symbols : weights.odd_symbols)[hash]);
-#else
-      add_products(blocks, weights.even_symbols[hash]);
-      add_products(simd::BitCast(kTag, simd::ShiftRight<32>(simd::BitCast(kSumTag, blocks))),
-                   weights.odd_symbols[hash]);
-#endif
-    }
-  }
-
-  HWY_INLINE TargetHashes get_hashes() const {
-    TargetHashes hashes;
-    const auto* sum = sums_.data();
-    for (std::uint64_t& hash : hashes.common) hash = sum_lanes(*sum++);
-    for (std::uint64_t& hash : hashes.distinguishing) hash = sum_lanes(*sum++);
-    return hashes;
-  }
-
- private:
-  std::array<simd::Vec<decltype(kSumTag)>, kHashCount> sums_;
-};
-
-class CurrentRow {
- public:
-  CurrentRow(std::span<const AncestorNode> nodes, std::uint32_t symbol_count)
-      : nodes_(nodes.data()),
-        symbol_count_(symbol_count),
-        groups_(hwy::DivCeil(symbol_count, kSymbolsPerGroup)),
-        distant_symbols_(hwy::DivCeil(symbol_count, kSymbolsPerMask)) {}
-
-  void set_targets(std::span<const std::uint32_t> node_indexes) {
-    for (std::size_t first = 0; first < node_indexes.size(); first += kSymbolsPerMask) {
-      const std::uint32_t count = std::min<std::size_t>(kSymbolsPerMask, node_indexes.size() - first);
-      const std::uint32_t* indexes = &node_indexes[first];
-      SymbolMask changed = node_indexes_ == nullptr
-                               ? get_full_mask(count)
-                               : row_ops::find_differences(indexes, node_indexes_ + first, count);
-      // Equal targets are mostly adjacent.
-      const SymbolMask repeated = ~row_ops::find_differences(indexes, indexes + 1, count - 1) & changed >> 1;
-      while ((changed & repeated) != 0) {
-        const std::uint32_t index = indexes[std::countr_zero(changed & repeated)];
-        const SymbolMask symbols = changed & row_ops::find_value(indexes, count, index);
-        set_target_on_symbols(first, count, symbols, index);
-        changed ^= symbols;
-      }
-      for (; changed != 0; changed &= changed - 1) {
-        set_target(first + std::countr_zero(changed), indexes[std::countr_zero(changed)]);
-      }
-    }
-    node_indexes_ = node_indexes.data();
-  }
-
-  TargetHashes hash_targets(std::uint32_t round, SymbolWeights& weights) {
-    HashLanes lanes;
-    const WeightGroup* group_weights = weights.get_groups().data();
-    for (std::size_t word = 0; word < distant_symbols_.size(); ++word) {
-      const std::size_t end_group = std::min((word + 1) * kGroupsPerMask, groups_.size());
-      SymbolMask distant = 0;
-      for (std::size_t group = word * kGroupsPerMask; group < end_group; ++group) {
-        distant |= add_group(groups_[group], group_weights[group], get_birth(round) - 1, lanes)
-                   << (group * kSymbolsPerGroup % kSymbolsPerMask);
-      }
-      distant_symbols_[word] = distant;
-    }
-    TargetHashes hashes = lanes.get_hashes();
-    for (std::size_t first = 0; first < symbol_count_; first += kSymbolsPerMask) {
-      const std::uint32_t count = std::min<std::size_t>(kSymbolsPerMask, symbol_count_ - first);
-      for (SymbolMask rest = distant_symbols_[first / kSymbolsPerMask]; rest != 0;) {
-        const std::uint32_t node_index = node_indexes_[first + std::countr_zero(rest)];
-        const SymbolMask symbols = row_ops::find_value(node_indexes_ + first, count, node_index);
-        weights.add_terms({symbols, first}, nodes_, node_index, round, hashes);
-        rest ^= symbols;
-      }
-    }
-    return hashes;
-  }
-
- private:
-  void set_target(std::size_t symbol, std::uint32_t node_index) {
-    SymbolGroup& group = groups_[symbol / kSymbolsPerGroup];
-    for (std::size_t level = 0; level < kLevelCount; ++level) {
-      const AncestorNode node = nodes_[node_index];
-      group.births[level][symbol % kSymbolsPerGroup] = node.birth;
-      group.blocks[level][symbol % kSymbolsPerGroup] = node.block;
-      node_index = node.parent_index;
-    }
-  }
-
-  void set_target_on_symbols(std::size_t first, std::size_t count, SymbolMask symbols,
-                             std::uint32_t node_index) {
-    std::array<AncestorNode, kLevelCount> chain;
-    for (AncestorNode& node : chain) node_index = (node = nodes_[node_index]).parent_index;
-    SymbolGroup* groups = &groups_[first / kSymbolsPerGroup];
-    for (std::size_t offset = 0; offset < count; offset += simd::Lanes(kTag)) {
-      const auto bits = std::bit_cast<std::array<std::uint8_t, sizeof symbols>>(symbols >> offset);
-      const auto mask = simd::LoadMaskBits(kTag, bits.data());
-      const auto blend_value = [&](SymbolGroup::Lanes& lanes, std::uint32_t value) HWY_ATTR {
-        std::uint32_t* vector = &lanes[offset % kSymbolsPerGroup];
-        simd::Store(simd::IfThenElse(mask, simd::Set(kTag, value), simd::Load(kTag, vector)), kTag, vector);
-      };
-      for (std::size_t level = 0; level < kLevelCount; ++level) {
-        blend_value(groups[offset / kSymbolsPerGroup].births[level], chain[level].birth);
-        blend_value(groups[offset / kSymbolsPerGroup].blocks[level], chain[level].block);
-      }
-    }
-  }
-
-  /// Adds each target's nearest ancestor with a birth below `birth`, and that with one of at most `birth`.
-  /// Omits and returns the symbols that need a more distant ancestor.
-  static HWY_INLINE SymbolMask add_group(const SymbolGroup& group, const WeightGroup& weights, Birth birth,
-                                         HashLanes& lanes) {
-    const auto limit = simd::Set(kTag, birth);
-    SymbolMask distant = 0;
-    for (std::size_t lane = 0; lane < kSymbolsPerGroup; lane += simd::Lanes(kTag)) {
-      auto older = simd::Load(kTag, &group.blocks.back()[lane]);
-      auto newer = older;
-      for (std::size_t level = kLevelCount - 1; level-- > 0;) {
-        const auto births = simd::Load(kTag, &group.births[level][lane]);
-        const auto blocks = simd::Load(kTag, &group.blocks[level][lane]);
-        older = simd::IfThenElse(simd::Lt(births, limit), blocks, older);
-        newer = simd::IfThenElse(simd::Gt(births, limit), newer, blocks);
-      }
-      const auto is_near = simd::Lt(simd::Load(kTag, &group.births.back()[lane]), limit);
-      lanes.add_blocks(simd::IfThenElseZero(is_near, older), simd::IfThenElseZero(is_near, newer), weights,
-                       lane);
-      distant |= row_ops::get_mask_bits(kTag, simd::Not(is_near)) << lane;
-    }
-    return distant;
-  }
-
-  const AncestorNode* nodes_;
-  std::size_t symbol_count_;
-  const std::uint32_t* node_indexes_ = nullptr;
-  std::vector<SymbolGroup> groups_;
-  Buffer<SymbolMask> distant_symbols_;
-};
 
 /// Returns the rows in preorder of the forest in which a row's parent is its reference.
 Buffer<std::uint16_t> list_rows_in_preorder(std::span<const std::uint16_t> references) {
@@ -214,42 +33,152 @@ Buffer<std::uint16_t> list_rows_in_preorder(std::span<const std::uint16_t> refer
   return order;
 }
 
-/// Prefetches the ancestors of the patch targets of the rows `window`.
-void prefetch_window(const PackedRows& rows, std::span<const std::uint16_t> window,
-                     const AncestorForest& targets, Buffer<std::uint32_t>& scratch) {
-  scratch.clear();
-  for (const std::size_t row : window) {
-    scratch.append(targets.node_indexes.first(rows.patch_offsets[row + 1]).subspan(rows.patch_offsets[row]));
+/// Expands the rows of a piece in preorder, a window at a time. Of earlier windows it keeps only the rows
+/// that later ones refer to, so it touches a small fraction of the memory of unpack_rows.
+class RowWindows {
+ public:
+  RowWindows(const PackedRows& rows, std::span<const std::uint32_t> patch_values, std::size_t window_size)
+      : rows_(rows),
+        unpacker_(rows, patch_values.data()),
+        order_(list_rows_in_preorder(rows.references)),
+        window_size_(window_size),
+        last_uses_(order_.size()),
+        addresses_(order_.size()),
+        window_values_((window_size + 1) * rows.symbol_count + kRowPadding, kNoState),
+        kept_values_(order_.size() * rows.symbol_count + kRowPadding) {
+    for (std::size_t position = 0; position < order_.size(); ++position)
+      last_uses_[order_[position]] = last_uses_[rows.references[order_[position]]] = position;
   }
-  prefetch_ancestors(targets.nodes, scratch, kLevelCount);
+
+  /// Returns the rows of the next window, or nothing at the end.
+  std::span<const std::uint16_t> expand_window() {
+    const std::size_t symbol_count = rows_.symbol_count;
+    std::copy_n(get_values(window_size_ - 1), symbol_count, window_values_.data());
+    const auto window = std::span(order_).subspan(end_, std::min(window_size_, order_.size() - end_));
+    end_ += window.size();
+    const row_ops::RowUnpacker unpacker = unpacker_;
+    std::uint32_t* values = window_values_.data();
+    for (const std::size_t row : window) {
+      addresses_[row] = values += symbol_count;
+      unpacker.unpack_row(row, addresses_[rows_.references[row]], values);
+    }
+    for (const std::size_t row : window) {
+      if (last_uses_[row] < end_) continue;
+      std::uint32_t* copy = &kept_values_[kept_count_++ * symbol_count];
+      row_ops::copy_values(std::exchange(addresses_[row], copy), symbol_count, copy);
+    }
+    return window;
+  }
+
+  /// Returns row `index` of the window. The previous row in preorder, or one of kNoState, precedes it in
+  /// memory.
+  const std::uint32_t* get_values(std::size_t index) const {
+    return &window_values_[(index + 1) * rows_.symbol_count];
+  }
+
+ private:
+  const PackedRows& rows_;
+  row_ops::RowUnpacker unpacker_;
+  Buffer<std::uint16_t> order_;
+  std::size_t window_size_;
+  std::size_t end_ = 0;
+  Buffer<std::uint16_t> last_uses_;  ///< By row, the last position in `order_` that needs its values.
+  Buffer<const std::uint32_t*> addresses_;
+  Buffer<std::uint32_t> window_values_;
+  Buffer<std::uint32_t> kept_values_;
+  std::size_t kept_count_ = 0;
+};
+
+/// Sets `indexes` to the node indexes of the patches of the rows `window`.
+void list_patch_nodes(const SignaturePiece& piece, std::span<const std::uint16_t> window,
+                      Buffer<std::uint32_t>& indexes) {
+  const std::span<const std::uint32_t> all_indexes = piece.targets.node_indexes;
+  indexes.resize(window.size() * piece.rows.symbol_count + kRowPadding);
+  std::uint32_t* end = indexes.data();
+  for (const std::size_t row : window) {
+    const std::size_t first = piece.rows.patch_offsets[row];
+    const std::size_t count = piece.rows.patch_offsets[row + 1] - first;
+    // Most rows take the copy of constant size, which has no unpredictable branch.
+    if (count <= kRowPadding && first + kRowPadding <= all_indexes.size()) {
+      std::memcpy(end, &all_indexes[first], kRowPadding * sizeof *end);
+    } else {
+      std::copy_n(all_indexes.data() + first, count, end);
+    }
+    end += count;
+  }
+  indexes.resize(end - indexes.data());
 }
 
-HWY_FLATTEN void hash_rows(const SignaturePiece& piece, std::span<const std::uint32_t> node_rows,
-                           SymbolWeights& weights, std::span<TargetHashes> hashes) {
-  const PackedRows& rows = piece.rows;
-  const PieceParts& parts = piece.parts;
+template <bool kIsNarrow, typename Nodes>
+HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, Nodes nodes, SymbolWeights& weights,
+                                           HashConsumer consume) {
+  const auto& [rows, targets, parts] = piece;
   // The ancestors of a window should fit the first-level cache.
   constexpr std::size_t kWindowPatchCount = 256;
-  const std::size_t window_size = std::clamp<std::size_t>(
-      kWindowPatchCount * rows.get_row_count() / (rows.patch_targets.size() + 1), 1, 32);
-  const Buffer<std::uint16_t> order = list_rows_in_preorder(rows.references);
-  CurrentRow current(piece.targets.nodes, rows.symbol_count);
-  Buffer<std::uint32_t> scratch;
-  for (std::size_t first = 0; first < order.size(); first += window_size) {
-    const auto window = std::span(order).subspan(first, std::min(window_size, order.size() - first));
+  RowWindows windows(
+      rows, targets.node_indexes,
+      std::clamp<std::size_t>(kWindowPatchCount * rows.get_row_count() / rows.patch_targets.size(), 1, 32));
+  CurrentRow<kIsNarrow> current(targets.nodes.data(), rows.symbol_count);
+  Buffer<std::uint32_t> patch_nodes;
+  Buffer<HashedPart> hashed_parts;
+  for (auto window = windows.expand_window(); !window.empty(); window = windows.expand_window()) {
+    std::size_t part_count = 0;
     for (const std::size_t row : window) {
       __builtin_prefetch(parts.list.data() + parts.offsets[row]);
-      __builtin_prefetch(hashes.data() + parts.offsets[row]);
-      for (std::size_t symbol = 0; symbol < std::min(rows.symbol_count, kSymbolsPerMask);
-           symbol += kSymbolsPerGroup)
-        __builtin_prefetch(&node_rows[row * rows.symbol_count + symbol]);
+      part_count += parts.offsets[row + 1] - parts.offsets[row];
     }
-    prefetch_window(rows, window, piece.targets, scratch);
+    list_patch_nodes(piece, window, patch_nodes);
+    nodes.prefetch_nodes(patch_nodes);
+    hashed_parts.resize(part_count);
+    HashedPart* hashed = hashed_parts.data();
+    const std::uint32_t* values = windows.get_values(0);
     for (const std::size_t row : window) {
-      current.set_targets(node_rows.subspan(row * rows.symbol_count, rows.symbol_count));
-      for (std::size_t part = parts.offsets[row]; part < parts.offsets[row + 1]; ++part)
-        hashes[part] = current.hash_targets(parts.list[part].round, weights);
+      current.set_targets(values, values - rows.symbol_count, nodes);
+      for (std::size_t part = parts.offsets[row]; part < parts.offsets[row + 1]; ++part, ++hashed) {
+        hashed->index = part;
+        current.hash_targets(parts.list[part].round, weights, hashed->hashes);
+      }
+      values += rows.symbol_count;
     }
+    consume(hashed_parts);
+  }
+}
+
+struct PlainNodes {
+  std::span<const AncestorNode> nodes;
+
+  const AncestorNode& operator()(std::uint32_t index) const { return nodes[index]; }
+  void prefetch_nodes(std::span<std::uint32_t> indexes) const {
+    prefetch_ancestors(nodes, indexes, kLevelCount);
+  }
+};
+
+/// Few splits have few parents, which need no prefetch.
+struct CodedNodes {
+  std::span<const AncestorNode> nodes;
+  std::span<const std::uint16_t> codes;
+  std::span<const OriginTable::Origin> origins;
+
+  AncestorNode operator()(std::uint32_t index) const {
+    const std::uint16_t code = codes[index];
+    if (code == OriginTable::kNoCode) [[unlikely]]
+      return {index, nodes[index].birth, nodes[index].parent_index};
+    return {index, origins[code].birth, origins[code].parent};
+  }
+  HWY_INLINE void prefetch_nodes(std::span<std::uint32_t> indexes) const {
+    for (const std::uint32_t index : indexes) __builtin_prefetch(&codes[index]);
+  }
+};
+
+void hash_rows(const SignaturePiece& piece, SymbolWeights& weights, HashConsumer consume) {
+  const auto hash_with = [&]<typename Nodes>(Nodes nodes) HWY_ATTR {
+    const bool is_narrow = piece.rows.symbol_count <= kSymbolsPerMask;
+    (is_narrow ? hash_windows<true, Nodes> : hash_windows<false, Nodes>)(piece, nodes, weights, consume);
+  };
+  if (const OriginTable* table = piece.targets.origins) {
+    hash_with(CodedNodes{piece.targets.nodes, table->get_codes(), table->get_origins()});
+  } else {
+    hash_with(PlainNodes{piece.targets.nodes});
   }
 }
 
@@ -261,15 +190,8 @@ namespace dfamin::verify {
 
 HWY_EXPORT(hash_rows);
 
-void hash_dense_rows(const SignaturePiece& piece, SymbolWeights& weights, DenseRows& scratch,
-                     std::span<TargetHashes> hashes) {
-  std::span<const std::uint32_t> node_rows = piece.targets.node_indexes;
-  // The patches of literal rows are their dense form.
-  if (node_rows.size() < piece.rows.get_row_count() * piece.rows.symbol_count) {
-    unpack_rows(piece.rows, node_rows, scratch);
-    node_rows = scratch.targets;
-  }
-  HWY_DYNAMIC_DISPATCH(hash_rows)(piece, node_rows, weights, hashes);
+void hash_dense_rows(const SignaturePiece& piece, SymbolWeights& weights, HashConsumer consume) {
+  HWY_DYNAMIC_DISPATCH(hash_rows)(piece, weights, consume);
 }
 
 }  // namespace dfamin::verify

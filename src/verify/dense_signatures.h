@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "verify/splits.h"
 #include "verify/symbol_weights.h"
 
@@ -12,8 +14,15 @@ struct SignaturePiece {
   const PieceParts& parts;
 };
 
-/// Sets the `hashes` of all parts with vector operations on whole rows, which suits rows with many edges.
-void hash_dense_rows(const SignaturePiece& piece, SymbolWeights& weights, DenseRows& scratch,
-                     std::span<TargetHashes> hashes);
+struct HashedPart {
+  std::size_t index;  ///< In PieceParts::list.
+  TargetHashes hashes;
+};
+
+/// Receives every part once, a few at a time, in any order.
+using HashConsumer = absl::FunctionRef<void(std::span<const HashedPart>)>;
+
+/// Hashes with vector operations on whole rows, which suits rows with many edges.
+void hash_dense_rows(const SignaturePiece& piece, SymbolWeights& weights, HashConsumer consume);
 
 }  // namespace dfamin::verify

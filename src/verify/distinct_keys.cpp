@@ -23,13 +23,13 @@ bool remove_duplicates(const hwy::Sorter& sort, Buffer<Value>& values) {
   return values.size() != old_size;
 }
 
-Rank choose_rank(const Shard& shard, Key key) { return Uint128{key.hi} * shard.rank_count >> 64; }
+Rank choose_rank(Rank rank_count, Key key) { return Uint128{key.hi} * rank_count >> 64; }
 
 /// Collective. Returns whether two keys are equal.
 bool has_equal_keys(const Shard& shard, std::span<const Key> keys) {
   const hwy::Sorter sort;
   Outbox<Key> outbox(shard.rank_count);
-  for (const Key& key : keys) outbox[choose_rank(shard, key)].push_back(key);
+  for (const Key& key : keys) outbox[choose_rank(shard.rank_count, key)].push_back(key);
   bool has_equal = false;
   // Without repetitions, a frequent key cannot flood its destination.
   for (Buffer<Key>& message : outbox) has_equal |= remove_duplicates(sort, message);
@@ -37,19 +37,19 @@ bool has_equal_keys(const Shard& shard, std::span<const Key> keys) {
   return is_true_on_any_rank(shard.communicator, has_equal || remove_duplicates(sort, received));
 }
 
-/// A *bucket* has the values with the same leading bits. Its hash table should fit the second-level cache.
+/// A *bucket* has the values with the same leading bits. Its filter should fit the second-level cache.
 unsigned choose_bucket_bits(const Shard& shard) {
   constexpr std::size_t kStatesPerBucket = 2048;
   return std::clamp<unsigned>(std::bit_width(shard.shape.state_count / shard.rank_count / kStatesPerBucket),
-                              1, 10);
+                              1, 9);
 }
 
 /// Returns the lower halves of `keys` for the ranks that the upper halves select, in ascending order of
 /// bucket.
 Outbox<std::uint64_t> group_lower_halves(const Shard& shard, std::span<const Key> keys,
                                          unsigned bucket_bits) {
-  const auto get_group = [&](Key key) {
-    return std::size_t{choose_rank(shard, key)} << bucket_bits | key.lo >> 1 >> (63 - bucket_bits);
+  const auto get_group = [bucket_bits, rank_count = shard.rank_count](Key key) {
+    return std::size_t{choose_rank(rank_count, key)} << bucket_bits | key.lo >> 1 >> (63 - bucket_bits);
   };
   Buffer<std::size_t> sizes(std::size_t{shard.rank_count} << bucket_bits, 0);
   for (const Key& key : keys) ++sizes[get_group(key)];
@@ -60,28 +60,53 @@ Outbox<std::uint64_t> group_lower_halves(const Shard& shard, std::span<const Key
     std::uint64_t* cursor = outbox.emplace_back(std::reduce(bucket_sizes.begin(), bucket_sizes.end())).data();
     for (const std::size_t size : bucket_sizes) cursors.push_back(std::exchange(cursor, cursor + size));
   }
-  for (const Key& key : keys) *cursors[get_group(key)]++ = key.lo;
+  for (const Key& key : keys) {
+    std::uint64_t* cursor = cursors[get_group(key)]++;
+    *cursor = key.lo;
+    __builtin_prefetch(cursor + 8, /*rw=*/1);
+  }
   return outbox;
 }
 
-/// Returns whether two values in `parts`, which are all in one bucket, are equal.
-bool has_equal_values(std::span<const std::span<const std::uint64_t>> parts, Buffer<std::uint64_t>& table) {
-  std::size_t count = 0;
-  for (const auto& part : parts) count += part.size();
-  table.assign(std::bit_ceil(4 * count), 0);
-  const std::size_t mask = table.size() - 1;
-  for (const auto& part : parts) {
-    for (std::uint64_t value : part) {
-      value |= std::uint64_t{1} << 63;  // All values agree in this bit, so it can mark a used slot.
-      std::size_t slot = value & mask;
-      for (; table[slot] != 0; slot = (slot + 1) & mask) {
-        if (table[slot] == value) return true;
+/// Finds equal values among uniformly distributed ones. Sorts only the few that share their lowest bits.
+class RepetitionFilter {
+ public:
+  bool has_equal_values(std::span<const std::span<const std::uint64_t>> parts) {
+    constexpr std::size_t kMinBitsPerValue = 16;
+    std::size_t count = 0;
+    for (const auto& part : parts) count += part.size();
+    words_.assign(std::bit_ceil(kMinBitsPerValue * count / 64), {});
+    const std::size_t mask = words_.size() - 1;
+    for (const auto& part : parts) {
+      for (const std::uint64_t value : part) {
+        Word& word = words_[value / 64 & mask];
+        const std::uint64_t bit = std::uint64_t{1} << (value % 64);
+        word.seen_twice |= word.seen_once & bit;
+        word.seen_once |= bit;
       }
-      table[slot] = value;
     }
+    candidates_.resize(count);
+    std::uint64_t* end = candidates_.data();
+    for (const auto& part : parts) {
+      for (const std::uint64_t value : part) {
+        *end = value;
+        end += words_[value / 64 & mask].seen_twice >> (value % 64) & 1;
+      }
+    }
+    candidates_.resize(end - candidates_.data());
+    return remove_duplicates(sort_, candidates_);
   }
-  return false;
-}
+
+ private:
+  struct Word {
+    std::uint64_t seen_once;
+    std::uint64_t seen_twice;
+  };
+
+  hwy::Sorter sort_;
+  Buffer<Word> words_;
+  Buffer<std::uint64_t> candidates_;
+};
 
 /// Collective. Returns whether two keys with the same rank have equal lower halves.
 bool has_equal_lower_halves(const Shard& shard, std::span<const Key> keys) {
@@ -97,7 +122,7 @@ bool has_equal_lower_halves(const Shard& shard, std::span<const Key> keys) {
   const Outbox<std::uint64_t> messages = exchange_records(shard.communicator, outbox).messages;
   std::vector<std::span<const std::uint64_t>> parts;
   for (const Buffer<std::uint64_t>& message : messages) parts.push_back(std::span(message).first(0));
-  Buffer<std::uint64_t> table;
+  RepetitionFilter filter;
   for (std::uint64_t bucket = 0; bucket >> bucket_bits == 0 && !has_equal; ++bucket) {
     for (Rank rank = 0; rank < shard.rank_count; ++rank) {
       const std::uint64_t* first = std::to_address(parts[rank].end());
@@ -105,7 +130,7 @@ bool has_equal_lower_halves(const Shard& shard, std::span<const Key> keys) {
                        return value >> (64 - bucket_bits) > bucket;
                      })};
     }
-    has_equal = has_equal_values(parts, table);
+    has_equal = filter.has_equal_values(parts);
   }
   return is_true_on_any_rank(shard.communicator, has_equal);
 }

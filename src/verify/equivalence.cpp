@@ -71,16 +71,16 @@ class EquivalenceCheck {
       output_.packed.labels.clear();
       if (!needs_output_rows(next_chunk_)) continue;
       output_reader_.read_rows(context_.numbering.get_shape(), output_.packed);
-      unpack_rows(output_.packed, output_.dense);
-      shared_rows_.add_output_rows(ranges_[next_chunk_], output_.dense);
+      unpack_table(output_.packed, output_.table);
+      shared_rows_.add_output_rows(ranges_[next_chunk_], output_);
       if (shard_.chunks[next_chunk_].first_state >= resume_state_)
-        context_.progress.totals.output_digest += digest_rows(output_.first_state, output_.dense);
+        context_.progress.totals.output_digest +=
+            digest_table(output_.first_state, shard_.shape.symbol_count, output_.table);
     }
   }
 
   void check_piece(const RowPiece& piece, std::span<const StateId> mapped_targets) {
-    unpack_rows(piece.rows, input_rows_);
-    context_.progress.totals.input_checksum += checksum_rows(piece.first_state, input_rows_);
+    context_.progress.totals.input_checksum += checksum_packed_rows(piece.first_state, piece.rows);
 
     read_output_rows(piece.first_state + 1);
     mapped_rows_.expand_rows(
@@ -93,7 +93,7 @@ class EquivalenceCheck {
       const StateId output_state = output_states[row];
       if (output_state < output_.first_state || output_state == kNoState) continue;
       check_equal_rows(output_state, view_row(rows, row),
-                       view_row(output_.dense, output_state - output_.first_state));
+                       {output_.get_label(output_state), output_.get_targets(output_state)});
     }
   }
 
@@ -130,7 +130,6 @@ class EquivalenceCheck {
   std::size_t next_chunk_ = 0;  ///< The first local chunk whose output rows have not been read.
   OutputPiece output_;
   MappedRows mapped_rows_;
-  DenseRows input_rows_;
 };
 
 }  // namespace

@@ -18,13 +18,14 @@ namespace row_ops = dfamin::HWY_NAMESPACE;
 HWY_FLATTEN void expand_selected_rows(const MappedPiece& input, const OutputPiece& output,
                                       std::span<const std::uint32_t> selected, StateId* targets) {
   const PackedRows& rows = input.rows;
+  const row_ops::RowUnpacker unpacker(rows, input.patch_targets.data());
   Buffer<const StateId*> expanded(rows.get_row_count(), nullptr);
   for (const std::uint32_t row : selected) {
     expanded[row] = targets;
     const StateId* reference = expanded[rows.references[row]];
     if (reference == nullptr)
-      reference = output.dense.get_row(input.output_states[rows.references[row]] - output.first_state).data();
-    row_ops::unpack_row(rows, row, input.patch_targets.data(), reference, targets);
+      reference = output.get_targets(input.output_states[rows.references[row]]).data();
+    unpacker.unpack_row(row, reference, targets);
     targets += rows.symbol_count;
   }
 }
@@ -37,6 +38,11 @@ namespace dfamin::verify {
 namespace {
 
 HWY_EXPORT(expand_selected_rows);
+
+/// Returns 0 if the sets are equal.
+std::uint64_t compare_sets(SymbolSet left, SymbolSet right) {
+  return (left.mask ^ right.mask) | (left.first_symbol ^ right.first_symbol);
+}
 
 /// Returns the end of the longest run of rows from `row` on that map to consecutive output rows, and agree
 /// with those in label, reference and patch count.
@@ -73,18 +79,25 @@ bool MappedRows::have_equal_patches(const MappedPiece& input, const OutputPiece&
 
   const std::uint16_t* symbols = input.rows.patch_symbols.data() + first_patch;
   const std::uint16_t* output_symbols = output.packed.patch_symbols.data() + first_output_patch;
+  // This loop is vectorized, and decides unless the pieces have different indexes for a symbol set.
+  const std::uint16_t last_common_symbol = last_common_symbol_;
+  std::uint16_t doubt = 0;
+  for (std::size_t index = 0; index < count; ++index)
+    doubt |= (symbols[index] ^ output_symbols[index]) | (symbols[index] > last_common_symbol ? 1 : 0);
+  if (doubt == 0) return true;
+
   std::uint64_t difference = 0;
-  for (std::size_t index = 0; index < count; ++index) {
-    const SymbolSet& left = input_sets_[symbols[index]];
-    const SymbolSet& right = output_sets_[output_symbols[index]];
-    difference |= (left.mask ^ right.mask) | (left.first_symbol ^ right.first_symbol);
-  }
+  for (std::size_t index = 0; index < count; ++index)
+    difference |= compare_sets(input_sets_[symbols[index]], output_sets_[output_symbols[index]]);
   return difference == 0;
 }
 
 void MappedRows::select_expanded_rows(const MappedPiece& input, const OutputPiece& output) {
   list_symbol_sets(input.rows, input_sets_);
   list_symbol_sets(output.packed, output_sets_);
+  const auto are_equal = [](SymbolSet left, SymbolSet right) { return compare_sets(left, right) == 0; };
+  last_common_symbol_ =
+      std::ranges::mismatch(input_sets_, output_sets_, are_equal).in1 - input_sets_.begin() - 1;
   expanded_rows_.clear();
   for (std::size_t row = 0; row < input.rows.get_row_count();) {
     const std::size_t end_row = find_run_end(input, output, row);
@@ -100,6 +113,7 @@ void MappedRows::select_expanded_rows(const MappedPiece& input, const OutputPiec
 
 void MappedRows::expand_rows(const MappedPiece& input, const OutputPiece& output) {
   select_expanded_rows(input, output);
+  rows_.targets.reserve(expanded_rows_.size() * input.rows.symbol_count + kRowPadding);
   rows_.resize_rows(expanded_rows_.size(), input.rows.symbol_count);
   output_states_.resize(expanded_rows_.size());
   for (std::size_t index = 0; index < expanded_rows_.size(); ++index) {

@@ -15,7 +15,12 @@ struct MappedPiece {
 struct OutputPiece {
   StateId first_state = 0;
   PackedRows packed;
-  DenseRows dense;
+  Buffer<std::uint32_t> table;  ///< The result of unpack_table.
+
+  Label get_label(StateId state) const { return packed.labels[state - first_state]; }
+  std::span<const StateId> get_targets(StateId state) const {
+    return {&table[(state - first_state) * (std::size_t{1} + packed.symbol_count) + 1], packed.symbol_count};
+  }
 };
 
 /// Expands those input rows that have to be compared with their output rows target by target.
@@ -38,7 +43,8 @@ class MappedRows {
 
   Buffer<SymbolSet> input_sets_;
   Buffer<SymbolSet> output_sets_;
-  Buffer<std::uint32_t> expanded_rows_;  ///< The input row of each of `rows_`.
+  std::uint16_t last_common_symbol_ = 0;  ///< The two lists of sets agree up to this index.
+  Buffer<std::uint32_t> expanded_rows_;   ///< The input row of each of `rows_`.
   Buffer<StateId> output_states_;
   DenseRows rows_;
 };

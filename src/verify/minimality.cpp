@@ -14,6 +14,8 @@ namespace {
 /// saved only where that adds little to the work that it protects.
 constexpr std::size_t kMinPatchesPerSavedKey = 16;
 
+/// A word of TargetHashes attains any given difference as rarely as it collides, so other values can be added
+/// to it.
 struct Signature {
   const SplitPart& part;
   Label label;
@@ -22,8 +24,8 @@ struct Signature {
 
   /// Each child adds its hash, and the parent subtracts its own once per child.
   Uint128 get_balance_term(std::uint64_t seed) const {
-    const Uint128 common = hash_to_64_bits(seed, join_words(part.parent, part.round), targets.common[0],
-                                           targets.common[1], jump.common + (part.round == 0 ? 0 : label));
+    const Uint128 common = hash_to_64_bits(seed, targets.common[0] + join_words(part.parent, part.round),
+                                           targets.common[1] + jump.common + (part.round == 0 ? 0 : label));
     return common * (static_cast<std::int64_t>(part.child_count == 0) - part.child_count);
   }
 
@@ -31,7 +33,7 @@ struct Signature {
     // Round 0 splits by label and has no jump.
     const auto& [first, second, third] = targets.distinguishing;
     const XXH128_hash_t key = hash_to_128_bits(seed, join_words(part.parent, part.round), first, second,
-                                               third, part.round == 0 ? label : jump.distinguishing);
+                                               third + (part.round == 0 ? label : jump.distinguishing));
     return {key.low64, key.high64};
   }
 };
@@ -70,14 +72,12 @@ class SignatureSweep {
     return limits;
   }
 
-  void add_piece(const RowPiece& piece, const AncestorForest& targets) {
-    splits_.list_parts(get_range(piece), parts_);
-    const std::span<const TargetHashes> hashes = hasher_.hash_parts({piece.rows, targets, parts_});
+  void add_parts(std::span<const Label> labels, std::span<const HashedPart> hashed_parts) {
     const std::uint64_t seed = progress_.get_seed();
     Uint128 balance = 0;
-    for (std::size_t index = 0; index < hashes.size(); ++index) {
+    for (const auto& [index, hashes] : hashed_parts) {
       const SplitPart& part = parts_.list[index];
-      const Signature signature{part, piece.rows.labels[part.row], hashes[index],
+      const Signature signature{part, labels[part.row], hashes,
                                 jump_terms_.empty() ? JumpTerms{} : jump_terms_[parts_.first_index + index]};
       balance += signature.get_balance_term(seed);
       keys_.add_key(signature.get_key(seed));
@@ -88,8 +88,12 @@ class SignatureSweep {
   void add_batch(const RowBatch& batch) {
     const AncestorForest targets =
         ancestry_.fetch_ancestors(batch.patch_targets, [&] { return find_batch_limits(batch); });
-    for (const RowPiece& piece : batch.pieces)
-      add_piece(piece, {targets.nodes, piece.select_patches(targets.node_indexes)});
+    for (const RowPiece& piece : batch.pieces) {
+      splits_.list_parts(get_range(piece), parts_);
+      hasher_.hash_parts(
+          {piece.rows, {targets.nodes, piece.select_patches(targets.node_indexes), targets.origins}, parts_},
+          [&](std::span<const HashedPart> parts) { add_parts(piece.rows.labels, parts); });
+    }
     unsaved_patch_count_ += batch.patch_targets.size();
   }
 

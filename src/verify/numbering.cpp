@@ -4,22 +4,13 @@
 #include "verify/failure_propagation.h"
 
 namespace dfamin::verify {
-namespace {
 
-/// Returns, for each local chunk, one more than the largest output state that it maps to, or 0.
-Buffer<StateId> find_output_limits(const Shard& shard, std::span<const StateId> state_map) {
-  Buffer<StateId> limits;
-  for (const Chunk& chunk : shard.chunks) {
-    StateId limit = 0;
-    for (const StateId output_state : state_map.subspan(chunk.first_index, chunk.state_count)) {
-      limit = std::max<StateId>(limit, output_state + 1);  // kNoState wraps to 0.
-    }
-    limits.push_back(limit);
-  }
-  return limits;
+StateId find_output_limit(std::span<const StateId> state_map) {
+  StateId limit = 0;
+  for (const StateId output_state : state_map)
+    limit = std::max<StateId>(limit, output_state + 1);  // kNoState wraps to 0.
+  return limit;
 }
-
-}  // namespace
 
 Numbering::Numbering(const Shard& shard, const Shape& output_shape, std::span<const StateId> state_map)
     : shape_(output_shape) {
@@ -43,7 +34,10 @@ Numbering::Numbering(const Shard& shard, const Shape& output_shape, std::span<co
 }
 
 void Numbering::assign_ranges(const Shard& shard, std::span<const StateId> state_map) {
-  Outbox<StateId> outbox(shard.rank_count, find_output_limits(shard, state_map));
+  Buffer<StateId> own_limits;
+  for (const Chunk& chunk : shard.chunks)
+    own_limits.push_back(find_output_limit(state_map.subspan(chunk.first_index, chunk.state_count)));
+  Outbox<StateId> outbox(shard.rank_count, own_limits);
   const Delivery<StateId> limits = exchange_records(shard.communicator, outbox);
   std::vector<LocalIndex> owned_counts(shard.rank_count);
   StateId state_count = 0;

@@ -8,6 +8,9 @@
 
 namespace dfamin::verify {
 
+/// Returns one more than the largest element of `state_map` other than kNoState, or 0.
+StateId find_output_limit(std::span<const StateId> state_map);
+
 /// The checked numbering of the output states, and their distribution over the ranks.
 ///
 /// The *representative* of an output state is its smallest member. A rank owns the output states whose

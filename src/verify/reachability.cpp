@@ -10,6 +10,8 @@ namespace dfamin::verify {
 namespace {
 
 constexpr std::uint32_t kInfiniteDepth = std::numeric_limits<std::uint32_t>::max();
+/// With fewer, a state is not the target of enough patches to repay caching it.
+constexpr std::size_t kMinCachedPatchesPerRow = 16;
 
 bool has_segments(const Shard& shard, const Dataset& dataset) {
   return is_true_on_any_rank(shard.communicator, shard.rank == 0 && !dataset.empty());
@@ -28,6 +30,7 @@ ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const Sta
   if (context.progress.get_resume_state(kEquivalenceSweep) != 0)
     saved_flags = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
   for (const Chunk& chunk : shard_.chunks) initialize_targets(chunk, saved_flags);
+  if (context.is_shared) proved_states_.emplace(context, state_map);
 }
 
 void ReachabilityCheck::initialize_targets(const Chunk& chunk, std::span<const std::uint32_t> saved_flags) {
@@ -79,7 +82,8 @@ void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Dept
 }
 
 template <typename GetRequest>
-void ReachabilityCheck::answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies) {
+void ReachabilityCheck::answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies,
+                                        bool fills_cache) {
   replies.resize(count);
   constexpr std::size_t kDistance = 3 * kPrefetchDistance;
   Target* targets = targets_.get_values().data();
@@ -96,8 +100,10 @@ void ReachabilityCheck::answer_requests(std::size_t count, GetRequest get_reques
       proved[proved_count] = request.index;
       proved_count += static_cast<std::size_t>(request.source_depth < load_relaxed(target.unproved_depth));
     }
-    for (const StateId index : std::span(proved).first(proved_count))
+    for (const StateId index : std::span(proved).first(proved_count)) {
       store_relaxed(targets[index].unproved_depth, 0);
+      if (fills_cache) proved_states_->insert_state(index, targets[index].output_state);
+    }
   }
 }
 
@@ -113,12 +119,27 @@ void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
                          std::identity{}, output_states_);
 }
 
+/// An edge to a proved state adds no evidence.
+void ReachabilityCheck::visit_targets_with_cache(std::span<const StateId> states) {
+  output_states_.resize(states.size());
+  proved_states_->find_states(states, output_states_, misses_);
+  const auto get_request = [states, misses = misses_.data(),
+                            depths = source_depths_.data()](std::size_t miss) {
+    return Request{states[misses[miss]], depths[misses[miss]]};
+  };
+  answer_requests(misses_.size(), get_request, miss_replies_, /*fills_cache=*/true);
+  for (std::size_t miss = 0; miss < misses_.size(); ++miss)
+    output_states_[misses_[miss]] = miss_replies_[miss];
+}
+
 std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch) {
   const std::span<const StateId> states = batch.patch_targets;
   source_depths_.resize(states.size());
   for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths_));
   if (!context_.is_shared) {
     visit_remote_targets(states);
+  } else if (states.size() >= kMinCachedPatchesPerRow * batch.pieces[0].rows.get_row_count()) {
+    visit_targets_with_cache(states);
   } else {
     const auto get_request = [states, depths = source_depths_.data()](std::size_t patch) {
       return Request{states[patch], depths[patch]};

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
+
 #include "verify/row_edges.h"
 #include "verify/row_sweep.h"
-#include "verify/state_array.h"
+#include "verify/state_map_cache.h"
 
 namespace dfamin::verify {
 
@@ -41,7 +43,9 @@ class ReachabilityCheck {
 
   void initialize_targets(const Chunk& chunk, std::span<const std::uint32_t> saved_flags);
   template <typename GetRequest>
-  void answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies);
+  void answer_requests(std::size_t count, GetRequest get_request, Buffer<StateId>& replies,
+                       bool fills_cache = false);
+  void visit_targets_with_cache(std::span<const StateId> states);
   void visit_remote_targets(std::span<const StateId> states);
   void find_source_depths(const RowPiece& piece, std::span<Depth> source_depths);
 
@@ -51,10 +55,13 @@ class ReachabilityCheck {
   bool has_depths_;
   Buffer<Depth> depths_;  ///< By local index, if `has_depths_`.
   StateArray<Target> targets_;
+  std::optional<StateMapCache> proved_states_;  ///< If Context::is_shared.
   // Scratch memory of one batch.
   Buffer<Depth> source_depths_;
   Buffer<StateId> output_states_;
   Buffer<Depth> row_depths_;
+  Buffer<std::uint32_t> misses_;
+  Buffer<StateId> miss_replies_;
   RowEdges edges_;
 };
 

@@ -18,16 +18,16 @@ void check_equal_rows(StateId output_state, RowView left, RowView right) {
              std::max(*left_target, *right_target));
 }
 
-RowTable::RowTable(const Context& context, StateId slot_count) {
+RowTable::RowTable(const Context& context, StateId slot_count)
+    : symbol_count_(context.shard.shape.symbol_count) {
   std::size_t total_count = slot_count;
   if (context.is_shared) {
     const std::vector<Summary> counts = exchange_summaries(context.shard.communicator, {slot_count});
     first_slot_ = sum_summaries(std::span(counts).first(context.shard.rank), 0);
     total_count = sum_summaries(counts, 0);
   }
-  const std::size_t symbol_count = context.shard.shape.symbol_count;
   headers_ = {context, total_count, slot_count};
-  targets_ = {context, total_count * symbol_count, slot_count * symbol_count};
+  targets_ = {context, total_count * symbol_count_, slot_count * symbol_count_};
   std::ranges::fill(headers_.get_values().subspan(first_slot_, slot_count), Header{Status::kEmpty, 0});
 }
 
@@ -44,23 +44,22 @@ void RowTable::add_row(StateId output_state, RowView row, Header& header, StateI
   check_equal_rows(output_state, row, {header.label, {targets, row.targets.size()}});
 }
 
-void RowTable::add_rows(const DenseRows& rows, std::span<const Addition> additions) {
+void RowTable::add_rows(std::span<const Addition> additions) {
   constexpr std::size_t kPrefetchRowCount = 8;
   constexpr std::size_t kTargetsPerCacheLine = 64 / sizeof(StateId);
   const std::span<Header> headers = headers_.get_values();
   const std::span<StateId> targets = targets_.get_values();
-  const std::size_t symbol_count = rows.symbol_count;
   for (std::size_t index = 0; index < additions.size(); ++index) {
     const StateId later_slot = additions[std::min(index + kPrefetchRowCount, additions.size() - 1)].slot;
-    const StateId* later_row = &targets[later_slot * symbol_count];
+    const StateId* later_row = &targets[later_slot * symbol_count_];
     __builtin_prefetch(&headers[later_slot]);
-    __builtin_prefetch(later_row + symbol_count - 1);
-    for (std::size_t symbol = 0; symbol < std::min(symbol_count, 4 * kTargetsPerCacheLine);
+    __builtin_prefetch(later_row + symbol_count_ - 1);
+    for (std::size_t symbol = 0; symbol < std::min(symbol_count_, 4 * kTargetsPerCacheLine);
          symbol += kTargetsPerCacheLine) {
       __builtin_prefetch(later_row + symbol);
     }
-    const auto [output_state, row, slot] = additions[index];
-    add_row(output_state, view_row(rows, row), headers[slot], &targets[slot * symbol_count]);
+    const auto& [output_state, slot, label, row] = additions[index];
+    add_row(output_state, {label, {row, symbol_count_}}, headers[slot], &targets[slot * symbol_count_]);
   }
 }
 

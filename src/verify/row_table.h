@@ -22,8 +22,9 @@ class RowTable {
  public:
   struct Addition {
     StateId output_state;
-    std::uint32_t row;
     StateId slot;
+    Label label;
+    const StateId* targets;
   };
 
   RowTable() = default;
@@ -34,7 +35,7 @@ class RowTable {
 
   StateId get_first_slot() const { return first_slot_; }
 
-  void add_rows(const DenseRows& rows, std::span<const Addition> additions);
+  void add_rows(std::span<const Addition> additions);
 
  private:
   enum class Status : std::uint32_t { kEmpty, kFilling, kFull };
@@ -46,6 +47,7 @@ class RowTable {
 
   static void add_row(StateId output_state, RowView row, Header& header, StateId* targets);
 
+  std::size_t symbol_count_ = 0;
   StateId first_slot_ = 0;
   StateArray<Header> headers_;
   StateArray<StateId> targets_;

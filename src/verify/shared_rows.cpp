@@ -76,16 +76,22 @@ bool SharedRows::has_shared_row(const Chunk& range) const {
   return std::ranges::any_of(slots_.select_range(range), is_slot);
 }
 
-void SharedRows::add_output_rows(const Chunk& range, const DenseRows& rows) {
+void SharedRows::add_output_rows(const Chunk& range, const OutputPiece& rows) {
   const std::span<const StateId> slots = slots_.select_range(range);
   additions_.resize(slots.size());
   RowTable::Addition* end = additions_.data();
   for (StateId row = 0; row < slots.size(); ++row) {
     const StateId slot = slots[row];
-    *end = {range.first_state + row, row, slot};
+    end->output_state = range.first_state + row;
+    end->slot = slot;
     end += static_cast<int>(is_slot(slot));
   }
-  table_.add_rows(rows, {additions_.data(), end});
+  const std::span additions(additions_.data(), end);
+  for (RowTable::Addition& addition : additions) {
+    addition.label = rows.get_label(addition.output_state);
+    addition.targets = rows.get_targets(addition.output_state).data();
+  }
+  table_.add_rows(additions);
 }
 
 void SharedRows::add_remote_member(Rank owner, StateId output_state, const DenseRows& rows,
@@ -107,10 +113,10 @@ void SharedRows::add_members(const DenseRows& rows, std::span<const StateId> out
   for (std::uint32_t row = 0; row < output_states.size(); ++row) {
     const StateId state = output_states[row];
     if (context_.is_shared || state >= end_state) {
-      *end = {state, row, state};
+      *end = {state, state, rows.labels[row], rows.get_row(row).data()};
       end += static_cast<int>(state < end_state);
     } else if (const StateLocation owner = numbering_.locate_state(state); owner.rank == shard_.rank) {
-      *end++ = {state, row, owner.index};
+      *end++ = {state, owner.index, rows.labels[row], rows.get_row(row).data()};
     } else {
       add_remote_member(owner.rank, state, rows, row);
     }
@@ -119,7 +125,7 @@ void SharedRows::add_members(const DenseRows& rows, std::span<const StateId> out
   const std::span additions(additions_.data(), end);
   const std::span<const StateId> slots = slots_.get_values();
   for (RowTable::Addition& addition : additions) addition.slot = slots[addition.slot];
-  table_.add_rows(rows, additions);
+  table_.add_rows(additions);
 }
 
 void SharedRows::write_members(std::span<const UnsentMember> members, ByteWriter& writer) {

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "automaton/packed_rows.h"
+#include "verify/mapped_rows.h"
 #include "verify/row_table.h"
 
 namespace dfamin::verify {
@@ -19,7 +19,7 @@ class SharedRows {
   bool has_shared_row(const Chunk& range) const;
 
   /// Adds the shared ones among `rows`, the output rows of `range`.
-  void add_output_rows(const Chunk& range, const DenseRows& rows);
+  void add_output_rows(const Chunk& range, const OutputPiece& rows);
 
   /// Adds the `rows`, whose targets are mapped, for which the element of `output_states` is below
   /// `end_state`.

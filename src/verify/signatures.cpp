@@ -14,38 +14,40 @@ void find_birth_limits(const PackedRows& rows, const PieceParts& parts, std::spa
   spread_row_values(rows, row_limits, limits);
 }
 
-void TargetHasher::hash_edges(const SignaturePiece& piece) {
+void TargetHasher::hash_edges(const SignaturePiece& piece, HashConsumer consume) {
   // The ancestors of a window should fit the first-level cache.
   constexpr std::size_t kWindowRowCount = 128;
   constexpr std::size_t kPrefetchLevelCount = 3;
   const auto& [rows, targets, parts] = piece;
   Buffer<std::uint32_t> scratch;
+  Buffer<HashedPart> hashed_parts;
   for (std::size_t first = 0; first < rows.get_row_count(); first += kWindowRowCount) {
     const std::size_t end = std::min(first + kWindowRowCount, rows.get_row_count());
     scratch.clear();
     scratch.append(targets.node_indexes.first(rows.patch_offsets[end]).subspan(rows.patch_offsets[first]));
     prefetch_ancestors(targets.nodes, scratch, kPrefetchLevelCount);
-    for (std::size_t index = parts.offsets[first]; index < parts.offsets[end]; ++index) {
+    std::size_t index = parts.offsets[first];
+    hashed_parts.resize(parts.offsets[end] - index);
+    for (HashedPart& hashed_part : hashed_parts) {
       const SplitPart part = parts.list[index];
       TargetHashes hashes{};
       for (const RowEdge& edge : edges_.get_edges(part.row)) {
         weights_.add_terms({edge.mask, edge.first_symbol}, targets.nodes.data(),
                            targets.node_indexes[edge.patch], part.round, hashes);
       }
-      hashes_[index] = hashes;
+      hashed_part = {index++, hashes};
     }
+    consume(hashed_parts);
   }
 }
 
-std::span<const TargetHashes> TargetHasher::hash_parts(const SignaturePiece& piece,
-                                                       std::size_t max_mean_edge_count) {
-  hashes_.resize(piece.parts.list.size());
+void TargetHasher::hash_parts(const SignaturePiece& piece, HashConsumer consume,
+                              std::size_t max_mean_edge_count) {
   if (edges_.list_edges(piece.rows, max_mean_edge_count)) {
-    hash_edges(piece);
+    hash_edges(piece, consume);
   } else {
-    hash_dense_rows(piece, weights_, node_rows_, hashes_);
+    hash_dense_rows(piece, weights_, consume);
   }
-  return hashes_;
 }
 
 }  // namespace dfamin::verify

@@ -16,17 +16,14 @@ class TargetHasher {
 
   TargetHasher(std::uint64_t seed, std::uint32_t symbol_count) : weights_(seed, symbol_count) {}
 
-  /// Returns the hashes of each part. The result is valid until the next call.
-  std::span<const TargetHashes> hash_parts(const SignaturePiece& piece,
-                                           std::size_t max_mean_edge_count = kMaxMeanEdgeCount);
+  void hash_parts(const SignaturePiece& piece, HashConsumer consume,
+                  std::size_t max_mean_edge_count = kMaxMeanEdgeCount);
 
  private:
-  void hash_edges(const SignaturePiece& piece);
+  void hash_edges(const SignaturePiece& piece, HashConsumer consume);
 
   SymbolWeights weights_;
   RowEdges edges_;
-  DenseRows node_rows_;
-  Buffer<TargetHashes> hashes_;
 };
 
 }  // namespace dfamin::verify

@@ -55,10 +55,12 @@ StateArray<Value> make_output_array(const Context& context) {
 }
 
 /// For an element that several ranks access between two exchanges.
-inline std::uint32_t load_relaxed(std::uint32_t& word) {
+template <typename Word>
+Word load_relaxed(Word& word) {
   return std::atomic_ref(word).load(std::memory_order_relaxed);
 }
-inline void store_relaxed(std::uint32_t& word, std::uint32_t value) {
+template <typename Word>
+void store_relaxed(Word& word, std::type_identity_t<Word> value) {
   std::atomic_ref(word).store(value, std::memory_order_relaxed);
 }
 

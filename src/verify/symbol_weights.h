@@ -18,11 +18,10 @@ struct TargetHashes {
 };
 
 inline constexpr std::size_t kHashCount = sizeof(TargetHashes) / sizeof(std::uint64_t);
-inline constexpr std::size_t kSymbolsPerGroup = 16;
 
-/// The weights of kSymbolsPerGroup consecutive symbols, by hash, in the layout of vector multiplication.
+/// The weights of kSymbolsPerMask consecutive symbols, by hash, in the layout of vector multiplication.
 struct alignas(64) WeightGroup {
-  using Lanes = std::array<std::uint64_t, kSymbolsPerGroup / 2>;
+  using Lanes = std::array<std::uint64_t, kSymbolsPerMask / 2>;
 
   std::array<Lanes, kHashCount> even_symbols{};
   std::array<Lanes, kHashCount> odd_symbols{};
@@ -58,16 +57,18 @@ class SymbolWeights {
   };
 
   const std::array<std::uint64_t, kHashCount>& get_set_weights(SymbolSet symbols) {
-    CachedSet& entry = cache_[hash_to_slot(symbols.mask + symbols.first_symbol, kCacheBits)];
+    CachedSet& entry =
+        cache_[hash_to_slot(symbols.mask + (symbols.mask >> 32) + symbols.first_symbol, kCacheBits)];
     if (entry.symbols.mask != symbols.mask || entry.symbols.first_symbol != symbols.first_symbol) [[unlikely]]
-      entry = sum_weights(symbols);
+      sum_weights(symbols, entry);
     return entry.weights;
   }
 
-  CachedSet sum_weights(SymbolSet symbols) const;
+  void sum_weights(SymbolSet symbols, CachedSet& entry) const;
 
   std::vector<WeightGroup> groups_;
-  std::vector<CachedSet> cache_;  ///< Direct-mapped.
+  std::vector<std::array<std::uint64_t, kHashCount>> prefix_sums_;  ///< Of the weights below each symbol.
+  std::vector<CachedSet> cache_;                                    ///< Direct-mapped.
 };
 
 }  // namespace dfamin::verify

@@ -1,5 +1,6 @@
 dfamin_add_test(verify
   SOURCES
+    dense_rows_test.cpp
     equivalence_test.cpp
     jump_test.cpp
     mapped_rows_test.cpp

@@ -25,7 +25,7 @@ class MappedRowsTest : public testing::Test {
   /// Returns the output states of the expanded rows, and expects that those rows are correct.
   std::vector<StateId> expand_rows() {
     OutputPiece piece{10, output};
-    unpack_rows(output, piece.dense);
+    unpack_table(output, piece.table);
     MappedRows mapped;
     mapped.expand_rows({input, state_map, input.patch_targets}, piece);
     std::vector<StateId> states(mapped.get_output_states().begin(), mapped.get_output_states().end());

@@ -53,7 +53,7 @@ class BijectionChecker {
 TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllPaths) {
   std::mt19937 random(1);
   for (int iteration = 0; iteration < 60; ++iteration) {
-    const Automaton automaton = generate_automaton(random, 60);
+    const Automaton automaton = generate_automaton(random, 150);
     const std::vector<AncestorNode> nodes = generate_tree(random, automaton.shape.state_count);
     PackedRows rows;
     pack_rows(automaton.rows, rows);
@@ -67,7 +67,13 @@ TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllPaths) {
     BijectionChecker<decltype(TargetHashes::common)> common;
     BijectionChecker<decltype(TargetHashes::distinguishing)> distinguishing;
     const auto record_hashes = [&](std::size_t max_mean_edge_count) {
-      const auto hashes = hasher.hash_parts({rows, {nodes, rows.patch_targets}, parts}, max_mean_edge_count);
+      std::map<std::size_t, TargetHashes> hashes;
+      const auto consume = [&](std::span<const HashedPart> hashed_parts) {
+        for (const HashedPart& part : hashed_parts)
+          EXPECT_TRUE(hashes.emplace(part.index, part.hashes).second);
+      };
+      hasher.hash_parts({rows, {nodes, rows.patch_targets}, parts}, consume, max_mean_edge_count);
+      ASSERT_EQ(hashes.size(), parts.list.size());
       for (std::size_t part = 0; part < parts.list.size(); ++part) {
         const std::span<const StateId> targets = automaton.rows.get_row(parts.list[part].row);
         const Birth birth = get_birth(parts.list[part].round);

@@ -1,0 +1,39 @@
+// The parts of sums of 32-bit products in 64-bit lanes.
+
+// Highway's per-target include guard.
+#if defined(DFAMIN_ROW_SUMS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef DFAMIN_ROW_SUMS_INL_H
+#undef DFAMIN_ROW_SUMS_INL_H
+#else
+#define DFAMIN_ROW_SUMS_INL_H
+#endif
+
+#include "automaton/row_ops-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dfamin::HWY_NAMESPACE {
+
+constexpr simd::CappedTag<std::uint64_t, 8> kSumTag;
+
+/// With GCC and AVX-512, SumOfLanes adds signed integers, which must not overflow.
+HWY_INLINE std::uint64_t sum_lanes(simd::Vec<decltype(kSumTag)> sums) {
+#if HWY_TARGET <= HWY_AVX3
+  const simd::Half<decltype(kSumTag)> half;
+  return simd::GetLane(
+      simd::SumOfLanes(half, simd::Add(simd::LowerHalf(half, sums), simd::UpperHalf(half, sums))));
+#else
+  return simd::GetLane(simd::SumOfLanes(kSumTag, sums));
+#endif
+}
+
+#if HWY_TARGET != HWY_SCALAR
+/// Moves the odd lanes to the even ones, which MulEven reads.
+HWY_INLINE simd::Vec<decltype(kTag)> shift_odd_lanes(simd::Vec<decltype(kTag)> values) {
+  return simd::BitCast(kTag, simd::ShiftRight<32>(simd::BitCast(kSumTag, values)));
+}
+#endif
+
+}  // namespace dfamin::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
