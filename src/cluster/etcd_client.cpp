@@ -42,6 +42,13 @@ json encode_operation(const Operation& operation) {
 }
 
 json encode_condition(const Compare& condition) {
+  if (condition.target == Compare::Target::kLatestWrite) {
+    return {{"key", encode_base64(condition.key)},
+            {"range_end", encode_base64(condition.end_key)},
+            {"target", "MOD"},
+            {"result", "LESS"},
+            {"mod_revision", std::to_string(condition.expected_revision + 1)}};
+  }
   const bool is_create = condition.target == Compare::Target::kCreateRevision;
   return {{"key", encode_base64(condition.key)},
           {"target", is_create ? "CREATE" : "MOD"},

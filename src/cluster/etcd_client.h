@@ -34,10 +34,11 @@ struct RangeResult {
 
 /// A condition of a transaction. Both revisions of an absent key are 0.
 struct Compare {
-  enum class Target : std::uint8_t { kCreateRevision, kModRevision };
+  enum class Target : std::uint8_t { kCreateRevision, kModRevision, kLatestWrite };
   Target target;
   std::string key;
   Revision expected_revision;
+  std::string end_key;
 };
 
 inline Compare compare_create_revision(std::string key, Revision expected) {
@@ -45,6 +46,11 @@ inline Compare compare_create_revision(std::string key, Revision expected) {
 }
 inline Compare compare_mod_revision(std::string key, Revision expected) {
   return {Compare::Target::kModRevision, std::move(key), expected};
+}
+
+/// Holds if no key from `first_key` up to but not including `end_key` was written after `revision`.
+inline Compare compare_no_write_after(std::string first_key, std::string end_key, Revision revision) {
+  return {Compare::Target::kLatestWrite, std::move(first_key), revision, std::move(end_key)};
 }
 
 struct Operation {

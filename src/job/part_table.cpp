@@ -19,13 +19,19 @@ std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& n
 NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name, StateId first_state,
                                         StateId end_state) {
   const JobKeys keys(name);
+  const std::string first_key = keys.get_part_key(std::uint64_t{first_state} + 1);
   const std::string following_key = keys.get_part_key(std::uint64_t{end_state} + 1);
   const std::string end_key = keys.get_part_key(UINT64_MAX);
-  const TransactionResult result =
-      etcd.commit_transaction({.on_success = {make_get_range(keys.part_prefix, end_key, 1),
-                                              make_get_range(keys.get_part_key(first_state), following_key),
-                                              make_get_range(following_key, end_key, 1)}});
-  NeighboringParts parts{.total_count = result.key_counts.at(0)};
+  const TransactionResult result = etcd.commit_transaction(
+      {.on_success = {make_get_range(keys.part_prefix, end_key, 1), make_get_range(first_key, following_key),
+                      make_get_range(following_key, end_key, 1)}});
+  // A new part that overlaps the states ends before the following part. Any first part may have another
+  // header.
+  NeighboringParts parts{
+      .total_count = result.key_counts.at(0),
+      .is_current = compare_no_write_after(result.entries[0].empty() ? keys.part_prefix : first_key,
+                                           result.entries[2].empty() ? end_key : result.entries[2][0].key,
+                                           result.revision)};
   std::string previous_key;
   for (const std::vector<KeyValue>& entries : result.entries) {
     for (const KeyValue& entry : entries) {

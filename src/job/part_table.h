@@ -12,6 +12,7 @@ std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& n
 struct NeighboringParts {
   std::vector<PartRecord> records;  ///< In ascending order.
   std::size_t total_count = 0;      ///< Of all finished parts.
+  Compare is_current;               ///< Holds until a part is added that `records` would have to include.
 };
 
 /// Returns every part that overlaps the states from `first_state` to `end_state`, and at least one part if

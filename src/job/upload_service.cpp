@@ -125,7 +125,6 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
   const auto snapshot = node_.mirror.get_snapshot();
   const Job* mirrored = snapshot->find_job(name);
   if (mirrored == nullptr || mirrored->id != job_id || mirrored->record.has_ended()) {
-    node_.require_quorum();
     const Job job = read_job(node_.etcd, name, job_id);
     require_not_abandoned(job);
     job_id = job.id;
@@ -163,11 +162,12 @@ void UploadService::finish_parts(const std::string& name, JobId job_id, std::spa
     if (new_parts.empty()) return;
     if (is_sealed) continue;  // It was sealed after `stored` was read; now its parts leave no gap.
     const auto batch = std::span(new_parts).first(std::min(new_parts.size(), kPartsPerTransaction));
-    if (try_record_parts(job, batch) && batch.size() == new_parts.size()) return;
+    if (try_record_parts(job, batch, stored.is_current) && batch.size() == new_parts.size()) return;
   }
 }
 
-bool UploadService::try_record_parts(const Job& job, std::span<const FinishedPart* const> parts) const {
+bool UploadService::try_record_parts(const Job& job, std::span<const FinishedPart* const> parts,
+                                     const Compare& neighbors_are_current) const {
   const auto store = node_.storage.open_store(job.id);
   std::vector<std::pair<PartRecord, std::future<SegmentRef>>> writes;
   for (const FinishedPart* part : parts) {
@@ -177,11 +177,12 @@ bool UploadService::try_record_parts(const Job& job, std::span<const FinishedPar
         store->put_segment(Bytes(std::as_bytes(std::span(stored.segments))), Retention::kInput));
   }
   const JobKeys keys(job.name);
-  Transaction transaction{{keys.compare_is_uploading(job.id)}, {keys.make_activity_update()}};
+  Transaction transaction{{keys.compare_is_uploading(job.id), neighbors_are_current},
+                          {keys.make_activity_update()}};
   for (auto& [record, write] : writes) {
     record.manifest = write.get();
     const std::string key = keys.get_part_key(record.range.get_end_state());
-    transaction.conditions.push_back(compare_create_revision(key, 0));
+
     transaction.on_success.push_back(make_put(key, encode_record(record)));
     transaction.on_success.push_back(make_delete_prefix(keys.get_receipt_prefix(record.range.first_state)));
   }

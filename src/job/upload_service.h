@@ -16,8 +16,9 @@ class UploadService {
   void finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts);
 
  private:
-  /// Returns false if the job or one of the parts was changed by another request.
-  bool try_record_parts(const Job& job, std::span<const FinishedPart* const> parts) const;
+  /// Returns false if another request has changed the job or invalidated `neighbors_are_current`.
+  bool try_record_parts(const Job& job, std::span<const FinishedPart* const> parts,
+                        const Compare& neighbors_are_current) const;
 
   NodeContext node_;
   ReceiptLog receipt_log_;

@@ -92,6 +92,20 @@ def test_name_takes_different_input_only_after_delete(cluster, job_name, tmp_pat
     cluster.run(command, job_name, second)
 
 
+@pytest.mark.parametrize("other_part", [encode_table([0] * 3, state_count=3), encode_table([0])],
+                         ids=["other header", "overlap"])
+def test_only_one_of_two_concurrent_conflicting_uploads_succeeds(cluster, job_name, tmp_path, other_part):
+    paths = write_parts(tmp_path, [encode_table([1, 0]), other_part])
+
+    def upload_part(path):
+        return cluster.run("upload", job_name, path, exit_code=None).returncode
+
+    with ThreadPoolExecutor(len(paths)) as pool:
+        for _ in range(40):
+            assert sorted(pool.map(upload_part, paths)) == [0, 2]
+            cluster.run("delete", job_name)
+
+
 def test_concurrent_uploads_of_mixed_formats(cluster, job_name, tmp_path):
     part_count = 12
 
