@@ -12,6 +12,7 @@ constexpr auto kVoterCheckInterval = 250ms;
 constexpr auto kPollPausePerKey = 200us;
 constexpr auto kPausePerFailure = 50ms;
 constexpr unsigned kMaxPausedFailureCount = 20;
+constexpr auto kRelayOutageTimeout = 6s;
 
 }  // namespace
 
@@ -25,16 +26,17 @@ MetadataMirror::MetadataMirror(Transport& transport, VoterDiscovery& discovery,
 
 void MetadataMirror::follow_source(const std::stop_token& stop_token) {
   std::optional<PrefixMirror> etcd_mirror;
+  auto outage_start_time = Clock::now();
   while (!stop_token.stop_requested()) {
     const std::vector<NodeId> voters = discovery_.list_voter_ids();
-    Clock::duration pause = kVoterCheckInterval;
-    if (!voters.empty() && std::ranges::count(voters, transport_.get_node_id()) == 0) {
+    const bool is_voter = voters.empty() || std::ranges::count(voters, transport_.get_node_id()) > 0;
+    relay_.expire_polls(is_voter && registration_.is_connected());
+    const Clock::duration pause =
+        is_voter ? kVoterCheckInterval : poll_voter(voters[voter_index_ % voters.size()], stop_token);
+    if (is_voter || failure_count_ == 0 || !registration_.is_connected()) outage_start_time = Clock::now();
+    if (!is_voter && Clock::now() < outage_start_time + kRelayOutageTimeout) {
       etcd_mirror.reset();
-      relay_.expire_polls(/*is_current=*/false);
-      pause = poll_voter(voters[voter_index_ % voters.size()], stop_token);
-    } else if (etcd_mirror) {
-      relay_.expire_polls(registration_.is_connected());
-    } else {
+    } else if (!etcd_mirror) {
       etcd_mirror.emplace(discovery_.get_etcd(), kMirroredPrefix,
                           [this](const MirrorSnapshot::Entries& entries, Revision revision) {
                             adopt_snapshot(snapshots_.get_value()->make_successor(entries, revision));
@@ -65,6 +67,7 @@ Clock::duration MetadataMirror::poll_voter(NodeId voter, const std::stop_token& 
 }
 
 void MetadataMirror::adopt_snapshot(MirrorSnapshot snapshot) {
+  const std::lock_guard lock(adoption_mutex_);
   if (!snapshot.get_version().supersedes(snapshots_.get_value()->get_version())) return;
   const auto shared_snapshot = std::make_shared<const MirrorSnapshot>(std::move(snapshot));
   relay_.publish_snapshot(shared_snapshot);

@@ -11,7 +11,8 @@
 namespace dfamin {
 
 /// Keeps a node's copy of kMirroredPrefix current. A voter watches etcd, and any other node polls a voter, so
-/// etcd has at most about ten watchers whatever the size of the cluster.
+/// etcd has at most about ten watchers whatever the size of the cluster. A node that reaches etcd but no
+/// voter's relay watches etcd too: it holds its lease, so it may be the coordinator.
 class MetadataMirror {
  public:
   /// Publishes each new snapshot to `snapshots`. Their revisions never decrease; some may be skipped.
@@ -22,7 +23,7 @@ class MetadataMirror {
   void follow_source(const std::stop_token& stop_token);
   /// Returns the pause before the next poll.
   Clock::duration poll_voter(NodeId voter, const std::stop_token& stop_token);
-  /// Calls do not overlap, because a node has one source at a time.
+
   void adopt_snapshot(MirrorSnapshot snapshot);
 
   Transport& transport_;
@@ -30,6 +31,7 @@ class MetadataMirror {
   const Registration& registration_;
   Observable<MirrorSnapshot>& snapshots_;
 
+  std::mutex adoption_mutex_;  ///< Serializes adopt_snapshot.
   MirrorRelay relay_{transport_};
 
   // Only `thread_` uses these.

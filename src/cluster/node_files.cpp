@@ -9,7 +9,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kStateFileVersion = 1;
+/// Also covers the layout of the etcd keys: a node that saw no job records would delete their data.
+constexpr int kStateFileVersion = 2;
 
 }  // namespace
 

@@ -97,6 +97,7 @@ void VoterDiscovery::adopt_voters(VoterList voters) {
   std::ranges::shuffle(voters_.addresses, std::mt19937(config_.address.id));
   std::vector<std::string> endpoints;
   for (const NodeAddress& voter : voters_.addresses) {
+    transport_.set_peer_address(voter.id, voter.get_peer_address());
     endpoints.insert(voter.id == config_.address.id ? endpoints.begin() : endpoints.end(),
                      voter.get_etcd_client_url());
   }

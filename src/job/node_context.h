@@ -20,14 +20,6 @@ struct NodeContext {
     const auto view = membership.get_view();
     return view->coordinator && view->coordinator->node_id == config.address.id && membership.is_connected();
   }
-
-  /// Fails at once instead of after etcd's timeout, so that a client moves on to another node.
-  void require_quorum() const {
-    if (membership.is_connected()) return;
-    throw UnavailableError(
-        "this node reaches no etcd quorum; unfinished jobs are stalled for lack of a quorum unless a "
-        "majority runs elsewhere, and resume when it returns");
-  }
 };
 
 }  // namespace dfamin

@@ -63,12 +63,12 @@ class ResultReader::PieceIndex {
 };
 
 Job ResultReader::read_complete_job(const std::string& name, JobId job_id) {
-  // A complete job never changes, so a download in progress needs no etcd.
+  // A complete job never changes, so a download in progress reads nothing from etcd.
   const auto snapshot = node_.mirror.get_snapshot();
   const Job* mirrored = snapshot->find_job(name);
   if (mirrored != nullptr && mirrored->id == job_id && mirrored->record.state == JobState::kComplete)
     return *mirrored;
-  node_.require_quorum();
+
   Job job = read_job(node_.etcd, name, job_id);
   if (job.record.state != JobState::kComplete) {
     throw JobRefusedError(

@@ -23,22 +23,23 @@ class NodeJobService : public JobService {
       : node_(node), reporter_(reporter), uploads_(node), results_(node) {}
 
   UploadSession begin_upload(const std::string& name, const PartRange& part) override {
-    node_.require_quorum();
+    require_quorum();
     return uploads_.begin_upload(name, part);
   }
 
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                std::uint64_t checksum, Bytes segment) override {
+    require_quorum();
     return uploads_.store_segment(name, job_id, part, checksum, std::move(segment));
   }
 
   void finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) override {
-    node_.require_quorum();
+    require_quorum();
     uploads_.finish_parts(name, job_id, parts);
   }
 
   std::vector<PartRange> list_parts(const std::string& name) override {
-    node_.require_quorum();
+    require_quorum();
     const std::vector<PartRecord> records = read_part_records(node_.etcd, name, Consistency::kLinearizable);
     std::vector<PartRange> ranges(records.size());
     std::ranges::transform(records, ranges.begin(), &PartRecord::range);
@@ -46,18 +47,18 @@ class NodeJobService : public JobService {
   }
 
   nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) override {
-    node_.require_quorum();
+    require_quorum();
     return describe_job(seal_job(node_, name, options));
   }
 
   nlohmann::json get_status(const std::string& name) override {
-    node_.require_quorum();
+    require_quorum();
     return describe_job(read_job(node_.etcd, name));
   }
 
   nlohmann::json wait_for_status(const std::string& name, std::int64_t revision,
                                  std::chrono::milliseconds timeout) override {
-    node_.require_quorum();
+    require_quorum();
     const auto deadline = Clock::now() + timeout;
     const auto poll_interval =
         std::max(kMinProgressPollInterval,
@@ -80,7 +81,7 @@ class NodeJobService : public JobService {
   }
 
   nlohmann::json list_jobs() override {
-    node_.require_quorum();
+    require_quorum();
     auto statuses = nlohmann::json::array();
     for (const Job& job : read_all_jobs(node_.etcd)) {
       nlohmann::json& status = statuses.emplace_back(describe_job(job));
@@ -91,7 +92,7 @@ class NodeJobService : public JobService {
   }
 
   nlohmann::json cancel_job(const std::string& name, JobId job_id) override {
-    node_.require_quorum();
+    require_quorum();
     Job job = read_job(node_.etcd, name, job_id);
     while (!job.record.has_ended()) {
       JobRecord record = job.record;
@@ -106,7 +107,7 @@ class NodeJobService : public JobService {
   }
 
   void delete_job(const std::string& name, JobId job_id) override {
-    node_.require_quorum();
+    require_quorum();
     // Conditional even without a `job_id`, because a transaction that timed out may be applied much later.
     const std::optional<Job> job = find_job(node_.etcd, name);
     if (job && (job_id == 0 || job_id == job->id) &&
@@ -118,6 +119,7 @@ class NodeJobService : public JobService {
 
   std::vector<Piece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                  StateId first_state, StateId end_state) override {
+    require_quorum();
     return results_.read_result(name, job_id, dataset, first_state, end_state);
   }
 
@@ -126,6 +128,15 @@ class NodeJobService : public JobService {
   bool is_coordinator() const override { return node_.is_coordinator(); }
 
  private:
+  /// Fails at once instead of after a timeout of etcd or storage, so that the client moves on to another
+  /// node.
+  void require_quorum() const {
+    if (node_.membership.is_connected()) return;
+    throw UnavailableError(
+        "this node reaches no etcd quorum; unfinished jobs are stalled for lack of a quorum unless a "
+        "majority runs elsewhere, and resume when it returns");
+  }
+
   NodeContext node_;
   ClusterReporter& reporter_;
   UploadService uploads_;
