@@ -19,6 +19,7 @@ dfamin_add_library(refine
     local_search.cpp
     order_proof.cpp
     output_rows.cpp
+    paged_buckets.cpp
     partition.cpp
     path_search.cpp
     paths.cpp

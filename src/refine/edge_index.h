@@ -1,10 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <array>
 #include <vector>
 
+#include "refine/blocks.h"
 #include "refine/edge_runs.h"
+#include "refine/paged_buckets.h"
 
 namespace dfamin {
 
@@ -12,8 +13,8 @@ namespace dfamin {
 /// placement, so that it outlives an epoch.
 ///
 /// A run is one 64-bit entry: the low bits of its target, its first position, its length and its symbol
-/// set. The high bits of the target select one of about 1,024 partitions. Each partition is sorted by itself,
-/// in the cache and in place, and has a directory in proportion to its size.
+/// set. The high bits of the target select one of up to about 1,024 partitions. Each partition is sorted by
+/// itself, in the cache, and has a directory in proportion to its size.
 class EdgeIndex {
  public:
   using Entry = std::uint64_t;
@@ -28,6 +29,9 @@ class EdgeIndex {
     bool has_target(Entry entry, StateId target) const {
       return (entry ^ Entry{target} << target_shift) < Entry{1} << target_shift;
     }
+
+    /// No entry of `target` is greater.
+    Entry get_last_entry(StateId target) const { return ((Entry{target} + 1) << target_shift) - 1; }
 
     unsigned target_shift;
     unsigned position_shift;
@@ -53,29 +57,19 @@ class EdgeIndex {
   std::span<const SymbolSet> get_symbol_sets() const { return symbol_sets_; }
   std::uint64_t get_entry_count() const { return entry_count_; }
 
-  void prefetch_directory(StateId target) const { __builtin_prefetch(find_slot(target)); }
+  static constexpr std::size_t kMaxLookupCount = 64;
 
-  /// Returns a short range that contains the entries of `target`, and reads only the directory.
-  std::span<const Entry> find_candidates(StateId target) const {
-    const std::uint32_t* slot = find_slot(target);
-    return {partitions_[target >> target_bits_].entries.data() + slot[0], slot[1] - slot[0]};
-  }
-
-  /// Returns exactly the entries of `target` among `candidates`.
-  std::span<const Entry> select_entries(StateId target, std::span<const Entry> candidates) const {
-    if (candidates.empty() ||
-        (format_.has_target(candidates.front(), target) && format_.has_target(candidates.back(), target)))
-      return candidates;
-    const auto first =
-        std::lower_bound(candidates.begin(), candidates.end(), Entry{target} << format_.target_shift);
-    return {first, std::partition_point(first, candidates.end(),
-                                        [&](Entry entry) { return format_.has_target(entry, target); })};
-  }
+  /// For the state of each of up to kMaxLookupCount `changes`, sets the element of `ranges` to a range that
+  /// starts with all its entries, and prefetches them. The cache misses of the lookups overlap.
+  void find_entries(std::span<const Change> changes, std::span<const Entry>* ranges) const;
 
   /// Calls `visit(source, symbol)` for each row of each run into `target`, with the run's lowest symbol.
   template <typename Visit>
   void for_each_source(StateId target, Visit visit) const {
-    for (const Entry entry : select_entries(target, find_candidates(target))) {
+    std::span<const Entry> entries;
+    find_entries(std::array{Change{target, kNoBlock}}, &entries);
+    for (const Entry entry : entries) {
+      if (!format_.has_target(entry, target)) break;
       const SymbolSet& set = symbol_sets_[format_.get_symbol_set(entry)];
       for (std::uint32_t row = 0; row < EntryFormat::get_length(entry); ++row) {
         visit(get_state(format_.get_position(entry) + row), set.first_symbol + std::countr_zero(set.mask));
@@ -95,15 +89,15 @@ class EdgeIndex {
     Buffer<std::uint32_t> directory;  ///< Offsets into `entries`, by the leading bits of the entry.
     unsigned directory_shift = 0;     ///< The target bits that the directory does not resolve.
   };
-  using SymbolSetIds = absl::flat_hash_map<std::pair<SymbolMask, std::uint16_t>, std::uint32_t>;
+  class SymbolSetIds;
 
   const std::uint32_t* find_slot(StateId target) const {
     const Partition& partition = partitions_[target >> target_bits_];
     return &partition.directory[(target & ((StateId{1} << target_bits_) - 1)) >> partition.directory_shift];
   }
-  void add_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, double progress,
-                SymbolSetIds& set_ids);
-  void finish_partition(Partition& partition) const;
+  void add_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, SymbolSetIds& set_ids,
+                PagedBuckets& buckets) const;
+  Partition sort_partition(std::span<const PagedBuckets::Page> pages, Partition& scratch) const;
 
   unsigned chunk_bits_;
   unsigned target_bits_ = 0;

@@ -13,11 +13,14 @@ namespace dfamin::HWY_NAMESPACE {
 
 /// Appends the runs of the `width` symbols from `first_symbol`. Each symbol has one open run at a time.
 HWY_INLINE void append_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order,
-                            std::uint16_t first_symbol, std::uint32_t width, Buffer<EdgeRun>& runs) {
+                            std::uint16_t first_symbol, std::uint32_t width, RunVisitor visit) {
   constexpr std::size_t kRowPrefetchDistance = 4;
   const auto get_targets = [&](std::size_t position) {
     return &rows.get_row(row_order[std::min(position, row_order.size() - 1)])[first_symbol];
   };
+  constexpr std::size_t kBatchSize = 192;
+  std::array<EdgeRun, kBatchSize + kSymbolsPerMask> runs;
+  EdgeRun* run = runs.data();
   alignas(64) std::array<StateId, kSymbolsPerMask> first_positions{};
   for (std::size_t end_position = 1; end_position <= row_order.size(); ++end_position) {
     const StateId* later_targets = get_targets(end_position + kRowPrefetchDistance);
@@ -26,8 +29,6 @@ HWY_INLINE void append_runs(const DenseRows& rows, std::span<const std::uint16_t
     const SymbolMask closed = end_position == row_order.size()
                                   ? get_full_mask(width)
                                   : find_differences(targets, get_targets(end_position), width);
-    runs.resize(runs.size() + kSymbolsPerMask);
-    EdgeRun* run = runs.end() - kSymbolsPerMask;
     const auto find_group = [&](int symbol) HWY_ATTR {
       return find_value(targets, width, targets[symbol]) &
              find_value(first_positions.data(), width, first_positions[symbol]);
@@ -36,15 +37,20 @@ HWY_INLINE void append_runs(const DenseRows& rows, std::span<const std::uint16_t
       *run++ = {group, targets[symbol], first_symbol, static_cast<std::uint16_t>(first_positions[symbol]),
                 static_cast<std::uint16_t>(end_position)};
     });
-    runs.resize(run - runs.data());
+    if (run >= runs.data() + kBatchSize) visit({runs.data(), std::exchange(run, runs.data())});
     fill_values(first_positions.data(), width, closed, end_position);
   }
+  visit({runs.data(), run});
 }
 
 HWY_FLATTEN void append_all_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order,
-                                 Buffer<EdgeRun>& runs) {
+                                 RunVisitor visit) {
   for (std::uint32_t first = 0; first < rows.symbol_count; first += kSymbolsPerMask) {
-    append_runs(rows, row_order, first, std::min(kSymbolsPerMask, rows.symbol_count - first), runs);
+    if (rows.symbol_count - first >= kSymbolsPerMask) {  // A constant width unrolls the vector loops.
+      append_runs(rows, row_order, first, kSymbolsPerMask, visit);
+    } else {
+      append_runs(rows, row_order, first, rows.symbol_count - first, visit);
+    }
   }
 }
 
@@ -86,9 +92,8 @@ void append_row_order(InputRows& input, const Chunk& chunk, Buffer<std::uint16_t
   });
 }
 
-void find_edge_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order, Buffer<EdgeRun>& runs) {
-  runs.clear();
-  HWY_DYNAMIC_DISPATCH(append_all_runs)(rows, row_order.first(rows.get_row_count()), runs);
+void find_edge_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order, RunVisitor visit) {
+  HWY_DYNAMIC_DISPATCH(append_all_runs)(rows, row_order.first(rows.get_row_count()), visit);
 }
 
 }  // namespace dfamin

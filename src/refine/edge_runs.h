@@ -5,6 +5,8 @@
 // An Aho-Corasick chunk has about two runs per patch, against 64 transitions per row.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "refine/input_rows.h"
 
 namespace dfamin {
@@ -21,8 +23,10 @@ struct EdgeRun {
 /// positions.
 void append_row_order(InputRows& input, const Chunk& chunk, Buffer<std::uint16_t>& row_order);
 
-/// Overwrites `runs` with runs that cover each transition of a chunk exactly once. `row_order` starts with
-/// the order of `rows`.
-void find_edge_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order, Buffer<EdgeRun>& runs);
+using RunVisitor = absl::FunctionRef<void(std::span<const EdgeRun>)>;
+
+/// Calls `visit` with batches of runs that cover each transition of a chunk exactly once. `row_order` starts
+/// with the order of `rows`.
+void find_edge_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order, RunVisitor visit);
 
 }  // namespace dfamin

@@ -25,19 +25,25 @@ struct StateFingerprint {
 ///
 /// The sum is linear, which saves work twice. A set of symbols has one weight, the sum of its symbols'
 /// weights. And a run of positions takes two additions to a difference array, whatever its length.
-///
-/// Terms are first appended to one bin per region of positions. The regions are then summed one at a time, in
-/// a difference array that stays in the cache.
 class Fingerprints {
  public:
+  static constexpr std::size_t kMaxBatchSize = 256;
+  using Visitor = absl::FunctionRef<void(std::span<const StateFingerprint>)>;
+
   /// No state is tracked at first.
   Fingerprints(const Shard& shard, std::uint32_t seed);
 
   /// Called once. `indexes` have their entries, cover the chunks of the shard and outlive this object.
   void attach_indexes(std::span<const EdgeIndex> indexes);
 
-  void track_state(Position position) { is_tracked_.set_bit(position); }
-  void untrack_state(Position position) { is_tracked_.clear_bit(position); }
+  void track_state(Position position) {
+    is_tracked_.set_bit(position);
+    ++tracked_count_;
+  }
+  void untrack_state(Position position) {
+    is_tracked_.clear_bit(position);
+    --tracked_count_;
+  }
 
   /// Adds each change to the predecessors of its state. A state changes at most once in a round. Requires
   /// attach_indexes, unless there are no changes.
@@ -51,46 +57,37 @@ class Fingerprints {
 
   /// Calls `visit` with the tracked states whose fingerprint is not 0, in batches and in ascending order, and
   /// resets all fingerprints. States with similar rows, which often have equal fingerprints, are adjacent.
-  void drain_states(absl::FunctionRef<void(std::span<const StateFingerprint>)> visit);
+  void drain_states(Visitor visit);
+
+  /// No other call may follow.
+  void release_memory() { differences_ = {}; }
 
  private:
-  /// Adds `weights_[weight_index] * factor` to the positions [begin, end) of a region.
-  struct Term {
-    std::uint32_t factor;
-    std::uint32_t weight_index;
-    std::uint16_t begin;
-    std::uint16_t end;
-  };
-
   struct ChangedEntry {
     EdgeIndex::Entry entry;
     BlockId block;
   };
 
-  template <typename Visit>
-  void find_changed_entries(const EdgeIndex& edges, Position first_position, std::span<const Change> changes,
-                            Visit visit) const;
-  void add_term(Position position, std::uint32_t length, std::uint32_t weight_index, std::uint32_t factor);
-  Uint128* get_spilled_differences(std::size_t region);
-  void move_bin_to_differences(std::size_t region, Uint128* differences);
-  void spill_bin(std::size_t region);
-  void drain_sparse_region(std::size_t region);
-  void drain_dense_region(std::size_t region, Uint128* differences);
+  void add_index_changes(const EdgeIndex& edges, Position first_position, const Uint128* weights,
+                         std::span<const Change> changes);
+  ChangedEntry* remove_untracked_entries(std::span<ChangedEntry> batch, EdgeIndex::EntryFormat format,
+                                         Position first_position) const;
+  template <bool kMarksPositions>
+  void add_entries(std::span<const ChangedEntry> batch, EdgeIndex::EntryFormat format,
+                   Position first_position, const Uint128* weights);
+  void add_to_state(Position position, Uint128 term);
+  bool is_dense() const;
+  void drain_marked_positions(Visitor visit);
+  void drain_all_positions(Visitor visit);
 
   std::span<const EdgeIndex> indexes_;
-  Buffer<Uint128> symbol_weights_;
-  Buffer<Uint128> weights_;  ///< For the two halves of a value, then for the symbol sets of each index.
+  Buffer<Uint128> symbol_weights_;  ///< Followed by those for the two halves of a value.
+  Buffer<Uint128> set_weights_;     ///< For the symbol sets of each index.
+  Buffer<Uint128> differences_;     ///< The fingerprint of each position minus that of the one before.
   Bitmap is_tracked_;
-  unsigned region_bits_;
-  std::vector<Buffer<Term>> bins_;
-  /// By region: the differences of the terms that overflowed its bin, or empty.
-  std::vector<Buffer<Uint128>> spilled_differences_;
-  Buffer<std::uint32_t> used_regions_;  ///< May have repetitions.
-
-  // For the region that is being summed:
-  Buffer<Uint128> differences_;  ///< The fingerprint of each position minus that of the one before.
-  Bitmap is_marked_;             ///< The elements of `differences_` that were written.
-  Buffer<StateFingerprint> batch_;
+  std::size_t tracked_count_ = 0;
+  /// Unless is_dense, includes the positions whose difference is not 0. May have repetitions.
+  Buffer<Position> marks_;
 };
 
 }  // namespace dfamin

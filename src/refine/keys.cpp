@@ -10,8 +10,6 @@ constexpr unsigned kMinTableBits = 10;
 constexpr unsigned kMaxTableBits = 21;
 /// Leaves 15 bits of the last word, which encode_records sends as two bytes.
 constexpr unsigned kDroppedBitCount = 17;
-/// The cache lines that are prefetched for this many states fit the first-level cache.
-constexpr std::size_t kBatchSize = 256;
 
 }  // namespace
 
@@ -23,16 +21,14 @@ void RoundKeys::collect_keys(Fingerprints& fingerprints, std::span<const Member>
   // Pages that are never written cost nothing, whereas growing leaves the old copies behind.
   keys.reserve(members.size());
   touched_states.reserve(members.size());
-  fingerprints.drain_states([&](std::span<const StateFingerprint> states) {
-    for (std::size_t first = 0; first < states.size(); first += kBatchSize) {
-      const auto batch = states.subspan(first, std::min(kBatchSize, states.size() - first));
-      touched_states.resize(touched_states.size() + batch.size());
-      const std::span<TouchedState> touched = std::span(touched_states).last(batch.size());
-      combine_adjacent_states(batch, members, touched);
-      hash_candidates(layout);
-      insert_candidates();
-      for (TouchedState& state : touched) state.key_index = slots_[state.key_index];
-    }
+  fingerprints.drain_states([&](std::span<const StateFingerprint> batch) {
+    if (batch.empty()) return;
+    touched_states.resize(touched_states.size() + batch.size());
+    const std::span<TouchedState> touched = std::span(touched_states).last(batch.size());
+    combine_adjacent_states(batch, members, touched);
+    hash_candidates(layout);
+    insert_candidates();
+    for (TouchedState& state : touched) state.key_index = slots_[state.key_index];
   });
 }
 
@@ -85,12 +81,12 @@ void RoundKeys::insert_candidates() {
   keys.resize(old_count + candidates_.size());
   Key* all_keys = keys.data();
   all_keys[old_count] = {.fingerprint = {0, 0, 2}};  // Equal to no candidate, and the target of stale slots.
-  std::array<std::uint32_t, kBatchSize> found;
+  std::array<std::uint32_t, Fingerprints::kMaxBatchSize> found;
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     found[index] = std::min(key_table_[slots_[index]], old_count);
     __builtin_prefetch(&all_keys[found[index]], 1);
   }
-  std::array<std::uint32_t, kBatchSize> misses;
+  std::array<std::uint32_t, Fingerprints::kMaxBatchSize> misses;
   std::size_t miss_count = 0;
   for (std::uint32_t index = 0; index < slots_.size(); ++index) {
     const bool is_hit = all_keys[found[index]].has_same_part(candidates_[index]);

@@ -30,12 +30,6 @@ struct Key {
   }
 };
 
-/// A state with a nonzero fingerprint.
-struct TouchedState {
-  Position position;
-  std::uint32_t key_index;
-};
-
 /// The keys of one rank in one round. Most equal keys are combined; their receiver combines the rest.
 struct RoundKeys {
   /// Replaces the keys with those of the states that `fingerprints` has touched, and resets it.

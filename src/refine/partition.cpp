@@ -1,12 +1,90 @@
 #include "refine/partition.h"
 
-namespace dfamin {
+#include <absl/container/flat_hash_map.h>
 
-void MemberIndex::find_members(std::span<const Member> members, BlockId block, Buffer<Position>& positions) {
+#include "refine/bitmap.h"
+
+namespace dfamin {
+namespace {
+
+/// A round is wide if it touches at least one in this many states.
+constexpr std::size_t kMaxScannedSpacing = 12;
+
+Buffer<TouchedState> scan_remainders(std::span<const Member> members,
+                                     std::span<const TouchedState> touched_states,
+                                     std::span<const BlockId> blocks) {
+  const unsigned filter_bits = std::min<unsigned>(std::bit_width(blocks.size()) + 4, 32);
+  Bitmap filter(std::size_t{1} << filter_bits);
+  absl::flat_hash_map<BlockId, std::uint32_t> block_indexes(blocks.size());
+  for (std::uint32_t index = 0; index < blocks.size(); ++index) {
+    filter.set_bit(hash_to_slot(blocks[index], filter_bits));
+    block_indexes.emplace(blocks[index], index);
+  }
+  Bitmap is_touched(members.size());
+  for (const TouchedState& state : touched_states) is_touched.set_bit(state.position);
+  is_touched.get_word(members.size() / Bitmap::kWordBits) |= ~std::uint64_t{0}
+                                                             << members.size() % Bitmap::kWordBits;
+
+  Buffer<TouchedState> remainders;
+  std::array<Position, Bitmap::kWordBits> candidates{};
+  for (std::size_t first = 0; first < members.size(); first += Bitmap::kWordBits) {
+    std::size_t count = 0;
+    for_each_bit(~is_touched.get_word(first / Bitmap::kWordBits), first, [&](std::size_t position) {
+      candidates[count] = position;
+      count += static_cast<std::size_t>(filter.test_bit(hash_to_slot(members[position].block, filter_bits)));
+    });
+    for (const Position position : std::span(candidates).first(count)) {
+      if (const auto found = block_indexes.find(members[position].block); found != block_indexes.end())
+        remainders.push_back({position, found->second});
+    }
+  }
+  return remainders;
+}
+
+}  // namespace
+
+Buffer<TouchedState> MemberIndex::find_remainders(std::span<const Member> members,
+                                                  std::span<const TouchedState> touched_states,
+                                                  std::span<const BlockId> blocks) {
+  if (blocks.empty()) return {};
+  if (touched_states.size() * kMaxScannedSpacing >= members.size())
+    return scan_remainders(members, touched_states, blocks);
+  sort_entries(members);
+  // In ascending order, consecutive binary searches share their cache lines.
+  Buffer<std::uint64_t> indexed_blocks(blocks.size());
+  for (std::uint32_t index = 0; index < blocks.size(); ++index)
+    indexed_blocks[index] = pack_pair(blocks[index], index);
+  sort_keys(indexed_blocks);
+  Buffer<std::uint64_t> indexed_positions;
+  for (const std::uint64_t pair : indexed_blocks) {
+    for (const std::uint64_t entry : find_entries(members, get_high(pair)))
+      indexed_positions.push_back(pack_pair(get_low(entry), get_low(pair)));
+  }
+  sort_keys(indexed_positions);
+  Buffer<TouchedState> remainders;
+  for (const std::uint64_t pair : indexed_positions) {
+    if (!std::ranges::binary_search(touched_states, get_high(pair), {}, &TouchedState::position))
+      remainders.push_back({get_high(pair), get_low(pair)});
+  }
+  return remainders;
+}
+
+void MemberIndex::sort_entries(std::span<const Member> members) {
+  if (entries_.empty()) {
+    entries_.reserve(std::ranges::count_if(members, can_split, &Member::size_class) + members.size() / 4 + 1);
+    entries_.push_back(pack_pair(0, kNoState));  // An end marker, so that the list is not empty.
+    for (Position position = 0; position < members.size(); ++position) {
+      if (can_split(members[position].size_class))
+        entries_.push_back(pack_pair(members[position].block, position));
+    }
+    sorted_count_ = 0;
+  }
   sort_keys(std::span(entries_).subspan(sorted_count_));
   sorted_count_ = entries_.size();
+}
 
-  // Stale entries become end markers, which keep the list sorted and are not visited again.
+/// The stale entries of `block` become end markers, which keep the list sorted and are not visited again.
+std::span<const std::uint64_t> MemberIndex::find_entries(std::span<const Member> members, BlockId block) {
   const std::uint64_t end_marker = pack_pair(block, kNoState);
   std::uint64_t* kept = std::lower_bound(entries_.begin(), entries_.end(), pack_pair(block, 0));
   std::uint64_t* const first = kept;
@@ -18,7 +96,7 @@ void MemberIndex::find_members(std::span<const Member> members, BlockId block, B
     kept += static_cast<std::size_t>(members[get_low(entry)].block == block);
   }
   std::fill(kept, end, end_marker);
-  std::transform(first, kept, std::back_inserter(positions), get_low);
+  return {first, kept};
 }
 
 }  // namespace dfamin

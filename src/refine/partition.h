@@ -15,19 +15,38 @@ struct Member {
 /// The block of each state of this rank, by LocalIndex.
 using Partition = Buffer<Member>;
 
-/// Finds the local members of a block. This is needed only when the untouched remainder of a block is not
-/// its largest part, so the index is an append-only list that is sorted on demand.
+/// A state with a nonzero fingerprint.
+struct TouchedState {
+  Position position;
+  std::uint32_t key_index;
+};
+
+/// Finds the untouched members of a block, which is needed only when they are not its largest part.
+///
+/// A wide round scans the untouched states. A narrow one uses a sorted list of the members, which is built on
+/// demand, and dropped when many states have moved since.
 class MemberIndex {
  public:
-  /// Requires that `block` is greater than all blocks added before the last call of find_members.
-  void add_member(BlockId block, Position position) { entries_.push_back(pack_pair(block, position)); }
+  /// Records that a state joined `block`, which can split. Requires that `block` is greater than all blocks
+  /// at the last call of find_remainders.
+  void add_member(BlockId block, Position position) {
+    if (entries_.size() == entries_.capacity()) entries_.clear();
+    if (!entries_.empty()) entries_.push_back(pack_pair(block, position));
+  }
 
-  /// Appends the positions of the `members` of `block` to `positions`. The amortized time is
-  /// proportional to their number, plus a binary search.
-  void find_members(std::span<const Member> members, BlockId block, Buffer<Position>& positions);
+  /// Returns the `members` of `blocks` that are not among the ascending `touched_states`, in ascending order
+  /// and with the index of the block as `key_index`. The amortized time is proportional to the number of
+  /// touched and returned states, times a logarithm.
+  Buffer<TouchedState> find_remainders(std::span<const Member> members,
+                                       std::span<const TouchedState> touched_states,
+                                       std::span<const BlockId> blocks);
 
  private:
-  Buffer<std::uint64_t> entries_;  ///< (block, position). Stale if the state has since left the block.
+  void sort_entries(std::span<const Member> members);
+  std::span<const std::uint64_t> find_entries(std::span<const Member> members, BlockId block);
+
+  /// (block, position), or empty if the list is not built. Stale if the state has since left the block.
+  Buffer<std::uint64_t> entries_;
   std::size_t sorted_count_ = 0;
 };
 

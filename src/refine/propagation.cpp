@@ -7,6 +7,29 @@ namespace {
 // number of holdings; or it is empty.
 static_assert(sizeof(Holding) == sizeof(Change));
 
+constexpr std::size_t kGroupSize = 64;
+
+/// Appends up to kGroupSize `changes` to the messages for their subscribers, and returns the number of
+/// copies. The cache misses of each loop overlap.
+std::size_t distribute_changes(const RoundState& state, std::span<const Change> changes,
+                               Outbox<Change>& outbox) {
+  const auto get_index = [&](Change change) {
+    return state.shard.placement.locate_state(change.state).index;
+  };
+  for (const Change change : changes) state.subscriptions.prefetch_list(get_index(change));
+  std::array<std::span<const CompactRank>, kGroupSize> subscribers;
+  std::size_t copy_count = 0;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    subscribers[index] = state.subscriptions.get_subscribers(get_index(changes[index]));
+    __builtin_prefetch(subscribers[index].data());
+    copy_count += subscribers[index].size();
+  }
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    for (const Rank rank : subscribers[index]) outbox[rank].push_back(changes[index]);
+  }
+  return copy_count;
+}
+
 void receive_changes(RoundState& state, Buffer<Change> message) {
   if (message.empty()) return;
   const std::size_t holding_count = message.back().block;
@@ -19,7 +42,7 @@ void receive_changes(RoundState& state, Buffer<Change> message) {
 
 void propagate_changes(RoundState& state) {
   const Shard& shard = state.shard;
-  const std::span<const Change> changes =
+  std::span<const Change> changes =
       std::span(state.changes).first(std::exchange(state.unsent_change_count, 0));
   state.backlog = Backlog::kNone;
   if (shard.rank_count == 1) {
@@ -30,23 +53,20 @@ void propagate_changes(RoundState& state) {
   }
   Outbox<Change> outbox(shard.rank_count);
   Buffer<std::uint32_t> holding_counts(shard.rank_count);
-  auto change = changes.begin();
   for (bool has_more = true; has_more;) {
     for (Rank rank = 0; rank < shard.rank_count; ++rank) {
       holding_counts[rank] = state.holdings[rank].size();
       outbox[rank] = std::move(state.holdings[rank]).reinterpret_as<Change>();
     }
-    for (std::size_t count = 0; change != changes.end() && count < state.options.batch_record_count;
-         ++change) {
-      const auto subscribers =
-          state.subscriptions.get_subscribers(shard.placement.locate_state(change->state).index);
-      for (const Rank rank : subscribers) outbox[rank].push_back(*change);
-      count += subscribers.size();
+    for (std::size_t count = 0; !changes.empty() && count < state.options.batch_record_count;) {
+      const std::size_t group_size = std::min(kGroupSize, changes.size());
+      count += distribute_changes(state, changes.first(group_size), outbox);
+      changes = changes.subspan(group_size);
     }
     for (Rank rank = 0; rank < shard.rank_count; ++rank) {
       if (!outbox[rank].empty()) outbox[rank].push_back({outbox[rank].back().state, holding_counts[rank]});
     }
-    const auto remains = static_cast<std::uint32_t>(change != changes.end());
+    const auto remains = static_cast<std::uint32_t>(!changes.empty());
     Delivery<Change> delivery = exchange_records(shard.communicator, outbox, {.summary = {remains}});
     for (Buffer<Change>& message : delivery.messages) receive_changes(state, std::move(message));
     has_more = sum_summaries(delivery.summaries, 0) != 0;

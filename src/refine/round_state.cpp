@@ -3,33 +3,40 @@
 #include "shard/lookup.h"
 
 namespace dfamin {
+namespace {
+
+/// Returns the members of `partition` by position, and releases it.
+Buffer<Member> order_members(const Shard& shard, std::span<const EdgeIndex> indexes, Partition& partition) {
+  Buffer<Member> members;
+  members.reserve(shard.chunks.size() << shard.chunk_bits);
+  for (const EdgeIndex& edges : indexes) {
+    for (std::size_t position = 0; position < edges.get_position_count(); ++position) {
+      const StateId state = edges.get_state(position);
+      members.push_back(state == kNoState ? Member{} : partition[shard.placement.locate_state(state).index]);
+    }
+  }
+  partition = {};
+  return members;
+}
+
+}  // namespace
 
 RoundState::RoundState(const Shard& shard, std::span<EdgeIndex> indexes, const RefineOptions& options,
-                       const Partition& initial_partition, BlockId first_changed_block,
-                       StateId initial_block_count)
+                       Partition initial_partition, BlockId first_changed_block, StateId initial_block_count)
     : shard(shard),
       options(options),
       indexes(indexes),
       layout(shard.shape.state_count, shard.rank_count),
+      members(order_members(shard, indexes, initial_partition)),
       fingerprints(shard, options.seed),
       block_table(shard, layout),
-
       block_count(initial_block_count),
       splitter(options.heavy_block_size),
       holdings(shard.rank_count),
-      positions_(shard.local_state_count),
-      is_touched_(shard.chunks.size() << shard.chunk_bits) {
-  members.reserve(shard.chunks.size() << shard.chunk_bits);
-  for (const EdgeIndex& edges : indexes) {
-    for (std::size_t position = 0; position < edges.get_position_count(); ++position) {
-      members.push_back({});
-      if (edges.get_state(position) == kNoState) continue;
-      const LocalIndex index = shard.placement.locate_state(edges.get_state(position)).index;
-      positions_[index] = members.size() - 1;
-      members.back() = initial_partition[index];
-    }
-  }
-  for (const Member& member : initial_partition) {
+      positions_(shard.local_state_count) {
+  for (Position position = 0; position < members.size(); ++position) {
+    const Member& member = members[position];
+    if (member.state != kNoState) positions_[shard.placement.locate_state(member.state).index] = position;
     if (member.block != kNoBlock && member.block >= first_changed_block)
       changes.push_back({member.state, member.block});
   }
@@ -48,6 +55,11 @@ Partition RoundState::copy_partition() const {
   Partition partition(positions_.size());
   std::ranges::transform(positions_, partition.begin(), [&](Position position) { return members[position]; });
   return partition;
+}
+
+Partition RoundState::take_partition() {
+  fingerprints.release_memory();
+  return copy_partition();
 }
 
 void RoundState::apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments) {
@@ -76,56 +88,45 @@ void RoundState::apply_assignments(std::span<TouchedState> states, std::span<con
   }
 }
 
-/// Fills the block table, the size classes and the member index, and tracks the states that can split.
+/// Fills the block table and the size classes, and tracks the states that can split.
 void RoundState::count_blocks() {
+  // Block 0 has all states at first, and needs no sorting.
   Buffer<std::uint64_t> pairs;
-  pairs.reserve(members.size());
+  StateId root_count = 0;
   for (std::size_t position = 0; position < members.size(); ++position) {
-    if (members[position].block != kNoBlock) pairs.push_back(pack_pair(members[position].block, position));
+    const BlockId block = members[position].block;
+    root_count += block == 0 ? 1 : 0;
+    if (block != 0 && block != kNoBlock) pairs.push_back(pack_pair(block, position));
   }
-  if (block_count > 1) sort_keys(pairs);
+  sort_keys(pairs);
 
   Buffer<BlockId> blocks;
-  for (std::size_t first = 0, end = 0; first < pairs.size(); first = end) {
-    const BlockId block = get_high(pairs[first]);
-    while (end < pairs.size() && get_high(pairs[end]) == block) ++end;
+  const auto announce_block = [&](BlockId block, StateId count) {
     blocks.push_back(block);
-    block_table.announce_holding(block, shard.rank, end - first, holdings[layout.locate_block(block).rank]);
+    block_table.announce_holding(block, shard.rank, count, holdings[layout.locate_block(block).rank]);
+  };
+  if (root_count != 0) announce_block(0, root_count);
+  for (std::size_t first = 0, end = 0; first < pairs.size(); first = end) {
+    while (end < pairs.size() && get_high(pairs[end]) == get_high(pairs[first])) ++end;
+    announce_block(get_high(pairs[first]), end - first);
   }
   block_table.add_unsorted_blocks(exchange_records(shard.communicator, holdings).messages);
   const Buffer<StateId> sizes = look_up_values(shard.communicator, block_table.get_sizes(), blocks,
                                                [&](BlockId block) { return layout.locate_block(block); });
+
+  const auto classify_member = [&](Position position, StateId size) {
+    members[position].size_class =
+        std::max(classify_new_block(size, options.heavy_block_size), SizeClass::kSingleton);
+    if (size > 1) fingerprints.track_state(position);
+  };
+  for (Position position = 0; position < members.size(); ++position) {
+    if (members[position].block == 0) classify_member(position, sizes[0]);
+  }
   std::size_t block_index = 0;
   for (const std::uint64_t pair : pairs) {
     if (blocks[block_index] != get_high(pair)) ++block_index;
-    const SizeClass size_class =
-        std::max(classify_new_block(sizes[block_index], options.heavy_block_size), SizeClass::kSingleton);
-    members[get_low(pair)].size_class = size_class;
-    if (!can_split(size_class)) continue;
-    fingerprints.track_state(get_low(pair));
-    member_index.add_member(get_high(pair), get_low(pair));
+    classify_member(get_low(pair), sizes[block_index]);
   }
-}
-
-Buffer<TouchedState> RoundState::find_remainders(std::span<const BlockId> blocks) {
-  Buffer<TouchedState> remainders;
-  if (blocks.empty()) return remainders;
-  for (const TouchedState& state : round_keys.touched_states) is_touched_.set_bit(state.position);
-  Buffer<Position> positions;
-  // In ascending order, consecutive binary searches share their cache lines.
-  Buffer<std::uint64_t> pairs(blocks.size());
-  for (std::uint32_t index = 0; index < blocks.size(); ++index)
-    pairs[index] = pack_pair(blocks[index], index);
-  sort_keys(pairs);
-  for (const std::uint64_t pair : pairs) {
-    positions.clear();
-    member_index.find_members(members, get_high(pair), positions);
-    for (const Position position : positions) {
-      if (!is_touched_.test_bit(position)) remainders.push_back({position, get_low(pair)});
-    }
-  }
-  for (const TouchedState& state : round_keys.touched_states) is_touched_.clear_bit(state.position);
-  return remainders;
 }
 
 }  // namespace dfamin

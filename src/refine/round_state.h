@@ -31,7 +31,7 @@ struct RoundState {
   /// Collective. Computes the size classes of `initial_partition`, which has `initial_block_count` blocks.
   /// The states in blocks from `first_changed_block` on are those that the last round renumbered.
   RoundState(const Shard& shard, std::span<EdgeIndex> indexes, const RefineOptions& options,
-             const Partition& initial_partition, BlockId first_changed_block, StateId initial_block_count);
+             Partition initial_partition, BlockId first_changed_block, StateId initial_block_count);
 
   /// Collective, and called once. Builds the entries of `indexes`, and `subscriptions`. Sending changes, tree
   /// rounds and jumps need them.
@@ -43,10 +43,14 @@ struct RoundState {
 
   Position get_position(StateId state) const { return positions_[shard.placement.locate_state(state).index]; }
   Partition copy_partition() const;
+  /// Like copy_partition, but ends the rounds and so can reuse their memory.
+  Partition take_partition();
 
   /// For each of `blocks`, returns its local members that this round has not touched, with the index of the
   /// block as `key_index`. Must precede the round's calls of apply_assignments.
-  Buffer<TouchedState> find_remainders(std::span<const BlockId> blocks);
+  Buffer<TouchedState> find_remainders(std::span<const BlockId> blocks) {
+    return member_index.find_remainders(members, round_keys.touched_states, blocks);
+  }
 
   const Shard& shard;
   const RefineOptions& options;
@@ -54,10 +58,9 @@ struct RoundState {
   bool is_indexed = false;
   BlockLayout layout;
   Subscriptions subscriptions;
+  Buffer<Member> members;  ///< By position.
   Fingerprints fingerprints;
   BlockTable block_table;
-  Buffer<Member> members;  ///< By position.
-
   MemberIndex member_index;
   StateId block_count;
 
@@ -72,7 +75,6 @@ struct RoundState {
   void count_blocks();
 
   Buffer<Position> positions_;  ///< By local index.
-  Bitmap is_touched_;           ///< Clear outside find_remainders.
 };
 
 }  // namespace dfamin

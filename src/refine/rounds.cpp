@@ -34,7 +34,7 @@ void deliver_changes(const RefineContext& context, RoundState& state) {
   propagate_changes(state);
 }
 
-/// Ascending states make the lookups of subscribers and edges sequential, and compress best.
+/// Ascending states compress best. For the cache it is enough that the changes are grouped by chunk.
 void sort_changes(std::span<Change> changes) {
   Buffer<std::uint64_t> pairs(changes.size());
   std::ranges::transform(changes, pairs.begin(),
@@ -94,8 +94,8 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     const std::optional<RoundTotals> tree_totals =
         prefers_tree && state.is_indexed ? tree_round.split_blocks(flags) : std::nullopt;
     const RoundTotals totals = tree_totals ? *tree_totals : exchange_round.split_blocks(flags);
-    if (!tree_totals) {
-      tree_round.invalidate_sizes();
+    if (!tree_totals) tree_round.invalidate_sizes();
+    if (shard.store.is_remote()) {
       sort_changes(std::span(state.changes).first(state.unsent_change_count));
       sort_changes(std::span(state.changes).subspan(state.unsent_change_count));
     }
@@ -109,7 +109,7 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     log.append_round(state.changes, totals);
   }
   log.flush_rounds();
-  return state.copy_partition();
+  return state.take_partition();
 }
 
 }  // namespace dfamin

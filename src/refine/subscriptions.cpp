@@ -7,7 +7,7 @@ namespace dfamin {
 Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> indexes,
                              std::uint32_t batch_record_count) {
   if (shard.rank_count == 1) {
-    subscribers_.push_back(0);
+    lists_.push_back({1, {0}});
     return;
   }
   std::uint64_t entry_count = 0;
@@ -15,8 +15,7 @@ Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> inde
   const std::uint64_t entries_per_chunk =
       all_reduce_value(shard.communicator, entry_count) / shard.placement.get_chunk_count() + 1;
 
-  offsets_.reserve(std::size_t{shard.local_state_count} + 1);
-  offsets_.push_back(0);
+  lists_.reserve(shard.local_state_count);
   Outbox<LocalIndex> outbox(shard.rank_count);
   Buffer<StateId> targets;
   StateId first_target = 0;
@@ -40,18 +39,25 @@ Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> inde
 
 /// A counting sort of `requests`, which name only the next `state_count` states.
 void Subscriptions::append_states(LocalIndex state_count, std::span<const Buffer<LocalIndex>> requests) {
-  const std::size_t old_size = offsets_.size();
-  offsets_.resize(old_size + state_count);
-  const std::span<std::uint64_t> new_offsets = std::span(offsets_).subspan(old_size);
-  std::ranges::fill(new_offsets, 0);
+  const std::size_t first_index = lists_.size();
+  Buffer<CompactRank> counts(state_count, 0);
   for (const Buffer<LocalIndex>& request : requests) {
-    for (const LocalIndex index : request) ++offsets_[index + 1];
+    for (const LocalIndex index : request) ++counts[index - first_index];
   }
-  std::uint64_t total = subscribers_.size();
-  for (std::uint64_t& offset : new_offsets) total += std::exchange(offset, total);
-  subscribers_.resize(total);
-  for (std::size_t rank = 0; rank < requests.size(); ++rank) {
-    for (const LocalIndex index : requests[rank]) subscribers_[offsets_[index + 1]++] = rank;
+  std::uint64_t offset = long_lists_.size();
+  for (const CompactRank count : counts) {
+    List list{count, {}};
+    list.set_offset(offset);
+    offset += select_value<std::uint64_t>(list.is_inline(), 0, count);
+    lists_.push_back(list);
+  }
+  long_lists_.resize(offset);
+  for (std::size_t rank = requests.size(); rank-- > 0;) {
+    for (const LocalIndex index : requests[rank]) {
+      List& list = lists_[index];
+      (list.is_inline() ? list.ranks.data()
+                        : &long_lists_[list.get_offset()])[--counts[index - first_index]] = rank;
+    }
   }
 }
 
