@@ -23,6 +23,7 @@ dfamin_add_library(refine
     partition.cpp
     path_search.cpp
     paths.cpp
+    predecessors.cpp
     propagation.cpp
     reachability.cpp
     refine.cpp

@@ -63,7 +63,7 @@ class EdgeIndex {
   /// starts with all its entries, and prefetches them. The cache misses of the lookups overlap.
   void find_entries(std::span<const Change> changes, std::span<const Entry>* ranges) const;
 
-  /// Calls `visit(source, symbol)` for each row of each run into `target`, with the run's lowest symbol.
+  /// Calls `visit(source, symbols)` for each row of each run into `target`.
   template <typename Visit>
   void for_each_source(StateId target, Visit visit) const {
     std::span<const Entry> entries;
@@ -72,7 +72,7 @@ class EdgeIndex {
       if (!format_.has_target(entry, target)) break;
       const SymbolSet& set = symbol_sets_[format_.get_symbol_set(entry)];
       for (std::uint32_t row = 0; row < EntryFormat::get_length(entry); ++row) {
-        visit(get_state(format_.get_position(entry) + row), set.first_symbol + std::countr_zero(set.mask));
+        visit(get_state(format_.get_position(entry) + row), set);
       }
     }
   }

@@ -16,6 +16,12 @@ constexpr std::uint64_t kMinSavedRoundCount = 1024;
 constexpr std::uint32_t kMinPathLength = 32;
 /// The distance rule passes over all distinct targets, so it waits this many rounds per target of a row.
 constexpr std::uint64_t kRoundsPerTarget = 8;
+/// Rows with this many distinct targets are dense: a failed distance jump costs a large part of the job.
+constexpr std::uint64_t kMinDenseTargetCount = 16;
+/// With this many equally near targets per state, the distance rule cannot guess the best one.
+constexpr std::uint64_t kMinAmbiguousTargetCount = 4;
+/// The changes of at most this many rounds decide the witness symbols.
+constexpr std::uint32_t kMaxWitnessWindow = 256;
 /// A rule that failed in round r is not tried again before round r times this.
 constexpr std::uint64_t kBackOffFactor = 32;
 constexpr StateId kMinActiveBlockSize = 32;
@@ -85,7 +91,8 @@ Buffer<std::uint32_t> index_active_members(const Partition& partition, std::span
 
 /// Returns the mean number of distinct targets of the active rows in a sample of the chunks.
 std::uint64_t estimate_target_count(const RefineContext& context, const JumpScope& scope) {
-  constexpr std::uint32_t kSampledChunkCount = 64;
+  constexpr std::uint32_t kSampledChunkCount = 32;
+  constexpr std::uint32_t kSampledRowSpacing = 8;
   const Shard& shard = context.shard;
   const std::uint32_t stride = shard.placement.get_chunk_count() / kSampledChunkCount + 1;
   std::vector<Chunk> sample = shard.chunks;
@@ -95,7 +102,10 @@ std::uint64_t estimate_target_count(const RefineContext& context, const JumpScop
   std::uint64_t target_count = 0;
   Buffer<StateId> targets;
   for_each_row(
-      context, sample, [&](LocalIndex index) { return scope.is_active(index); },
+      context, sample,
+      [&](LocalIndex index) {
+        return mix_bits(shard.get_state(index)) % kSampledRowSpacing == 0 && scope.is_active(index);
+      },
       [&](LocalIndex, std::span<const StateId> row) {
         targets.clear();
         append_distinct_targets(row, targets);
@@ -113,9 +123,8 @@ bool has_finite_value(const JumpRecord& record) {
 /// Returns the length of the longest path, and applies the jump if that is at least `min_length`.
 std::uint32_t attempt_jump(const RefineContext& context, RoundState& state, const JumpScope& scope,
                            JumpRule rule, std::uint32_t min_length) {
-  const JumpValues values = rule == JumpRule::kDistance
-                                ? compute_distances(context, scope)
-                                : compute_witness_paths(context, scope, state.indexes, state.subscriptions);
+  const JumpValues values = rule == JumpRule::kDistance ? compute_distances(context, scope)
+                                                        : compute_witness_paths(context, scope, min_length);
   std::uint32_t max_length = 0;
   for (const JumpRecord& record : values.records) {
     if (has_finite_value(record)) max_length = std::max(max_length, record.length);
@@ -142,6 +151,20 @@ std::uint32_t clamp_round(std::uint64_t round) {
       std::min<std::uint64_t>(round, std::numeric_limits<std::uint32_t>::max()));
 }
 
+/// Whether to try the distance rule now. If not, sets the round in which to reconsider it.
+bool accept_distance_rule(const RefineContext& context, const JumpScope& scope,
+                          std::uint32_t& earliest_round) {
+  const std::uint32_t round = context.checkpoint.progress.round;
+  const std::uint64_t target_count = estimate_target_count(context, scope);
+  if (round < kRoundsPerTarget * target_count) {
+    earliest_round = clamp_round(kRoundsPerTarget * target_count);
+  } else if (target_count >= kMinDenseTargetCount &&
+             count_newest_targets(context.shard, scope) >= kMinAmbiguousTargetCount) {
+    earliest_round = clamp_round(round * kBackOffFactor);
+  }
+  return round >= earliest_round;
+}
+
 void jump_if_profitable(const RefineContext& context, RoundState& state, RoundLog& log, bool is_forced) {
   const Checkpoint& checkpoint = context.checkpoint;
   JumpSchedule& schedule = context.checkpoint.jump_schedule;
@@ -156,8 +179,13 @@ void jump_if_profitable(const RefineContext& context, RoundState& state, RoundLo
   if (!is_forced && remaining_round_count < kMinSavedRoundCount) return;
 
   const Partition partition = state.copy_partition();
-  const JumpScope scope{partition, first_recent_block, checkpoint.get_first_block(round - 1),
-                        activity.blocks.size(), index_active_members(partition, activity.blocks)};
+  const JumpScope scope{partition,
+                        {context.shard, state.indexes, state.subscriptions},
+                        first_recent_block,
+                        checkpoint.get_first_block(round - std::min(window, kMaxWitnessWindow)),
+                        checkpoint.get_first_block(round - 1),
+                        activity.blocks.size(),
+                        index_active_members(partition, activity.blocks)};
   if (is_forced) {
     attempt_jump(context, state, scope,
                  static_cast<JumpRule>(mix_bits(pack_pair(round, state.block_count)) % 2), 1);
@@ -166,8 +194,7 @@ void jump_if_profitable(const RefineContext& context, RoundState& state, RoundLo
   for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kWitness}) {
     std::uint32_t& earliest_round = schedule.earliest_rounds[static_cast<std::size_t>(rule)];
     if (round < earliest_round) continue;
-    if (rule == JumpRule::kDistance && round < kRoundsPerTarget * estimate_target_count(context, scope))
-      continue;
+    if (rule == JumpRule::kDistance && !accept_distance_rule(context, scope, earliest_round)) continue;
     log.flush_rounds();  // A jump takes long enough for the commits to fall behind.
     const std::uint32_t length = attempt_jump(context, state, scope, rule, kMinPathLength);
     if (length < kMinSavedRoundCount / 2) earliest_round = clamp_round(round * kBackOffFactor);
@@ -185,7 +212,7 @@ void consider_jump(const RefineContext& context, RoundState& state, RoundLog& lo
       round < std::max(schedule.next_check_round, is_forced ? 1 : kFirstCheckRound)) {
     return;
   }
-  jump_if_profitable(context, state, log, is_forced);
+  if (round >= std::ranges::min(schedule.earliest_rounds)) jump_if_profitable(context, state, log, is_forced);
   // Only now: the checkpoint that precedes a jump must still have this round as its next check.
   schedule.next_check_round = clamp_round(std::uint64_t{round} + (is_forced ? 1 + round / 4 : round));
 }

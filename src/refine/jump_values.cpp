@@ -55,30 +55,25 @@ std::uint32_t improve_successors(const Shard& shard, const ForwardEdges& edges,
   return all_reduce_value(shard.communicator, cutoff, std::ranges::min);
 }
 
+/// Returns the local members of the blocks from `first_block` on.
+Buffer<LocalIndex> list_members(const Partition& partition, BlockId first_block) {
+  Buffer<LocalIndex> members;
+  for (LocalIndex index = 0; index < partition.size(); ++index) {
+    if (partition[index].block != kNoBlock && partition[index].block >= first_block) members.push_back(index);
+  }
+  return members;
+}
+
 /// Returns the witness symbol of each active block, or kTerminal if it has none.
-Buffer<std::uint32_t> choose_witnesses(const RefineContext& context, const JumpScope& scope,
-                                       std::span<const EdgeIndex> indexes,
-                                       const Subscriptions& subscriptions) {
-  const Shard& shard = context.shard;
-  Outbox<StateId> outbox(shard.rank_count);
-  for (LocalIndex index = 0; index < scope.partition.size(); ++index) {
-    const BlockId block = scope.partition[index].block;
-    if (block == kNoBlock || block < scope.first_recent_block) continue;
-    for (const Rank rank : subscriptions.get_subscribers(index))
-      outbox[rank].push_back(shard.get_state(index));
-  }
+Buffer<std::uint32_t> choose_witnesses(const Shard& shard, const JumpScope& scope) {
   Buffer<std::uint32_t> witnesses(scope.active_block_count, JumpRecord::kTerminal);
-  for (const Buffer<StateId>& message : exchange_records(shard.communicator, outbox).messages) {
-    for (const StateId target : message) {
-      for (const EdgeIndex& edges : indexes) {
-        edges.for_each_source(target, [&](StateId source, std::uint32_t symbol) {
-          const std::uint32_t active_index = scope.active_indexes[shard.placement.locate_state(source).index];
-          if (active_index != JumpScope::kInactive)
-            witnesses[active_index] = std::min(witnesses[active_index], symbol);
-        });
-      }
-    }
-  }
+  scope.predecessors.visit_transitions(list_members(scope.partition, scope.first_witnessed_block),
+                                       [&](LocalIndex source, StateId, const SymbolSet& symbols) {
+                                         if (!scope.is_active(source)) return;
+                                         std::uint32_t& witness = witnesses[scope.active_indexes[source]];
+                                         witness = std::min<std::uint32_t>(
+                                             witness, symbols.first_symbol + std::countr_zero(symbols.mask));
+                                       });
   Buffer<std::uint64_t> proposals;
   for (std::uint32_t index = 0; index < witnesses.size(); ++index) {
     if (witnesses[index] != JumpRecord::kTerminal) proposals.push_back(pack_pair(index, witnesses[index]));
@@ -87,6 +82,22 @@ Buffer<std::uint32_t> choose_witnesses(const RefineContext& context, const JumpS
     witnesses[get_high(proposal)] = std::min(witnesses[get_high(proposal)], get_low(proposal));
   }
   return broadcast_records(shard.communicator, std::move(witnesses));
+}
+
+/// Whether a witness path of `state_count` states ends in a newest block. Searching backward costs about as
+/// much as that many rounds, whereas measuring all paths takes several passes over the active states.
+bool has_witness_path(const JumpScope& scope, std::span<const std::uint32_t> witnesses,
+                      std::uint32_t state_count) {
+  Buffer<LocalIndex> frontier = list_members(scope.partition, scope.first_newest_block);
+  const auto extend_path = [&](LocalIndex source, StateId, const SymbolSet& symbols) {
+    if (!scope.is_active(source)) return;
+    const std::uint64_t bit = witnesses[scope.active_indexes[source]] - symbols.first_symbol;
+    if (bit < kSymbolsPerMask && (symbols.mask >> bit & 1) != 0) frontier.push_back(source);
+  };
+  for (std::uint32_t level = 0; level < state_count; ++level) {
+    if (!scope.predecessors.visit_transitions(std::exchange(frontier, {}), extend_path)) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -121,9 +132,24 @@ JumpValues compute_distances(const RefineContext& context, const JumpScope& scop
   return values;
 }
 
+std::uint64_t count_newest_targets(const Shard& shard, const JumpScope& scope) {
+  Buffer<std::uint64_t> edges;
+  scope.predecessors.visit_transitions(list_members(scope.partition, scope.first_newest_block),
+                                       [&](LocalIndex source, StateId target, const SymbolSet&) {
+                                         if (scope.is_active(source))
+                                           edges.push_back(pack_pair(source, target));
+                                       });
+  sort_keys(edges);
+  edges.resize(std::ranges::unique(edges).begin() - edges.begin());
+  const std::uint64_t edge_count = all_reduce_value(shard.communicator, edges.size());
+  edges.resize(std::ranges::unique(edges, {}, get_high).begin() - edges.begin());
+  return edge_count / std::max<std::uint64_t>(all_reduce_value(shard.communicator, edges.size()), 1);
+}
+
 JumpValues compute_witness_paths(const RefineContext& context, const JumpScope& scope,
-                                 std::span<const EdgeIndex> indexes, const Subscriptions& subscriptions) {
-  const Buffer<std::uint32_t> witnesses = choose_witnesses(context, scope, indexes, subscriptions);
+                                 std::uint32_t min_length) {
+  const Buffer<std::uint32_t> witnesses = choose_witnesses(context.shard, scope);
+  if (!has_witness_path(scope, witnesses, min_length)) return {};
   JumpValues values{Buffer<JumpRecord>(scope.partition.size())};
   for (LocalIndex index = 0; index < scope.partition.size(); ++index) {
     const BlockId block = scope.partition[index].block;

@@ -4,7 +4,7 @@
 
 #include "refine/context.h"
 #include "refine/partition.h"
-#include "refine/subscriptions.h"
+#include "refine/predecessors.h"
 
 namespace dfamin {
 
@@ -16,8 +16,10 @@ struct JumpScope {
   bool is_active(LocalIndex index) const { return active_indexes[index] != kInactive; }
 
   const Partition& partition;
-  BlockId first_recent_block;  ///< The blocks from this one on split off recently. None is active.
-  BlockId first_newest_block;  ///< The blocks from this one on were born in the last round.
+  Predecessors predecessors;
+  BlockId first_recent_block;     ///< The blocks from this one on split off recently. None is active.
+  BlockId first_witnessed_block;  ///< The recent blocks from this one on decide the witness symbols.
+  BlockId first_newest_block;     ///< The blocks from this one on were born in the last round.
   std::size_t active_block_count;
   Buffer<std::uint32_t> active_indexes;  ///< By local index: the block's index among the active ones.
 };
@@ -30,9 +32,14 @@ struct JumpValues {
 /// Collective. The distance to the newest blocks, and the lowest such block at that distance.
 JumpValues compute_distances(const RefineContext& context, const JumpScope& scope);
 
+/// Collective. The mean number of distinct targets in the newest blocks, over the active states that have
+/// one.
+std::uint64_t count_newest_targets(const Shard& shard, const JumpScope& scope);
+
 /// Collective. The length and hash of the path that follows each active block's witness symbol: the lowest
-/// symbol on which one of its members enters a recent block.
+/// symbol on which one of its members enters a recent block. Returns no records if no such path of
+/// `min_length` states ends in a newest block.
 JumpValues compute_witness_paths(const RefineContext& context, const JumpScope& scope,
-                                 std::span<const EdgeIndex> indexes, const Subscriptions& subscriptions);
+                                 std::uint32_t min_length);
 
 }  // namespace dfamin
