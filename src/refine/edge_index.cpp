@@ -50,7 +50,7 @@ class EdgeIndex::SymbolSetIds {
 
   SymbolSetIds(Buffer<SymbolSet>& sets, std::uint32_t max_id) : sets_(sets), max_id_(max_id) {}
 
-  /// Returns kNoId for a new set if all IDs are taken.
+  /// Returns kNoId for a new set if there are too many.
   std::uint32_t intern_set(SymbolMask mask, std::uint16_t first_symbol) {
     CacheSlot& slot = cache_[hash_to_slot(mask + first_symbol, kCacheBits)];
     if (slot.mask != mask || slot.first_symbol != first_symbol)
@@ -60,6 +60,9 @@ class EdgeIndex::SymbolSetIds {
 
  private:
   static constexpr unsigned kCacheBits = 9;
+  /// So many sets are probably random, and a small one then costs more than an entry for each symbol.
+  static constexpr std::uint32_t kMaxSmallSetId = (1U << 15) - 1;
+  static constexpr int kMinLargeSetSize = 10;
   struct CacheSlot {
     SymbolMask mask;
     std::uint16_t first_symbol;
@@ -68,7 +71,7 @@ class EdgeIndex::SymbolSetIds {
 
   [[gnu::noinline]] std::uint32_t find_or_add_set(SymbolMask mask, std::uint16_t first_symbol) {
     if (const auto found = ids_.find({mask, first_symbol}); found != ids_.end()) return found->second;
-    if (sets_.size() > max_id_) return kNoId;
+    if (sets_.size() > (std::popcount(mask) < kMinLargeSetSize ? kMaxSmallSetId : max_id_)) return kNoId;
     sets_.push_back({mask, first_symbol});
     return ids_[{mask, first_symbol}] = sets_.size() - 1;
   }

@@ -89,42 +89,80 @@ void Splitter::sort_indexes(std::span<const SourcedKey> keys, std::uint64_t inde
   }
 }
 
+/// Copies `messages` to `keys`, divided into ranges of blocks that each fit the cache, and stable within
+/// them. Returns the ends of the ranges.
+Buffer<std::uint32_t> Splitter::partition_keys(std::span<const Buffer<Key>> messages,
+                                               std::span<SourcedKey> keys) {
+  constexpr std::size_t kKeysPerRange = 8192;
+  const auto for_each_key = [&](auto visit) {
+    for (Rank source = 0; source < messages.size(); ++source) {
+      for (const Key& key : messages[source]) visit(key, source);
+    }
+  };
+  std::uint32_t index = 0;
+  if (keys.size() <= 2 * kKeysPerRange) {
+    for_each_key([&](const Key& key, Rank source) {
+      keys[index] = {key, source, index};
+      ++index;
+    });
+    return {index};
+  }
+  std::uint64_t min_order = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t max_order = 0;
+  for_each_key([&](const Key& key, Rank) {
+    min_order = std::min<std::uint64_t>(min_order, key.order);
+    max_order = std::max<std::uint64_t>(max_order, key.order);
+  });
+  const unsigned shift = std::bit_width((max_order - min_order) / (2 * keys.size() / kKeysPerRange));
+  Buffer<std::uint32_t> cursors(((max_order - min_order) >> shift) + 1, 0);
+  for_each_key([&](const Key& key, Rank) { ++cursors[(key.order - min_order) >> shift]; });
+  std::exclusive_scan(cursors.begin(), cursors.end(), cursors.begin(), 0U);
+  for_each_key([&](const Key& key, Rank source) {
+    SourcedKey* destination = &keys[cursors[(key.order - min_order) >> shift]++];
+    __builtin_prefetch(destination + 4, 1);
+    *destination = {key, source, index++};
+  });
+  return cursors;
+}
+
 // Most parts have one or two keys, and most blocks one or two parts. Nested loops over them would mispredict
 // once per part, so the loops below are flat and overwrite the current element until the next one starts.
-void Splitter::find_parts(std::span<const Buffer<Key>> messages) {
-  message_sizes_.resize(messages.size());
-  std::ranges::transform(messages, message_sizes_.begin(), &Buffer<Key>::size);
-  Buffer<SourcedKey> keys(std::reduce(message_sizes_.begin(), message_sizes_.end()));
-  SourcedKey* next_key = keys.data();
-  for (Rank source = 0; source < messages.size(); ++source) {
-    for (const Key& key : messages[source]) *next_key++ = {key, source};
-  }
-  key_parts_ = Buffer<std::uint32_t>(keys.size());
-  items_ = Buffer<Item>(keys.size());
-  parts_ = Buffer<Part>(keys.size());
-  if (keys.empty()) return;
-
+void Splitter::append_parts(std::span<const SourcedKey> keys) {
   Buffer<std::uint64_t> indexes(keys.size());
   std::iota(indexes.begin(), indexes.end(), std::uint64_t{0});
   const std::uint64_t index_mask = std::bit_ceil(keys.size()) - 1;
   sort_indexes(keys, index_mask, indexes);
   const Key* previous = &keys[indexes[0] & index_mask].key;
-  std::uint32_t part = 0;
+  std::uint32_t part = parts_.size();
+  parts_.resize(part + keys.size());
+  items_.resize(items_.size() + keys.size());
+  Item* items = items_.end() - keys.size();
   StateId size = 0;
   for (std::size_t item = 0; item < indexes.size(); ++item) {
-    const std::size_t later_index =
-        indexes[std::min(item + kPrefetchDistance, indexes.size() - 1)] & index_mask;
-    __builtin_prefetch(&keys[later_index]);
-    __builtin_prefetch(&key_parts_[later_index], 1);
-    const auto& [key, source] = keys[indexes[item] & index_mask];
+    __builtin_prefetch(&keys[indexes[std::min(item + kPrefetchDistance, indexes.size() - 1)] & index_mask]);
+    const auto& [key, source, index] = keys[indexes[item] & index_mask];
     const bool is_same_part = key.has_same_part(*std::exchange(previous, &key));
     part += static_cast<std::uint32_t>(!is_same_part);
     size = select_value(is_same_part, size, 0U) + key.count;
     parts_[part] = {key.order, size};
-    items_[item] = {part, source, key.count};
-    key_parts_[indexes[item] & index_mask] = part;
+    items[item] = {part, source, key.count};
+    key_parts_[index] = part;
   }
   parts_.resize(part + 1);
+}
+
+void Splitter::find_parts(std::span<const Buffer<Key>> messages) {
+  message_sizes_.resize(messages.size());
+  std::ranges::transform(messages, message_sizes_.begin(), &Buffer<Key>::size);
+  Buffer<SourcedKey> keys(std::reduce(message_sizes_.begin(), message_sizes_.end()));
+  key_parts_ = Buffer<std::uint32_t>(keys.size());
+  items_ = {};
+  items_.reserve(keys.size());
+  parts_ = {};
+  parts_.reserve(keys.size());
+  for (const std::uint32_t end : partition_keys(messages, keys)) {
+    if (end != items_.size()) append_parts(std::span(keys).first(end).subspan(items_.size()));
+  }
 }
 
 Buffer<Tally> Splitter::tally_keys(std::span<const Buffer<Key>> messages) {

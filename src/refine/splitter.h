@@ -87,6 +87,7 @@ class Splitter {
   struct SourcedKey {
     Key key;
     Rank source;
+    std::uint32_t index;  ///< In the concatenated messages.
   };
   struct Item {
     std::uint32_t part;
@@ -100,6 +101,9 @@ class Splitter {
 
   static void sort_indexes(std::span<const SourcedKey> keys, std::uint64_t index_mask,
                            std::span<std::uint64_t> indexes);
+  static Buffer<std::uint32_t> partition_keys(std::span<const Buffer<Key>> messages,
+                                              std::span<SourcedKey> keys);
+  void append_parts(std::span<const SourcedKey> keys);
   void find_parts(std::span<const Buffer<Key>> messages);
   void assign_parts(std::span<const Tally> tallies, std::span<const Verdict> verdicts);
 
