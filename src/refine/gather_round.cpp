@@ -40,15 +40,14 @@ void gather_changes(const RefineContext& context, RoundState& state) {
   };
   Buffer<Position> positions;
   Buffer<StateId> targets;
-  for (const ChunkBatch& batch :
-       plan_batches(shard, 0, context.input.estimate_chunk_count(context.options.batch_record_count))) {
+  for (const std::span<const Chunk> chunks :
+       plan_balanced_batches(shard, context.input.estimate_chunk_count(context.options.batch_record_count))) {
     positions.clear();
     targets.clear();
-    for_each_row(context, batch.owned_chunks, is_selected,
-                 [&](LocalIndex index, std::span<const StateId> row) {
-                   positions.push_back(get_position(index));
-                   targets.append(row);
-                 });
+    for_each_row(context, chunks, is_selected, [&](LocalIndex index, std::span<const StateId> row) {
+      positions.push_back(get_position(index));
+      targets.append(row);
+    });
     const Buffer<BlockId> blocks = look_up_states<BlockId>(shard, new_blocks, targets);
     for (std::size_t row = 0; row < positions.size(); ++row) {
       state.fingerprints.add_row(positions[row], std::span(blocks).subspan(row * symbol_count, symbol_count));

@@ -51,6 +51,7 @@ Placement::Placement(const Shape& shape, std::span<const Rank> shard_ranks)
     const Rank rank = choose_rank(chunk * run_count / chunk_count, shard_ranks);
     chunk_locations_[chunk] = {rank, chunk_counts.at(rank)++ << chunk_bits_};
   }
+  max_owned_count_ = std::ranges::max(chunk_counts);
 }
 
 Placement::Placement(const Shape& shape, Rank rank_count) : Placement(shape, list_ranks(rank_count)) {}

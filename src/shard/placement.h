@@ -36,6 +36,8 @@ class Placement {
   const Shape& get_shape() const { return shape_; }
   unsigned get_chunk_bits() const { return chunk_bits_; }
   std::uint32_t get_chunk_count() const { return static_cast<std::uint32_t>(chunk_locations_.size()); }
+  /// The largest number of chunks that one rank owns.
+  std::uint32_t get_max_owned_count() const { return max_owned_count_; }
 
   StateLocation locate_state(StateId state) const {
     const StateLocation chunk = chunk_locations_[state >> chunk_bits_];
@@ -45,6 +47,7 @@ class Placement {
  private:
   Shape shape_;
   unsigned chunk_bits_;
+  std::uint32_t max_owned_count_ = 0;
   std::vector<StateLocation> chunk_locations_;  ///< The location of the first state of each chunk.
 };
 

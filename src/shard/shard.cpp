@@ -21,4 +21,15 @@ Shard::Shard(Communicator& communicator, SegmentStore& store, const Placement& p
   }
 }
 
+std::vector<std::span<const Chunk>> plan_balanced_batches(const Shard& shard, std::size_t chunks_per_batch) {
+  chunks_per_batch = std::max<std::size_t>(chunks_per_batch, 1);
+  std::vector<std::span<const Chunk>> batches;
+  std::span<const Chunk> remaining = shard.chunks;
+  while (batches.size() * chunks_per_batch < shard.placement.get_max_owned_count()) {
+    batches.push_back(remaining.first(std::min(chunks_per_batch, remaining.size())));
+    remaining = remaining.subspan(batches.back().size());
+  }
+  return batches;
+}
+
 }  // namespace dfamin

@@ -37,4 +37,8 @@ struct Shard {
   LocalIndex local_state_count = 0;
 };
 
+/// Cuts this rank's chunks into batches of `chunks_per_batch`, or 1 if that is 0. Empty batches at the end
+/// make their number equal on all ranks.
+std::vector<std::span<const Chunk>> plan_balanced_batches(const Shard& shard, std::size_t chunks_per_batch);
+
 }  // namespace dfamin
