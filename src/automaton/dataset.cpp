@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "automaton/row_codec.h"
+
 namespace dfamin {
 namespace {
 
@@ -120,6 +122,18 @@ Bytes SegmentBuilder::take_segment() {
   segment.append(payload_);
   payload_.clear();
   extent_ = {};
+  return segment;
+}
+
+Bytes encode_row_segment(StateId first_state, const PackedRows& rows, bool compress) {
+  ByteWriter writer;
+  writer.write_value(DirectoryHeader{kSegmentVersion, 1});
+  writer.write_value(DirectoryEntry{});
+  encode_rows(rows, compress, writer);
+  Bytes segment = writer.take_bytes();
+  const DirectoryEntry entry{first_state, static_cast<StateId>(rows.get_row_count()),
+                             static_cast<std::uint32_t>(segment.size() - get_directory_size(1))};
+  std::memcpy(&segment[sizeof(DirectoryHeader)], &entry, sizeof entry);
   return segment;
 }
 

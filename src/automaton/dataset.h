@@ -17,6 +17,8 @@
 
 namespace dfamin {
 
+struct PackedRows;
+
 struct DatasetSegment {
   SegmentRef segment;
   StateId first_state = 0;  ///< Of the first piece.
@@ -75,6 +77,9 @@ class SegmentBuilder {
   ByteWriter directory_;
   Bytes payload_;
 };
+
+/// Returns a segment whose only piece is `encode_rows(rows, compress)`, without the copies of SegmentBuilder.
+Bytes encode_row_segment(StateId first_state, const PackedRows& rows, bool compress);
 
 inline constexpr std::size_t kMaxSegmentBytes = 16 << 20;
 

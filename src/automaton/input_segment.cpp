@@ -22,9 +22,7 @@ void add_to_summary(SegmentSummary& summary, const InputPiece& piece) {
 StoredInput store_part(SegmentStore& store, const Part& part, const ReadOptions& options) {
   const auto encode_segment = [&](const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
     pack_rows(rows, packed, store.is_remote());
-    SegmentBuilder builder;
-    builder.add_piece(piece.range.first_state, piece.range.row_count, encode_rows(packed, store.is_remote()));
-    piece.encoded = builder.take_segment();
+    piece.encoded = encode_row_segment(piece.range.first_state, packed, store.is_remote());
   };
   StoredInput input{{part.shape}};
   read_part(part, options, encode_segment, [&](InputPiece piece) {

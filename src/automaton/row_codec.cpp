@@ -199,8 +199,13 @@ PatchList read_plain_patch_list(ByteReader& reader, PackedRows& packed) {
 }  // namespace
 
 Bytes encode_rows(const PackedRows& packed, bool compress) {
-  const PatchList list = list_patches(packed);
   ByteWriter writer;
+  encode_rows(packed, compress, writer);
+  return writer.take_bytes();
+}
+
+void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer) {
+  const PatchList list = list_patches(packed);
   writer.write_value(compress ? Form::kCompressed : Form::kPlain);
   if (compress) {
     compress_labels(packed, writer);
@@ -219,7 +224,6 @@ Bytes encode_rows(const PackedRows& packed, bool compress) {
     writer.write_bytes(Bytes(-unaligned_size % sizeof(StateId), std::byte{0}));
     writer.write_array(packed.patch_targets);
   }
-  return writer.take_bytes();
 }
 
 const StateId* find_stored_targets(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {

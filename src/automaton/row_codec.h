@@ -2,11 +2,13 @@
 #pragma once
 
 #include "automaton/packed_rows.h"
+#include "base/serialization.h"
 
 namespace dfamin {
 
 /// With `compress`, minimizes bytes, for disks and networks. Without, minimizes time, for memory.
 Bytes encode_rows(const PackedRows& packed, bool compress);
+void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer);
 
 /// Decodes either form into `packed`. Throws CorruptDataError unless the result has `symbol_count` symbols
 /// and satisfies every invariant of PackedRows. Does not check the range of the targets.

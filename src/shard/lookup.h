@@ -48,7 +48,7 @@ struct LookupPlan {
   Buffer<std::uint32_t> request_indexes;  ///< For each key, its index in `reply_locations`.
 };
 
-/// Sets `results[i]` to `*get_address(keys[i])`.
+/// Sets `results[i]` to `*get_address(keys[i])`. `keys` may be `results` itself.
 template <typename Value, typename GetAddress>
 void gather_addresses(std::span<const StateId> keys, GetAddress get_address, Buffer<Value>& results) {
   results.resize(keys.size());
@@ -73,6 +73,17 @@ void gather_values(std::span<const Value> values, std::span<const StateId> keys,
   gather_addresses(keys, get_address, results);
 }
 
+/// The lookup of look_up_values within Communicator::visit_shared_memory.
+template <typename Value, typename Locate>
+void gather_shared_values(std::span<const ByteSpan> memory, std::span<const StateId> keys, Locate locate,
+                          Buffer<Value>& results) {
+  const auto get_address = [=](StateId key) {
+    const StateLocation owner = locate(key);
+    return reinterpret_cast<const Value*>(&memory[owner.rank][owner.index * sizeof(Value)]);
+  };
+  gather_addresses(keys, get_address, results);
+}
+
 /// Returns, for each of `keys`, the element `locate(key).index` of `values` on the rank `locate(key).rank`.
 /// Collective: two exchanges, or direct reads if the ranks share memory. No key is kNoState.
 template <Serializable Value, typename Locate>
@@ -80,11 +91,7 @@ Buffer<Value> look_up_values(Communicator& communicator, std::span<const Value> 
                              std::span<const StateId> keys, Locate locate) {
   Buffer<Value> results;
   const auto read_directly = [&](std::span<const ByteSpan> memory) {
-    const auto get_address = [=](StateId key) {
-      const StateLocation owner = locate(key);
-      return reinterpret_cast<const Value*>(&memory[owner.rank][owner.index * sizeof(Value)]);
-    };
-    gather_addresses(keys, get_address, results);
+    gather_shared_values(memory, keys, locate, results);
   };
   if (communicator.visit_shared_memory(std::as_bytes(values), read_directly)) return results;
 
