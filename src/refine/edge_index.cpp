@@ -206,7 +206,7 @@ void EdgeIndex::find_entries(std::span<const Change> changes, std::span<const En
     const Entry* first = partition.entries.data() + slot[0];
     const std::uint32_t count = slot[1] - slot[0];
     ranges[index] = {first, count};
-    __builtin_prefetch(first + count / 2, 0, 0);
+    __builtin_prefetch(first + count / 2);
     if (partition.directory_shift != 0) {
       searches[search_count] = {first, Entry{target} << format_.target_shift, count, index};
       search_count += static_cast<std::size_t>(count > 1);

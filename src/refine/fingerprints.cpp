@@ -121,13 +121,18 @@ template <bool kMarksPositions>
 [[gnu::noinline]] void Fingerprints::add_entries(std::span<const ChangedEntry> batch,
                                                  EdgeIndex::EntryFormat format, Position first_position,
                                                  const Uint128* weights) {
-  constexpr std::size_t kDistance = 2 * kPrefetchDistance;
+  constexpr std::size_t kDistance = 32;
   Uint128* differences = differences_.data();
   const auto get_position = [&](std::size_t index) {
     return first_position + format.get_position(batch[index].entry);
   };
-  for (std::size_t index = 0; index < std::min(kDistance, batch.size()); ++index)
+  // GCC removes calls of a function that only prefetches, unless it is inlined first.
+  const auto prefetch_run = [&](std::size_t index) __attribute__((always_inline)) {
     __builtin_prefetch(&differences[get_position(index)], 1);
+    __builtin_prefetch(
+        &differences[get_position(index) + EdgeIndex::EntryFormat::get_length(batch[index].entry)], 1);
+  };
+  for (std::size_t index = 0; index < std::min(kDistance, batch.size()); ++index) prefetch_run(index);
   marks_.resize(marks_.size() + 2 * batch.size());
   Position* mark = marks_.end() - 2 * batch.size();
   const auto add_term = [&](Position position, Uint128 term) {
@@ -138,8 +143,7 @@ template <bool kMarksPositions>
     differences[position] += term;
   };
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    if (index + kDistance < batch.size())
-      __builtin_prefetch(&differences[get_position(index + kDistance)], 1);
+    if (index + kDistance < batch.size()) prefetch_run(index + kDistance);
     const auto [entry, block] = batch[index];
     const Uint128 term = weights[format.get_symbol_set(entry)] * block;
     const Position position = get_position(index);

@@ -83,7 +83,8 @@ void RoundKeys::insert_candidates() {
   all_keys[old_count] = {.fingerprint = {0, 0, 2}};  // Equal to no candidate, and the target of stale slots.
   std::array<std::uint32_t, Fingerprints::kMaxBatchSize> found;
   for (std::size_t index = 0; index < slots_.size(); ++index) {
-    found[index] = std::min(key_table_[slots_[index]], old_count);
+    const std::uint32_t entry = key_table_[slots_[index]];
+    found[index] = select_value(entry < old_count, entry, old_count);
     __builtin_prefetch(&all_keys[found[index]], 1);
   }
   std::array<std::uint32_t, Fingerprints::kMaxBatchSize> misses;
