@@ -97,6 +97,10 @@ std::uint64_t checksum_rows(StateId first_state, const DenseRows& rows) {
          HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, rows.targets, weights);
 }
 
+std::uint64_t digest_state_map(StateId first_state, std::span<const StateId> output_states) {
+  return XXH3_64bits_withSeed(output_states.data(), output_states.size_bytes(), first_state);
+}
+
 std::string format_digest(std::uint64_t digest) { return fmt::format("{:016x}", digest); }
 
 }  // namespace dfamin

@@ -14,6 +14,9 @@ namespace dfamin {
 std::uint64_t digest_shape(const Shape& shape);
 std::uint64_t digest_rows(StateId first_state, const DenseRows& rows);
 
+/// The digest of one piece of a state map. Unlike the others, it depends on the division into pieces.
+std::uint64_t digest_state_map(StateId first_state, std::span<const StateId> output_states);
+
 /// The transition checksum of `rows`, labels included. Part readers compute the same sum from the records of
 /// the user's file, before any conversion, and the verifier compares the two.
 std::uint64_t checksum_rows(StateId first_state, const DenseRows& rows);

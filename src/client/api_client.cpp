@@ -85,8 +85,8 @@ void ApiClient::delete_job(const std::string& name, JobId job_id) {
   request_json(*transport_, {"DELETE", make_job_target(name, "?job_id={}", job_id)});
 }
 
-std::vector<Piece> ApiClient::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                          StateId first_state, StateId end_state) {
+std::vector<ResultPiece> ApiClient::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                                StateId first_state, StateId end_state) {
   const std::string target =
       make_job_target(name, "/{}?job_id={}&first_state={}&end_state={}",
                       dataset == ResultDataset::kRows ? "rows" : "state-map", job_id, first_state, end_state);

@@ -40,8 +40,8 @@ class ApiClient {
   nlohmann::json list_jobs();
   nlohmann::json cancel_job(const std::string& name, JobId job_id);
   void delete_job(const std::string& name, JobId job_id);
-  std::vector<Piece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                 StateId first_state, StateId end_state);
+  std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                       StateId first_state, StateId end_state);
   nlohmann::json get_cluster_status();
 
   /// Makes the running calls and all later ones throw AbortedError.

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "automaton/digest.h"
+#include "automaton/row_codec.h"
+#include "base/record_codec.h"
 #include "interchange/automaton_writer.h"
 
 namespace dfamin {
@@ -12,11 +15,11 @@ constexpr unsigned kDownloadConnectionCount = 4;
 constexpr std::size_t kWindowBytes = 32 << 20;
 
 /// Returns the pieces that overlap `window`.
-std::vector<Piece> fetch_window(ApiClient& client, const JobResult& result, ResultDataset dataset,
-                                StateRange window) {
-  std::vector<Piece> pieces;
+std::vector<ResultPiece> fetch_window(ApiClient& client, const JobResult& result, ResultDataset dataset,
+                                      StateRange window) {
+  std::vector<ResultPiece> pieces;
   for (StateId state = window.first_state; state < window.get_end_state();) {
-    for (Piece& piece :
+    for (ResultPiece& piece :
          client.read_result(result.name, result.job_id, dataset, state, window.get_end_state())) {
       if (piece.first_state > state || piece.first_state + piece.row_count <= state) {
         throw CorruptDataError(fmt::format("the downloaded pieces lack state {}", state));
@@ -30,17 +33,17 @@ std::vector<Piece> fetch_window(ApiClient& client, const JobResult& result, Resu
 
 /// Passes each piece that overlaps `range` to `consume` once, in order.
 void fetch_pieces(ApiClient& client, const JobResult& result, ResultDataset dataset, StateRange range,
-                  const std::function<void(const Piece&)>& consume) {
+                  const std::function<void(const ResultPiece&)>& consume) {
   StateId next_state = range.first_state;
-  RequestPipeline<std::vector<Piece>> requests(client, kDownloadConnectionCount,
-                                               [&](const std::vector<Piece>& pieces) {
-                                                 for (const Piece& piece : pieces) {
-                                                   if (piece.first_state + piece.row_count <= next_state)
-                                                     continue;  // It was in the previous window too.
-                                                   next_state = piece.first_state + piece.row_count;
-                                                   consume(piece);
-                                                 }
-                                               });
+  RequestPipeline<std::vector<ResultPiece>> requests(
+      client, kDownloadConnectionCount, [&](const std::vector<ResultPiece>& pieces) {
+        for (const ResultPiece& piece : pieces) {
+          if (piece.first_state + piece.row_count <= next_state)
+            continue;  // It was in the previous window too.
+          next_state = piece.first_state + piece.row_count;
+          consume(piece);
+        }
+      });
   const std::size_t words_per_state = dataset == ResultDataset::kRows ? result.shape.symbol_count + 1 : 1;
   const StateId window_size = kWindowBytes / (words_per_state * sizeof(StateId));
   for (StateId state = range.first_state; state < range.get_end_state();) {
@@ -50,6 +53,23 @@ void fetch_pieces(ApiClient& client, const JobResult& result, ResultDataset data
     state = window.get_end_state();
   }
   requests.drain_results();
+}
+
+/// Returns the verifier's digest of `piece`, less that of its rows outside of `range`.
+std::uint64_t clip_digest(const ResultPiece& piece, StateRange range, std::uint32_t symbol_count) {
+  if (piece.first_state >= range.first_state && piece.first_state + piece.row_count <= range.get_end_state())
+    return piece.digest;
+  PackedRows packed;
+  DenseRows rows;
+  decode_rows(piece.encoded.bytes, symbol_count, packed);
+  unpack_rows(packed, rows);
+  std::uint64_t digest = piece.digest;
+  for (StateId row = 0; row < rows.get_row_count(); ++row) {
+    const StateId state = piece.first_state + row;
+    if (state >= range.first_state && state < range.get_end_state()) continue;
+    digest -= digest_rows(state, {symbol_count, {rows.labels[row]}, Buffer<StateId>(rows.get_row(row))});
+  }
+  return digest;
 }
 
 }  // namespace
@@ -76,15 +96,21 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
   if (!options.state_map_path.empty()) {
     const StateRange input_range = select_part_range(options.part_selector, result.input_state_count);
     map_writer.emplace(options.state_map_path, input_range);
-    fetch_pieces(client, result, ResultDataset::kStateMap, input_range,
-                 [&](const Piece& piece) { map_writer->add_piece(piece); });
+    fetch_pieces(client, result, ResultDataset::kStateMap, input_range, [&](const ResultPiece& piece) {
+      const auto output_states = decode_records(piece.encoded.bytes).reinterpret_as<StateId>();
+      require_digest(options.state_map_path, digest_state_map(piece.first_state, output_states),
+                     piece.digest);
+      map_writer->add_piece(piece);
+    });
   }
-  fetch_pieces(client, result, ResultDataset::kRows, range, [&](const Piece& piece) {
+  std::uint64_t range_digest = digest_shape(result.shape);
+  fetch_pieces(client, result, ResultDataset::kRows, range, [&](const ResultPiece& piece) {
     part_writer.add_piece(piece);
+    range_digest += clip_digest(piece, range, result.shape.symbol_count);
     observe(piece.row_count);
   });
   const bool is_whole = range.row_count == result.shape.state_count;
-  part_writer.commit_file(is_whole ? std::optional(result.digest) : std::nullopt);
+  part_writer.commit_file(is_whole ? result.digest : range_digest);
   if (map_writer) map_writer->commit_file();
 }
 

@@ -29,8 +29,8 @@ struct DownloadOptions {
   TextOptions text;
 };
 
-/// Writes the files, or throws before either exists. Every response is checked against its checksum, and a
-/// whole automaton against the digest that the verifier computed.
+/// Writes the files, or throws before either exists. The rows and the state map are checked against digests
+/// that the verifier computed.
 void download_result(ApiClient& client, const JobResult& result, const DownloadOptions& options,
                      const TransferObserver& observe);
 

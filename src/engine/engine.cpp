@@ -1,5 +1,6 @@
 #include "engine/engine.h"
 
+#include "engine/result_index.h"
 #include "refine/refine.h"
 #include "verify/verify.h"
 
@@ -38,8 +39,12 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOpt
     sink.commit_checkpoint(checkpoint);
   };
   if (shard.rank == 0 && !sink.is_resumable()) save_progress = nullptr;
-  checkpoint.digest = verify_quotient(shard, {checkpoint.input, checkpoint.input_checksum,
-                                              checkpoint.quotient, saved_progress, save_progress});
+  VerifiedPieces pieces;
+  VerificationTask task{checkpoint.input, checkpoint.input_checksum, checkpoint.quotient, saved_progress,
+                        save_progress};
+  if (shard.store.is_remote()) task.verified_pieces = &pieces;
+  checkpoint.digest = verify_quotient(shard, task);
+  if (shard.store.is_remote()) write_result_indexes(shard, pieces, checkpoint);
   checkpoint.progress.phase = Phase::kDone;
   return checkpoint;
 }

@@ -92,10 +92,11 @@ void Committer::complete_job(Checkpoint result, UsageSummary usage) {
 
   const std::lock_guard lock(mutex_);
   set_usage(std::move(usage));
-  pending_.checkpoint = std::make_shared<const Checkpoint>(
-      Checkpoint{.progress = result.progress,
-                 .quotient = {std::move(result.quotient.output), std::move(result.quotient.state_map)},
-                 .digest = result.digest});
+  pending_.checkpoint =
+      std::make_shared<const Checkpoint>(Checkpoint{.progress = result.progress,
+                                                    .digest = result.digest,
+                                                    .row_index = std::move(result.row_index),
+                                                    .state_map_index = std::move(result.state_map_index)});
   pending_.final_record = std::move(record);
   task_.request_run();
 }

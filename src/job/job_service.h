@@ -41,6 +41,10 @@ struct SubmitOptions {
 /// The pieces of kRows are encoded by encode_rows, and those of kStateMap by encode_records.
 enum class ResultDataset : std::uint8_t { kRows, kStateMap };
 
+struct ResultPiece : Piece {
+  std::uint64_t digest = 0;  ///< digest_rows or digest_state_map of the content, as the verifier computed it.
+};
+
 /// One sample of this node. `name` has no product prefix, and ends in "_total" if it is a counter.
 struct MetricSample {
   std::string name;
@@ -98,8 +102,8 @@ class JobService {
 
   /// Returns adjacent pieces of a complete job's result, from the one that contains `first_state`, until
   /// `end_state` is covered or they have a few MiB. Requires `first_state` < `end_state` <= the item count.
-  virtual std::vector<Piece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                         StateId first_state, StateId end_state) = 0;
+  virtual std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                               StateId first_state, StateId end_state) = 0;
 
   /// Returns {coordinator (or null), nodes [{id, healthy, host, zone, ...}]}. Works without a quorum.
   virtual nlohmann::json get_cluster_status() = 0;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <fmt/core.h>
 
+#include "engine/result_index.h"
 #include "job/checkpoint_store.h"
 #include "job/job_table.h"
 
@@ -15,42 +16,42 @@ constexpr std::size_t kMaxResponsePieces = 4096;
 
 }  // namespace
 
-/// The piece locations of one dataset, read on demand.
+/// The result index of one dataset, read on demand.
 class ResultReader::PieceIndex {
  public:
   PieceIndex(SegmentRef checkpoint, ResultDataset dataset) : checkpoint_(checkpoint), dataset_(dataset) {}
 
-  std::vector<PieceLocation> locate_pieces(SegmentStore& store, StateId first_state, StateId end_state) {
+  std::vector<VerifiedPiece> locate_pieces(SegmentStore& store, StateId first_state, StateId end_state) {
     const std::lock_guard lock(mutex_);
-    load_directories(store, first_state, end_state);
-    std::vector<PieceLocation> locations;
+    load_segments(store, first_state, end_state);
+    std::vector<VerifiedPiece> entries;
     std::uint64_t byte_count = 0;
     for (StateId state = first_state;
-         state < end_state && byte_count < kResponseBytes && locations.size() < kMaxResponsePieces;) {
+         state < end_state && byte_count < kResponseBytes && entries.size() < kMaxResponsePieces;) {
       const auto piece = pieces_by_end_state_.upper_bound(state);
-      if (piece == pieces_by_end_state_.end() || piece->second.first_state > state) {
+      if (piece == pieces_by_end_state_.end() || piece->second.location.first_state > state) {
         throw CorruptDataError(fmt::format("result has no piece for state {}", state));
       }
-      byte_count += locations.emplace_back(piece->second).range.size;
+      byte_count += entries.emplace_back(piece->second).location.range.size;
       state = piece->first;
     }
-    return locations;
+    return entries;
   }
 
  private:
-  void load_directories(SegmentStore& store, StateId first_state, StateId end_state) {
+  void load_segments(SegmentStore& store, StateId first_state, StateId end_state) {
     if (!unread_segments_) {
-      Quotient quotient = read_checkpoint(store, checkpoint_).quotient;
+      Checkpoint checkpoint = read_checkpoint(store, checkpoint_);
       unread_segments_ =
-          std::move(dataset_ == ResultDataset::kRows ? quotient.output.rows : quotient.state_map);
+          std::move(dataset_ == ResultDataset::kRows ? checkpoint.row_index : checkpoint.state_map_index);
     }
     const auto is_needed = [&](const DatasetSegment& segment) {
       return segment.first_state < end_state && first_state < segment.end_state;
     };
     Dataset needed;
     std::ranges::copy_if(*unread_segments_, std::back_inserter(needed), is_needed);
-    for (const PieceLocation& piece : read_piece_locations(store, needed)) {
-      pieces_by_end_state_[piece.first_state + piece.row_count] = piece;
+    for (const VerifiedPiece& piece : read_result_index(store, needed)) {
+      pieces_by_end_state_[piece.location.first_state + piece.location.row_count] = piece;
     }
     std::erase_if(*unread_segments_, is_needed);
   }
@@ -59,7 +60,7 @@ class ResultReader::PieceIndex {
   const ResultDataset dataset_;
   std::mutex mutex_;  ///< Guards the members below.
   std::optional<Dataset> unread_segments_;
-  absl::btree_map<StateId, PieceLocation> pieces_by_end_state_;
+  absl::btree_map<StateId, VerifiedPiece> pieces_by_end_state_;
 };
 
 Job ResultReader::read_complete_job(const std::string& name, JobId job_id) {
@@ -77,8 +78,9 @@ Job ResultReader::read_complete_job(const std::string& name, JobId job_id) {
   return job;
 }
 
-std::vector<Piece> ResultReader::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                             StateId first_state, StateId end_state) {
+std::vector<ResultPiece> ResultReader::read_result(const std::string& name, JobId job_id,
+                                                   ResultDataset dataset, StateId first_state,
+                                                   StateId end_state) {
   const Job job = read_complete_job(name, job_id);
   const Shape& shape =
       dataset == ResultDataset::kRows ? job.record.minimal_shape : job.record.specification.shape;
@@ -88,13 +90,14 @@ std::vector<Piece> ResultReader::read_result(const std::string& name, JobId job_
                     end_state, shape.state_count));
   }
   const auto store = node_.storage.open_store(job.id);
-  const auto locations = open_index(job, dataset)->locate_pieces(*store, first_state, end_state);
-  std::vector<SegmentRange> ranges(locations.size());
-  std::ranges::transform(locations, ranges.begin(), &PieceLocation::range);
-  std::vector<Piece> pieces;
+  const auto entries = open_index(job, dataset)->locate_pieces(*store, first_state, end_state);
+  std::vector<SegmentRange> ranges(entries.size());
+  std::ranges::transform(entries, ranges.begin(),
+                         [](const VerifiedPiece& piece) { return piece.location.range; });
+  std::vector<ResultPiece> pieces;
   for (SharedBytes& encoded : store->read_ranges(ranges)) {
-    const PieceLocation& location = locations[pieces.size()];
-    pieces.push_back({location.first_state, location.row_count, std::move(encoded)});
+    const auto& [location, digest] = entries[pieces.size()];
+    pieces.push_back({{location.first_state, location.row_count, std::move(encoded)}, digest});
   }
   return pieces;
 }

@@ -9,14 +9,14 @@
 
 namespace dfamin {
 
-/// Serves downloads. Caches the segment directories that recent requests needed. Thread-safe.
+/// Serves downloads. Caches the index segments that recent requests needed. Thread-safe.
 class ResultReader {
  public:
   explicit ResultReader(const NodeContext& node) : node_(node) {}
 
   /// JobService has the contract.
-  std::vector<Piece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                 StateId first_state, StateId end_state);
+  std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                       StateId first_state, StateId end_state);
 
  private:
   class PieceIndex;

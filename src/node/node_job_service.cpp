@@ -117,8 +117,8 @@ class NodeJobService : public JobService {
     }
   }
 
-  std::vector<Piece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                 StateId first_state, StateId end_state) override {
+  std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                       StateId first_state, StateId end_state) override {
     require_quorum();
     return results_.read_result(name, job_id, dataset, first_state, end_state);
   }

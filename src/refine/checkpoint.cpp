@@ -18,7 +18,7 @@ void visit_fields(auto& checkpoint, auto visit) {
              checkpoint.log, checkpoint.log_indexes, checkpoint.block_counts, checkpoint.jump_schedule,
              quotient.output.shape, quotient.output.rows, quotient.state_map, quotient.lineage,
              quotient.search_depths, checkpoint.output_chunk_count, checkpoint.verification_progress,
-             checkpoint.digest);
+             checkpoint.digest, checkpoint.row_index, checkpoint.state_map_index);
 }
 
 void visit_jumps(auto& jumps, auto visit) {

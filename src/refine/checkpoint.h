@@ -51,6 +51,8 @@ struct Checkpoint {
   std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.
   Bytes verification_progress;
   std::uint64_t digest = 0;  ///< Of the verified output, in Phase::kDone.
+  Dataset row_index;         ///< In Phase::kDone, if the store is remote. See engine/result_index.h.
+  Dataset state_map_index;
 };
 
 Bytes encode_checkpoint(const Checkpoint& checkpoint);

@@ -1,5 +1,6 @@
 #include "server/protocol.h"
 
+#include <fmt/core.h>
 #include <xxhash.h>
 
 namespace dfamin {
@@ -39,27 +40,40 @@ void throw_http_error(unsigned status, const std::string& message) {
   }
 }
 
-Bytes encode_result_pieces(std::span<const Piece> pieces) {
+Bytes encode_result_pieces(std::span<const ResultPiece> pieces) {
   SegmentBuilder builder;
-  for (const Piece& piece : pieces)
+  Buffer<std::uint64_t> digests;
+  for (const ResultPiece& piece : pieces) {
     builder.add_piece(piece.first_state, piece.row_count, piece.encoded.bytes);
-  Bytes encoded = builder.take_segment();
-  const std::uint64_t checksum = XXH3_64bits(encoded.data(), encoded.size());
-  encoded.reserve(encoded.size() + sizeof checksum);
-  encoded.append(std::as_bytes(std::span(&checksum, 1)));
+    digests.push_back(piece.digest);
+  }
+  ByteWriter writer;
+  writer.write_value<std::uint64_t>(0);
+  writer.write_array(digests);
+  writer.write_bytes(builder.take_segment());
+  Bytes encoded = writer.take_bytes();
+  const std::uint64_t checksum =
+      XXH3_64bits(encoded.data() + sizeof checksum, encoded.size() - sizeof checksum);
+  std::memcpy(encoded.data(), &checksum, sizeof checksum);
   return encoded;
 }
 
-std::vector<Piece> decode_result_pieces(Bytes encoded) {
+std::vector<ResultPiece> decode_result_pieces(Bytes encoded) {
   const auto owner = std::make_shared<const Bytes>(std::move(encoded));
   ByteReader reader(*owner);
-  const ByteSpan segment = reader.read_bytes(owner->size() - std::min(owner->size(), sizeof(std::uint64_t)));
-  if (reader.read_value<std::uint64_t>() != XXH3_64bits(segment.data(), segment.size())) {
+  const auto checksum = reader.read_value<std::uint64_t>();
+  if (checksum != XXH3_64bits(reader.get_remaining().data(), reader.get_remaining().size())) {
     throw CorruptDataError("downloaded pieces do not match their checksum");
   }
-  std::vector<Piece> pieces = parse_segment({owner, segment});
-  if (pieces.empty()) throw CorruptDataError("a result response has no pieces");
-  return pieces;
+  const auto digests = reader.read_array<Buffer<std::uint64_t>>();
+  const std::vector<Piece> pieces = parse_segment({owner, reader.get_remaining()});
+  if (pieces.empty() || pieces.size() != digests.size()) {
+    throw CorruptDataError(
+        fmt::format("a result response has {} pieces and {} digests", pieces.size(), digests.size()));
+  }
+  std::vector<ResultPiece> result(pieces.size());
+  for (std::size_t index = 0; index < pieces.size(); ++index) result[index] = {pieces[index], digests[index]};
+  return result;
 }
 
 }  // namespace dfamin

@@ -50,10 +50,10 @@ unsigned get_http_status(const std::exception& error);
 /// Throws the InvalidInputError or JobRefusedError that has `status`, or else an HttpError.
 [[noreturn]] void throw_http_error(unsigned status, const std::string& message);
 
-/// Returns a segment of `pieces`, followed by its XXH3 checksum.
-Bytes encode_result_pieces(std::span<const Piece> pieces);
+/// Returns the XXH3 checksum of what follows it, an array of the digests, and a segment of `pieces`.
+Bytes encode_result_pieces(std::span<const ResultPiece> pieces);
 
 /// Returns at least one piece. Throws CorruptDataError.
-std::vector<Piece> decode_result_pieces(Bytes encoded);
+std::vector<ResultPiece> decode_result_pieces(Bytes encoded);
 
 }  // namespace dfamin

@@ -134,7 +134,7 @@ HttpResponse delete_job(JobService& service, RouteRequest& request) {
 
 template <ResultDataset kDataset>
 HttpResponse read_result(JobService& service, RouteRequest& request) {
-  const std::vector<Piece> pieces = service.read_result(
+  const std::vector<ResultPiece> pieces = service.read_result(
       request.job_name, parse_parameter<JobId>(request, "job_id"), kDataset,
       parse_parameter<StateId>(request, "first_state"), parse_parameter<StateId>(request, "end_state"));
   return {.content_type = "application/octet-stream", .body = encode_result_pieces(pieces)};

@@ -23,6 +23,7 @@ dfamin_add_library(verify
     state_array.cpp
     symbol_weights.cpp
     state_map_cache.cpp
+    verified_pieces.cpp
     verify.cpp
   LIBRARIES dfamin_shard absl::flat_hash_map fmt::fmt PkgConfig::highway PkgConfig::xxhash
 )

@@ -73,9 +73,11 @@ class EquivalenceCheck {
       output_reader_.read_rows(context_.numbering.get_shape(), output_.packed);
       unpack_table(output_.packed, output_.table);
       shared_rows_.add_output_rows(ranges_[next_chunk_], output_);
-      if (shard_.chunks[next_chunk_].first_state >= resume_state_)
-        context_.progress.totals.output_digest +=
-            digest_table(output_.first_state, shard_.shape.symbol_count, output_.table);
+      if (shard_.chunks[next_chunk_].first_state < resume_state_) continue;
+      const std::uint64_t digest =
+          digest_table(output_.first_state, shard_.shape.symbol_count, output_.table);
+      context_.progress.totals.output_digest += digest;
+      context_.progress.piece_digests[output_.first_state] = digest;
     }
   }
 

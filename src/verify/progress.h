@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <unordered_map>
 #include <vector>
 
 #include "base/hash.h"
@@ -48,6 +49,8 @@ class Progress {
   Totals totals;                         ///< This rank's share.
   Dataset unproved_states;               ///< Of ReachabilityCheck. Meaningful on rank 0.
   std::vector<SegmentRef> key_segments;  ///< Of DistinctKeys. Meaningful on rank 0.
+  /// The terms that this run added to `totals.output_digest`, by first output state. Not saved.
+  std::unordered_map<StateId, std::uint64_t> piece_digests;
 
  private:
   struct Header {

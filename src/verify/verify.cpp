@@ -7,6 +7,7 @@
 #include "verify/failure_propagation.h"
 #include "verify/minimality.h"
 #include "verify/state_array.h"
+#include "verify/verified_pieces.h"
 
 namespace dfamin {
 namespace {
@@ -29,12 +30,16 @@ std::uint64_t run_checks(const Shard& shard, const VerificationTask& task) {
                                 verify::can_share_arrays(shard)};
 
   verify::check_equivalence(context, state_map);
-  state_map = {};
   const verify::Totals totals = progress.reduce_totals();
   if (totals.input_checksum != task.input_checksum) {
     verify::fail_check("the stored input has checksum {:016x}, expected {:016x}", totals.input_checksum,
                        task.input_checksum);
   }
+  if (task.verified_pieces != nullptr) {
+    *task.verified_pieces = {verify::list_output_pieces(context, totals.output_digest),
+                             verify::list_state_map_pieces(context, state_map)};
+  }
+  state_map = {};
   verify::check_minimality(context);
   return digest_shape(output.shape) + totals.output_digest;
 }

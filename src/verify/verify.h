@@ -11,6 +11,17 @@
 
 namespace dfamin {
 
+struct VerifiedPiece {
+  PieceLocation location;
+  std::uint64_t digest = 0;  ///< digest_rows or digest_state_map of what the checks read.
+};
+
+/// One rank's pieces of a result.
+struct VerifiedPieces {
+  Buffer<VerifiedPiece> rows;
+  Buffer<VerifiedPiece> state_map;
+};
+
 /// The datasets are meaningful on rank 0 only. All other fields are equal on all ranks.
 struct VerificationTask {
   const StoredAutomaton& input;
@@ -25,6 +36,7 @@ struct VerificationTask {
   std::chrono::milliseconds progress_interval{3000};
   /// The memory for one batch of rows on one rank, or 0 to derive it from the size of the shard.
   std::size_t batch_bytes = 0;
+  VerifiedPieces* verified_pieces = nullptr;  ///< Filled in, unless it is null on all ranks.
 };
 
 /// Collective. Returns the digest of the output on every rank. If any check fails, throws VerificationError

@@ -27,8 +27,8 @@ class MockJobService : public JobService {
   MOCK_METHOD(nlohmann::json, list_jobs, (), (override));
   MOCK_METHOD(nlohmann::json, cancel_job, (const std::string&, JobId), (override));
   MOCK_METHOD(void, delete_job, (const std::string&, JobId), (override));
-  MOCK_METHOD(std::vector<Piece>, read_result, (const std::string&, JobId, ResultDataset, StateId, StateId),
-              (override));
+  MOCK_METHOD(std::vector<ResultPiece>, read_result,
+              (const std::string&, JobId, ResultDataset, StateId, StateId), (override));
   MOCK_METHOD(nlohmann::json, get_cluster_status, (), (override));
   MOCK_METHOD(std::vector<MetricSample>, collect_metrics, (), (override));
   MOCK_METHOD(bool, is_coordinator, (), (const, override));

@@ -3,7 +3,9 @@
 #include "automaton/digest.h"
 #include "automaton/input_segment.h"
 #include "automaton/part_writer.h"
+#include "automaton/row_codec.h"
 #include "base/hash.h"
+#include "base/record_codec.h"
 #include "client/download.h"
 #include "client/upload.h"
 #include "server/protocol.h"
@@ -27,6 +29,14 @@ SegmentReceipt make_receipt(const SegmentSummary& summary) {
   return {summary.range.first_state, summary.range.get_end_state(), summary.checksum, "token"};
 }
 
+ResultPiece attach_digest(const Piece& piece) {
+  PackedRows packed;
+  DenseRows rows;
+  decode_rows(piece.encoded.bytes, kShape.symbol_count, packed);
+  unpack_rows(packed, rows);
+  return {piece, digest_rows(piece.first_state, rows)};
+}
+
 class TransferTest : public testing::Test {
  public:
   TransferTest() {
@@ -44,26 +54,34 @@ class TransferTest : public testing::Test {
     read_input_segments(parts[0], {kThreadCount}, /*compress=*/true,
                         [&](InputSegment segment) { segments.push_back(std::move(segment)); });
     for (const InputSegment& segment : segments) {
-      std::ranges::copy(parse_segment({nullptr, segment.content}), std::back_inserter(pieces));
+      std::ranges::transform(parse_segment({nullptr, segment.content}), std::back_inserter(pieces),
+                             attach_digest);
     }
     ON_CALL(service, read_result).WillByDefault([&](Unused, Unused, Unused, StateId first_state, Unused) {
-      return std::vector{*std::ranges::find_if(
-          pieces, [&](const Piece& piece) { return piece.first_state + piece.row_count > first_state; })};
+      return std::vector{*std::ranges::find_if(pieces, [&](const ResultPiece& piece) {
+        return piece.first_state + piece.row_count > first_state;
+      })};
     });
   }
 
-  void run_download() {
-    download_result(client, result, {.output_path = output_path, .thread_count = kThreadCount},
+  void run_download(const std::string& part_selector = "0/1") {
+    ApiClient download_client(cluster.get_config());  // A failed download aborts its client.
+    download_result(download_client, result,
+                    {.output_path = output_path,
+                     .state_map_path = state_map_path,
+                     .part_selector = part_selector,
+                     .thread_count = kThreadCount},
                     ignore_progress);
   }
 
   TemporaryDirectory directory;
   std::string input_path = directory.get_path() / "input.dfa";
   std::string output_path = directory.get_path() / "output.dfa";
+  std::string state_map_path;
   JobResult result{.name = "job", .job_id = kJobId, .shape = kShape};
   std::vector<Part> parts;
   std::vector<InputSegment> segments;
-  std::vector<Piece> pieces;
+  std::vector<ResultPiece> pieces;
   MockCluster cluster{1};
   MockJobService& service = cluster.get_service(0);
   ApiClient client{cluster.get_config()};
@@ -104,6 +122,35 @@ TEST_F(TransferTest, DownloadOfWrongRowsLeavesNoFile) {
   EXPECT_FALSE(std::filesystem::exists(output_path));
 }
 
+TEST_F(TransferTest, PartDownloadChecksInnerAndBoundaryPieces) {
+  const StateRange range = select_part_range("1/9", kShape.state_count);
+  for (const StateId state :
+       {range.first_state, range.first_state + range.row_count / 2, range.get_end_state() - 1}) {
+    ResultPiece& piece = pieces[state / pieces[0].row_count];
+    std::swap(pieces[0].encoded, piece.encoded);
+    EXPECT_THROW(run_download("1/9"), CorruptDataError);
+    EXPECT_FALSE(std::filesystem::exists(output_path));
+    std::swap(pieces[0].encoded, piece.encoded);
+  }
+  EXPECT_NO_THROW(run_download("1/9"));
+  EXPECT_NO_THROW(run_download("1/1000"));
+}
+
+TEST_F(TransferTest, DownloadOfWrongStateMapLeavesNoFile) {
+  const Buffer<StateId> state_map = {0, 1, kNoState};
+  const Bytes encoded = encode_records(std::as_bytes(std::span(state_map)), 1);
+  const Piece entries{0, 3, {nullptr, encoded}};
+  ResultPiece piece{entries, digest_state_map(0, Buffer<StateId>{0, 1, 1})};
+  ON_CALL(service, read_result(testing::_, testing::_, ResultDataset::kStateMap, testing::_, testing::_))
+      .WillByDefault([&] { return std::vector{piece}; });
+  result.input_state_count = state_map.size();
+  state_map_path = directory.get_path() / "output.map";
+  EXPECT_THROW(run_download(), CorruptDataError);
+  EXPECT_FALSE(std::filesystem::exists(output_path) || std::filesystem::exists(state_map_path));
+  piece.digest = digest_state_map(0, state_map);
+  EXPECT_NO_THROW(run_download());
+}
+
 TEST_F(TransferTest, DownloadWithAMissingPieceLeavesNoFile) {
   pieces.erase(pieces.begin() + 3);
   EXPECT_THROW(run_download(), CorruptDataError);
@@ -111,7 +158,8 @@ TEST_F(TransferTest, DownloadWithAMissingPieceLeavesNoFile) {
 }
 
 TEST(ResultPiecesTest, DetectsEveryChangedByteAndTruncation) {
-  const Piece piece{.first_state = 5, .row_count = 2, .encoded = {nullptr, view_as_bytes("rows")}};
+  const Piece rows{.first_state = 5, .row_count = 2, .encoded = {nullptr, view_as_bytes("rows")}};
+  const ResultPiece piece{rows, 9};
   const Bytes encoded = encode_result_pieces({&piece, 1});
   EXPECT_EQ(view_as_text(decode_result_pieces(encoded).at(0).encoded.bytes), "rows");
   for (std::size_t index = 0; index < encoded.size(); ++index) {

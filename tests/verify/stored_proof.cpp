@@ -95,13 +95,15 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
   std::vector<std::string> verdicts(options.rank_count, kAccepted);
   run_in_process(options.rank_count, [&](Communicator& communicator) {
     const Shard shard(communicator, store, placement);
+    VerifiedPieces pieces;
     const VerificationTask task{shard.rank == 0 ? input : input_header,
                                 input_checksum,
                                 shard.rank == 0 ? quotient : quotient_header,
                                 options.saved_progress,
                                 options.save_progress,
                                 std::chrono::milliseconds(0),
-                                options.batch_bytes};
+                                options.batch_bytes,
+                                &pieces};
     try {
       EXPECT_EQ(verify_quotient(shard, task), expected_digest);
     } catch (const VerificationError& error) {
