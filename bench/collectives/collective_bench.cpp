@@ -49,6 +49,7 @@ BenchmarkCase parse_case(const std::string& text) {
       ->check(CLI::IsMember({"reduce", "broadcast", "sparse", "exchange"}));
   parser.add_option("--size", parsed.size)->transform(size_units);
   parser.add_option("--radix", parsed.routing.radix);
+  parser.add_option("--fan-out", parsed.routing.fan_out);
   parser.add_option("--direct", parsed.routing.direct_threshold)->transform(size_units);
   parser.add_option("--scatter", parsed.routing.scatter_threshold)->transform(size_units);
   parser.parse(text);
@@ -184,7 +185,7 @@ int main(int argc, char** argv) {
   CLI::App app("Times collective operations");
   app.add_option("cases", options.cases,
                  "Each is 'reduce|broadcast|sparse|exchange [--size BYTES_PER_NODE] [--radix N] [--direct "
-                 "BYTES] [--scatter BYTES]'");
+                 "BYTES] [--scatter BYTES] [--fan-out N]'");
   app.add_option("--ranks", options.rank_count, "Ranks per node")->check(CLI::PositiveNumber);
   app.add_option("--nodes", options.node_count, "Nodes on loopback ports");
   app.add_option("--seconds", options.seconds, "Duration of each case")->check(CLI::PositiveNumber);

@@ -10,7 +10,8 @@ namespace {
 constexpr std::uint64_t kMessageCost = 16 << 10;  // 0.4 ms at 41 MB/s.
 constexpr std::uint64_t kStepCost = 96 << 10;     // 2.4 ms: one hop, and the wait for the slowest sender.
 
-constexpr std::uint32_t kMaxFanOut = 20;
+/// A level of a tree delays an operation as much as this many children of one node do.
+constexpr std::uint32_t kChildrenPerLevelCost = 10;
 constexpr std::uint32_t kMinTreeExchangeNodeCount = 5;
 constexpr std::size_t kMaxTreeSizePerNode = 1 << 20;
 
@@ -49,10 +50,11 @@ std::uint32_t compute_tree_depth(std::uint32_t node_count, std::uint32_t fan_out
 
 std::size_t choose_scatter_threshold(std::uint32_t node_count) {
   constexpr std::uint32_t kScatterCopyCount = 2;
+  constexpr std::uint32_t kAllGatherSlowdown = 2;  // Measured, against the model.
   const std::uint32_t fan_out = choose_fan_out(node_count);
   const std::uint32_t tree_copy_count = fan_out * compute_tree_depth(node_count, fan_out);
   if (tree_copy_count <= kScatterCopyCount) return std::numeric_limits<std::size_t>::max();
-  return compute_bruck_cost(node_count, choose_radix(node_count, 0), 0) /
+  return kAllGatherSlowdown * compute_bruck_cost(node_count, choose_radix(node_count, 0), 0) /
          (tree_copy_count - kScatterCopyCount);
 }
 
@@ -80,9 +82,14 @@ std::size_t choose_tree_direct_threshold(std::size_t payload_count) {
 }
 
 std::uint32_t choose_fan_out(std::uint32_t node_count) {
-  std::uint32_t fan_out = 2;
-  while (compute_tree_depth(node_count, fan_out) > compute_tree_depth(node_count, kMaxFanOut)) ++fan_out;
-  return fan_out;
+  const auto compute_cost = [&](std::uint32_t fan_out) {
+    return compute_tree_depth(node_count, fan_out) * (kChildrenPerLevelCost + fan_out);
+  };
+  std::uint32_t best_fan_out = 2;
+  for (std::uint32_t fan_out = 3; fan_out < node_count; ++fan_out) {
+    if (compute_cost(fan_out) < compute_cost(best_fan_out)) best_fan_out = fan_out;
+  }
+  return best_fan_out;
 }
 
 bool prefers_tree_exchange(std::uint32_t node_count) { return node_count >= kMinTreeExchangeNodeCount; }

@@ -24,7 +24,7 @@ std::size_t choose_direct_threshold(std::uint32_t node_count, std::uint32_t radi
 /// on the root if the exchange is less sparse than its caller expected.
 std::size_t choose_tree_direct_threshold(std::size_t payload_count);
 
-/// Returns the fan-out of the shallowest balanced tree whose fan-out is at most 20.
+/// Returns the fan-out of the balanced tree that a small message traverses fastest.
 std::uint32_t choose_fan_out(std::uint32_t node_count);
 
 /// Whether a sparse exchange is faster through the tree than routed.

@@ -30,7 +30,8 @@ struct RoutingOptions {
   std::optional<std::uint32_t> radix;           ///< Of the routed exchange; at least 2.
   std::optional<std::size_t> direct_threshold;  ///< Node-to-node payloads of this size or more go direct.
   std::optional<std::size_t>
-      scatter_threshold;  ///< Broadcasts of this size or more scatter, then all-gather.
+      scatter_threshold;                 ///< Broadcasts of this size or more scatter, then all-gather.
+  std::optional<std::uint32_t> fan_out;  ///< Of the tree; at least 1.
 };
 
 struct GroupProgress {

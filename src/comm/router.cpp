@@ -37,6 +37,7 @@ Router::Router(Transport& transport, EpochId epoch, std::vector<NodeId> nodes, c
       sender_(std::make_shared<ReliableSender>(transport)),
       radix_(options.radix.value_or(choose_radix(nodes_.size(), 0))) {
   if (radix_ < 2) throw std::invalid_argument(fmt::format("radix is {}, expected at least 2", radix_));
+  if (options.fan_out == 0U) throw std::invalid_argument("fan_out is 0, expected at least 1");
 }
 
 template <typename Update>
@@ -142,7 +143,8 @@ const RoutePlan& Router::get_plan_locked(Pattern pattern) {
   const auto [entry, is_new] = plans_.try_emplace({pattern, is_bruck ? radix_ : 0});
   if (is_new) {
     entry->second = is_bruck ? plan_bruck_route(self_, nodes_.size(), radix_)
-                             : plan_tree_route(pattern, self_, nodes_.size(), choose_fan_out(nodes_.size()));
+                             : plan_tree_route(pattern, self_, nodes_.size(),
+                                               options_.fan_out.value_or(choose_fan_out(nodes_.size())));
   }
   return entry->second;
 }

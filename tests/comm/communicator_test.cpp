@@ -110,6 +110,7 @@ std::vector<Topology> list_topologies() {
        seven_nodes,
        {.radix = 2, .direct_threshold = SIZE_MAX, .scatter_threshold = SIZE_MAX}},
       {"Tcp7AllDirect", seven_nodes, {.radix = 3, .direct_threshold = 0, .scatter_threshold = 0}},
+      {"Tcp7DeepTree", seven_nodes, {.fan_out = 1}},
       {"Tcp31", std::vector<Rank>(31, 1), {.direct_threshold = 250}},
   };
 }
