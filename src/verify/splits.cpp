@@ -1,9 +1,8 @@
 #include "verify/splits.h"
 
-#include <hwy/contrib/sort/vqsort.h>
+#include <numeric>
 
 #include "verify/failure_propagation.h"
-#include "verify/keyed_hash.h"
 #include "verify/request_plan.h"
 
 namespace dfamin::verify {
@@ -12,48 +11,73 @@ namespace {
 /// A rank sends at most this many splits of one parent directly to the parent's owner.
 constexpr std::size_t kMaxDirectSplitCount = 16;
 
-/// `get_entry(index)` returns a SplitCount::get_key and a child count. Sums the counts of adjacent equal
-/// keys.
-template <typename GetEntry>
-Buffer<SplitCount> combine_counts(std::size_t entry_count, GetEntry get_entry) {
-  Buffer<SplitCount> splits(entry_count);
+/// A stable radix sort. With AVX2, it is faster than a vectorized quicksort.
+template <std::uint32_t SplitCount::*kField>
+void sort_by_field(Buffer<SplitCount>& splits, Buffer<SplitCount>& scratch) {
+  constexpr unsigned kMaxDigitBits = 11;
+  std::uint32_t all_bits = 0;
+  for (const SplitCount& split : splits) all_bits |= split.*kField;
+  const unsigned width = std::bit_width(all_bits);
+  scratch.resize(splits.size());
+  for (unsigned shift = 0, pass_count = (width + kMaxDigitBits - 1) / kMaxDigitBits; pass_count > 0;
+       --pass_count) {
+    const unsigned digit_bits = (width - shift) / pass_count;
+    const auto get_digit = [=](const SplitCount& split) {
+      return split.*kField >> shift & ((1U << digit_bits) - 1);
+    };
+    std::array<std::uint32_t, 1 << kMaxDigitBits> offsets{};
+    for (const SplitCount& split : splits) ++offsets[get_digit(split)];
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+    SplitCount* sorted = scratch.data();
+    for (const SplitCount& split : splits) {
+      SplitCount* destination = sorted + offsets[get_digit(split)]++;
+      *destination = split;
+      __builtin_prefetch(destination + 8, /*rw=*/1);
+    }
+    splits.swap(scratch);
+    shift += digit_bits;
+  }
+}
+
+/// Returns the sum of the counts of each split, in ascending order of SplitCount::get_key.
+Buffer<SplitCount> combine_counts(Buffer<SplitCount> splits) {
+  Buffer<SplitCount> scratch;
+  sort_by_field<&SplitCount::round>(splits, scratch);
+  sort_by_field<&SplitCount::parent>(splits, scratch);
   std::size_t split_count = 0;
-  std::uint64_t previous_key = join_words(kNoState, 0);
-  std::uint32_t sum = 0;
-  for (std::size_t index = 0; index < entry_count; ++index) {
-    const auto [key, child_count] = get_entry(index);
+  SplitCount previous{kNoState, 0, 0};
+  for (SplitCount split : splits) {
     // A product replaces an unpredictable branch.
-    const auto is_repeated = static_cast<std::uint32_t>(std::exchange(previous_key, key) == key);
-    sum = is_repeated * sum + child_count;
+    const auto is_repeated = static_cast<std::uint32_t>(split.get_key() == previous.get_key());
+    split.child_count += is_repeated * previous.child_count;
     split_count += 1 - is_repeated;
-    splits[split_count - 1] = {static_cast<StateId>(key >> 32), static_cast<std::uint32_t>(key), sum};
+    splits[split_count - 1] = previous = split;
   }
   splits.resize(split_count);
   return splits;
 }
 
-/// Returns the number of local children of each split, in ascending order of SplitCount::get_key.
+/// Returns counts that add up to the local children of each split. A direct-mapped cache combines most
+/// children of a large split.
 Buffer<SplitCount> count_local_children(std::span<const Lineage> lineage) {
-  Buffer<std::uint64_t> keys(lineage.size());
-  std::ranges::transform(lineage, keys.begin(),
-                         [](Lineage child) { return join_words(child.parent, child.birth_round); });
-  hwy::Sorter()(keys.data(), keys.size(), hwy::SortAscending());
-  if (!keys.empty() && keys.back() >> 32 == kNoState) keys.resize(keys.size() - 1);  // The root.
-  return combine_counts(keys.size(), [&](std::size_t index) { return std::pair(keys[index], 1U); });
-}
-
-/// Returns the sums of the counts in `messages`, in ascending order of SplitCount::get_key.
-Buffer<SplitCount> merge_counts(std::vector<Buffer<SplitCount>> messages) {
-  std::size_t count = 0;
-  for (const Buffer<SplitCount>& message : messages) count += message.size();
-  Buffer<hwy::K64V64> pairs(count);
-  hwy::K64V64* end = pairs.data();
-  for (Buffer<SplitCount>& message : messages) {
-    for (const SplitCount& split : std::exchange(message, {})) *end++ = {split.child_count, split.get_key()};
+  constexpr unsigned kCacheBits = 11;
+  std::array<SplitCount, 1 << kCacheBits> cache{};
+  Buffer<SplitCount> counts(lineage.size());
+  SplitCount* end = counts.data();
+  for (const Lineage child : lineage) {
+    if (child.parent == kNoState) continue;
+    SplitCount split{child.parent, child.birth_round, 1};
+    SplitCount& entry = cache[hash_to_slot(std::bit_cast<std::uint64_t>(child), kCacheBits)];
+    const std::uint32_t kept_count =
+        static_cast<std::uint32_t>(entry.get_key() == split.get_key()) * entry.child_count;
+    const auto is_evicted = static_cast<int>(kept_count != entry.child_count);
+    split.child_count += kept_count;
+    *end = std::exchange(entry, split);
+    end += is_evicted;
   }
-  hwy::Sorter()(pairs.data(), pairs.size(), hwy::SortAscending());
-  return combine_counts(count,
-                        [&](std::size_t index) { return std::pair(pairs[index].key, pairs[index].value); });
+  end = std::ranges::copy_if(cache, end, std::identity{}, &SplitCount::child_count).out;
+  counts.resize(end - counts.data());
+  return counts;
 }
 
 /// Collective. Returns the splits of the local states, given this rank's `counts` of children. Those of a
@@ -79,14 +103,16 @@ Buffer<SplitCount> send_to_parents(const Context& context, Buffer<SplitCount> co
       send_directly(split);
     }
   }
-  std::ranges::for_each(merge_counts(exchange_records(shard.communicator, indirect).messages), send_directly);
-  return merge_counts(exchange_records(shard.communicator, direct).messages);
+  std::ranges::for_each(combine_counts(concatenate_messages(exchange_records(shard.communicator, indirect))),
+                        send_directly);
+  return combine_counts(concatenate_messages(exchange_records(shard.communicator, direct)));
 }
 
 }  // namespace
 
 Splits::Splits(const Context& context, Buffer<Lineage> lineage)
-    : lineage_(std::move(lineage)), splits_(send_to_parents(context, count_local_children(lineage_))) {
+    : lineage_(std::move(lineage)),
+      splits_(send_to_parents(context, combine_counts(count_local_children(lineage_)))) {
   for (const Chunk& range : context.numbering.get_ranges()) {
     for (const SplitCount& split : select_splits(range)) {
       const Lineage& origin = lineage_[split.parent];
