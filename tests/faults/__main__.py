@@ -12,7 +12,7 @@ from .checker.coverage import count_coverage, format_coverage
 from .clients.client_group import LIVENESS_TIMEOUT_SECONDS, run_clients
 from .clients.workloads import DEFAULT_WORKLOADS, prepare_workloads
 from .history import HistoryWriter, read_history
-from .injector.schedule import BURST_PREFIX, NAMED_SCHEDULES
+from .injector.schedule_names import NAMED_SCHEDULES, split_schedule_name
 from .mutations import MUTATIONS, run_mutations
 
 
@@ -48,9 +48,9 @@ def run_campaign_command(arguments: argparse.Namespace) -> bool:
 def parse_schedule_names(text: str) -> list[str]:
     if text in NAMED_SCHEDULES:
         return [text]
-    prefix = BURST_PREFIX if text.startswith(BURST_PREFIX) else ""
-    first_seed, _, last_seed = text.removeprefix(prefix).partition("-")
-    return [f"{prefix}{seed}" for seed in range(int(first_seed), int(last_seed or first_seed) + 1)]
+    first_name, _, last_seed = text.partition("-")
+    prefix, first_seed = split_schedule_name(first_name)
+    return [f"{prefix}{seed}" for seed in range(first_seed, int(last_seed or first_seed) + 1)]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -78,7 +78,7 @@ def parse_arguments() -> argparse.Namespace:
     campaign = commands.add_parser("campaign", help="run fault schedules on this machine, as root")
     campaign.set_defaults(run_command=run_campaign_command)
     campaign.add_argument("schedules", type=parse_schedule_names, nargs="+",
-                          help=f"[{BURST_PREFIX}]SEED[-LAST_SEED], or one of {', '.join(NAMED_SCHEDULES)}")
+                          help=f"[burst|relay]SEED[-LAST_SEED], or one of {', '.join(NAMED_SCHEDULES)}")
     campaign.add_argument("--output", type=Path, required=True, help="the directory for histories and logs")
     campaign.add_argument("--parallel", type=int, default=1, help="the number of concurrent schedules")
 

@@ -4,7 +4,7 @@ import pytest
 
 from .campaign import Campaign
 from .injector.sandbox import find_missing_requirement
-from .injector.schedule import NAMED_SCHEDULES
+from .injector.schedule_names import NAMED_SCHEDULES
 
 SEEDS = ("1", "11", "burst1")
 

@@ -19,8 +19,8 @@ LIVENESS_TIMEOUT_SECONDS = 180
 
 @contextmanager
 def run_clients(config_file: Path, history: HistoryWriter, workloads: Sequence[Workload], seed: int,
-                client_count: int = 2,
-                timeout: float = LIVENESS_TIMEOUT_SECONDS) -> Iterator[list[JobClient]]:
+                client_count: int = 2, timeout: float = LIVENESS_TIMEOUT_SECONDS,
+                observer_config_file: Path | None = None) -> Iterator[list[JobClient]]:
     """Leaving the context declares the faults healed, and gives the clients `timeout` seconds to finish."""
     healed = threading.Event()
     stop = threading.Event()
@@ -29,8 +29,8 @@ def run_clients(config_file: Path, history: HistoryWriter, workloads: Sequence[W
                          f"{seed}/client{index}", stop) for index in range(client_count)]
     with ThreadPoolExecutor(client_count + OBSERVER_COUNT) as executor:
         client_futures = [executor.submit(client.run_jobs, healed) for client in clients]
-        observer_futures = [executor.submit(observe_cluster, config_file, history, f"{seed}/{index}", stop)
-                            for index in range(OBSERVER_COUNT)]
+        observer_futures = [executor.submit(observe_cluster, observer_config_file or config_file, history,
+                                            f"{seed}/{index}", stop) for index in range(OBSERVER_COUNT)]
         try:
             yield clients
             history.record_event("healed")

@@ -1,15 +1,14 @@
 """A client that asks one node at a time, without failover, so that a node with a stale view is exposed."""
 
-import json
 import random
 import tempfile
 import threading
-import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from ..history import HistoryWriter
+from .client_config import copy_config, list_endpoints
 from .recording_client import RecordingClient
 from .workloads import RESULT_FILE, STATE_MAP_FILE
 
@@ -17,16 +16,11 @@ POLL_INTERVAL_SECONDS = 0.4
 EARLY_DOWNLOAD_PROBABILITY = 0.15
 
 
-def list_endpoints(config_file: Path) -> list[str]:
-    return tomllib.loads(config_file.read_text())["endpoints"]
-
-
 @contextmanager
 def connect_to_node(config_file: Path, endpoint: str, history: HistoryWriter) -> Iterator[RecordingClient]:
-    config = {**tomllib.loads(config_file.read_text()), "endpoints": [endpoint]}
-    with tempfile.NamedTemporaryFile() as file:
-        path = Path(file.name)
-        path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, config_file.name)
+        copy_config(config_file, path, [endpoint])
         yield RecordingClient(endpoint, path, history)
 
 

@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 from ..clients.workloads import prepare_workloads
-from .schedule import get_schedule
+from .schedule_names import get_schedule
 from .schedule_runner import run_schedule
 
 name, input_directory, output_directory = sys.argv[1:]

@@ -5,7 +5,7 @@ from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 
-from . import disk_faults, membership_faults, network_faults, process_faults
+from . import disk_faults, membership_faults, network_faults, process_faults, relay_faults
 from .machine import Machine
 from .testbed import Testbed
 
@@ -17,7 +17,7 @@ ALL_SCOPES = (*TOLERATED_SCOPES, "majority", "all")
 class Fault:
     inject: Callable[[Testbed, list[int]], AbstractContextManager[None]]
     scopes: tuple[str, ...] = TOLERATED_SCOPES  # How many nodes it may affect.
-    weight: int = 1  # Its relative frequency in schedules.
+    weight: int = 1  # Its relative frequency in the schedules of plain seeds.
     destroys_data: bool = False  # If so, it starts only in a fully redundant cluster.
     needs_backup: bool = False
 
@@ -56,4 +56,11 @@ FAULTS = {
                                  destroys_data=True),
     "replace_running": Fault(membership_faults.replace_running_node, ("one",), destroys_data=True),
     "replace_destroyed": Fault(membership_faults.replace_destroyed_node, ("one",), destroys_data=True),
+    "relay_partition": Fault(relay_faults.partition_relays, weight=0),
+    "drop_relay_requests": Fault(relay_faults.drop_relay_requests, weight=0),
+    "drop_relay_replies": Fault(relay_faults.drop_relay_replies, weight=0),
+    "broken_voter_link": Fault(partial(relay_faults.break_voter_links, voters=slice(1)), weight=0),
+    "single_voter_link": Fault(partial(relay_faults.break_voter_links, voters=slice(1, None)), weight=0),
+    "no_voter_link": Fault(partial(relay_faults.break_voter_links, voters=slice(None)), weight=0),
+    "blocked_relay_port": Fault(relay_faults.block_relay_port, weight=0),
 }

@@ -12,7 +12,6 @@ SECOND_FAULTS = ("kill", "power_loss", "pause", "partition")
 FIRST_TRIGGERS = (*(name for name in TRIGGER_PATTERNS if name not in ("recovery", "immediate")),
                   "commit", "commit")
 STEP_COUNT = 3
-BURST_PREFIX = "burst"
 BURST_FAULTS = ("power_loss", "power_loss", *SECOND_FAULTS, "kill_etcd", "pause_etcd", "full_disk")
 BURST_LENGTH = 12
 
@@ -42,6 +41,7 @@ class Schedule:
     steps: tuple[FaultStep | StaleQuorumStep, ...]
     starts_jobs_during_repair: bool = False  # Otherwise no job starts while the schedule awaits redundancy.
     waits_for_cluster: bool = True  # Otherwise the clients start together with the nodes.
+    clients_use_voters: bool = True  # Otherwise only the observers do.
 
 
 def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:
@@ -76,26 +76,3 @@ def generate_burst(seed: int) -> Schedule:
         steps += [FaultStep(name, scope, role, "immediate", generator.choice((0, 0, 0.5, 2))),
                   FaultStep("none", scope, role, "immediate", generator.uniform(0, 3))]
     return Schedule(seed, generator.choice(NODE_COUNTS), tuple(steps))
-
-
-NAMED_SCHEDULES = {
-    "no_faults": Schedule(2, 3, (FaultStep("none", "one", "worker", "commit", 10),)),
-    "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3),
-    "total_power_loss": Schedule(2, 3, (FaultStep("kill", "one", "worker", "rounds", 0, True),
-                                        FaultStep("power_loss", "all", "worker", "commit"))),
-    "first_start": Schedule(6, 3, (FaultStep("kill", "one", "committer", "queue", 0, True),),
-                            waits_for_cluster=False),
-    "stale_quorum": Schedule(3, 3, (StaleQuorumStep("old_disk_image"),)),
-    "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
-                                         FaultStep("kill", "one", "worker", "commit", 0, True)),
-                                  starts_jobs_during_repair=True),
-    "minority_partition": Schedule(
-        4, 5, (FaultStep("partition", "minority", "coordinator", "rounds", 0, True),)),
-}
-
-
-def get_schedule(name: str) -> Schedule:
-    """`name` is a seed, BURST_PREFIX and a seed, or a key of NAMED_SCHEDULES."""
-    if name.startswith(BURST_PREFIX):
-        return generate_burst(int(name.removeprefix(BURST_PREFIX)))
-    return generate_schedule(int(name)) if name.isdigit() else NAMED_SCHEDULES[name]

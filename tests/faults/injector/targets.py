@@ -9,12 +9,22 @@ def select_nodes(testbed: Testbed, candidates: list[int], scope: str, role: str,
     nodes_with_role = {
         "coordinator": [coordinator],
         "committer": [committer],
-        "voter": [node["id"] for node in testbed.cluster_status["nodes"] if node["voter"]],
+        "voter": testbed.list_voters(),
+        "non_voter": testbed.list_non_voters(),
         "worker": testbed.list_other_nodes([coordinator, committer]),
     }[role]
     node_ids = sorted(candidates, key=lambda node_id: node_id not in nodes_with_role)
+    zone = [node_id for node_id in node_ids if testbed.zones[node_id] == testbed.zones[node_ids[0]]]
     if scope == "minority" and testbed.zones[node_ids[0]]:
-        return [node_id for node_id in node_ids if testbed.zones[node_id] == testbed.zones[node_ids[0]]]
+        return zone
+    voters = [node_id for node_id in node_ids if node_id in testbed.list_voters()]
     node_count = len(testbed.machines)
-    sizes = {"one": 1, "minority": (node_count - 1) // 2, "majority": node_count // 2 + 1, "all": node_count}
-    return node_ids[:sizes[scope]]
+    return {
+        "one": node_ids[:1],
+        "minority": node_ids[:(node_count - 1) // 2],
+        "majority": node_ids[:node_count // 2 + 1],
+        "all": node_ids,
+        "zone_voters": [node_id for node_id in zone if node_id in voters],
+        "voter_majority": voters[:len(voters) // 2 + 1],
+        "all_voters": voters,
+    }[scope]

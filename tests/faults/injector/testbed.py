@@ -8,6 +8,7 @@ from typing import Any
 
 from local_cluster import CommandRunner
 
+from ..clients.client_config import copy_config
 from ..clients.client_group import LIVENESS_TIMEOUT_SECONDS
 from ..clients.recording_client import RecordingClient
 from ..history import HistoryWriter
@@ -18,6 +19,8 @@ from .sandbox import STATE_DIRECTORY, initialize_sandbox
 MAX_NODE_COUNT_WITHOUT_ZONES = 10
 ZONE_COUNT = 3
 MAX_VOTER_COUNT = 9
+API_PORT = 7400
+PEER_PORT = API_PORT + 1
 NODE_OPTIONS = ("--threads", 1, "--memory-mib", 2048)
 HISTORY_FILE = "history.jsonl"
 
@@ -45,6 +48,7 @@ class Testbed:
         self.cluster_status: dict[str, Any] = {}  # The latest one that a node with a quorum gave.
         self._directory = STATE_DIRECTORY / "cluster"
         self.config_file = self._directory / "client.toml"
+        self.non_voter_config_file = STATE_DIRECTORY / "non-voters.toml"  # Follows `cluster_status`.
         self.operator = RecordingClient("operator", self.config_file, self.history)
 
         hosts_file = STATE_DIRECTORY / "hosts"
@@ -59,11 +63,19 @@ class Testbed:
     def list_other_nodes(self, node_ids: list[int]) -> list[int]:
         return [node_id for node_id in self.machines if node_id not in node_ids]
 
+    def list_voters(self) -> list[int]:
+        return [node["id"] for node in self.cluster_status["nodes"] if node["voter"]]
+
+    def list_non_voters(self) -> list[int]:
+        return self.list_other_nodes(self.list_voters())
+
     def refresh_cluster_status(self) -> bool:
         status = self.operator.run_command("cluster status").output
         is_current = bool(status and status["connected"] and status["coordinator"] is not None)
         if is_current:
             self.cluster_status = status
+            copy_config(self.config_file, self.non_voter_config_file,
+                        [f"https://{get_address(node_id)}:{API_PORT}" for node_id in self.list_non_voters()])
         return is_current
 
     def wait_until_redundant(self) -> None:

@@ -1,0 +1,41 @@
+"""All schedules by name."""
+
+import string
+
+from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
+from .schedule import FaultStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
+
+GENERATORS_BY_PREFIX = {"": generate_schedule, "burst": generate_burst, "relay": generate_relay_schedule}
+
+NAMED_SCHEDULES = {
+    "no_faults": Schedule(2, 3, (FaultStep("none", "one", "worker", "commit", 10),)),
+    "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3),
+    "total_power_loss": Schedule(2, 3, (FaultStep("kill", "one", "worker", "rounds", 0, True),
+                                        FaultStep("power_loss", "all", "worker", "commit"))),
+    "first_start": Schedule(6, 3, (FaultStep("kill", "one", "committer", "queue", 0, True),),
+                            waits_for_cluster=False),
+    "stale_quorum": Schedule(3, 3, (StaleQuorumStep("old_disk_image"),)),
+    "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
+                                         FaultStep("kill", "one", "worker", "commit", 0, True)),
+                                  starts_jobs_during_repair=True),
+    "minority_partition": Schedule(
+        4, 5, (FaultStep("partition", "minority", "coordinator", "rounds", 0, True),)),
+    "paused_relays": Schedule(
+        7, 15, (COORDINATOR_RESTART, FaultStep("pause_node", "zone_voters", "voter", "upload", 0, True)),
+        clients_use_voters=False),
+}
+
+
+def split_schedule_name(name: str) -> tuple[str, int]:
+    """Returns a key of GENERATORS_BY_PREFIX and the seed that follows it, or raises ValueError."""
+    prefix = name.rstrip(string.digits)
+    if prefix not in GENERATORS_BY_PREFIX:
+        raise ValueError(f"schedule {name} has the unknown prefix {prefix}")
+    return prefix, int(name.removeprefix(prefix))
+
+
+def get_schedule(name: str) -> Schedule:
+    if name in NAMED_SCHEDULES:
+        return NAMED_SCHEDULES[name]
+    prefix, seed = split_schedule_name(name)
+    return GENERATORS_BY_PREFIX[prefix](seed)
