@@ -4,6 +4,7 @@ import base64
 import json
 import re
 import resource
+import signal
 import socket
 import subprocess
 from contextlib import ExitStack, closing
@@ -12,7 +13,7 @@ from urllib.parse import quote, urlencode
 import jsonschema
 import pytest
 import yaml
-from local_cluster import PROJECT_DIRECTORY, TIMEOUT_SECONDS
+from local_cluster import PROJECT_DIRECTORY, TIMEOUT_SECONDS, wait_until
 
 DESCRIPTION = yaml.safe_load((PROJECT_DIRECTORY / "docs/openapi.yaml").read_text())
 OPERATIONS = {operation["operationId"]: (method, path) for path, item in DESCRIPTION["paths"].items()
@@ -190,3 +191,23 @@ def test_metrics_have_the_prometheus_format(cluster):
     family = r"# HELP (dfamin_\w+) .+\n# TYPE \1 (gauge|counter)\n(\1(\{.+\})? [-+.e\d]+\n)+"
     text = cluster.send_request("GET", "/metrics").body.decode()
     assert text and not re.sub(family, "", text)
+
+
+def test_node_without_quorum_refuses_transfers_before_using_storage(start_cluster, small_input):
+    cluster = start_cluster(3)
+    complete_job_id = cluster.run_json("submit", "complete", small_input, "--wait")["job_id"]
+    cluster.run("upload", "uploading", small_input)
+    uploading_job_id = cluster.run_json("status", "uploading")["job_id"]
+    [part] = call_operation(cluster, "list_parts", name="uploading")
+    for node_id in (1, 2):
+        cluster.signal_node(node_id, signal.SIGKILL)
+    wait_until(lambda: b"lack of a quorum" in cluster.send_request("GET", "/v1/jobs").body)
+
+    read_reply = call_operation(cluster, "read_rows", status=503, name="complete", job_id=complete_job_id,
+                                first_state=0, end_state=1)
+    store_reply = call_operation(cluster, "store_segment", status=503, body=b"not a segment",
+                                 name="uploading", job_id=uploading_job_id, checksum=0, first_state=0,
+                                 row_count=part["row_count"], **part["shape"])
+
+    assert "lack of a quorum" in read_reply["error"]
+    assert "lack of a quorum" in store_reply["error"]

@@ -56,6 +56,7 @@ FAULTS = {
                                  destroys_data=True),
     "replace_running": Fault(membership_faults.replace_running_node, ("one",), destroys_data=True),
     "replace_destroyed": Fault(membership_faults.replace_destroyed_node, ("one",), destroys_data=True),
+    "obsolete_seeds": Fault(membership_faults.restart_with_obsolete_seeds, ("one",), weight=0),
     "relay_partition": Fault(relay_faults.partition_relays, weight=0),
     "drop_relay_requests": Fault(relay_faults.drop_relay_requests, weight=0),
     "drop_relay_replies": Fault(relay_faults.drop_relay_replies, weight=0),

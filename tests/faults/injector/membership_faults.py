@@ -1,10 +1,14 @@
 """Machines that join, leave or are destroyed while jobs run."""
 
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from .network import match_packets
+from .network import get_address, match_packets
+from .process_faults import kill_nodes
 from .testbed import Testbed
+
+UNUSED_NODE_ID = 200
 
 
 @contextmanager
@@ -20,4 +24,19 @@ def replace_destroyed_node(testbed: Testbed, node_ids: list[int]) -> Iterator[No
         testbed.machines[node_ids[0]].kill_node()
         testbed.remove_node(node_ids[0])
         testbed.add_node(testbed.zones[node_ids[0]])
+        yield
+
+
+@contextmanager
+def restart_with_obsolete_seeds(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
+    """The node's configuration names no existing node, as after the replacement of all initial voters."""
+    machine = testbed.machines[node_ids[0]]
+    config_file = machine.node_directory / "node.toml"
+    with kill_nodes(testbed, node_ids):
+        settings, seed, *_ = config_file.read_text().split("[[seeds]]")
+        settings = re.sub(r"\ninitial_voters = \[[^]]*]", "", settings)
+        seed = re.sub(r"\nid = .*", f"\nid = {UNUSED_NODE_ID}", seed)
+        seed = re.sub(r"\nhost = .*", f"\nhost = '{get_address(UNUSED_NODE_ID)}'", seed)
+        config_file.write_text(f"{settings}[[seeds]]{seed}")
+        machine.disk.sync_writes()
         yield

@@ -6,6 +6,8 @@ from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
 from .schedule import FaultStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
 
 GENERATORS_BY_PREFIX = {"": generate_schedule, "burst": generate_burst, "relay": generate_relay_schedule}
+# Long enough for a non-voter to take over, and too short for it to replace the voter.
+COORDINATOR_OUTAGE = FaultStep("kill", "one", "coordinator", "immediate", 10)
 
 NAMED_SCHEDULES = {
     "no_faults": Schedule(2, 3, (FaultStep("none", "one", "worker", "commit", 10),)),
@@ -23,6 +25,11 @@ NAMED_SCHEDULES = {
     "paused_relays": Schedule(
         7, 15, (COORDINATOR_RESTART, FaultStep("pause_node", "zone_voters", "voter", "upload", 0, True)),
         clients_use_voters=False),
+    "coordinator_without_relay": Schedule(
+        8, 11, (COORDINATOR_OUTAGE,
+                FaultStep("blocked_relay_port", "one", "coordinator", "immediate", 0, True))),
+    "obsolete_seeds": Schedule(
+        9, 11, (COORDINATOR_OUTAGE, FaultStep("obsolete_seeds", "one", "non_voter", "immediate", 7))),
 }
 
 
