@@ -4,7 +4,9 @@
 #include <sys/stat.h>
 
 #include "base/serialization.h"
+#include "base/space_reserver.h"
 #include "tests/support/temporary_directory.h"
+#include "tests/support/wait_until.h"
 
 namespace dfamin {
 namespace {
@@ -31,6 +33,20 @@ TEST_F(AtomicFileTest, ReplacesContentOnlyOnCommit) {
 TEST_F(AtomicFileTest, LeavesNoFileWithoutCommit) {
   AtomicFile(path).append_bytes(view_as_bytes("partial"));
   EXPECT_TRUE(fs::is_empty(directory.get_path()));
+}
+
+TEST_F(AtomicFileTest, ReservesSpaceWithoutChangingContent) {
+  constexpr std::int64_t kReservedSize = 4 << 20;
+  AtomicFile file(path);
+  SpaceReserver reserver(file);
+  reserver.request_size(kReservedSize);
+  file.append_bytes(view_as_bytes("content"));
+  file.commit_file();
+  EXPECT_TRUE(wait_until([&] {
+    struct stat status {};
+    return stat(path.c_str(), &status) == 0 && status.st_blocks * S_BLKSIZE >= kReservedSize;
+  }));
+  EXPECT_EQ(read_file(path), "content");
 }
 
 TEST_F(AtomicFileTest, AppliesMode) {
