@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 add_executable(dfamin
+  allocator.cpp
   client_commands.cpp
   cluster.cpp
   convert.cpp
@@ -36,6 +37,6 @@ set_target_properties(dfamin PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINA
 
 if(NOT DFAMIN_SANITIZERS)
   pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
-  target_sources(dfamin PRIVATE allocator.cpp)
+  set_source_files_properties(allocator.cpp PROPERTIES COMPILE_DEFINITIONS DFAMIN_USES_JEMALLOC)
   target_link_libraries(dfamin PRIVATE PkgConfig::jemalloc)
 endif()

@@ -9,6 +9,7 @@
 #include "automaton/stored_automaton.h"
 #include "base/clock.h"
 #include "base/memory_store.h"
+#include "cli/allocator.h"
 #include "cli/local_commands.h"
 #include "cli/result_writer.h"
 #include "cli/shared_options.h"
@@ -69,7 +70,7 @@ void run_minimize(const MinimizeOptions& options) {
   const auto report_quotient = [&](const Checkpoint& checkpoint) { writer.start_writing(checkpoint); };
   const auto [result, attempt] =
       minimize_in_process(store, stored.automaton, stored.checksum, options.thread_count, options.refine,
-                          {report_progress, report_quotient});
+                          {report_progress, report_quotient, select_thread_arena});
   timer.start_phase("write");
   writer.commit_files(result.digest);
   timer.start_phase(get_phase_name(Phase::kDone));

@@ -51,6 +51,7 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
   for (LocalResult result;; ++result.attempt, ++options.seed) {
     try {
       run_in_process(rank_count, [&](Communicator& communicator) {
+        if (observer.prepare_thread) observer.prepare_thread(communicator.get_rank());
         const Shard shard(communicator, store, placement);
         CallbackSink sink(shard.rank == 0 ? observer : LocalObserver{});
         Checkpoint checkpoint =

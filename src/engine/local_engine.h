@@ -12,11 +12,13 @@ struct LocalResult {
   std::uint32_t attempt = 1;
 };
 
-/// Optional callbacks. They run on the thread that calls minimize_in_process.
+/// Optional callbacks. The reports come from the thread that calls minimize_in_process.
 struct LocalObserver {
   std::function<void(const Progress&)> report_progress;
   /// Called once per attempt, when its quotient is complete but not yet verified.
   std::function<void(const Checkpoint&)> report_quotient;
+  /// Called on the thread of each rank, before it computes.
+  std::function<void(unsigned rank)> prepare_thread;
 };
 
 /// Minimizes and verifies `input` on up to `thread_count` threads of this process. A failed verification
