@@ -1,6 +1,7 @@
 #include "refine/path_search.h"
 
 #include "refine/paths.h"
+#include "refine/sort.h"
 
 namespace dfamin {
 namespace {
@@ -56,60 +57,72 @@ Buffer<StateId> choose_successors(const RefineContext& context, const ForwardEdg
   return successors;
 }
 
-/// Removes one edge of each cycle from `successors`, and returns the contracted links of the rest.
-Buffer<Link> contract_acyclic_paths(const Shard& shard, Buffer<StateId>& successors) {
-  Buffer<Link> links(successors.size(), kEndlessLink);
-  Buffer<LocalIndex> cycle_leaders;
-  do {
-    for (const LocalIndex index : cycle_leaders) successors[index] = kNoState;
-    for (LocalIndex index = 0; index < successors.size(); ++index) {
-      // Only an endless link can contain a removed edge.
-      if (links[index].next != kNoState || links[index].length != kInfiniteLength) continue;
-      if (successors[index] == shard.get_state(index)) successors[index] = kNoState;
-      links[index] = {successors[index], successors[index] == kNoState ? 0U : 1U};
+struct Arrival {
+  LocalIndex index;
+  std::uint32_t depth;
+};
+
+/// Follows the successor and the link of each of `sources`.
+void send_arrivals(const Shard& shard, std::span<const LocalIndex> sources,
+                   std::span<const StateId> successors, std::span<const Link> links,
+                   std::span<const std::uint32_t> depths, Outbox<Arrival>& outbox) {
+  const auto send_arrival = [&](StateId target, std::uint64_t depth) {
+    if (target == kNoState || depth >= kUnvisitedDepth) return;
+    const StateLocation owner = shard.placement.locate_state(target);
+    outbox[owner.rank].push_back({owner.index, static_cast<std::uint32_t>(depth)});
+  };
+  for (std::size_t offset = 0; offset < sources.size(); ++offset) {
+    const LocalIndex later_index = sources[std::min(offset + kPrefetchDistance, sources.size() - 1)];
+    __builtin_prefetch(&successors[later_index]);
+    __builtin_prefetch(&links[later_index]);
+    const LocalIndex index = sources[offset];
+    const std::uint64_t depth = depths[index];
+    send_arrival(successors[index], depth + 1);
+    if (links[index].next != successors[index]) send_arrival(links[index].next, depth + links[index].length);
+  }
+}
+
+/// Gives each state its lowest depth so far, and returns those whose depth fell, in ascending order.
+Buffer<LocalIndex> apply_arrivals(std::span<const Buffer<Arrival>> messages, SearchState& search) {
+  Buffer<LocalIndex> changed_states;
+  for (const Buffer<Arrival>& arrivals : messages) {
+    for (std::size_t offset = 0; offset < arrivals.size(); ++offset) {
+      __builtin_prefetch(
+          &search.depths[arrivals[std::min(offset + kPrefetchDistance, arrivals.size() - 1)].index]);
+      const auto [index, depth] = arrivals[offset];
+      if (depth >= search.depths[index]) continue;
+      search.visit_state(index, depth);
+      search.depths[index] = depth;
+      changed_states.push_back(index);
     }
-    cycle_leaders = contract_paths(shard, links, 1);
-  } while (all_reduce_value(shard.communicator, cycle_leaders.size()) != 0);
-  return links;
+  }
+  sort_distinct_keys(changed_states);
+  return changed_states;
 }
 
 }  // namespace
 
+// A state may be visited over a link before its predecessor. The final depths are shortest distances along
+// the paths, so that predecessor ends with a lower one.
 void visit_long_paths(const RefineContext& context, const ForwardEdges& edges, std::uint32_t attempt,
                       SearchState& search) {
   const Shard& shard = context.shard;
-  Buffer<StateId> successors = choose_successors(context, edges, attempt, search);
-  Buffer<Link> links = contract_acyclic_paths(shard, successors);
-  Buffer<StateId> shortcuts(links.size());
-  std::ranges::transform(links, shortcuts.begin(), &Link::next);
-  resolve_paths(shard, links, 1);
+  const Buffer<StateId> successors = choose_successors(context, edges, attempt, search);
+  Buffer<Link> links(successors.size());
+  std::ranges::transform(successors, links.begin(), [](StateId successor) { return Link{successor, 1}; });
+  contract_paths(shard, links, 1);
 
-  // Along a path the distance to its end falls by 1, so the depth rises by 1.
-  std::uint32_t max_length = 0;
-  for (const LocalIndex index : search.get_frontier()) max_length = std::max(max_length, links[index].length);
-  std::uint32_t end_depth = all_reduce_value(shard.communicator, max_length, std::ranges::max);
-  end_depth += all_reduce_value(shard.communicator, search.max_depth, std::ranges::max);
-
-  Outbox<LocalIndex> outbox(shard.rank_count);
-  std::size_t followed_count = search.expanded_count;
-  for (bool has_more = true; has_more;) {
-    const auto has_work = static_cast<std::uint32_t>(followed_count < search.queue.size());
-    for (; followed_count < search.queue.size(); ++followed_count) {
-      const LocalIndex index = search.queue[followed_count];
-      const StateId shortcut = shortcuts[index] == successors[index] ? kNoState : shortcuts[index];
-      for (const StateId target : {successors[index], shortcut}) {
-        if (target == kNoState) continue;
-        const StateLocation owner = shard.placement.locate_state(target);
-        outbox[owner.rank].push_back(owner.index);
-      }
-    }
-    const Delivery<LocalIndex> delivery =
-        exchange_records(shard.communicator, outbox, {.summary = {has_work}});
-    for (const Buffer<LocalIndex>& message : delivery.messages) {
-      for (const LocalIndex index : message) search.visit_state(index, end_depth - links[index].length);
-    }
-    has_more = sum_summaries(delivery.summaries, 0) != 0;
+  Outbox<Arrival> outbox(shard.rank_count);
+  for (Buffer<LocalIndex> sources(search.get_frontier());;) {
+    send_arrivals(shard, sources, successors, links, search.depths, outbox);
+    const Delivery<Arrival> delivery =
+        exchange_records(shard.communicator, outbox, {.summary = {sources.empty() ? 0U : 1U}});
+    if (sum_summaries(delivery.summaries, 0) == 0) break;
+    sources = apply_arrivals(delivery.messages, search);
   }
+  search.max_depth = 0;
+  for (const std::uint32_t depth : search.depths)
+    search.max_depth = std::max(search.max_depth, depth == kUnvisitedDepth ? 0 : depth);
 }
 
 }  // namespace dfamin
