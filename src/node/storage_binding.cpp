@@ -27,7 +27,8 @@ std::vector<StorageMember> list_storage_members(const ClusterView& view) {
   std::vector<StorageMember> members;
   members.reserve(view.nodes.size());
   for (const auto& [node_id, node] : view.nodes)
-    members.push_back({node_id, node.address.host, node.zone, node.alive, node.removed});
+    members.push_back(
+        {node_id, node.address.host, node.zone, node.alive, node.removed, node.registration_revision});
   return members;
 }
 

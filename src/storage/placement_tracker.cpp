@@ -29,7 +29,10 @@ void PlacementTracker::set_members(std::vector<StorageMember> members) {
   members_ = std::move(members);
   for (const StorageMember& member : members_) {
     if (member.is_healthy) {
-      if (unhealthy_since_.erase(member.node) > 0) latest_recoveries_[member.node] = ++recovery_count_;
+      const bool has_registered =
+          std::exchange(registrations_[member.node], member.registration) != member.registration;
+      if (unhealthy_since_.erase(member.node) > 0 || has_registered)
+        latest_recoveries_[member.node] = ++recovery_count_;
     } else {
       unhealthy_since_.try_emplace(member.node, Clock::now());
     }

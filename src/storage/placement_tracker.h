@@ -55,6 +55,7 @@ class PlacementTracker {
   std::vector<StorageMember> members_;
   std::uint64_t recovery_count_ = 0;
   std::map<NodeId, std::uint64_t> latest_recoveries_;
+  std::map<NodeId, std::int64_t> registrations_;
   std::map<NodeId, Clock::time_point> unhealthy_since_;
   std::shared_ptr<const PlacementView> view_ = std::make_shared<PlacementView>();
   std::jthread thread_;

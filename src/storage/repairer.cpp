@@ -159,7 +159,7 @@ void Repairer::run_pass(const PlacementView& view) {
   }
 }
 
-/// The peers of all versions can be the whole cluster, so a node's recovery adds only that node.
+/// The peers of all versions can be the whole cluster, so another node's recovery adds only that node.
 void Repairer::add_unchecked_peers(const PlacementView& view, const Triggers& triggers) {
   Triggers previous = std::exchange(started_triggers_, triggers);
   if (previous == triggers) return;
@@ -169,7 +169,9 @@ void Repairer::add_unchecked_peers(const PlacementView& view, const Triggers& tr
   const std::uint64_t known_recovery_count = std::exchange(previous.recovery_count, triggers.recovery_count);
   if (previous != triggers) return unchecked_peers_.merge(peers);
   for (const auto& [node, recovery_count] : view.latest_recoveries) {
-    if (recovery_count > known_recovery_count && peers.contains(node)) unchecked_peers_.insert(node);
+    if (recovery_count <= known_recovery_count) continue;
+    if (node == node_.transport.get_node_id()) return unchecked_peers_.merge(peers);
+    if (peers.contains(node)) unchecked_peers_.insert(node);
   }
 }
 

@@ -20,6 +20,8 @@ struct StorageMember {
   std::string zone;
   bool is_healthy = true;   ///< A hint: other nodes are tried first. A wrong value costs only time.
   bool is_removed = false;  ///< Its fragments are rebuilt elsewhere. It is still read while it is healthy.
+  /// Changes when the node returns, so that an outage between two calls of `set_members` is not missed.
+  std::int64_t registration = 0;
 };
 
 /// One durable value that all nodes share. It takes 20 bytes per node that ever joined or left, and is

@@ -84,6 +84,19 @@ TEST_F(RepairTest, CompletesDegradedWritesWhenHolderReturns) {
   expect_readable_from({2});
 }
 
+TEST_F(RepairTest, FindsWritesOfUnobservedOutageAfterWriterRestart) {
+  start_cluster(3);
+  std::vector<StorageMember> members = cluster->get_members();
+  members[2].is_healthy = false;
+  cluster->get_service(0).set_members(members);
+  stored.write_segments(*cluster->open_store(0), {100'000});
+  cluster->start_node(0);  // Discards its list of the nodes that have missed a write.
+  cluster->renew_registration(2);
+  wait_for_redundancy();
+  EXPECT_GT(get_status(2).repaired_fragment_count, 0);
+  expect_readable_from({2});
+}
+
 TEST_F(RepairTest, RestoresRedundancyWhileWritesContinue) {
   start_cluster(3);
   const auto store = cluster->open_store(0);

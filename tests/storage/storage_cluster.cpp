@@ -100,6 +100,11 @@ void StorageCluster::set_healthy(NodeId node, bool is_healthy) {
   publish_members();
 }
 
+void StorageCluster::renew_registration(NodeId node) {
+  ++members_[node].registration;
+  publish_members();
+}
+
 void StorageCluster::remove_node(NodeId node) {
   members_[node].is_removed = true;
   publish_members();

@@ -40,11 +40,14 @@ class StorageCluster : private PlacementRegister {
   /// Starts a new service on the node's directory, with the current `options`.
   void start_node(NodeId node);
   void set_healthy(NodeId node, bool is_healthy);
+  /// Reports that the node has returned from an outage that no service has seen.
+  void renew_registration(NodeId node);
   void remove_node(NodeId node);
 
   StorageService& get_service(NodeId node) { return *services_[node]; }
   std::shared_ptr<JobStore> open_store(NodeId node) { return get_service(node).open_store(kTestJobId); }
   Transport& get_transport(NodeId node) { return network_.get_transport(node); }
+  const std::vector<StorageMember>& get_members() const { return members_; }
   std::filesystem::path get_directory(NodeId node) const;
   /// Whether every running node reports full redundancy.
   bool is_fully_redundant() const;
