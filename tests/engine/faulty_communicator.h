@@ -18,6 +18,7 @@ class FaultyCommunicator final : public Communicator, private DatagramPort {
     std::uint64_t seed = 0;
     std::uint64_t operation_limit = 0;  ///< 0 for none.
     bool has_fast_datagrams = false;    ///< Equal on all ranks.
+    bool has_shared_memory = false;     ///< Equal on all ranks.
     /// The share of the datagrams that is lost, and also the share that is delayed and reordered.
     unsigned datagram_fault_percent = 0;
     std::atomic<std::uint64_t>* received_datagram_count = nullptr;
@@ -38,6 +39,9 @@ class FaultyCommunicator final : public Communicator, private DatagramPort {
   }
   Bytes broadcast_bytes(Bytes message) override {
     return count_operation().broadcast_bytes(std::move(message));
+  }
+  bool visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
+    return options_.has_shared_memory && count_operation().visit_shared_memory(memory, visit);
   }
   DatagramPort& get_datagram_port() override { return *this; }
 

@@ -52,8 +52,11 @@ Checkpoint check_automaton(const Automaton& input, JumpMode jump_mode, RandomEng
   return job.get_checkpoint();
 }
 
+/// The seeds start at the value of --gtest_random_seed, which is 0 by default.
 void for_each_seed(std::uint64_t case_count, const std::function<void(RandomEngine&)>& check_case) {
-  for (std::uint64_t seed = 0; seed < case_count && !testing::Test::HasFailure(); ++seed) {
+  const std::uint64_t first_seed = GTEST_FLAG_GET(random_seed);
+  for (std::uint64_t seed = first_seed; seed < first_seed + case_count && !testing::Test::HasFailure();
+       ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     RandomEngine random(seed);
     EXPECT_NO_THROW(check_case(random));

@@ -52,12 +52,14 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
   const Placement placement(checkpoint_.input.shape, shard_ranks);
   const Rank crashing_rank = random_() % rank_shards.size();
   const std::uint64_t seed = random_();
+  is_resumable_ = operation_limit != 0 || seed % 7 >= 2;
   try {
     run_in_process(rank_shards.size(), [&](Communicator& inner) {
       const Rank rank = inner.get_rank();
       FaultyCommunicator communicator(inner, {.seed = seed + rank,
                                               .operation_limit = rank == crashing_rank ? operation_limit : 0,
                                               .has_fast_datagrams = seed % 2 == 0,
+                                              .has_shared_memory = seed % 5 < 2,
                                               .datagram_fault_percent = static_cast<unsigned>(seed % 3 * 20),
                                               .received_datagram_count = &received_datagram_count_});
       Checkpoint result =
