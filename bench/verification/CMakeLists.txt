@@ -5,5 +5,6 @@ set_target_properties(verification-benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY
 if(NOT DFAMIN_SANITIZERS)
   pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
   target_sources(verification-benchmark PRIVATE "${PROJECT_SOURCE_DIR}/src/cli/allocator.cpp")
+  target_compile_definitions(verification-benchmark PRIVATE DFAMIN_USES_JEMALLOC)
   target_link_libraries(verification-benchmark PRIVATE PkgConfig::jemalloc)
 endif()

@@ -68,7 +68,8 @@ Dataset store_column(SegmentStore& store, const PieceEnds& ends, const std::vect
 StoredProof::StoredProof(const Proof& proof, bool is_remote)
     : store(is_remote),
       input_checksum(checksum_rows(0, proof.input.rows)),
-      expected_digest(digest_shape(proof.output.shape) + digest_rows(0, proof.output.rows)) {
+      expected_digest(digest_shape(proof.output.shape) + digest_rows(0, proof.output.rows)),
+      expected_state_map(proof.state_map) {
   const StateId chunk_size = 1U << get_chunk_bits(proof.input.shape);
   const PieceEnds chunk_ends = list_multiples(chunk_size, proof.input.shape.state_count);
   const PieceEnds output_ends = list_output_ends(proof.state_map, chunk_size);
@@ -79,7 +80,7 @@ StoredProof::StoredProof(const Proof& proof, bool is_remote)
   for (const Jump& jump : proof.jumps) {
     std::vector<JumpRecord> records(proof.state_map.size());
     std::ranges::transform(proof.state_map, records.begin(), [&](StateId output_state) {
-      return output_state == kNoState ? JumpRecord{} : jump.records[output_state];
+      return output_state >= jump.records.size() ? JumpRecord{} : jump.records[output_state];
     });
     quotient.jumps.push_back({jump.round, jump.rule, jump.cutoff, store_column(store, chunk_ends, records)});
   }
@@ -106,6 +107,10 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
                                 &pieces};
     try {
       EXPECT_EQ(verify_quotient(shard, task), expected_digest);
+      for (const auto& [piece, digest] : pieces.state_map) {
+        const auto expected = std::span(expected_state_map).subspan(piece.first_state, piece.row_count);
+        EXPECT_EQ(digest, digest_state_map(piece.first_state, expected));
+      }
     } catch (const VerificationError& error) {
       verdicts[shard.rank] = error.what();
     }

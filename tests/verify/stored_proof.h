@@ -34,6 +34,7 @@ struct StoredProof {
   std::uint64_t input_checksum;
   Quotient quotient;
   std::uint64_t expected_digest;
+  std::vector<StateId> expected_state_map;
 };
 
 /// Expects a verdict that contains `expected`, on several rank counts and with both kinds of store.

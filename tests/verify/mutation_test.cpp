@@ -1,0 +1,120 @@
+// Differential tests on faulty proofs. `--gtest_random_seed=N` selects other inputs and faults.
+#include <fmt/core.h>
+
+#include "generate/generator.h"
+#include "tests/support/moore.h"
+#include "tests/verify/mutations.h"
+#include "tests/verify/naive_checker.h"
+#include "tests/verify/stored_proof.h"
+
+namespace dfamin {
+namespace {
+
+class MutationTest : public testing::Test {
+ protected:
+  std::uint32_t draw_below(std::size_t limit) { return random_() % limit; }
+
+  Automaton generate_input(StateId max_state_count) {
+    constexpr std::array kFamilies{"ids", "ids", "sink", "random", "random", "counter", "literal", "layered"};
+    constexpr std::array kSymbolCounts{4U, 7U, 16U, 20U, 64U, 65U, 130U};
+    constexpr std::array kReductions{1.03, 1.5, 20.0};
+    if (draw_below(3) == 0) return generate_automaton(random_, max_state_count);
+    return make_generator({kFamilies[draw_below(kFamilies.size())],
+                           max_state_count - draw_below(max_state_count / 2),
+                           kSymbolCounts[draw_below(kSymbolCounts.size())], random_(),
+                           kReductions[draw_below(kReductions.size())], 2 + draw_below(20)})
+        ->generate_automaton();
+  }
+
+  Proof generate_proof(StateId max_state_count) {
+    std::vector<Jump> jumps;
+    for (std::uint32_t round = 1 + draw_below(6); round < 5; round += 1 + draw_below(3))
+      jumps.push_back({round, static_cast<JumpRule>(draw_below(2)), draw_below(12)});
+    return build_proof(generate_input(max_state_count), jumps, random_());
+  }
+
+  /// In some calls, expects the same verdict after resuming with other options.
+  std::string get_verdict(StoredProof& stored) {
+    const auto draw_options = [&] {
+      return RunOptions{1 + draw_below(4), std::size_t{draw_below(3)} * 40 * stored.input.shape.state_count};
+    };
+    std::vector<Bytes> saves;
+    RunOptions options = draw_options();
+    if (draw_below(4) == 0) options.save_progress = [&](Bytes save) { saves.push_back(std::move(save)); };
+    std::string verdict = stored.get_verdict(options);
+    if (saves.empty()) return verdict;
+    options = draw_options();
+    options.saved_progress = saves[draw_below(saves.size())];
+    EXPECT_EQ(stored.get_verdict(options) == kAccepted, verdict == kAccepted) << verdict;
+    return verdict;
+  }
+
+  void compare_verdicts(StateId max_state_count, int input_count, int mutants_per_input) {
+    int rejected_count = 0;
+    for (int input = 0; input < input_count; ++input) {
+      const Proof original = generate_proof(max_state_count);
+      for (int mutant = 0; mutant < mutants_per_input; ++mutant) {
+        Proof proof = original;
+        SCOPED_TRACE(fmt::format("input {}, mutant {}: {}", input, mutant, mutate_proof(proof, random_)));
+        if (draw_below(8) == 0) proof.search_depths.clear();
+        StoredProof stored(proof, /*is_remote=*/draw_below(2) == 0);
+        const std::string verdict = get_verdict(stored);
+        ASSERT_EQ(verdict == kAccepted, is_valid_proof(proof)) << verdict;
+        if (verdict != kAccepted) {
+          ++rejected_count;
+          continue;
+        }
+        const MooreResult expected = proof.input == original.input
+                                         ? MooreResult{original.output, original.state_map}
+                                         : minimize_with_moore(proof.input);
+        ASSERT_TRUE(proof.output == expected.output && proof.state_map == expected.state_map);
+      }
+    }
+    RecordProperty("rejected_count", rejected_count);
+    EXPECT_GT(rejected_count, input_count * mutants_per_input / 3);
+  }
+
+  /// Replaces one segment of `stored` by a copy with one inverted bit.
+  void invert_stored_bit(StoredProof& stored) {
+    Quotient& quotient = stored.quotient;
+    std::vector<Dataset*> datasets{&stored.input.rows, &quotient.output.rows, &quotient.state_map,
+                                   &quotient.lineage, &quotient.search_depths};
+    for (JumpCertificate& jump : quotient.jumps) datasets.push_back(&jump.records);
+    Dataset& dataset = *datasets[draw_below(datasets.size())];
+    SegmentRef& segment = dataset[draw_below(dataset.size())].segment;
+    Bytes bytes(stored.store.read_ranges(std::array{SegmentRange{segment, 0, segment.size}})[0].bytes);
+    bytes[draw_below(bytes.size())] ^= std::byte{1} << draw_below(8);
+    segment = stored.store.put_segment(std::move(bytes), Retention::kScratch).get();
+  }
+
+ private:
+  std::mt19937 random_{static_cast<std::uint32_t>(GTEST_FLAG_GET(random_seed))};
+};
+
+TEST_F(MutationTest, AgreesWithNaiveCheckerOnPiecesOfFewRows) { compare_verdicts(100, 40, 25); }
+TEST_F(MutationTest, AgreesWithNaiveCheckerOnPiecesOfManyRows) { compare_verdicts(3000, 8, 25); }
+
+// Reaches the largest pieces. Disabled because it takes minutes; run it after a change of a threshold in
+// src/verify. journal/verification.md has the results.
+TEST_F(MutationTest, DISABLED_AgreesWithNaiveCheckerOnLargeInputs) {
+  compare_verdicts(50'000, 4, 50);
+  compare_verdicts(600'000, 1, 30);
+}
+
+// StoredProof::get_verdict expects the original output and state map of any accepted proof.
+TEST_F(MutationTest, InvertedBitIsRejectedOrLeavesResultUnchanged) {
+  int rejected_count = 0;
+  for (int input = 0; input < 20; ++input) {
+    const Proof proof = generate_proof(input % 4 == 0 ? 2000 : 200);
+    for (int mutant = 0; mutant < 25; ++mutant) {
+      StoredProof stored(proof, /*is_remote=*/draw_below(2) == 0);
+      invert_stored_bit(stored);
+      if (get_verdict(stored) != kAccepted) ++rejected_count;
+    }
+  }
+  RecordProperty("rejected_count", rejected_count);
+  EXPECT_GT(rejected_count, 250);
+}
+
+}  // namespace
+}  // namespace dfamin

@@ -1,0 +1,180 @@
+#include "tests/verify/mutations.h"
+
+namespace dfamin {
+namespace {
+
+struct Mutator {
+  Proof& proof;
+  std::mt19937& random;
+
+  auto& draw_element(auto&& values) { return values[random() % values.size()]; }
+  StateId draw_output_state() { return random() % proof.output.shape.state_count; }
+
+  /// Chooses a near value, another one of at most `limit`, or rarely an extreme one.
+  void change_value(std::uint32_t& value, std::uint32_t limit) {
+    const std::uint32_t bits = random();
+    value = draw_element(std::array{value + 1, value - 1, bits % (limit + 1), bits % (limit + 1),
+                                    value ^ 1U << bits % 32, kNoState - bits % 4});
+  }
+
+  void change_target(Automaton& automaton) {
+    change_value(draw_element(automaton.rows.targets), automaton.shape.state_count);
+  }
+
+  StateId find_representative(StateId output_state) const {
+    return std::ranges::find(proof.state_map, output_state) - proof.state_map.begin();
+  }
+
+  /// Copies the row of `output_state` to its members, so that only reachability and minimality can fail.
+  void update_members(StateId output_state) {
+    const std::span<const StateId> output_row = proof.output.rows.get_row(output_state);
+    for (StateId state = 0; state < proof.state_map.size(); ++state) {
+      if (proof.state_map[state] != output_state) continue;
+      proof.input.rows.labels[state] = proof.output.rows.labels[output_state];
+      const std::span<StateId> row = proof.input.rows.get_row(state);
+      std::ranges::transform(row, output_row, row.begin(), [&](StateId target, StateId output_target) {
+        return proof.state_map[target] == output_target ? target : find_representative(output_target);
+      });
+    }
+  }
+
+  void redirect_block() {
+    const StateId state = draw_output_state();
+    draw_element(proof.output.rows.get_row(state)) = draw_output_state();
+    update_members(state);
+  }
+
+  void relabel_block() {
+    const StateId state = draw_output_state();
+    change_value(proof.output.rows.labels[state], 2);
+    update_members(state);
+  }
+
+  /// Makes a state equivalent to its parent or to a random state.
+  void duplicate_block() {
+    const StateId state = draw_output_state();
+    StateId source = proof.lineage[state].parent;
+    if (source == kNoState || random() % 2 == 0) source = draw_output_state();
+    if (source == state) return;
+    proof.output.rows.labels[state] = proof.output.rows.labels[source];
+    std::ranges::copy(proof.output.rows.get_row(source), proof.output.rows.get_row(state).begin());
+    update_members(state);
+  }
+
+  /// Renumbers the blocks of the state map, and takes the output rows from the representatives.
+  void rebuild_output() {
+    const Proof old = proof;
+    std::vector<StateId> numbers(old.lineage.size(), kNoState);
+    std::vector<StateId> representatives;
+    for (StateId state = 0; state < old.state_map.size(); ++state) {
+      if (old.state_map[state] == kNoState) continue;
+      StateId& number = numbers[old.state_map[state]];
+      if (number == kNoState) {
+        number = representatives.size();
+        representatives.push_back(state);
+      }
+      proof.state_map[state] = number;
+    }
+    const Shape shape{static_cast<StateId>(representatives.size()), old.input.shape.symbol_count,
+                      proof.state_map[old.input.shape.start_state]};
+    proof.output = {shape, {shape.symbol_count}};
+    proof.lineage.clear();
+    for (Jump& jump : proof.jumps) jump.records.clear();
+    for (const StateId state : representatives) {
+      proof.output.rows.labels.push_back(old.input.rows.labels[state]);
+      for (const StateId target : old.input.rows.get_row(state))
+        proof.output.rows.targets.push_back(proof.state_map[target]);
+      Lineage& origin = proof.lineage.emplace_back(old.lineage[old.state_map[state]]);
+      if (origin.parent != kNoState) origin.parent = numbers[origin.parent];
+      for (std::size_t jump = 0; jump < old.jumps.size(); ++jump)
+        proof.jumps[jump].records.push_back(old.jumps[jump].records[old.state_map[state]]);
+    }
+  }
+
+  /// The result of a fingerprint collision: a block never leaves its parent.
+  void merge_with_parent() {
+    const StateId state = draw_output_state();
+    const StateId parent = proof.lineage[state].parent;
+    if (parent == kNoState) return;
+    std::ranges::replace(proof.state_map, state, parent);
+    for (Lineage& origin : proof.lineage) origin.parent = origin.parent == state ? parent : origin.parent;
+    rebuild_output();
+  }
+
+  /// Moves a member that is no representative to a new block: a sibling or a child of its old block.
+  void split_block() {
+    std::vector<StateId> members;
+    StateId next_state = 0;
+    for (StateId state = 0; state < proof.state_map.size(); ++state) {
+      if (proof.state_map[state] < next_state) members.push_back(state);
+      if (proof.state_map[state] == next_state) ++next_state;
+    }
+    if (members.empty()) return;
+    const StateId block = std::exchange(proof.state_map[draw_element(members)], next_state);
+    Lineage origin = proof.lineage[block];
+    if (const std::uint32_t delay = random() % 4; delay > 0) origin = {block, origin.birth_round + delay};
+    proof.lineage.push_back(origin);
+    for (Jump& jump : proof.jumps) jump.records.push_back(jump.records[block]);
+    rebuild_output();
+  }
+
+  /// Gives an unreachable state the row and the block of a reachable one.
+  void map_unreachable_state() {
+    const auto entry = std::find(proof.state_map.begin() + random() % proof.state_map.size(),
+                                 proof.state_map.end(), kNoState);
+    if (entry == proof.state_map.end()) return;
+    *entry = 0;
+    update_members(0);
+  }
+
+  void change_jump() {
+    if (proof.jumps.empty()) return;
+    Jump& jump = draw_element(proof.jumps);
+    JumpRecord& record = draw_element(jump.records);
+    change_value(*draw_element(std::array{&record.role, &record.block, &record.length, &record.tag,
+                                          &jump.round, &jump.cutoff}),
+                 4);
+  }
+
+  /// Changes the parameters of one state, and keeps the equation solved.
+  void change_jump_parameters() {
+    if (proof.jumps.empty()) return;
+    Jump& jump = draw_element(proof.jumps);
+    draw_element(jump.records) = draw_element(jump.records);
+    solve_jump(proof.output, jump);
+  }
+
+  std::string_view apply_random_mutation() {
+    const StateId output_count = proof.output.shape.state_count;
+    const std::vector<std::pair<std::string_view, std::function<void()>>> mutations{
+        {"input target", [&] { change_target(proof.input); }},
+        {"output target", [&] { change_target(proof.output); }},
+        {"input label", [&] { change_value(draw_element(proof.input.rows.labels), 2); }},
+        {"output label", [&] { change_value(draw_element(proof.output.rows.labels), 2); }},
+        {"start state", [&] { change_value(proof.output.shape.start_state, output_count); }},
+        {"map entry", [&] { change_value(draw_element(proof.state_map), output_count); }},
+        {"search depth", [&] { change_value(draw_element(proof.search_depths), 4); }},
+        {"parent", [&] { change_value(draw_element(proof.lineage).parent, output_count); }},
+        {"birth round", [&] { change_value(draw_element(proof.lineage).birth_round, 4); }},
+        {"redirected block", [&] { redirect_block(); }},
+        {"relabeled block", [&] { relabel_block(); }},
+        {"duplicated block", [&] { duplicate_block(); }},
+        {"merged block", [&] { merge_with_parent(); }},
+        {"split block", [&] { split_block(); }},
+        {"mapped unreachable state", [&] { map_unreachable_state(); }},
+        {"jump", [&] { change_jump(); }},
+        {"jump parameters", [&] { change_jump_parameters(); }},
+    };
+    const auto& [name, apply_mutation] = draw_element(mutations);
+    apply_mutation();
+    return name;
+  }
+};
+
+}  // namespace
+
+std::string_view mutate_proof(Proof& proof, std::mt19937& random) {
+  return Mutator{proof, random}.apply_random_mutation();
+}
+
+}  // namespace dfamin
