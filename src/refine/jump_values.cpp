@@ -140,9 +140,12 @@ std::uint64_t count_newest_targets(const Shard& shard, const JumpScope& scope) {
                                            edges.push_back(pack_pair(source, target));
                                        });
   sort_keys(edges);
-  edges.resize(std::ranges::unique(edges).begin() - edges.begin());
+  edges.resize(std::unique(edges.begin(), edges.end()) - edges.begin());
   const std::uint64_t edge_count = all_reduce_value(shard.communicator, edges.size());
-  edges.resize(std::ranges::unique(edges, {}, get_high).begin() - edges.begin());
+  const auto has_same_source = [](std::uint64_t left, std::uint64_t right) {
+    return get_high(left) == get_high(right);
+  };
+  edges.resize(std::unique(edges.begin(), edges.end(), has_same_source) - edges.begin());
   return edge_count / std::max<std::uint64_t>(all_reduce_value(shard.communicator, edges.size()), 1);
 }
 

@@ -7,9 +7,9 @@ namespace dfamin {
 
 struct Member {
   StateId state = kNoState;
-  BlockId block = kNoBlock;         ///< kNoBlock for an unreachable state.
-  BlockId parent_block = kNoBlock;  ///< The block that `block` split from.
-  SizeClass size_class = SizeClass::kLeaf;
+  BlockId block = kNoBlock;                 ///< kNoBlock for an unreachable state.
+  BlockId parent_block = kNoBlock;          ///< The block that `block` split from.
+  SizeClass size_class = SizeClass::kLeaf;  ///< kLeaf for an unreachable state.
 };
 
 /// The block of each state of this rank, by LocalIndex.

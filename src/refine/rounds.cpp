@@ -57,9 +57,11 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   Partition partition(shard.local_state_count);
   StateId reachable_count = 0;
   for (LocalIndex index = 0; index < partition.size(); ++index) {
-    const bool has_block = is_reachable.test_bit(index);
-    partition[index] = {shard.get_state(index), has_block ? 0 : kNoBlock, kNoBlock, SizeClass::kLight};
-    reachable_count += has_block ? 1 : 0;
+    partition[index] = {.state = shard.get_state(index)};
+    if (!is_reachable.test_bit(index)) continue;
+    partition[index].block = 0;
+    partition[index].size_class = SizeClass::kLight;
+    ++reachable_count;
   }
   reachable_count = all_reduce_value(shard.communicator, reachable_count);
   if (progress.round > 0) replay_log(context, partition);

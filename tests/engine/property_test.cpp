@@ -75,6 +75,16 @@ TEST(EngineProperty, MinimizesAutomataWithLargeChunks) {
   });
 }
 
+// Narrow rounds find remainders by a binary search, in which unreachable states must take no part.
+TEST(EngineProperty, MinimizesAutomataWithMostlyUnreachableStates) {
+  for_each_seed(kCaseCount / 10, [](RandomEngine& random) {
+    Automaton input =
+        random() % 2 == 0 ? make_shallow_automaton(random, 300) : make_deep_automaton(random, 50);
+    append_unreachable_states(random, 12 * input.shape.state_count, input);
+    check_automaton(input, random() % 2 == 0 ? JumpMode::kOff : JumpMode::kForced, random);
+  });
+}
+
 // The sample of rows that decides on gather rounds depends on the rank count, so some cases compare them
 // with rounds on the edge index.
 TEST(EngineProperty, ResumesGatherRoundsWithTheSameNumbering) {

@@ -121,6 +121,15 @@ Automaton make_deep_automaton(RandomEngine& random, StateId max_depth) {
   return copy_and_scramble(random, base);
 }
 
+void append_unreachable_states(RandomEngine& random, StateId count, Automaton& automaton) {
+  automaton.shape.state_count += count;
+  for (StateId row = 0; row < count; ++row) {
+    automaton.rows.labels.push_back(random() % 2);
+    for (std::uint32_t symbol = 0; symbol < automaton.shape.symbol_count; ++symbol)
+      automaton.rows.targets.push_back(random() % automaton.shape.state_count);
+  }
+}
+
 Automaton make_scrambled_cycles(RandomEngine& random, StateId cycle_length) {
   Automaton automaton = allocate_automaton(2 * cycle_length, 1);
   std::vector<StateId> states(automaton.shape.state_count);

@@ -22,6 +22,9 @@ Automaton make_dense_automaton(RandomEngine& random, StateId min_state_count);
 /// Chains with resets, literals, back edges, cycles or periodic labels, which need many rounds.
 Automaton make_deep_automaton(RandomEngine& random, StateId max_depth);
 
+/// Appends `count` states with random rows, into which no earlier state has a transition.
+void append_unreachable_states(RandomEngine& random, StateId count, Automaton& automaton);
+
 /// A reachable and an unreachable cycle, whose edges mostly lead to another rank.
 Automaton make_scrambled_cycles(RandomEngine& random, StateId cycle_length);
 
