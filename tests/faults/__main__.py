@@ -78,7 +78,7 @@ def parse_arguments() -> argparse.Namespace:
     campaign = commands.add_parser("campaign", help="run fault schedules on this machine, as root")
     campaign.set_defaults(run_command=run_campaign_command)
     campaign.add_argument("schedules", type=parse_schedule_names, nargs="+",
-                          help=f"[burst|relay]SEED[-LAST_SEED], or one of {', '.join(NAMED_SCHEDULES)}")
+                          help=f"[burst|relay|long]SEED[-LAST_SEED], or one of {', '.join(NAMED_SCHEDULES)}")
     campaign.add_argument("--output", type=Path, required=True, help="the directory for histories and logs")
     campaign.add_argument("--parallel", type=int, default=1, help="the number of concurrent schedules")
 

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ from .checker.coverage import count_coverage, format_coverage
 from .clients.workloads import prepare_workloads
 from .history import read_history
 from .injector.sandbox import find_missing_requirement, make_sandbox_command
+from .injector.schedule_names import get_schedule
 from .injector.testbed import HISTORY_FILE
 
 INPUT_DIRECTORY_NAME = "inputs"
@@ -33,10 +35,12 @@ class Campaign:
             raise SystemExit(requirement)
         self._directory = directory.resolve()
         self._binary = binary
-        prepare_workloads(self._directory / INPUT_DIRECTORY_NAME)
+        self._input_lock = threading.Lock()
 
     def run_schedule(self, name: str) -> Outcome:
         """Leaves the history and the node logs in the subdirectory `name`."""
+        with self._input_lock:
+            prepare_workloads(self._directory / INPUT_DIRECTORY_NAME, get_schedule(name).workloads)
         output_directory = self._directory / name
         shutil.rmtree(output_directory, ignore_errors=True)
         output_directory.mkdir()

@@ -7,6 +7,7 @@ from .history import History
 
 FIELDS = {"digest": "00000000000000aa", "numbering_digest": "00000000000000bb"}
 FILES = {"result.dfa": "hash of the result", "result.map": "hash of the state map"}
+PART_FILES = {"part.dfa": "hash of a part"}
 
 
 def make_status(state, committed_round=9, **fields):
@@ -27,7 +28,7 @@ def make_recovered_status(resumed_from_round, recovery_count=1):
 
 
 CORRECT_EVENTS = [
-    {"type": "job", "job": "job", "expected": {"fields": FIELDS, "files": FILES}},
+    {"type": "job", "job": "job", "expected": {"fields": FIELDS, "downloads": [FILES, PART_FILES]}},
     make_reply("submit", 10, make_status("queued", 0)),
     make_reply("jobs", 20, [make_status("running", 5)]),
     make_reply("wait", 30, make_status("complete")),
@@ -42,6 +43,8 @@ ALLOWED_EVENTS = {
     "absent_during_submit": [make_reply("jobs", 10.5, [])],
     "absent_after_unconfirmed_delete": [make_reply("delete", 50, exit_code=1), make_reply("jobs", 60, [])],
     "failed_download_without_files": [make_reply("download", 25, exit_code=1)],
+    "part_download": [make_reply("download", 50, files=PART_FILES)],
+    "download_during_delete": [make_reply("delete", 50), make_reply("download", 50.5, files=FILES)],
     "stall_with_reason": [make_reply("status", 25, make_status("stalled", reason="no quorum"))],
     "recovery_from_committed_round": [make_reply("status", 25, make_recovered_status(9))],
     "progress": [{"type": "progress", "start_time": 5, "time": 45}],
@@ -52,12 +55,14 @@ FORBIDDEN_EVENTS = [
     ("result_fields", [make_reply("status", 50, make_status("complete", numbering_digest="0"))]),
     ("download_bytes", [make_reply("download", 50, files={**FILES, "result.dfa": "other hash"})]),
     ("download_bytes", [make_reply("download", 50, files={})]),
+    ("download_bytes", [make_reply("download", 50, files={"part.dfa": "other hash"})]),
     ("download_bytes", [make_reply("download", 50, exit_code=1, files={"result.dfa": "hash of a prefix"})]),
     ("job_retained", [make_reply("jobs", 25, [])]),
     ("job_retained", [make_reply("wait", 25, exit_code=2, error="dfamin: job job does not exist")]),
     ("job_retained", [make_reply("status", 15, make_status("uploading", 0))]),
     ("job_retained", [make_reply("status", 25, make_status("running", job_id=2))]),
     ("deletion_final", [make_reply("delete", 50), make_reply("status", 60, make_status("complete"))]),
+    ("deletion_final", [make_reply("delete", 50), make_reply("download", 60, files=FILES)]),
     ("committed_round", [make_reply("status", 25, make_status("running", 4), client="other")]),
     ("resumed_round", [make_reply("status", 25, make_recovered_status(4))]),
     ("resumed_round", [make_reply("status", 25, make_recovered_status(4, recovery_count=100))]),

@@ -15,11 +15,11 @@ def check_result_fields(job: JobHistory) -> Iterator[str]:
 
 
 def check_downloads(job: JobHistory) -> Iterator[str]:
-    expected = job.expected["files"]
+    expected = job.expected["downloads"]
     for reply in job.replies:
-        is_incomplete = reply.command == "download" and reply.exit_code == 0 and reply.files != expected
-        if is_incomplete or not reply.files.items() <= expected.items():
-            yield f"{describe_reply(reply)} left {reply.files}, expected {expected}"
+        is_incomplete = reply.command == "download" and reply.exit_code == 0 and reply.files not in expected
+        if is_incomplete or not any(reply.files.items() <= files.items() for files in expected):
+            yield f"{describe_reply(reply)} left {reply.files}, expected one of {expected}"
 
 
 def check_job_is_retained(job: JobHistory) -> Iterator[str]:
@@ -42,6 +42,9 @@ def check_deletion_is_final(job: JobHistory) -> Iterator[str]:
         # A delayed copy of an upload request may create a new, empty job of the same name.
         if observation.reply.start_time > deletion_time and observation.status["state"] != "uploading":
             yield f"deleted at {deletion_time:.3f}, but shown by {describe_reply(observation.reply)}"
+    for reply in job.select_successes("download"):
+        if reply.start_time > deletion_time:
+            yield f"deleted at {deletion_time:.3f}, but served to {describe_reply(reply)}"
 
 
 def check_committed_round(job: JobHistory) -> Iterator[str]:

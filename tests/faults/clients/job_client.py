@@ -6,7 +6,7 @@ import threading
 from collections.abc import Sequence
 
 from .recording_client import RecordingClient
-from .workloads import RESULT_FILE, STATE_MAP_FILE, Workload
+from .workloads import DOWNLOAD_PARTS, Workload, make_download_options
 
 RETRY_INTERVAL_SECONDS = 0.3
 ALL_WORKERS = 1000
@@ -50,6 +50,7 @@ class JobClient:
         self.last_completed_job_start_time = start_time
         if self._random.random() < DELETE_PROBABILITY:
             self._repeat_command("delete", job)
+            self._client.run_command("download", job, *make_download_options(), "--retry-timeout", 0)
         else:
             self._retained_jobs.append(job)
 
@@ -69,8 +70,9 @@ class JobClient:
             self._delay_retry(f"job {job} ends")
 
     def _download_result(self, job: str) -> None:
-        self._repeat_command("download", job, "-o", RESULT_FILE, "--state-map", STATE_MAP_FILE,
-                             *self._choose_transfer_options())
+        for part in DOWNLOAD_PARTS:
+            self._repeat_command("download", job, *make_download_options(*part),
+                                 *self._choose_transfer_options())
 
     def _choose_transfer_options(self) -> list[object]:
         """A short timeout lets a fault interrupt the transfer."""

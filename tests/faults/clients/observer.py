@@ -10,7 +10,7 @@ from pathlib import Path
 from ..history import HistoryWriter
 from .client_config import copy_config, list_endpoints
 from .recording_client import RecordingClient
-from .workloads import RESULT_FILE, STATE_MAP_FILE
+from .workloads import make_download_options
 
 POLL_INTERVAL_SECONDS = 0.4
 EARLY_DOWNLOAD_PROBABILITY = 0.15
@@ -30,5 +30,5 @@ def observe_cluster(config_file: Path, history: HistoryWriter, seed: str, stop: 
         with connect_to_node(config_file, generator.choice(list_endpoints(config_file)), history) as client:
             for status in client.run_command("jobs", None, "--retry-timeout", 0).output or []:
                 if status["state"] == "running" and generator.random() < EARLY_DOWNLOAD_PROBABILITY:
-                    client.run_command("download", status["name"], "-o", RESULT_FILE, "--state-map",
-                                       STATE_MAP_FILE, "--retry-timeout", 0, "--threads", 1)
+                    client.run_command("download", status["name"], *make_download_options(),
+                                       "--retry-timeout", 0, "--threads", 1)

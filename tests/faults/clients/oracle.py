@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 HEADER = struct.Struct("<8sIIQQQQ16x")
 UNREACHABLE = 0xFFFFFFFF
+WORD_SIZE = 4
 
 Rows = Sequence[Sequence[int]]  # Each row is a label and then the targets.
 
@@ -21,6 +22,22 @@ def decode_table(table: bytes) -> tuple[Rows, int]:
     words = array("I", table[HEADER.size:])
     row_size = symbol_count + 1
     return [words[offset:offset + row_size] for offset in range(0, len(words), row_size)], start_state
+
+
+def select_part(content: bytes, row_size: int, part_index: int, part_count: int) -> tuple[int, bytes]:
+    """Returns the first state of a part, and its rows."""
+    first_state, end_state = (len(content) // row_size * index // part_count
+                              for index in (part_index, part_index + 1))
+    return first_state, content[first_state * row_size:end_state * row_size]
+
+
+def slice_result(table: bytes, state_map: bytes, part_index: int, part_count: int) -> tuple[bytes, bytes]:
+    """Returns one of `part_count` equal ranges of a result file, and of its state map."""
+    header_fields = HEADER.unpack_from(table)[:-2]
+    row_size = (header_fields[2] + 1) * WORD_SIZE
+    first_state, rows = select_part(table[HEADER.size:], row_size, part_index, part_count)
+    return (HEADER.pack(*header_fields, first_state, len(rows) // row_size) + rows,
+            select_part(state_map, WORD_SIZE, part_index, part_count)[1])
 
 
 def find_reachable_states(rows: Rows, start_state: int) -> list[int]:

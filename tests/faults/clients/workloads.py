@@ -10,7 +10,7 @@ from typing import Any
 
 from local_cluster import CommandRunner
 
-from .oracle import minimize_table
+from .oracle import minimize_table, slice_result
 
 # Arguments of `dfamin generate`. Together they spend time in every phase, with and without jumps.
 DEFAULT_WORKLOADS = (
@@ -22,23 +22,35 @@ DEFAULT_WORKLOADS = (
 )
 PART_SUFFIXES = (".dfa", ".edges", ".dfa.zst")
 RESULT_FIELDS = ("digest", "numbering_digest", "minimal_state_count", "round")
-RESULT_FILE = "result.dfa"
-STATE_MAP_FILE = "result.map"
+# The whole result, and a part whose ends lie inside stored pieces. Each is an index and a count.
+DOWNLOAD_PARTS = ((0, 1), (3, 7))
 
 
 @dataclass(frozen=True)
 class Workload:
     parts: list[Path]
-    # `files` has the oracle's SHA-256 by file name, and `fields` the status fields of a run without faults.
+    # `downloads` has the oracle's SHA-256 by file name for each of DOWNLOAD_PARTS, and `fields` the status
+    # fields of a run without faults.
     expected: dict[str, Any]
 
 
+def get_download_files(part_index: int, part_count: int) -> tuple[str, str]:
+    return f"result-{part_index}-of-{part_count}.dfa", f"result-{part_index}-of-{part_count}.map"
+
+
+def make_download_options(part_index: int = 0, part_count: int = 1) -> list[object]:
+    result_file, state_map_file = get_download_files(part_index, part_count)
+    return ["-o", result_file, "--state-map", state_map_file, "--part", f"{part_index}/{part_count}"]
+
+
 def compute_expected_result(input_path: Path) -> dict[str, Any]:
-    report = CommandRunner().run_json("minimize", input_path, "-o", input_path.with_name(RESULT_FILE),
+    report = CommandRunner().run_json("minimize", input_path, "-o", input_path.with_name("result.dfa"),
                                       "--threads", 1)
-    contents = zip((RESULT_FILE, STATE_MAP_FILE), minimize_table(input_path.read_bytes()))
+    result = minimize_table(input_path.read_bytes())
     return {"fields": {name: report[name] for name in RESULT_FIELDS},
-            "files": {name: hashlib.sha256(content).hexdigest() for name, content in contents}}
+            "downloads": [{name: hashlib.sha256(content).hexdigest()
+                           for name, content in zip(get_download_files(*part), slice_result(*result, *part))}
+                          for part in DOWNLOAD_PARTS]}
 
 
 def prepare_workload(arguments: str, cache_directory: Path) -> Workload:
@@ -55,5 +67,5 @@ def prepare_workload(arguments: str, cache_directory: Path) -> Workload:
     return Workload(parts, json.loads(expected_path.read_text()))
 
 
-def prepare_workloads(cache_directory: Path, arguments: Sequence[str] = DEFAULT_WORKLOADS) -> list[Workload]:
+def prepare_workloads(cache_directory: Path, arguments: Sequence[str]) -> list[Workload]:
     return [prepare_workload(entry, cache_directory) for entry in arguments]

@@ -46,6 +46,8 @@ FAULTS = {
     "packet_loss": Fault(network_faults.lose_packets, ("one",)),
     "delay": Fault(network_faults.delay_packets, ("one",)),
     "flapping": Fault(network_faults.flap_links, ("one",)),
+    "connection_resets": Fault(network_faults.reset_connections, ALL_SCOPES, weight=0),
+    "drop_client_replies": Fault(network_faults.drop_client_replies, ALL_SCOPES, weight=0),
     "low_disk": Fault(partial(disk_faults.fill_disks, free_bytes=300 << 20)),
     "full_disk": Fault(partial(disk_faults.fill_disks, free_bytes=0)),
     **{name: Fault(partial(disk_faults.replace_disks, change_disk=change_disk), destroys_data=True,

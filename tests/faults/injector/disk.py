@@ -14,7 +14,7 @@ LOOP_DEVICE_MAJOR = 7
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 # The file system writes as little as it may without an fsync.
-MOUNT_OPTIONS = "loop,noauto_da_alloc,commit=600,noinit_itable"
+MOUNT_OPTIONS = "noauto_da_alloc,commit=600,noinit_itable"
 
 
 class Disk:
@@ -28,7 +28,12 @@ class Disk:
         self.mount_image()
 
     def mount_image(self) -> None:
-        run_tool("mount", "-o", MOUNT_OPTIONS, self.image, self.mount_point)
+        # `mount -o loop` would reuse the previous device, and with it a file system that is still shut down.
+        device = subprocess.check_output(["losetup", "--find", "--show", self.image], text=True).strip()
+        try:
+            run_tool("mount", "-o", MOUNT_OPTIONS, device, self.mount_point)
+        finally:
+            run_tool("losetup", "--detach", device)  # Takes effect when the device is unmounted.
 
     def unmount_image(self) -> None:
         run_tool("umount", self.mount_point)

@@ -54,9 +54,9 @@ class Network:
                         "link set eth0 up", f"route add default via {ROUTER_ADDRESS}", namespace=name)
 
     @contextmanager
-    def drop_packets(self, *matches: str) -> Iterator[None]:
+    def drop_packets(self, *matches: str, verdict: str = "drop") -> Iterator[None]:
         table = f"fault{next(self._table_numbers)}"
-        rules = "".join(f"{match} drop; " for match in matches)
+        rules = "".join(f"{match} {verdict}; " for match in matches)
         chain = f"chain faults {{ type filter hook prerouting priority 0; {rules}}}"
         run_tool("nft", f"table ip {table} {{ {chain}; }}")
         yield

@@ -1,12 +1,13 @@
-"""Faults of the links between nodes. Clients still reach every node, so they would see a stale answer."""
+"""Faults of links. Clients still reach a node that is cut off, so they would see a stale answer."""
 
 from contextlib import AbstractContextManager
 
 from .network import match_packets
 from .process_faults import repeat_fault
-from .testbed import Testbed
+from .testbed import API_PORT, PEER_PORT, Testbed
 
 LOSS_PERCENT = 10
+PACKETS_PER_RESET = 500
 
 
 def match_both_directions(first_side: list[int], second_side: list[int]) -> list[str]:
@@ -40,6 +41,19 @@ def lose_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManage
     matches = match_both_directions(node_ids, testbed.list_other_nodes(node_ids))
     return testbed.network.drop_packets(*(f"{match} numgen random mod 100 < {LOSS_PERCENT}"
                                           for match in matches))
+
+
+def reset_connections(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    """Connections to peers and clients break, with the data in flight, while the nodes stay healthy."""
+    return testbed.network.drop_packets(
+        *(f"{match_packets(node_ids)} tcp {field} {{{API_PORT}, {PEER_PORT}}} "
+          f"numgen random mod {PACKETS_PER_RESET} < 1" for field in ("sport", "dport")),
+        verdict="reject with tcp reset")
+
+
+def drop_client_replies(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    """The nodes stay healthy and execute the requests in flight, but no client gets a reply."""
+    return testbed.network.drop_packets(f"{match_packets(node_ids)} tcp sport {API_PORT}")
 
 
 def delay_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:

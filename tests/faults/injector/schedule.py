@@ -3,6 +3,7 @@
 import random
 from dataclasses import dataclass
 
+from ..clients.workloads import DEFAULT_WORKLOADS
 from .catalog import DISK_CHANGES, FAULTS, TOLERATED_SCOPES
 from .log_watcher import TRIGGER_PATTERNS
 
@@ -42,6 +43,8 @@ class Schedule:
     starts_jobs_during_repair: bool = False  # Otherwise no job starts while the schedule awaits redundancy.
     waits_for_cluster: bool = True  # Otherwise the clients start together with the nodes.
     clients_use_voters: bool = True  # Otherwise only the observers do.
+    workloads: tuple[str, ...] = DEFAULT_WORKLOADS
+    thread_count: int = 1  # Of each node.
 
 
 def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:

@@ -2,10 +2,12 @@
 
 import string
 
+from .long_schedule import generate_long_schedule
 from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
 from .schedule import FaultStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
 
-GENERATORS_BY_PREFIX = {"": generate_schedule, "burst": generate_burst, "relay": generate_relay_schedule}
+GENERATORS_BY_PREFIX = {"": generate_schedule, "burst": generate_burst, "relay": generate_relay_schedule,
+                        "long": generate_long_schedule}
 # Long enough for a non-voter to take over, and too short for it to replace the voter.
 COORDINATOR_OUTAGE = FaultStep("kill", "one", "coordinator", "immediate", 10)
 

@@ -101,7 +101,7 @@ class ScheduleRunner:
 
 def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory: Path) -> None:
     """Must run in the sandbox, once per process."""
-    testbed = Testbed(schedule.node_count, output_directory)
+    testbed = Testbed(schedule.node_count, output_directory, schedule.thread_count)
     if schedule.waits_for_cluster:
         testbed.wait_until_redundant()
     config_file = testbed.config_file if schedule.clients_use_voters else testbed.non_voter_config_file

@@ -21,7 +21,7 @@ ZONE_COUNT = 3
 MAX_VOTER_COUNT = 9
 API_PORT = 7400
 PEER_PORT = API_PORT + 1
-NODE_OPTIONS = ("--threads", 1, "--memory-mib", 2048)
+NODE_MEMORY_MIB = 2048
 HISTORY_FILE = "history.jsonl"
 
 
@@ -36,7 +36,7 @@ def poll_until(get_value: Callable[[], Any], condition: str) -> Any:
 
 
 class Testbed:
-    def __init__(self, node_count: int, output_directory: Path) -> None:
+    def __init__(self, node_count: int, output_directory: Path, thread_count: int = 1) -> None:
         initialize_sandbox()
         self.output_directory = output_directory
         self.history = HistoryWriter(output_directory / HISTORY_FILE)
@@ -46,6 +46,7 @@ class Testbed:
         self.zones = [f"zone{node_id % ZONE_COUNT}" if node_count > MAX_NODE_COUNT_WITHOUT_ZONES else ""
                       for node_id in range(node_count)]
         self.cluster_status: dict[str, Any] = {}  # The latest one that a node with a quorum gave.
+        self._node_options = ("--threads", thread_count, "--memory-mib", NODE_MEMORY_MIB)
         self._directory = STATE_DIRECTORY / "cluster"
         self.config_file = self._directory / "client.toml"
         self.non_voter_config_file = STATE_DIRECTORY / "non-voters.toml"  # Follows `cluster_status`.
@@ -53,7 +54,7 @@ class Testbed:
 
         hosts_file = STATE_DIRECTORY / "hosts"
         hosts_file.write_text("\n".join(" ".join(self._get_host_entry(index)) for index in range(node_count)))
-        self._run_cluster_command("init", "--hosts", hosts_file, *NODE_OPTIONS)
+        self._run_cluster_command("init", "--hosts", hosts_file, *self._node_options)
         for node_id in range(node_count):
             self._start_machine(node_id)
 
@@ -86,7 +87,8 @@ class Testbed:
     def add_node(self, zone: str) -> None:
         node_id = len(self.zones)
         self.zones.append(zone)
-        output = self._run_cluster_command("add", *self._get_host_entry(node_id), *NODE_OPTIONS, "--json")
+        output = self._run_cluster_command("add", *self._get_host_entry(node_id), *self._node_options,
+                                           "--json")
         assert json.loads(output)["id"] == node_id, f"`cluster add` printed {output}, expected ID {node_id}"
         self._start_machine(node_id)
 
