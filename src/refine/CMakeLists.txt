@@ -14,6 +14,7 @@ dfamin_add_library(refine
     input_rows.cpp
     jump_planner.cpp
     jump_values.cpp
+    key_combiner.cpp
     keys.cpp
     known_states.cpp
     local_search.cpp

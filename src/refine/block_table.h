@@ -21,6 +21,7 @@ class BlockTable {
   /// Indexed as by BlockLayout::locate_block.
   std::span<const StateId> get_sizes() const { return sizes_; }
 
+  bool lists_holders() const { return rank_bits_ != 0; }
   /// A superset of the ranks that hold members of `block`, without repetitions.
   std::span<const CompactRank> get_holders(BlockId block) const;
 

@@ -14,11 +14,8 @@ constexpr std::uint32_t kLoadGrowthDivisor = 16;
 
 ChangeForwarder::ChangeForwarder(const RoundState& state)
     : state_(state),
-      request_limit_(
-          state.shard.rank_count == 1
-              ? 0
-              : std::min(std::uint64_t{state.options.forward_request_count} * state.shard.rank_count,
-                         kMaxRequestCount)) {}
+      request_limit_(std::min(std::uint64_t{state.options.forward_request_count} * state.shard.rank_count,
+                              kMaxRequestCount)) {}
 
 /// Calls `visit(key_index, state, subscribers)`.
 template <typename Visit>

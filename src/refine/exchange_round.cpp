@@ -38,7 +38,36 @@ std::vector<Summary> exchange_in_place(Communicator& communicator, const Summary
 
 }  // namespace
 
+/// A single rank owns all blocks, and needs neither routes nor messages.
+RoundTotals ExchangeRound::split_locally(RoundFlags flags) {
+  const Buffer<Tally> tallies = state_.splitter.tally_keys({&state_.round_keys.get_keys(), 1});
+  const Numbering numbering = number_owned_parts(tallies);
+  Buffer<BlockId> moved_blocks;
+  Buffer<Assignment> assignments;
+  for (const RemainderMove& move : numbering.remainder_moves) {
+    moved_blocks.push_back(move.block);
+    assignments.push_back({state_.block_count + move.offset + 1,
+                           classify_new_block(move.size, state_.options.heavy_block_size)});
+  }
+  state_.move_remainders(moved_blocks, assignments);
+
+  assignments = std::move(state_.splitter.assign_keys(tallies, numbering.verdicts)[0]);
+  for (Assignment& assignment : assignments) assignment = assignment.add_base(state_.block_count);
+  state_.apply_assignments(state_.round_keys.touched_states, assignments);
+  announce_blocks(numbering, {&state_.block_count, 1});
+  state_.unsent_change_count = state_.changes.size();
+  state_.backlog = Backlog::kHoldingsAndChanges;
+  const auto touched_count = static_cast<StateId>(state_.round_keys.touched_states.size());
+  return {numbering.split_block_count,
+          numbering.new_block_count,
+          numbering.renumbered_count,
+          touched_count,
+          touched_count,
+          flags};
+}
+
 RoundTotals ExchangeRound::split_blocks(RoundFlags flags) {
+  if (state_.shard.rank_count == 1) return split_locally(flags);
   const Buffer<Tally> tallies = state_.splitter.tally_keys(exchange_keys());
   const Numbering numbering = is_spread_ ? number_spread_parts(tallies) : number_owned_parts(tallies);
 
@@ -75,9 +104,8 @@ RoundTotals ExchangeRound::split_blocks(RoundFlags flags) {
 
 /// Returns the most heavy keys that this rank has for one owner.
 std::uint32_t ExchangeRound::count_heavy_keys() {
-  if (state_.shard.rank_count == 1) return 0;
   key_counts_.assign(state_.shard.rank_count, 0);
-  for (const Key& key : state_.round_keys.keys)
+  for (const Key& key : state_.round_keys.get_keys())
     key_counts_[state_.layout.get_order_owner(key.order)] += key.is_heavy() ? 1 : 0;
   return std::ranges::max(key_counts_);
 }
@@ -85,7 +113,7 @@ std::uint32_t ExchangeRound::count_heavy_keys() {
 /// Fills `key_routes_` and `key_counts_`.
 void ExchangeRound::route_keys() {
   const Rank rank_count = state_.shard.rank_count;
-  const Buffer<Key>& keys = state_.round_keys.keys;
+  const Buffer<Key>& keys = state_.round_keys.get_keys();
   key_routes_.resize(keys.size());
   key_counts_.assign(rank_count, 0);
   for (std::size_t index = 0; index < keys.size(); ++index) {
@@ -102,7 +130,7 @@ Outbox<Key> ExchangeRound::distribute_keys() const {
   Outbox<Key> outbox(state_.shard.rank_count);
   for (Rank rank = 0; rank < outbox.size(); ++rank) outbox[rank].resize(key_counts_[rank]);
   for (std::size_t index = 0; index < key_routes_.size(); ++index)
-    outbox[key_routes_[index].receiver][key_routes_[index].index] = state_.round_keys.keys[index];
+    outbox[key_routes_[index].receiver][key_routes_[index].index] = state_.round_keys.get_keys()[index];
   return outbox;
 }
 
@@ -199,8 +227,7 @@ void ExchangeRound::apply_assignments(std::span<const Buffer<Assignment>> assign
       rebased.push_back(assignments[owner][index + 1].add_base(first_blocks[owner]));
     }
   }
-  Buffer<TouchedState> remainders = state_.find_remainders(moved_blocks);
-  state_.apply_assignments(remainders, rebased);
+  state_.move_remainders(moved_blocks, rebased);
   state_.unsent_change_count = state_.changes.size();
 
   rebased.resize(key_routes_.size());

@@ -20,6 +20,7 @@ class ExchangeRound {
   RoundTotals split_blocks(RoundFlags flags);
 
  private:
+  RoundTotals split_locally(RoundFlags flags);
   std::uint32_t count_heavy_keys();
   void route_keys();
   Outbox<Key> distribute_keys() const;

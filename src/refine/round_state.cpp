@@ -31,7 +31,7 @@ RoundState::RoundState(const Shard& shard, std::span<EdgeIndex> indexes, const R
       fingerprints(shard, options.seed),
       block_table(shard, layout),
       block_count(initial_block_count),
-      splitter(options.heavy_block_size),
+      splitter(options.heavy_block_size, block_table.lists_holders()),
       holdings(shard.rank_count),
       positions_(shard.local_state_count) {
   for (Position position = 0; position < members.size(); ++position) {

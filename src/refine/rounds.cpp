@@ -34,15 +34,22 @@ void deliver_changes(const RefineContext& context, RoundState& state) {
   propagate_changes(state);
 }
 
-/// Ascending states compress best. For the cache it is enough that the changes are grouped by chunk.
-void sort_changes(std::span<Change> changes) {
-  Buffer<std::uint64_t> pairs(changes.size());
-  std::ranges::transform(changes, pairs.begin(),
-                         [](Change change) { return pack_pair(change.state, change.block); });
-  sort_keys(pairs);
-  std::ranges::transform(pairs, changes.begin(), [](std::uint64_t pair) {
-    return Change{get_high(pair), get_low(pair)};
-  });
+/// Ascending states compress best. The changes of a wide round are grouped by chunk already, so it is enough
+/// to sort short ranges of whole chunks.
+void sort_changes(std::span<Change> changes, unsigned chunk_bits) {
+  constexpr std::size_t kMinRangeSize = 256;
+  Buffer<std::uint64_t> pairs;
+  for (; !changes.empty(); changes = changes.subspan(pairs.size())) {
+    pairs.clear();
+    for (const Change change : changes) {
+      if (pairs.size() >= kMinRangeSize && (change.state ^ get_high(pairs.back())) >> chunk_bits != 0) break;
+      pairs.push_back(pack_pair(change.state, change.block));
+    }
+    sort_keys(pairs);
+    std::ranges::transform(pairs, changes.begin(), [](std::uint64_t pair) {
+      return Change{get_high(pair), get_low(pair)};
+    });
+  }
 }
 
 }  // namespace
@@ -98,8 +105,8 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     const RoundTotals totals = tree_totals ? *tree_totals : exchange_round.split_blocks(flags);
     if (!tree_totals) tree_round.invalidate_sizes();
     if (shard.store.is_remote()) {
-      sort_changes(std::span(state.changes).first(state.unsent_change_count));
-      sort_changes(std::span(state.changes).subspan(state.unsent_change_count));
+      sort_changes(std::span(state.changes).first(state.unsent_change_count), shard.chunk_bits);
+      sort_changes(std::span(state.changes).subspan(state.unsent_change_count), shard.chunk_bits);
     }
     prefers_tree = tree_round.is_profitable(totals);
 

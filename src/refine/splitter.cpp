@@ -12,6 +12,11 @@ constexpr std::array<std::array<SizeClass, 3>, 2> kSizeClasses{
     {{SizeClass::kLeaf, SizeClass::kLight, SizeClass::kHeavy},
      {SizeClass::kSingleton, SizeClass::kLight, SizeClass::kLight}}};
 
+std::size_t count_keys(std::span<const Buffer<Key>> messages) {
+  return std::transform_reduce(messages.begin(), messages.end(), std::size_t{0}, std::plus<>(),
+                               std::ranges::size);
+}
+
 int count_leading_zeros(Uint128 value) {
   const auto high = static_cast<std::uint64_t>(value >> 64);
   return high != 0 ? std::countl_zero(high) : 64 + std::countl_zero(static_cast<std::uint64_t>(value));
@@ -55,7 +60,7 @@ Numbering number_parts(std::span<const Tally> tallies, const BlockLayout& layout
 /// Sorts `indexes` by the block and fingerprint of their keys, and then by value. Each index shares its word
 /// with the leading bits in which the keys differ. That decides almost every comparison, and 64-bit words
 /// sort over twice as fast as whole keys.
-void Splitter::sort_indexes(std::span<const SourcedKey> keys, std::uint64_t index_mask,
+void Splitter::sort_indexes(std::span<const IndexedKey> keys, std::uint64_t index_mask,
                             std::span<std::uint64_t> indexes) {
   const auto get_value = [&](std::uint64_t index) {
     const Key& key = keys[index & index_mask].key;
@@ -92,42 +97,40 @@ void Splitter::sort_indexes(std::span<const SourcedKey> keys, std::uint64_t inde
 /// Copies `messages` to `keys`, divided into ranges of blocks that each fit the cache, and stable within
 /// them. Returns the ends of the ranges.
 Buffer<std::uint32_t> Splitter::partition_keys(std::span<const Buffer<Key>> messages,
-                                               std::span<SourcedKey> keys) {
+                                               std::span<IndexedKey> keys) {
   constexpr std::size_t kKeysPerRange = 8192;
   const auto for_each_key = [&](auto visit) {
-    for (Rank source = 0; source < messages.size(); ++source) {
-      for (const Key& key : messages[source]) visit(key, source);
-    }
+    for (const Buffer<Key>& message : messages) std::ranges::for_each(message, visit);
   };
   std::uint32_t index = 0;
   if (keys.size() <= 2 * kKeysPerRange) {
-    for_each_key([&](const Key& key, Rank source) {
-      keys[index] = {key, source, index};
+    for_each_key([&](const Key& key) {
+      keys[index] = {key, index};
       ++index;
     });
     return {index};
   }
   std::uint64_t min_order = std::numeric_limits<std::uint64_t>::max();
   std::uint64_t max_order = 0;
-  for_each_key([&](const Key& key, Rank) {
+  for_each_key([&](const Key& key) {
     min_order = std::min<std::uint64_t>(min_order, key.order);
     max_order = std::max<std::uint64_t>(max_order, key.order);
   });
   const unsigned shift = std::bit_width((max_order - min_order) / (2 * keys.size() / kKeysPerRange));
   Buffer<std::uint32_t> cursors(((max_order - min_order) >> shift) + 1, 0);
-  for_each_key([&](const Key& key, Rank) { ++cursors[(key.order - min_order) >> shift]; });
+  for_each_key([&](const Key& key) { ++cursors[(key.order - min_order) >> shift]; });
   std::exclusive_scan(cursors.begin(), cursors.end(), cursors.begin(), 0U);
-  for_each_key([&](const Key& key, Rank source) {
-    SourcedKey* destination = &keys[cursors[(key.order - min_order) >> shift]++];
+  for_each_key([&](const Key& key) {
+    IndexedKey* destination = &keys[cursors[(key.order - min_order) >> shift]++];
     __builtin_prefetch(destination + 4, 1);
-    *destination = {key, source, index++};
+    *destination = {key, index++};
   });
   return cursors;
 }
 
 // Most parts have one or two keys, and most blocks one or two parts. Nested loops over them would mispredict
 // once per part, so the loops below are flat and overwrite the current element until the next one starts.
-void Splitter::append_parts(std::span<const SourcedKey> keys) {
+void Splitter::append_parts(std::span<const IndexedKey> keys) {
   Buffer<std::uint64_t> indexes(keys.size());
   std::iota(indexes.begin(), indexes.end(), std::uint64_t{0});
   const std::uint64_t index_mask = std::bit_ceil(keys.size()) - 1;
@@ -135,38 +138,63 @@ void Splitter::append_parts(std::span<const SourcedKey> keys) {
   const Key* previous = &keys[indexes[0] & index_mask].key;
   std::uint32_t part = parts_.size();
   parts_.resize(part + keys.size());
-  items_.resize(items_.size() + keys.size());
-  Item* items = items_.end() - keys.size();
   StateId size = 0;
   for (std::size_t item = 0; item < indexes.size(); ++item) {
     __builtin_prefetch(&keys[indexes[std::min(item + kPrefetchDistance, indexes.size() - 1)] & index_mask]);
-    const auto& [key, source, index] = keys[indexes[item] & index_mask];
+    const auto& [key, index] = keys[indexes[item] & index_mask];
     const bool is_same_part = key.has_same_part(*std::exchange(previous, &key));
     part += static_cast<std::uint32_t>(!is_same_part);
     size = select_value(is_same_part, size, 0U) + key.count;
     parts_[part] = {key.order, size};
-    items[item] = {part, source, key.count};
     key_parts_[index] = part;
   }
   parts_.resize(part + 1);
 }
 
 void Splitter::find_parts(std::span<const Buffer<Key>> messages) {
-  message_sizes_.resize(messages.size());
-  std::ranges::transform(messages, message_sizes_.begin(), &Buffer<Key>::size);
-  Buffer<SourcedKey> keys(std::reduce(message_sizes_.begin(), message_sizes_.end()));
+  Buffer<IndexedKey> keys(count_keys(messages));
   key_parts_ = Buffer<std::uint32_t>(keys.size());
-  items_ = {};
-  items_.reserve(keys.size());
-  parts_ = {};
   parts_.reserve(keys.size());
+  std::uint32_t first = 0;
   for (const std::uint32_t end : partition_keys(messages, keys)) {
-    if (end != items_.size()) append_parts(std::span(keys).first(end).subspan(items_.size()));
+    if (end != first) append_parts(std::span(keys).first(end).subspan(first));
+    first = end;
   }
 }
 
+// The members of a block lie on many ranks, each of which sends a key. Hashing costs less than sorting those.
+void Splitter::combine_and_find_parts(std::span<const Buffer<Key>> messages, std::size_t key_count) {
+  Buffer<std::uint32_t> indexes(key_count);
+  std::uint32_t* next_index = indexes.data();
+  combiner_.clear_keys(key_count);
+  for (std::span<const Key> keys : messages) {
+    while (!keys.empty()) {
+      const std::size_t count = std::min(keys.size(), KeyCombiner::kMaxBatchSize);
+      combiner_.add_keys(keys.first(count), next_index);
+      next_index += count;
+      keys = keys.subspan(count);
+    }
+  }
+  find_parts(std::array{combiner_.take_keys()});
+  gather_values<std::uint32_t>(key_parts_, indexes, std::identity{}, indexes);
+  key_parts_ = std::move(indexes);
+}
+
 Buffer<Tally> Splitter::tally_keys(std::span<const Buffer<Key>> messages) {
-  find_parts(messages);
+  message_sizes_.resize(messages.size());
+  std::ranges::transform(messages, message_sizes_.begin(), &Buffer<Key>::size);
+  key_parts_ = {};
+  holders_ = {};
+  parts_ = {};
+  part_assignments_ = {};
+  const std::size_t key_count = count_keys(messages);
+  if (expects_equal_keys_) {
+    combine_and_find_parts(messages, key_count);
+  } else {
+    find_parts(messages);
+  }
+  expects_equal_keys_ = parts_.size() < key_count / 3 * 2;
+
   Buffer<Tally> tallies(parts_.size());
   if (parts_.empty()) return tallies;
   std::size_t index = 0;
@@ -212,15 +240,28 @@ Outbox<Assignment> Splitter::assign_keys(std::span<const Tally> tallies, std::sp
                               assignments[source]);
     key_parts = key_parts.subspan(message_sizes_[source]);
   }
-  std::size_t count = 0;
-  for (const Item item : items_) {
-    const Assignment assignment = part_assignments_[item.part];
-    items_[count] = item;
-    count += static_cast<std::size_t>(assignment.offset_plus_one != 0) &
-             static_cast<std::size_t>(can_split(assignment.size_class));
-  }
-  items_.resize(count);
+  list_holders(assignments);
   return assignments;
+}
+
+void Splitter::list_holders(std::span<const Buffer<Assignment>> assignments) {
+  holders_.resize(lists_holders_ ? key_parts_.size() : parts_.size());
+  std::uint64_t* end = holders_.data();
+  const auto add_if_new = [&](Assignment assignment, std::uint32_t part, Rank source) {
+    *end = pack_pair(part, source);
+    end += static_cast<std::size_t>(assignment.offset_plus_one != 0) &
+           static_cast<std::size_t>(can_split(assignment.size_class));
+  };
+  if (lists_holders_) {
+    const std::uint32_t* part = key_parts_.data();
+    for (Rank source = 0; source < assignments.size(); ++source) {
+      for (const Assignment assignment : assignments[source]) add_if_new(assignment, *part++, source);
+    }
+    sort_keys(std::span(holders_.data(), end));
+  } else {
+    for (std::uint32_t part = 0; part < parts_.size(); ++part) add_if_new(part_assignments_[part], part, 0);
+  }
+  holders_.resize(end - holders_.data());
 }
 
 }  // namespace dfamin

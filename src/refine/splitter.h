@@ -65,7 +65,9 @@ struct Assignment {
 /// Groups the keys that one rank received.
 class Splitter {
  public:
-  explicit Splitter(StateId heavy_block_size) : heavy_block_size_(heavy_block_size) {}
+  /// Unless `lists_holders`, for_each_holding names only source 0.
+  Splitter(StateId heavy_block_size, bool lists_holders)
+      : heavy_block_size_(heavy_block_size), lists_holders_(lists_holders) {}
 
   /// `messages` is indexed by source rank. Returns one tally per block, in ascending order.
   Buffer<Tally> tally_keys(std::span<const Buffer<Key>> messages);
@@ -73,45 +75,47 @@ class Splitter {
   /// Takes one verdict per tally. Returns an assignment for each key, in the shape of `messages`.
   Outbox<Assignment> assign_keys(std::span<const Tally> tallies, std::span<const Verdict> verdicts);
 
-  /// After assign_keys, calls `visit(order, offset, source, count)` for each key of each new block that has
-  /// several members. The keys of a block are adjacent and ascend by source.
+  /// After assign_keys, calls `visit(order, offset, source, count)` for each source of each new block that
+  /// has several members. The calls for a block are adjacent and ascend by source, and the sum of their
+  /// counts is its size.
   template <typename Visit>
   void for_each_holding(Visit visit) const {
-    for (const Item& item : items_) {
-      const Part& part = parts_[item.part];
-      visit(part.order, part_assignments_[item.part].offset_plus_one - 1, item.source, item.count);
+    std::uint32_t previous_part = kNoState;
+    for (const std::uint64_t pair : holders_) {
+      const std::uint32_t part = get_high(pair);
+      visit(parts_[part].order, part_assignments_[part].offset_plus_one - 1, get_low(pair),
+            select_value(part != previous_part, parts_[part].size, 0U));
+      previous_part = part;
     }
   }
 
  private:
-  struct SourcedKey {
+  struct IndexedKey {
     Key key;
-    Rank source;
     std::uint32_t index;  ///< In the concatenated messages.
-  };
-  struct Item {
-    std::uint32_t part;
-    Rank source;
-    StateId count;
   };
   struct Part {
     std::uint32_t order;
     StateId size;
   };
 
-  static void sort_indexes(std::span<const SourcedKey> keys, std::uint64_t index_mask,
+  static void sort_indexes(std::span<const IndexedKey> keys, std::uint64_t index_mask,
                            std::span<std::uint64_t> indexes);
   static Buffer<std::uint32_t> partition_keys(std::span<const Buffer<Key>> messages,
-                                              std::span<SourcedKey> keys);
-  void append_parts(std::span<const SourcedKey> keys);
+                                              std::span<IndexedKey> keys);
+  void append_parts(std::span<const IndexedKey> keys);
   void find_parts(std::span<const Buffer<Key>> messages);
+  void combine_and_find_parts(std::span<const Buffer<Key>> messages, std::size_t key_count);
   void assign_parts(std::span<const Tally> tallies, std::span<const Verdict> verdicts);
+  void list_holders(std::span<const Buffer<Assignment>> assignments);
 
   StateId heavy_block_size_;
+  bool lists_holders_;
+  bool expects_equal_keys_ = true;
+  KeyCombiner combiner_;
   Buffer<std::size_t> message_sizes_;
   Buffer<std::uint32_t> key_parts_;  ///< For each key of the concatenated messages, its part.
-  /// The keys in ascending order. After assign_keys, only those of new blocks with several members.
-  Buffer<Item> items_;
+  Buffer<std::uint64_t> holders_;    ///< Ascending (part, source) pairs.
   Buffer<Part> parts_;
   Buffer<Assignment> part_assignments_;
 };

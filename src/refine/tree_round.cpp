@@ -111,7 +111,7 @@ Bytes TreeRound::encode_request(RoundFlags flags) const {
   Buffer<KeyedState> states;
   for (const TouchedState& state : round_keys.touched_states)
     states.push_back({state_.members[state.position].state, state.key_index});
-  append_section(message, round_keys.keys);
+  append_section(message, round_keys.get_keys());
   append_section(message, states);
   return message;
 }

@@ -1,6 +1,7 @@
 // The cases of block numbering that small automata do not reach.
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 
 #include "refine/splitter.h"
@@ -22,8 +23,33 @@ TEST(BlockLayout, IsABijectionUpToTheStateLimit) {
   }
 }
 
+TEST(KeyCombiner, KeepsTheCountOfEachPartAcrossRoundsWithAStaleTable) {
+  std::mt19937 random(1);
+  KeyCombiner combiner;
+  for (const std::uint32_t part_count : {50'000, 10, 3000, 50'000}) {
+    Buffer<Key> keys(1000 * KeyCombiner::kMaxBatchSize);
+    for (Key& key : keys) {
+      // Four parts differ only in a word that the combiner does not hash.
+      const std::uint32_t part = random() % part_count;
+      key = {part / 64, {part % 64 / 4, part % 4, 0}, 1 + part % 3};
+    }
+    Buffer<std::uint32_t> indexes(keys.size());
+    combiner.clear_keys(keys.size());
+    for (std::size_t first = 0; first < keys.size(); first += KeyCombiner::kMaxBatchSize)
+      combiner.add_keys(std::span(keys).subspan(first, KeyCombiner::kMaxBatchSize), &indexes[first]);
+
+    Buffer<Key> combined = combiner.get_keys();
+    EXPECT_LT(combined.size(), keys.size());
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      ASSERT_TRUE(combined[indexes[index]].has_same_part(keys[index]));
+      combined[indexes[index]].count -= keys[index].count;
+    }
+    EXPECT_EQ(std::ranges::count(combined, 0U, &Key::count), combined.size());
+  }
+}
+
 TEST(Splitter, SeparatesHeavyKeysThatAgreeInTheirFirst64Bits) {
-  Splitter splitter(2);
+  Splitter splitter(2, /*lists_holders=*/true);
   const std::vector<Buffer<Key>> messages{{Key{0, {5, 6, 9}, 1}, Key{0, {5, 6, 3}, 2}},
                                           {Key{0, {5, 6, 9}, 4}}};
   const Buffer<Tally> tallies = splitter.tally_keys(messages);

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+
+#include "refine/blocks.h"
+
+namespace dfamin {
+
+/// Some members of one block with one fingerprint.
+///
+/// A collision merges states, which verification rejects. A job has fewer than 2^33 parts in split blocks.
+/// One in a light block has under 2^14 siblings, so 64 bits collide in under 2^-18 of the largest jobs. A
+/// heavy block has 78 bits, and the under 2^63 pairs of states collide in under 2^-15 of them.
+struct Key {
+  std::uint32_t order;  ///< BlockLayout::get_order of the block.
+  /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.
+  std::array<std::uint32_t, 3> fingerprint;
+  StateId count;
+
+  bool is_heavy() const { return fingerprint[2] != 0; }
+  /// Compares the block and the fingerprint, without a branch.
+  bool has_same_part(const Key& other) const {
+    std::array<std::uint64_t, 2> left{};
+    std::array<std::uint64_t, 2> right{};
+    std::memcpy(left.data(), this, sizeof left);
+    std::memcpy(right.data(), &other, sizeof right);
+    return ((left[0] ^ right[0]) | (left[1] ^ right[1])) == 0;
+  }
+};
+
+/// Adds up the counts of most keys that have the same block and fingerprint.
+class KeyCombiner {
+ public:
+  static constexpr std::size_t kMaxBatchSize = 256;
+
+  /// Starts a round, which adds at most `max_key_count` keys.
+  void clear_keys(std::size_t max_key_count);
+
+  /// Adds 1 to kMaxBatchSize keys, and sets `key_indexes[i]` to the index of `batch[i]` in get_keys.
+  void add_keys(std::span<const Key> batch, std::uint32_t* key_indexes);
+
+  const Buffer<Key>& get_keys() const { return keys_; }
+  /// Ends the round.
+  Buffer<Key> take_keys();
+
+ private:
+  Buffer<Key> keys_;
+  /// Direct-mapped. An entry is an index into `keys_` plus a tag, which saves most reads of other keys. A hit
+  /// is checked against the key, so the table needs no clearing.
+  Buffer<std::uint32_t> table_;
+  std::size_t previous_key_count_ = 0;
+  std::size_t taken_key_count_ = 0;
+};
+
+}  // namespace dfamin
