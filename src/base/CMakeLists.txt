@@ -5,7 +5,7 @@ dfamin_add_library(base
     record_codec.cpp
     space_reserver.cpp
     units.cpp
-  LIBRARIES fmt::fmt Threads::Threads
+  LIBRARIES fmt::fmt PkgConfig::highway Threads::Threads
 )
 
 find_package(CURL 7.85 REQUIRED)
