@@ -1,4 +1,4 @@
-// Vectorized sorting of integer keys.
+// Sorting of integer keys.
 #pragma once
 
 #include <concepts>
@@ -10,9 +10,9 @@
 
 namespace dfamin {
 
+/// Requires fewer than 2^32 `keys`.
 void sort_keys(std::span<std::uint32_t> keys);
 void sort_keys(std::span<std::uint64_t> keys);
-void sort_keys(std::span<Uint128> keys);
 
 /// Sorts `keys` and removes repetitions.
 void sort_distinct_keys(Buffer<std::uint32_t>& keys);
