@@ -61,6 +61,17 @@ MemberStatus fetch_member_status(EtcdClient& member) {
           .used_bytes = get_integer(reply, "dbSizeInUse")};
 }
 
+bool is_database_damaged(EtcdClient& member, EtcdClient& cluster) {
+  RangeResult own;
+  try {
+    own = member.get_prefix("", Consistency::kMonotonic);
+  } catch (const DamagedMemberError& error) {
+    spdlog::error("{}", error.what());
+    own.revision = member.get_gateway().get_high_water_mark().revision;
+  }
+  return cluster.get_confirmed_prefix("", own.revision).entries != own.entries;
+}
+
 void maintain_database(EtcdClient& member, const MemberStatus& status, std::uint64_t quota_bytes) {
   EtcdGateway& gateway = member.get_gateway();
   if (status.database_bytes > quota_bytes / 8 && status.used_bytes < status.database_bytes / 2) {

@@ -1,6 +1,8 @@
 #include "cluster/etcd_client.h"
 
 #include <absl/random/random.h>
+#include <fmt/core.h>
+#include <xxhash.h>
 
 #include "cluster/base64.h"
 #include "cluster/etcd_gateway.h"
@@ -14,6 +16,13 @@ using nlohmann::json;
 constexpr auto kWriteAttemptTimeout = 3s;
 constexpr auto kLargeReadTimeout = 60s;
 constexpr std::chrono::milliseconds kMaxWatchDuration = 60s;
+constexpr std::size_t kChecksumSize = 16;
+
+/// The suffix of every stored value. etcd's database file has no checksums of its own.
+std::string compute_checksum(std::string_view key, std::string_view value) {
+  return fmt::format("{:016x}",
+                     XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size())));
+}
 
 json encode_key(const std::string& key) { return {{"key", encode_base64(key)}}; }
 
@@ -36,7 +45,7 @@ json encode_operation(const Operation& operation) {
   }
   if (operation.is_read()) return {{"request_range", request}};
   if (operation.type != Type::kPut) return {{"request_delete_range", request}};
-  request["value"] = encode_base64(operation.value);
+  request["value"] = encode_base64(operation.value + compute_checksum(operation.key, operation.value));
   request["lease"] = std::to_string(operation.lease);
   return {{"request_put", request}};
 }
@@ -66,12 +75,24 @@ json encode_transaction(const Transaction& transaction) {
   return request;
 }
 
-KeyValue decode_entry(const json& entry) {
+KeyValue decode_unchecked_entry(const json& entry) {
   return {.key = decode_base64(entry.value("key", "")),
           .value = decode_base64(entry.value("value", "")),
           .create_revision = static_cast<Revision>(get_integer(entry, "create_revision")),
           .mod_revision = static_cast<Revision>(get_integer(entry, "mod_revision")),
           .lease = static_cast<LeaseId>(get_integer(entry, "lease"))};
+}
+
+KeyValue decode_entry(const json& encoded) {
+  KeyValue entry = decode_unchecked_entry(encoded);
+  const std::string checksum =
+      entry.value.substr(std::max(entry.value.size(), kChecksumSize) - kChecksumSize);
+  entry.value.resize(entry.value.size() - checksum.size());
+  if (checksum != compute_checksum(entry.key, entry.value)) {
+    throw DamagedMemberError(
+        fmt::format("an etcd member returned the key {:?} with a wrong checksum", entry.key));
+  }
+  return entry;
 }
 
 std::vector<KeyValue> decode_entries(const json& entries) {
@@ -95,7 +116,7 @@ TransactionResult decode_transaction(json& reply, Revision revision) {
 RangeResult read_from_member(EtcdGateway& gateway, json request, CallOptions options = {}) {
   request["serializable"] = true;
   options.requires_leader = false;
-  options.revision_check = RevisionCheck::kMemberLags;
+  if (!request.contains("revision")) options.revision_check = RevisionCheck::kMemberLags;
   json reply = gateway.call_method("kv/range", request, options);
   return {get_revision(reply), decode_entries(reply["kvs"]), get_integer(reply, "count")};
 }
@@ -119,6 +140,28 @@ RangeResult EtcdClient::get_prefix(const std::string& prefix, Consistency consis
   TransactionResult result = commit_transaction({.on_success = {make_get_prefix(prefix)}});
   const std::size_t key_count = result.entries.at(0).size();
   return {result.revision, std::move(result.entries[0]), key_count};
+}
+
+RangeResult EtcdClient::get_confirmed_prefix(const std::string& prefix, std::optional<Revision> revision) {
+  if (!revision) revision = read_from_member(*gateway_, encode_key("unused")).revision;
+  json request = encode_prefix(prefix);
+  request["revision"] = std::to_string(*revision);
+  const std::vector<std::string> endpoints = gateway_->get_endpoints();
+  // A changed key may have left the prefix. Without a second member, only its checksum shows that.
+  if (endpoints.size() == 1) get_prefix("", Consistency::kMonotonic);
+  std::vector<std::vector<KeyValue>> replies;
+  std::string cause = "their replies differ";
+  for (const std::string& endpoint : endpoints) {
+    try {
+      RangeResult result = read_from_member(*gateway_, request, {.endpoint = endpoint});
+      result.revision = *revision;
+      if (endpoints.size() == 1 || std::ranges::count(replies, result.entries) > 0) return result;
+      replies.push_back(std::move(result.entries));
+    } catch (const UnavailableError& error) {
+      cause = error.what();
+    }
+  }
+  throw UnavailableError(fmt::format("no two etcd members confirm revision {}: {}", *revision, cause));
 }
 
 RangeResult EtcdClient::get_changes(const std::string& prefix, Revision revision,
@@ -181,8 +224,10 @@ bool EtcdClient::watch_prefix(const std::string& prefix, Revision start_revision
     is_canceled = message.value("canceled", false);
     if (!message.contains("events")) return !is_canceled;
     std::vector<WatchEvent> events;
-    for (const json& event : message["events"])
-      events.push_back({event.value("type", "PUT") == "DELETE", decode_entry(event.at("kv"))});
+    for (const json& event : message["events"]) {
+      const bool is_deletion = event.value("type", "PUT") == "DELETE";
+      events.push_back({is_deletion, (is_deletion ? decode_unchecked_entry : decode_entry)(event.at("kv"))});
+    }
     return callback(std::move(events));
   };
   // A random duration keeps nodes that started together from reconnecting together.

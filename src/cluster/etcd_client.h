@@ -24,6 +24,14 @@ struct KeyValue {
   Revision create_revision = 0;
   Revision mod_revision = 0;
   LeaseId lease = 0;
+
+  bool operator==(const KeyValue&) const = default;
+};
+
+/// An entry has a wrong checksum. The supervisor of the member that returned it will replace that member.
+class DamagedMemberError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
 };
 
 struct RangeResult {
@@ -146,6 +154,10 @@ class EtcdClient {
   std::optional<KeyValue> get_key(const std::string& key,
                                   Consistency consistency = Consistency::kLinearizable);
   RangeResult get_prefix(const std::string& prefix, Consistency consistency = Consistency::kLinearizable);
+  /// Returns the entries on which two members agree, unless there is only one member. A damaged database can
+  /// lose a key, so only this read may justify an irreversible step. Monotonic if `revision` is not given.
+  RangeResult get_confirmed_prefix(const std::string& prefix,
+                                   std::optional<Revision> revision = std::nullopt);
   /// A monotonic read of only those entries that were written after `revision`. Waits up to a minute, because
   /// repeating a large read would overload a slow member further.
   RangeResult get_changes(const std::string& prefix, Revision revision, const std::stop_token& stop_token);

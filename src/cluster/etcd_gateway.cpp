@@ -65,7 +65,7 @@ json EtcdGateway::call_method(const std::string& method, const json& request, co
   PostRequest post{.body = request.dump(), .requires_leader = options.requires_leader};
   auto attempt_timeout = options.attempt_timeout;
   for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
-    const std::string endpoint = get_endpoint();
+    const std::string endpoint = options.endpoint.value_or(get_endpoint());
     post.url = fmt::format("{}/v3/{}", endpoint, method);
     post.timeout =
         std::min(attempt_timeout, std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()));
@@ -83,7 +83,8 @@ json EtcdGateway::call_method(const std::string& method, const json& request, co
     }
     const bool may_catch_up = reply && Clock::now() < start_time + options.attempt_timeout;
     if (!may_catch_up && !is_refusal(response)) abandon_endpoint(endpoint);
-    if (is_refusal(response) || (!options.is_idempotent && may_have_been_processed(response)) ||
+    if (options.endpoint || is_refusal(response) ||
+        (!options.is_idempotent && may_have_been_processed(response)) ||
         Clock::now() + 2 * backoff >= deadline) {
       throw UnavailableError(fmt::format("etcd call {} failed: {}", method,
                                          reply ? "the member lags behind" : explain_failure(response)));
@@ -123,6 +124,11 @@ void EtcdGateway::set_endpoints(std::vector<std::string> endpoints) {
     std::rotate(endpoints.begin(), std::ranges::find(endpoints, endpoints_.front()), endpoints.end());
   }
   endpoints_ = std::move(endpoints);
+}
+
+std::vector<std::string> EtcdGateway::get_endpoints() const {
+  const std::lock_guard lock(mutex_);
+  return endpoints_;
 }
 
 HighWaterMark EtcdGateway::get_high_water_mark() const {

@@ -22,6 +22,7 @@ struct CallOptions {
   std::optional<std::chrono::milliseconds> timeout;  ///< Replaces the client's timeout.
   /// Marks a long call, which ends early on a stop request or once another member has answered another call.
   std::stop_token stop_token;
+  std::optional<std::string> endpoint;  ///< Limits the call to one attempt on this member.
 };
 
 /// The gateway writes 64-bit integers as strings and omits zeros.
@@ -45,6 +46,8 @@ class EtcdGateway {
 
   /// Keeps the current member if it is among `endpoints`.
   void set_endpoints(std::vector<std::string> endpoints);
+  /// The current member is first.
+  std::vector<std::string> get_endpoints() const;
   HighWaterMark get_high_water_mark() const;
 
   /// Makes running and later calls fail.

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr auto kStartPollInterval = 50ms;
 constexpr auto kCheckInterval = 500ms;
 constexpr auto kLocalTimeout = 1s;
+constexpr auto kScrubInterval = 60s;
+constexpr auto kScrubRetryInterval = 3s;
 /// After this many exits in a row, the member's directory counts as damaged.
 constexpr unsigned kMaxExitCount = 3;
 /// About 20 s. Checks are counted instead of time, because the whole machine may have been paused.
@@ -53,8 +55,11 @@ void EtcdSupervisor::supervise_member() {
     return;
   }
   const VoterReport self = member_.get_report();
-  if (self.is_running) {
-    monitor_member(self);
+  if (self.is_running) return monitor_member(self);
+  next_scrub_time_ = {};
+  if (is_damaged_) {
+    leave_cluster();
+    is_damaged_ = false;
   } else if (self.disk == DiskState::kEmpty) {
     start_empty_member(self);
   } else if (std::filesystem::exists(files_.recovery_marker)) {
@@ -63,7 +68,6 @@ void EtcdSupervisor::supervise_member() {
   } else if (self.disk == DiskState::kIntact) {
     is_ready_ = true;
     restart_intact_member(self);
-
   } else {
     restart_uncertain_member(self);
   }
@@ -201,7 +205,19 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     if (former_leader_id != 0 && former_leader != self.members.end()) expire_if_unreachable(*former_leader);
   }
   maintain_database(local_etcd_, status);
+  stop_member_if_damaged();
   wait_reason_.clear();
+}
+
+void EtcdSupervisor::stop_member_if_damaged() {
+  if (Clock::now() < next_scrub_time_) return;
+  next_scrub_time_ = Clock::now() + kScrubRetryInterval;
+  is_damaged_ = is_database_damaged(local_etcd_, context_.etcd);
+  next_scrub_time_ = Clock::now() + kScrubInterval;
+  if (!is_damaged_) return;
+  spdlog::error("the database of this node's etcd member is damaged; replacing the member");
+  unanswered_count_.reset();
+  member_.stop_process();
 }
 
 /// The node renews its lease through other members, so nobody else would notice the missing vote. The next

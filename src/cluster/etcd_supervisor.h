@@ -15,6 +15,7 @@ namespace dfamin {
 ///   intact                 restart                            restart
 ///   rebooted or replaced   leave, then as if empty            restart if find_start_obstacle allows it
 ///   empty                  join as a new learner if desired   wait, unless the whole cluster is new
+///   damaged database       leave, then as if empty            wait
 class EtcdSupervisor {
  public:
   EtcdSupervisor(const MembershipContext& context, Transport& transport);
@@ -34,6 +35,7 @@ class EtcdSupervisor {
   void restart_uncertain_member(const VoterReport& self);
   void monitor_member(const VoterReport& self);
   void stop_member_if_hung();
+  void stop_member_if_damaged();
   void record_member_list(const std::vector<EtcdMember>& etcd_members);
   void log_wait_reason(const std::string& reason);
   void expire_if_unreachable(const KnownMember& former_leader);
@@ -46,6 +48,8 @@ class EtcdSupervisor {
   std::mutex mutex_;  // Guards the members below, against the destructor.
   LocalMember member_;
   Clock::time_point next_check_time_;
+  Clock::time_point next_scrub_time_;
+  bool is_damaged_ = false;
   bool may_be_founder_ = true;
   bool is_joining_ = false;
   unsigned exit_count_ = 0;  // Since the member last had a leader.

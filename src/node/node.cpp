@@ -51,7 +51,7 @@ void Node::collect_garbage() {
   const Revision revision = mirror_.get_snapshot()->revision;
   if ((++collection_turn_ + config_.address.id) % turn_count != 0 || revision <= collected_revision_) return;
   // Not the mirror's records, because a watch event that etcd dropped would delete a job's data.
-  const RangeResult records = context_.etcd.get_prefix(kRecordPrefix, Consistency::kMonotonic);
+  const RangeResult records = context_.etcd.get_confirmed_prefix(kRecordPrefix);
   storage_.retain_groups(list_live_groups(records));
   collected_revision_ = records.revision;
 }

@@ -7,4 +7,5 @@ dfamin_add_test(cluster
     voter_selection_test.cpp
   LIBRARIES dfamin_cluster
 )
-dfamin_add_test(cluster_disk SOURCES disk_loss_test.cpp start_gate_test.cpp LIBRARIES dfamin_cluster)
+dfamin_add_test(cluster_disk SOURCES damaged_database_test.cpp
+    disk_loss_test.cpp start_gate_test.cpp LIBRARIES dfamin_cluster)

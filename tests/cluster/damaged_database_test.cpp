@@ -1,0 +1,65 @@
+// etcd serves the entries of a damaged database file without noticing.
+#include <absl/strings/str_replace.h>
+
+#include "base/file.h"
+#include "tests/cluster/test_cluster.h"
+
+namespace dfamin {
+namespace {
+
+struct Damage {
+  const char* original;
+  const char* replacement;
+};
+
+class DamagedDatabaseTest : public ClusterTest {
+ protected:
+  void start_with_damaged_member(std::size_t node_count, const Damage& damage) {
+    start_cluster(node_count);
+    put_with_retries(get_etcd(0), "jobs/nightly", "complete");
+    ASSERT_TRUE(connect_member(0).get_key("jobs/nightly"));
+    stop_node(0);
+    const std::filesystem::path database = NodeFiles(get_config(0)).etcd_directory / "member/snap/db";
+    std::string content = read_file(database);
+    ASSERT_GT(absl::StrReplaceAll({{damage.original, damage.replacement}}, &content), 0);
+    write_file_atomically(database, content);
+    start_node(0);
+  }
+
+  /// Also checks every confirmed read until then.
+  void expect_repair() {
+    EXPECT_TRUE(wait_until([this] {
+      try {
+        EXPECT_THAT(get_etcd(0).get_confirmed_prefix("jobs/").entries,
+                    testing::ElementsAre(testing::Field(&KeyValue::value, "complete")));
+        return connect_member(0)
+                   .get_key("jobs/nightly", Consistency::kMonotonic)
+                   .value_or(KeyValue{})
+                   .value == "complete";
+      } catch (const UnavailableError&) {
+        return false;
+      }
+    }));
+    wait_until_settled();
+  }
+};
+
+TEST_F(DamagedDatabaseTest, ReplacesMemberWithChangedValue) {
+  start_with_damaged_member(3, {"complete", "compleue"});
+  expect_repair();
+}
+
+TEST_F(DamagedDatabaseTest, ReplacesMemberWithChangedKey) {
+  start_with_damaged_member(3, {"jobs/", "jocs/"});
+  expect_repair();
+}
+
+TEST_F(DamagedDatabaseTest, OnlyMemberConfirmsNothing) {
+  start_with_damaged_member(1, {"jobs/", "jocs/"});
+  wait_until_settled();
+  EXPECT_THAT([this] { get_etcd(0).get_confirmed_prefix("jobs/"); },
+              testing::ThrowsMessage<UnavailableError>(testing::HasSubstr("wrong checksum")));
+}
+
+}  // namespace
+}  // namespace dfamin
