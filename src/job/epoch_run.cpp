@@ -59,7 +59,8 @@ EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, Atte
       attempt_(attempt),
       placement_(job_.record.specification.shape, job_.record.plan.get_shard_ranks()),
       store_(node.storage.open_store(job_.id)),
-      health_probe_(node.transport, job_.record.plan.get_node_ids()) {
+      health_probe_(node.transport, job_.record.plan.get_node_ids(),
+                    node.membership.get_view()->get_healthy_node_ids()) {
   attempt_.usage_meter.begin_epoch();
   catch_errors([&] { start_ranks(groups); });
 }

@@ -19,9 +19,10 @@ constexpr auto kPingTimeout = 2s;
 
 }  // namespace
 
-HealthProbe::HealthProbe(Transport& transport, std::vector<NodeId> participants)
+HealthProbe::HealthProbe(Transport& transport, std::vector<NodeId> participants,
+                         const std::vector<NodeId>& healthy_nodes)
     : transport_(transport),
-      peers_(choose_peers(transport.get_node_id(), std::move(participants))),
+      peers_(choose_peers(transport.get_node_id(), std::move(participants), healthy_nodes)),
       task_("health probe", kSampleInterval, [this] { take_sample(); }) {}
 
 ActivityCounters HealthProbe::get_counters() const {
@@ -40,7 +41,12 @@ double HealthProbe::get_round_trip_seconds() const {
   return seconds;
 }
 
-std::vector<NodeId> HealthProbe::choose_peers(NodeId self, std::vector<NodeId> participants) {
+std::vector<NodeId> HealthProbe::choose_peers(NodeId self, std::vector<NodeId> participants,
+                                              const std::vector<NodeId>& healthy_nodes) {
+  for (const NodeId node : healthy_nodes) {
+    if (participants.size() <= kMaxPeerCount && std::ranges::count(participants, node) == 0)
+      participants.push_back(node);
+  }
   std::rotate(participants.begin(), std::ranges::find(participants, self) + 1, participants.end());
   participants.resize(std::min(participants.size() - 1, kMaxPeerCount));
   return participants;

@@ -11,8 +11,9 @@ namespace dfamin {
 /// Measures the speed of this node independently of the work that it has. Thread-safe.
 class HealthProbe {
  public:
-  /// `participants` includes this node.
-  HealthProbe(Transport& transport, std::vector<NodeId> participants);
+  /// `participants` includes this node. If they are few, the probe also uses other `healthy_nodes`.
+  HealthProbe(Transport& transport, std::vector<NodeId> participants,
+              const std::vector<NodeId>& healthy_nodes);
 
   ActivityCounters get_counters() const;
   double get_round_trip_seconds() const;
@@ -26,7 +27,8 @@ class HealthProbe {
   };
   using RoundTrips = std::array<RoundTrip, kMaxPeerCount>;
 
-  static std::vector<NodeId> choose_peers(NodeId self, std::vector<NodeId> participants);
+  static std::vector<NodeId> choose_peers(NodeId self, std::vector<NodeId> participants,
+                                          const std::vector<NodeId>& healthy_nodes);
   void take_sample();
 
   Transport& transport_;

@@ -46,7 +46,7 @@ struct WorkerReport {
   EpochError error;
   WorkerUsage usage;
   ActivityCounters counters;
-  double round_trip_seconds = 0;  ///< The lowest recent mean among a few other participants.
+  double round_trip_seconds = 0;  ///< The lowest recent mean among a few other nodes.
   // See GroupProgress.
   std::uint64_t operation_count = 0;
   double wait_seconds = 0;
