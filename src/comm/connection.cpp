@@ -20,6 +20,8 @@ constexpr std::uint16_t kProtocolVersion = 1;
 /// The most that one system call reads or writes, after which other connections get their turn.
 constexpr std::size_t kBatchSize = 16 * kTlsRecordSize;
 
+constexpr std::chrono::seconds kStallDuration{2};
+
 struct Hello {
   std::uint16_t version;
   std::uint16_t lane;
@@ -79,6 +81,10 @@ void Connection::start_io() {
 void Connection::close(const std::string& reason) {
   const std::lock_guard lock(mutex_);
   close_locked(reason);
+}
+
+bool Connection::is_stalled() const {
+  return state_ < State::kOpen && Clock::now() - creation_time_ > kStallDuration;
 }
 
 std::optional<NodeId> Connection::get_peer() const {

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/clock.h"
 #include "comm/frame.h"
 #include "comm/tls_session.h"
 #include "comm/transport.h"
@@ -45,6 +46,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close(const std::string& reason);
 
   bool is_closed() const { return state_ == State::kClosed; }
+  /// Whether the connection has been opening for so long that packets must have been lost repeatedly.
+  bool is_stalled() const;
   /// Empty for an incoming connection until its hello frame arrives.
   std::optional<NodeId> get_peer() const;
 
@@ -90,6 +93,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   LaneContext& context_;
   const TlsRole role_;
   const std::optional<PeerAddress> address_;
+  const Clock::time_point creation_time_ = Clock::now();
 
   mutable std::mutex mutex_;  ///< Guards all members below; `state_` may be read without it.
   std::atomic<State> state_ = State::kNew;

@@ -78,6 +78,15 @@ std::size_t ConnectionPool::get_connection_count() const {
   return connections_.size();
 }
 
+std::set<NodeId> ConnectionPool::list_stalled_peers() const {
+  const std::lock_guard lock(mutex_);
+  std::set<NodeId> stalled_peers;
+  for (const auto& [peer, entry] : peers_) {
+    if (entry.connection && entry.connection->is_stalled()) stalled_peers.insert(peer);
+  }
+  return stalled_peers;
+}
+
 void ConnectionPool::run_event_loop() {
   pthread_setname_np(pthread_self(), kThreadNames.at(static_cast<std::size_t>(context_.lane)));
   while (!io_.stopped()) {

@@ -36,6 +36,7 @@ class ConnectionPool {
   }
 
   std::size_t get_connection_count() const;
+  std::set<NodeId> list_stalled_peers() const;
   TrafficCounters get_traffic() const { return {context_.bytes_sent, context_.bytes_received}; }
 
  private:

@@ -122,6 +122,12 @@ TrafficCounters Transport::get_total_traffic() const {
   return total;
 }
 
+std::set<NodeId> Transport::list_stalled_peers() const {
+  std::set<NodeId> peers;
+  for (const ConnectionPool& pool : impl_->get_pools()) peers.merge(pool.list_stalled_peers());
+  return peers;
+}
+
 void Transport::set_peer_address(NodeId peer, const PeerAddress& address) {
   for (ConnectionPool& pool : impl_->get_pools()) pool.set_peer_address(peer, address);
 }

@@ -8,6 +8,7 @@
 #include <future>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -126,6 +127,8 @@ class Transport {
   std::uint16_t get_listen_port() const;
   TrafficCounters get_traffic(Lane lane) const;
   TrafficCounters get_total_traffic() const;
+  /// The peers that have not answered a pending connection attempt for seconds.
+  std::set<NodeId> list_stalled_peers() const;
 
   /// Adds a peer or changes its address. A node reaches itself without an entry.
   void set_peer_address(NodeId peer, const PeerAddress& address);

@@ -3,12 +3,12 @@
 #include <mutex>
 #include <set>
 
-#include "job/worker_report.h"
-
 namespace dfamin {
 namespace {
 
 constexpr std::chrono::seconds kSurveyPingTimeout{4};
+constexpr std::size_t kMinStalledLinkCount = 3;
+constexpr std::size_t kNodesPerExclusion = 50;
 
 struct Survey {
   std::mutex mutex;  ///< Guards all members.
@@ -61,6 +61,26 @@ std::vector<NodeId> find_smaller_side(Transport& transport, const std::vector<No
   const std::set<NodeId> other_side = collect_far_side(std::move(suspect_reply), other_end);
   const std::set<NodeId>& smaller_side = other_side.size() < suspect_side.size() ? other_side : suspect_side;
   return {smaller_side.begin(), smaller_side.end()};
+}
+
+std::vector<NodeId> find_poorly_connected_nodes(const std::map<NodeId, WorkerReport>& reports) {
+  std::map<NodeId, std::set<NodeId>> stalled_links;
+  for (const auto& [node_id, report] : reports) {
+    for (const NodeId peer : report.stalled_peers) {
+      if (!reports.contains(peer)) continue;
+      stalled_links[node_id].insert(peer);
+      stalled_links[peer].insert(node_id);
+    }
+  }
+  std::vector<NodeId> node_ids;
+  while (node_ids.size() <= reports.size() / kNodesPerExclusion) {
+    const auto worst =
+        std::ranges::max_element(stalled_links, {}, [](const auto& entry) { return entry.second.size(); });
+    if (worst == stalled_links.end() || worst->second.size() < kMinStalledLinkCount) return node_ids;
+    node_ids.push_back(worst->first);
+    for (const NodeId peer : std::exchange(worst->second, {})) stalled_links.at(peer).erase(worst->first);
+  }
+  return {};
 }
 
 }  // namespace dfamin

@@ -212,9 +212,14 @@ std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job) {
     ProbeResult result = probe_nodes(node_, node_ids);
     probed_nodes.insert(node_ids.begin(), node_ids.end());
     reports.merge(result.reports);
-    for (const NodeId node_id : result.timed_out_nodes) {
-      term_.exclusions.exclude_node(node_id, view->nodes.at(node_id).incarnation, FaultKind::kUnreachable,
-                                    get_clock_seconds());
+    const auto exclude_node = [&](NodeId node_id, FaultKind kind) {
+      term_.exclusions.exclude_node(node_id, view->nodes.at(node_id).incarnation, kind, get_clock_seconds());
+    };
+    for (const NodeId node_id : result.timed_out_nodes) exclude_node(node_id, FaultKind::kUnreachable);
+    for (const NodeId node_id : find_poorly_connected_nodes(reports)) {
+      spdlog::warn("event=probe_failed node={} error=\"connections with several nodes are stalled\"",
+                   node_id);
+      exclude_node(node_id, FaultKind::kCutOff);
     }
   }
 }

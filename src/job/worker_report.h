@@ -41,6 +41,7 @@ struct WorkerReport {
   std::uint64_t incarnation = 0;
   Revision mirror_revision = 0;
   bool is_disk_full = false;
+  std::set<NodeId> stalled_peers;
   bool has_joined = false;  ///< The node runs the requested epoch. Otherwise the fields below are unset.
 
   EpochError error;
@@ -58,9 +59,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportRequest, epoch, usage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActivityCounters, clock_seconds, cpu_seconds, paused_seconds,
                                    traffic_bytes, collective_bytes_received)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochError, message, is_transient)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerReport, incarnation, mirror_revision, is_disk_full, has_joined,
-                                   error, usage, counters, round_trip_seconds, operation_count, wait_seconds,
-                                   awaited_nodes, unsent_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerReport, incarnation, mirror_revision, is_disk_full, stalled_peers,
+                                   has_joined, error, usage, counters, round_trip_seconds, operation_count,
+                                   wait_seconds, awaited_nodes, unsent_nodes)
 
 inline Bytes encode_message(const nlohmann::json& message) {
   const std::vector<std::uint8_t> packed = nlohmann::json::to_msgpack(message);

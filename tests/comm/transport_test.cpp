@@ -134,6 +134,15 @@ TEST_F(TransportTest, ControlLaneIsIndependentOfBulkLane) {
   release.set_value();
 }
 
+TEST_F(TransportTest, ListsPeerThatAnswersNoHandshake) {
+  asio::io_context io;
+  const asio::ip::tcp::acceptor silent_peer(io, {asio::ip::address_v4::loopback(), 0});
+  caller.set_peer_address(9, make_loopback_address(silent_peer.local_endpoint().port()));
+  EXPECT_EQ(start_call(caller, kEchoMethod).get(), "");
+  caller.connect_peer(9, Lane::kBulk);
+  EXPECT_TRUE(wait_until([&] { return caller.list_stalled_peers() == std::set<NodeId>{9}; }));
+}
+
 TEST_F(TransportTest, ReportsHandlerException) {
   server.register_handler(kOtherMethod,
                           [](const auto&... /*arguments*/) { throw std::runtime_error("disk is full"); });

@@ -21,5 +21,30 @@ TEST(LinkSurveyTest, FindsTheSmallerSideOfACutFromOneLink) {
   EXPECT_THAT(find_smaller_side(network.get_transport(0), node_ids, 3, 1), testing::ElementsAre(1, 2));
 }
 
+class StalledLinkTest : public testing::Test {
+ protected:
+  StalledLinkTest() {
+    for (NodeId node_id = 0; node_id < 100; ++node_id) reports[node_id] = {};
+  }
+
+  std::map<NodeId, WorkerReport> reports;
+};
+
+TEST_F(StalledLinkTest, FindsTheCommonEndOfLinksInBothDirections) {
+  reports[7].stalled_peers = {1, 2};
+  reports[3].stalled_peers = {7, 8};
+  EXPECT_THAT(find_poorly_connected_nodes(reports), testing::ElementsAre(7));
+}
+
+TEST_F(StalledLinkTest, IgnoresLinksToNodesWithoutAReport) {
+  reports[7].stalled_peers = {100, 101, 102};
+  EXPECT_THAT(find_poorly_connected_nodes(reports), testing::IsEmpty());
+}
+
+TEST_F(StalledLinkTest, FindsNoNodeIfManyAreAffected) {
+  for (const NodeId node_id : {7, 8, 9}) reports[node_id].stalled_peers = {1, 2, 3, 4};
+  EXPECT_THAT(find_poorly_connected_nodes(reports), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace dfamin
