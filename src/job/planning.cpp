@@ -25,6 +25,10 @@ constexpr std::uint64_t kMinTransitionsPerRank = 1 << 18;
 /// is least where n is the square root of the transitions per thread of one node divided by this value.
 constexpr double kTransitionsPerSquaredNodeCount = 1 << 18;
 
+/// From this size on, etcd and the coordinator take much of a core, and every exchange would wait for their
+/// nodes.
+constexpr std::size_t kLargeClusterNodeCount = 128;
+
 std::uint64_t get_transition_count(const Shape& shape) {
   return std::uint64_t{shape.state_count} * shape.symbol_count;
 }
@@ -33,6 +37,13 @@ std::uint64_t get_transition_count(const Shape& shape) {
 int get_control_load(const ClusterView& view, NodeId node_id) {
   if (view.coordinator && view.coordinator->node_id == node_id) return 2;
   return view.nodes.at(node_id).voter ? 1 : 0;
+}
+
+unsigned count_computing_threads(const ClusterView& view, NodeId node_id) {
+  const unsigned thread_count = view.nodes.at(node_id).thread_count;
+  const bool reserves_thread =
+      thread_count > 1 && view.nodes.size() >= kLargeClusterNodeCount && get_control_load(view, node_id) > 0;
+  return reserves_thread ? thread_count - 1 : thread_count;
 }
 
 /// Returns the least count, from `minimum_count` on, of leading `node_ids` that have `memory_bytes`, or 0.
@@ -65,8 +76,8 @@ EpochPlan assign_shards(const JobSpecification& job, const ClusterView& view,
   EpochPlan plan;
   for (const NodeId node_id : workers) {
     const NodeInfo& node = view.nodes.at(node_id);
-    const auto rank_count =
-        static_cast<Rank>(std::clamp<std::uint64_t>(rank_limit / workers.size(), 1, node.thread_count));
+    const auto rank_count = static_cast<Rank>(
+        std::clamp<std::uint64_t>(rank_limit / workers.size(), 1, count_computing_threads(view, node_id)));
     plan.participants.push_back({node_id, node.incarnation, plan.shard_count, rank_count});
     plan.shard_count += rank_count;
   }
@@ -105,7 +116,7 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
   for (const NodeId node_id : node_ids) {
     const NodeInfo& node = view.nodes.at(node_id);
     bytes_per_thread = std::min(bytes_per_thread, node.memory_limit_bytes / node.thread_count);
-    thread_count += node.thread_count;
+    thread_count += count_computing_threads(view, node_id);
   }
   return thread_count * bytes_per_thread / 100 * kUsableMemoryPercent;
 }

@@ -40,6 +40,11 @@ TEST(PlanningTest, LargeJobUsesAllNodesIfTheirMemorySuffices) {
   EXPECT_TRUE(plan_on_healthy_nodes(job, view).participants.empty());
 }
 
+TEST(PlanningTest, OnlyALargeClusterReservesAThreadOfEachVoter) {
+  EXPECT_EQ(plan_on_healthy_nodes(kLargeJob, make_view(400)).shard_count, 797);
+  EXPECT_EQ(plan_on_healthy_nodes({.shape = kLargeJob.shape}, make_view(16)).shard_count, 32);
+}
+
 TEST(PlanningTest, SurvivorsKeepTheirShardsAndARestartedNodeGetsNone) {
   ClusterView view = make_view(3);
   const JobSpecification job{.shape = {1'000'000, 64}, .requested_worker_count = 3};
