@@ -2,6 +2,9 @@
 
 namespace dfamin {
 
+/// Applies the allocator settings that need a call. Call it once, at the start of the process.
+void configure_allocator();
+
 /// Makes the calling thread allocate from an arena that it shares with few other `thread_index` values. This
 /// trades some memory for less lock contention among the many ranks of one process.
 void select_thread_arena(unsigned thread_index);

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/errors.h"
+#include "cli/allocator.h"
 #include "cli/commands.h"
 
 namespace {
@@ -14,6 +15,7 @@ namespace {
 constexpr int kBadInputExitCode = 2;
 
 int run_command(int argc, char** argv) {
+  dfamin::configure_allocator();
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("dfamin"));
 
