@@ -102,3 +102,18 @@ real machines.
 
 That is too much for a worker that paces a round on two cores, so the view marks the voters for the scheduler, and the
 election prefers other nodes.
+
+The watches in these tables were later replaced by a relay; see `control-plane.md`.
+
+## A damaged database
+The audit flipped one bit in the database file of one of three voters. After a rolling restart, every node had deleted a
+complete job's result: etcd's file has no checksums, and garbage collection trusted one member.
+
+| option | verdict |
+| --- | --- |
+| etcd's `--experimental-initial-corrupt-check` | Rejected without a trial. A healthy member that starts beside a damaged one exits too, and our supervisor would then erase the healthy one. |
+| a checksum of key and value in every value | Kept. It turns a wrong answer into an error, but cannot show a key that has left its prefix, or a changed revision. |
+| two members must agree before data is deleted | Kept. It doubles the reads of garbage collection, to 20 a second. |
+| each voter compares all its entries with the others | Kept, at each start and once a minute. A member that differs from two others is replaced. |
+
+Between a damaged member's start and its first comparison, a client can still be told that a job does not exist.
