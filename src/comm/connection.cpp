@@ -15,7 +15,7 @@ namespace {
 using asio::ip::tcp;
 
 /// Covers frames and all messages of the network communicator.
-constexpr std::uint16_t kProtocolVersion = 1;
+constexpr std::uint16_t kProtocolVersion = 2;
 
 /// The most that one system call reads or writes, after which other connections get their turn.
 constexpr std::size_t kBatchSize = 16 * kTlsRecordSize;
