@@ -137,3 +137,23 @@ unaffected:
 | zeek_long_offset | 308, 441, 462 | 349, 432, 438 |
 
 With these changes and runs of chunks, verification on 400 machines took 29.6 s and sent 281 MB a node (one run).
+
+## Planning requests
+
+A trace of `ids` with 80M states on 16 machines showed that planning requests took 1.3 s of a rank's 5.0 s of processor
+time, more than hashing. The planner located the owner of every patch, sorted the patches by owner and deduplicated each
+owner's list. It now deduplicates first, with two bitmaps over the states, and locates only runs of distinct states.
+
+The versions ran at the same time on the same cores, so that they met the same load. The figures of a cell are three such runs. The
+first two rows plan 5.5M patches of one rank of a job with 2 billion states.
+
+| Case | Sort by owner | Bitmaps | Bitmaps with prefetching |
+| --- | --- | --- | --- |
+| Planning alone, `ids`, ns a patch | 15.9, 22.2, 23.1 | 13.7, 16.7, 16.5 | 15.6, 19.2, 19.0 |
+| Planning alone, `random`, ns a patch | 40, 58, 57 | 89, 102, 96 | 72, 82, 80 |
+| Verification, `ids`, 24M states, 6 ranks, ns a state | 1,981, 1,914, 2,033 | 1,718, 1,768, 1,856 | |
+| Verification, `random`, 4M states, 4 ranks, ns a state | 13,024, 12,391, 12,003 | 12,555, 11,678, 11,532 | |
+
+So planning for huge random automata became slower, by about 45 ns a patch. We accepted that, because such a patch also
+sends about 5 bytes, which take a rank over 200 ns. A cache of recent targets was not built: 5.0 of the 5.4 patch targets
+of an `ids` state are distinct within its chunk.

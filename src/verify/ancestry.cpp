@@ -31,14 +31,6 @@ void make_nodes(const Chunk& range, std::span<const Lineage> lineage, std::uint3
   }
 }
 
-/// Returns the state of each request of the `plan` for `states`.
-Buffer<StateId> list_requested_states(const RequestPlan& plan, std::span<const StateId> states) {
-  Buffer<StateId> requested_states(plan.count_requests());
-  for (std::size_t index = 0; index < states.size(); ++index)
-    requested_states[plan.reply_indexes[index]] = states[index];
-  return requested_states;
-}
-
 void write_words(std::span<const std::uint32_t> words, ByteWriter& writer) {
   writer.write_array(encode_records(std::as_bytes(words), 1));
 }
@@ -88,8 +80,8 @@ std::size_t count_parents(std::span<const Bytes> replies) {
   return count;
 }
 
-/// Sets the nodes of the requested `states`, which start at `first_index`, and appends their ancestors.
-void read_reply(ByteSpan reply, std::span<const StateId> states, std::uint32_t first_index,
+/// Sets the nodes of the `runs` of the requested `states`, and appends their ancestors.
+void read_reply(ByteSpan reply, std::span<const StateId> states, std::span<const RequestPlan::Run> runs,
                 Buffer<AncestorNode>& nodes) {
   ByteReader reader(reply);
   const std::uint32_t first_parent = nodes.size();
@@ -102,10 +94,12 @@ void read_reply(ByteSpan reply, std::span<const StateId> states, std::uint32_t f
     nodes[index] = {block, birth, index + has_parent * (next_parent - index)};
     next_parent += has_parent;
   };
-  for (std::uint32_t index = 0; index < states.size(); ++index)
-    set_node(first_index + index, states[index], births[index]);
+  const Birth* birth = births.data();
+  for (const RequestPlan::Run run : runs) {
+    for (std::uint32_t index = run.begin; index < run.end; ++index) set_node(index, states[index], *birth++);
+  }
   for (std::uint32_t index = 0; index < blocks.size(); ++index)
-    set_node(first_parent + index, blocks[index], births[states.size() + index]);
+    set_node(first_parent + index, blocks[index], *birth++);
 }
 
 }  // namespace
@@ -178,25 +172,25 @@ void Ancestry::fetch_parents(std::span<const Lineage> lineage) {
     for (const AncestorNode& node : levels.back()) {
       if (node.birth != kRootBirth) parents.push_back(node.parent_index);
     }
-    RequestPlan plan = plan_output_requests(shard, context_.numbering, parents);
-    const Buffer<StateId> requested_states = list_requested_states(plan, parents);
+    const RequestPlan plan = plan_output_requests(shard, context_.numbering, parents);
     const std::uint32_t* reply_index = plan.reply_indexes.data();
     for (AncestorNode& node : levels.back()) {
       if (node.birth != kRootBirth) node.parent_index = node_count + *reply_index++;
     }
+    Outbox<LocalIndex> outbox = plan.make_requests();
     Delivery<LocalIndex> requests =
-        exchange_records(shard.communicator, plan.requests, {.summary = {parents.empty() ? 0U : 1U}});
+        exchange_records(shard.communicator, outbox, {.summary = {parents.empty() ? 0U : 1U}});
     if (sum_summaries(requests.summaries, 0) == 0) break;
     if (levels.size() > kMaxLineageDepth)
       fail_check("the lineage has a cycle or a depth above {}", kMaxLineageDepth);
 
-    const Buffer<Lineage> replies = exchange_replies<Lineage>(
+    const Buffer<Lineage> replies = plan.exchange_replies<Lineage>(
         shard, std::move(requests), [&](std::span<const LocalIndex> indexes, Buffer<Lineage>& values) {
           gather_values(lineage, indexes, std::identity{}, values);
         });
     Buffer<AncestorNode>& level = levels.emplace_back(replies.size());
     for (std::size_t index = 0; index < replies.size(); ++index)
-      level[index] = make_node(requested_states[index], replies[index], node_count++);
+      level[index] = make_node(plan.states[index], replies[index], node_count++);
   }
   nodes_ = StateArray(concatenate_messages(Delivery<AncestorNode>{.messages = std::move(levels)}));
 }
@@ -228,20 +222,17 @@ AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
   fetched_indexes_ = {};
   fetched_nodes_ = {};
   RequestPlan plan = plan_output_requests(shard, context_.numbering, output_states);
-  const Buffer<StateId> requested_states = list_requested_states(plan, output_states);
-  Outbox<AncestorRequest> requests = attach_minimum_values<AncestorRequest>(plan, find_birth_limits());
+  Outbox<AncestorRequest> requests = plan.make_requests<AncestorRequest>(find_birth_limits());
   std::vector<Bytes> replies;
   for (Buffer<AncestorRequest>& message : exchange_records(shard.communicator, requests).messages)
     replies.push_back(message.empty() ? Bytes() : write_reply(nodes_.get_values(), std::move(message)));
   replies = shard.communicator.exchange_bytes(std::move(replies), 0, {}).messages;
 
-  fetched_nodes_.reserve(requested_states.size() + count_parents(replies));
-  fetched_nodes_.resize(requested_states.size());
-  std::uint32_t first_index = 0;
+  fetched_nodes_.reserve(plan.states.size() + count_parents(replies));
+  fetched_nodes_.resize(plan.states.size());
   for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-    const auto states = std::span(requested_states).subspan(first_index, plan.requests[rank].size());
-    if (!states.empty()) read_reply(std::exchange(replies[rank], {}), states, first_index, fetched_nodes_);
-    first_index += states.size();
+    if (!plan.runs[rank].empty())
+      read_reply(std::exchange(replies[rank], {}), plan.states, plan.runs[rank], fetched_nodes_);
   }
   fetched_indexes_ = std::move(plan.reply_indexes);
   return {fetched_nodes_, fetched_indexes_};

@@ -114,9 +114,8 @@ class EquationCheck {
     if (context_.is_shared) {
       answer(states, values);
     } else {
-      RequestPlan plan = plan_output_requests(context_.shard, context_.numbering, states);
-      gather_values<JumpValue>(exchange_requests<JumpValue>(context_.shard, plan.requests, answer),
-                               plan.reply_indexes, std::identity{}, values);
+      const RequestPlan plan = plan_output_requests(context_.shard, context_.numbering, states);
+      plan.fetch_values(context_.shard, plan.make_requests(), answer, values);
     }
     return values;
   }

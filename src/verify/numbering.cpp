@@ -46,7 +46,8 @@ void Numbering::assign_ranges(const Shard& shard, std::span<const StateId> state
     const StateId new_count =
         std::max(state_count, limits.messages[rank][index >> shard.chunk_bits]) - state_count;
     if (rank == shard.rank) ranges_.push_back({state_count, new_count, owned_counts[rank]});
-    if (new_count > 0) owners_.push_back({state_count, {rank, owned_counts[rank]}});
+    if (new_count > 0 && (owners_.empty() || owners_.back().location.rank != rank))
+      owners_.push_back({state_count, {rank, owned_counts[rank]}});
     owned_counts[rank] += new_count;
     state_count += new_count;
   }

@@ -31,14 +31,13 @@ class Numbering {
 
   /// Requires that `output_state` is below the output's `state_count`.
   StateLocation locate_state(StateId output_state) const {
-    const std::size_t bucket = std::uint64_t{output_state} >> bucket_bits_;
-    const Owner* owner = &owners_[bucket_owners_[bucket]];
-    for (std::uint32_t count = bucket_owners_[bucket + 1] - bucket_owners_[bucket]; count > 1;
-         count -= count / 2) {
-      if (owner[count / 2].first_state <= output_state) owner += count / 2;
-    }
-    owner += static_cast<int>(owner[1].first_state <= output_state);
+    const Owner* owner = find_owner(output_state);
     return {owner->location.rank, owner->location.index + (output_state - owner->first_state)};
+  }
+
+  /// Returns the last of the consecutive states from `output_state` on that have one owner.
+  StateId find_last_state_of_run(StateId output_state) const {
+    return find_owner(output_state)[1].first_state - 1;
   }
 
   /// Returns the range of the local piece with `row_count` rows from `first_state` on.
@@ -56,6 +55,16 @@ class Numbering {
     StateLocation location;  ///< Of `first_state`.
   };
 
+  const Owner* find_owner(StateId output_state) const {
+    const std::size_t bucket = std::uint64_t{output_state} >> bucket_bits_;
+    const Owner* owner = &owners_[bucket_owners_[bucket]];
+    for (std::uint32_t count = bucket_owners_[bucket + 1] - bucket_owners_[bucket]; count > 1;
+         count -= count / 2) {
+      if (owner[count / 2].first_state <= output_state) owner += count / 2;
+    }
+    return owner + static_cast<int>(owner[1].first_state <= output_state);
+  }
+
   void assign_ranges(const Shard& shard, std::span<const StateId> state_map);
   void find_representatives(const Shard& shard, std::span<const StateId> state_map);
   void index_owners();
@@ -63,7 +72,7 @@ class Numbering {
   Shape shape_;
   std::vector<Chunk> ranges_;
   Buffer<LocalIndex> representatives_;
-  Buffer<Owner> owners_;  ///< One per non-empty range of any rank, ascending, and a sentinel.
+  Buffer<Owner> owners_;  ///< One per run of states with one owner, ascending, and a sentinel.
   unsigned bucket_bits_ = 0;
   Buffer<std::uint32_t> bucket_owners_;  ///< Element b indexes the owner of state `b << bucket_bits_`.
 };

@@ -108,15 +108,12 @@ void ReachabilityCheck::answer_requests(std::size_t count, GetRequest get_reques
 }
 
 void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
-  RequestPlan plan = plan_input_requests(shard_, states);
-  Outbox<Request> outbox = attach_minimum_values<Request>(plan, source_depths_);
-  plan.requests.clear();
+  const RequestPlan plan = plan_input_requests(shard_, states);
   const auto answer = [&](std::span<const Request> requests, Buffer<StateId>& replies) {
     answer_requests(
         requests.size(), [=](std::size_t index) { return requests[index]; }, replies);
   };
-  gather_values<StateId>(exchange_requests<StateId>(shard_, outbox, answer), plan.reply_indexes,
-                         std::identity{}, output_states_);
+  plan.fetch_values(shard_, plan.make_requests<Request>(source_depths_), answer, output_states_);
 }
 
 /// An edge to a proved state adds no evidence.

@@ -8,35 +8,80 @@ namespace dfamin::verify {
 /// The requests for a list of states. Each rank's requests are distinct and ascend, which minimizes their
 /// encoded size and that of the replies.
 struct RequestPlan {
-  Outbox<LocalIndex> requests;
-  /// For each state of the list, its index in the concatenation of `requests`.
-  Buffer<std::uint32_t> reply_indexes;
+  /// The elements [`begin`, `end`) of `states`. The local index of each is the state less `offset`.
+  struct Run {
+    std::uint32_t begin;
+    std::uint32_t end;
+    StateId offset;
+  };
 
-  std::size_t count_requests() const;
+  Buffer<StateId> states;               ///< The distinct states of the list, ascending.
+  Buffer<std::uint32_t> reply_indexes;  ///< For each state of the list, its index in `states`.
+  Outbox<Run> runs;                     ///< By owner, ascending.
+
+  /// Returns `make_request(local_index, i)` for each `states[i]`.
+  template <typename Request, typename MakeRequest>
+  Outbox<Request> generate_requests(MakeRequest make_request) const {
+    Outbox<Request> outbox;
+    for (const Buffer<Run>& owner_runs : runs) {
+      std::size_t request_count = 0;
+      for (const Run run : owner_runs) request_count += run.end - run.begin;
+      Request* request = outbox.emplace_back(request_count).data();
+      for (const Run run : owner_runs) {
+        for (std::size_t index = run.begin; index < run.end; ++index)
+          *request++ = make_request(states[index] - run.offset, index);
+      }
+    }
+    return outbox;
+  }
+
+  Outbox<LocalIndex> make_requests() const {
+    return generate_requests<LocalIndex>([](LocalIndex local_index, std::size_t) { return local_index; });
+  }
+
+  /// `values` has an element for each state of the list. Returns `Request{local_index, value}` for each of
+  /// `states`, with the minimum of its values.
+  template <typename Request>
+  Outbox<Request> make_requests(std::span<const std::uint32_t> values) const {
+    const Buffer<std::uint32_t> minimums = find_minimums(values);
+    return generate_requests<Request>([&](LocalIndex local_index, std::size_t index) {
+      return Request{local_index, minimums[index]};
+    });
+  }
+
+  /// Collective: one exchange. Calls `answer(requests, replies)` with the `received` requests of each rank,
+  /// and returns the reply for each of `states`.
+  template <typename Reply, typename Request, typename Answer>
+  Buffer<Reply> exchange_replies(const Shard& shard, Delivery<Request> received, Answer answer) const {
+    Outbox<Reply> messages(shard.rank_count);
+    for (Rank rank = 0; rank < shard.rank_count; ++rank)
+      answer(std::exchange(received.messages[rank], {}), messages[rank]);
+    messages = exchange_records(shard.communicator, messages).messages;
+    Buffer<Reply> replies(states.size());
+    for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+      const Reply* reply = messages[rank].data();
+      for (const Run run : runs[rank])
+        reply = std::ranges::copy_n(reply, run.end - run.begin, &replies[run.begin]).in;
+    }
+    return replies;
+  }
+
+  /// Collective: two exchanges. Sends `requests`, and sets `values` to the reply for each state of the list.
+  template <typename Reply, typename Request, typename Answer>
+  void fetch_values(const Shard& shard, Outbox<Request> requests, Answer answer,
+                    Buffer<Reply>& values) const {
+    gather_values<Reply>(
+        exchange_replies<Reply>(shard, exchange_records(shard.communicator, requests), answer), reply_indexes,
+        std::identity{}, values);
+  }
+
+ private:
+  Buffer<std::uint32_t> find_minimums(std::span<const std::uint32_t> values) const;
 };
 
 RequestPlan plan_input_requests(const Shard& shard, std::span<const StateId> input_states);
 RequestPlan plan_output_requests(const Shard& shard, const Numbering& numbering,
                                  std::span<const StateId> output_states);
-
-/// `values` has an element for each state of the planned list. Returns `Request{index, value}` for each
-/// request of `plan`, with the minimum of the values of its state.
-template <typename Request>
-Outbox<Request> attach_minimum_values(const RequestPlan& plan, std::span<const std::uint32_t> values) {
-  Buffer<std::uint32_t> minimums(plan.count_requests(), std::numeric_limits<std::uint32_t>::max());
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    std::uint32_t& minimum = minimums[plan.reply_indexes[index]];
-    minimum = std::min(minimum, values[index]);
-  }
-  Outbox<Request> outbox;
-  const std::uint32_t* minimum = minimums.data();
-  for (const Buffer<LocalIndex>& indexes : plan.requests) {
-    std::ranges::transform(indexes, outbox.emplace_back(indexes.size()).begin(), [&](LocalIndex index) {
-      return Request{index, *minimum++};
-    });
-  }
-  return outbox;
-}
 
 template <typename Record>
 Buffer<Record> concatenate_messages(Delivery<Record> delivery) {
@@ -46,22 +91,6 @@ Buffer<Record> concatenate_messages(Delivery<Record> delivery) {
   records.reserve(record_count);
   for (Buffer<Record>& message : delivery.messages) records.append(std::exchange(message, {}));
   return records;
-}
-
-/// Collective: one exchange. Calls `answer(requests, replies)` with the `received` requests of each rank, and
-/// returns the concatenated replies to this rank's requests.
-template <typename Reply, typename Request, typename Answer>
-Buffer<Reply> exchange_replies(const Shard& shard, Delivery<Request> received, Answer answer) {
-  Outbox<Reply> replies(shard.rank_count);
-  for (Rank rank = 0; rank < shard.rank_count; ++rank)
-    answer(std::exchange(received.messages[rank], {}), replies[rank]);
-  return concatenate_messages(exchange_records(shard.communicator, replies));
-}
-
-/// Collective: two exchanges. Sends `requests`, and then calls exchange_replies.
-template <typename Reply, typename Request, typename Answer>
-Buffer<Reply> exchange_requests(const Shard& shard, Outbox<Request>& requests, Answer answer) {
-  return exchange_replies<Reply>(shard, exchange_records(shard.communicator, requests), answer);
 }
 
 }  // namespace dfamin::verify

@@ -66,8 +66,8 @@ void SharedRows::mark_shared_states(std::span<const StateId> output_states) {
     exchange_summaries(shard_.communicator, {});
     return;
   }
-  RequestPlan plan = plan_output_requests(shard_, numbering_, output_states);
-  for (const Buffer<LocalIndex>& message : exchange_records(shard_.communicator, plan.requests).messages) {
+  Outbox<LocalIndex> requests = plan_output_requests(shard_, numbering_, output_states).make_requests();
+  for (const Buffer<LocalIndex>& message : exchange_records(shard_.communicator, requests).messages) {
     for (const LocalIndex index : message) slots[index] = 0;
   }
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "base/memory_store.h"
 #include "comm/in_process.h"
@@ -28,22 +29,22 @@ void check_random_plan(const Shard& shard, std::size_t list_size) {
     values.push_back(random());
   }
   const RequestPlan plan = plan_input_requests(shard, states);
-  const Outbox<Request> outbox = attach_minimum_values<Request>(plan, values);
-  std::vector<std::pair<Rank, Request>> requests;
-  for (Rank rank = 0; rank < kRankCount; ++rank) {
-    for (const Request& request : outbox[rank]) requests.emplace_back(rank, request);
-    EXPECT_EQ(std::ranges::adjacent_find(plan.requests[rank], std::greater_equal{}),
-              plan.requests[rank].end());
-  }
-  std::map<std::uint32_t, std::vector<std::uint32_t>> values_by_request;
+  const auto answer = [&](std::span<const Request> requests, Buffer<Request>& replies) {
+    EXPECT_EQ(std::ranges::adjacent_find(requests, std::greater_equal{}, &Request::index), requests.end());
+    for (const Request& request : requests)
+      replies.push_back({shard.get_state(request.index), request.value});
+  };
+  Buffer<Request> replies;
+  plan.fetch_values(shard, plan.make_requests<Request>(values), answer, replies);
+
+  std::map<StateId, std::set<std::uint32_t>> values_by_state;
+  for (std::size_t index = 0; index < list_size; ++index)
+    values_by_state[states[index]].insert(values[index]);
+  ASSERT_EQ(replies.size(), list_size);
   for (std::size_t index = 0; index < list_size; ++index) {
-    const StateLocation expected = shard.placement.locate_state(states[index]);
-    const auto& actual = requests.at(plan.reply_indexes[index]);
-    ASSERT_EQ(std::pair(actual.first, actual.second.index), std::pair(expected.rank, expected.index));
-    values_by_request[plan.reply_indexes[index]].push_back(values[index]);
+    ASSERT_EQ(replies[index].index, states[index]);
+    ASSERT_EQ(replies[index].value, *values_by_state[states[index]].begin());
   }
-  for (std::uint32_t index = 0; index < requests.size(); ++index)
-    ASSERT_EQ(requests[index].second.value, std::ranges::min(values_by_request.at(index)));
 }
 
 TEST(RequestPlanTest, RequestsEachStateFromItsOwnerWithItsMinimumValue) {
