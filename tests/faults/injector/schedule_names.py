@@ -10,10 +10,13 @@ GENERATORS_BY_PREFIX = {"": generate_schedule, "burst": generate_burst, "relay":
                         "long": generate_long_schedule}
 # Long enough for a non-voter to take over, and too short for it to replace the voter.
 COORDINATOR_OUTAGE = FaultStep("kill", "one", "coordinator", "immediate", 10)
+# Its rounds continue after the first commit, so a paused committer has an older round than its successor.
+DEEP_WORKLOAD = "layered --states 120000 --symbols 4 --depth 15000"
 
 NAMED_SCHEDULES = {
     "no_faults": Schedule(2, 3, (FaultStep("none", "one", "worker", "commit", 10),)),
-    "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3),
+    "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3,
+                                workloads=(DEEP_WORKLOAD,)),
     "total_power_loss": Schedule(2, 3, (FaultStep("kill", "one", "worker", "rounds", 0, True),
                                         FaultStep("power_loss", "all", "worker", "commit"))),
     "first_start": Schedule(6, 3, (FaultStep("kill", "one", "committer", "queue", 0, True),),
