@@ -42,8 +42,11 @@ constexpr unsigned kSetSlotBits = 13;
 /// After this many consecutive literal rows, only one row in this many is examined.
 constexpr std::uint32_t kLiteralRunLength = 16;
 
-/// `kIsNarrow` means that one SymbolMask covers a row, which removes the loops over masks.
-template <bool kIsNarrow>
+/// The symbol count, relative to kSymbolsPerMask. One mask removes the loops over masks, and a full one also
+/// the branches on its length.
+enum class RowWidth : std::uint8_t { kPartialMask, kFullMask, kSeveralMasks };
+
+template <RowWidth kWidth>
 class RowPacker {
  public:
   RowPacker(const PackingTask& task, PackedRows& packed)
@@ -84,7 +87,7 @@ class RowPacker {
         if (symbols[symbol] < std::min<std::uint32_t>(symbol, symbol_count_)) {
           symbols[symbol] = add_symbol_set(source.symbol_sets[symbol - symbol_count_]);
         }
-        get_last_row(source.patch_targets[patch]) = row;
+        record_target(source.patch_targets[patch], row);
         packed_.patch_targets[patch_count_] = source.patch_targets[patch];
         packed_.patch_symbols[patch_count_++] = symbols[symbol];
       }
@@ -103,7 +106,8 @@ class RowPacker {
   /// Calls `visit(first_symbol, count)` for the symbols of each mask.
   template <typename Visit>
   HWY_INLINE void visit_masks(Visit visit) const {
-    if constexpr (kIsNarrow) return visit(0, symbol_count_);
+    if constexpr (kWidth == RowWidth::kPartialMask) return visit(0, symbol_count_ % kSymbolsPerMask);
+    if constexpr (kWidth == RowWidth::kFullMask) return visit(0, kSymbolsPerMask);
     for (std::uint32_t first = 0; first < symbol_count_; first += kSymbolsPerMask) {
       visit(first, std::min(kSymbolsPerMask, symbol_count_ - first));
     }
@@ -119,6 +123,11 @@ class RowPacker {
 
   std::uint16_t& get_last_row(StateId target) { return last_rows_[hash_to_slot(target, kTargetSlotBits)]; }
 
+  void record_target(StateId target, std::uint32_t row) {
+    get_last_row(target) = row;
+    max_target_ = std::max(max_target_, target);
+  }
+
   /// Returns `row` if no candidate has a transition in common with it.
   std::uint32_t find_reference(std::uint32_t row) {
     if (row == 0) return row;
@@ -128,9 +137,12 @@ class RowPacker {
     visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
       const StateId* targets = get_row(row) + first;
       SymbolMask differences = find_differences(targets, get_row(best_row) + first, count);
-      for (SymbolMask probed = 0; (differences & ~probed) != 0 && probe_count < kMaxProbeCount;
-           ++probe_count) {
-        const StateId target = targets[std::countr_zero(differences & ~probed)];
+      for (SymbolMask probed = find_greater_values(targets, count, max_target_);
+           (differences & ~probed) != 0 && probe_count < kMaxProbeCount; ++probe_count) {
+        // Alternating between both ends finds nearer rows than a scan in one direction.
+        const SymbolMask unprobed = differences & ~probed;
+        const StateId target =
+            targets[probe_count % 2 == 0 ? std::countr_zero(unprobed) : std::bit_width(unprobed) - 1];
         probed |= find_value(targets, count, target);
         const std::uint32_t candidate = get_last_row(target);
         const std::uint32_t distance = count_differences(get_row(row), get_row(candidate));
@@ -160,7 +172,7 @@ class RowPacker {
                                          : find_differences(targets, get_row(reference) + first, count);
       while (mask != 0) {
         const StateId target = targets[std::countr_zero(mask)];
-        get_last_row(target) = row;
+        record_target(target, row);
         mask ^= add_patch({mask & find_value(targets, count, target), first}, mask & -mask, target);
       }
     });
@@ -200,14 +212,15 @@ class RowPacker {
   std::size_t reserved_set_count_ = 0;
   std::size_t patch_count_ = 0;
   std::uint32_t literal_run_ = 0;
+  StateId max_target_ = 0;  ///< Of the recorded targets. A probe for a greater one is useless.
   // Both tables are direct-mapped caches: a collision costs compression only.
   std::array<std::uint16_t, 1 << kTargetSlotBits> last_rows_{};
   std::array<std::uint16_t, 1 << kSetSlotBits> set_indexes_{};
 };
 
-template <bool kIsNarrow>
+template <RowWidth kWidth>
 HWY_FLATTEN void run_packer(const PackingTask& task, PackedRows& packed) {
-  RowPacker<kIsNarrow> packer(task, packed);
+  RowPacker<kWidth> packer(task, packed);
   Buffer<std::uint16_t> symbols;
   if (task.source != nullptr) {
     packer.reserve_sets(task.source->symbol_sets.size());
@@ -226,7 +239,9 @@ HWY_FLATTEN void run_packer(const PackingTask& task, PackedRows& packed) {
 }  // namespace
 
 void find_patches(const PackingTask& task, PackedRows& packed) {
-  (packed.symbol_count <= kSymbolsPerMask ? run_packer<true> : run_packer<false>)(task, packed);
+  if (packed.symbol_count < kSymbolsPerMask) return run_packer<RowWidth::kPartialMask>(task, packed);
+  if (packed.symbol_count == kSymbolsPerMask) return run_packer<RowWidth::kFullMask>(task, packed);
+  run_packer<RowWidth::kSeveralMasks>(task, packed);
 }
 
 }  // namespace dfamin::HWY_NAMESPACE
