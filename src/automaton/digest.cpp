@@ -72,15 +72,10 @@ std::uint64_t digest_table(StateId first_state, std::uint32_t symbol_count,
 std::uint64_t digest_rows(StateId first_state, const DenseRows& rows) {
   // Hashing a row right after copying it would stall on store forwarding.
   constexpr std::size_t kBatchRowCount = 32;
-  Buffer<std::uint32_t> table;
   std::uint64_t digest = 0;
   for (std::size_t first = 0; first < rows.get_row_count(); first += kBatchRowCount) {
-    table.clear();
-    for (std::size_t row = first; row < std::min(first + kBatchRowCount, rows.get_row_count()); ++row) {
-      table.push_back(rows.labels[row]);
-      table.append(rows.get_row(row));
-    }
-    digest += digest_table(first_state + first, rows.symbol_count, table);
+    digest += digest_table(first_state + first, rows.symbol_count,
+                           rows.copy_table(first, std::min(kBatchRowCount, rows.get_row_count() - first)));
   }
   return digest;
 }

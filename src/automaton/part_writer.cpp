@@ -54,34 +54,32 @@ struct FormattedRows {
   std::uint64_t digest = 0;
 };
 
-Bytes format_records(const DenseRows& rows, std::size_t first_row, StateRange range) {
-  Buffer<EdgeRecord> records(std::size_t{range.row_count} * rows.symbol_count);
+/// Sets the labels and records of an edge list.
+void split_table(std::span<const std::uint32_t> table, std::uint32_t symbol_count, StateRange range,
+                 FormattedRows& formatted) {
+  Buffer<Label> labels(range.row_count);
+  Buffer<EdgeRecord> records(std::size_t{range.row_count} * symbol_count);
+  const std::uint32_t* word = table.data();
   EdgeRecord* record = records.data();
   for (StateId row = 0; row < range.row_count; ++row) {
-    std::uint32_t symbol = 0;
-    for (const StateId target : rows.get_row(first_row + row))
-      *record++ = {range.first_state + row, symbol++, target};
+    labels[row] = *word++;
+    for (std::uint32_t symbol = 0; symbol < symbol_count; ++symbol)
+      *record++ = {range.first_state + row, symbol, *word++};
   }
-  return std::move(records).reinterpret_as<std::byte>();
+  formatted.rows = std::move(labels).reinterpret_as<std::byte>();
+  formatted.records = std::move(records).reinterpret_as<std::byte>();
 }
 
-/// The states `range` are the rows of `rows` from `first_row`.
-FormattedRows format_rows(PartFormat format, const DenseRows& rows, std::size_t first_row, StateRange range) {
-  Buffer<std::uint32_t> table(std::size_t{range.row_count} * (1 + rows.symbol_count));
-  std::uint32_t* word = table.data();
-  for (std::size_t row = first_row; row < first_row + range.row_count; ++row) {
-    *word++ = rows.labels[row];
-    word = std::copy_n(rows.get_row(row).data(), rows.symbol_count, word);
-  }
-  FormattedRows formatted{.digest = digest_table(range.first_state, rows.symbol_count, table)};
-  if (format.layout == PartLayout::kTable) {
+/// `table` has a label and the targets for each state of `range`.
+FormattedRows format_rows(const Part& part, Buffer<std::uint32_t> table, StateRange range) {
+  FormattedRows formatted{.digest = digest_table(range.first_state, part.shape.symbol_count, table)};
+  if (part.format.layout == PartLayout::kTable) {
     formatted.rows = std::move(table).reinterpret_as<std::byte>();
   } else {
-    formatted.rows.append(std::as_bytes(std::span(rows.labels).subspan(first_row, range.row_count)));
-    formatted.records = format_records(rows, first_row, range);
+    split_table(table, part.shape.symbol_count, range, formatted);
   }
   for (Bytes* bytes : {&formatted.rows, &formatted.records}) {
-    if (format.is_compressed && !bytes->empty())
+    if (part.format.is_compressed && !bytes->empty())
       compress_frame(std::exchange(*bytes, {}), kCompressionLevel, *bytes);
   }
   return formatted;
@@ -120,7 +118,7 @@ class PartWriter::Implementation {
     pipeline_.submit_task([this, range, produce = std::move(produce)](Scratch& scratch) {
       scratch.rows.resize_rows(range.row_count, part_.shape.symbol_count);
       produce(range.first_state, scratch.rows);
-      return format_rows(part_.format, scratch.rows, 0, range);
+      return format_rows(part_, scratch.rows.copy_table(0, range.row_count), range);
     });
   }
 
@@ -131,9 +129,20 @@ class PartWriter::Implementation {
     pipeline_.submit_task([this, range, piece](Scratch& scratch) {
       decode_rows(piece.encoded.bytes, part_.shape.symbol_count, scratch.packed);
       require_piece_size(piece, scratch.packed.get_row_count() == piece.row_count);
-      unpack_rows(scratch.packed, scratch.rows);
-      return format_rows(part_.format, scratch.rows, range.first_state - piece.first_state, range);
+      Buffer<std::uint32_t> table;
+      unpack_table(scratch.packed, table);
+      if (range.row_count < piece.row_count) {
+        const std::size_t row_words = 1 + part_.shape.symbol_count;
+        table = Buffer<std::uint32_t>(std::span(table).subspan(
+            (range.first_state - piece.first_state) * row_words, range.row_count * row_words));
+      }
+      return format_rows(part_, std::move(table), range);
     });
+  }
+
+  void sync_rows() {
+    pipeline_.drain_results();
+    file_->sync_to_disk();
   }
 
   std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest) {
@@ -189,6 +198,8 @@ void PartWriter::add_rows(StateId row_count, RowProducer produce) {
 }
 
 void PartWriter::add_piece(const Piece& piece) { implementation_->add_piece(piece); }
+
+void PartWriter::sync_rows() { implementation_->sync_rows(); }
 
 std::uint64_t PartWriter::commit_file(std::optional<std::uint64_t> expected_digest) {
   return implementation_->commit_file(expected_digest);

@@ -34,6 +34,9 @@ class PartWriter {
   /// if they are not the next rows.
   void add_piece(const Piece& piece);
 
+  /// Waits until the added rows are on disk, so that commit_file returns sooner.
+  void sync_rows();
+
   /// Returns digest_shape plus the digest of the written rows, which for the whole range is the digest of
   /// the automaton. Throws CorruptDataError if rows are missing or that is not `expected_digest`.
   std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest = std::nullopt);

@@ -51,6 +51,16 @@ struct DenseRows {
     return {symbol_count, Buffer<Label>(std::span(labels).subspan(first_row, row_count)),
             Buffer<StateId>(std::span(targets).subspan(first_row * symbol_count, row_count * symbol_count))};
   }
+  /// Returns rows as in a table part: each is a label and `symbol_count` targets.
+  Buffer<std::uint32_t> copy_table(std::size_t first_row, std::size_t row_count) const {
+    Buffer<std::uint32_t> table(row_count * (1 + symbol_count));
+    std::uint32_t* word = table.data();
+    for (std::size_t row = first_row; row < first_row + row_count; ++row) {
+      *word++ = labels[row];
+      word = std::copy_n(get_row(row).data(), symbol_count, word);
+    }
+    return table;
+  }
   /// New labels and targets are uninitialized.
   void resize_rows(std::size_t row_count, std::uint32_t new_symbol_count) {
     symbol_count = new_symbol_count;

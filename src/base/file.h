@@ -61,6 +61,8 @@ class AtomicFile {
   /// Writes after the bytes of the previous call.
   void append_bytes(ByteSpan bytes);
 
+  void sync_to_disk() const { file_.sync_to_disk(); }
+
   /// Syncs the file, gives it its name, and syncs the directory.
   void commit_file();
 

@@ -11,7 +11,7 @@
 // one arena for later phases to reuse, in huge pages. See journal/scaling.md.
 const char* malloc_conf =
     "thp:always,narenas:1,oversize_threshold:0,lg_extent_max_active_fit:40,dirty_decay_ms:60000,"
-    "background_thread:true";
+    "background_thread:true,max_background_threads:1";
 
 namespace {
 

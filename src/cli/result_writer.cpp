@@ -1,6 +1,12 @@
 #include "cli/result_writer.h"
 
 namespace dfamin {
+namespace {
+
+/// These expand rows faster than one thread writes them. More would only compete with the verifier.
+constexpr unsigned kMaxUncompressedThreadCount = 3;
+
+}  // namespace
 
 ResultWriter::ResultWriter(SegmentStore& store, OutputPaths paths, unsigned thread_count,
                            TextOptions text_options)
@@ -10,6 +16,7 @@ ResultWriter::ResultWriter(SegmentStore& store, OutputPaths paths, unsigned thre
       text_options_(std::move(text_options)) {
   const std::optional<PartFormat> format = find_part_format(paths_.output);
   if (thread_count > 1 && format && !format->is_compressed) {
+    thread_count_ = std::min(thread_count, kMaxUncompressedThreadCount);
     reserved_file_ = std::make_unique<AtomicFile>(paths_.output);
     reserver_.emplace(*reserved_file_);
   }
@@ -45,6 +52,7 @@ ResultWriter::PendingFiles ResultWriter::write_files(const Checkpoint& checkpoin
     visit_pieces(store_, checkpoint.quotient.state_map,
                  [&](const Piece& piece) { files.state_map->add_piece(piece); });
   }
+  files.automaton->sync_rows();
   return files;
 }
 

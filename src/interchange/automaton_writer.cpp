@@ -51,6 +51,10 @@ void AutomatonWriter::add_piece(const Piece& piece) {
   collect_rows(piece.first_state, rows);
 }
 
+void AutomatonWriter::sync_rows() {
+  if (part_writer_) part_writer_->sync_rows();
+}
+
 std::uint64_t AutomatonWriter::commit_file(std::optional<std::uint64_t> expected_digest) {
   const std::uint64_t digest =
       part_writer_ ? part_writer_->commit_file(expected_digest) : commit_text(expected_digest);

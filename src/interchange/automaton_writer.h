@@ -17,6 +17,7 @@ class AutomatonWriter {
 
   void add_rows(StateId row_count, PartWriter::RowProducer produce);
   void add_piece(const Piece& piece);
+  void sync_rows();
   std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest = std::nullopt);
 
  private:
