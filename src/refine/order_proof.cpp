@@ -6,8 +6,8 @@
 namespace dfamin {
 namespace {
 
-/// Calls `visit` with each target of `chunk` that is
-/// greater than one of its sources. The lowest source of a target has it in a patch.
+/// Calls `visit` with each target of `chunk` that is greater than one of its sources. The lowest source of a
+/// target has it in a patch.
 template <typename Visit>
 void for_each_proved_state(const RefineContext& context, const Chunk& chunk, Visit visit) {
   context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {

@@ -6,7 +6,7 @@
 namespace dfamin {
 
 /// Collective. Gives each state one successor, and visits the whole path of unvisited states that starts at
-/// each state of the frontier, in a logarithmic number of exchanges.
+/// each state of the frontier, in O(log(length)^2) exchanges.
 ///
 /// Even attempts follow the symbol that most often leads from the frontier to an unvisited state, which
 /// suits counters and two-way chains. Odd ones follow the target of lowest in-degree, which suits literals.

@@ -39,21 +39,16 @@ void extend_links(const Shard& shard, Buffer<Link>& links, std::uint32_t multipl
 
 }  // namespace
 
-Buffer<LocalIndex> contract_paths(const Shard& shard, Buffer<Link>& links, std::uint32_t multiplier) {
+void contract_paths(const Shard& shard, Buffer<Link>& links, std::uint32_t multiplier) {
   Buffer<LocalIndex> walkers;
   for (LocalIndex index = 0; index < links.size(); ++index) {
     if (links[index].next != kNoState) walkers.push_back(index);
   }
-  Buffer<LocalIndex> cycle_leaders;
   extend_links(shard, links, multiplier, std::move(walkers), [&](LocalIndex index) {
     const StateId state = shard.get_state(index);
-    if (links[index].next == state) {
-      links[index] = kEndlessLink;
-      cycle_leaders.push_back(index);
-    }
+    if (links[index].next == state) links[index] = kEndlessLink;
     return links[index].next != kNoState && get_priority_key(links[index].next) > get_priority_key(state);
   });
-  return cycle_leaders;
 }
 
 void resolve_paths(const Shard& shard, Buffer<Link>& links, std::uint32_t multiplier) {

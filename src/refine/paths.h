@@ -21,9 +21,9 @@ struct Link {
 inline constexpr Link kEndlessLink{kNoState, kInfiniteLength, 0};
 
 /// Collective. Extends each link to the first state of higher priority on its path, or else to the end. Any
-/// state of a path can then be reached over O(log(length)) original and extended links. Returns one state of
-/// each cycle, whose link becomes kEndlessLink.
-Buffer<LocalIndex> contract_paths(const Shard& shard, Buffer<Link>& links, std::uint32_t multiplier);
+/// state of a path can then be reached over O(log(length)^2) original and extended links. The link of one
+/// state of each cycle becomes kEndlessLink.
+void contract_paths(const Shard& shard, Buffer<Link>& links, std::uint32_t multiplier);
 
 /// Collective. After contract_paths, extends each link to the end of its path.
 void resolve_paths(const Shard& shard, Buffer<Link>& links, std::uint32_t multiplier);
