@@ -7,6 +7,7 @@ namespace dfamin {
 
 class ExchangeRound {
  public:
+  /// Collective.
   explicit ExchangeRound(RoundState& state) : state_(state), forwarder_(state) {}
 
   /// Whether the next round can deliver `state.holdings` with its keys. Equal on all ranks.

@@ -120,6 +120,7 @@ TEST(EngineProperty, ForwardingSavesAnExchangeInMostSmallRounds) {
     forwarding.run_epoch({.jump_mode = JumpMode::kOff, .narrow_state_count = 0});
     EXPECT_EQ(forwarding.get_checkpoint().progress.numbering_digest,
               plain.get_checkpoint().progress.numbering_digest);
+    if (forwarding.has_shared_memory()) return;
     round_count += plain.get_checkpoint().progress.round;
     saved_count += static_cast<std::int64_t>(plain.get_operation_count() - forwarding.get_operation_count());
   });

@@ -52,6 +52,7 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
   const Placement placement(checkpoint_.input.shape, shard_ranks);
   const Rank crashing_rank = random_() % rank_shards.size();
   const std::uint64_t seed = random_();
+  has_shared_memory_ = seed % 5 < 2;
   is_resumable_ = operation_limit != 0 || seed % 7 >= 2;
   try {
     run_in_process(rank_shards.size(), [&](Communicator& inner) {
@@ -59,7 +60,7 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
       FaultyCommunicator communicator(inner, {.seed = seed + rank,
                                               .operation_limit = rank == crashing_rank ? operation_limit : 0,
                                               .has_fast_datagrams = seed % 2 == 0,
-                                              .has_shared_memory = seed % 5 < 2,
+                                              .has_shared_memory = has_shared_memory_,
                                               .datagram_fault_percent = static_cast<unsigned>(seed % 3 * 20),
                                               .received_datagram_count = &received_datagram_count_});
       Checkpoint result =

@@ -26,6 +26,8 @@ class SimulatedJob final : private ProgressSink {
   const Checkpoint& get_checkpoint() const { return checkpoint_; }
   /// The collective operations of the last epoch.
   std::uint64_t get_operation_count() const { return operation_count_; }
+  /// Whether the ranks of the last epoch could read each other's arrays.
+  bool has_shared_memory() const { return has_shared_memory_; }
   std::uint64_t get_received_datagram_count() const { return received_datagram_count_; }
   Automaton load_output();
   std::vector<StateId> load_state_map();
@@ -40,6 +42,7 @@ class SimulatedJob final : private ProgressSink {
   MemoryStore store_;
   Checkpoint checkpoint_;
   std::vector<std::shared_ptr<ShardCache>> caches_;  ///< By shard. Null for a vacant one.
+  bool has_shared_memory_ = false;
   bool is_resumable_ = true;
   std::uint64_t operation_count_ = 0;
   std::atomic<std::uint64_t> received_datagram_count_ = 0;
