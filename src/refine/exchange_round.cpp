@@ -66,7 +66,7 @@ RoundTotals ExchangeRound::split_locally(RoundFlags flags) {
           flags};
 }
 
-RoundTotals ExchangeRound::split_blocks(RoundFlags flags) {
+RoundTotals ExchangeRound::split_blocks(RoundFlags flags, LogMessages* log_messages) {
   if (state_.shard.rank_count == 1) return split_locally(flags);
   const Buffer<Tally> tallies = state_.splitter.tally_keys(exchange_keys());
   const Numbering numbering = is_spread_ ? number_spread_parts(tallies) : number_owned_parts(tallies);
@@ -87,12 +87,20 @@ RoundTotals ExchangeRound::split_blocks(RoundFlags flags) {
                         static_cast<StateId>(state_.round_keys.touched_states.size()),
                         std::min(numbering.split_block_count, kMaxSplitCount) << kFlagBits | flags};
   Communicator& communicator = state_.shard.communicator;
-  Outbox<Change> forwarded = is_forwarding_ ? forward_changes(requests_, outbox) : Outbox<Change>();
+  Outbox<Change> forwarded =
+      is_forwarding_ ? forward_changes(requests_, outbox) : Outbox<Change>(outbox.size());
+  std::vector<Summary> summaries;
+  if (log_messages != nullptr) {
+    summaries = exchange_sections(communicator, summary, outbox, forwarded, log_messages->changes,
+                                  log_messages->reports);
+    log_messages->is_delivered = true;
+  } else if (is_forwarding_) {
+    summaries = exchange_sections(communicator, summary, outbox, forwarded);
+  } else {
+    summaries = exchange_in_place(communicator, summary, outbox);
+  }
   Buffer<BlockId> first_blocks;
-  const RoundTotals totals =
-      sum_totals(is_forwarding_ ? exchange_sections(communicator, summary, outbox, forwarded)
-                                : exchange_in_place(communicator, summary, outbox),
-                 state_.block_count, first_blocks);
+  const RoundTotals totals = sum_totals(summaries, state_.block_count, first_blocks);
 
   apply_assignments(outbox, first_blocks);
   announce_blocks(numbering, first_blocks);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "refine/change_forwarder.h"
+#include "refine/round_log.h"
 
 namespace dfamin {
 
@@ -14,11 +15,11 @@ class ExchangeRound {
   bool can_carry_holdings() const { return forwarder_.is_profitable() && !expects_spread_; }
 
   /// Collective. Sends the round's keys to the owners of their blocks, and applies the assignments. A small
-  /// round also forwards its changes (change_forwarder.h).
+  /// round also forwards its changes (change_forwarder.h). Several ranks deliver `log_messages`, unless null.
   ///
   /// When heavy blocks have many keys, their fingerprint range is divided among all ranks. Those send tallies
   /// to the owners and receive verdicts, which takes two more exchanges and does not change the numbers.
-  RoundTotals split_blocks(RoundFlags flags);
+  RoundTotals split_blocks(RoundFlags flags, LogMessages* log_messages);
 
  private:
   RoundTotals split_locally(RoundFlags flags);

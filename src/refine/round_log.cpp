@@ -10,11 +10,6 @@ constexpr std::uint64_t kMinSegmentChangeCount = 1U << 17;
 /// The checkpoint is rewritten at each commit, so a list of more segments moves to an index segment.
 constexpr std::size_t kMaxListedSegmentCount = 64;
 
-struct CutReport {
-  LogSegment segment;  ///< Of size 0 if the rank wrote none.
-  std::uint64_t digest;
-};
-
 bool is_pending(const std::future<SegmentRef>& write) {
   return write.valid() && write.wait_for(std::chrono::seconds(0)) == std::future_status::timeout;
 }
@@ -23,6 +18,17 @@ template <Serializable Record>
 std::future<SegmentRef> put_records(SegmentStore& store, std::span<const Record> records) {
   return store.put_segment(encode_records(std::as_bytes(records), sizeof(Record) / sizeof(std::uint32_t)),
                            Retention::kScratch);
+}
+
+LogMessages create_messages(Rank rank_count) {
+  return {Outbox<Change>(rank_count), Outbox<CutReport>(rank_count)};
+}
+
+template <Serializable Record>
+Buffer<Record> concatenate_messages(const Outbox<Record>& messages) {
+  Buffer<Record> records;
+  for (const Buffer<Record>& message : messages) records.append(message);
+  return records;
 }
 
 std::vector<SharedBytes> read_segments(SegmentStore& store, std::span<const SegmentRef> segments) {
@@ -58,13 +64,17 @@ void replay_change(Member& member, BlockId block) {
 }  // namespace
 
 RoundFlags RoundLog::poll_flags() {
-  if (cut_ && (is_pending(cut_->changes) || is_pending(cut_->index))) return kWriteInProgress;
+  if (cut_) {
+    if (cut_->is_regrouping || is_pending(cut_->changes) || is_pending(cut_->index)) return kWriteInProgress;
+    cut_->messages.reports[0] = {wait_for_report()};
+  }
   return context_.is_resumable && context_.shard.rank == 0 && context_.sink.poll_checkpoint_timer()
              ? kCutRequested
              : 0;
 }
 
-void RoundLog::append_round(std::span<const Change> changes, const RoundTotals& totals) {
+void RoundLog::append_round(std::span<const Change> changes, const RoundTotals& totals,
+                            bool is_next_round_short) {
   const std::uint64_t round_hash = mix_bits(context_.checkpoint.progress.round);
   for (const Change& change : changes)
     digest_ += mix_bits(pack_pair(change.state, change.block) ^ round_hash);
@@ -74,7 +84,13 @@ void RoundLog::append_round(std::span<const Change> changes, const RoundTotals& 
   total_change_count_ += totals.renumbered_count;
   is_cut_requested_ = is_cut_requested_ || (totals.flags & kCutRequested) != 0;
   if (cut_ && (totals.flags & kWriteInProgress) == 0) commit_cut();
-  if (!cut_ && is_cut_requested_) start_cut();
+  if (cut_) {
+    finish_regrouping();
+    cut_->messages = create_messages(context_.shard.rank_count);
+  } else if (is_cut_requested_) {
+    start_cut();
+    if (!is_next_round_short) finish_regrouping();
+  }
 }
 
 void RoundLog::flush_rounds() {
@@ -86,11 +102,14 @@ void RoundLog::flush_rounds() {
 
 void RoundLog::start_cut() {
   const Shard& shard = context_.shard;
-  regroup_changes();
-  Cut& cut = cut_.emplace(Cut{.digest = std::exchange(digest_, 0)});
-  if (!changes_.empty()) {
-    cut.first_state = changes_[0].state;
-    cut.changes = put_records<Change>(shard.store, changes_);
+  Cut& cut = cut_.emplace(Cut{.report = {.digest = std::exchange(digest_, 0)},
+                              .messages = create_messages(shard.rank_count),
+                              .is_sparse = total_change_count_ < kMinSegmentChangeCount / 32});
+  if (const std::optional<Rank> writing_rank = choose_writing_rank()) {
+    cut.messages.changes[*writing_rank].swap(changes_);
+    cut.is_regrouping = true;
+  } else {
+    write_changes(std::exchange(changes_, {}));
   }
   if (shard.rank == 0) {
     cut.checkpoint = context_.checkpoint;
@@ -98,35 +117,55 @@ void RoundLog::start_cut() {
       cut.index = put_records<LogSegment>(shard.store, cut.checkpoint.log);
     }
   }
-  changes_ = {};
   total_change_count_ = 0;
   has_rounds_ = false;
   is_cut_requested_ = false;
 }
 
-/// If there are few changes, moves those of each group of ranks to one of them, a different one each time.
-void RoundLog::regroup_changes() {
+/// If there are few changes, one rank of each group writes those of the group, a different one each time.
+std::optional<Rank> RoundLog::choose_writing_rank() const {
   const Shard& shard = context_.shard;
-  if (total_change_count_ == 0) return;
+  if (total_change_count_ == 0) return std::nullopt;
   const std::uint64_t group_size = std::min<std::uint64_t>(
       kMinSegmentChangeCount * shard.rank_count / total_change_count_, shard.rank_count);
-  if (group_size <= 1) return;
+  if (group_size <= 1) return std::nullopt;
   const std::uint64_t rotation = mix_bits(context_.checkpoint.progress.round) % group_size;
-  Outbox<Change> outbox(shard.rank_count);
-  outbox[(shard.rank - shard.rank % group_size + rotation) % shard.rank_count].swap(changes_);
-  const ExchangeOptions options{.is_sparse = total_change_count_ < kMinSegmentChangeCount / 32};
-  for (const Buffer<Change>& message : exchange_records(shard.communicator, outbox, options).messages) {
-    changes_.append(message);
-  }
+  return (shard.rank - shard.rank % group_size + rotation) % shard.rank_count;
+}
+
+void RoundLog::finish_regrouping() {
+  if (!std::exchange(cut_->is_regrouping, false)) return;
+  Outbox<Change> messages = std::exchange(cut_->messages.changes, Outbox<Change>(context_.shard.rank_count));
+  if (!cut_->messages.is_delivered)
+    messages =
+        exchange_records(context_.shard.communicator, messages, {.is_sparse = cut_->is_sparse}).messages;
+  write_changes(concatenate_messages(messages));
+}
+
+void RoundLog::write_changes(std::span<const Change> changes) {
+  if (changes.empty()) return;
+  cut_->report.segment.first_state = changes[0].state;
+  cut_->changes = put_records(context_.shard.store, changes);
+}
+
+const CutReport& RoundLog::wait_for_report() {
+  if (cut_->changes.valid()) cut_->report.segment.segment = cut_->changes.get();
+  return cut_->report;
+}
+
+/// Returns the reports of all ranks on rank 0.
+Buffer<CutReport> RoundLog::collect_reports() {
+  if (cut_->messages.is_delivered) return concatenate_messages(cut_->messages.reports);
+  finish_regrouping();
+  return gather_records<CutReport>(context_.shard.communicator, {&wait_for_report(), 1});
 }
 
 void RoundLog::commit_cut() {
+  const Buffer<CutReport> reports = collect_reports();
   Cut cut = std::move(*cut_);
   cut_.reset();
-  const CutReport own_report{{cut.changes.valid() ? cut.changes.get() : SegmentRef{}, cut.first_state},
-                             cut.digest};
-  const Buffer<CutReport> reports = gather_records<CutReport>(context_.shard.communicator, {&own_report, 1});
   if (context_.shard.rank != 0) return;
+  assert(reports.size() == context_.shard.rank_count);
 
   Checkpoint& current = context_.checkpoint;
   if (cut.index.valid()) {

@@ -102,7 +102,8 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     const RoundFlags flags = log.poll_flags();
     const std::optional<RoundTotals> tree_totals =
         prefers_tree && state.is_indexed ? tree_round.split_blocks(flags) : std::nullopt;
-    const RoundTotals totals = tree_totals ? *tree_totals : exchange_round.split_blocks(flags);
+    const RoundTotals totals =
+        tree_totals ? *tree_totals : exchange_round.split_blocks(flags, log.get_messages());
     if (!tree_totals) tree_round.invalidate_sizes();
     if (shard.store.is_remote()) {
       sort_changes(std::span(state.changes).first(state.unsent_change_count), shard.chunk_bits);
@@ -115,7 +116,7 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     progress.block_count = state.block_count;
     ++progress.round;
     context.report_phase(Phase::kRounds);
-    log.append_round(state.changes, totals);
+    log.append_round(state.changes, totals, !prefers_tree && exchange_round.can_carry_holdings());
   }
   log.flush_rounds();
   return state.take_partition();

@@ -29,7 +29,13 @@ std::vector<Summary> exchange_sections(Communicator& communicator, const Summary
                                        Outbox<Records>&... outboxes) {
   std::vector<Bytes> messages(communicator.get_rank_count());
   for (Rank rank = 0; rank < messages.size(); ++rank) {
-    if ((!outboxes[rank].empty() || ...)) (append_section(messages[rank], outboxes[rank]), ...);
+    // Empty sections at the end are left out.
+    std::size_t remaining_count = (outboxes[rank].size() + ...);
+    const auto append_if_needed = [&](const auto& records) {
+      if (remaining_count != 0) append_section(messages[rank], records);
+      remaining_count -= records.size();
+    };
+    (append_if_needed(outboxes[rank]), ...);
   }
   Delivery<std::byte> delivery = communicator.exchange_bytes(std::move(messages), 0, {.summary = summary});
   for (Rank rank = 0; rank < delivery.messages.size(); ++rank) {

@@ -127,6 +127,22 @@ TEST(EngineProperty, ForwardingSavesAnExchangeInMostSmallRounds) {
   EXPECT_GT(saved_count, round_count * 3 / 4);
 }
 
+TEST(EngineProperty, CheckpointsOfSmallRoundsTakeNoOperationsOfTheirOwn) {
+  constexpr std::uint64_t kOperationLimit = 1000;
+  constexpr StateId kLastState = 600;
+  std::string chain;
+  for (StateId state = 1; state <= kLastState; ++state) chain += "0: " + std::to_string(state) + " / ";
+  const Automaton input = parse_automaton(chain + "1: " + std::to_string(kLastState));
+  std::vector<std::uint32_t> committed_rounds;
+  for_each_seed(20, [&](RandomEngine& random) {
+    SimulatedJob job(input, 2 + random() % 6, random());
+    EXPECT_FALSE(job.run_epoch({.jump_mode = JumpMode::kOff, .narrow_state_count = 0}, kOperationLimit));
+    if (!job.has_shared_memory()) committed_rounds.push_back(job.get_checkpoint().progress.round);
+  });
+  ASSERT_FALSE(committed_rounds.empty());
+  EXPECT_GT(std::ranges::min(committed_rounds), kOperationLimit / 2 * 9 / 10);
+}
+
 TEST(EngineProperty, MinimizesDeepAutomataWithForcedJumps) {
   std::array<std::uint64_t, 2> jump_counts{};
   for_each_seed(kCaseCount, [&](RandomEngine& random) {
