@@ -36,7 +36,6 @@ struct ActiveBlock {
 struct Activity {
   Buffer<ActiveBlock> blocks;  ///< Ascending.
   std::uint64_t member_count = 0;
-  std::uint64_t departed_count = 0;  ///< The states that recently left any older block.
 };
 
 /// Keeps the largest blocks of all ranks, by powers of two, as far as they fit the list.
@@ -49,15 +48,20 @@ void limit_block_count(Communicator& communicator, Buffer<ActiveBlock>& blocks) 
   }
 }
 
-/// Finds the large blocks below `first_recent_block` from which a block at or above it has split.
-Activity find_active_blocks(RoundState& state, BlockId first_recent_block, StateId min_size) {
-  const Shard& shard = state.shard;
+/// Returns, for each local state that went from an older block to one from `first_recent_block` on, the older
+/// one.
+Buffer<BlockId> list_departures(const RoundState& state, BlockId first_recent_block) {
   Buffer<BlockId> parents;
   for (const Member& member : state.members) {
     if (member.block >= first_recent_block && member.parent_block < first_recent_block)
       parents.push_back(member.parent_block);
   }
-  Activity activity{.departed_count = all_reduce_value(shard.communicator, parents.size())};
+  return parents;
+}
+
+/// Finds the blocks of at least `min_size` members among the `parents` of all ranks.
+Activity find_active_blocks(RoundState& state, Buffer<BlockId> parents, StateId min_size) {
+  const Shard& shard = state.shard;
   sort_distinct_keys(parents);
   Outbox<BlockId> outbox(shard.rank_count);
   for (const BlockId block : parents) outbox[state.layout.locate_block(block).rank].push_back(block);
@@ -72,7 +76,7 @@ Activity find_active_blocks(RoundState& state, BlockId first_recent_block, State
       owned.push_back({block, size});
   }
   limit_block_count(shard.communicator, owned);
-  activity.blocks = all_gather_records<ActiveBlock>(shard.communicator, owned);
+  Activity activity{all_gather_records<ActiveBlock>(shard.communicator, owned)};
   std::ranges::sort(activity.blocks, {}, &ActiveBlock::block);
   for (const ActiveBlock& active : activity.blocks) activity.member_count += active.size;
   return activity;
@@ -171,12 +175,17 @@ void jump_if_profitable(const RefineContext& context, RoundState& state, RoundLo
   const std::uint32_t round = checkpoint.progress.round;
   const std::uint32_t window = std::max((round - schedule.last_jump_round) / 2, 1U);
   const BlockId first_recent_block = checkpoint.get_first_block(round - window);
+  Buffer<BlockId> parents = list_departures(state, first_recent_block);
+  const std::uint64_t departed_count = all_reduce_value(context.shard.communicator, parents.size());
+  const auto lasts_long_enough = [&](std::uint64_t member_count) {
+    return is_forced || member_count * window >= kMinSavedRoundCount * departed_count;
+  };
+  // A bound that needs no communication: every block has a member, and an active one has many.
+  const std::uint64_t surplus_count = context.shard.shape.state_count - state.block_count;
+  if (!lasts_long_enough(surplus_count * kMinActiveBlockSize / (kMinActiveBlockSize - 1))) return;
   const Activity activity =
-      find_active_blocks(state, first_recent_block, is_forced ? 2 : kMinActiveBlockSize);
-  if (activity.blocks.empty()) return;
-  // The rounds that the active blocks would last at the recent rate.
-  const std::uint64_t remaining_round_count = activity.member_count * window / activity.departed_count;
-  if (!is_forced && remaining_round_count < kMinSavedRoundCount) return;
+      find_active_blocks(state, std::move(parents), is_forced ? 2 : kMinActiveBlockSize);
+  if (activity.blocks.empty() || !lasts_long_enough(activity.member_count)) return;
 
   const Partition partition = state.copy_partition();
   const JumpScope scope{partition,
