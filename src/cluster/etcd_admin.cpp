@@ -61,15 +61,15 @@ MemberStatus fetch_member_status(EtcdClient& member) {
           .used_bytes = get_integer(reply, "dbSizeInUse")};
 }
 
-bool is_database_damaged(EtcdClient& member, EtcdClient& cluster) {
+bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::string& prefix) {
   RangeResult own;
   try {
-    own = member.get_prefix("", Consistency::kMonotonic);
+    own = member.get_prefix(prefix, Consistency::kMonotonic);
   } catch (const DamagedMemberError& error) {
     spdlog::error("{}", error.what());
     own.revision = member.get_gateway().get_high_water_mark().revision;
   }
-  return cluster.get_confirmed_prefix("", own.revision).entries != own.entries;
+  return cluster.get_confirmed_prefix(prefix, own.revision).entries != own.entries;
 }
 
 void maintain_database(EtcdClient& member, const MemberStatus& status, std::uint64_t quota_bytes) {

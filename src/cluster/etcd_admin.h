@@ -37,8 +37,8 @@ void confirm_quorum(EtcdClient& etcd);
 
 MemberStatus fetch_member_status(EtcdClient& member);
 
-/// Returns whether the entries of `member` have wrong checksums, or differ from those of two others.
-bool is_database_damaged(EtcdClient& member, EtcdClient& cluster);
+/// Returns whether the entries of `member` under `prefix` differ from those of two others.
+bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::string& prefix);
 
 /// Defragments the database of `member` if it is large and mostly free, and clears the member's space alarm,
 /// which blocks all writes. Routine compaction is etcd's own job.

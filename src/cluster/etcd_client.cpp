@@ -95,19 +95,22 @@ KeyValue decode_entry(const json& encoded) {
   return entry;
 }
 
-std::vector<KeyValue> decode_entries(const json& entries) {
+std::vector<KeyValue> decode_entries(EtcdGateway& gateway, const json& entries) try {
   std::vector<KeyValue> decoded;
   for (const json& entry : entries) decoded.push_back(decode_entry(entry));
   return decoded;
+} catch (const DamagedMemberError&) {
+  gateway.abandon_endpoint(gateway.get_endpoints().at(0));
+  throw;
 }
 
 Revision get_revision(const json& reply) { return get_integer(reply.at("header"), "revision"); }
 
-TransactionResult decode_transaction(json& reply, Revision revision) {
+TransactionResult decode_transaction(EtcdGateway& gateway, json& reply, Revision revision) {
   TransactionResult result{.succeeded = reply.value("succeeded", false), .revision = revision};
   for (json& response : reply["responses"]) {
     json& range = response["response_range"];
-    result.entries.push_back(decode_entries(range["kvs"]));
+    result.entries.push_back(decode_entries(gateway, range["kvs"]));
     result.key_counts.push_back(get_integer(range, "count"));
   }
   return result;
@@ -118,7 +121,7 @@ RangeResult read_from_member(EtcdGateway& gateway, json request, CallOptions opt
   options.requires_leader = false;
   if (!request.contains("revision")) options.revision_check = RevisionCheck::kMemberLags;
   json reply = gateway.call_method("kv/range", request, options);
-  return {get_revision(reply), decode_entries(reply["kvs"]), get_integer(reply, "count")};
+  return {get_revision(reply), decode_entries(gateway, reply["kvs"]), get_integer(reply, "count")};
 }
 
 }  // namespace
@@ -147,8 +150,6 @@ RangeResult EtcdClient::get_confirmed_prefix(const std::string& prefix, std::opt
   json request = encode_prefix(prefix);
   request["revision"] = std::to_string(*revision);
   const std::vector<std::string> endpoints = gateway_->get_endpoints();
-  // A changed key may have left the prefix. Without a second member, only its checksum shows that.
-  if (endpoints.size() == 1) get_prefix("", Consistency::kMonotonic);
   std::vector<std::vector<KeyValue>> replies;
   std::string cause = "their replies differ";
   for (const std::string& endpoint : endpoints) {
@@ -185,13 +186,13 @@ TransactionResult EtcdClient::commit_transaction(const Transaction& transaction)
     json request = encode_transaction({.on_failure = {make_put("unused", "")}});
     request["success"].push_back(json{{"request_txn", encode_transaction(transaction)}});
     json reply = gateway_->call_method("kv/txn", request, {.revision_check = RevisionCheck::kWritesLost});
-    return decode_transaction(reply.at("responses").at(0).at("response_txn"), get_revision(reply));
+    return decode_transaction(*gateway_, reply.at("responses").at(0).at("response_txn"), get_revision(reply));
   }
   json reply = gateway_->call_method("kv/txn", encode_transaction(transaction),
                                      {.is_idempotent = false,
                                       .revision_check = RevisionCheck::kWritesLost,
                                       .attempt_timeout = kWriteAttemptTimeout});
-  return decode_transaction(reply, get_revision(reply));
+  return decode_transaction(*gateway_, reply, get_revision(reply));
 }
 
 LeaseId EtcdClient::grant_lease(std::chrono::seconds time_to_live) {

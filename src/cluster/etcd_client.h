@@ -28,7 +28,7 @@ struct KeyValue {
   bool operator==(const KeyValue&) const = default;
 };
 
-/// An entry has a wrong checksum. The supervisor of the member that returned it will replace that member.
+/// An entry has a wrong checksum. The client's next call goes to another member.
 class DamagedMemberError : public UnavailableError {
  public:
   using UnavailableError::UnavailableError;

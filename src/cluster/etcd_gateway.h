@@ -48,6 +48,8 @@ class EtcdGateway {
   void set_endpoints(std::vector<std::string> endpoints);
   /// The current member is first.
   std::vector<std::string> get_endpoints() const;
+  /// Moves to the next member if `endpoint` is the current one.
+  void abandon_endpoint(const std::string& endpoint);
   HighWaterMark get_high_water_mark() const;
 
   /// Makes running and later calls fail.
@@ -55,7 +57,6 @@ class EtcdGateway {
 
  private:
   std::string get_endpoint() const;
-  void abandon_endpoint(const std::string& endpoint);
   void confirm_endpoint(const std::string& endpoint);
   bool is_superseded(const std::string& endpoint) const;
   PostResponse post_request(const PostRequest& request);

@@ -211,8 +211,10 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
 
 void EtcdSupervisor::stop_member_if_damaged() {
   if (Clock::now() < next_scrub_time_) return;
-  next_scrub_time_ = Clock::now() + kScrubRetryInterval;
-  is_damaged_ = is_database_damaged(local_etcd_, context_.etcd);
+  next_scrub_time_ = Clock::now() + std::min(++scrub_attempt_count_ * kScrubRetryInterval, kScrubInterval);
+  // The other keys can number in the hundreds of thousands, and the loss of one deletes no result.
+  is_damaged_ = is_database_damaged(local_etcd_, context_.etcd, kMirroredPrefix);
+  scrub_attempt_count_ = 0;
   next_scrub_time_ = Clock::now() + kScrubInterval;
   if (!is_damaged_) return;
   spdlog::error("the database of this node's etcd member is damaged; replacing the member");

@@ -49,6 +49,7 @@ class EtcdSupervisor {
   LocalMember member_;
   Clock::time_point next_check_time_;
   Clock::time_point next_scrub_time_;
+  int scrub_attempt_count_ = 0;
   bool is_damaged_ = false;
   bool may_be_founder_ = true;
   bool is_joining_ = false;

@@ -16,8 +16,8 @@ class DamagedDatabaseTest : public ClusterTest {
  protected:
   void start_with_damaged_member(std::size_t node_count, const Damage& damage) {
     start_cluster(node_count);
-    put_with_retries(get_etcd(0), "jobs/nightly", "complete");
-    ASSERT_TRUE(connect_member(0).get_key("jobs/nightly"));
+    put_with_retries(get_etcd(0), "mirrored/jobs/nightly", "complete");
+    ASSERT_TRUE(connect_member(0).get_key("mirrored/jobs/nightly"));
     stop_node(0);
     const std::filesystem::path database = NodeFiles(get_config(0)).etcd_directory / "member/snap/db";
     std::string content = read_file(database);
@@ -30,10 +30,10 @@ class DamagedDatabaseTest : public ClusterTest {
   void expect_repair() {
     EXPECT_TRUE(wait_until([this] {
       try {
-        EXPECT_THAT(get_etcd(0).get_confirmed_prefix("jobs/").entries,
+        EXPECT_THAT(get_etcd(0).get_confirmed_prefix("mirrored/jobs/").entries,
                     testing::ElementsAre(testing::Field(&KeyValue::value, "complete")));
         return connect_member(0)
-                   .get_key("jobs/nightly", Consistency::kMonotonic)
+                   .get_key("mirrored/jobs/nightly", Consistency::kMonotonic)
                    .value_or(KeyValue{})
                    .value == "complete";
       } catch (const UnavailableError&) {
@@ -54,10 +54,10 @@ TEST_F(DamagedDatabaseTest, ReplacesMemberWithChangedKey) {
   expect_repair();
 }
 
-TEST_F(DamagedDatabaseTest, OnlyMemberConfirmsNothing) {
-  start_with_damaged_member(1, {"jobs/", "jocs/"});
+TEST_F(DamagedDatabaseTest, ChangedValueOfTheOnlyMemberIsAnError) {
+  start_with_damaged_member(1, {"complete", "compleue"});
   wait_until_settled();
-  EXPECT_THAT([this] { get_etcd(0).get_confirmed_prefix("jobs/"); },
+  EXPECT_THAT([this] { get_etcd(0).get_confirmed_prefix("mirrored/jobs/"); },
               testing::ThrowsMessage<UnavailableError>(testing::HasSubstr("wrong checksum")));
 }
 
