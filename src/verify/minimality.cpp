@@ -24,7 +24,7 @@ struct Signature {
 
   /// Each child adds its hash, and the parent subtracts its own once per child.
   Uint128 get_balance_term(std::uint64_t seed) const {
-    const Uint128 common = hash_to_64_bits(seed, targets.common[0] + join_words(part.parent, part.round),
+    const Uint128 common = hash_to_64_bits(seed, join_words(part.parent, part.round), targets.common[0],
                                            targets.common[1] + jump.common + (part.round == 0 ? 0 : label));
     return common * (static_cast<std::int64_t>(part.child_count == 0) - part.child_count);
   }

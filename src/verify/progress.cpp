@@ -9,7 +9,7 @@
 namespace dfamin::verify {
 namespace {
 
-constexpr std::uint32_t kProgressVersion = 2;
+constexpr std::uint32_t kProgressVersion = 3;
 
 std::uint64_t fingerprint_task(const VerificationTask& task) {
   const Quotient& quotient = task.quotient;
