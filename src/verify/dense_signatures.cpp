@@ -50,6 +50,8 @@ class RowWindows {
       last_uses_[order_[position]] = last_uses_[rows.references[order_[position]]] = position;
   }
 
+  std::span<const std::uint16_t> get_order() const { return order_; }
+
   /// Returns the rows of the next window, or nothing at the end.
   std::span<const std::uint16_t> expand_window() {
     const std::size_t symbol_count = rows_.symbol_count;
@@ -89,13 +91,17 @@ class RowWindows {
   std::size_t kept_count_ = 0;
 };
 
-/// Sets `indexes` to the node indexes of the patches of the rows `window`.
-void list_patch_nodes(const SignaturePiece& piece, std::span<const std::uint16_t> window,
-                      Buffer<std::uint32_t>& indexes) {
+/// How many patches ahead CodedNodes prefetches.
+constexpr std::size_t kLookaheadCount = 48;
+
+/// Returns the node indexes of the patches of all rows in `order`, and zeros for one more row and the
+/// lookahead.
+Buffer<std::uint32_t> list_patch_nodes(const SignaturePiece& piece, std::span<const std::uint16_t> order) {
+  static_assert(kLookaheadCount >= kRowPadding);
   const std::span<const std::uint32_t> all_indexes = piece.targets.node_indexes;
-  indexes.resize(window.size() * piece.rows.symbol_count + kRowPadding);
+  Buffer<std::uint32_t> indexes(all_indexes.size() + piece.rows.symbol_count + kLookaheadCount);
   std::uint32_t* end = indexes.data();
-  for (const std::size_t row : window) {
+  for (const std::size_t row : order) {
     const std::size_t first = piece.rows.patch_offsets[row];
     const std::size_t count = piece.rows.patch_offsets[row + 1] - first;
     // Most rows take the copy of constant size, which has no unpredictable branch.
@@ -106,7 +112,8 @@ void list_patch_nodes(const SignaturePiece& piece, std::span<const std::uint16_t
     }
     end += count;
   }
-  indexes.resize(end - indexes.data());
+  std::fill(end, indexes.end(), 0);
+  return indexes;
 }
 
 template <bool kIsNarrow, typename Nodes>
@@ -119,21 +126,27 @@ HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, Nodes no
       rows, targets.node_indexes,
       std::clamp<std::size_t>(kWindowPatchCount * rows.get_row_count() / rows.patch_targets.size(), 1, 32));
   CurrentRow<kIsNarrow> current(targets.nodes.data(), rows.symbol_count);
-  Buffer<std::uint32_t> patch_nodes;
+  Buffer<std::uint32_t> patch_nodes = list_patch_nodes(piece, windows.get_order());
+  std::uint32_t* next_patch = patch_nodes.data();
+  const auto count_patches = [&piece](std::size_t row) {
+    return piece.rows.patch_offsets[row + 1] - piece.rows.patch_offsets[row];
+  };
   Buffer<HashedPart> hashed_parts;
   for (auto window = windows.expand_window(); !window.empty(); window = windows.expand_window()) {
     std::size_t part_count = 0;
+    std::size_t patch_count = 0;
     for (const std::size_t row : window) {
       __builtin_prefetch(parts.list.data() + parts.offsets[row]);
+      patch_count += count_patches(row);
       part_count += parts.offsets[row + 1] - parts.offsets[row];
     }
-    list_patch_nodes(piece, window, patch_nodes);
-    nodes.prefetch_nodes(patch_nodes);
+    nodes.prefetch_window({next_patch, patch_count});
     hashed_parts.resize(part_count);
     HashedPart* hashed = hashed_parts.data();
     const std::uint32_t* values = windows.get_values(0);
     for (const std::size_t row : window) {
-      current.set_targets(values, values - rows.symbol_count, nodes);
+      current.set_targets(values, values - rows.symbol_count, nodes.make_reader(next_patch));
+      next_patch += count_patches(row);
       for (std::size_t part = parts.offsets[row]; part < parts.offsets[row + 1]; ++part, ++hashed) {
         hashed->index = part;
         current.hash_targets(parts.list[part].round, weights, hashed->hashes);
@@ -147,26 +160,30 @@ HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, Nodes no
 struct PlainNodes {
   std::span<const AncestorNode> nodes;
 
-  const AncestorNode& operator()(std::uint32_t index) const { return nodes[index]; }
-  void prefetch_nodes(std::span<std::uint32_t> indexes) const {
+  void prefetch_window(std::span<std::uint32_t> indexes) const {
     prefetch_ancestors(nodes, indexes, kLevelCount);
+  }
+  auto make_reader(const std::uint32_t* /*next_patch*/) const {
+    return [this](std::uint32_t index) -> const AncestorNode& { return nodes[index]; };
   }
 };
 
-/// Few splits have few parents, which need no prefetch.
+/// Few splits have few parents, which need no prefetch. Each read prefetches one later code, which hides more
+/// latency than a burst of prefetches for each window.
 struct CodedNodes {
   std::span<const AncestorNode> nodes;
   std::span<const std::uint16_t> codes;
   std::span<const OriginTable::Origin> origins;
 
-  AncestorNode operator()(std::uint32_t index) const {
-    const std::uint16_t code = codes[index];
-    if (code == OriginTable::kNoCode) [[unlikely]]
-      return {index, nodes[index].birth, nodes[index].parent_index};
-    return {index, origins[code].birth, origins[code].parent};
-  }
-  HWY_INLINE void prefetch_nodes(std::span<std::uint32_t> indexes) const {
-    for (const std::uint32_t index : indexes) __builtin_prefetch(&codes[index]);
+  void prefetch_window(std::span<std::uint32_t> /*indexes*/) const {}
+  auto make_reader(const std::uint32_t* next_patch) const {
+    return [this, later = next_patch + kLookaheadCount](std::uint32_t index) mutable -> AncestorNode {
+      __builtin_prefetch(&codes[*later++]);
+      const std::uint16_t code = codes[index];
+      if (code == OriginTable::kNoCode) [[unlikely]]
+        return {index, nodes[index].birth, nodes[index].parent_index};
+      return {index, origins[code].birth, origins[code].parent};
+    };
   }
 };
 
