@@ -157,3 +157,11 @@ first two rows plan 5.5M patches of one rank of a job with 2 billion states.
 So planning for huge random automata became slower, by about 45 ns a patch. We accepted that, because such a patch also
 sends about 5 bytes, which take a rank over 200 ns. A cache of recent targets was not built: 5.0 of the 5.4 patch targets
 of an `ids` state are distinct within its chunk.
+
+## Ancestors on demand
+
+Each rank used to copy all ancestors of its own states, so that one reply could carry a target's whole chain. A trace on
+400 machines showed that the copy took 5.7 s of the 31 s, and 35 MB a rank: more than all the replies that it served.
+Now a batch asks for one level after the other, and only for the parents that its limits need. A state that was born in
+the round after its limit needs no request for its parent. That is the usual case, because a split follows from a split
+of the round before.

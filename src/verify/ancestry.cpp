@@ -10,96 +10,54 @@
 namespace dfamin::verify {
 namespace {
 
-struct AncestorRequest {
-  std::uint32_t node_index;
+struct OriginRequest {
+  LocalIndex index;
   Birth birth_limit;
 };
 
-/// The `parent_index` of the result is `node_index` for the root, and otherwise the parent's state.
-AncestorNode make_node(StateId state, Lineage lineage, std::uint32_t node_index) {
-  if (lineage.parent == kNoState) return {state, kRootBirth, node_index};
-  return {state, get_birth(lineage.birth_round), lineage.parent};
-}
-
-/// Sets the nodes of `range`, from `nodes[first_node]` on.
-void make_nodes(const Chunk& range, std::span<const Lineage> lineage, std::uint32_t first_node,
-                AncestorNode* nodes) {
-  StateId state = range.first_state;
-  for (const Lineage origin : lineage.subspan(range.first_index, range.state_count)) {
-    nodes[first_node] = make_node(state++, origin, first_node);
-    ++first_node;
+/// Returns the birth of each requested state, or kRootBirth if it is within its limit, and then the parents
+/// of the others.
+Buffer<std::uint32_t> answer_requests(std::span<const AncestorNode> nodes,
+                                      std::span<const OriginRequest> requests) {
+  Buffer<std::uint32_t> reply(2 * requests.size());
+  StateId* end = reply.data() + requests.size();
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    __builtin_prefetch(
+        &nodes[requests[std::min(index + 2 * kPrefetchDistance, requests.size() - 1)].index].birth);
+    const AncestorNode node = nodes[requests[index].index];
+    // A product replaces an unpredictable branch.
+    const auto needs_parent = static_cast<std::uint32_t>(node.birth > requests[index].birth_limit);
+    reply[index] = needs_parent * node.birth;
+    *end = node.parent_index;
+    end += needs_parent;
   }
+  reply.resize(end - reply.data());
+  return reply;
 }
 
-void write_words(std::span<const std::uint32_t> words, ByteWriter& writer) {
-  writer.write_array(encode_records(std::as_bytes(words), 1));
-}
-
-Buffer<std::uint32_t> read_words(ByteReader& reader) {
-  return decode_records(reader.read_array<Bytes>()).reinterpret_as<std::uint32_t>();
-}
-
-/// A reply lists nodes in breadth-first order: the requested ones, and then the parent of each listed node
-/// whose birth is above its limit. It has the number of parents, the births of all nodes, with kRootBirth for
-/// any within its limit, and the blocks of the parents.
-Bytes write_reply(std::span<const AncestorNode> nodes, Buffer<AncestorRequest> queue) {
-  const std::size_t request_count = queue.size();
-  Buffer<Birth> births;
-  Buffer<StateId> blocks;
-  for (std::size_t level_begin = 0; level_begin < queue.size(); level_begin = births.size()) {
-    const std::size_t level_end = queue.size();
-    births.resize(level_end);
-    blocks.resize(level_end);
-    queue.resize(2 * level_end - level_begin);
-    std::size_t queue_size = level_end;
-    for (std::size_t index = level_begin; index < level_end; ++index) {
-      __builtin_prefetch(&nodes[queue[std::min(index + 2 * kPrefetchDistance, queue_size - 1)].node_index]);
-      const AncestorRequest request = queue[index];
-      const AncestorNode& node = nodes[request.node_index];
-      // A product replaces an unpredictable branch.
-      const auto needs_parent = static_cast<std::uint32_t>(node.birth > request.birth_limit);
-      births[index] = needs_parent * node.birth;
-      blocks[index] = node.block;
-      queue[queue_size] = {node.parent_index, request.birth_limit};
-      queue_size += needs_parent;
+/// Appends a node for each of `plan.states`, whose `parent_index` is the parent's state unless it appears as
+/// a root. Returns the indexes of the nodes that have a parent.
+Buffer<std::uint32_t> append_replies(const RequestPlan& plan, const Outbox<std::uint32_t>& replies,
+                                     Buffer<AncestorNode>& nodes) {
+  const std::uint32_t first_node = nodes.size();
+  nodes.resize(first_node + plan.states.size());
+  Buffer<std::uint32_t> children(plan.states.size());
+  std::uint32_t* end = children.data();
+  for (Rank rank = 0; rank < replies.size(); ++rank) {
+    const std::uint32_t* word = replies[rank].data();
+    const std::uint32_t* child = end;
+    for (const RequestPlan::Run run : plan.runs[rank]) {
+      for (std::uint32_t index = run.begin; index < run.end; ++index) {
+        const Birth birth = *word++;
+        nodes[first_node + index] = {plan.states[index], birth, first_node + index};
+        *end = first_node + index;
+        end += static_cast<int>(birth != kRootBirth);
+      }
     }
-    queue.resize(queue_size);
+    while (child != end) nodes[*child++].parent_index = *word++;
   }
-  ByteWriter writer;
-  writer.write_value(static_cast<std::uint32_t>(blocks.size() - request_count));
-  write_words(births, writer);
-  write_words(std::span(blocks).subspan(request_count), writer);
-  return writer.take_bytes();
-}
-
-std::size_t count_parents(std::span<const Bytes> replies) {
-  std::size_t count = 0;
-  for (const Bytes& reply : replies) {
-    if (!reply.empty()) count += ByteReader(reply).read_value<std::uint32_t>();
-  }
-  return count;
-}
-
-/// Sets the nodes of the `runs` of the requested `states`, and appends their ancestors.
-void read_reply(ByteSpan reply, std::span<const StateId> states, std::span<const RequestPlan::Run> runs,
-                Buffer<AncestorNode>& nodes) {
-  ByteReader reader(reply);
-  const std::uint32_t first_parent = nodes.size();
-  nodes.resize(first_parent + reader.read_value<std::uint32_t>());
-  const Buffer<Birth> births = read_words(reader);
-  const Buffer<StateId> blocks = read_words(reader);
-  std::uint32_t next_parent = first_parent;
-  const auto set_node = [&](std::uint32_t index, StateId block, Birth birth) {
-    const auto has_parent = static_cast<std::uint32_t>(birth != kRootBirth);
-    nodes[index] = {block, birth, index + has_parent * (next_parent - index)};
-    next_parent += has_parent;
-  };
-  const Birth* birth = births.data();
-  for (const RequestPlan::Run run : runs) {
-    for (std::uint32_t index = run.begin; index < run.end; ++index) set_node(index, states[index], *birth++);
-  }
-  for (std::uint32_t index = 0; index < blocks.size(); ++index)
-    set_node(first_parent + index, blocks[index], *birth++);
+  children.resize(end - children.data());
+  return children;
 }
 
 }  // namespace
@@ -142,63 +100,29 @@ Buffer<Lineage> read_lineage(const Context& context) {
   return lineage;
 }
 
-Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage) : context_(context) {
+Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage)
+    : context_(context), nodes_(make_output_array<AncestorNode>(context)) {
   const std::vector<Chunk>& ranges = context.numbering.get_ranges();
-  if (context.is_shared) {
-    nodes_ = make_output_array<AncestorNode>(context);
-    for (const Chunk& range : ranges)
-      make_nodes(range, lineage, range.first_state, nodes_.get_values().data());
-    exchange_summaries(context.shard.communicator, {});
-    origins_ = OriginTable::try_build(context, nodes_.get_values());
-  } else {
-    fetch_parents(lineage);
+  for (const Chunk& range : ranges) {
+    const std::span<AncestorNode> nodes = nodes_.select_range(range);
+    for (StateId row = 0; row < nodes.size(); ++row) {
+      const StateId state = range.first_state + row;
+      const Lineage origin = lineage[range.first_index + row];
+      nodes[row] = origin.parent == kNoState
+                       ? AncestorNode{state, kRootBirth, state}
+                       : AncestorNode{state, get_birth(origin.birth_round), origin.parent};
+    }
   }
+  if (!context.is_shared) return;
+  exchange_summaries(context.shard.communicator, {});
+  origins_ = OriginTable::try_build(context, nodes_.get_values());
   for (const Chunk& range : ranges) check_depths(range);
-}
-
-/// Appends the parents to the local nodes, level by level, and replaces each parent's state by its node
-/// index.
-void Ancestry::fetch_parents(std::span<const Lineage> lineage) {
-  const Shard& shard = context_.shard;
-  // The levels are joined at the end, because growing `nodes_` would copy it once per level.
-  std::vector<Buffer<AncestorNode>> levels;
-  std::uint32_t node_count = lineage.size();
-  levels.emplace_back(node_count);
-  for (const Chunk& range : context_.numbering.get_ranges())
-    make_nodes(range, lineage, range.first_index, levels[0].data());
-  while (true) {
-    Buffer<StateId> parents;
-    parents.reserve(levels.back().size());
-    for (const AncestorNode& node : levels.back()) {
-      if (node.birth != kRootBirth) parents.push_back(node.parent_index);
-    }
-    const RequestPlan plan = plan_output_requests(shard, context_.numbering, parents);
-    const std::uint32_t* reply_index = plan.reply_indexes.data();
-    for (AncestorNode& node : levels.back()) {
-      if (node.birth != kRootBirth) node.parent_index = node_count + *reply_index++;
-    }
-    Outbox<LocalIndex> outbox = plan.make_requests();
-    Delivery<LocalIndex> requests =
-        exchange_records(shard.communicator, outbox, {.summary = {parents.empty() ? 0U : 1U}});
-    if (sum_summaries(requests.summaries, 0) == 0) break;
-    if (levels.size() > kMaxLineageDepth)
-      fail_check("the lineage has a cycle or a depth above {}", kMaxLineageDepth);
-
-    const Buffer<Lineage> replies = plan.exchange_replies<Lineage>(
-        shard, std::move(requests), [&](std::span<const LocalIndex> indexes, Buffer<Lineage>& values) {
-          gather_values(lineage, indexes, std::identity{}, values);
-        });
-    Buffer<AncestorNode>& level = levels.emplace_back(replies.size());
-    for (std::size_t index = 0; index < replies.size(); ++index)
-      level[index] = make_node(plan.states[index], replies[index], node_count++);
-  }
-  nodes_ = StateArray(concatenate_messages(Delivery<AncestorNode>{.messages = std::move(levels)}));
 }
 
 void Ancestry::check_depths(const Chunk& range) const {
   const std::span<const AncestorNode> nodes = nodes_.get_values();
   Buffer<std::uint32_t> ancestors(range.state_count);
-  std::iota(ancestors.begin(), ancestors.end(), nodes_.get_first_index(range));
+  std::iota(ancestors.begin(), ancestors.end(), range.first_state);
   for (std::uint32_t distance = 0; !ancestors.empty(); ++distance) {
     if (distance > kMaxLineageDepth) {
       fail_check("one of the output states {} to {} has a lineage depth above {}", range.first_state,
@@ -217,25 +141,54 @@ void Ancestry::check_depths(const Chunk& range) const {
 
 AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
                                          const std::function<Buffer<Birth>()>& find_birth_limits) {
-  const Shard& shard = context_.shard;
   if (context_.is_shared) return {nodes_.get_values(), output_states, origins_.get()};
   fetched_indexes_ = {};
-  fetched_nodes_ = {};
-  RequestPlan plan = plan_output_requests(shard, context_.numbering, output_states);
-  Outbox<AncestorRequest> requests = plan.make_requests<AncestorRequest>(find_birth_limits());
-  std::vector<Bytes> replies;
-  for (Buffer<AncestorRequest>& message : exchange_records(shard.communicator, requests).messages)
-    replies.push_back(message.empty() ? Bytes() : write_reply(nodes_.get_values(), std::move(message)));
-  replies = shard.communicator.exchange_bytes(std::move(replies), 0, {}).messages;
-
-  fetched_nodes_.reserve(plan.states.size() + count_parents(replies));
-  fetched_nodes_.resize(plan.states.size());
-  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-    if (!plan.runs[rank].empty())
-      read_reply(std::exchange(replies[rank], {}), plan.states, plan.runs[rank], fetched_nodes_);
-  }
-  fetched_indexes_ = std::move(plan.reply_indexes);
+  fetched_nodes_.clear();
+  fetched_indexes_ = fetch_nodes(output_states, find_birth_limits(), /*distance=*/0);
   return {fetched_nodes_, fetched_indexes_};
+}
+
+/// Collective. Appends `states` and their ancestors up to the `limits` to `fetched_nodes_`, and returns the
+/// index of each of `states` among the new nodes. Each level takes two exchanges.
+Buffer<std::uint32_t> Ancestry::fetch_nodes(std::span<const StateId> states, Buffer<Birth> limits,
+                                            std::uint32_t distance) {
+  Communicator& communicator = context_.shard.communicator;
+  RequestPlan plan = plan_output_requests(context_.shard, context_.numbering, states);
+  limits = plan.find_minimums(limits);
+  Outbox<OriginRequest> outbox = plan.make_requests<OriginRequest>(limits);
+  Delivery<OriginRequest> requests =
+      exchange_records(communicator, outbox, {.summary = {states.empty() ? 0U : 1U}});
+  if (sum_summaries(requests.summaries, 0) == 0) return {};
+  if (distance > kMaxLineageDepth) fail_check("the lineage has a depth above {}", kMaxLineageDepth);
+
+  Outbox<std::uint32_t> replies;
+  for (Buffer<OriginRequest>& message : requests.messages)
+    replies.push_back(answer_requests(nodes_.get_values(), std::exchange(message, {})));
+  Buffer<AncestorNode>& nodes = fetched_nodes_;
+  const std::uint32_t first_node = nodes.size();
+  nodes.reserve(2 * plan.states.size());
+  Buffer<std::uint32_t> children;
+  Buffer<StateId> parents;
+  Buffer<Birth> parent_limits;
+  for (const std::uint32_t child :
+       append_replies(plan, exchange_records(communicator, replies).messages, nodes)) {
+    const Birth limit = limits[child - first_node];
+    const std::uint32_t next_node = nodes.size();
+    const StateId parent = std::exchange(nodes[child].parent_index, next_node);
+    if (nodes[child].birth == limit + 1) {
+      // The parent is older than its child, so it is within the limit.
+      nodes.push_back({parent, kRootBirth, next_node});
+    } else {
+      children.push_back(child);
+      parents.push_back(parent);
+      parent_limits.push_back(limit);
+    }
+  }
+  const std::uint32_t first_parent = nodes.size();
+  const Buffer<std::uint32_t> offsets = fetch_nodes(parents, std::move(parent_limits), distance + 1);
+  for (std::size_t index = 0; index < children.size(); ++index)
+    nodes[children[index]].parent_index = first_parent + offsets[index];
+  return std::move(plan.reply_indexes);
 }
 
 }  // namespace dfamin::verify

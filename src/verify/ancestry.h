@@ -37,25 +37,27 @@ void prefetch_ancestors(std::span<const AncestorNode> nodes, std::span<std::uint
 /// ranks together have exactly one root.
 Buffer<Lineage> read_lineage(const Context& context);
 
-/// The ancestors of the local output states.
+/// Finds the ancestors of output states. Its results require that parents are older than their children,
+/// which Splits checks. Rejects a lineage in which it would have to follow more than kMaxLineageDepth
+/// parents.
 class Ancestry {
  public:
-  /// Collective: two exchanges per level of the tree, unless Context::is_shared. Checks that no state has
-  /// more than kMaxLineageDepth proper ancestors, provided that parents are older than their children.
+  /// Collective.
   Ancestry(const Context& context, std::span<const Lineage> lineage);
 
-  /// Collective unless Context::is_shared: two exchanges. `find_birth_limits` returns a limit for each of
+  /// Collective unless Context::is_shared. `find_birth_limits` returns a limit for each of
   /// `output_states`. A state's nearest ancestor whose birth is at most that limit may appear as a root. The
   /// result is valid until the next call, while `output_states` is.
   AncestorForest fetch_ancestors(std::span<const StateId> output_states,
                                  const std::function<Buffer<Birth>()>& find_birth_limits);
 
  private:
-  void fetch_parents(std::span<const Lineage> lineage);
+  Buffer<std::uint32_t> fetch_nodes(std::span<const StateId> states, Buffer<Birth> limits,
+                                    std::uint32_t distance);
   void check_depths(const Chunk& range) const;
 
   const Context& context_;
-  StateArray<AncestorNode> nodes_;  ///< If not shared, copies of ancestors follow the local output states.
+  StateArray<AncestorNode> nodes_;  ///< Each `parent_index` is a state.
   std::unique_ptr<OriginTable> origins_;
   Buffer<AncestorNode> fetched_nodes_;
   Buffer<std::uint32_t> fetched_indexes_;

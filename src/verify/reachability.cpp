@@ -113,7 +113,8 @@ void ReachabilityCheck::visit_remote_targets(std::span<const StateId> states) {
     answer_requests(
         requests.size(), [=](std::size_t index) { return requests[index]; }, replies);
   };
-  plan.fetch_values(shard_, plan.make_requests<Request>(source_depths_), answer, output_states_);
+  plan.fetch_values(shard_, plan.make_requests<Request>(plan.find_minimums(source_depths_)), answer,
+                    output_states_);
 }
 
 /// An edge to a proved state adds no evidence.

@@ -40,6 +40,7 @@ Buffer<std::uint32_t> list_distinct_values(std::size_t word_count, GetValue get_
 /// A bitmap of all states would be too large, so it has only the *groups* of kWordBits consecutive states
 /// that occur in `states`. journal/verification.md compares this with a sort by owner.
 RequestPlan list_distinct_states(std::span<const StateId> states, StateId state_count) {
+  if (states.empty()) return {};
   Buffer<std::uint32_t> indexes(states.size());
   const Buffer<std::uint32_t> groups = list_distinct_values(
       state_count / kWordBits / kWordBits + 1, [=](std::size_t index) { return states[index] / kWordBits; },

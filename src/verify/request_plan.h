@@ -39,13 +39,14 @@ struct RequestPlan {
     return generate_requests<LocalIndex>([](LocalIndex local_index, std::size_t) { return local_index; });
   }
 
-  /// `values` has an element for each state of the list. Returns `Request{local_index, value}` for each of
-  /// `states`, with the minimum of its values.
+  /// `values` has an element for each state of the list. Returns their minimum for each of `states`.
+  Buffer<std::uint32_t> find_minimums(std::span<const std::uint32_t> values) const;
+
+  /// Returns `Request{local_index, values[i]}` for each `states[i]`.
   template <typename Request>
   Outbox<Request> make_requests(std::span<const std::uint32_t> values) const {
-    const Buffer<std::uint32_t> minimums = find_minimums(values);
     return generate_requests<Request>([&](LocalIndex local_index, std::size_t index) {
-      return Request{local_index, minimums[index]};
+      return Request{local_index, values[index]};
     });
   }
 
@@ -74,9 +75,6 @@ struct RequestPlan {
         exchange_replies<Reply>(shard, exchange_records(shard.communicator, requests), answer), reply_indexes,
         std::identity{}, values);
   }
-
- private:
-  Buffer<std::uint32_t> find_minimums(std::span<const std::uint32_t> values) const;
 };
 
 RequestPlan plan_input_requests(const Shard& shard, std::span<const StateId> input_states);

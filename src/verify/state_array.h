@@ -26,21 +26,13 @@ class StateArray {
       : is_shared_(context.is_shared),
         bytes_(allocate_array(context, (is_shared_ ? total_count : local_count) * sizeof(Value))) {}
 
-  /// An array that is not shared.
-  explicit StateArray(Buffer<Value> values)
-      : bytes_(std::make_shared<Bytes>(std::move(values).template reinterpret_as<std::byte>())) {}
-
   std::span<Value> get_values() const {
     return {reinterpret_cast<Value*>(bytes_->data()), bytes_->size() / sizeof(Value)};
   }
 
-  /// Returns the index of the first element of `range`, whose states are local.
-  StateId get_first_index(const Chunk& range) const {
-    return is_shared_ ? range.first_state : range.first_index;
-  }
-
+  /// Requires that the states of `range` are local.
   std::span<Value> select_range(const Chunk& range) const {
-    return get_values().subspan(get_first_index(range), range.state_count);
+    return get_values().subspan(is_shared_ ? range.first_state : range.first_index, range.state_count);
   }
 
  private:

@@ -42,9 +42,10 @@ std::vector<std::vector<Lineage>> list_tiny_lineages() {
 }
 
 /// State s has label 1 only at the end of the chain, and is split off in round `state_count` - 1 - s.
+/// Symbol 1 leads to state 0.
 Automaton make_chain(StateId state_count) {
-  std::vector<std::vector<StateId>> rows(state_count, {1, state_count - 1});
-  for (StateId state = 0; state + 1 < state_count; ++state) rows[state] = {0, state + 1};
+  std::vector<std::vector<StateId>> rows(state_count, {1, state_count - 1, 0});
+  for (StateId state = 0; state + 1 < state_count; ++state) rows[state] = {0, state + 1, 0};
   return make_automaton(rows);
 }
 

@@ -59,8 +59,8 @@ bool proves_reachability(const Proof& proof) {
 bool is_valid_lineage(const std::vector<Lineage>& lineage) {
   for (Lineage origin : lineage) {
     std::uint32_t round_limit = kInfiniteLength - 1;
-    for (int depth = 1; origin.parent != kNoState; origin = lineage[origin.parent], ++depth) {
-      if (origin.parent >= lineage.size() || origin.birth_round >= round_limit || depth > 33) return false;
+    for (; origin.parent != kNoState; origin = lineage[origin.parent]) {
+      if (origin.parent >= lineage.size() || origin.birth_round >= round_limit) return false;
       round_limit = origin.birth_round;
     }
   }

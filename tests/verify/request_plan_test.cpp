@@ -35,7 +35,7 @@ void check_random_plan(const Shard& shard, std::size_t list_size) {
       replies.push_back({shard.get_state(request.index), request.value});
   };
   Buffer<Request> replies;
-  plan.fetch_values(shard, plan.make_requests<Request>(values), answer, replies);
+  plan.fetch_values(shard, plan.make_requests<Request>(plan.find_minimums(values)), answer, replies);
 
   std::map<StateId, std::set<std::uint32_t>> values_by_state;
   for (std::size_t index = 0; index < list_size; ++index)
