@@ -22,9 +22,8 @@ class EquivalenceCheck {
         output_pieces_(select_output_pieces()),
         output_reader_(context.output_store, output_pieces_) {}
 
-  void check_all_rows() {
-    const std::vector<PieceLocation> input_pieces = locate_owned_pieces(shard_, context_.task.input.rows);
-    const RowSweep sweep{shard_.store, shard_.shape, input_pieces, resume_state_,
+  void check_all_rows(PieceReader& input_reader) {
+    const RowSweep sweep{input_reader, shard_.shape, resume_state_,
                          [&](const RowPiece& piece) { return estimate_member_bytes(piece); }};
     sweep_rows(context_, sweep,
                {std::bind_front(&EquivalenceCheck::check_batch, this),
@@ -137,8 +136,12 @@ class EquivalenceCheck {
 }  // namespace
 
 void check_equivalence(const Context& context, std::span<const StateId> state_map) {
-  if (context.progress.get_resume_state(kEquivalenceSweep) == kNoState) return;
-  EquivalenceCheck(context, state_map).check_all_rows();
+  const StateId resume_state = context.progress.get_resume_state(kEquivalenceSweep);
+  if (resume_state == kNoState) return;
+  const std::vector<PieceLocation> input_pieces = locate_owned_pieces(context.shard, context.task.input.rows);
+  PieceReader input_reader(context.shard.store, input_pieces, resume_state);
+  input_reader.start_read_ahead();
+  EquivalenceCheck(context, state_map).check_all_rows(input_reader);
 }
 
 }  // namespace dfamin::verify

@@ -33,7 +33,7 @@ std::size_t count_leading_pieces(std::span<const PieceLocation> pieces, std::siz
 /// The decoded pieces that no batch has consumed. Reuses the memory of consumed pieces.
 class PieceQueue {
  public:
-  PieceQueue(const RowSweep& sweep, PieceReader& reader) : sweep_(sweep), reader_(reader) {}
+  explicit PieceQueue(const RowSweep& sweep) : sweep_(sweep), reader_(sweep.reader) {}
 
   /// Replaces the last batch with new pieces. Returns the first state that is not decoded, or kNoState.
   StateId decode_pieces(std::size_t batch_bytes) {
@@ -128,10 +128,8 @@ Bytes PieceReader::read_record_bytes(std::size_t record_size) {
 
 void sweep_rows(const Context& context, const RowSweep& sweep, const SweepVisitor& visitor) {
   const std::size_t batch_bytes = choose_batch_bytes(context);
-  const auto first =
-      std::ranges::lower_bound(sweep.pieces, sweep.resume_state, {}, &PieceLocation::first_state);
-  PieceReader reader(sweep.store, {first, sweep.pieces.end()});
-  PieceQueue queue(sweep, reader);
+  PieceReader& reader = sweep.reader;
+  PieceQueue queue(sweep);
   RowPiece piece;
   for (StateId end_state = sweep.resume_state; end_state != kNoState; visitor.finish_range(end_state)) {
     end_state = context.is_shared ? reader.find_state_after(batch_bytes) : queue.decode_pieces(batch_bytes);
@@ -148,7 +146,8 @@ void sweep_rows(const Context& context, const RowSweep& sweep, const SweepVisito
 void sweep_output_rows(const Context& context, std::span<const PieceLocation> pieces, std::uint32_t sweep,
                        const SweepVisitor& visitor) {
   const StateId resume_state = context.progress.get_resume_state(sweep);
-  sweep_rows(context, {context.output_store, context.numbering.get_shape(), pieces, resume_state}, visitor);
+  PieceReader reader(context.output_store, pieces, resume_state);
+  sweep_rows(context, {reader, context.numbering.get_shape(), resume_state}, visitor);
 }
 
 }  // namespace dfamin::verify

@@ -13,7 +13,11 @@ namespace dfamin::verify {
 /// requires that a piece remains. The destructor waits for a read in progress.
 class PieceReader {
  public:
-  PieceReader(SegmentStore& store, std::span<const PieceLocation> pieces) : store_(store), pieces_(pieces) {}
+  /// Skips the `pieces` that start below `first_state`.
+  PieceReader(SegmentStore& store, std::span<const PieceLocation> pieces, StateId first_state = 0)
+      : store_(store),
+        pieces_(std::ranges::lower_bound(pieces, first_state, {}, &PieceLocation::first_state),
+                pieces.end()) {}
 
   /// Returns the first state of the next piece, or kNoState if none remains.
   StateId get_next_state() const { return pieces_.empty() ? kNoState : pieces_.front().first_state; }
@@ -71,10 +75,9 @@ struct SweepVisitor {
 };
 
 struct RowSweep {
-  SegmentStore& store;
+  PieceReader& reader;  ///< Of this rank's pieces from `resume_state` on.
   Shape shape;
-  std::span<const PieceLocation> pieces;  ///< This rank's, ascending.
-  StateId resume_state = 0;               ///< Pieces below it are skipped. Equal on all ranks.
+  StateId resume_state = 0;  ///< Equal on all ranks.
   /// The memory that a piece needs during its batch, apart from that of its patches. May be empty.
   std::function<std::size_t(const RowPiece&)> get_extra_bytes;
 };
