@@ -166,7 +166,7 @@ Buffer<std::uint32_t> Ancestry::fetch_nodes(std::span<const StateId> states, Buf
     replies.push_back(answer_requests(nodes_.get_values(), std::exchange(message, {})));
   Buffer<AncestorNode>& nodes = fetched_nodes_;
   const std::uint32_t first_node = nodes.size();
-  nodes.reserve(2 * plan.states.size());
+  nodes.reserve(2 * plan.states.size());  // In the first level, usually enough for all levels.
   Buffer<std::uint32_t> children;
   Buffer<StateId> parents;
   Buffer<Birth> parent_limits;

@@ -17,6 +17,7 @@ class DistinctKeys {
   void reserve_keys(std::size_t key_count) { keys_.reserve(key_count); }
   void add_key(Key key) { keys_.push_back(key); }
 
+  std::size_t get_key_count() const { return keys_.size(); }
   std::size_t get_unsaved_count() const { return keys_.size() - saved_count_; }
 
   /// Collective. Stores the unsaved keys, and appends their segments to `segments`.

@@ -56,6 +56,11 @@ class SignatureSweep {
     sweep_output_rows(context_, context_.output_pieces, sweep_,
                       {std::bind_front(&SignatureSweep::add_batch, this),
                        std::bind_front(&SignatureSweep::finish_range, this)});
+    // Both tests of the signatures would pass if a faulty saved position skipped the sweep.
+    constexpr std::int64_t kRootCount = 1;
+    const std::int64_t difference = splits_.get_part_count() - keys_.get_key_count();
+    const std::int64_t missing_count = all_reduce_value(context_.shard.communicator, difference) - kRootCount;
+    if (missing_count != 0) fail_check("minimality is not proved: {} parts have no signature", missing_count);
   }
 
  private:

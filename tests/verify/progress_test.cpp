@@ -72,6 +72,14 @@ TEST(ProgressTest, FindsUnreachableStateAcrossInterruption) {
   expect_verdict_after_resumption(proof, "state 1 is mapped but not proved reachable");
 }
 
+TEST(ProgressTest, RejectsPositionThatSkipsSignatures) {
+  constexpr std::size_t kSweepOffset = 16;
+  StoredProof stored(claim_minimal(make_automaton({{0, 1, 2}, {1, 1, 1}, {1, 2, 2}}), {{}, {0, 0}, {0, 0}}));
+  Bytes save = record_progress(stored, 1, {}, "equal signatures").back();
+  save[kSweepOffset] = std::byte{2};
+  record_progress(stored, 2, save, "3 parts have no signature");
+}
+
 TEST(ProgressTest, IgnoresProgressOfAnotherQuotient) {
   Proof proof = build_proof(make_doubled_automaton());
   StoredProof correct(proof);
