@@ -73,15 +73,19 @@ RoundFlags RoundLog::poll_flags() {
              : 0;
 }
 
-void RoundLog::append_round(std::span<const Change> changes, const RoundTotals& totals,
-                            bool is_next_round_short) {
+void RoundLog::append_round(std::span<const Change> changes, const Buffer<Change>* all_changes,
+                            const RoundTotals& totals, bool is_next_round_short) {
   const std::uint64_t round_hash = mix_bits(context_.checkpoint.progress.round);
   for (const Change& change : changes)
     digest_ += mix_bits(pack_pair(change.state, change.block) ^ round_hash);
   has_rounds_ = true;
   if (!context_.is_resumable) return;
-  changes_.append(changes);
-  total_change_count_ += totals.renumbered_count;
+  if (all_changes == nullptr) {
+    changes_.append(changes);
+    total_change_count_ += totals.renumbered_count;
+  } else if (context_.shard.rank == mix_bits(cut_count_) % context_.shard.rank_count) {
+    changes_.append(*all_changes);
+  }
   is_cut_requested_ = is_cut_requested_ || (totals.flags & kCutRequested) != 0;
   if (cut_ && (totals.flags & kWriteInProgress) == 0) commit_cut();
   if (cut_) {
@@ -117,6 +121,7 @@ void RoundLog::start_cut() {
       cut.index = put_records<LogSegment>(shard.store, cut.checkpoint.log);
     }
   }
+  ++cut_count_;
   total_change_count_ = 0;
   has_rounds_ = false;
   is_cut_requested_ = false;
@@ -129,7 +134,7 @@ std::optional<Rank> RoundLog::choose_writing_rank() const {
   const std::uint64_t group_size = std::min<std::uint64_t>(
       kMinSegmentChangeCount * shard.rank_count / total_change_count_, shard.rank_count);
   if (group_size <= 1) return std::nullopt;
-  const std::uint64_t rotation = mix_bits(context_.checkpoint.progress.round) % group_size;
+  const std::uint64_t rotation = mix_bits(cut_count_) % group_size;
   return (shard.rank - shard.rank % group_size + rotation) % shard.rank_count;
 }
 

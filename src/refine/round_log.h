@@ -35,9 +35,11 @@ class RoundLog {
   /// After poll_flags, returns the messages that the next round may deliver. Null on all ranks or on none.
   LogMessages* get_messages() { return cut_ ? &cut_->messages : nullptr; }
 
-  /// Collective. Logs this rank's `changes` of the round that `context.checkpoint` has just counted. If
+  /// Collective. Logs this rank's `changes` of the round that `context.checkpoint` has just counted.
+  /// `all_changes` has those of all ranks if every rank knows them, and is null otherwise. If
   /// `is_next_round_short`, a new cut leaves its messages to that round.
-  void append_round(std::span<const Change> changes, const RoundTotals& totals, bool is_next_round_short);
+  void append_round(std::span<const Change> changes, const Buffer<Change>* all_changes,
+                    const RoundTotals& totals, bool is_next_round_short);
 
   /// Collective. Waits until all rounds are durable, and commits them.
   void flush_rounds();
@@ -63,10 +65,11 @@ class RoundLog {
 
   const RefineContext& context_;
   std::optional<Cut> cut_;
+  std::uint64_t cut_count_ = 0;
   // Since the last cut:
   Buffer<Change> changes_;
   std::uint64_t digest_ = 0;
-  std::uint64_t total_change_count_ = 0;
+  std::uint64_t total_change_count_ = 0;  ///< Of all ranks, except from `all_changes`.
   bool has_rounds_ = false;
   bool is_cut_requested_ = false;
 };

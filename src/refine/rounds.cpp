@@ -116,7 +116,8 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     progress.block_count = state.block_count;
     ++progress.round;
     context.report_phase(Phase::kRounds);
-    log.append_round(state.changes, totals, !prefers_tree && exchange_round.can_carry_holdings());
+    log.append_round(state.changes, tree_totals ? &tree_round.get_changes() : nullptr, totals,
+                     !prefers_tree && exchange_round.can_carry_holdings());
   }
   log.flush_rounds();
   return state.take_partition();

@@ -97,6 +97,7 @@ std::optional<RoundTotals> TreeRound::split_blocks(RoundFlags flags) {
     Outcome outcome{.totals = reader.read_value<RoundTotals>()};
     outcome.for_each_array([&](auto& array) { read_section(reader, array); });
     apply_outcome(outcome);
+    changes_ = std::move(outcome.changes);
     return outcome.totals;
   }
 }

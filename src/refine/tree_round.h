@@ -22,6 +22,9 @@ class TreeRound {
   /// nothing, and has no effect, if some rank has touched too many states.
   std::optional<RoundTotals> split_blocks(RoundFlags flags);
 
+  /// The changes of all ranks in the last round on the tree.
+  const Buffer<Change>& get_changes() const { return changes_; }
+
   /// Must be called after each round of another form.
   void invalidate_sizes() { cached_sizes_.clear(); }
 
@@ -38,6 +41,7 @@ class TreeRound {
   void enter_blocks(const Outcome& outcome);
 
   RoundState& state_;
+  Buffer<Change> changes_;
   absl::flat_hash_map<BlockId, StateId> cached_sizes_;  ///< On rank 0.
 };
 

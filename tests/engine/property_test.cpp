@@ -127,20 +127,29 @@ TEST(EngineProperty, ForwardingSavesAnExchangeInMostSmallRounds) {
   EXPECT_GT(saved_count, round_count * 3 / 4);
 }
 
-TEST(EngineProperty, CheckpointsOfSmallRoundsTakeNoOperationsOfTheirOwn) {
-  constexpr std::uint64_t kOperationLimit = 1000;
+/// Returns the fewest rounds that jobs on a chain commit within 1,000 operations. A round takes two, and a
+/// third of the rounds end in a checkpoint.
+std::uint32_t count_committed_rounds(std::uint32_t narrow_state_count) {
   constexpr StateId kLastState = 600;
   std::string chain;
   for (StateId state = 1; state <= kLastState; ++state) chain += "0: " + std::to_string(state) + " / ";
   const Automaton input = parse_automaton(chain + "1: " + std::to_string(kLastState));
-  std::vector<std::uint32_t> committed_rounds;
+  std::vector<std::uint32_t> round_counts;
   for_each_seed(20, [&](RandomEngine& random) {
     SimulatedJob job(input, 2 + random() % 6, random());
-    EXPECT_FALSE(job.run_epoch({.jump_mode = JumpMode::kOff, .narrow_state_count = 0}, kOperationLimit));
-    if (!job.has_shared_memory()) committed_rounds.push_back(job.get_checkpoint().progress.round);
+    EXPECT_FALSE(
+        job.run_epoch({.jump_mode = JumpMode::kOff, .narrow_state_count = narrow_state_count}, 1000));
+    if (!job.has_shared_memory()) round_counts.push_back(job.get_checkpoint().progress.round);
   });
-  ASSERT_FALSE(committed_rounds.empty());
-  EXPECT_GT(std::ranges::min(committed_rounds), kOperationLimit / 2 * 9 / 10);
+  return round_counts.empty() ? 0 : std::ranges::min(round_counts);
+}
+
+TEST(EngineProperty, CheckpointsOfForwardedRoundsTakeNoOperations) {
+  EXPECT_GT(count_committed_rounds(/*narrow_state_count=*/0), 450);
+}
+
+TEST(EngineProperty, CheckpointsOfTreeRoundsTakeOneOperation) {
+  EXPECT_GT(count_committed_rounds(/*narrow_state_count=*/64), 390);
 }
 
 TEST(EngineProperty, MinimizesDeepAutomataWithForcedJumps) {
