@@ -138,14 +138,36 @@ unaffected:
 
 With these changes and runs of chunks, verification on 400 machines took 29.6 s and sent 281 MB a node (one run).
 
+## Shared arrays and packed rows
+
+Verification took 20% to 50% of `dfamin minimize`. Four commits followed. Their first measurements were lost, so each was
+measured later against its parent, on a loaded Zen 4 with AVX-512. Alternating runs differed by up to a factor of two there.
+So in this and all later tables both versions ran *at the same time on the same cores*, where they met the same load, and
+the figures of a cell are three such runs. These are the ratios of processor time, after to before:
+
+| Input, 4M states if generated | Ranks | 0aeac74 | eafb72d | 53cb178 | fb113ba |
+| --- | --- | --- | --- | --- | --- |
+| et_open_contents | 1 | 0.88, 0.90, 0.89 | 0.90, 0.88, 0.87 | | |
+| snort_bounded_repeat | 1 | 0.60, 0.58, 0.60 | 0.95, 0.96, 0.88 | | |
+| snort_dot_star | 1 | 0.95, 0.92, 0.91 | 0.93, 0.92, 0.95 | | |
+| `counter` | 1 | 0.65, 0.64, 0.66 | 0.97, 1.00, 0.97 | | |
+| `random` | 1 | 0.79, 0.78, 0.77 | 0.98, 1.08, 0.93 | | |
+| `ids` | 1 | 0.89, 0.89, 0.90 | 0.87, 0.85, 0.92 | 1.02, 1.01, 1.01 | 0.99, 1.07, 1.00 |
+| `ids`, with messages | 2 | 1.11, 0.97, 0.95 | 0.92, 0.92, 0.91 | 1.33, 0.88, 1.06 | 1.05, 1.02, 0.92 |
+
+- **0aeac74** shares arrays among threads and compares rows in packed form. It replaced NH by a linear hash, which can add
+  all symbols of one target at once.
+- **eafb72d** expands rows in windows, and adds the compact copies of the state map and of the lineage.
+- **53cb178** returns a digest per piece. It was not meant to be faster.
+- **fb113ba** counts children with a radix sort. It was chosen on a processor with AVX2 only, and shows no gain on this one.
+
 ## Planning requests
 
 A trace of `ids` with 80M states on 16 machines showed that planning requests took 1.3 s of a rank's 5.0 s of processor
 time, more than hashing. The planner located the owner of every patch, sorted the patches by owner and deduplicated each
 owner's list. It now deduplicates first, with two bitmaps over the states, and locates only runs of distinct states.
 
-The versions ran at the same time on the same cores, so that they met the same load. The figures of a cell are three such runs. The
-first two rows plan 5.5M patches of one rank of a job with 2 billion states.
+The first two rows plan 5.5M patches of one rank of a job with 2 billion states.
 
 | Case | Sort by owner | Bitmaps | Bitmaps with prefetching |
 | --- | --- | --- | --- |
@@ -165,3 +187,60 @@ Each rank used to copy all ancestors of its own states, so that one reply could 
 Now a batch asks for one level after the other, and only for the parents that its limits need. A state that was born in
 the round after its limit needs no request for its parent. That is the usual case, because a split follows from a split
 of the round before.
+
+| Input | Ranks | Sent, bytes a state: copy, on demand | Exchanges: copy, on demand |
+| --- | --- | --- | --- |
+| `ids`, 24M states | 10 | 25.4, 22.2 | 78, 114 |
+| `ids`, 24M states | 64 | 41.3, 36.5 | 78, 114 |
+| `sink`, 4M states | 4 | 54.1, 51.7 | 235, 296 |
+| `random`, 4M states | 4 | 196.9, 186.5 | 435, 556 |
+
+The added exchanges are almost empty. On 6 ranks, where the copy was small, `ids` takes the same processor time: 1,874, 1,732
+and 1,606 ns a state before, and 1,877, 1,688 and 1,650 after. The parent of 47dd964 has the copy.
+
+The same trace showed all ranks waiting 1.9 s for the first read of the input. That read now starts before the setup of the
+sweep, which took 0.4 s.
+
+## Prefetching origin codes
+
+On `random`, hashing took 55% of the time, and 72% of that was one load: the target's two-byte code. Every code had been
+prefetched, but in bursts of 256, which is why eafb72d gained nothing there. Now each load prefetches one code, 48 patches
+ahead, and hashing takes 29%.
+
+| One rank, ns a state | Bursts | One prefetch per load |
+| --- | --- | --- |
+| `random` | 2,949, 3,152, 2,476 | 1,937, 2,067, 1,891 |
+| `layered` | 2,766, 2,845, 2,380 | 1,846, 1,658, 1,575 |
+| `sink` | 2,112, 2,083, 1,725 | 1,866, 1,875, 1,564 |
+| `ids`, which has no codes | 880, 776, 767 | 897, 765, 784 |
+
+What failed:
+
+- **Real loads in place of the bursts** gained 17% to 25% on `random`, and lost 10% on `ids` and `sink`.
+- **One prefetch per load for full nodes**, three levels deep, lost 6% on `ids` and did not clearly help the samples.
+- **Removing the compact copies**, to simplify the code, in two runs each. Without the lineage's, `sink` took 19% longer,
+  `random` 29% to 36% and `layered` 40% to 44%. Without the state map's, `layered` took 25% longer and `random` 4% to 6%, but
+  `sink` 7% to 11% less. Both stay.
+
+The first two comparisons ran at the same time, but not on the same cores.
+
+## What remains
+
+On compiled automata the profile is flat. The largest item on `ids` is hashing signatures, with a third of the time. Expanding
+rows for the input checksum and the output digest, whose definitions need every transition, takes 13% on `ids` and 30% on
+snort_bounded_repeat. On a cluster, the output is decoded twice (5% of the processor time), and the keys are 32 of the 142 MB that
+a rank sends. A first round with 32-bit keys should save over half of those; it was not built.
+
+## Review of the shortcuts
+
+The code after those commits was read against the proof, and compared with a naive checker on mutated proofs. Neither found a
+wrong verdict on any proof. The reading found two weaknesses:
+
+- **The error bound had come to depend on the size.** The parent and round of a split were added to a word of the linear hash, so
+  a wrong child of one split could cancel the deficit of another. They are now a word of their own. The last table includes
+  that change.
+- **An empty sweep passed.** With a wrong saved position, no signature was compared, and both tests hold for an empty set. Only a
+  fault in the saved progress could cause that. The signatures are now counted.
+
+The only disagreement was an error of the naive checker: it let the parameters of a jump of round 1 distinguish states in round
+0, which is unsound.

@@ -80,6 +80,14 @@ TEST(ProgressTest, RejectsPositionThatSkipsSignatures) {
   record_progress(stored, 2, save, "3 parts have no signature");
 }
 
+TEST(ProgressTest, RejectsSavedDigestThatDiffersFromPieces) {
+  constexpr std::size_t kOutputDigestOffset = 32;
+  StoredProof stored(build_proof(make_doubled_automaton()));
+  Bytes save = record_progress(stored, 1, {}, kAccepted).back();
+  save[kOutputDigestOffset] ^= std::byte{1};
+  record_progress(stored, 2, save, "the digests of the output pieces add up to");
+}
+
 TEST(ProgressTest, IgnoresProgressOfAnotherQuotient) {
   Proof proof = build_proof(make_doubled_automaton());
   StoredProof correct(proof);
