@@ -84,28 +84,37 @@ void EpochMonitor::send_poll(NodeId node_id, const ReportRequest& request) {
 ProbeResult probe_nodes(const NodeContext& node, std::span<const NodeId> node_ids) {
   const auto deadline = Clock::now() + kProbeTimeout;
   const Bytes request = encode_message(ReportRequest{});
+  const auto send_probe = [&](NodeId node_id) {
+    return node.transport.call_method(node_id, Lane::kControl, kWorkerReportMethod, request,
+                                      2 * kProbeTimeout);
+  };
   std::map<NodeId, std::future<Bytes>> replies;
-  for (const NodeId node_id : node_ids) {
-    replies[node_id] =
-        node.transport.call_method(node_id, Lane::kControl, kWorkerReportMethod, request, 2 * kProbeTimeout);
-  }
+  for (const NodeId node_id : node_ids) replies[node_id] = send_probe(node_id);
+
   ProbeResult result;
-  for (auto& [node_id, reply] : replies) {
-    while (node.membership.get_view()->is_healthy(node_id)) {
-      if (reply.wait_until(std::min(deadline, Clock::now() + 50ms)) == std::future_status::ready) {
-        try {
-          result.reports[node_id] = decode_message<WorkerReport>(reply.get());
-        } catch (const std::exception& error) {
-          spdlog::info("event=probe_failed node={} error=\"{}\"", node_id, error.what());
-        }
-        break;
+  std::set<NodeId> repeated_nodes;
+  const auto try_finish_probe = [&](NodeId node_id) {
+    std::future<Bytes>& reply = replies.at(node_id);
+    if (!node.membership.get_view()->is_healthy(node_id)) return true;
+    if (reply.wait_for(0s) != std::future_status::ready) return false;
+    try {
+      result.reports[node_id] = decode_message<WorkerReport>(reply.get());
+    } catch (const std::exception& error) {
+      // An older connection may have timed out. Only a stopped process also fails the second call in time.
+      if (repeated_nodes.insert(node_id).second) {
+        reply = send_probe(node_id);
+        return false;
       }
-      if (Clock::now() >= deadline) {
-        result.timed_out_nodes.push_back(node_id);
-        break;
-      }
+      spdlog::info("event=probe_failed node={} error=\"{}\"", node_id, error.what());
     }
+    return true;
+  };
+  std::vector<NodeId> pending_nodes(node_ids.begin(), node_ids.end());
+  while (!pending_nodes.empty() && Clock::now() < deadline) {
+    replies.at(pending_nodes.front()).wait_for(50ms);
+    std::erase_if(pending_nodes, try_finish_probe);
   }
+  result.timed_out_nodes = std::move(pending_nodes);
   return result;
 }
 
