@@ -115,6 +115,6 @@ complete job's result: etcd's file has no checksums, and garbage collection trus
 | a checksum of key and value in every value | Kept. It turns a wrong answer into an error, but cannot show a key that has left its prefix, or a changed revision. |
 | two members must agree before data is deleted | Kept. It doubles the reads of garbage collection, to 20 a second. |
 | each voter compares all its entries with the others | Failed. With the 146,000 part records of 365 jobs the read timed out and was repeated, and idle members used 1.3 to 1.9 cores. |
-| the same for job, node and placement records | Kept, at each start and once a minute. A member that differs from two others is replaced. |
+| the same for job, progress, node and placement records | Kept, at each start and once a minute. A member that differs from two others is replaced. |
 
 Between a damaged member's start and its first comparison, a client can still be told that a job does not exist.

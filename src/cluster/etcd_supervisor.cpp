@@ -213,7 +213,8 @@ void EtcdSupervisor::stop_member_if_damaged() {
   if (Clock::now() < next_scrub_time_) return;
   next_scrub_time_ = Clock::now() + std::min(++scrub_attempt_count_ * kScrubRetryInterval, kScrubInterval);
   // The other keys can number in the hundreds of thousands, and the loss of one deletes no result.
-  is_damaged_ = is_database_damaged(local_etcd_, context_.etcd, kMirroredPrefix);
+  is_damaged_ = is_database_damaged(local_etcd_, context_.etcd, kMirroredPrefix) ||
+                is_database_damaged(local_etcd_, context_.etcd, kScrubbedPrefix);
   scrub_attempt_count_ = 0;
   next_scrub_time_ = Clock::now() + kScrubInterval;
   if (!is_damaged_) return;

@@ -12,6 +12,8 @@ namespace dfamin {
 
 /// Every change of a key with this prefix is sent to every node: keep frequently written keys out of it.
 inline constexpr const char* kMirroredPrefix = "mirrored/";
+/// Not mirrored, but like the mirrored entries these are compared among the etcd members.
+inline constexpr const char* kScrubbedPrefix = "scrubbed/";
 
 /// Identifies the content of a snapshot.
 struct MirrorVersion {

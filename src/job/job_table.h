@@ -11,7 +11,7 @@
 namespace dfamin {
 
 inline constexpr const char* kRecordPrefix = "mirrored/job/";  ///< Within kMirroredPrefix.
-inline constexpr const char* kProgressPrefix = "job/progress/";
+inline constexpr const char* kProgressPrefix = "scrubbed/job/progress/";
 
 /// All keys of a job. Each write to them is conditional on the record, and they are deleted together, so a
 /// later job of the same name inherits none.

@@ -56,9 +56,15 @@ TEST_F(DamagedDatabaseTest, ReplacesMemberWithChangedKey) {
 
 TEST_F(DamagedDatabaseTest, ChangedValueOfTheOnlyMemberIsAnError) {
   start_with_damaged_member(1, {"complete", "compleue"});
-  wait_until_settled();
-  EXPECT_THAT([this] { get_etcd(0).get_confirmed_prefix("mirrored/jobs/"); },
-              testing::ThrowsMessage<UnavailableError>(testing::HasSubstr("wrong checksum")));
+  EXPECT_TRUE(wait_until([this] {
+    try {
+      get_etcd(0).get_confirmed_prefix("mirrored/jobs/");
+      ADD_FAILURE() << "the damaged entry was returned";
+      return true;
+    } catch (const UnavailableError& error) {
+      return std::string_view(error.what()).ends_with("wrong checksum");
+    }
+  }));
 }
 
 }  // namespace
