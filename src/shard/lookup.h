@@ -14,6 +14,10 @@ namespace dfamin {
 /// How many iterations ahead a loop prefetches a random memory access.
 inline constexpr std::size_t kPrefetchDistance = 24;
 
+/// For loops of independent random accesses: the second-level cache keeps more misses in flight than the
+/// first. See journal/single-machine.md.
+inline void prefetch_to_l2(const void* address) { __builtin_prefetch(address, /*rw=*/0, /*locality=*/1); }
+
 /// The requests for a list of keys. A direct-mapped cache removes most repetitions, so that a hot key costs
 /// its owner about one request per rank.
 struct LookupPlan {
@@ -55,7 +59,7 @@ void gather_addresses(std::span<const StateId> keys, GetAddress get_address, Buf
   constexpr std::size_t kDistance = 64;  // The iterations are short.
   std::array<const Value*, kDistance> addresses;
   const auto prefetch_value = [&](std::size_t index) {
-    __builtin_prefetch(addresses[index % kDistance] = get_address(keys[index]));
+    prefetch_to_l2(addresses[index % kDistance] = get_address(keys[index]));
   };
   for (std::size_t index = 0; index < std::min(kDistance, keys.size()); ++index) prefetch_value(index);
   Value* output = results.data();
