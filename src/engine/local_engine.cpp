@@ -10,11 +10,12 @@ namespace {
 
 constexpr std::uint32_t kMaxAttemptCount = 2;
 /// A thread with fewer transitions costs more in synchronization than it saves.
-constexpr std::uint64_t kMinTransitionsPerRank = 1U << 17;
-/// An exchange in memory has almost no fixed cost, so batches are sized for the cache, and spreading pays
-/// early.
+constexpr std::uint64_t kMinTransitionsPerRank = 1U << 19;
+/// An exchange in memory has almost no fixed cost, so batches are sized for the cache, spreading pays early,
+/// and only the smallest rounds are worth numbering on one rank. See journal/single-machine.md.
 constexpr std::uint32_t kInProcessBatchRecordCount = 1U << 18;
 constexpr std::uint32_t kInProcessSpreadKeyCount = 256;
+constexpr std::uint32_t kInProcessNarrowStateCount = 16;
 
 class CallbackSink final : public ProgressSink {
  public:
@@ -45,7 +46,7 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
       transition_count / kMinTransitionsPerRank, 1, std::clamp<Rank>(thread_count, 1, kMaxRankCount)));
   const Placement placement(input.shape, rank_count);
   options.batch_record_count = std::min(options.batch_record_count, kInProcessBatchRecordCount);
-
+  options.narrow_state_count = std::min(options.narrow_state_count, kInProcessNarrowStateCount);
   options.spread_key_count = std::min(options.spread_key_count, kInProcessSpreadKeyCount);
   options.forward_request_count = 0;
   for (LocalResult result;; ++result.attempt, ++options.seed) {

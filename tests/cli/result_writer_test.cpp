@@ -16,7 +16,8 @@ class ResultWriterTest : public PartFileTest, public testing::WithParamInterface
   }
 
   MemoryStore store;
-  std::optional<ResultWriter> writer{std::in_place, store, OutputPaths{get_path("a.dfa")}, GetParam(), TextOptions{}};
+  std::optional<ResultWriter> writer{std::in_place, store, OutputPaths{get_path("a.dfa")}, GetParam(),
+                                     TextOptions{}};
 };
 
 TEST_P(ResultWriterTest, CommitsOnlyTheLastAttempt) {

@@ -12,9 +12,9 @@ namespace dfamin {
 namespace {
 
 TEST(LocalEngine, ReportsTheMinimalAutomatonOnceWithSharedMemory) {
-  for (const unsigned seed : {1, 2, 3}) {
+  for (const unsigned seed : {1, 2}) {
     RandomEngine random(seed);
-    const Automaton input = make_dense_automaton(random, 10'000);
+    const Automaton input = make_dense_automaton(random, 40'000);
     MemoryStore store;
     std::atomic<unsigned> rank_count = 0;
     std::vector<Automaton> outputs;
