@@ -64,6 +64,16 @@ three more runs after the detector's round-trip threshold was lowered.
 
 ## Wrong guesses
 
+- A power loss unmounted the disk and ran `mount -o loop` again. Once, in `burst9004`, the node then could not read its
+  configuration. `mount` reuses a loop device that is still attached, and so the file system that was shut down; holding
+  the mount in another namespace reproduced the error. Each mount now gets a new device.
+- After the engine became faster, the mutation without fencing went unnoticed: all three pauses of `stale_committer` came
+  after the job's last round. With a job of 15,000 rounds it was caught in three of three runs. Run the mutations again
+  after speed work.
+- `long` schedules were meant to make more recoveries resume above round 0. They do not: 58 of 112, against 159 of 313
+  for plain seeds. They stay for their threads and their connection faults.
+- The first version of `test_redundancy.py` failed before and after the fix. It uploaded once the node was known to be
+  down, and such a write assigns the node no fragment.
 - The cost of a fault was first measured as added job time. Killing a worker "saved" 6.5 s: the load of the test
   machine varies, and a deep job is faster on fewer nodes. The longest gap between commits is the steadier figure
   for an outage; added time still shows slowness.

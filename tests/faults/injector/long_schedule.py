@@ -1,4 +1,4 @@
-"""Schedules with longer jobs on nodes with several threads, so that recoveries resume inside a phase."""
+"""Schedules with larger jobs, nodes with several threads, and faults of single connections."""
 
 import random
 
