@@ -29,6 +29,19 @@ when no difference is left, and is within 9% of the exhaustive search.
 The first version took 330 to 490 ns a row. It stored a comparison mask as two bytes and loaded it as eight, which
 stalls store forwarding. A load of the stored width gave 120 to 175 ns.
 
+A later pass started from the 16 probes. Patches per row, and the best time of seven alternating runs on 40 chunks; `ids`
+has 4 million states:
+
+| variant | et_anchored | et_open_contents | snort_dot_star | `ids` |
+| --- | --- | --- | --- | --- |
+| before | 1.00 (82) | 4.38 (244) | 5.24 (159) | 6.53 (223) |
+| no probe for a target above all earlier ones; code specialized for 64 symbols | 1.00 (55) | 4.38 (202) | 5.24 (158) | 6.44 (195) |
+| **the same, probing the lowest and highest symbol in turn** | 1.00 (44) | 4.36 (207) | 5.24 (185) | 6.21 (197) |
+| the same, highest symbol only | 1.00 (51) | 4.36 (207) | 5.26 (170) | 6.17 (266) |
+
+Two or four probes at once, without branches, should have overlapped the cache misses, but the extra probes used up the gain.
+Probing the greatest target first needed fewer probes, and gave 15% more patches on `ids`.
+
 On random rows the search gains nothing, so after 16 literal rows only every 16th is examined (70 to 95 ns a row).
 At first a row was literal only with 64 distinct targets. Chance repeats then kept the search on, and 4,096 random
 states took 5.0 bytes a transition. Now a row with patches for over 7/8 of its symbols is literal: 4.1 bytes.
@@ -86,3 +99,9 @@ Seconds to write and sync 512 MiB, range of three runs:
 | 8 threads, `O_DIRECT` | 0.23 to 0.31 | 0.47 to 0.57 |
 
 Parallel writes were expected to win, and did not. Threads decode and format rows, and one thread writes.
+Into space that `fallocate` had reserved on tmpfs, one thread's `pwrite` took 0.14 to 0.15 s and 8 threads with `mmap` 0.10 to
+0.12 s, or 0.13 to 0.17 s with `MADV_POPULATE_WRITE`: too little for a second write path.
+
+## Expanding rows
+A scalar store of a patch stalls the next vector load of that row. Blending the patches in AVX-512 registers instead halved
+`unpack_table` at one patch per row (25 to 13 ns), but raised it from 22 to 30 ns on `ids`. Not kept.

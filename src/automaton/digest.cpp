@@ -49,22 +49,10 @@ std::uint64_t digest_shape(const Shape& shape) {
 
 std::uint64_t digest_table(StateId first_state, std::uint32_t symbol_count,
                            std::span<const std::uint32_t> table) {
-  // XXH3 derives a secret from the seed. Reading it right after that would stall on store forwarding.
-  std::array<std::array<std::byte, XXH3_SECRET_DEFAULT_SIZE>, 16> secrets;
   const std::size_t row_words = 1 + symbol_count;
-  const bool needs_secret = row_words * sizeof(std::uint32_t) > XXH3_MIDSIZE_MAX;
-  const std::size_t row_count = table.size() / row_words;
   std::uint64_t digest = 0;
-  for (std::size_t first = 0; first < row_count; first += secrets.size()) {
-    const std::size_t end = std::min(first + secrets.size(), row_count);
-    for (std::size_t row = first; row < end && needs_secret; ++row) {
-      XXH3_generateSecret_fromSeed(secrets[row - first].data(), first_state + row);
-    }
-    for (std::size_t row = first; row < end; ++row) {
-      digest += XXH3_64bits_withSecretandSeed(&table[row * row_words], row_words * sizeof(std::uint32_t),
-                                              secrets[row - first].data(), XXH3_SECRET_DEFAULT_SIZE,
-                                              first_state + row);
-    }
+  for (StateId state = first_state; !table.empty(); table = table.subspan(row_words)) {
+    digest += XXH3_64bits_withSeed(table.data(), row_words * sizeof(std::uint32_t), state++);
   }
   return digest;
 }
