@@ -9,7 +9,7 @@
 namespace dfamin {
 namespace {
 
-constexpr std::uint32_t kSegmentVersion = 1;
+constexpr std::uint32_t kSegmentVersion = 2;
 constexpr std::size_t kFullSegmentBytes = 4 << 20;
 constexpr std::size_t kReadBatchBytes = 16 << 20;
 

@@ -1,5 +1,7 @@
 #include "automaton/row_codec.h"
 
+#include <hwy/targets.h>
+
 #include "tests/automaton/fixtures.h"
 
 namespace dfamin {
@@ -26,9 +28,18 @@ void expect_round_trip(const DenseRows& expected) {
   }
 }
 
-TEST(RowCodecTest, RoundTripsEveryMaskWidth) {
-  for (std::uint32_t symbol_count = 1; symbol_count <= kSymbolsPerMask; ++symbol_count) {
-    expect_round_trip(make_automaton(50, symbol_count, 2).rows);
+TEST(RowCodecTest, PacksEveryRowWidthEquallyWithEveryInstructionSet) {
+  for (std::uint32_t symbol_count = 1; symbol_count <= 2 * kSymbolsPerMask + 1; ++symbol_count) {
+    DenseRows rows = make_automaton(50, symbol_count, 2).rows;
+    for (StateId& target : rows.targets) target += (1U << 31) - 25;  // Comparisons must be unsigned.
+    const Bytes expected = encode_rows(make_packed_rows(rows), /*compress=*/false);
+    for (const auto instruction_set : hwy::SupportedAndGeneratedTargets()) {
+      SCOPED_TRACE(hwy::TargetName(instruction_set));
+      hwy::SetSupportedTargetsForTest(instruction_set);
+      expect_round_trip(rows);
+      EXPECT_TRUE(encode_rows(make_packed_rows(rows), /*compress=*/false) == expected) << symbol_count;
+    }
+    hwy::SetSupportedTargetsForTest(0);
   }
 }
 
