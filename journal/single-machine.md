@@ -70,6 +70,8 @@ Four sweeps of random reads took 60% of `random`. Median ns per read of a 32-bit
 | partition the keys first, in batches of 2^18 / 2^22 | 5.6 / 5.7 | 13.1 / 8.2 |
 
 In side-by-side profiles at 4 million states, the hint cut the gather round from 2.3 to 1.1 s, and the output from 2.5 to 1.6 s.
+Computing the addresses in groups of 16 then took 5% off the CPU time of `random` on 12 threads: 15.3 to 15.4 s instead of
+15.8 to 16.7.
 
 ## What did not help
 Geometric mean of the samples on 16 threads, as medians of three to five alternating runs. Under 4% is noise.
@@ -86,6 +88,9 @@ Geometric mean of the samples on 16 threads, as medians of three to five alterna
 | chunks of at most 2,048 / 1,024 / 512 states | -1 / +6 / +22% | -5 to -7% |
 | link-time optimization (also on one thread) | +1% | |
 | 2^19 transitions per rank instead of 2^17; kept for its memory | -1 to -6% | -16% |
+
+Expanding output rows in a private buffer and copying them saved 18% of the formatting threads' time, but no wall time: the one
+thread in `pwrite` is the limit.
 
 We had blamed the wake-up of reader threads, then lock contention in the allocator. Both guesses were wrong: page faults were
 the fixed cost.

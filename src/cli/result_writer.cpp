@@ -4,7 +4,7 @@ namespace dfamin {
 namespace {
 
 /// These expand rows faster than one thread writes them. More would only compete with the verifier.
-constexpr unsigned kMaxUncompressedThreadCount = 3;
+constexpr unsigned kMaxUncompressedThreadCount = 4;
 
 }  // namespace
 

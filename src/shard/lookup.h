@@ -56,17 +56,24 @@ struct LookupPlan {
 template <typename Value, typename GetAddress>
 void gather_addresses(std::span<const StateId> keys, GetAddress get_address, Buffer<Value>& results) {
   results.resize(keys.size());
-  constexpr std::size_t kDistance = 64;  // The iterations are short.
+  // The addresses of a group are computed together, because each store of a result may alias their inputs.
+  constexpr std::size_t kGroupSize = 16;
+  constexpr std::size_t kDistance = 8 * kGroupSize;
   std::array<const Value*, kDistance> addresses;
-  const auto prefetch_value = [&](std::size_t index) {
-    prefetch_to_l2(addresses[index % kDistance] = get_address(keys[index]));
-  };
-  for (std::size_t index = 0; index < std::min(kDistance, keys.size()); ++index) prefetch_value(index);
   Value* output = results.data();
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    output[index] = *addresses[index % kDistance];
-    if (index + kDistance < keys.size()) prefetch_value(index + kDistance);
+  const std::size_t grouped_count = keys.size() / kGroupSize * kGroupSize;
+  for (std::size_t first = 0; first < grouped_count + kDistance; first += kGroupSize) {
+    const Value** group = &addresses[first % kDistance];
+    if (first >= kDistance) {
+      for (std::size_t index = 0; index < kGroupSize; ++index)
+        output[first - kDistance + index] = *group[index];
+    }
+    if (first >= grouped_count) continue;
+    for (std::size_t index = 0; index < kGroupSize; ++index)
+      prefetch_to_l2(group[index] = get_address(keys[first + index]));
   }
+  for (std::size_t index = grouped_count; index < keys.size(); ++index)
+    output[index] = *get_address(keys[index]);
 }
 
 /// Sets `results[i]` to `values[get_index(keys[i])]`.
