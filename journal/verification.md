@@ -224,6 +224,10 @@ What failed:
 
 The first two comparisons ran at the same time, but not on the same cores.
 
+**State map lookups prefetch into the second-level cache.** The ratios of processor time are 0.88, 0.80, 0.84 on `random`,
+0.93, 0.95, 0.91 on `layered`, 0.94, 0.99, 0.93 on `sink`, 0.97, 0.83, 0.98 on `counter` and 1.01, 1.01, 1.00 on `ids`. The same
+hint for ancestors gained nothing.
+
 ## What remains
 
 On compiled automata the profile is flat. The largest item on `ids` is hashing signatures, with a third of the time. Expanding

@@ -93,7 +93,7 @@ void ReachabilityCheck::answer_requests(std::size_t count, GetRequest get_reques
     const std::size_t end = std::min(first + proved.size(), count);
     std::size_t proved_count = 0;
     for (std::size_t index = first; index < end; ++index) {
-      if (index + kDistance < count) __builtin_prefetch(&targets[get_request(index + kDistance).index]);
+      if (index + kDistance < count) prefetch_to_l2(&targets[get_request(index + kDistance).index]);
       const Request request = get_request(index);
       Target& target = targets[request.index];
       output_states[index] = target.output_state;

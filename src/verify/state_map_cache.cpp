@@ -27,7 +27,7 @@ void StateMapCache::find_states(std::span<const StateId> states, std::span<State
   misses.resize(states.size());
   std::uint32_t* end = misses.data();
   for (std::size_t index = 0; index < states.size(); ++index) {
-    if (index + kDistance < states.size()) __builtin_prefetch(&codes[states[index + kDistance]]);
+    if (index + kDistance < states.size()) prefetch_to_l2(&codes[states[index + kDistance]]);
     const StateId state = states[index];
     const std::uint8_t code = load_relaxed(codes[state]);
     output_states[index] = limits[state >> group_bits] - code;
