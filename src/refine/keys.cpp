@@ -1,5 +1,7 @@
 #include "refine/keys.h"
 
+#include "shard/lookup.h"
+
 namespace dfamin {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr unsigned kDroppedBitCount = 17;
 /// with indexes into `keys`. The end of a run is unpredictable, so no branch depends on it.
 std::size_t combine_adjacent_states(std::span<const StateFingerprint> states, std::span<const Member> members,
                                     const BlockLayout& layout, Key* keys, std::span<TouchedState> touched) {
-  for (const StateFingerprint& state : states) __builtin_prefetch(&members[state.position]);
+  for (const StateFingerprint& state : states) prefetch_to_l2(&members[state.position]);
   std::array<std::uint32_t, kBatchSize + 1> run_starts;
   std::uint32_t count = 0;
   std::uint64_t previous_high = 0;
