@@ -1,19 +1,10 @@
-# Cheap rounds, jumps and deep reachability
+# Jumps
 
 ## Problem
-A round costs three exchanges: about 25 ms on 16 machines and 110 ms on 400. A chain of depth 50,000 would take 20 minutes
-or 1.5 hours, and the search for reachable states is as deep. Times on real machines below are single runs.
+A round of three exchanges costs about 25 ms on 16 machines and 110 ms on 400, so a chain of depth 50,000 would take 20 minutes
+or 1.5 hours. `small-rounds.md` makes a round cheaper, and `reachability.md` the search. Jumps skip rounds.
 
-## Tree rounds
-On 400 machines, `layered` took 27 ms a round on the tree (8 changes a round), and 112 ms with three exchanges (5,000
-changes). We expected a traversal of the tree to be cheaper than an exchange. On 100 machines they cost the same, 13 to
-16 ms, so the whole gain is in doing one or two operations instead of three.
-
-We considered sending every touched state to every rank, so that all could number the parts themselves. A layer with
-back edges touches about 64 times more states than it changes, and the root would forward all of that to 20 children. So
-the root decides, and only changes travel down.
-
-## Jumps
+## Design
 | input | rounds without | rounds with |
 | --- | ---: | ---: |
 | `counter`, depth 50,000, 50 million states | about 50,000, by construction | 34 |
@@ -32,29 +23,30 @@ the root decides, and only changes travel down.
 - **A trap found by reading, before any test ran.** The log is flushed before a jump. The schedule had already been advanced
   then, so a crash during the jump would have skipped it after recovery and changed the numbering.
 
-### When jumps fail
-`layered`, 400,000 states, depth 50,000, 8 nodes on one 8-core machine, three jobs each, one mode after the other:
-27.9, 31.4 and 38.6 s with jumps, and 21.1, 23.9 and 28.1 s without. The medians differ by 31%, above the
-15% target. Three alternating pairs gave ratios of 0.91, 1.93 and 1.63 while the machine slowed down threefold, so they settle
-nothing. In one process the failed attempts cost 1.5 to 1.7 s of processor time, which would be 7% of such a job.
-Three alternating pairs on a quiet 32-core machine agree with that: 18.7, 18.8 and 21.4 s with jumps, and 44.4, 17.1 and 18.2 s
-without. The medians differ by 4%; during the 44 s run the host withheld the processors.
+## When jumps fail
+We found no way to skip rounds on chains with back edges, and there jumps may cost at most 15%. At first the failed attempts on
+`layered` took 1.5 s of processor time. That was 4% of a job on 8 nodes, which hid that it almost doubled a job on one thread.
 
-## Reachability
-We did not build a search without barriers: it needs point-to-point messages and termination detection, which nothing else
-in the engine does. A step is one exchange, over the tree when it is small, and long paths are visited by doubling along one
-successor per state. Marking forward from the frontier suits layered graphs; following predecessors would die out, since
-about a third of the states have none on a given symbol.
+So a jump is now probed first (179426c). A backward search of 32 levels must find a witness path, and the distance rule is skipped
+on dense rows with several equally near targets. Seconds of the whole job on `layered`, as the median and range of three
+alternating runs on an idle 32-core machine:
 
-| input | machines | reachability |
-| --- | --- | ---: |
-| `ids`, 80 million states: proved by order | 16 | 0.8 s |
-| `counter`, 50 million states, depth 10 / 50,000 | 16 | 10.4 / 14.6 s |
-| `literal`, the same | 16 | 6.1 / 9.7 s |
-| `cycle`, 10 million states | 16 | 11.5 s |
-| `layered`, depth 50,000 | 8 local nodes | 0.1 ms a level |
-| `layered`, depth 500 | 400 | 18 ms a level |
+| states, depth | on | `--jumps off` | with probes | without probes |
+| --- | --- | --- | --- | --- |
+| 400,000, 50,000 | 1 thread | 1.66 (1.60-1.79) | 1.79 (1.67-2.17) | 3.25 (2.77-3.38) |
+| 400,000, 50,000 | 16 threads | 1.27 (1.16-1.35) | 1.34 (1.19-1.47) | 1.61 (1.41-1.64) |
+| 1 million, 1,000 | 1 thread | 3.30 (3.03-3.66) | 3.33 (3.00-3.80) | 3.11 (3.06-3.41) |
+| 4 million, 1,000 | 16 threads | 2.60 (2.57-2.71) | 2.87 (2.73-4.07) | 2.65 (2.58-2.76) |
+| 2 million, 1,000 | 8 local nodes | 5.29 (4.84-5.57) | 4.83 (4.80-5.13) | |
+| 400,000, 50,000 | 8 local nodes | 15.5 (15.1-16.9) | 18.6 (17.0-19.2) | |
+| the same, six runs each | 8 local nodes | 14.8 (12.5-55.1) | 13.8 (12.8-22.1) | |
 
-The last row is why a narrow round on 400 machines costs 45 ms in all, against a target of 30. A search without barriers
-would pay one hop a level, about 3.5 ms, and is the next thing to build. We found no way to skip rounds on chains with back
-edges.
+The sixth row misses the target, but timers showed only 0.08 s in all attempts of such a job. The job with jumps had always run
+first, right after much larger ones. The last row has the order off, on, on, off; in its worst run the host withheld the processors.
+
+The probes can also reject a jump that would have worked: a distance jump on dense rows whose guess happens to be right.
+
+## The cost of a check
+`ids` never jumps, but each of its five checks listed the active blocks. On 400 machines, those in rounds 32 and 64 took an
+exchange of 2 MB a rank and several reductions. The block count bounds the members of large blocks, so a check can now end after
+one reduction, with the same decision.

@@ -5,11 +5,11 @@ The targets for `dfamin minimize` are 2x a sequential Hopcroft minimizer on one 
 16 threads. The first complete engine was at about 1.2x, and slower on `sink`, `layered` and Snort dot-star. Its profile
 on `ids` was flat: no function had more than 10%.
 
-## Result
-**Both speed targets are missed**: 1.55x on one thread (2.04x on the generated families, 1.12x on the rule sets, and
+## Result of the first pass
+**Both speed targets were missed**: 1.55x on one thread (2.04x on the generated families, 1.12x on the rule sets, and
 slower on the two smallest), and 4.6x on 16 threads. Time per transition grows by 1.60 on `random` for ten times the
 states, against a limit of 1.5; the other families are within it. The targets for memory and small jobs are met.
-[docs/performance.md](../docs/performance.md) has the tables, which are of commit 89b1564.
+Those figures are of commit 89b1564; `single-machine.md` continues from there.
 
 `bench/main_job.py`, three alternating runs:
 
@@ -63,10 +63,56 @@ Wrong guess: the slow loop that collected keys suggested that the host disables 
 microbenchmark showed that it does not: compaction without branches costs 0.4 to 1.2 ns an element. The loop was slow
 because each table probe depended on the one before. Link-time optimization was not tried.
 
+## Second pass: memory and copies
+`single-machine.md` has the gain of each commit in the whole process. These are seconds of the named phases, as the range of three
+runs on a half-loaded Zen 5 machine, with 4 million states of `ids` and 2 million of the others.
+
+| commit | change | measured in | before | after |
+| --- | --- | --- | --- | --- |
+| 7b27ead | the index collects entries in pages and counting-sorts them; wide rounds scan for remainders | `layered`: index and rounds | 11.1-11.7 | 7.9-8.8 |
+| | | `ids`: index and rounds | 12.0-13.8 | 13.0-14.6 |
+| | | `ids`: peak memory | 1,084 MB | 998 MB |
+| 92470d6 | keys are sorted in ranges that fit the cache | `ids`: rounds | 7.8-9.2 | 5.9-8.7 |
+| cfe878e | equal batches in gather rounds | `random`, 4 threads: rounds | 1.25-1.75 | 0.60-1.73 |
+| 029a900 | both ends of a run are prefetched | `ids`: rounds | 7.8-11.2 | 9.1-10.5 |
+| 5c7db29 | fewer copies of output rows | `ids`: output | 0.83-0.98 | 0.81-0.89 |
+| 913f636 | no output batches in shared memory | `random`, 4 threads: output | 1.93-2.44 | 0.58-0.77 |
+
+Only the first and the last gain in time exceed the noise.
+
+**7b27ead had a defect.** It built the member index from all states whose size class can split, and unreachable states had such
+a class. Their entries broke the order of the list, so a narrow round could miss a remainder, and verification failed the job. The
+property tests passed with their default seeds, and failed in 3 of 12,000 further cases, all above 14,000 states. A test now has
+mostly unreachable states, and `--gtest_random_seed` selects other cases. After the fix, 54,000 such cases passed, and so did 8,000
+automata of up to 1.2 million states against the Hopcroft peer.
+
+## Third pass: keys and messages
+In `ids` with 20 million states, a state is touched 20 times, renumbered 4 times, and causes 6 keys on 4 ranks and 11 on 64.
+
+| kept | measured in | before | after |
+| --- | --- | --- | --- |
+| the record codec packs groups with constant shifts and byte shuffles | share of 8 nodes' CPU time in `encode_records` and `decode_records`, without the new width loops | 6.5% | 3.4% |
+| | microbenchmark on changes, ns a word: encoding, decoding | 3.2, 3.2 | 2.1, 1.7 |
+| a receiver combines equal keys before it sorts | `ids`, 8 threads: CPU seconds in the splitter's sort, without vqsort | 1.09 | 0.47 |
+| 32-bit keys are sorted by radix | Snort bounded repeats, Zen 5: share of that sort | about 9% | 2% |
+| members are prefetched to the second-level cache | `ids`: CPU seconds of collecting keys | 1.24-1.26 | 1.00-1.16 |
+
+The first three changes together cut the rounds of `bench/main_job.py` from 2.59 (2.41-4.09) to 2.26 (2.13-2.36) s, and the job from
+5.41 (5.05-7.44) to 4.92 (4.69-5.08) s, in nine jobs each on an idle machine. On one thread they gained nothing there. That machine has no
+AVX-512, with which vqsort of Highway 1.0.3 took about 100 cycles for a 32-bit key and 26 for a 64-bit one.
+
+| failed or not adopted | result |
+| --- | --- |
+| the part with the highest in-degree keeps the number | 19.5 to 20.2 touches per state of `ids` instead of 20.5, and 0 to 19% fewer on four rule sets |
+| sorting each message by fingerprint, since half of them repeat | 7.4 bytes a key instead of 9.9, for one more sort of all keys |
+| a key table of 512 KiB instead of 8 MiB | no faster, and the splitter takes 60% longer |
+| the codec compiled for AVX2 or AVX-512 | little beyond the noise of the microbenchmark |
+
+Wrong guess: we expected the in-degree rule to halve the work, because rounds that renumber 1% of the states touch all of them.
+Presumably the hot targets split from each other, so that one of them is renumbered under any rule.
+
 ## What remains
-- Verification takes 20% of `ids` and 48% of `random` on one thread.
-- On 16 threads, the output phase of `random` is only 2x as fast as on one, and its verification 2.6x. One rank reads a
-  target's value directly, whereas several build requests, answer them and scatter the replies.
-- Writing the output is serial: 0.5 s of the 1.8 s of `counter` on 16 threads. It could overlap verification.
-- The first touch of huge pages took 3 to 29% of the processor time, presumably by whether the host had backed them.
-- A job of 1,000 states takes 25 ms against the peer's 5, which alone explains the two inputs on which dfamin is slower.
+- The profile of the rounds is flat, and its largest items wait for memory.
+- Snort bounded repeats has 500 rounds that are only twice as fast on 16 threads as on one. A round changes about as many states as
+  one chunk has, so probably one or two ranks do its work. Smaller chunks were slower overall (`single-machine.md`).
+- The edge index is the largest part of a node's memory: about 90 of 280 bytes per `ids` state.
