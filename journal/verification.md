@@ -161,6 +161,8 @@ the figures of a cell are three such runs. These are the ratios of processor tim
 - **53cb178** returns a digest per piece. It was not meant to be faster.
 - **fb113ba** counts children with a radix sort. It was chosen on a processor with AVX2 only, and shows no gain on this one.
 
+`single-machine.md` has the effect of these commits on the whole command, also on 16 threads.
+
 ## Planning requests
 
 A trace of `ids` with 80M states on 16 machines showed that planning requests took 1.3 s of a rank's 5.0 s of processor
@@ -196,7 +198,8 @@ of the round before.
 | `random`, 4M states | 4 | 196.9, 186.5 | 435, 556 |
 
 The added exchanges are almost empty. On 6 ranks, where the copy was small, `ids` takes the same processor time: 1,874, 1,732
-and 1,606 ns a state before, and 1,877, 1,688 and 1,650 after. The parent of 47dd964 has the copy.
+and 1,606 ns a state before, and 1,877, 1,688 and 1,650 after. The gain on 400 machines is a prediction from the trace: the change was
+not timed there by itself. The parent of 47dd964 has the copy.
 
 The same trace showed all ranks waiting 1.9 s for the first read of the input. That read now starts before the setup of the
 sweep, which took 0.4 s.
@@ -228,6 +231,11 @@ The first two comparisons ran at the same time, but not on the same cores.
 0.93, 0.95, 0.91 on `layered`, 0.94, 0.99, 0.93 on `sink`, 0.97, 0.83, 0.98 on `counter` and 1.01, 1.01, 1.00 on `ids`. The same
 hint for ancestors gained nothing.
 
+On one rank, all these changes together leave `ids` and the samples within the noise: 0.93 to 1.11 of the earlier time. An attempt
+to confirm the gains by alternating wall times failed. One binary varied twofold, three of six runs timed out, and the only complete
+run of the new code was slower than the old on `random` (7.9 s against 4.3 and 5.1) and `sink`, and faster on `layered`. They were
+not measured on a quiet machine.
+
 ## What remains
 
 On compiled automata the profile is flat. The largest item on `ids` is hashing signatures, with a third of the time. Expanding
@@ -241,10 +249,14 @@ The code after those commits was read against the proof, and compared with a nai
 wrong verdict on any proof. The reading found two weaknesses:
 
 - **The error bound had come to depend on the size.** The parent and round of a split were added to a word of the linear hash, so
-  a wrong child of one split could cancel the deficit of another. They are now a word of their own. The last table includes
-  that change.
+  a wrong child of one split could cancel the deficit of another. They are now a word of their own. The table of prefetches
+  includes that change.
 - **An empty sweep passed.** With a wrong saved position, no signature was compared, and both tests hold for an empty set. Only a
   fault in the saved progress could cause that. The signatures are now counted.
+
+The campaign ran 110 seeds with 187,000 cases, of which 153,824 were rejected; the other faults left the proof valid. Three more
+seeds ran 690 cases with up to 600,000 states. A fourth was stopped after 500 s, while the naive minimizer was still building
+its proof. The verifier's and the engine's tests also passed under the address and thread sanitizers.
 
 The only disagreement was an error of the naive checker: it let the parameters of a jump of round 1 distinguish states in round
 0, which is unsound.

@@ -1,4 +1,4 @@
-// Times verification alone, for the table in docs/verification.md.
+// Times verification alone (docs/verification.md).
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
