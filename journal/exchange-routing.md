@@ -21,7 +21,7 @@ Every operation is one pass over a route plan (`src/comm/route_plan.h`): Bruck's
 ## Measurements
 `bench/collectives` on 64 virtual machines with 2 cores and 2 ranks each, over a tunnel that uses the same cores, with a
 least round trip of 2 ms. Times are medians in ms, one per run; sizes are per node. The machines were noisy: one
-configuration of gather plus broadcast gave medians from 12 to 19 ms. Nothing here was measured on 400 machines.
+configuration of gather plus broadcast gave medians from 12 to 19 ms.
 
 | 15 KiB exchange | radix 4 | radix 8 | one step | empty, through the tree |
 | --- | --- | --- | --- | --- |
@@ -85,3 +85,22 @@ acknowledgments made no difference beyond the noise.
 
 ## Partition
 Three of the 64 nodes were cut off for 28 s during 2 MiB exchanges. The exchange in progress completed after 31.1 s.
+
+## On 400 machines
+One rank a node, beside an idle cluster. Medians in ms, one per run of a second, in alternation.
+
+| gather plus broadcast | fan-out 4 | 7 | 10 | 20 |
+| --- | --- | --- | --- | --- |
+| levels | 5 | 3 | 3 | 2 |
+| time | 24.8, 25.6 | 19.5, 19.9, 18.6, 18.5 | 20.3, 19.3 | 13.7, 14.9, 15.0, 14.6 |
+
+We had lowered the fan-out from 20 to 7, on the theory that a node serves its children one after another. That was wrong: a
+level costs about 5 ms and a child almost nothing. The model now prices a level at 32 children.
+
+| exchange, per node | radix 5 | 8 | 20 |
+| --- | --- | --- | --- |
+| 30 KB | 19.0, 18.9 | 18.9, 19.7 | 20.4, 17.9 |
+| 300 KB | 37.8, 38.3 | 31.4, 28.2 | 25.7, 25.5 |
+| 1,200 KB | | 68.5 | 51.7 |
+
+The radix model stays. Single exchanges of 300 KB took up to 340 ms; we did not find out why.

@@ -11,7 +11,7 @@ constexpr std::uint64_t kMessageCost = 16 << 10;  // 0.4 ms at 41 MB/s.
 constexpr std::uint64_t kStepCost = 96 << 10;     // 2.4 ms: one hop, and the wait for the slowest sender.
 
 /// A level of a tree delays an operation as much as this many children of one node do.
-constexpr std::uint32_t kChildrenPerLevelCost = 10;
+constexpr std::uint32_t kChildrenPerLevelCost = 32;
 constexpr std::uint32_t kMinTreeExchangeNodeCount = 5;
 constexpr std::size_t kMaxTreeSizePerNode = 1 << 20;
 
