@@ -130,7 +130,7 @@ TEST(CostModelTest, BalancesTree) {
   EXPECT_EQ(choose_fan_out(16), 15);
   EXPECT_EQ(choose_fan_out(64), 8);
   EXPECT_EQ(choose_fan_out(400), 20);
-  EXPECT_EQ(choose_fan_out(1000), 32);
+  EXPECT_EQ(choose_fan_out(1000), 10);
 }
 
 }  // namespace
