@@ -1,7 +1,8 @@
 # From 16 to 400 machines
 
 All runs are `ids` as edge lists on virtual machines with 2 cores and 8 GiB, one run each. Most rows combine several
-changes, because a run of 400 machines costs about 60 core-hours.
+changes, because a run of 400 machines costs about 60 core-hours. From bbba31a on, the builds also logged each collective
+operation.
 
 | build | machines | states | total s | rounds s | verification s | MB sent per node |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -14,6 +15,11 @@ changes, because a run of 400 machines costs about 60 core-hours.
 | no BBR, checkpoints every 1.2 s, shorter ancestor replies | 100 | 300M | 100.2 | 65.3 | 13.5 | 985 |
 | 1f42060 | 400 | 2G | 458.1 | 210.4 | 73.5 | 3,445 |
 | 216b684: all of the above | 400 | 2G | 271.7 | 185.8 | 29.6 | 2,138 |
+| bbba31a: two-exchange rounds, faster kernels and verifier | 16 | 80M | 83.6, 76.7 | 42.0, 34.2 | 17.6, 16.5 | 1,142 |
+| c61da7d: the same; a faulty machine cost about 45 s | 400 | 2G | 269.2 | 159.2 | 30.3 | 2,181 |
+| 0489ca1 with fan-out 20: reserved voter threads, allocator fix, log within the exchanges | 400 | 2G | 204.7 | 148.3 | 23.9 | 2,078 |
+| 1d1e181: the same | 16 | 80M | 61.2, 61.9 | 28.1, 28.4 | 9.7, 9.9 | 1,103 |
+| 1d1e181 | 100 | 300M | 85.2 | 57.0 | 11.9 | 962 |
 
 The first row by phase, in seconds and MB sent per node: upload 6.8; load 1.3, 0.1; reachability 0.8, 0.3; index 4.5, 2;
 rounds 46.4, 608; output 6.3, 184; verification 16.1, 194. The stored input had 946 MB.
@@ -43,7 +49,7 @@ processor time counts about fourfold, and we were wrong to expect that bytes wou
 - **Exact combining of keys** before sending would remove only 7% of them (8.0 to 7.5 a state).
 
 ## 1,000 nodes
-Every node watches the membership in etcd, so a registration costs a message to every node.
+Every node watched the membership in etcd, so a registration cost a message to every node.
 
 | failure timeout | voters | result |
 | --- | --- | --- |
@@ -51,7 +57,7 @@ Every node watches the membership in etcd, so a registration costs a message to 
 | 20 s | the same | the job was accepted, then stalled on etcd timeouts |
 | 20 s | one node per machine | 1,000 healthy; 386 s, no recovery, same digests as on 100 nodes |
 
-The quadratic cost remains. The coordinator should relay the membership along a tree.
+`control-plane.md` describes how the quadratic cost was removed.
 
 ## Downloads
 400 parallel downloads took about a minute and made leases expire, probably because each 4 MiB response began with a transaction in
@@ -64,6 +70,44 @@ is therefore now nodes / 50 seconds: 8 s at 400, and still 20 s at 1,000. **Neit
 The same sequence with 150 local nodes and 4 million states worked: 35 s to restart, 2 s for 150 downloads. The start-up
 scrub and the repair of the 40 machines that had been cut off are other suspects.
 
+`control-plane.md` has the sequel: the stall is gone.
+
+## Stragglers
+The trace of c61da7d had a mean rank time of 43 s, and a sum of slowest ranks of 132 s.
+
+- **The etcd leader** was the slowest machine for 41 of those seconds; 400 clients were also waiting for the job. Without the voters
+  and the coordinator the sum would have been 117 s, so they now compute with one thread less. In the next run it was 90 s, with the
+  faster kernels included.
+- **One machine was faulty before the job began**, as one or two had been in earlier runs on 400. It retransmitted 18% of its
+  packets while idle, and the others at most 0.9%. Its upload took 33 s against a median of 7, and the first epoch needed 22 s to
+  exclude it. The scheduler now leaves out a node with stalled connection attempts. On 51 machines with one cut off from 16 others,
+  the job started on 50 and had no recovery. The last 400 machines had no faulty one.
+
+Three clusters of 16 machines each ran these variants in turn. Seconds after acceptance:
+
+| variant | runs | verdict |
+| --- | --- | --- |
+| 930f4a7 | 65.9, 60.0, 62.1 | |
+| the first arena keeps large freed ranges (5030b71) | 60.3, 55.4, 59.6, 56.0, 59.3, 54.6 | kept: 8% |
+| also, the I/O thread never spins | 60.0, 66.5, 60.7, 61.0, 62.1, 59.2 | 7% worse; we had expected it to give the ranks processor time |
+| instead, freed memory is never returned | 57.7, 53.5, 55.2 | within the noise, and an idle node would keep gigabytes |
+
+## Why growth from 16 to 400 machines is 3.3 times, not 2.5
+It was 3.0 before. Faster kernels helped 16 machines more, because half of the time on 400 is in 547 small rounds. Their 1,190
+exchanges averaged 81 ms, against 19 to 26 ms on idle machines; at that speed the job would take about 140 s, or 2.3 times.
+
+Rounds 300 to 596 took 39 s in the last run and 23 s in the one before, on other machines and with equal bytes. The waits came in
+steps of about 40 ms, like delayed acknowledgments, without retransmissions and with no single late machine. Narrow rounds on the
+same machines took 34 ms directly after that job and 26 ms four minutes later. **We did not find the cause, and cannot exclude
+our own changes.** The machine budget had run out.
+
 ## Next
-The owner of a block could send a change straight to the subscribers of its state, if the key carried them. A small round
-would then take two exchanges instead of three, and save about 25 s on 400 machines.
+- Time each link of the routed exchange, and route around slow ones.
+- Move the last hundreds of rounds, which touch few states, to fewer nodes.
+- About 70 small rounds still need a third exchange.
+
+## Mistakes in measuring
+- A run above 2^31 states was refused for lack of disk, and our script retried in silence for five minutes.
+- The first pair of `layered` jobs on the last 400 machines hit our own time limits and was cancelled, so the 34 and 131 ms in the
+  docs come from unverified jobs.
+- In one run the partition of 40 machines came after the job had ended. It is the row with only the coordinator killed.
