@@ -94,3 +94,25 @@ thread in `pwrite` is the limit.
 
 We had blamed the wake-up of reader threads, then lock contention in the allocator. Both guesses were wrong: page faults were
 the fixed cost.
+
+## Total
+Geometric mean of the seconds on the samples and on the families at 4 million states, with a new seed and equal digests. Median
+and range of three alternating runs; three one-thread jobs ran at once.
+
+| threads | 11a49ce | 0489ca1 | gain |
+| ---: | --- | --- | ---: |
+| 1 | 2.90 (2.77-3.47) | 1.68 (1.66-1.79) | 1.72 |
+| 16 | 1.014 (1.010-1.052) | 0.397 (0.385-0.419) | 2.55 |
+
+The host was oversubscribed for half of the final comparison with the peer, at 1d1e181. With all files on tmpfs, that run gave 2.14
+on one thread and only 4.2 on 16. The [manual](../docs/single-machine.md) therefore uses the undisturbed repetition of the samples
+on ext4, and four 16-thread times from the run above, which gives 2.06 and 11. The peer's times in those four rows are up to 16% above
+its earlier ones.
+
+## Why 16 threads miss their target
+- **Cores.** 16 independent one-thread jobs each take 1.3 to 1.7 times as long as one alone, so 16 virtual cores deliver about 10.7.
+  Perfect scaling would give 22 times the peer. The families reach 21, and the samples 5.2.
+- **Fixed costs.** The target allows the smallest sample 3.4 ms. Starting and ending the process takes 7 ms.
+- **Rounds.** On three samples, half of the time or a little less goes to hundreds of rounds that hardly scale. Summed over the rounds
+  of the bounded repeats, the busiest rank of each computes 2.8 times as long as the mean.
+- **Writing.** The kernel serializes the writes to one file. `dd` copies 1 GB in 0.55 s, and `counter` takes 0.85 s in all.
