@@ -1,13 +1,108 @@
 # Promise audit
 
 A model that wrote none of the product's code listed the promises, read the code and the fault harness against them, and
-ran the checks below. **The first audit found no wrong result or lost job. The [second](#second-audit), after the relay and
-the faster engine, found data loss from a damaged etcd database and a valid input that failed.** Both are fixed.
+ran the checks below. **The [final audit](#final-audit), of `1d1e181`, found no wrong result and no lost job. One of its 204
+schedules failed, by a stall that the product still has.** The [second](#second-audit) had found data loss from a damaged
+etcd database and a valid input that failed; both are fixed. "Script" is a one-off test that is not in the repository.
+
+## Final audit
+
+Every run used the binary of `1d1e181`. Most local runs shared a 32-core machine with the test suite, at load averages of up
+to 162.
+
+### Runs
+
+| run | extent | result |
+| --- | --- | --- |
+| the 10 named schedules; 10001-10110; burst10001-10032; long10001-10032; relay10001-10016 | 1,106 faults, 2,546 jobs, 463 recoveries, 8,518 downloads | 199 passed; **long10004 failed** |
+| relay10101-10104, changed to 66 nodes and to a depth of 300 for `layered` | 23 faults, 56 jobs, 8 recoveries, 175 downloads | passed |
+| 18 virtual machines of 2 cores in three zones, and a client machine | two histories, 855 s, 17 faults, 147 jobs, 14 recoveries, 460 downloads | no violation of `record`'s rules |
+| the same cluster, `ids` with 51 million states: without faults, then with a power loss of the coordinator and later of all | 31 s and 48 s after `submit`; resumed from rounds 14 and 504 | the known size, equal digests and 18 equal parts |
+| script: irregular automata against a reference minimizer | 292 through `minimize`; 237 on 5 nodes, with 33 recoveries | equal bytes and numbering |
+| script: six automata from public rule sets | `minimize` with 1 and 6 threads; 3 workers | equal to the reference |
+
+On the virtual machines, three clients kept the queue filled, so the time to a new job's download includes up to three earlier
+jobs. The machine that was destroyed in the first history rejoined with an empty disk before the second.
+
+| fault | seconds it lasted | seconds from its start until a new job was downloaded |
+| --- | --- | --- |
+| power loss of the coordinator; of a non-voter; of a zone | 30; 25; 44 | 27; 21; 20 |
+| a zone cut off: both ways; outgoing; incoming | 45 each | 29; 20; 22 |
+| a paused zone, twice | 45; 80 | 17; 25 |
+| a zone's disks limited to 10 operations a second | 45 | 40 |
+| a voter destroyed | | 13 |
+| the clocks of two zones stepped by +5 and -5 minutes | to the end | 39 |
+| no majority: all zones separated; the client confined to one zone; power loss of two zones | 25; 22; 10 | 68; 32; 25 |
+| power loss of all, three times | 5; 2; 2 | 92, which includes the separation of all zones; 29; 15 |
+
+`check --progress` passed for the ten faults of the first five rows. It failed for the 23 s between the clock steps and the next
+fault: three deep jobs were ahead in the queue, and they ran without a recovery in that interval.
+
+### Promises
+
+| promise | evidence | result |
+| --- | --- | --- |
+| A complete job is exactly minimal, verified and fully written | `download_bytes`; the reference minimizer; parts and state maps of 36 million states after a kill during verification | holds |
+| An accepted job is never lost | `job_retained`, `completion` | holds |
+| A job resumes from its committed round | `committed_round`, `resumed_round`; 239 of 471 local recoveries resumed above round 0. The fence refused a stale commit in 28 schedules, and 3 times on the virtual machines. | holds |
+| Numbering and output are equal on any machines | `result_fields`; the scripts at different thread and node counts | holds |
+| No partial or wrong result without a majority | 5,512 downloads of jobs without a result were refused. On the virtual machines, all 274 listings of jobs without a reachable majority failed. | holds |
+| Final states and deletions are final; faults fail no job | `end_final`, `deletion_final`, `no_failure`. Script: 226 submits, 110 deletions and 534 downloads raced under one name. | holds |
+| Progress without a minority or a zone | 306 of 307 local windows, median 9 s, at most 85 s; the table above | holds, **except** [after a reboot](#findings) |
+| Durability after power loss, and empty, old or damaged disks | the schedules; four power losses of the whole cluster. Script: three bit flips in a voter's etcd database. | holds |
+| A stalled job gives its reason | No history had the state `stalled`. `test_recovery.py` passed. | holds for lack of memory or of a quorum |
+| A job that cannot fit is refused; ended jobs free their space; a loss beyond the tolerance is reported | `test_recovery.py` | holds |
+| Commits lag by at most 2 s | Script: at most 0.8 s between 17 consecutive commits on 5 nodes | holds at that size |
+| Nothing is read or changed without credentials | Script: 336 requests to all 14 routes got 401. The peer and etcd ports refuse plaintext, no certificate and another CA's, and accept the cluster's. Credential files are private. `test_http_api.py` passed. | holds |
+| `cluster recover` restores service | Script: 12 nodes, 5 of 9 voters destroyed | holds |
+| 400 uploaders, and tens of queued jobs | Script: 400 at once with a node killed; 41 queued jobs across a kill of all nodes | holds |
+
+### Targets
+
+The audit did not repeat these measurements. The figures, single runs, are in [performance.md](../docs/performance.md).
+
+| target | according to that page |
+| --- | --- |
+| 2 billion states on 400 machines in 5 minutes, also with 10% of them cut off | [met](../docs/performance.md#clusters) |
+| 1,000 nodes | [met](../docs/performance.md#clusters), on 100 machines |
+| 4.29 billion states | **not shown**; the [largest run](../docs/performance.md#clusters) has about half as many |
+| a round on 400 machines in 90 ms, or 30 ms with few changes | [met](../docs/performance.md#deep-automata), but **missed** directly after the large job |
+| 50,000 rounds in at most twice the time of a shallow input | [met](../docs/performance.md#deep-automata) |
+| a lost machine costs at most 15 s | [met](../docs/performance.md#clusters) |
+
+### Findings
+
+- **A reboot that overlaps a second fault can stall a majority.** In long10004, one of three nodes lost power, and another was cut
+  off 0.7 s after the first had restarted. The rebooted voter cannot prove that its disk is current, so two running machines with
+  intact disks had no quorum for the 180 s of the partition. Service resumed 2 s after it. A script reproduced this with 1 rebooted
+  and 1 cut off of 3, and with 1 and 2 of 5; not with 2 and 1 of 5, nor after `kill -9` without a reboot. It is the intended cost
+  of the voters' start gate, and [guarantees.md](../docs/guarantees.md#availability) now states it. Neither the product nor the
+  schedule was changed, and the schedule was not run again.
+- **Voters of a paused zone are replaced 20 s late.** In both pauses, the first learner was not promoted, probably because etcd
+  queries the paused members at its start. The cluster served jobs with six voters. In the longer pause the coordinator chose
+  other nodes after 20 s, and had nine voters 55 s after the pause began.
+- **etcd can panic** with `failed to find local ID in cluster members`, three times on the virtual machines. In the first case,
+  a paused member woke after its removal. The node logs the exit and continues.
+- **The harness missed the mutation without fencing**, in its one run: all three pauses came during the rounds, but no stale commit
+  became visible. The unchanged binary's `stale_committer` run logged no `commit_fenced` either, so that schedule does not reliably
+  reach the fence. The other three mutations were caught.
+- The three slowest passed windows, 77 to 85 s, each included a job of 3,001 rounds at about 10 ms a round on the overloaded machine. In
+  two, a node with a blocked port was also excluded twice, because the next job's `--workers` took it back.
+
+### Not covered
+
+- Client histories on more than 66 nodes, so not the rules that start at 128 nodes, nor a random 10% of 400; faults with state
+  IDs above 2^31.
+- Torn sectors, and an etcd database that is damaged while its member runs.
+- A real reboot during a job: on the virtual machines, power loss kills the processes and drops unsynced writes. Only the
+  local harness changes the boot ID.
+- The fuzzers and the package were not run again. The [weaknesses of the harness](#weaknesses-of-the-harness) remain.
 
 ## First audit
 
 The commit checked is `9d9dfca`. Commit `6de2107` changes only the default failure timeout of large clusters; part of the
-check was repeated on it. It left one availability problem at 400 nodes open, and two speed targets missed.
+check was repeated on it. It left two speed targets missed (112 ms a round; 16 to 17 s for a lost machine), and downloads
+after a restart of 400 nodes stalled, which the [relay](control-plane.md) later fixed.
 
 ### Runs
 
@@ -25,8 +120,6 @@ each other, a one-way cut of a zone, a paused zone, a disk limited to 10 operati
 the 45 s of each zone fault, of the slow disk and after the destruction, a new job was submitted and downloaded.
 
 ### Promises
-
-"Script" is a one-off test that is not in the repository.
 
 | promise | evidence | result |
 | --- | --- | --- |
@@ -50,19 +143,6 @@ the 45 s of each zone fault, of the slow disk and after the destruction, a new j
 
 A `random` job of 2.25 billion states also reached its known block count. Its verification had not ended when the machine
 budget did, so it is not a verified result.
-
-### Targets
-
-These are the single runs of [performance.md](../docs/performance.md). The audit did not repeat them.
-
-| target | measured | result |
-| --- | --- | --- |
-| 2 billion states on 400 machines in 5 minutes | 272 s; 290 s with the coordinator killed and 40 machines cut off | met |
-| 1,000 nodes | 300 million states in 386 s | met, if the voters have their own machines |
-| a round in 90 ms, or 30 ms with few changes | 112 ms; 27 ms | **missed**; met |
-| 50,000 rounds in at most twice the time of a shallow input | 0.6 to 0.8 times | met |
-| a lost machine costs at most 15 s | 16 to 17 s on 16 machines | **missed** |
-| a result can be downloaded after a full restart | On 400 nodes, 400 downloads started 40 s after the restart did not finish in 60 s. Overload of etcd is suspected. | **open** |
 
 ## Second audit
 
@@ -127,12 +207,3 @@ schedule got a deeper job.
 - `resumed_round` trusts the product's own report, and `result_fields` takes its digests from `dfamin minimize`.
 - `minority_progress` allows 180 s, so it does not check the cost of a fault. Read the slowest windows.
 - Its clients never reuse a job name.
-
-### Not covered
-
-- Client histories on more than 24 nodes, so neither several stripes of 31 nor the rules that start at 64 nodes; faults with
-  state IDs above 2^31.
-- Clock steps, torn sectors, and an etcd database that is damaged while its member runs.
-- A real reboot during a job: on the virtual machines, power loss kills the processes and drops unsynced writes. Only the
-  local harness changes the boot ID.
-- The fuzzers and the API's size and connection limits were not run again.
