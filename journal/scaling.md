@@ -101,6 +101,11 @@ steps of about 40 ms, like delayed acknowledgments, without retransmissions and 
 same machines took 34 ms directly after that job and 26 ms four minutes later. **We did not find the cause, and cannot exclude
 our own changes.** The machine budget had run out.
 
+## The local main job against `baseline`
+`bench/main_job.py --seed 11`, three alternating runs: 7.26, 8.16 and 8.69 s for `baseline`, and 5.64, 5.96 and 9.01 s for 1d1e181. In
+the last run the virtual cores waited 46 s for the host. A node sends 246 MB instead of 299. The download afterwards took 1.6 to 3.2 s
+instead of 1.5 to 1.6 s.
+
 ## Next
 - Time each link of the routed exchange, and route around slow ones.
 - Move the last hundreds of rounds, which touch few states, to fewer nodes.

@@ -105,9 +105,9 @@ and range of three alternating runs; three one-thread jobs ran at once.
 | 16 | 1.014 (1.010-1.052) | 0.397 (0.385-0.419) | 2.55 |
 
 The host was oversubscribed for half of the final comparison with the peer, at 1d1e181. With all files on tmpfs, that run gave 2.14
-on one thread and only 4.2 on 16. The [manual](../docs/single-machine.md) therefore uses the undisturbed repetition of the samples
-on ext4, and four 16-thread times from the run above, which gives 2.06 and 11. The peer's times in those four rows are up to 16% above
-its earlier ones.
+on one thread and only 4.2 on 16. Taking the samples from an undisturbed repetition on ext4, and four 16-thread times from the run
+above, gives 2.06 and 11. That selects among runs, so the [manual](../docs/single-machine.md) has one later, complete series instead:
+2.19 and 7.7, with four rows disturbed by the host.
 
 ## Why 16 threads miss their target
 - **Cores.** 16 independent one-thread jobs each take 1.3 to 1.7 times as long as one alone, so 16 virtual cores deliver about 10.7.
