@@ -104,7 +104,8 @@ our own changes.** The machine budget had run out.
 ## The local main job against `baseline`
 `bench/main_job.py --seed 11`, three alternating runs: 7.26, 8.16 and 8.69 s for `baseline`, and 5.64, 5.96 and 9.01 s for 1d1e181. In
 the last run the virtual cores waited 46 s for the host. A node sends 246 MB instead of 299. The download afterwards took 1.6 to 3.2 s
-instead of 1.5 to 1.6 s.
+instead of 1.5 to 1.6 s. With three nodes, both downloaded 1.26 GB in a median of 0.70 s. On another, busier machine, 14 such
+downloads took 1.2 to 1.9 s.
 
 ## Next
 - Time each link of the routed exchange, and route around slow ones.
