@@ -58,6 +58,7 @@ three more runs after the detector's round-trip threshold was lowered.
 | mutation | schedule | reported |
 | --- | --- | --- |
 | no fencing | `stale_committer` | `committed_round` fell from 3,001 to 32; a cancelled job ran again; a complete job's result became unreadable |
+| no fencing | `delayed_commit`, which [replaced it](promise-audit.md#reaching-the-fence) for this mutation | a complete job's `committed_round` fell, and its digest changed |
 | no fsync of fragments | `total_power_loss` | a complete job's result had no readable fragment |
 | wrong merge, no verification | `no_faults` | wrong digest and wrong bytes |
 | wrong merge, with verification | `no_faults` | a second attempt, then `failed`; no wrong result |

@@ -85,9 +85,25 @@ The audit did not repeat these measurements. The figures, single runs, are in [p
   a paused member woke after its removal. The node logs the exit and continues.
 - **The harness missed the mutation without fencing**, in its one run: all three pauses came during the rounds, but no stale commit
   became visible. The unchanged binary's `stale_committer` run logged no `commit_fenced` either, so that schedule does not reliably
-  reach the fence. The other three mutations were caught.
+  reach the fence. The other three mutations were caught. The mutation now uses [another schedule](#reaching-the-fence).
 - The three slowest passed windows, 77 to 85 s, each included a job of 3,001 rounds at about 10 ms a round on the overloaded machine. In
   two, a node with a blocked port was also excluded twice, because the next job's `--workers` took it back.
+
+### Reaching the fence
+
+A woken committer races with its node's mirror, and writes a pending checkpoint to storage first, where it is aborted. The schedule
+`delayed_commit` does not depend on the woken node. It drops the node's large requests to etcd for 1.5 s, which leaves a commit in
+the TCP send queue, and then pauses the node. After the successor has taken over, it lets the packets pass, and wakes the node only
+when the send queue is empty.
+
+| version | mutant caught | unchanged binary passed | seconds a run, 10 or more in parallel |
+| --- | --- | --- | --- |
+| 2 delays, each until a new job completes; large TLS handshake packets dropped too | 6 of 8 | 4 of 4 | 169 to 285 |
+| **3 delays of 15 s; handshakes pass (chosen)** | 8 of 8, all at the first delay | 2 of 2, on 2 cores each | 144 to 169 |
+| 2 delays of 15 s; handshakes pass | 7 of 8 | 2 of 2, on 2 cores each | 114 to 137 |
+
+In the first version, a commit that needed a new connection probably stalled in the handshake; this was not confirmed. The miss of
+the last version is unexplained, so a miss remains possible with three delays.
 
 ### Not covered
 

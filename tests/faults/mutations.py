@@ -33,7 +33,7 @@ WRONG_RESULT_RULES = frozenset({"download_bytes", "result_fields"})
 MUTATIONS = {
     "no_fencing": Mutation(
         (Edit("src/job/job_table.cpp", r"transaction\.conditions\.push_back\(compare_mod_revision.*"),),
-        "stale_committer", frozenset({"committed_round", "end_final"})),
+        "delayed_commit", frozenset({"committed_round", "end_final"})),
     "no_fsync": Mutation(
         (Edit("src/storage/fragment_disk.cpp", r"file\.sync_to_disk\(\);"),),
         "total_power_loss", frozenset({"completion"})),

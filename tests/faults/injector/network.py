@@ -54,13 +54,16 @@ class Network:
                         "link set eth0 up", f"route add default via {ROUTER_ADDRESS}", namespace=name)
 
     @contextmanager
-    def drop_packets(self, *matches: str, verdict: str = "drop") -> Iterator[None]:
+    def drop_packets(self, *matches: str, verdict: str = "drop",
+                     namespace: str | None = None) -> Iterator[None]:
+        """Filters in `namespace`, or by default in the router."""
+        command = ["ip", "netns", "exec", namespace, "nft"] if namespace else ["nft"]
         table = f"fault{next(self._table_numbers)}"
         rules = "".join(f"{match} {verdict}; " for match in matches)
         chain = f"chain faults {{ type filter hook prerouting priority 0; {rules}}}"
-        run_tool("nft", f"table ip {table} {{ {chain}; }}")
+        run_tool(*command, f"table ip {table} {{ {chain}; }}")
         yield
-        run_tool("nft", f"delete table ip {table}")
+        run_tool(*command, f"delete table ip {table}")
 
     @contextmanager
     def delay_packets(self, sources: Iterable[int]) -> Iterator[None]:

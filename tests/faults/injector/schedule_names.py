@@ -17,6 +17,8 @@ NAMED_SCHEDULES = {
     "no_faults": Schedule(2, 3, (FaultStep("none", "one", "worker", "commit", 10),)),
     "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3,
                                 workloads=(DEEP_WORKLOAD,)),
+    "delayed_commit": Schedule(1, 3, (FaultStep("delayed_commit", "one", "committer", "commit", 15),) * 3,
+                               workloads=(DEEP_WORKLOAD,)),
     "total_power_loss": Schedule(2, 3, (FaultStep("kill", "one", "worker", "rounds", 0, True),
                                         FaultStep("power_loss", "all", "worker", "commit"))),
     "first_start": Schedule(6, 3, (FaultStep("kill", "one", "committer", "queue", 0, True),),
