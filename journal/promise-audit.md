@@ -223,3 +223,10 @@ schedule got a deeper job.
 - `resumed_round` trusts the product's own report, and `result_fields` takes its digests from `dfamin minimize`.
 - `minority_progress` allows 180 s, so it does not check the cost of a fault. Read the slowest windows.
 - Its clients never reuse a job name.
+
+## An open failure on 2 cores
+
+With `tests/faults` pinned to 2 cores, two schedules at a time and other work on the machine, `paused_relays` failed `minority_progress`
+and `completion`. No result was wrong. Its 15 nodes and 9 etcd members logged 94 expired leases, and the coordinator kept replacing
+voters after the fault had ended. We suspect that the replacements prolong the overload. The schedule passes on 32 cores. That run
+was stopped after 60 of its 63 tests; the unit and integration tests passed on 2 cores.
