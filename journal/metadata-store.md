@@ -118,3 +118,8 @@ complete job's result: etcd's file has no checksums, and garbage collection trus
 | the same for job, progress, node and placement records | Kept, at each start and once a minute. A member that differs from two others is replaced. |
 
 Between a damaged member's start and its first comparison, a client can still be told that a job does not exist.
+
+## A member that hangs
+A node renews its lease through any member, so a paused etcd beside a live node lost a vote without anybody noticing. The node now
+restarts its member after 14 unanswered checks, about 20 s. It counts checks instead of time, because the whole machine may have been
+paused, and acts only while it reaches a quorum. No other limit was tried.
