@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <stdexcept>
 #include <vector>
 
 #include "base/buffer.h"
@@ -51,10 +52,15 @@ class Communicator {
   /// Returns the `message` of rank 0 on every rank. Travels down a tree.
   virtual Bytes broadcast_bytes(Bytes message) = 0;
 
-  /// Lets the ranks read each other's `memory` in place. If they do not share an address space, returns false
-  /// on every rank without communication. Otherwise calls `visit`, and neither returns nor throws until that
-  /// call has ended on every rank. `visit` must not call a collective operation.
-  virtual bool visit_shared_memory(ByteSpan /*memory*/, SharedMemoryVisitor /*visit*/) { return false; }
+  /// Whether all ranks share an address space. Not collective, and equal on all ranks.
+  virtual bool has_shared_memory() const { return false; }
+
+  /// Lets the ranks read each other's `memory` in place. Requires has_shared_memory(). Calls `visit`, and
+  /// neither returns nor throws until that call has ended on every rank. `visit` must not call a collective
+  /// operation.
+  virtual void visit_shared_memory(ByteSpan /*memory*/, SharedMemoryVisitor /*visit*/) {
+    throw std::logic_error("visit_shared_memory requires has_shared_memory()");
+  }
 
   virtual DatagramPort& get_datagram_port() = 0;
 };

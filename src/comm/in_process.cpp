@@ -29,13 +29,14 @@ class ProcessCommunicator final : public LocalCommunicator {
  public:
   ProcessCommunicator(ProcessRanks& ranks, Rank rank) : LocalCommunicator(ranks, rank), ranks_(ranks) {}
 
-  bool visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
+  bool has_shared_memory() const override { return true; }
+
+  void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
     ranks_.shared_memory[get_rank()] = memory;
     // Only a rank that is not waiting aborts the group, so either all ranks pass this barrier or none.
     pass_barrier(ranks_.barrier);
     const absl::Cleanup wait_for_readers = [this] { pass_barrier(ranks_.visit_end_barrier); };
     visit(ranks_.shared_memory);
-    return true;
   }
 
  private:

@@ -48,7 +48,6 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
   options.batch_record_count = std::min(options.batch_record_count, kInProcessBatchRecordCount);
   options.narrow_state_count = std::min(options.narrow_state_count, kInProcessNarrowStateCount);
   options.spread_key_count = std::min(options.spread_key_count, kInProcessSpreadKeyCount);
-  options.forward_request_count = 0;
   for (LocalResult result;; ++result.attempt, ++options.seed) {
     try {
       run_in_process(rank_count, [&](Communicator& communicator) {

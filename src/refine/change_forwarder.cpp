@@ -10,9 +10,9 @@ constexpr std::uint32_t kTotalLoadFactor = 8;
 /// From one round to the next, a load may double and grow by the request limit divided by this.
 constexpr std::uint32_t kLoadGrowthDivisor = 16;
 
-/// Collective. Among ranks that share memory, an exchange costs less than the requests that would save it.
+/// Among ranks that share memory, an exchange costs less than the requests that would save it.
 std::uint32_t choose_request_limit(const RoundState& state) {
-  if (state.shard.communicator.visit_shared_memory({}, [](std::span<const ByteSpan>) {})) return 0;
+  if (state.shard.communicator.has_shared_memory()) return 0;
   return std::min(std::uint64_t{state.options.forward_request_count} * state.shard.rank_count,
                   kMaxRequestCount);
 }

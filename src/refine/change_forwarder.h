@@ -24,7 +24,6 @@ struct ForwardRequest {
 /// its requests if there are too many in all or for one owner, and then sends its changes itself.
 class ChangeForwarder {
  public:
-  /// Collective.
   explicit ChangeForwarder(const RoundState& state);
 
   /// Whether the last round predicts that forwarding pays in this one. Equal on all ranks.

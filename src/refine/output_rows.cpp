@@ -57,8 +57,8 @@ bool select_output_rows(InputRows& input, const Chunk& chunk, std::span<const St
   return true;
 }
 
-/// Stores all rows, a chunk at a time and without checkpoints. Returns false unless the ranks share memory.
-bool write_with_shared_map(const RefineContext& context, std::span<const StateId> state_map,
+/// Stores all rows, a chunk at a time and without checkpoints. Requires that the ranks share memory.
+void write_with_shared_map(const RefineContext& context, std::span<const StateId> state_map,
                            std::span<const StateId> first_output_states) {
   const Shard& shard = context.shard;
   const auto locate = [&placement = shard.placement](StateId state) { return placement.locate_state(state); };
@@ -74,11 +74,10 @@ bool write_with_shared_map(const RefineContext& context, std::span<const StateId
                           static_cast<StateId>(first_state + rows.get_row_count()), /*piece_count=*/1});
     }
   };
-  if (!shard.communicator.visit_shared_memory(std::as_bytes(state_map), write_chunks)) return false;
+  shard.communicator.visit_shared_memory(std::as_bytes(state_map), write_chunks);
   const Buffer<DatasetSegment> all_segments = gather_records<DatasetSegment>(shard.communicator, segments);
   context.checkpoint.quotient.output.rows.assign(all_segments.begin(), all_segments.end());
   context.checkpoint.output_chunk_count = shard.placement.get_chunk_count();
-  return true;
 }
 
 void write_batch(const RefineContext& context, std::span<const Chunk> chunks,
@@ -132,8 +131,10 @@ void write_in_batches(const RefineContext& context, std::span<const StateId> sta
 
 void write_output_rows(const RefineContext& context, std::span<const StateId> state_map) {
   const Buffer<StateId> first_output_states = find_first_output_states(context.shard, state_map);
-  if (context.is_resumable || !write_with_shared_map(context, state_map, first_output_states)) {
+  if (context.is_resumable || !context.shard.communicator.has_shared_memory()) {
     write_in_batches(context, state_map, first_output_states);
+  } else {
+    write_with_shared_map(context, state_map, first_output_states);
   }
   context.checkpoint.progress.phase = Phase::kVerification;
   context.commit_checkpoint();

@@ -101,10 +101,12 @@ template <Serializable Value, typename Locate>
 Buffer<Value> look_up_values(Communicator& communicator, std::span<const Value> values,
                              std::span<const StateId> keys, Locate locate) {
   Buffer<Value> results;
-  const auto read_directly = [&](std::span<const ByteSpan> memory) {
-    gather_shared_values(memory, keys, locate, results);
-  };
-  if (communicator.visit_shared_memory(std::as_bytes(values), read_directly)) return results;
+  if (communicator.has_shared_memory()) {
+    communicator.visit_shared_memory(std::as_bytes(values), [&](std::span<const ByteSpan> memory) {
+      gather_shared_values(memory, keys, locate, results);
+    });
+    return results;
+  }
 
   const Rank rank_count = communicator.get_rank_count();
   LookupPlan plan(rank_count, keys, locate);

@@ -18,6 +18,7 @@ class CheckedCommunicator : public Communicator {
 
   Rank get_rank() const override { return inner_.get_rank(); }
   Rank get_rank_count() const override { return inner_.get_rank_count(); }
+  bool has_shared_memory() const override { return inner_.has_shared_memory(); }
   DatagramPort& get_datagram_port() override { return inner_.get_datagram_port(); }
 
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
@@ -46,9 +47,9 @@ class CheckedCommunicator : public Communicator {
     return inner_.broadcast_bytes(std::move(message));
   }
 
-  bool visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
+  void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
     exchange_summaries(*this, {});
-    return inner_.visit_shared_memory(memory, visit);
+    inner_.visit_shared_memory(memory, visit);
   }
 
  private:

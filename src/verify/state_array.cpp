@@ -3,9 +3,7 @@
 namespace dfamin::verify {
 
 bool can_share_arrays(const Shard& shard) {
-  if (shard.rank_count == 1) return true;
-  return !shard.store.is_remote() &&
-         shard.communicator.visit_shared_memory({}, [](std::span<const ByteSpan>) {});
+  return shard.rank_count == 1 || (!shard.store.is_remote() && shard.communicator.has_shared_memory());
 }
 
 std::shared_ptr<Bytes> allocate_array(const Context& context, std::size_t byte_count) {

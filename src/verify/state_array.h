@@ -7,7 +7,7 @@
 
 namespace dfamin::verify {
 
-/// Collective. Returns the value for Context::is_shared.
+/// Returns the value for Context::is_shared.
 bool can_share_arrays(const Shard& shard);
 
 /// Collective. Returns uninitialized memory. If Context::is_shared, all ranks get that of rank 0.

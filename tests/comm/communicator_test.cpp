@@ -61,6 +61,12 @@ TEST_P(CommunicatorTest, DeliversLongRunsOfGathersAndBroadcasts) {
   });
 }
 
+TEST_P(CommunicatorTest, HasSharedMemoryOnlyInProcess) {
+  run_ranks([](Communicator& communicator) {
+    EXPECT_EQ(communicator.has_shared_memory(), GetParam().is_in_process);
+  });
+}
+
 TEST_P(CommunicatorTest, ExchangeIsBarrier) {
   std::atomic<Rank> arrival_count = 0;
   run_ranks([&](Communicator& communicator) {
@@ -142,7 +148,7 @@ TEST(InProcessTest, KeepsSharedMemoryAliveWhenVisitorThrows) {
       ++reader_count;
     };
     const absl::Cleanup check_readers = [&] { EXPECT_EQ(reader_count, kRankCount - 1); };
-    EXPECT_TRUE(communicator.visit_shared_memory(own_memory, read_memory));
+    communicator.visit_shared_memory(own_memory, read_memory);
   };
   EXPECT_THROW(run_in_process(kRankCount, run_rank), InvalidInputError);
 }

@@ -40,8 +40,9 @@ class FaultyCommunicator final : public Communicator, private DatagramPort {
   Bytes broadcast_bytes(Bytes message) override {
     return count_operation().broadcast_bytes(std::move(message));
   }
-  bool visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
-    return options_.has_shared_memory && count_operation().visit_shared_memory(memory, visit);
+  bool has_shared_memory() const override { return options_.has_shared_memory && inner_.has_shared_memory(); }
+  void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
+    count_operation().visit_shared_memory(memory, visit);
   }
   DatagramPort& get_datagram_port() override { return *this; }
 
