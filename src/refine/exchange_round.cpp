@@ -42,19 +42,15 @@ std::vector<Summary> exchange_in_place(Communicator& communicator, const Summary
 RoundTotals ExchangeRound::split_locally(RoundFlags flags) {
   const Buffer<Tally> tallies = state_.splitter.tally_keys({&state_.round_keys.get_keys(), 1});
   const Numbering numbering = number_owned_parts(tallies);
-  Buffer<BlockId> moved_blocks;
-  Buffer<Assignment> assignments;
-  for (const RemainderMove& move : numbering.remainder_moves) {
-    moved_blocks.push_back(move.block);
-    assignments.push_back({state_.block_count + move.offset + 1,
-                           classify_new_block(move.size, state_.options.heavy_block_size)});
-  }
-  state_.move_remainders(moved_blocks, assignments);
+  const std::span first_blocks(&state_.block_count, 1);
+  Buffer<Assignment> moves;
+  append_remainder_moves(numbering, {&moves, 1});
+  apply_remainder_moves({&moves, 1}, /*first_indexes=*/std::array{0U}, first_blocks);
 
-  assignments = std::move(state_.splitter.assign_keys(tallies, numbering.verdicts)[0]);
+  Buffer<Assignment> assignments = std::move(state_.splitter.assign_keys(tallies, numbering.verdicts)[0]);
   for (Assignment& assignment : assignments) assignment = assignment.add_base(state_.block_count);
   state_.apply_assignments(state_.round_keys.touched_states, assignments);
-  announce_blocks(numbering, {&state_.block_count, 1});
+  announce_blocks(numbering, first_blocks);
   state_.unsent_change_count = state_.changes.size();
   state_.backlog = Backlog::kHoldingsAndChanges;
   const auto touched_count = static_cast<StateId>(state_.round_keys.touched_states.size());
@@ -71,16 +67,9 @@ RoundTotals ExchangeRound::split_blocks(RoundFlags flags, LogMessages* log_messa
   const Buffer<Tally> tallies = state_.splitter.tally_keys(exchange_keys());
   const Numbering numbering = is_spread_ ? number_spread_parts(tallies) : number_owned_parts(tallies);
 
-  // A message has one assignment per key, then two records per moved remainder: its old block and its
-  // assignment.
+  // A message has one assignment per key, then the remainder moves.
   Outbox<Assignment> outbox = state_.splitter.assign_keys(tallies, numbering.verdicts);
-  for (const RemainderMove& move : numbering.remainder_moves) {
-    const SizeClass size_class = classify_new_block(move.size, state_.options.heavy_block_size);
-    for (const Rank holder : state_.block_table.get_holders(move.block)) {
-      outbox[holder].push_back({move.block, size_class});
-      outbox[holder].push_back({move.offset + 1, size_class});
-    }
-  }
+  append_remainder_moves(numbering, outbox);
   if (is_forwarding_ && (forwarder_.is_withholding() || !numbering.remainder_moves.empty()))
     flags |= kHasUnsentChanges;
   const Summary summary{numbering.new_block_count, numbering.renumbered_count,
@@ -225,20 +214,40 @@ Numbering ExchangeRound::number_spread_parts(std::span<const Tally> tallies) {
   return numbering;
 }
 
-void ExchangeRound::apply_assignments(std::span<const Buffer<Assignment>> assignments,
-                                      std::span<const BlockId> first_blocks) {
-  Buffer<BlockId> moved_blocks;
-  Buffer<Assignment> rebased;
-  for (Rank owner = 0; owner < assignments.size(); ++owner) {
-    for (std::uint32_t index = key_counts_[owner]; index < assignments[owner].size(); index += 2) {
-      moved_blocks.push_back(assignments[owner][index].offset_plus_one);
-      rebased.push_back(assignments[owner][index + 1].add_base(first_blocks[owner]));
+/// Gives each holder of a moved remainder two records: the old block, and the assignment.
+void ExchangeRound::append_remainder_moves(const Numbering& numbering,
+                                           std::span<Buffer<Assignment>> messages) const {
+  for (const RemainderMove& move : numbering.remainder_moves) {
+    const SizeClass size_class = classify_new_block(move.size, state_.options.heavy_block_size);
+    for (const Rank holder : state_.block_table.get_holders(move.block)) {
+      messages[holder].push_back({move.block, size_class});
+      messages[holder].push_back({move.offset + 1, size_class});
     }
   }
-  state_.move_remainders(moved_blocks, rebased);
+}
+
+/// In the message of each owner, the records of append_remainder_moves start at `first_indexes[owner]`.
+void ExchangeRound::apply_remainder_moves(std::span<const Buffer<Assignment>> messages,
+                                          std::span<const std::uint32_t> first_indexes,
+                                          std::span<const BlockId> first_blocks) {
+  Buffer<BlockId> moved_blocks;
+  Buffer<Assignment> rebased;
+  for (Rank owner = 0; owner < messages.size(); ++owner) {
+    for (std::uint32_t index = first_indexes[owner]; index < messages[owner].size(); index += 2) {
+      moved_blocks.push_back(messages[owner][index].offset_plus_one);
+      rebased.push_back(messages[owner][index + 1].add_base(first_blocks[owner]));
+    }
+  }
+  Buffer<TouchedState> remainders = state_.find_remainders(moved_blocks);
+  state_.apply_assignments(remainders, rebased);
+}
+
+void ExchangeRound::apply_assignments(std::span<const Buffer<Assignment>> assignments,
+                                      std::span<const BlockId> first_blocks) {
+  apply_remainder_moves(assignments, key_counts_, first_blocks);
   state_.unsent_change_count = state_.changes.size();
 
-  rebased.resize(key_routes_.size());
+  Buffer<Assignment> rebased(key_routes_.size());
   std::ranges::transform(key_routes_, rebased.begin(), [&](const KeyRoute& route) {
     return assignments[route.receiver][route.index].add_base(first_blocks[route.owner]);
   });

@@ -8,7 +8,6 @@ namespace dfamin {
 
 class ExchangeRound {
  public:
-  /// Collective.
   explicit ExchangeRound(RoundState& state) : state_(state), forwarder_(state) {}
 
   /// Whether the next round can deliver `state.holdings` with its keys. Equal on all ranks.
@@ -29,6 +28,10 @@ class ExchangeRound {
   std::vector<Buffer<Key>> exchange_keys();
   Numbering number_spread_parts(std::span<const Tally> tallies);
   Numbering number_owned_parts(std::span<const Tally> tallies);
+  void append_remainder_moves(const Numbering& numbering, std::span<Buffer<Assignment>> messages) const;
+  void apply_remainder_moves(std::span<const Buffer<Assignment>> messages,
+                             std::span<const std::uint32_t> first_indexes,
+                             std::span<const BlockId> first_blocks);
   void apply_assignments(std::span<const Buffer<Assignment>> assignments,
                          std::span<const BlockId> first_blocks);
   void add_forwarded_changes(std::span<const Buffer<Change>> messages, std::span<const BlockId> first_blocks);

@@ -52,12 +52,6 @@ struct RoundState {
     return member_index.find_remainders(members, round_keys.touched_states, blocks);
   }
 
-  /// Gives the result of find_remainders for `blocks[i]` the assignment `assignments[i]`.
-  void move_remainders(std::span<const BlockId> blocks, std::span<const Assignment> assignments) {
-    Buffer<TouchedState> remainders = find_remainders(blocks);
-    apply_assignments(remainders, assignments);
-  }
-
   const Shard& shard;
   const RefineOptions& options;
   std::span<EdgeIndex> indexes;
