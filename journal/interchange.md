@@ -50,4 +50,7 @@ and minimizes only the output. Union-find runs only after a conflict, to find th
   are now allowed only before the header.
 - Fuzzing the round trip found two kinds of name that a symbol table accepted and the AT&T reader refused: one with
   surrounding spaces, and a malformed label name.
+- The reader dropped empty fields at the end of a line. foma writes a tab symbol literally, so the loop of `"<tab>"* a` became
+  `0 0`, a final state of weight 0, and `minimize` returned another language without an error. An arc to any other state failed
+  as a weight. Such a line is now refused. Reading it as `@_TAB_@` was the alternative, but that is HFST's spelling, not foma's.
 - foma 0.10.0 crashes on `define X ?* a \b;` after reading its own file, so the test uses `test equivalent`.

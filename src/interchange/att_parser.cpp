@@ -26,6 +26,12 @@ std::optional<AttLine> AttParser::parse_line() {
     line.symbol = parse_symbol_columns(fields);
     return line;
   }
+  // foma escapes no symbol. Such an arc to state 0 would otherwise be read as a final state of weight 0.
+  if (fields.size() == 2 && is_numeral(fields[1]) && reader_.get_line().ends_with('\t')) {
+    reader_.reject_line(
+        "symbol is empty, a tab or a line break; give it a name, or remove the trailing tabs if this is a "
+        "final state");
+  }
   // OpenFst prints a state that has no arc and is not final with an infinite weight.
   line.is_final = fields.size() == 1 || parse_weight(fields[1]) != std::numeric_limits<double>::infinity();
   if (line.is_final && fields.size() == 2) require_zero_weight(fields[1]);

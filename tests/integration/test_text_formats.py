@@ -55,6 +55,7 @@ def test_att_variants_equal_clean_file(load_files, tmp_path, variant, separator)
 @pytest.mark.parametrize("text, dialect, expected", [
     ("0 1 1\n1 0 2\n1\n", None, (ROWS, 0)),
     ("0 1 1\n1 0 2 0\n1\n", "openfst-acceptor", (ROWS, 0)),
+    (ATT + "1\t\t\t\n1\t0.000000\t\t\t\n", None, (ROWS, 0)),
     (ATT + ATT, None, (ROWS, 0)),
     ("0\t1\t \t \n1\t0\t@_IDENTITY_SYMBOL_@\t@_IDENTITY_SYMBOL_@\n1\n", None, (ROWS, 0)),
     ("0\t1\t@_SPACE_@\t@_SPACE_@\t0.000000\n1\t0\t!\t!\t0.000000\n1\t0.000000\n", None, (ROWS, 0)),
@@ -78,6 +79,9 @@ def test_att_conventions(load_files, tmp_path, text, dialect, expected):
     ("0 1 1 1\n1 2 0 0\n", 'line 2: symbol is "0" (epsilon)'),
     ("0 1 a a\n1 2 @0@ @0@\n", "line 2: symbol @0@ is epsilon"),
     ("0 1 <eps>\n", "line 1: symbol <eps> is epsilon"),
+    ("0\t0\t\t\t\t\n", "line 1: symbol is empty, a tab or a line break"),
+    ("0\t0\t\n\t\n\n", "line 1: symbol is empty, a tab or a line break"),
+    ("0\t0\t\r\t\r\n", "line 1: symbol is empty, a tab or a line break"),
     ("0 1 b @0@\n", "line 1: transducer arc"),
     ("0 1 7 0\n", "line 1: transducer arc"),
     ("0 1 1\n0 1 7 7\n", "line 2: columns are ambiguous"),
