@@ -41,8 +41,7 @@ void EdgePartition::add_records(std::span<const EdgeRecord> records, Buffer<Edge
 }
 
 void EdgePartition::spill_bucket(Bucket& bucket) {
-  const Bytes encoded =
-      encode_records(std::as_bytes(std::span(bucket.records)), sizeof(EdgeRecord) / sizeof(std::uint32_t));
+  const Bytes encoded = encode_records(bucket.records);
   bucket.records.clear();
   {
     const std::scoped_lock lock(spill_mutex_);

@@ -192,7 +192,7 @@ void decompress_symbol_sets(ByteReader& reader, PackedRows& packed) {
 }
 
 void compress_targets(const PackedRows& packed, ByteWriter& writer) {
-  const Bytes bit_packed = encode_records(std::as_bytes(std::span(packed.patch_targets)), 1);
+  const Bytes bit_packed = encode_records(packed.patch_targets);
   if (packed.patch_targets.size() <= kMaxModeledPatchCount * packed.get_row_count()) {
     Buffer<StateId> storage;
     const Bytes modeled = compress_varints(

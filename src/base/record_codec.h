@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "base/buffer.h"
+#include "base/serialization.h"
 
 namespace dfamin {
 
@@ -11,6 +11,15 @@ namespace dfamin {
 /// constant, ascending or locally similar values shrinks; a random column grows by under 2%.
 /// Requires that the size of `records` is a multiple of 4 * `word_count`, and 1 <= `word_count` <= 255.
 Bytes encode_records(ByteSpan records, std::uint32_t word_count);
+
+/// Derives `word_count` from the element type of a vector, buffer or span.
+template <std::ranges::contiguous_range Records>
+Bytes encode_records(const Records& records) {
+  using Record = std::ranges::range_value_t<Records>;
+  constexpr std::size_t kWordSize = sizeof(std::uint32_t);
+  static_assert(Serializable<Record> && sizeof(Record) % kWordSize == 0);
+  return encode_records(std::as_bytes(std::span(records)), sizeof(Record) / kWordSize);
+}
 
 /// The inverse of encode_records. Throws CorruptDataError.
 Bytes decode_records(ByteSpan encoded);

@@ -35,6 +35,17 @@ Delivery<Record> exchange_records(Communicator& communicator, Outbox<Record>& ou
   return delivery;
 }
 
+/// Frees each of `messages` once it is copied. Requires at least one.
+template <typename Record>
+Buffer<Record> concatenate_messages(std::vector<Buffer<Record>> messages) {
+  std::size_t record_count = 0;
+  for (const Buffer<Record>& message : messages) record_count += message.size();
+  Buffer<Record> records = std::exchange(messages[0], {});
+  records.reserve(record_count);
+  for (Buffer<Record>& message : messages) records.append(std::exchange(message, {}));
+  return records;
+}
+
 /// Returns the sum of counter `index` over all ranks.
 inline std::uint64_t sum_summaries(std::span<const Summary> summaries, std::size_t index) {
   std::uint64_t sum = 0;

@@ -18,9 +18,7 @@ Buffer<VerifiedPiece> sort_across_ranks(const Shard& shard, std::span<const Veri
     const std::uint64_t range = piece.location.first_state * range_count / state_count;
     outbox[range * shard.rank_count / range_count].push_back(piece);
   }
-  Buffer<VerifiedPiece> sorted;
-  for (const Buffer<VerifiedPiece>& message : exchange_records(shard.communicator, outbox).messages)
-    sorted.append(message);
+  Buffer<VerifiedPiece> sorted = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
   std::ranges::sort(sorted, {}, [](const VerifiedPiece& piece) { return piece.location.first_state; });
   return sorted;
 }
@@ -30,8 +28,7 @@ void start_index_writes(std::span<const VerifiedPiece> pieces, DatasetWriter& wr
     const auto entries = pieces.subspan(first, std::min(kMaxEntriesPerSegment, pieces.size() - first));
     const StateId first_state = entries.front().location.first_state;
     const PieceLocation& last = entries.back().location;
-    writer.add_piece(first_state, last.first_state + last.row_count - first_state,
-                     encode_records(std::as_bytes(entries), sizeof(VerifiedPiece) / sizeof(std::uint32_t)));
+    writer.add_piece(first_state, last.first_state + last.row_count - first_state, encode_records(entries));
     writer.flush_segment();
   }
 }

@@ -207,10 +207,7 @@ Numbering ExchangeRound::number_spread_parts(std::span<const Tally> tallies) {
     verdict_outbox[get_low(merge_order[index])].push_back(numbering.verdicts[index]);
   }
   // The owners ascend with the block order, so concatenation restores the order of `tallies`.
-  numbering.verdicts.clear();
-  for (const Buffer<Verdict>& message : exchange_records(shard.communicator, verdict_outbox).messages) {
-    numbering.verdicts.append(message);
-  }
+  numbering.verdicts = concatenate_messages(exchange_records(shard.communicator, verdict_outbox).messages);
   return numbering;
 }
 

@@ -65,9 +65,7 @@ Activity find_active_blocks(RoundState& state, Buffer<BlockId> parents, StateId 
   sort_distinct_keys(parents);
   Outbox<BlockId> outbox(shard.rank_count);
   for (const BlockId block : parents) outbox[state.layout.locate_block(block).rank].push_back(block);
-  parents.clear();
-  for (const Buffer<BlockId>& message : exchange_records(shard.communicator, outbox).messages)
-    parents.append(message);
+  parents = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
   sort_distinct_keys(parents);
 
   Buffer<ActiveBlock> owned;

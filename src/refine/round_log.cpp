@@ -16,19 +16,11 @@ bool is_pending(const std::future<SegmentRef>& write) {
 
 template <Serializable Record>
 std::future<SegmentRef> put_records(SegmentStore& store, std::span<const Record> records) {
-  return store.put_segment(encode_records(std::as_bytes(records), sizeof(Record) / sizeof(std::uint32_t)),
-                           Retention::kScratch);
+  return store.put_segment(encode_records(records), Retention::kScratch);
 }
 
 LogMessages create_messages(Rank rank_count) {
   return {Outbox<Change>(rank_count), Outbox<CutReport>(rank_count)};
-}
-
-template <Serializable Record>
-Buffer<Record> concatenate_messages(const Outbox<Record>& messages) {
-  Buffer<Record> records;
-  for (const Buffer<Record>& message : messages) records.append(message);
-  return records;
 }
 
 std::vector<SharedBytes> read_segments(SegmentStore& store, std::span<const SegmentRef> segments) {
@@ -144,7 +136,7 @@ void RoundLog::finish_regrouping() {
   if (!cut_->messages.is_delivered)
     messages =
         exchange_records(context_.shard.communicator, messages, {.is_sparse = cut_->is_sparse}).messages;
-  write_changes(concatenate_messages(messages));
+  write_changes(concatenate_messages(std::move(messages)));
 }
 
 void RoundLog::write_changes(std::span<const Change> changes) {
@@ -160,7 +152,7 @@ const CutReport& RoundLog::wait_for_report() {
 
 /// Returns the reports of all ranks on rank 0.
 Buffer<CutReport> RoundLog::collect_reports() {
-  if (cut_->messages.is_delivered) return concatenate_messages(cut_->messages.reports);
+  if (cut_->messages.is_delivered) return concatenate_messages(std::move(cut_->messages.reports));
   finish_regrouping();
   return gather_records<CutReport>(context_.shard.communicator, {&wait_for_report(), 1});
 }

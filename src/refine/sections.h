@@ -9,10 +9,8 @@ namespace dfamin {
 
 template <Serializable Record>
 void append_section(Bytes& message, const Buffer<Record>& records) {
-  constexpr std::size_t kWordSize = sizeof(std::uint32_t);
-  static_assert(sizeof(Record) % kWordSize == 0);
   if (records.empty()) return append_varint(message, 0);
-  append_sized_bytes(message, encode_records(std::as_bytes(std::span(records)), sizeof(Record) / kWordSize));
+  append_sized_bytes(message, encode_records(records));
 }
 
 /// The sections after the end of a message are empty. Throws CorruptDataError.

@@ -114,7 +114,7 @@ Buffer<StateId> write_state_map(const RefineContext& context, const Partition& p
   for (std::size_t chunk = 0; chunk < shard.chunks.size(); ++chunk) {
     StateId output_state = scan.prefixes[chunk];
     for_each_representative(shard.chunks[chunk], [&](std::size_t index) {
-      // A leaf has no other member and no child, so nobody looks it up.
+      // A leaf has no other member and no child, so no state looks it up.
       if (partition[index].size_class != SizeClass::kLeaf)
         output_states.propose_value(partition[index].block, output_state);
       state_map[index] = output_state++;
@@ -144,9 +144,7 @@ Buffer<StateId> write_state_map(const RefineContext& context, const Partition& p
       lineages.push_back(block == 0 ? Lineage{} : Lineage{answers[index], birth_rounds.find_round(block)});
     });
     if (lineages.empty()) continue;
-    lineage_writer.add_piece(
-        scan.prefixes[chunk], lineages.size(),
-        encode_records(std::as_bytes(std::span(lineages)), sizeof(Lineage) / sizeof(std::uint32_t)));
+    lineage_writer.add_piece(scan.prefixes[chunk], lineages.size(), encode_records(lineages));
   }
   lineage_writer.flush_segment();
 

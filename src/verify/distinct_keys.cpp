@@ -33,7 +33,7 @@ bool has_equal_keys(const Shard& shard, std::span<const Key> keys) {
   bool has_equal = false;
   // Without repetitions, a frequent key cannot flood its destination.
   for (Buffer<Key>& message : outbox) has_equal |= remove_duplicates(sort, message);
-  Buffer<Key> received = concatenate_messages(exchange_records(shard.communicator, outbox));
+  Buffer<Key> received = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
   return is_true_on_any_rank(shard.communicator, has_equal || remove_duplicates(sort, received));
 }
 

@@ -81,10 +81,11 @@ bool MappedRows::have_equal_patches(const MappedPiece& input, const OutputPiece&
   const std::uint16_t* output_symbols = output.packed.patch_symbols.data() + first_output_patch;
   // This loop is vectorized, and decides unless the pieces have different indexes for a symbol set.
   const std::uint16_t last_common_symbol = last_common_symbol_;
-  std::uint16_t doubt = 0;
+  std::uint16_t index_mismatch = 0;
   for (std::size_t index = 0; index < count; ++index)
-    doubt |= (symbols[index] ^ output_symbols[index]) | (symbols[index] > last_common_symbol ? 1 : 0);
-  if (doubt == 0) return true;
+    index_mismatch |=
+        (symbols[index] ^ output_symbols[index]) | (symbols[index] > last_common_symbol ? 1 : 0);
+  if (index_mismatch == 0) return true;
 
   std::uint64_t difference = 0;
   for (std::size_t index = 0; index < count; ++index)

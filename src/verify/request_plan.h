@@ -81,14 +81,4 @@ RequestPlan plan_input_requests(const Shard& shard, std::span<const StateId> inp
 RequestPlan plan_output_requests(const Shard& shard, const Numbering& numbering,
                                  std::span<const StateId> output_states);
 
-template <typename Record>
-Buffer<Record> concatenate_messages(Delivery<Record> delivery) {
-  std::size_t record_count = 0;
-  for (const Buffer<Record>& message : delivery.messages) record_count += message.size();
-  Buffer<Record> records = std::exchange(delivery.messages[0], {});
-  records.reserve(record_count);
-  for (Buffer<Record>& message : delivery.messages) records.append(std::exchange(message, {}));
-  return records;
-}
-
 }  // namespace dfamin::verify

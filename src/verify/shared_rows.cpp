@@ -137,7 +137,7 @@ void SharedRows::write_members(std::span<const UnsentMember> members, ByteWriter
     message_rows_.labels.push_back(member_rows_.labels[member.row]);
     message_rows_.targets.append(member_rows_.get_row(member.row));
   }
-  writer.write_array(encode_records(std::as_bytes(std::span(output_states)), 1));
+  writer.write_array(encode_records(output_states));
   pack_rows(message_rows_, packed_rows_);
   writer.write_array(encode_rows(packed_rows_, /*compress=*/true));
 }

@@ -103,9 +103,10 @@ Buffer<SplitCount> send_to_parents(const Context& context, Buffer<SplitCount> co
       send_directly(split);
     }
   }
-  std::ranges::for_each(combine_counts(concatenate_messages(exchange_records(shard.communicator, indirect))),
-                        send_directly);
-  return combine_counts(concatenate_messages(exchange_records(shard.communicator, direct)));
+  std::ranges::for_each(
+      combine_counts(concatenate_messages(exchange_records(shard.communicator, indirect).messages)),
+      send_directly);
+  return combine_counts(concatenate_messages(exchange_records(shard.communicator, direct).messages));
 }
 
 }  // namespace
