@@ -29,7 +29,6 @@ dfamin_add_library(cluster
     records.cpp
     registration.cpp
     start_gate.cpp
-    usage_reporter.cpp
     voter_discovery.cpp
     voter_manager.cpp
     voter_selection.cpp

@@ -58,11 +58,4 @@ struct ClusterView {
   bool is_coordinator(NodeId node_id) const { return coordinator && coordinator->node_id == node_id; }
 };
 
-/// Values that change too often to be part of the view.
-struct NodeUsage {
-  std::uint64_t free_disk_bytes = 0;  ///< Beyond the disk reserve, divided by nodes_per_host.
-  std::uint64_t resident_bytes = 0;
-  double cpu_load = 0;  ///< Cores that the node process used, averaged since its previous report.
-};
-
 }  // namespace dfamin

@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 constexpr auto kLeaseCheckInterval = 100ms;
 constexpr auto kElectionCheckInterval = 150ms;
 constexpr auto kVoterCheckInterval = 500ms;
-constexpr auto kReportInterval = 1s;
+constexpr auto kSaveInterval = 1s;
 constexpr auto kDiscoveryInterval = 2s;
 constexpr std::size_t kDiscoveryFanOut = 3;
 
@@ -109,10 +109,8 @@ class Membership::Impl {
     if (supervisor_.is_ready() || now > rejoin_deadline_) registration_.renew_or_register();
   }
 
-  void report_state() {
-    if (!registration_.is_connected()) return;
-    usage_.report_usage(registration_.get_lease(), views_.get_value()->nodes.size());
-    discovery_.save_state();
+  void save_state() {
+    if (registration_.is_connected()) discovery_.save_state();
   }
 
   PeriodicTask start_task(std::string name, std::chrono::milliseconds interval,
@@ -131,7 +129,6 @@ class Membership::Impl {
   EtcdClient& etcd_ = discovery_.get_etcd();
   Observable<MirrorSnapshot> snapshots_;
   Observable<ClusterView> views_;
-  UsageReporter usage_{config_, etcd_};
   Registration registration_{config_, etcd_, views_};
   const MembershipContext context_{config_, etcd_, views_, registration_};
   Election election_{context_};
@@ -144,7 +141,7 @@ class Membership::Impl {
       start_task("election", kElectionCheckInterval, [this] { election_.advance_election(); });
   PeriodicTask voter_task_ =
       start_task("voter management", kVoterCheckInterval, [this] { voter_manager_.manage_voters(); });
-  PeriodicTask report_task_ = start_task("state report", kReportInterval, [this] { report_state(); });
+  PeriodicTask save_task_ = start_task("saving the state file", kSaveInterval, [this] { save_state(); });
   PeriodicTask discovery_task_ =
       start_task("voter discovery", kDiscoveryInterval, [this] { spread_voter_list(); });
   const Subscription view_subscription_ = snapshots_.subscribe(std::bind_front(&Impl::update_view, this));
@@ -173,10 +170,6 @@ std::shared_ptr<const MirrorSnapshot> Membership::get_mirror() const { return im
 void Membership::resign_coordinator(std::chrono::milliseconds hold_off) {
   impl_->election_.request_resignation(hold_off);
   impl_->election_task_.request_run();
-}
-
-std::map<NodeId, NodeUsage> Membership::fetch_usage() {
-  return is_connected() ? impl_->usage_.fetch_usage(get_view()->revision) : impl_->usage_.get_cached_usage();
 }
 
 void Membership::mark_drained(NodeId node_id) {

@@ -49,11 +49,6 @@ class Membership {
   /// Does not block.
   void resign_coordinator(std::chrono::milliseconds hold_off);
 
-  /// Returns the latest report of every alive node. Nodes report every 2 s, or every node_count / 4 s if that
-  /// is longer. Reads etcd at most once a second, and returns the previous result if that fails. For the
-  /// coordinator and for status requests, not for all nodes at once.
-  std::map<NodeId, NodeUsage> fetch_usage();
-
   /// Records that no stored data depends on the removed node any more, which lets `cluster remove` finish.
   /// Idempotent. Throws UnavailableError.
   void mark_drained(NodeId node_id);

@@ -18,7 +18,6 @@ inline constexpr const char* kCoordinatorKey =
     "mirrored/cluster/v1/coordinator";                                   // NodeId; under the node's lease.
 inline constexpr const char* kVotersKey = "mirrored/cluster/v1/voters";  // VoterRecord.
 
-inline constexpr const char* kUsagePrefix = "cluster/v1/usage/";      // NodeUsage; under the node's lease.
 inline constexpr const char* kDrainedPrefix = "cluster/v1/drained/";  // Empty.
 
 struct VoterRecord {
@@ -31,7 +30,6 @@ struct VoterRecord {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
                                    etcd_peer_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeInfo, address, zone, thread_count, memory_limit_bytes, incarnation)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeUsage, free_disk_bytes, resident_bytes, cpu_load)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterRecord, current, desired)
 
 inline std::string make_node_key(const char* prefix, NodeId node_id) {

@@ -69,9 +69,7 @@ void Registration::register_node() {
   const TransactionResult result = etcd_.commit_transaction(
       {.on_success = {make_get(kCoordinatorKey), make_delete(make_node_key(kPendingPrefix, node_id)),
                       make_put(make_node_key(kNodePrefix, node_id), nlohmann::json(node_).dump()),
-                      make_put(make_node_key(kAlivePrefix, node_id), "", lease),
-                      make_put(make_node_key(kUsagePrefix, node_id),
-                               nlohmann::json(measure_usage(config_)).dump(), lease)}});
+                      make_put(make_node_key(kAlivePrefix, node_id), "", lease)}});
   registration_revision_ = result.revision;
   lease_ = lease;
   spdlog::info("node {} registered at revision {}", node_id, result.revision);

@@ -4,7 +4,7 @@
 
 #include "base/clock.h"
 #include "base/observable.h"
-#include "cluster/usage_reporter.h"
+#include "cluster/cluster_view.h"
 
 namespace dfamin {
 

@@ -18,6 +18,7 @@ dfamin_add_library(job
     receipt_log.cpp
     result_reader.cpp
     scheduler.cpp
+    status_poller.cpp
     submission.cpp
     upload_service.cpp
     usage_meter.cpp

@@ -25,18 +25,18 @@ Checkpoint assemble_initial_checkpoint(SegmentStore& store, std::span<const Part
   return checkpoint;
 }
 
-/// Counts a healthy node that has not reported yet like this one.
-std::uint64_t estimate_free_disk_bytes(const NodeContext& node, const ClusterView& view) {
-  const std::map<NodeId, NodeUsage> usage = node.membership.fetch_usage();
-  const std::uint64_t local_free_bytes = node.storage.get_status().free_bytes / node.config.nodes_per_host;
+/// Counts a healthy node that does not answer like this one.
+std::uint64_t estimate_free_disk_bytes(StatusPoller& poller, const ClusterView& view) {
+  std::map<NodeId, NodeStatus> statuses = poller.fetch_statuses(view);
+  const NodeStatus local_status = poller.get_local_status();
   std::uint64_t free_bytes = 0;
-  for (const NodeId node_id : view.get_healthy_node_ids()) {
-    free_bytes += usage.contains(node_id) ? usage.at(node_id).free_disk_bytes : local_free_bytes;
-  }
+  for (const NodeId node_id : view.get_healthy_node_ids())
+    free_bytes += statuses.try_emplace(node_id, local_status).first->second.free_disk_share_bytes;
   return free_bytes;
 }
 
-JobSpecification admit_job(const NodeContext& node, JobId job_id, std::span<const PartRecord> parts) {
+JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, JobId job_id,
+                           std::span<const PartRecord> parts) {
   const auto view = node.membership.get_view();
   if (!view->is_healthy(node.config.address.id))
     throw UnavailableError("this node has not joined the cluster");
@@ -51,7 +51,7 @@ JobSpecification admit_job(const NodeContext& node, JobId job_id, std::span<cons
 
   const ResourceEstimate estimate =
       estimate_resources(specification.shape, patch_count, specification.input_bytes);
-  require_capacity(estimate, *view, estimate_free_disk_bytes(node, *view));
+  require_capacity(estimate, *view, estimate_free_disk_bytes(poller, *view));
   specification.memory_bytes = estimate.memory_bytes;
   specification.initial_checkpoint = CheckpointWriter(*store, Retention::kInput).write_checkpoint(checkpoint);
   return specification;
@@ -59,7 +59,8 @@ JobSpecification admit_job(const NodeContext& node, JobId job_id, std::span<cons
 
 }  // namespace
 
-Job seal_job(const NodeContext& node, const std::string& name, const SubmitOptions& options) {
+Job seal_job(const NodeContext& node, StatusPoller& poller, const std::string& name,
+             const SubmitOptions& options) {
   const JobKeys keys(name);
   Job job = read_job(node.etcd, name, options.job_id);
   while (job.record.state == JobState::kUploading) {
@@ -67,7 +68,7 @@ Job seal_job(const NodeContext& node, const std::string& name, const SubmitOptio
     validate_coverage(describe_stored_parts(parts));
     JobRecord record = job.record;
     record.state = JobState::kQueued;
-    record.specification = admit_job(node, job.id, parts);
+    record.specification = admit_job(node, poller, job.id, parts);
     record.specification.requested_worker_count = options.worker_count;
     record.specification.jump_mode = options.jump_mode;
     record.specification.queue_position = job.read_revision;

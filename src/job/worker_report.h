@@ -8,10 +8,10 @@
 
 namespace dfamin {
 
-inline constexpr MethodId kPingMethod = 300;           ///< Empty request and reply.
-inline constexpr MethodId kWorkerReportMethod = 301;   ///< ReportRequest to WorkerReport.
-inline constexpr MethodId kStorageStatusMethod = 302;  ///< Empty request to StorageStatus.
-inline constexpr MethodId kSurveyMethod = 303;         ///< Node IDs to the unreachable ones among them.
+inline constexpr MethodId kPingMethod = 300;          ///< Empty request and reply.
+inline constexpr MethodId kWorkerReportMethod = 301;  ///< ReportRequest to WorkerReport.
+inline constexpr MethodId kNodeStatusMethod = 302;    ///< Empty request to NodeStatus.
+inline constexpr MethodId kSurveyMethod = 303;        ///< Node IDs to the unreachable ones among them.
 
 /// Of the monotonic clock.
 inline double get_clock_seconds() {

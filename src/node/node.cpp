@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "job/upload_service.h"
+#include "node/cluster_report.h"
 #include "node/node_job_service.h"
 
 namespace dfamin {
@@ -27,10 +28,10 @@ Node::Node(NodeConfig config)
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
       worker_(context_, groups_),
       scheduler_(context_),
-      reporter_(context_),
+      status_poller_(context_),
       garbage_collection_("garbage collection", 1s, [this] { collect_garbage(); }),
       maintenance_("maintenance", 2s, [this] { run_coordinator_maintenance(); }),
-      job_service_(create_job_service(context_, reporter_)),
+      job_service_(create_job_service(context_, status_poller_)),
       api_server_({config_.listen_host, config_.address.api_port,
                    read_file(config_.credentials.certificate_file), read_file(config_.credentials.key_file)},
                   config_.client_token, *job_service_) {
@@ -59,7 +60,7 @@ void Node::collect_garbage() {
 void Node::run_coordinator_maintenance() {
   if (!context_.is_coordinator()) return;
   expire_uploads(context_);
-  for (const NodeId node_id : reporter_.find_drained_nodes()) {
+  for (const NodeId node_id : find_drained_nodes(membership_, status_poller_)) {
     if (!drained_nodes_.contains(node_id)) membership_.mark_drained(node_id);
     drained_nodes_.insert(node_id);
   }

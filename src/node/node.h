@@ -3,8 +3,8 @@
 #include <set>
 
 #include "job/scheduler.h"
+#include "job/status_poller.h"
 #include "job/worker.h"
-#include "node/cluster_report.h"
 #include "node/peer_connector.h"
 #include "node/storage_binding.h"
 #include "server/api_server.h"
@@ -34,7 +34,7 @@ class Node {
   const NodeContext context_;
   Worker worker_;
   Scheduler scheduler_;
-  ClusterReporter reporter_;
+  StatusPoller status_poller_;
   Revision collected_revision_ = 0;  // Only `garbage_collection_` uses this member and the next.
   std::size_t collection_turn_ = 0;
   PeriodicTask garbage_collection_;

@@ -7,6 +7,7 @@
 #include "job/result_reader.h"
 #include "job/submission.h"
 #include "job/upload_service.h"
+#include "node/cluster_report.h"
 #include "node/node_metrics.h"
 
 namespace dfamin {
@@ -19,8 +20,8 @@ constexpr auto kProgressPollIntervalPerNode = std::chrono::milliseconds(10);
 
 class NodeJobService : public JobService {
  public:
-  NodeJobService(const NodeContext& node, ClusterReporter& reporter)
-      : node_(node), reporter_(reporter), uploads_(node), results_(node) {}
+  NodeJobService(const NodeContext& node, StatusPoller& status_poller)
+      : node_(node), status_poller_(status_poller), uploads_(node), results_(node) {}
 
   UploadSession begin_upload(const std::string& name, const PartRange& part) override {
     require_quorum();
@@ -48,7 +49,7 @@ class NodeJobService : public JobService {
 
   nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) override {
     require_quorum();
-    return describe_job(seal_job(node_, name, options));
+    return describe_job(seal_job(node_, status_poller_, name, options));
   }
 
   nlohmann::json get_status(const std::string& name) override {
@@ -123,7 +124,7 @@ class NodeJobService : public JobService {
     return results_.read_result(name, job_id, dataset, first_state, end_state);
   }
 
-  nlohmann::json get_cluster_status() override { return reporter_.describe_cluster(); }
+  nlohmann::json get_cluster_status() override { return describe_cluster(node_.membership, status_poller_); }
   std::vector<MetricSample> collect_metrics() override { return collect_node_metrics(node_); }
   bool is_coordinator() const override { return node_.is_coordinator(); }
 
@@ -138,15 +139,15 @@ class NodeJobService : public JobService {
   }
 
   NodeContext node_;
-  ClusterReporter& reporter_;
+  StatusPoller& status_poller_;
   UploadService uploads_;
   ResultReader results_;
 };
 
 }  // namespace
 
-std::unique_ptr<JobService> create_job_service(const NodeContext& node, ClusterReporter& reporter) {
-  return std::make_unique<NodeJobService>(node, reporter);
+std::unique_ptr<JobService> create_job_service(const NodeContext& node, StatusPoller& status_poller) {
+  return std::make_unique<NodeJobService>(node, status_poller);
 }
 
 }  // namespace dfamin

@@ -3,11 +3,11 @@
 #include <memory>
 
 #include "job/job_service.h"
-#include "node/cluster_report.h"
+#include "job/status_poller.h"
 
 namespace dfamin {
 
-/// The services of `node`, and `reporter`, must outlive the result.
-std::unique_ptr<JobService> create_job_service(const NodeContext& node, ClusterReporter& reporter);
+/// The services of `node`, and `status_poller`, must outlive the result.
+std::unique_ptr<JobService> create_job_service(const NodeContext& node, StatusPoller& status_poller);
 
 }  // namespace dfamin

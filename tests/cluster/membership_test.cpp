@@ -24,7 +24,6 @@ TEST_F(MembershipTest, FencesAReplacedCoordinator) {
   const Coordinator first = wait_for_successor(0, {});
   const NodeId observer = (first.node_id + 1) % 3;
   EXPECT_TRUE(get_etcd(observer).commit_transaction({{first.get_fence()}}).succeeded);
-  EXPECT_EQ(get_node(observer).fetch_usage().size(), 3U);
   stop_node(first.node_id);
   const Coordinator second = wait_for_successor(observer, first);
   EXPECT_FALSE(get_node(observer).get_view()->is_healthy(first.node_id));

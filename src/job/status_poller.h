@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <ctime>
+#include <map>
+#include <mutex>
+
+#include "base/periodic_task.h"
+#include "job/node_context.h"
+
+namespace dfamin {
+
+/// The values of a node that change too often to be stored in etcd.
+struct NodeStatus {
+  StorageStatus storage;
+  std::uint64_t free_disk_share_bytes = 0;  ///< `storage.free_bytes` divided by the nodes of its host.
+  std::uint64_t resident_bytes = 0;
+  double cpu_load = 0;  ///< Cores that the process used in the last seconds.
+};
+
+/// Serves the status of this node to its peers, and asks for theirs. Thread-safe.
+class StatusPoller {
+ public:
+  explicit StatusPoller(const NodeContext& node);
+  ~StatusPoller();
+
+  NodeStatus get_local_status() const;
+
+  /// Of the healthy nodes that answer within a second. Cached for 10 ms per node, which bounds the calls per
+  /// second.
+  std::map<NodeId, NodeStatus> fetch_statuses(const ClusterView& view);
+
+ private:
+  void sample_process();
+
+  NodeContext node_;
+  std::mutex mutex_;  ///< Guards the next two members.
+  std::map<NodeId, NodeStatus> statuses_;
+  Clock::time_point expiry_time_;
+
+  std::atomic<std::uint64_t> resident_bytes_ = 0;
+  std::atomic<double> cpu_load_ = 0;
+  Clock::time_point sample_time_;  // Only `sampling_task_` uses this member and the next.
+  std::clock_t sample_cpu_time_ = std::clock();
+  PeriodicTask sampling_task_;
+};
+
+}  // namespace dfamin
