@@ -29,6 +29,7 @@ dfamin_add_library(cluster
     records.cpp
     registration.cpp
     start_gate.cpp
+    voter_availability.cpp
     voter_discovery.cpp
     voter_manager.cpp
     voter_selection.cpp

@@ -20,6 +20,12 @@ constexpr unsigned kMaxExitCount = 3;
 constexpr unsigned kMaxUnansweredCount = 14;
 constexpr std::size_t kBootstrapTokenBytes = 16;
 
+bool has_lost_voter(const ClusterView& view) {
+  return std::ranges::any_of(view.nodes, [&](const auto& entry) {
+    return entry.second.voter && !entry.second.alive && !view.desired_voters.contains(entry.first);
+  });
+}
+
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(const MembershipContext& context, Transport& transport)
@@ -50,13 +56,13 @@ EtcdSupervisor::~EtcdSupervisor() {
 void EtcdSupervisor::supervise_member() {
   if (member_.reap_process()) {
     spdlog::warn("the etcd member has exited");
-    unanswered_count_.reset();
     next_check_time_ = Clock::now() + std::min(exit_count_++, 20U) * kCheckInterval;
     return;
   }
   const VoterReport self = member_.get_report();
   if (self.is_running) return monitor_member(self);
   next_scrub_time_ = {};
+  unanswered_count_.reset();
   if (is_damaged_) {
     leave_cluster();
     is_damaged_ = false;
@@ -77,6 +83,8 @@ void EtcdSupervisor::start_empty_member(const VoterReport& self) {
   const auto view = context_.views.get_value();
   if (bootstrap_cluster(self) || (view->revision != 0 && !view->desired_voters.contains(self.node_id))) {
     is_ready_ = true;
+  } else if (has_lost_voter(*view)) {
+    log_wait_reason("the coordinator first removes the lost voters, for which a new member would wait");
   } else if (view->revision != 0) {
     join_cluster();
   }
@@ -219,7 +227,6 @@ void EtcdSupervisor::stop_member_if_damaged() {
   next_scrub_time_ = Clock::now() + kScrubInterval;
   if (!is_damaged_) return;
   spdlog::error("the database of this node's etcd member is damaged; replacing the member");
-  unanswered_count_.reset();
   member_.stop_process();
 }
 
@@ -230,7 +237,6 @@ void EtcdSupervisor::stop_member_if_hung() {
       !context_.registration.is_connected())
     return;
   spdlog::warn("the etcd member has not answered {} checks; restarting it", *unanswered_count_);
-  unanswered_count_.reset();
   member_.stop_process();
 }
 

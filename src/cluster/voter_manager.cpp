@@ -10,14 +10,17 @@ namespace {
 
 /// In failure timeouts. A restarted process is back sooner, and keeps its member.
 constexpr int kReplacementDelay = 5;
-constexpr std::chrono::minutes kExclusionDuration{10};
 
 }  // namespace
+
+VoterManager::VoterManager(const MembershipContext& context)
+    : context_(context), replacement_delay_(kReplacementDelay * context.config.failure_timeout) {}
 
 void VoterManager::manage_voters() {
   const auto view = context_.views.get_value();
   if (!view->is_coordinator(context_.config.address.id) || !context_.registration.is_connected()) {
-    absence_start_times_.clear();
+    start_time_ = Clock::now();
+    availability_.stop_timers();
     return;
   }
   const std::vector<EtcdMember> members = list_members(context_.etcd);
@@ -28,11 +31,12 @@ void VoterManager::manage_voters() {
         find_member_address(member.peer_url, *view, context_.config.seeds);
     if (!address) throw UnavailableError(fmt::format("no node has the etcd member {}", member.peer_url));
     if (!view->nodes.contains(address->id)) return register_absent_founder(*address);
-    states.push_back({address->id, member.is_learner,
-                      member.is_learner ? is_learner_recent(member.id) : view->nodes.at(address->id).alive});
+    states.push_back(
+        {address->id, member.is_learner,
+         member.is_learner ? is_learner_recent(member.id, *view) : view->nodes.at(address->id).alive});
     if (!member.is_learner) record.current.insert(address->id);
   }
-  record.desired = select_voters(list_candidates(*view, record.current));
+  record.desired = select_voters(availability_.list_candidates(*view, states, Clock::now()));
   const std::optional<std::size_t> removal_index = plan_member_removal(states, record.desired);
   if (!removal_index && record == get_voter_record(*view)) return;
 
@@ -56,40 +60,17 @@ void VoterManager::manage_voters() {
   remove_member(context_.etcd, member_id);
 }
 
-bool VoterManager::is_learner_recent(std::uint64_t member_id) {
+bool VoterManager::is_learner_recent(std::uint64_t member_id, const ClusterView& view) {
   if (std::exchange(learner_id_, member_id) != member_id) learner_start_time_ = Clock::now();
-  return Clock::now() < learner_start_time_ + kReplacementDelay * context_.config.failure_timeout;
+  return Clock::now() < learner_start_time_ + availability_.get_join_timeout(view);
 }
 
 /// An initial voter that fails before it has registered gets a record, so that it is replaced like any other.
 void VoterManager::register_absent_founder(const NodeAddress& address) {
-  if (!is_absence_overdue(address.id)) return;
+  if (Clock::now() < start_time_ + replacement_delay_) return;
   const std::string key = make_node_key(kNodePrefix, address.id);
   context_.etcd.commit_transaction(
       {{compare_create_revision(key, 0)}, {make_put(key, nlohmann::json(NodeInfo{address}).dump())}});
-}
-
-std::vector<VoterCandidate> VoterManager::list_candidates(const ClusterView& view,
-                                                          const std::set<NodeId>& current_voters) {
-  std::vector<VoterCandidate> candidates;
-  for (const auto& [node_id, node] : view.nodes) {
-    const bool is_voter = current_voters.contains(node_id);
-    const bool is_incumbent = view.desired_voters.empty() ? is_voter : view.desired_voters.contains(node_id);
-    const bool is_absent = is_incumbent && !(is_voter && node.alive);
-    if (!is_absent) absence_start_times_.erase(node_id);
-    if (node.removed || !(node.alive || is_incumbent)) continue;
-    const bool is_overdue = is_absent && is_absence_overdue(node_id);
-    if (is_overdue && node.alive) exclusion_deadlines_[node_id] = Clock::now() + kExclusionDuration;
-    const bool is_available = !is_overdue && (is_voter || Clock::now() >= exclusion_deadlines_[node_id]);
-    candidates.push_back({node_id, node.address.host, node.zone, is_incumbent, is_available});
-  }
-  return candidates;
-}
-
-/// The first call for a node starts its timer.
-bool VoterManager::is_absence_overdue(NodeId node_id) {
-  const Clock::time_point start_time = absence_start_times_.try_emplace(node_id, Clock::now()).first->second;
-  return Clock::now() > start_time + kReplacementDelay * context_.config.failure_timeout;
 }
 
 }  // namespace dfamin
