@@ -15,6 +15,10 @@ using nlohmann::json;
 constexpr std::size_t kMaxIdleConnections = 8;
 constexpr auto kInitialBackoff = 2ms;
 constexpr auto kMaxBackoff = 200ms;
+constexpr int kLatencyFactor = 6;
+/// With these two, one slow reply barely extends the timeouts.
+constexpr int kLatencySampleCount = 16;
+constexpr Clock::duration kMaxLatencySample = 500ms;
 
 /// Streaming methods wrap each message in "result", and report errors with HTTP status 200.
 std::optional<json> parse_reply(std::string_view text) {
@@ -67,13 +71,13 @@ json EtcdGateway::call_method(const std::string& method, const json& request, co
   for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     const std::string endpoint = options.endpoint.value_or(get_endpoint());
     post.url = fmt::format("{}/v3/{}", endpoint, method);
-    post.timeout =
-        std::min(attempt_timeout, std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()));
+    post.timeout = std::chrono::ceil<std::chrono::milliseconds>(
+        std::min(attempt_timeout + get_timeout_extension(), deadline - Clock::now()));
     post.on_progress = [&](std::string&) {
       return !is_aborted_ && !options.stop_token.stop_requested() &&
              !(options.stop_token.stop_possible() && is_superseded(endpoint));
     };
-    const PostResponse response = post_request(post);
+    const PostResponse response = post_request(endpoint, post);
     if (options.stop_token.stop_requested()) throw UnavailableError("the etcd call was stopped");
     std::optional<json> reply = response.status == 200 ? parse_reply(response.body) : std::nullopt;
     if (reply &&
@@ -162,15 +166,31 @@ bool EtcdGateway::is_superseded(const std::string& endpoint) const {
   return has_current_answered_ && endpoints_.front() != endpoint;
 }
 
-PostResponse EtcdGateway::post_request(const PostRequest& request) {
+/// A timeout closes its connection. With fixed timeouts, the handshakes that follow keep an overloaded
+/// cluster overloaded. See journal/overload.md.
+Clock::duration EtcdGateway::get_timeout_extension() const {
+  const std::lock_guard lock(mutex_);
+  return kLatencyFactor * mean_latency_;
+}
+
+PostResponse EtcdGateway::post_request(const std::string& endpoint, const PostRequest& request) {
   std::unique_lock lock(mutex_);
-  if (idle_connections_.empty()) idle_connections_.push_back(std::make_unique<EtcdConnection>(credentials_));
-  std::unique_ptr<EtcdConnection> connection = std::move(idle_connections_.back());
-  idle_connections_.pop_back();
+  std::list<PooledConnection> taken;
+  if (const auto idle = std::ranges::find(idle_connections_, endpoint, &PooledConnection::first);
+      idle != idle_connections_.end()) {
+    taken.splice(taken.begin(), idle_connections_, idle);
+  } else {
+    taken.emplace_front(endpoint, credentials_);
+  }
   lock.unlock();
-  PostResponse response = connection->post_request(request);
+  const Clock::time_point start_time = Clock::now();
+  PostResponse response = taken.front().second.post_request(request);
+  if (response.status == 0) return response;
   lock.lock();
-  if (idle_connections_.size() < kMaxIdleConnections) idle_connections_.push_back(std::move(connection));
+  mean_latency_ +=
+      (std::min(Clock::now() - start_time, kMaxLatencySample) - mean_latency_) / kLatencySampleCount;
+  idle_connections_.splice(idle_connections_.begin(), taken);
+  if (idle_connections_.size() > kMaxIdleConnections) idle_connections_.pop_back();
   return response;
 }
 

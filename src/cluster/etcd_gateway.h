@@ -2,9 +2,11 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/clock.h"
 #include "cluster/etcd_client.h"
 #include "cluster/etcd_connection.h"
 
@@ -56,10 +58,13 @@ class EtcdGateway {
   void abort_calls() { is_aborted_ = true; }
 
  private:
+  using PooledConnection = std::pair<std::string, EtcdConnection>;  ///< With its endpoint.
+
   std::string get_endpoint() const;
   void confirm_endpoint(const std::string& endpoint);
   bool is_superseded(const std::string& endpoint) const;
-  PostResponse post_request(const PostRequest& request);
+  Clock::duration get_timeout_extension() const;
+  PostResponse post_request(const std::string& endpoint, const PostRequest& request);
   bool accept_header(const nlohmann::json& header, Revision minimum_revision, RevisionCheck check);
 
   const TransportCredentials credentials_;
@@ -69,7 +74,8 @@ class EtcdGateway {
   mutable std::mutex mutex_;            // Guards the members below.
   std::vector<std::string> endpoints_;  // The first is the current one.
   bool has_current_answered_ = false;
-  std::vector<std::unique_ptr<EtcdConnection>> idle_connections_;
+  std::list<PooledConnection> idle_connections_;  // The most recently used is first.
+  Clock::duration mean_latency_{};                // A moving average over the answered requests.
   HighWaterMark high_water_mark_;
   std::string regression_;  // Once set, every call fails with this message.
 };

@@ -19,7 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-constexpr int kChildNiceValue = -10;
+constexpr int kRaisedNiceValue = -10;
 constexpr int kExecFailureExitCode = 127;
 
 std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
@@ -38,13 +38,15 @@ pid_t start_dependent_process(char* const* arguments, char* const* environment) 
   if (process_id != 0) return process_id;
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   close_range(STDERR_FILENO + 1, ~0U, 0);
-  setpriority(PRIO_PROCESS, 0, kChildNiceValue);
+  raise_thread_priority();
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_id)
     execve(arguments[0], arguments, environment);
   _exit(kExecFailureExitCode);
 }
 
 }  // namespace
+
+void raise_thread_priority() { setpriority(PRIO_PROCESS, 0, kRaisedNiceValue); }
 
 fs::path find_executable(const fs::path& name) {
   const char* search_path = name.is_absolute() ? "/" : std::getenv("PATH");

@@ -13,11 +13,14 @@
 
 namespace dfamin {
 
+/// Keeps jobs from starving the calling thread, if RLIMIT_NICE or the user allows that.
+void raise_thread_priority();
+
 /// Looks up a bare name in PATH. Throws InvalidInputError if the result is not executable.
 std::filesystem::path find_executable(const std::filesystem::path& name);
 
 /// A process that the kernel kills when the thread that started it ends, also by SIGKILL of this process.
-/// It runs with a raised priority if RLIMIT_NICE or the user allows that, so that jobs cannot starve it.
+/// It runs with the priority of raise_thread_priority.
 class ChildProcess {
  public:
   /// `arguments[0]` is the executable's path. `environment` is the whole environment.
