@@ -6,6 +6,8 @@
 #include <isa-l/crc.h>
 
 #include <array>
+#include <fstream>
+#include <optional>
 #include <set>
 
 #include "base/file.h"
@@ -39,13 +41,22 @@ Message parse_message(ByteSpan encoded) {
   return message;
 }
 
-/// Returns false at the end of the valid records.
-bool read_record(ByteReader& reader, std::uint32_t& checksum, RaftLogSummary& summary) try {
+/// Returns the record of the next frame, or nothing at the end of the written frames.
+std::optional<std::string> read_frame(std::istream& stream, std::uint64_t file_size) {
   constexpr int kLengthBits = 56;
-  const auto length_word = reader.read_value<std::uint64_t>();
-  if (length_word == 0) return false;
-  const Message record = parse_message(reader.read_bytes(length_word % (std::uint64_t{1} << kLengthBits)));
-  reader.read_bytes((length_word >> kLengthBits) % 8);
+  std::uint64_t length_word = 0;
+  stream.read(reinterpret_cast<char*>(&length_word), sizeof length_word);
+  const std::uint64_t size = length_word % (std::uint64_t{1} << kLengthBits);
+  if (size == 0 || size > file_size) return std::nullopt;
+  std::string record(size + (length_word >> kLengthBits) % 8, '\0');
+  if (!stream.read(record.data(), std::ssize(record))) return std::nullopt;
+  record.resize(size);
+  return record;
+}
+
+/// Returns false if the record is damaged.
+bool apply_record(ByteSpan encoded, std::uint32_t& checksum, RaftLogSummary& summary) try {
+  const Message record = parse_message(encoded);
   const std::uint64_t type = record.integers[1];
   auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(record.bytes.data()));
   checksum = type == kChecksum ? record.integers[2]
@@ -79,10 +90,14 @@ std::set<fs::path, std::greater<>> list_log_files(const fs::path& etcd_directory
 RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
   RaftLogSummary summary;
   for (const fs::path& file : list_log_files(etcd_directory)) {
-    const std::string content = read_file(file);
-    ByteReader reader(view_as_bytes(content));
+    // Most of a file's 64 MB are usually preallocated zeros, which are not read.
+    std::ifstream stream(file, std::ios::binary);
+    if (!stream) throw_file_error("open", file);
+    stream.exceptions(std::ios::badbit);
+    const std::uint64_t file_size = fs::file_size(file);
     std::uint32_t checksum = 0;
-    while (read_record(reader, checksum, summary)) {
+    while (const std::optional<std::string> record = read_frame(stream, file_size)) {
+      if (!apply_record(view_as_bytes(*record), checksum, summary)) break;
     }
     if (summary.position.index != 0) break;
   }
