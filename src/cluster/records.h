@@ -8,8 +8,8 @@
 
 namespace dfamin {
 
-/// Within kMirroredPrefix.
 inline constexpr const char* kViewPrefix = "mirrored/cluster/v1/";
+static_assert(std::string_view(kViewPrefix).starts_with(kMirroredPrefix));
 inline constexpr const char* kNodePrefix = "mirrored/cluster/v1/node/";    // NodeInfo.
 inline constexpr const char* kAlivePrefix = "mirrored/cluster/v1/alive/";  // Empty; under the node's lease.
 inline constexpr const char* kRemovedPrefix = "mirrored/cluster/v1/removed/";  // Empty.

@@ -6,12 +6,15 @@
 #include <string>
 #include <vector>
 
+#include "cluster/mirror_snapshot.h"
 #include "job/job_record.h"
 
 namespace dfamin {
 
-inline constexpr const char* kRecordPrefix = "mirrored/job/";  ///< Within kMirroredPrefix.
+inline constexpr const char* kRecordPrefix = "mirrored/job/";
 inline constexpr const char* kProgressPrefix = "scrubbed/job/progress/";
+static_assert(std::string_view(kRecordPrefix).starts_with(kMirroredPrefix));
+static_assert(std::string_view(kProgressPrefix).starts_with(kScrubbedPrefix));
 
 /// All keys of a job. Each write to them is conditional on the record, and they are deleted together, so a
 /// later job of the same name inherits none.

@@ -16,6 +16,8 @@ namespace {
 /// few.
 constexpr double kJoinPauseSeconds = 2;
 
+constexpr std::chrono::minutes kResignationDuration{1};
+
 constexpr double kMemoryRetrySeconds = 1;
 constexpr double kMaxErrorRetrySeconds = 15;
 /// An error that is no outage and recurs this often at one checkpoint would recur for ever.
@@ -26,8 +28,8 @@ bool has_missing_nodes(const ClusterView& view) {
                              [](const auto& entry) { return !entry.second.alive && !entry.second.removed; });
 }
 
-/// Returns the healthy nodes that have not failed a probe. Leaves out excluded nodes and those with a full
-/// disk, unless the job needs their memory.
+/// Returns the healthy nodes that have not failed a probe. Leaves out excluded nodes and those that decline
+/// work, unless the job needs their memory.
 std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
                                    const ExclusionList& exclusions, const std::set<NodeId>& probed_nodes,
                                    const std::map<NodeId, WorkerReport>& reports) {
@@ -38,15 +40,17 @@ std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view
     const bool has_answered =
         report != reports.end() && report->second.incarnation == view.nodes.at(node_id).incarnation;
     if (has_answered || !probed_nodes.contains(node_id)) reachable.insert(node_id);
-    if (has_answered ? report->second.is_disk_full : probed_nodes.contains(node_id)) preferred.erase(node_id);
+    if (has_answered ? report->second.declines_work : probed_nodes.contains(node_id))
+      preferred.erase(node_id);
   }
   return !plan_epoch(job.specification, job.plan, view, preferred) ? reachable : preferred;
 }
 
 }  // namespace
 
-Scheduler::Scheduler(const NodeContext& node)
+Scheduler::Scheduler(const NodeContext& node, Worker& worker)
     : node_(node),
+      worker_(worker),
       task_("scheduler", std::chrono::milliseconds(100), [this] { schedule_jobs(); }),
       subscription_(node.mirror.subscribe([this](const JobSnapshot&) { task_.request_run(); })) {}
 
@@ -165,7 +169,8 @@ void Scheduler::start_epoch(Job& job, const std::string& interruption) {
   RetryState& retry = term_.retries[job.id];
   if (term_.exclusions.is_majority_unreachable(*view, get_clock_seconds())) {
     spdlog::warn("event=coordinator_resigned cause=\"most nodes do not answer\"");
-    return node_.membership.resign_coordinator(std::chrono::minutes(1));
+    worker_.decline_work(kResignationDuration);
+    return node_.membership.resign_coordinator(kResignationDuration);
   }
   if (!plan) {
     retry.retry_time = get_clock_seconds() + kMemoryRetrySeconds;

@@ -3,6 +3,7 @@
 #include "base/periodic_task.h"
 #include "job/epoch_monitor.h"
 #include "job/exclusion_list.h"
+#include "job/worker.h"
 
 namespace dfamin {
 
@@ -11,7 +12,7 @@ namespace dfamin {
 /// needs is in etcd, so a new coordinator simply adopts the running epoch.
 class Scheduler {
  public:
-  explicit Scheduler(const NodeContext& node);
+  Scheduler(const NodeContext& node, Worker& worker);
 
  private:
   /// The errors of a job since it last committed a checkpoint.
@@ -49,6 +50,7 @@ class Scheduler {
   void write_record(Job& job, const std::function<void(JobRecord&)>& change_record);
 
   NodeContext node_;
+  Worker& worker_;
   // Only `task_` uses these.
   Term term_;
   std::size_t peak_healthy_node_count_ = 0;

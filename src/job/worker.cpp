@@ -59,9 +59,11 @@ bool Worker::is_participant(const Job& job) const {
 
 WorkerReport Worker::make_report(const ReportRequest& request) const {
   WorkerReport report{.incarnation = node_.membership.get_incarnation(),
-                      .mirror_revision = node_.mirror.get_snapshot()->revision,
-                      .is_disk_full = node_.storage.get_status().is_disk_full,
-                      .stalled_peers = node_.transport.list_stalled_peers()};
+                      .mirror_revision = node_.mirror.get_snapshot()->revision};
+  if (request.epoch == 0) {
+    report.declines_work = node_.storage.get_status().is_disk_full || Clock::now() < decline_deadline_.load();
+    report.stalled_peers = node_.transport.list_stalled_peers();
+  }
   const std::lock_guard lock(mutex_);
   if (run_ && run_->get_epoch() == request.epoch) run_->complete_report(request, report);
   return report;

@@ -10,6 +10,9 @@ class Worker {
   Worker(const NodeContext& node, GroupRegistry& groups);
   ~Worker();
 
+  /// Asks coordinators to plan without this node, unless the job needs its memory. Thread-safe.
+  void decline_work(Clock::duration duration) { decline_deadline_ = Clock::now() + duration; }
+
  private:
   void follow_epoch();
   void release_attempt();
@@ -18,6 +21,7 @@ class Worker {
 
   NodeContext node_;
   GroupRegistry& groups_;
+  std::atomic<Clock::time_point> decline_deadline_{};
   std::optional<AttemptState> attempt_;  ///< Only `task_` and `run_` use it.
   mutable std::mutex mutex_;             ///< Guards the pointer `run_`, which only `task_` changes.
   std::unique_ptr<EpochRun> run_;

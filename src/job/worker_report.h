@@ -19,7 +19,7 @@ inline double get_clock_seconds() {
 }
 
 struct ReportRequest {
-  Revision epoch = 0;
+  Revision epoch = 0;  ///< 0 for the probe before an epoch.
   UsageSummary usage;  ///< From the previous reports, for the node of rank 0 to publish.
 };
 
@@ -40,7 +40,8 @@ struct EpochError {
 struct WorkerReport {
   std::uint64_t incarnation = 0;
   Revision mirror_revision = 0;
-  bool is_disk_full = false;
+  // The next two fields are set only for a probe.
+  bool declines_work = false;  ///< Its disk is full, or it reaches few nodes.
   std::set<NodeId> stalled_peers;
   bool has_joined = false;  ///< The node runs the requested epoch. Otherwise the fields below are unset.
 
@@ -59,7 +60,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportRequest, epoch, usage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActivityCounters, clock_seconds, cpu_seconds, paused_seconds,
                                    traffic_bytes, collective_bytes_received)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochError, message, is_transient)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerReport, incarnation, mirror_revision, is_disk_full, stalled_peers,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerReport, incarnation, mirror_revision, declines_work, stalled_peers,
                                    has_joined, error, usage, counters, round_trip_seconds, operation_count,
                                    wait_seconds, awaited_nodes, unsent_nodes)
 

@@ -27,7 +27,7 @@ Node::Node(NodeConfig config)
       mirror_(membership_),
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
       worker_(context_, groups_),
-      scheduler_(context_),
+      scheduler_(context_, worker_),
       status_poller_(context_),
       garbage_collection_("garbage collection", 1s, [this] { collect_garbage(); }),
       maintenance_("maintenance", 2s, [this] { run_coordinator_maintenance(); }),

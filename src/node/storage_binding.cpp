@@ -6,6 +6,7 @@ namespace dfamin {
 namespace {
 
 constexpr const char* kPlacementKey = "mirrored/storage/placement";
+static_assert(std::string_view(kPlacementKey).starts_with(kMirroredPrefix));
 
 }  // namespace
 
