@@ -233,9 +233,7 @@ void EtcdSupervisor::stop_member_if_damaged() {
 /// The node renews its lease through other members, so nobody else would notice the missing vote. The next
 /// check restarts the member.
 void EtcdSupervisor::stop_member_if_hung() {
-  if (!unanswered_count_ || ++*unanswered_count_ < kMaxUnansweredCount ||
-      !context_.registration.is_connected())
-    return;
+  if (!unanswered_count_ || ++*unanswered_count_ < kMaxUnansweredCount) return;
   spdlog::warn("the etcd member has not answered {} checks; restarting it", *unanswered_count_);
   member_.stop_process();
 }

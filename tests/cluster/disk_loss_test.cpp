@@ -151,6 +151,22 @@ TEST_F(DiskTest, LogReaderAgreesWithEtcd) {
   EXPECT_EQ(log.member_id, fetch_member_status(get_etcd(0)).member_id);
 }
 
+TEST_F(DiskTest, LogReaderStopsAtATruncatedRecord) {
+  start_cluster(1);
+  stop_all_nodes();
+  const fs::path directory = NodeFiles(get_config(0)).etcd_directory;
+  const LogPosition end_position = read_raft_log(directory).position;
+  std::vector<LogPosition> positions;
+  for (std::uint64_t size = 1 << 16; size > 0; size = size * 4 / 5) {
+    fs::resize_file(find_newest_log_file(directory), size);
+    positions.push_back(read_raft_log(directory).position);
+  }
+  EXPECT_EQ(positions.front(), end_position);
+  EXPECT_TRUE(std::ranges::is_sorted(positions, std::greater()));
+  EXPECT_THAT(positions, testing::Contains(LogPosition{.term = 1, .index = 1}));
+  EXPECT_EQ(positions.back(), LogPosition{});
+}
+
 TEST_F(DiskTest, SealDetectsAnIncrementalRestore) {
   start_cluster(1);
   stop_all_nodes();

@@ -43,6 +43,12 @@ def download_result(cluster, tmp_path):
     return (tmp_path / "output.dfa").read_bytes()
 
 
+def test_status_reports_the_load_of_every_node(start_cluster):
+    cluster = start_cluster(3)
+    for field in ("resident_bytes", "cpu_load", "free_disk_bytes"):
+        wait_until(lambda: [node.get(field, 0) > 0 for node in get_status(cluster)["nodes"]] == [True] * 3)
+
+
 def test_killed_coordinator_is_replaced_and_up_restarts_only_it(start_cluster):
     cluster = start_cluster(3)
     coordinator = get_status(cluster)["coordinator"]

@@ -1,0 +1,78 @@
+#include "cluster/etcd_gateway.h"
+
+#include <asio/ip/tcp.hpp>
+#include <asio/read_until.hpp>
+#include <asio/ssl.hpp>
+#include <asio/write.hpp>
+
+#include "tests/cluster/test_cluster.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+using asio::ip::tcp;
+
+/// Accepts a single connection, and answers each request on it after a delay.
+class FakeMember {
+ public:
+  FakeMember(const TransportCredentials& credentials, Clock::duration reply_delay) {
+    tls_.use_certificate_chain_file(credentials.certificate_file);
+    tls_.use_private_key_file(credentials.key_file, asio::ssl::context::pem);
+    thread_ = std::jthread([this, reply_delay] { serve_connection(reply_delay); });
+  }
+
+  const std::string& get_url() const { return url_; }
+
+ private:
+  void serve_connection(Clock::duration reply_delay) {
+    constexpr std::string_view kReply = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}";
+    asio::ssl::stream<tcp::socket> stream(acceptor_.accept(), tls_);
+    acceptor_.close();
+    asio::error_code error;
+    stream.handshake(asio::ssl::stream_base::server, error);
+    for (std::string request; asio::read_until(stream, asio::dynamic_buffer(request), "{}", error) > 0;
+         request.clear()) {
+      std::this_thread::sleep_for(reply_delay);
+      asio::write(stream, asio::buffer(kReply), error);
+    }
+  }
+
+  asio::io_context io_;
+  asio::ssl::context tls_{asio::ssl::context::tls_server};
+  tcp::acceptor acceptor_{io_, {asio::ip::address_v4::loopback(), 0}};
+  std::string url_ = fmt::format("https://127.0.0.1:{}", acceptor_.local_endpoint().port());
+  std::jthread thread_;
+};
+
+class EtcdGatewayTest : public ClusterTest {
+ protected:
+  EtcdGatewayTest() { create_cluster(1); }
+
+  EtcdGateway make_gateway(const FakeMember& member) const {
+    return EtcdGateway(
+        {.endpoints = {member.get_url()}, .credentials = get_config(0).credentials, .timeout = 60s});
+  }
+};
+
+TEST_F(EtcdGatewayTest, AlternatingBetweenMembersKeepsBothConnections) {
+  const FakeMember first(get_config(0).credentials, 0s);
+  const FakeMember second(get_config(0).credentials, 0s);
+  EtcdGateway gateway = make_gateway(first);
+  for (const FakeMember* member : {&first, &second, &first, &second}) {
+    EXPECT_NO_THROW(gateway.call_method("any", nlohmann::json::object(),
+                                        {.attempt_timeout = 60s, .endpoint = member->get_url()}));
+  }
+}
+
+TEST_F(EtcdGatewayTest, SlowRepliesExtendTheAttemptTimeout) {
+  const FakeMember member(get_config(0).credentials, 400ms);
+  EtcdGateway gateway = make_gateway(member);
+  for (int index = 0; index < 12; ++index)
+    gateway.call_method("any", nlohmann::json::object(), {.attempt_timeout = 60s});
+  EXPECT_NO_THROW(gateway.call_method("any", nlohmann::json::object(),
+                                      {.is_idempotent = false, .attempt_timeout = 100ms}));
+}
+
+}  // namespace
+}  // namespace dfamin
