@@ -63,6 +63,50 @@ three more runs after the detector's round-trip threshold was lowered.
 | wrong merge, no verification | `no_faults` | wrong digest and wrong bytes |
 | wrong merge, with verification | `no_faults` | a second attempt, then `failed`; no wrong result |
 
+## A reboot that overlaps a second fault
+
+`long10004` [failed](promise-audit.md#findings) `minority_progress`, and failed again in one more run. Of three nodes, B rebooted,
+A was cut off 0.7 s later, and the harness demanded that B and C serve. A model that had not written the start gate judged that demand.
+
+**It cannot be met for every timing.** The cut can precede B's first message. C then cannot exclude this history: C was cut off,
+A and B acknowledged a job, as they must, and B was restored from a snapshot. Serving would lose that job. Only a bound on clocks
+and message delays could tell the two apart, and safety rests on none. `stale_quorum` alone does not prove this, because
+its C has restarted and that of `long10004` has not.
+
+| option | verdict |
+| --- | --- |
+| Trust a rebooted disk | Lost an accepted job in `stale_quorum`, in 2 of 2 runs. Kept as the mutation `trusted_reboot`. |
+| Wait for the rejoin before every fault | Rejected without a trial: it changes the timing of all schedules, and removes the overlaps that found the bug of seed 11. |
+| Skip the progress check in an overlap | Rejected without a trial: the step would check no progress. |
+| Detect the rejoin by `cluster status` | Rejected without a trial: `voter` can still describe the former member. |
+| **Inject as before; if the overlap blocks the rejoin, end the fault, demand the rejoin and repeat the fault** | Chosen. [testing.md](../docs/testing.md#rebooted-voters) has the rule. |
+
+The proof covers the time until B's first exchange with a quorum. The harness also concedes the rest of the rejoin, in which
+B's former member is removed and its new one is a learner, about 1 s. The limit of 30 s bounds both.
+
+The runs used the binary of `3eab102`, on 12 cores of a machine with load averages of up to 210.
+
+| schedule | result | checks postponed |
+| --- | --- | --- |
+| `long10004` | 7 of 7 passed | one in 4 runs, none in 3 |
+| `reboot_overlap` | 8 of 8 passed | one in each run |
+| `tolerated_reboot_overlap` | 7 of 7 passed | none |
+| 12 seeds with a progress check directly after a power loss; 9 other schedules | all passed | one, in seed 228 |
+| mutation `slow_rejoin` | `timeout` in 2 of 2 | |
+| mutation `unanimous_start_gate` | `minority_progress` in 2 of 2 | |
+
+In 105 rejoins without an active fault, the median was 1.7 s from the end of the last fault. The slowest, 17.6 s, was the last of
+three voters that rejoined in turn, so the limit, at first for all voters together, now applies to each. The first version also chose
+the repeated fault's nodes by role again. It then cut off the rejoined voter itself, which did not show that this voter votes.
+
+Two related stalls are not covered by the proof, because all three nodes answer B. The harness still demands progress in both.
+A script started each fault directly after the removal of B's former member:
+
+| fault | result on `3eab102` |
+| --- | --- |
+| A's etcd is paused | No progress for 180 s, in one run: a node restarts its hung member only while it reaches a quorum. Without that condition, a job completed after 25 s and 36 s. |
+| the link between A and C is broken | No progress for 180 s, in one run: the two remaining voters need each other. `long10011` has this sequence, and can fail by its timing. |
+
 ## Wrong guesses
 
 - A power loss unmounted the disk and ran `mount -o loop` again. Once, in `burst9004`, the node then could not read its

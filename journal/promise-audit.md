@@ -76,8 +76,8 @@ The audit did not repeat these measurements. The figures, single runs, are in [p
   off 0.7 s after the first had restarted. The rebooted voter cannot prove that its disk is current, so two running machines with
   intact disks had no quorum for the 180 s of the partition. Service resumed 2 s after it. A script reproduced this with 1 rebooted
   and 1 cut off of 3, and with 1 and 2 of 5; not with 2 and 1 of 5, nor after `kill -9` without a reboot. It is the intended cost
-  of the voters' start gate, and [guarantees.md](../docs/guarantees.md#availability) now states it. Neither the product nor the
-  schedule was changed, and the schedule was not run again.
+  of the voters' start gate, and [guarantees.md](../docs/guarantees.md#availability) now states it. The harness's demand was
+  later [replaced](fault-testing.md#a-reboot-that-overlaps-a-second-fault).
 - **Voters of a paused zone are replaced 20 s late.** In both pauses, the first learner was not promoted, probably because etcd
   queries the paused members at its start. The cluster served jobs with six voters. In the longer pause the coordinator chose
   other nodes after 20 s, and had nine voters 55 s after the pause began.

@@ -7,7 +7,8 @@ Types that the checker reads:
     healed     no more faults follow
     timeout    the cluster did not reach `condition`
     node_exit  a node ended by itself
-Other types (request, fault_start, fault_end) are for readers and for fault triggers.
+Other types (request, fault_start, fault_end, voter_rejoined, progress_postponed) are for readers, for fault
+triggers and for coverage.
 """
 
 import json

@@ -44,6 +44,16 @@ MUTATIONS = {
         "no_faults", WRONG_RESULT_RULES),
     # The control: with verification, the same wrong merge fails the job and yields no result.
     "wrong_merge": Mutation((WRONG_MERGE,), "no_faults", frozenset({"no_failure"}), WRONG_RESULT_RULES),
+    "trusted_reboot": Mutation(
+        (Edit("src/cluster/disk_seal.cpp", r"DiskState::kRebooted", "DiskState::kIntact"),),
+        "stale_quorum", frozenset({"job_retained", "completion"})),
+    "slow_rejoin": Mutation(
+        (Edit("src/cluster/etcd_supervisor.cpp", r"void EtcdSupervisor::join_cluster\(\) \{",
+              r"\g<0> std::this_thread::sleep_for(35s);"),),
+        "reboot_overlap", frozenset({"timeout"})),
+    "unanimous_start_gate": Mutation(
+        (Edit("src/cluster/start_gate.cpp", r"uncertain_count >= quorum_size", "uncertain_count > 0"),),
+        "tolerated_reboot_overlap", frozenset({"minority_progress"})),
 }
 
 

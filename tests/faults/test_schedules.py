@@ -7,6 +7,7 @@ from .injector.sandbox import find_missing_requirement
 from .injector.schedule_names import NAMED_SCHEDULES
 
 SEEDS = ("1", "11", "burst1")
+EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1}
 
 
 @pytest.fixture(scope="module")
@@ -21,3 +22,5 @@ def test_schedule_violates_no_guarantee(campaign, name):
     outcome = campaign.run_schedule(name)
     assert outcome.violations == []
     assert outcome.coverage["downloads"] > 0
+    if name in NAMED_SCHEDULES:
+        assert outcome.coverage["progress checks postponed"] == EXPECTED_POSTPONEMENT_COUNTS.get(name, 0)

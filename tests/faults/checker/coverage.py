@@ -9,7 +9,8 @@ from .job_history import split_by_job
 def count_coverage(history: History) -> Counter[str]:
     counts = Counter({"commands": len(history.replies),
                       "commands that failed": sum(reply.exit_code != 0 for reply in history.replies),
-                      "progress checks": len(history.select_events("progress"))})
+                      "progress checks": len(history.select_events("progress")),
+                      "progress checks postponed": len(history.select_events("progress_postponed"))})
     for job in split_by_job(history):
         statuses = [observation.status for observation in job.observations]
         counts["jobs"] += 1

@@ -20,6 +20,7 @@ class Fault:
     weight: int = 1  # Its relative frequency in the schedules of plain seeds.
     destroys_data: bool = False  # If so, it starts only in a fully redundant cluster.
     needs_backup: bool = False
+    disconnects_nodes: bool = False  # While it lasts, no other node gets a reply from its nodes.
 
 
 DISK_CHANGES: dict[str, disk_faults.DiskChange] = {
@@ -31,17 +32,17 @@ DISK_CHANGES: dict[str, disk_faults.DiskChange] = {
 
 FAULTS = {
     "none": Fault(lambda _testbed, _node_ids: nullcontext(), weight=0),
-    "kill": Fault(process_faults.kill_nodes, ALL_SCOPES, weight=3),
+    "kill": Fault(process_faults.kill_nodes, ALL_SCOPES, weight=3, disconnects_nodes=True),
     "kill_etcd": Fault(process_faults.kill_etcd, ALL_SCOPES),
-    "power_loss": Fault(process_faults.cut_power, ALL_SCOPES, weight=4),
-    "pause": Fault(process_faults.pause_processes, ALL_SCOPES, weight=2),
+    "power_loss": Fault(process_faults.cut_power, ALL_SCOPES, weight=4, disconnects_nodes=True),
+    "pause": Fault(process_faults.pause_processes, ALL_SCOPES, weight=2, disconnects_nodes=True),
     "pause_node": Fault(partial(process_faults.pause_processes, send_signal=Machine.signal_node), weight=2),
     "pause_etcd": Fault(partial(process_faults.pause_processes, send_signal=Machine.signal_etcd)),
     "slow": Fault(process_faults.throttle_nodes, ("one",)),
-    "partition": Fault(network_faults.partition_nodes, weight=2),
+    "partition": Fault(network_faults.partition_nodes, weight=2, disconnects_nodes=True),
     "isolation": Fault(network_faults.isolate_nodes, ("majority", "all")),
-    "drop_outgoing": Fault(network_faults.drop_outgoing_packets),
-    "drop_incoming": Fault(network_faults.drop_incoming_packets),
+    "drop_outgoing": Fault(network_faults.drop_outgoing_packets, disconnects_nodes=True),
+    "drop_incoming": Fault(network_faults.drop_incoming_packets, disconnects_nodes=True),
     "broken_link": Fault(network_faults.break_link, ("one",)),
     "packet_loss": Fault(network_faults.lose_packets, ("one",)),
     "delay": Fault(network_faults.delay_packets, ("one",)),

@@ -27,6 +27,7 @@ class Machine:
         self._log_file = log_directory / f"node-{node_id}.log"
         self._history = history
         self._process: subprocess.Popen[bytes] | None = None
+        self.boot_count = 0
         self.change_boot_id()
 
     def install_node(self, source_directory: Path) -> None:
@@ -37,6 +38,7 @@ class Machine:
 
     def change_boot_id(self) -> None:
         self._boot_id_file.write_text(f"{uuid.uuid4()}\n")
+        self.boot_count += 1
 
     def start_node(self) -> None:
         """Does nothing if the node runs."""

@@ -13,6 +13,13 @@ COORDINATOR_OUTAGE = FaultStep("kill", "one", "coordinator", "immediate", 10)
 # Its rounds continue after the first commit, so a paused committer has an older round than its successor.
 DEEP_WORKLOAD = "layered --states 120000 --symbols 4 --depth 15000"
 
+
+def make_reboot_overlap(reboot_scope: str) -> FaultStep:
+    """One voter is cut off before other voters reboot, so they cannot have rejoined etcd earlier."""
+    return FaultStep("partition", "one", "committer", "commit", 0, True,
+                     FaultStep("power_loss", reboot_scope, "voter", "immediate"))
+
+
 NAMED_SCHEDULES = {
     "no_faults": Schedule(2, 3, (FaultStep("none", "one", "worker", "commit", 10),)),
     "stale_committer": Schedule(1, 3, (FaultStep("pause_node", "one", "committer", "commit", 0, True),) * 3,
@@ -24,6 +31,9 @@ NAMED_SCHEDULES = {
     "first_start": Schedule(6, 3, (FaultStep("kill", "one", "committer", "queue", 0, True),),
                             waits_for_cluster=False),
     "stale_quorum": Schedule(3, 3, (StaleQuorumStep("old_disk_image"),)),
+    "reboot_overlap": Schedule(10, 3, (make_reboot_overlap("one"),)),
+    "tolerated_reboot_overlap": Schedule(
+        11, 5, (make_reboot_overlap("one"), make_reboot_overlap("minority"))),
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
                                          FaultStep("kill", "one", "worker", "commit", 0, True)),
                                   starts_jobs_during_repair=True),

@@ -3,15 +3,17 @@
 import random
 import time
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from pathlib import Path
 
-from ..clients.client_group import run_clients
+from ..clients.client_group import LIVENESS_TIMEOUT_SECONDS, run_clients
 from ..clients.job_client import JobClient
 from ..clients.workloads import Workload
 from .catalog import DISK_CHANGES, FAULTS
 from .disk_faults import back_up_disks, replace_disks
 from .log_watcher import LogWatcher
 from .process_faults import kill_nodes
+from .rejoin_monitor import RejoinMonitor, is_stall_unavoidable
 from .schedule import FaultStep, Schedule, StaleQuorumStep
 from .targets import select_nodes
 from .testbed import Testbed, poll_until
@@ -29,6 +31,7 @@ class ScheduleRunner:
         self._schedule = schedule
         self._watcher = LogWatcher(testbed.output_directory)
         self._is_repair_pending = False
+        self.rejoin_monitor = RejoinMonitor(testbed)
 
     def run_step(self, step: FaultStep | StaleQuorumStep) -> None:
         if isinstance(step, StaleQuorumStep):
@@ -38,13 +41,15 @@ class ScheduleRunner:
         if fault.needs_backup:
             self.wait_until_redundant()
             back_up_disks(self._testbed, list(self._testbed.machines))
-            self._require_progress()
-        if fault.destroys_data or (step.requires_progress and self._is_repair_pending):
+            self._require_progress(self._history.get_time())
+        awaits_redundancy = fault.destroys_data or (step.requires_progress and self._is_repair_pending)
+        if awaits_redundancy:
             self.wait_until_redundant()
             self._is_repair_pending = fault.destroys_data
         else:
             self._testbed.refresh_cluster_status()
-        self._inject_fault(step, [])
+        # A cluster that has reported full redundancy must tolerate the fault.
+        self._inject_fault(step, [], may_postpone_progress=fault.disconnects_nodes and not awaits_redundancy)
 
     def wait_until_redundant(self) -> None:
         with ExitStack() as stack:
@@ -52,20 +57,40 @@ class ScheduleRunner:
                 stack.enter_context(client.job_start_lock)
             self._testbed.wait_until_redundant()
 
-    def _inject_fault(self, step: FaultStep, faulty_nodes: list[int]) -> None:
+    def _inject_fault(self, step: FaultStep, faulty_nodes: list[int], may_postpone_progress: bool = False,
+                      node_ids: list[int] | None = None) -> None:
+        """If the progress check is postponed, the fault is repeated on the same nodes after the rejoin."""
         is_triggered = self._watcher.wait_for_trigger(step.trigger, TRIGGER_TIMEOUT_SECONDS,
                                                       includes_backlog=bool(faulty_nodes))
-        node_ids = self._select_nodes(step.scope, step.role, faulty_nodes)
+        node_ids = node_ids or self._select_nodes(step.scope, step.role, faulty_nodes)
         self._history.record_event("fault_start", fault=step.fault, nodes=node_ids, role=step.role,
                                    trigger=step.trigger if is_triggered else "none")
         with FAULTS[step.fault].inject(self._testbed, node_ids):
             end_time = time.monotonic() + step.seconds
             if step.second_step:
                 self._inject_fault(step.second_step, node_ids)
-            if step.requires_progress:
-                self._require_progress()
+            start_time = self._history.get_time()
+            is_postponed = (step.requires_progress and may_postpone_progress
+                            and self._is_rejoin_blocked(node_ids))
+            if is_postponed:
+                self._history.record_event("progress_postponed",
+                                           rejoining_nodes=sorted(self.rejoin_monitor.list_rejoining_nodes()))
+            elif step.requires_progress:
+                self._require_progress(start_time)
             time.sleep(max(0, end_time - time.monotonic()))
         self._history.record_event("fault_end", fault=step.fault, nodes=node_ids)
+        if is_postponed:
+            self.rejoin_monitor.wait_until_rejoined()
+            self._inject_fault(replace(step, second_step=None), faulty_nodes, node_ids=node_ids)
+
+    def _is_rejoin_blocked(self, unreachable_nodes: list[int]) -> bool:
+        """Returns True only after STALE_QUORUM_SECONDS, because a newly promoted voter can answer late."""
+        with suppress(TimeoutError):
+            poll_until(lambda: not is_stall_unavoidable(len(self._testbed.machines), set(unreachable_nodes),
+                                                        self.rejoin_monitor.list_rejoining_nodes()),
+                       "a quorum is possible", STALE_QUORUM_SECONDS)
+            return False
+        return True
 
     def _start_stale_quorum(self, step: StaleQuorumStep) -> None:
         testbed = self._testbed
@@ -78,7 +103,7 @@ class ScheduleRunner:
         self._history.record_event("fault_start", trigger="none", **fields)
         for node_id in lagging_nodes:
             testbed.machines[node_id].kill_node()
-        self._require_progress()
+        self._require_progress(self._history.get_time())
         with (kill_nodes(testbed, testbed.list_other_nodes(lagging_nodes + replaced_nodes)),
               replace_disks(testbed, replaced_nodes, DISK_CHANGES[step.disk_change])):
             for node_id in lagging_nodes:
@@ -91,11 +116,11 @@ class ScheduleRunner:
         self._random.shuffle(candidates)
         return select_nodes(self._testbed, candidates, scope, role, self._watcher.committer)
 
-    def _require_progress(self) -> None:
-        start_time = self._history.get_time()
+    def _require_progress(self, start_time: float) -> None:
+        timeout = start_time + LIVENESS_TIMEOUT_SECONDS - self._history.get_time()
         with suppress(TimeoutError):  # The checker decides from the history whether there was progress.
             poll_until(lambda: any(client.last_completed_job_start_time > start_time
-                                   for client in self._clients), "a new job completes")
+                                   for client in self._clients), "a new job completes", timeout)
         self._history.record_event("progress", start_time=start_time)
 
 
@@ -112,6 +137,7 @@ def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory
             poll_until(testbed.refresh_cluster_status, "the cluster has a coordinator")
             for step in schedule.steps:
                 runner.run_step(step)
+            runner.rejoin_monitor.wait_until_rejoined()
             runner.wait_until_redundant()
         except TimeoutError as error:
             testbed.history.record_event("timeout", condition=str(error))

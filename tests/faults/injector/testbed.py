@@ -26,9 +26,10 @@ NODE_MEMORY_MIB = 2048
 HISTORY_FILE = "history.jsonl"
 
 
-def poll_until(get_value: Callable[[], Any], condition: str) -> Any:
+def poll_until(get_value: Callable[[], Any], condition: str,
+               timeout: float = LIVENESS_TIMEOUT_SECONDS) -> Any:
     """Returns the first true result of `get_value`, or raises TimeoutError with `condition`."""
-    deadline = time.monotonic() + LIVENESS_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout
     while not (value := get_value()):
         if time.monotonic() > deadline:
             raise TimeoutError(condition)
@@ -49,6 +50,7 @@ class Testbed:
         self.cluster_status: dict[str, Any] = {}  # The latest one that a node with a quorum gave.
         self._node_options = ("--threads", thread_count, "--memory-mib", NODE_MEMORY_MIB)
         self._directory = STATE_DIRECTORY / "cluster"
+        self.authority_directory = self._directory / "authority"
         self.config_file = self._directory / "client.toml"
         self.non_voter_config_file = STATE_DIRECTORY / "non-voters.toml"  # Follows `cluster_status`.
         self.operator = RecordingClient("operator", self.config_file, self.history)
