@@ -99,13 +99,16 @@ In 105 rejoins without an active fault, the median was 1.7 s from the end of the
 three voters that rejoined in turn, so the limit, at first for all voters together, now applies to each. The first version also chose
 the repeated fault's nodes by role again. It then cut off the rejoined voter itself, which did not show that this voter votes.
 
-Two related stalls are not covered by the proof, because all three nodes answer B. The harness still demands progress in both.
-A script started each fault directly after the removal of B's former member:
+Three related stalls are not covered by the proof, because both other nodes answer B. The harness still demands progress in them, so
+a seed such as `long10011`, which breaks a link after a power loss, can fail by its timing. Each lasted all 180 s on `3eab102`:
 
-| fault | result on `3eab102` |
-| --- | --- |
-| A's etcd is paused | No progress for 180 s, in one run: a node restarts its hung member only while it reaches a quorum. Without that condition, a job completed after 25 s and 36 s. |
-| the link between A and C is broken | No progress for 180 s, in one run: the two remaining voters need each other. `long10011` has this sequence, and can fail by its timing. |
+| fault | stalled runs | cause | state |
+| --- | --- | --- | --- |
+| A's etcd is paused after the removal of B's former member | 3 of 3 | A node restarted its hung member only while it reached a quorum. | fixed in `cc0cd23`; `hung_member_during_rejoin` passed 3 of 3 runs, with progress after 18 to 21 s |
+| The link between A and C breaks after that removal | 1 of 1 | The two remaining voters need each other. | open |
+| That link breaks before B reboots | 3 of 3 | The start gate waits for A and C to form a quorum. B could copy the longer log instead. | open |
+
+On `378672f`, which has that fix, `long10004` and both overlap schedules passed one more run each.
 
 ## Wrong guesses
 

@@ -16,6 +16,7 @@ TRIGGER_PATTERNS = {
     "completion": "event=phase_started .*phase=done",
     "download": '"command": "download", "client": "[^"]*client',
     "recovery": "event=fault_detected",
+    "member_removal": "removed this node's etcd member",
     "immediate": "",
 }
 POLL_INTERVAL_SECONDS = 0.004

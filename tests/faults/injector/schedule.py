@@ -10,8 +10,8 @@ from .log_watcher import TRIGGER_PATTERNS
 NODE_COUNTS = (3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 7, 12)
 ROLES = ("coordinator", "committer", "voter", "worker")
 SECOND_FAULTS = ("kill", "power_loss", "pause", "partition")
-FIRST_TRIGGERS = (*(name for name in TRIGGER_PATTERNS if name not in ("recovery", "immediate")),
-                  "commit", "commit")
+NON_JOB_TRIGGERS = ("recovery", "member_removal", "immediate")
+FIRST_TRIGGERS = (*(name for name in TRIGGER_PATTERNS if name not in NON_JOB_TRIGGERS), "commit", "commit")
 STEP_COUNT = 3
 BURST_FAULTS = ("power_loss", "power_loss", *SECOND_FAULTS, "kill_etcd", "pause_etcd", "full_disk")
 BURST_LENGTH = 12

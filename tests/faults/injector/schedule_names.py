@@ -34,6 +34,9 @@ NAMED_SCHEDULES = {
     "reboot_overlap": Schedule(10, 3, (make_reboot_overlap("one"),)),
     "tolerated_reboot_overlap": Schedule(
         11, 5, (make_reboot_overlap("one"), make_reboot_overlap("minority"))),
+    "hung_member_during_rejoin": Schedule(
+        12, 3, (FaultStep("old_disk_image", "one", "voter", "commit",
+                          second_step=FaultStep("pause_etcd", "one", "voter", "member_removal", 0, True)),)),
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
                                          FaultStep("kill", "one", "worker", "commit", 0, True)),
                                   starts_jobs_during_repair=True),
