@@ -1,6 +1,7 @@
 #include "cluster/etcd_client.h"
 
 #include <absl/random/random.h>
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 #include <xxhash.h>
 
@@ -89,8 +90,8 @@ KeyValue decode_entry(const json& encoded) {
       entry.value.substr(std::max(entry.value.size(), kChecksumSize) - kChecksumSize);
   entry.value.resize(entry.value.size() - checksum.size());
   if (checksum != compute_checksum(entry.key, entry.value)) {
-    throw DamagedMemberError(
-        fmt::format("an etcd member returned the key {:?} with a wrong checksum", entry.key));
+    throw DamagedMemberError(fmt::format("an etcd member returned the key \"{}\" with a wrong checksum",
+                                         absl::CHexEscape(entry.key)));
   }
   return entry;
 }

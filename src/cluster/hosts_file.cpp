@@ -1,6 +1,7 @@
 #include "cluster/hosts_file.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/strip.h>
 #include <arpa/inet.h>
 #include <fmt/core.h>
@@ -20,8 +21,8 @@ HostEntry parse_host_entry(const std::string& text) {
   in6_addr address{};
   if (text.size() > kMaxLength || !std::regex_match(text, match, kPattern) ||
       (match[2].matched && inet_pton(AF_INET6, match.str(2).c_str(), &address) != 1)) {
-    throw InvalidInputError(
-        fmt::format("{:?} is not of the form HOST[:PORT] [ZONE]", text.substr(0, kMaxLength)));
+    throw InvalidInputError(fmt::format("\"{}\" is not of the form HOST[:PORT] [ZONE]",
+                                        absl::CHexEscape(text.substr(0, kMaxLength))));
   }
   HostEntry entry{.host = absl::AsciiStrToLower(match.str(1) + match.str(2)), .zone = match.str(4)};
   if (match[3].matched) {
