@@ -273,6 +273,15 @@ std::uint32_t get_max_patch_count(std::uint32_t symbol_count, bool compress) {
 
 }  // namespace
 
+void list_symbol_sets(const PackedRows& rows, Buffer<SymbolSet>& sets) {
+  sets.resize(rows.symbol_count);
+  for (std::size_t symbol = 0; symbol < sets.size(); ++symbol) {
+    const std::size_t bit = symbol % kSymbolsPerMask;
+    sets[symbol] = {SymbolMask{1} << bit, symbol - bit};
+  }
+  sets.append(rows.symbol_sets);
+}
+
 void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress) {
   packed.symbol_count = rows.symbol_count;
   packed.labels.clear();

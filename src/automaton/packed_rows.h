@@ -45,6 +45,9 @@ void keep_rows(DenseRows& rows, std::span<const StateId> selected);
 
 // The functions below overwrite their output parameter and reuse its memory.
 
+/// Sets `sets[v]` to the symbols that the value v of PackedRows::patch_symbols stands for.
+void list_symbol_sets(const PackedRows& rows, Buffer<SymbolSet>& sets);
+
 /// `compress` is the form of encode_rows whose size is to be minimized.
 void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress = true);
 

@@ -150,12 +150,8 @@ PatchFaults find_narrow_patch_faults(const PatchList& list, const PackedRows& pa
 /// Requires validate_symbols.
 void validate_rows(const PatchList& list, const PackedRows& packed) {
   const std::uint32_t symbol_count = packed.symbol_count;
-  Buffer<SymbolSet> sets(symbol_count);
-  for (std::size_t symbol = 0; symbol < symbol_count; ++symbol) {
-    sets[symbol] = {SymbolMask{1} << (symbol % kSymbolsPerMask), symbol - symbol % kSymbolsPerMask};
-  }
-  sets.append(packed.symbol_sets);
-
+  Buffer<SymbolSet> sets;
+  list_symbol_sets(packed, sets);
   const PatchFaults faults =
       (symbol_count <= kSymbolsPerMask ? find_narrow_patch_faults : find_patch_faults)(list, packed, sets);
   require(!faults.has_overlap, "patches of a row overlap");

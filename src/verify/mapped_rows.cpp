@@ -1,7 +1,5 @@
 #include "verify/mapped_rows.h"
 
-#include "verify/row_edges.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "verify/mapped_rows.cpp"
 #include <hwy/foreach_target.h>

@@ -41,15 +41,6 @@ bool RowEdges::list_edges(const PackedRows& rows, std::size_t max_mean_count) {
   return true;
 }
 
-void list_symbol_sets(const PackedRows& rows, Buffer<SymbolSet>& sets) {
-  sets.resize(rows.symbol_count);
-  for (std::size_t symbol = 0; symbol < sets.size(); ++symbol) {
-    const std::size_t bit = symbol % kSymbolsPerMask;
-    sets[symbol] = {SymbolMask{1} << bit, symbol - bit};
-  }
-  sets.append(rows.symbol_sets);
-}
-
 void spread_row_values(const PackedRows& rows, std::span<const std::uint32_t> row_values,
                        std::span<std::uint32_t> patch_values) {
   // Patch counts are unpredictable, so each row writes whole groups, and later rows overwrite the excess.

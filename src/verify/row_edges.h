@@ -36,9 +36,6 @@ class RowEdges {
   Buffer<RowEdge> edges_;
 };
 
-/// Sets `sets[v]` to the symbols that the value v of PackedRows::patch_symbols stands for.
-void list_symbol_sets(const PackedRows& rows, Buffer<SymbolSet>& sets);
-
 /// Sets each patch's element of `patch_values` to its row's element of `row_values`.
 void spread_row_values(const PackedRows& rows, std::span<const std::uint32_t> row_values,
                        std::span<std::uint32_t> patch_values);
