@@ -3,7 +3,6 @@
 #include "automaton/digest.h"
 #include "automaton/part_reader.h"
 #include "automaton/zstd_frame.h"
-#include "base/file.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/temporary_directory.h"
 
@@ -12,15 +11,14 @@ namespace {
 
 /// Returns a nearly valid header followed by small words, which reach the checks of the content.
 Bytes make_part_file(ByteReader input) {
-  const auto read_number = [&](std::uint32_t limit) { return input.read_value<std::uint8_t>() % limit; };
-  const Part part{.shape = {1 + read_number(16), 1 + read_number(3), 0},
-                  .range = {read_number(4), read_number(16)},
-                  .format = {static_cast<PartLayout>(read_number(2)), read_number(2) != 0}};
-  const ByteReader mutations(input.read_bytes(read_number(8)));
-  const std::size_t truncated_size = read_number(4);
+  const Part part{.shape = {1 + read_below(input, 16), 1 + read_below(input, 3), 0},
+                  .range = {read_below(input, 4), read_below(input, 16)},
+                  .format = {static_cast<PartLayout>(read_below(input, 2)), read_below(input, 2) != 0}};
+  const ByteReader mutations(input.read_bytes(read_below(input, 8)));
+  const std::size_t truncated_size = read_below(input, 4);
   ByteWriter writer;
   writer.write_bytes(encode_part_header(part));
-  while (!input.get_remaining().empty()) writer.write_value(read_number(16));
+  while (!input.get_remaining().empty()) writer.write_value(read_below(input, 16));
   Bytes file = writer.take_bytes();
   if (part.format.is_compressed) compress_frame(std::exchange(file, {}), 1, file);
   mutate_bytes(mutations, file);
@@ -33,8 +31,7 @@ Bytes make_part_file(ByteReader input) {
 void fuzz_input(ByteReader input) {
   static const TemporaryDirectory kDirectory;
   const std::string path = kDirectory.get_path() / "part";
-  std::filesystem::remove(path);
-  File(path, O_CREAT | O_WRONLY).write_at(0, make_part_file(input));
+  write_input_file(path, make_part_file(input));
 
   const Part part = open_parts({&path, 1})[0];
   const auto check_rows = [&](const DenseRows& rows, PackedRows& /*scratch*/, const InputPiece& piece) {

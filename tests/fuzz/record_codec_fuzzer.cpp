@@ -15,7 +15,7 @@ bool is_round_trip_exact(ByteSpan records, std::uint32_t word_count) {
 }  // namespace
 
 void fuzz_input(ByteReader input) {
-  const std::size_t word_count = 1 + input.read_value<std::uint8_t>() % 5;
+  const std::size_t word_count = 1 + read_below(input, 5);
   const ByteSpan bytes = input.get_remaining();
   require_property(is_round_trip_exact(bytes.subspan(bytes.size() % (4 * word_count)), word_count));
   decode_records(bytes);

@@ -20,12 +20,22 @@ bool is_encoding_of(ByteSpan encoded, const DenseRows& rows) {
   }
 }
 
+/// Where find_stored_targets and decode_rows both accept `encoded`, they return the same targets.
+void compare_stored_targets(ByteSpan encoded, std::uint32_t symbol_count) {
+  PackedRows packed;
+  const StateId* first_target = find_stored_targets(encoded, symbol_count, packed);
+  if (first_target == nullptr) return;
+  const Buffer<StateId> targets(std::span(first_target, packed.patch_offsets.back()));
+  decode_rows(encoded, symbol_count, packed);
+  require_property(targets == packed.patch_targets);
+}
+
 }  // namespace
 
 void fuzz_input(ByteReader input) {
-  const std::uint32_t symbol_count = 1 + input.read_value<std::uint8_t>() % 140;
-  const bool compress = input.read_value<std::uint8_t>() % 2 != 0;
-  const ByteReader mutations(input.read_bytes(input.read_value<std::uint8_t>() % 16));
+  const std::uint32_t symbol_count = 1 + read_below(input, 140);
+  const bool compress = read_below(input, 2) != 0;
+  const ByteReader mutations(input.read_bytes(read_below(input, 16)));
   DenseRows rows;
   rows.resize_rows(std::min<std::size_t>(input.get_remaining().size() / (1 + symbol_count), 4096),
                    symbol_count);
@@ -36,8 +46,9 @@ void fuzz_input(ByteReader input) {
   Bytes encoded = encode_rows(packed, compress);
   require_property(is_encoding_of(encoded, rows));
 
-  // Rows that are accepted define every target.
   mutate_bytes(mutations, encoded);
+  compare_stored_targets(encoded, symbol_count);
+  // Rows that are accepted define every target.
   require_property(expand_rows(encoded, symbol_count, 0) == expand_rows(encoded, symbol_count, 1));
 }
 

@@ -19,7 +19,7 @@ Bytes make_valid_segment() {
 }  // namespace
 
 void fuzz_input(ByteReader input) {
-  const bool is_mutation = input.read_value<std::uint8_t>() % 2 != 0;
+  const bool is_mutation = read_below(input, 2) != 0;
   Bytes segment = is_mutation ? make_valid_segment() : Bytes(input.get_remaining());
   if (is_mutation) mutate_bytes(input, segment);
   const StateRange range = validate_input_segment(segment, kShape).range;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "automaton/part.h"
-#include "base/file.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/temporary_directory.h"
 
@@ -21,8 +20,7 @@ inline std::string write_fuzzed_text(const char* name, ByteSpan bytes,
   }
   static const TemporaryDirectory kDirectory;
   std::string path = kDirectory.get_path() / name;
-  std::filesystem::remove(path);
-  File(path, O_CREAT | O_WRONLY).write_at(0, view_as_bytes(text));
+  write_input_file(path, view_as_bytes(text));
   return path;
 }
 

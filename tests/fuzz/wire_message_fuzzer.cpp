@@ -1,6 +1,7 @@
-// Everything that a node parses after decryption: frames, routed messages, rank bundles and summaries.
+// The layers of a collective message after decryption: frames, routes, rank bundles, summaries and sections.
 #include "comm/frame.h"
 #include "comm/rank_bundle.h"
+#include "refine/sections.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {
@@ -32,6 +33,10 @@ void fuzz_frames(ByteReader input) {
 void fuzz_rank_data(ByteSpan payload, ByteSpan announcement, bool is_encoded) {
   std::vector<Bytes> messages(kRankCount);
   extract_from_bundle(payload, /*destination=*/0, is_encoded, messages);
+  for (const Bytes& message : messages) {
+    Buffer<std::uint64_t> records;
+    for (ByteReader reader(message); !reader.get_remaining().empty();) read_section(reader, records);
+  }
   std::vector<Summary> summaries(kRankCount);
   decode_summaries(announcement, summaries);
   std::vector<Summary> recoded_summaries(kRankCount);
@@ -40,11 +45,10 @@ void fuzz_rank_data(ByteSpan payload, ByteSpan announcement, bool is_encoded) {
 }
 
 void fuzz_operation(ByteReader input) {
-  const auto read_below = [&](std::uint32_t limit) { return input.read_value<std::uint8_t>() % limit; };
-  const auto pattern = static_cast<Pattern>(read_below(4));
-  const std::uint32_t node_count = 2 + read_below(12);
-  const MemberIndex self = read_below(node_count);
-  const std::uint32_t degree = 2 + read_below(3);
+  const auto pattern = static_cast<Pattern>(read_below(input, 4));
+  const std::uint32_t node_count = 2 + read_below(input, 12);
+  const MemberIndex self = read_below(input, node_count);
+  const std::uint32_t degree = 2 + read_below(input, 3);
   const RoutePlan plan = pattern == Pattern::kBruck ? plan_bruck_route(self, node_count, degree)
                                                     : plan_tree_route(pattern, self, node_count, degree);
   RoutedOperation operation(plan, /*epoch=*/0, /*sequence=*/0, {}, /*direct_threshold=*/0);
@@ -52,9 +56,9 @@ void fuzz_operation(ByteReader input) {
     require_property(!operation.list_awaited_peers().empty());
     ByteWriter message;
     message.write_value(
-        MessageHeader{.pattern = pattern, .is_direct = static_cast<std::uint8_t>(read_below(2))});
-    message.write_bytes(input.read_bytes(read_below(64)));
-    operation.receive_message(read_below(node_count), message.take_bytes());
+        MessageHeader{.pattern = pattern, .is_direct = static_cast<std::uint8_t>(read_below(input, 2))});
+    message.write_bytes(input.read_bytes(read_below(input, 64)));
+    operation.receive_message(read_below(input, node_count), message.take_bytes());
   }
   require_property(operation.list_unsent_peers().empty());
   const OperationResult result = operation.take_result();
@@ -65,7 +69,7 @@ void fuzz_operation(ByteReader input) {
 }  // namespace
 
 void fuzz_input(ByteReader input) {
-  const unsigned parser = input.read_value<std::uint8_t>() % 4;
+  const unsigned parser = read_below(input, 4);
   if (parser == 0) return fuzz_frames(input);
   if (parser == 1) return fuzz_operation(input);
   if (parser == 2) return fuzz_rank_data(input.get_remaining(), {}, /*is_encoded=*/true);

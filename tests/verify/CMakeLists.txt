@@ -1,3 +1,7 @@
+add_library(verify_test_proofs STATIC naive_proof.cpp stored_proof.cpp)
+target_include_directories(verify_test_proofs PUBLIC "${PROJECT_SOURCE_DIR}")
+target_link_libraries(verify_test_proofs PUBLIC dfamin_verify GTest::gmock)
+
 dfamin_add_test(verify
   SOURCES
     dense_rows_test.cpp
@@ -8,11 +12,9 @@ dfamin_add_test(verify
     mutation_test.cpp
     mutations.cpp
     naive_checker.cpp
-    naive_proof.cpp
     progress_test.cpp
     request_plan_test.cpp
     row_edges_test.cpp
     signatures_test.cpp
-    stored_proof.cpp
-  LIBRARIES dfamin_generate dfamin_verify
+  LIBRARIES dfamin_generate verify_test_proofs
 )

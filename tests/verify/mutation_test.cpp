@@ -78,10 +78,7 @@ class MutationTest : public testing::Test {
 
   /// Replaces one segment of `stored` by a copy with one inverted bit.
   void invert_stored_bit(StoredProof& stored) {
-    Quotient& quotient = stored.quotient;
-    std::vector<Dataset*> datasets{&stored.input.rows, &quotient.output.rows, &quotient.state_map,
-                                   &quotient.lineage, &quotient.search_depths};
-    for (JumpCertificate& jump : quotient.jumps) datasets.push_back(&jump.records);
+    const std::vector<Dataset*> datasets = stored.list_datasets();
     Dataset& dataset = *datasets[draw_below(datasets.size())];
     SegmentRef& segment = dataset[draw_below(dataset.size())].segment;
     Bytes bytes(stored.store.read_ranges(std::array{SegmentRange{segment, 0, segment.size}})[0].bytes);

@@ -8,8 +8,6 @@
 namespace dfamin {
 namespace {
 
-constexpr std::size_t kWordSize = sizeof(std::uint32_t);
-
 /// The end of each piece, ascending. Repetitions and values beyond the last state are allowed.
 using PieceEnds = std::vector<StateId>;
 
@@ -58,8 +56,7 @@ StoredAutomaton store_rows(SegmentStore& store, const PieceEnds& ends, const Aut
 template <typename Record>
 Dataset store_column(SegmentStore& store, const PieceEnds& ends, const std::vector<Record>& records) {
   return store_pieces(store, ends, records.size(), [&](StateId first, StateId count) {
-    return encode_records(std::as_bytes(std::span(records).subspan(first, count)),
-                          sizeof(Record) / kWordSize);
+    return encode_records(std::span(records).subspan(first, count));
   });
 }
 
@@ -117,6 +114,13 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
   });
   EXPECT_THAT(verdicts, testing::Each(verdicts[0]));
   return verdicts[0];
+}
+
+std::vector<Dataset*> StoredProof::list_datasets() {
+  std::vector<Dataset*> datasets{&input.rows, &quotient.output.rows, &quotient.state_map, &quotient.lineage,
+                                 &quotient.search_depths};
+  for (JumpCertificate& jump : quotient.jumps) datasets.push_back(&jump.records);
+  return datasets;
 }
 
 void expect_verdict(const Proof& proof, const std::string& expected) {

@@ -29,6 +29,9 @@ struct StoredProof {
   /// Returns kAccepted or the message of the VerificationError. Expects the same verdict on all ranks.
   std::string get_verdict(const RunOptions& options = {});
 
+  /// Those of the input and of the quotient.
+  std::vector<Dataset*> list_datasets();
+
   MemoryStore store;
   StoredAutomaton input;
   std::uint64_t input_checksum;
