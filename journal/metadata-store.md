@@ -103,7 +103,8 @@ real machines.
 That is too much for a worker that paces a round on two cores, so the view marks the voters for the scheduler, and the
 election prefers other nodes.
 
-The watches in these tables were later replaced by a relay; see `control-plane.md`.
+The watches in these tables were later replaced by a relay; see `control-plane.md`. The load keys were removed too; see
+`overload.md`.
 
 ## A damaged database
 The audit flipped one bit in the database file of one of three voters. After a rolling restart, every node had deleted a
@@ -122,4 +123,4 @@ Between a damaged member's start and its first comparison, a client can still be
 ## A member that hangs
 A node renews its lease through any member, so a paused etcd beside a live node lost a vote without anybody noticing. The node now
 restarts its member after 14 unanswered checks, about 20 s. It counts checks instead of time, because the whole machine may have been
-paused, and acts only while it reaches a quorum. No other limit was tried.
+paused. No other limit was tried. At first it acted only while it reached a quorum, which the hang itself can prevent.

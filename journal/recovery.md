@@ -67,3 +67,9 @@ states a second. With 600 rounds, S states on n machines take S / (50,000 n) + 0
 at 123 machines for 1e8 states and 552 for 2e9; hence the square-root limit. Clusters of 200 nodes or more used to
 keep the voters and the coordinator out of jobs. Now they are only chosen last: that adds 2.5% of the cores of 400
 machines, but etcd takes up to an eighth of a voter's. The two were not compared on real machines.
+
+## A coordinator that resigned
+The successor of a coordinator that reached few nodes gave it work, and needed 12 s and a recovery to exclude it, again for each job
+with `--workers`. The node now declines work in its probe replies for the minute of its resignation. The gain was not measured by itself.
+An epoch that already includes the node still ends only by the 12 s detection. Stalling the job at the resignation would save those,
+but all workers would drop their shards; it was not built.

@@ -7,7 +7,7 @@
 namespace dfamin {
 
 /// Decides which nodes are unavailable as voters: those that stay down, and those that fail to join etcd. It
-/// has no clock and no sockets. See journal/metadata-store.md.
+/// has no clock and no sockets. See journal/overload.md.
 class VoterAvailability {
  public:
   explicit VoterAvailability(Clock::duration replacement_delay) : replacement_delay_(replacement_delay) {}
