@@ -43,6 +43,9 @@ inline constexpr std::size_t kRowPadding = 16;
 /// Removes all rows but those at the ascending offsets `selected`.
 void keep_rows(DenseRows& rows, std::span<const StateId> selected);
 
+/// Returns the rows in preorder of the forest in which a row's parent is its reference.
+Buffer<std::uint16_t> list_rows_in_preorder(std::span<const std::uint16_t> references);
+
 // The functions below overwrite their output parameter and reuse its memory.
 
 /// Sets `sets[v]` to the symbols that the value v of PackedRows::patch_symbols stands for.

@@ -59,35 +59,12 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace dfamin {
-namespace {
-
-/// Returns the rows in the preorder of the forest in which the parent of a row is its reference.
-Buffer<std::uint16_t> order_rows(std::span<const std::uint16_t> references) {
-  const std::size_t row_count = references.size();
-  Buffer<std::uint16_t> subtree_sizes(row_count, 1);
-  for (std::size_t row = row_count; row-- > 0;) {
-    if (references[row] != row) subtree_sizes[references[row]] += subtree_sizes[row];
-  }
-  Buffer<std::uint16_t> order(row_count);
-  Buffer<std::uint16_t> next_child_positions(row_count);
-  std::uint16_t next_root_position = 0;
-  for (std::size_t row = 0; row < row_count; ++row) {
-    std::uint16_t& position =
-        references[row] == row ? next_root_position : next_child_positions[references[row]];
-    order[position] = row;
-    next_child_positions[row] = position + 1;
-    position += subtree_sizes[row];
-  }
-  return order;
-}
-
-}  // namespace
 
 HWY_EXPORT(append_all_runs);
 
 void append_row_order(InputRows& input, const Chunk& chunk, Buffer<std::uint16_t>& row_order) {
   input.for_each_piece_head(chunk, [&](StateId first_state, const PackedRows& packed) {
-    for (const std::uint16_t row : order_rows(packed.references))
+    for (const std::uint16_t row : list_rows_in_preorder(packed.references))
       row_order.push_back(first_state - chunk.first_state + row);
   });
 }

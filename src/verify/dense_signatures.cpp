@@ -15,24 +15,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::verify::HWY_NAMESPACE {
 
-/// Returns the rows in preorder of the forest in which a row's parent is its reference.
-Buffer<std::uint16_t> list_rows_in_preorder(std::span<const std::uint16_t> references) {
-  Buffer<std::uint16_t> subtree_sizes(references.size(), 1);
-  for (std::size_t row = references.size(); row-- > 0;) {
-    if (references[row] != row) subtree_sizes[references[row]] += subtree_sizes[row];
-  }
-  Buffer<std::uint16_t> order(references.size());
-  Buffer<std::uint16_t> child_positions(references.size());
-  std::uint16_t root_position = 0;
-  for (std::size_t row = 0; row < references.size(); ++row) {
-    std::uint16_t& position = references[row] == row ? root_position : child_positions[references[row]];
-    order[position] = row;
-    child_positions[row] = position + 1;
-    position += subtree_sizes[row];
-  }
-  return order;
-}
-
 /// Expands the rows of a piece in preorder, a window at a time. Of earlier windows it keeps only the rows
 /// that later ones refer to, so it touches a small fraction of the memory of unpack_rows.
 class RowWindows {
