@@ -54,6 +54,9 @@ MUTATIONS = {
     "unanimous_start_gate": Mutation(
         (Edit("src/cluster/start_gate.cpp", r"uncertain_count >= quorum_size", "uncertain_count > 0"),),
         "tolerated_reboot_overlap", frozenset({"minority_progress"})),
+    "no_stall_reason": Mutation(
+        (Edit("src/job/scheduler.cpp", r"stall_job\(reason,", 'stall_job("",'),),
+        "stalled_job", frozenset({"stall_reason"})),
 }
 
 

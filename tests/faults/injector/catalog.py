@@ -5,7 +5,8 @@ from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 
-from . import commit_faults, disk_faults, membership_faults, network_faults, process_faults, relay_faults
+from . import (commit_faults, disk_faults, membership_faults, memory_faults, network_faults, process_faults,
+               relay_faults)
 from .machine import Machine
 from .testbed import Testbed
 
@@ -50,6 +51,7 @@ FAULTS = {
     "connection_resets": Fault(network_faults.reset_connections, ALL_SCOPES, weight=0),
     "drop_client_replies": Fault(network_faults.drop_client_replies, ALL_SCOPES, weight=0),
     "delayed_commit": Fault(commit_faults.delay_commit, ("one",), weight=0),
+    "low_memory": Fault(memory_faults.reduce_memory, ("all",), weight=0),
     "low_disk": Fault(partial(disk_faults.fill_disks, free_bytes=300 << 20)),
     "full_disk": Fault(partial(disk_faults.fill_disks, free_bytes=0)),
     **{name: Fault(partial(disk_faults.replace_disks, change_disk=change_disk), destroys_data=True,

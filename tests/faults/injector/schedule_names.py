@@ -37,6 +37,8 @@ NAMED_SCHEDULES = {
     "hung_member_during_rejoin": Schedule(
         12, 3, (FaultStep("old_disk_image", "one", "voter", "commit",
                           second_step=FaultStep("pause_etcd", "one", "voter", "member_removal", 0, True)),)),
+    "stalled_job": Schedule(13, 3, (FaultStep("low_memory", "all", "worker", "commit", 3),),
+                            workloads=(DEEP_WORKLOAD,)),
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
                                          FaultStep("kill", "one", "worker", "commit", 0, True)),
                                   starts_jobs_during_repair=True),
