@@ -23,9 +23,12 @@ from faults.injector import catalog, disk_faults, sandbox, targets, testbed  # n
 
 NODE_COUNT = 5
 WORKLOAD = "layered --states 200000 --symbols 4 --depth 30000"
+# These need a node without an etcd member.
+RELAY_FAULTS = ("relay_partition", "drop_relay_requests", "drop_relay_replies")
 # FAULT:SCOPE:ROLE
 CASES = [
-    *(f"{name}:one:worker" for name in catalog.FAULTS if "one" in catalog.FAULTS[name].scopes),
+    *(f"{name}:one:worker" for name, fault in catalog.FAULTS.items()
+      if "one" in fault.scopes and name not in RELAY_FAULTS),
     *(f"{name}:{scope}:coordinator" for name in ("kill", "power_loss", "pause", "partition")
       for scope in catalog.TOLERATED_SCOPES),
     "kill:all:worker",
