@@ -29,8 +29,11 @@ Checkpoint assemble_initial_checkpoint(SegmentStore& store, std::span<const Part
 std::uint64_t estimate_free_disk_bytes(StatusPoller& poller, const ClusterView& view) {
   std::map<NodeId, NodeStatus> statuses = poller.fetch_statuses(view);
   const NodeStatus local_status = poller.get_local_status();
+  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  if (local_status.storage.is_disk_full && 2 * statuses.size() < node_ids.size())
+    throw UnavailableError("this node's disk is full, and most nodes did not report their free space");
   std::uint64_t free_bytes = 0;
-  for (const NodeId node_id : view.get_healthy_node_ids())
+  for (const NodeId node_id : node_ids)
     free_bytes += statuses.try_emplace(node_id, local_status).first->second.free_disk_share_bytes;
   return free_bytes;
 }
