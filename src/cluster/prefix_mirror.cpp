@@ -39,7 +39,11 @@ void PrefixMirror::follow_prefix(const std::stop_token& stop_token) {
 
 /// Does not rely on what watches have delivered, because etcd 3.4 can drop events.
 void PrefixMirror::synchronize_entries(const std::stop_token& stop_token) {
-  etcd_.get_key(prefix_, Consistency::kMonotonic);  // Finds a member that answers, with short timeouts.
+  try {
+    etcd_.get_key(prefix_, Consistency::kMonotonic);  // Finds a member that answers, with short timeouts.
+  } catch (const UnavailableError&) {
+    etcd_.get_key(prefix_);  // Only a linearizable read tells members that lag from lost writes.
+  }
   RangeResult result = etcd_.get_changes(prefix_, synchronized_revision_, stop_token);
   const auto is_new = [this](const KeyValue& entry) { return !entries_.contains(entry.key); };
   const bool has_writes = std::ranges::any_of(result.entries, [&](const KeyValue& entry) {

@@ -97,6 +97,17 @@ TEST_F(EtcdClientTest, RefusesAStoreThatLostWrites) {
   EXPECT_FALSE(get_etcd(0).get_key("key"));
 }
 
+TEST_F(EtcdClientTest, MirrorAloneDetectsLostWrites) {
+  EtcdClientOptions options = make_options();
+  options.high_water_mark.revision = 1'000'000;
+  EtcdClient etcd(options);
+  const PrefixMirror mirror(etcd, "m/", [](const PrefixMirror::Entries&, Revision) { ADD_FAILURE(); });
+  EXPECT_TRUE(wait_until([&] {
+    return testing::Value([&] { list_members(etcd); },
+                          ThrowsMessage<UnavailableError>(HasSubstr("lost writes")));
+  }));
+}
+
 TEST_F(EtcdClientTest, MirrorFollowsBurstsAndCompactions) {
   EtcdClient& etcd = get_etcd(0);
   std::atomic<std::size_t> key_count = 0;
