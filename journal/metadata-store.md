@@ -122,5 +122,5 @@ Between a damaged member's start and its first comparison, a client can still be
 
 ## A member that hangs
 A node renews its lease through any member, so a paused etcd beside a live node lost a vote without anybody noticing. The node now
-restarts its member after 14 unanswered checks, about 20 s. It counts checks instead of time, because the whole machine may have been
+restarts its member after five unanswered checks with growing timeouts, about 20 s. It counts checks instead of time, because the whole machine may have been
 paused. No other limit was tried. At first it acted only while it reached a quorum, which the hang itself can prevent.

@@ -49,9 +49,10 @@ void transfer_leadership(EtcdClient& leader, std::uint64_t successor_id) {
 
 void confirm_quorum(EtcdClient& etcd) { etcd.commit_transaction({}); }
 
-MemberStatus fetch_member_status(EtcdClient& member) {
-  json reply =
-      member.get_gateway().call_method("maintenance/status", json::object(), {.requires_leader = false});
+MemberStatus fetch_member_status(EtcdClient& member, std::optional<std::chrono::milliseconds> timeout) {
+  CallOptions options{.requires_leader = false, .timeout = timeout};
+  if (timeout) options.attempt_timeout = *timeout;
+  json reply = member.get_gateway().call_method("maintenance/status", json::object(), options);
   return {.member_id = get_integer(reply.at("header"), "member_id"),
           .leader_id = get_integer(reply, "leader"),
           .is_learner = reply.value("isLearner", false),

@@ -35,7 +35,7 @@ void transfer_leadership(EtcdClient& leader, std::uint64_t successor_id);
 /// Returns once a quorum has committed a log entry and the member in use has applied it.
 void confirm_quorum(EtcdClient& etcd);
 
-MemberStatus fetch_member_status(EtcdClient& member);
+MemberStatus fetch_member_status(EtcdClient& member, std::optional<std::chrono::milliseconds> timeout = {});
 
 /// Returns whether the entries of `member` under `prefix` differ from those of two others.
 bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::string& prefix);

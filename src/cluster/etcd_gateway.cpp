@@ -17,7 +17,7 @@ constexpr auto kInitialBackoff = 2ms;
 constexpr auto kMaxBackoff = 200ms;
 constexpr int kLatencyFactor = 6;
 /// With these two, one slow reply barely extends the timeouts.
-constexpr int kLatencySampleCount = 16;
+constexpr int kLatencySampleCount = 10;
 constexpr Clock::duration kMaxLatencySample = 500ms;
 
 /// Streaming methods wrap each message in "result", and report errors with HTTP status 200.
@@ -77,7 +77,11 @@ json EtcdGateway::call_method(const std::string& method, const json& request, co
       return !is_aborted_ && !options.stop_token.stop_requested() &&
              !(options.stop_token.stop_possible() && is_superseded(endpoint));
     };
+    const auto attempt_time = Clock::now();
     const PostResponse response = post_request(endpoint, post);
+    // Calls through the Raft log are also slow with a slow disk, which must not delay a renewal's failover.
+    if (response.status != 0 && options.revision_check != RevisionCheck::kWritesLost)
+      record_latency(Clock::now() - attempt_time);
     if (options.stop_token.stop_requested()) throw UnavailableError("the etcd call was stopped");
     std::optional<json> reply = response.status == 200 ? parse_reply(response.body) : std::nullopt;
     if (reply &&
@@ -166,6 +170,11 @@ bool EtcdGateway::is_superseded(const std::string& endpoint) const {
   return has_current_answered_ && endpoints_.front() != endpoint;
 }
 
+void EtcdGateway::record_latency(Clock::duration latency) {
+  const std::lock_guard lock(mutex_);
+  mean_latency_ += (std::min(latency, kMaxLatencySample) - mean_latency_) / kLatencySampleCount;
+}
+
 /// A timeout closes its connection. With fixed timeouts, the handshakes that follow keep an overloaded
 /// cluster overloaded. See journal/overload.md.
 Clock::duration EtcdGateway::get_timeout_extension() const {
@@ -183,12 +192,9 @@ PostResponse EtcdGateway::post_request(const std::string& endpoint, const PostRe
     taken.emplace_front(endpoint, credentials_);
   }
   lock.unlock();
-  const Clock::time_point start_time = Clock::now();
   PostResponse response = taken.front().second.post_request(request);
   if (response.status == 0) return response;
   lock.lock();
-  mean_latency_ +=
-      (std::min(Clock::now() - start_time, kMaxLatencySample) - mean_latency_) / kLatencySampleCount;
   idle_connections_.splice(idle_connections_.begin(), taken);
   if (idle_connections_.size() > kMaxIdleConnections) idle_connections_.pop_back();
   return response;

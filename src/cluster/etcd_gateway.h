@@ -63,6 +63,7 @@ class EtcdGateway {
   std::string get_endpoint() const;
   void confirm_endpoint(const std::string& endpoint);
   bool is_superseded(const std::string& endpoint) const;
+  void record_latency(Clock::duration latency);
   Clock::duration get_timeout_extension() const;
   PostResponse post_request(const std::string& endpoint, const PostRequest& request);
   bool accept_header(const nlohmann::json& header, Revision minimum_revision, RevisionCheck check);
@@ -75,7 +76,7 @@ class EtcdGateway {
   std::vector<std::string> endpoints_;  // The first is the current one.
   bool has_current_answered_ = false;
   std::list<PooledConnection> idle_connections_;  // The most recently used is first.
-  Clock::duration mean_latency_{};                // A moving average over the answered requests.
+  Clock::duration mean_latency_{};  // A moving average over the answered requests that need no disk write.
   HighWaterMark high_water_mark_;
   std::string regression_;  // Once set, every call fails with this message.
 };

@@ -17,7 +17,7 @@ constexpr auto kScrubRetryInterval = 3s;
 /// After this many exits in a row, the member's directory counts as damaged.
 constexpr unsigned kMaxExitCount = 3;
 /// About 20 s. Checks are counted instead of time, because the whole machine may have been paused.
-constexpr unsigned kMaxUnansweredCount = 14;
+constexpr unsigned kMaxUnansweredCount = 5;
 constexpr std::size_t kBootstrapTokenBytes = 16;
 
 bool has_lost_voter(const ClusterView& view) {
@@ -182,7 +182,8 @@ void EtcdSupervisor::restart_uncertain_member(const VoterReport& self) {
 void EtcdSupervisor::monitor_member(const VoterReport& self) {
   MemberStatus status;
   try {
-    status = fetch_member_status(local_etcd_);
+    // The growing timeout tells an overloaded member from a hung one.
+    status = fetch_member_status(local_etcd_, (1 + unanswered_count_.value_or(0)) * kLocalTimeout);
     unanswered_count_ = 0;
   } catch (const UnavailableError& error) {
     spdlog::debug("{}", error.what());  // etcd serves no client before it has had a leader.
