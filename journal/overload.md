@@ -38,6 +38,14 @@ The load reports were four Raft writes a second. Without them, nine idle members
 already asked every node for its storage status, so that reply now carries the load too. Admission uses it as well: on 400 local
 nodes a small `submit` took 0.25 to 0.49 s, against 0.29 to 0.39 s before. Their start lost no lease, against 19; one run each.
 
+A review found that writes should not count towards the mean: a slow disk would delay a renewal's move to another member until the
+lease was lost. With only the other calls, three more runs lost 0, 5 and 0 leases. A run without growing timeouts beside them lost 2,
+so on that quieter machine their gain did not show.
+
+**All changes together**, `3eab102` and `59bcc0f` alternately on an idle machine: two local clusters of 15 nodes started on one core,
+each with a client that submits small jobs for 90 s. They completed 20, 18 and 16 jobs before, and 36, 38 and 33 after; they lost 5, 11
+and 14 leases before, and 0, 0 and 3 after.
+
 **Result on two cores.** Side by side, the old version failed `paused_relays` and the new one passed. Three runs of the new version
 needed 130 to 144 s of the 180. On a quieter machine the old one had passed twice, in 128 and 129 s. What remains is mostly work: two jobs of
 3,001 rounds on 12 nodes are ahead in the queue, and etcd takes about half of the processor time. On one core that limit is still missed.
@@ -51,6 +59,8 @@ needed 130 to 144 s of the 180. On a quieter machine the old one had passed twic
 | When every join takes over 20 s, each is abandoned for another. | Each node that was passed over adds 20 s to the limit. |
 
 Three voters of a paused zone were replaced in 32 and 29 s before, and in about 15 s after, on two cores; in 6 s on four.
+Without a spare node nobody is passed over, so the limit stays at 20 s. Two spares that both fail at once reset each other's timers,
+which delays their replacement.
 
 ## Tried and not kept
 

@@ -73,3 +73,21 @@ The successor of a coordinator that reached few nodes gave it work, and needed 1
 with `--workers`. The node now declines work in its probe replies for the minute of its resignation. The gain was not measured by itself.
 An epoch that already includes the node still ends only by the 12 s detection. Stalling the job at the resignation would save those,
 but all workers would drop their shards; it was not built.
+
+## Detection times before the relay
+| fault | detected by | seconds until the next commit |
+| --- | --- | --- |
+| worker killed | refused connection | 1.0 |
+| coordinator killed | its lease | 4.6 |
+| all nodes killed and restarted | their restart | 1.8 to 2.0 |
+| worker paused; cut off | its lease and a missed poll | 4.4; 5.1 |
+| coordinator paused; cut off | its lease | 6.8; 6.2 |
+| 6 or 7 of 30 nodes killed or cut off | as above, in one recovery | 5.1 to 6.1 |
+| one-way break, coordinator to worker | 8 s without an answer | 9.1 |
+| one-way break between two workers; between 5 and 10 of 24 | a message missing for 8 s; the smaller side is excluded | 12.2; 13.9 |
+| worker stopped for 90% of the time; coordinator | its own measurement, against the median | 9.4; 16.1 |
+| worker stopped for 3 s in every 6 s | 10 s of outages | 28.2, at half speed meanwhile |
+
+Each figure is a single run on 5 nodes, unless stated, of one thread each. They ran in network namespaces on one
+overloaded 32-core machine, on a chain of a million states with `--jumps off`. A large job also needs the time
+to load the lost shards and replay its log.
