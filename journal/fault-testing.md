@@ -65,7 +65,7 @@ three more runs after the detector's round-trip threshold was lowered.
 
 ## A reboot that overlaps a second fault
 
-`long10004` [failed](promise-audit.md#findings) `minority_progress`, and failed again in one more run. Of three nodes, B rebooted,
+`long10004` [failed](promise-audit.md#defects-of-the-third-audit) `minority_progress`, and failed again in one more run. Of three nodes, B rebooted,
 A was cut off 0.7 s later, and the harness demanded that B and C serve. A model that had not written the start gate judged that demand.
 
 **It cannot be met for every timing.** The cut can precede B's first message. C then cannot exclude this history: C was cut off,
