@@ -77,7 +77,7 @@ The audit did not repeat these measurements, which precede the changes of [overl
   [guarantees.md](../docs/guarantees.md#availability) states the limit. But all machines run and the rebooted one reaches both others, so safety
   does not force this stall, [unlike that of a reboot and a partition](fault-testing.md#a-reboot-that-overlaps-a-second-fault). The harness
   still demands progress here, so long10011 can fail by its timing.
-- **Slow disks and a paused zone together failed a progress check of 45 s.** Three queued jobs completed in that window. A
+- **Slow disks and a paused zone together failed a progress check of 45 s.** Two earlier jobs completed in that window. A
   running voter also lost its lease with the paused nodes, registered again 1.5 s later, and was left out of one epoch. Its cause was not found.
 - **A request for a job that is being deleted can take 20 s.** Three submits in the race under one name took 20 to 23 s. In further runs, a download
   waited for the storage timeout on deleted segments, on `1d1e181` too. The submits probably did the same; this was not confirmed.
