@@ -25,7 +25,7 @@ void require_result(const MirrorSnapshot& known, ByteSpan changes, const MirrorS
 }  // namespace
 
 void fuzz_input(ByteReader input) {
-  const auto read_operations = [&] { return input.read_bytes(input.read_value<std::uint8_t>() % 32); };
+  const auto read_operations = [&] { return input.read_bytes(read_below(input, 32)); };
   const MirrorSnapshot known = apply_operations({}, read_operations());
   const MirrorSnapshot latest = apply_operations(known, read_operations());
   Bytes changes = latest.encode_changes(known.get_revision());
