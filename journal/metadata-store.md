@@ -54,6 +54,19 @@ A campaign with SIGKILL, continuous writers, and a minority of emptied or rolled
 of them full shutdowns, on 3 to 10 nodes, lost none of 77,007 acknowledged writes. It also showed that a learner can
 take 7 s to serve its first client. Promoting it once its log exists cut the slowest recovery on one schedule from 28 s to 6 s.
 
+### A reboot and a broken link
+Of three voters, B reboots while the link between A and C is broken. The cluster stalls until the link returns, which the
+[audit](promise-audit.md#findings) counts as a missed promise. None of these remedies was built or measured:
+
+| option | objection |
+| --- | --- |
+| B copies the most complete log | It must rewrite the member ID and the checksums in etcd's own files. |
+| B relays Raft traffic between A and C | All Raft traffic would pass through the node processes, so a paused node would also lose its vote. |
+| B starts with only the most complete peer allowed | Safety would rest on etcd checking peer names on outgoing connections too, which we did not verify. |
+| The less complete of A and C stops until B has caught up | It needs a new proof for the start gate, and does not help once B's former member is removed. |
+
+We left the stall: it needs two faults at once, loses nothing, and ends by itself.
+
 ## Failure detection
 
 A node renews a 4 s lease every second. A 3 s lease would leave one retry instead of two, and a false exclusion costs

@@ -31,8 +31,8 @@ Each row includes those above it. The figures are leases lost on one core in the
 | the lease thread has etcd's priority | 0, 0 |
 | the log reader stops at the end of the written records | 1, 0, 0 |
 
-The last two rows show no gain of their own. We kept the priority because mostly voters had lost their leases, whose etcd at nice -10
-outweighs their node nine to one. The log reader matters whenever leases are lost for another reason.
+The last two rows show no gain of their own. We kept the priority because voters, whose etcd at nice -10 outweighs their node nine
+to one, had 24 of the 27 expiries in four runs that did not collapse. In a collapse, the other nodes lost as many leases or more. The log reader matters whenever leases are lost for another reason.
 
 The load reports were four Raft writes a second. Without them, nine idle members used 0.33 instead of 0.42 cores. `cluster status`
 already asked every node for its storage status, so that reply now carries the load too. Admission uses it as well: on 400 local
