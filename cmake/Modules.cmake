@@ -6,12 +6,13 @@ function(dfamin_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# dfamin_add_library(NAME SOURCES ... LIBRARIES ...) defines the static library dfamin_NAME.
-function(dfamin_add_library name)
-  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "SOURCES;LIBRARIES")
-  add_library(dfamin_${name} STATIC ${ARG_SOURCES})
+# dfamin_add_module(LIBRARY...) defines the static library dfamin_DIRECTORY from all sources below the current directory.
+function(dfamin_add_module)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_library(dfamin_${name} STATIC ${sources})
   target_include_directories(dfamin_${name} PUBLIC "${PROJECT_SOURCE_DIR}/src")
-  target_link_libraries(dfamin_${name} PUBLIC ${ARG_LIBRARIES})
+  target_link_libraries(dfamin_${name} PUBLIC ${ARGN})
 endfunction()
 
 # dfamin_add_test(NAME SOURCES ... LIBRARIES ...) defines the GoogleTest program NAME_test. CTest runs each of its

@@ -9,8 +9,8 @@
 #include <atomic>
 
 #include "base/clock.h"
-#include "comm/collectives.h"
-#include "comm/in_process.h"
+#include "collective/collectives.h"
+#include "collective/in_process.h"
 #include "tests/support/test_groups.h"
 
 namespace dfamin {

@@ -1,8 +1,6 @@
-dfamin_add_library(statistics
-  SOURCES statistics.cpp
-  LIBRARIES dfamin_generate absl::flat_hash_map PkgConfig::zstd
-)
-target_include_directories(dfamin_statistics PUBLIC "${PROJECT_SOURCE_DIR}")
+add_library(dfamin_statistics STATIC statistics.cpp)
+target_include_directories(dfamin_statistics PUBLIC "${PROJECT_SOURCE_DIR}" "${PROJECT_SOURCE_DIR}/src")
+target_link_libraries(dfamin_statistics PUBLIC dfamin_generate absl::flat_hash_map PkgConfig::zstd)
 
 find_package(CLI11 REQUIRED)
 add_executable(input-statistics main.cpp)

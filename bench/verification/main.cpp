@@ -6,7 +6,7 @@
 #include "automaton/input_segment.h"
 #include "base/clock.h"
 #include "base/memory_store.h"
-#include "comm/in_process.h"
+#include "collective/in_process.h"
 #include "engine/local_engine.h"
 #include "verify/verify.h"
 

@@ -1,13 +1,5 @@
-dfamin_add_library(base
-  SOURCES
-    file.cpp
-    memory_store.cpp
-    record_codec.cpp
-    space_reserver.cpp
-    units.cpp
-  LIBRARIES fmt::fmt PkgConfig::highway Threads::Threads
-)
+dfamin_add_module(absl::strings fmt::fmt spdlog::spdlog PkgConfig::highway Threads::Threads ${CMAKE_DL_LIBS})
 
+# curl_library.cpp loads libcurl on first use, so only its headers are needed here.
 find_package(CURL 7.85 REQUIRED)
-dfamin_add_library(curl SOURCES curl_library.cpp LIBRARIES fmt::fmt ${CMAKE_DL_LIBS})
-target_include_directories(dfamin_curl SYSTEM PUBLIC ${CURL_INCLUDE_DIRS})
+target_include_directories(dfamin_base SYSTEM PUBLIC ${CURL_INCLUDE_DIRS})

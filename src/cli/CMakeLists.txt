@@ -1,25 +1,7 @@
 find_package(CLI11 REQUIRED)
 
-add_executable(dfamin
-  allocator.cpp
-  client_commands.cpp
-  cluster.cpp
-  convert.cpp
-  generate.cpp
-  highway_timer.cpp
-  info.cpp
-  jobs.cpp
-  local_commands.cpp
-  main.cpp
-  minimize.cpp
-  progress_display.cpp
-  result_writer.cpp
-  shared_options.cpp
-  transfer.cpp
-  verify.cpp
-  wait.cpp
-  node.cpp
-)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(dfamin ${sources})
 target_link_libraries(dfamin PRIVATE
   CLI11::CLI11
   dfamin_engine

@@ -4,9 +4,9 @@
 
 #include <CLI/CLI.hpp>
 
+#include "api/client_config.h"
+#include "api/status_fields.h"
 #include "base/units.h"
-#include "cluster/config.h"
-#include "server/status_fields.h"
 
 namespace dfamin {
 

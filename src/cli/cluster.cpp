@@ -3,11 +3,11 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/process.h"
 #include "cli/commands.h"
 #include "client/api_client.h"
-#include "cluster/cluster_admin.h"
-#include "cluster/local_cluster.h"
-#include "cluster/process.h"
+#include "cluster/provisioning/cluster_admin.h"
+#include "cluster/provisioning/local_cluster.h"
 
 namespace dfamin {
 namespace {

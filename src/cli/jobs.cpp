@@ -3,9 +3,9 @@
 
 #include <CLI/CLI.hpp>
 
+#include "api/status_fields.h"
 #include "cli/client_commands.h"
 #include "cli/local_commands.h"
-#include "server/status_fields.h"
 
 namespace dfamin {
 namespace {

@@ -3,9 +3,9 @@
 #include <future>
 
 #include "base/space_reserver.h"
+#include "checkpoint/checkpoint.h"
 #include "cli/shared_options.h"
 #include "interchange/automaton_writer.h"
-#include "refine/checkpoint.h"
 
 namespace dfamin {
 

@@ -4,10 +4,10 @@
 
 #include <CLI/CLI.hpp>
 
+#include "api/jump_mode.h"
 #include "base/file.h"
-#include "cluster/machine.h"
+#include "base/machine.h"
 #include "interchange/symbol_table.h"
-#include "refine/jump_modes.h"
 
 namespace dfamin {
 

@@ -2,12 +2,12 @@
 
 #include <CLI/CLI.hpp>
 
+#include "api/status_fields.h"
 #include "base/clock.h"
 #include "base/periodic_task.h"
 #include "base/units.h"
+#include "checkpoint/checkpoint.h"
 #include "cli/client_commands.h"
-#include "refine/checkpoint.h"
-#include "server/status_fields.h"
 
 namespace dfamin {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "api/job_name.h"
+#include "api/jump_mode.h"
+#include "api/protocol.h"
 #include "client/failover_transport.h"
-#include "job/job_name.h"
-#include "refine/jump_modes.h"
-#include "server/protocol.h"
 
 namespace dfamin {
 namespace {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "job/job_service.h"
+#include "api/job_service.h"
 
 namespace dfamin {
 

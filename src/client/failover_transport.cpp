@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <random>
 
+#include "api/protocol.h"
 #include "base/clock.h"
 #include "base/periodic_task.h"
-#include "server/protocol.h"
 
 namespace dfamin {
 namespace {

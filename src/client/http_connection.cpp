@@ -4,8 +4,8 @@
 
 #include <array>
 
+#include "api/protocol.h"
 #include "base/clock.h"
-#include "server/protocol.h"
 
 namespace dfamin {
 namespace {

@@ -5,9 +5,9 @@
 #include <stop_token>
 #include <string>
 
+#include "api/client_config.h"
 #include "base/buffer.h"
 #include "base/curl_library.h"
-#include "cluster/config.h"
 
 namespace dfamin {
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "refine/checkpoint.h"
+#include "checkpoint/progress_sink.h"
 #include "refine/options.h"
 #include "shard/shard.h"
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "comm/in_process.h"
+#include "collective/in_process.h"
 #include "engine/engine.h"
 
 namespace dfamin {

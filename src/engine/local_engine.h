@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "refine/checkpoint.h"
+#include "checkpoint/checkpoint.h"
 #include "refine/options.h"
 
 namespace dfamin {

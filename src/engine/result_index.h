@@ -3,7 +3,7 @@
 // have one piece: the VerifiedPieces of a range of states.
 #pragma once
 
-#include "refine/checkpoint.h"
+#include "checkpoint/checkpoint.h"
 #include "verify/verify.h"
 
 namespace dfamin {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/membership.h"
-#include "job/job_mirror.h"
+#include "cluster/membership/membership.h"
+#include "job/records/job_mirror.h"
 #include "storage/storage_service.h"
 
 namespace dfamin {

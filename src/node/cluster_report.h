@@ -1,7 +1,7 @@
 // Combines the membership with the status of all nodes.
 #pragma once
 
-#include "job/status_poller.h"
+#include "job/scheduler/status_poller.h"
 
 namespace dfamin {
 

@@ -1,7 +1,7 @@
 #include "node/node.h"
 
 #include "base/file.h"
-#include "job/upload_service.h"
+#include "job/transfer/upload_service.h"
 #include "node/cluster_report.h"
 #include "node/node_job_service.h"
 

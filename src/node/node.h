@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "job/scheduler.h"
-#include "job/status_poller.h"
-#include "job/worker.h"
+#include "job/scheduler/scheduler.h"
+#include "job/scheduler/status_poller.h"
+#include "job/worker/worker.h"
 #include "node/peer_connector.h"
 #include "node/storage_binding.h"
 #include "server/api_server.h"

@@ -1,12 +1,12 @@
 #include "node/node_job_service.h"
 
 #include "base/clock.h"
-#include "job/job_status.h"
-#include "job/job_table.h"
-#include "job/part_table.h"
-#include "job/result_reader.h"
-#include "job/submission.h"
-#include "job/upload_service.h"
+#include "job/records/job_status.h"
+#include "job/records/job_table.h"
+#include "job/records/part_table.h"
+#include "job/transfer/result_reader.h"
+#include "job/transfer/submission.h"
+#include "job/transfer/upload_service.h"
 #include "node/cluster_report.h"
 #include "node/node_metrics.h"
 

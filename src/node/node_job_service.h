@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "job/job_service.h"
-#include "job/status_poller.h"
+#include "api/job_service.h"
+#include "job/scheduler/status_poller.h"
 
 namespace dfamin {
 

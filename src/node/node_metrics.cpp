@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "cluster/machine.h"
-#include "job/job_table.h"
+#include "base/machine.h"
+#include "job/records/job_table.h"
 
 namespace dfamin {
 namespace {

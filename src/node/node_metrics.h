@@ -1,6 +1,6 @@
 #pragma once
 
-#include "job/job_service.h"
+#include "api/job_service.h"
 #include "job/node_context.h"
 
 namespace dfamin {

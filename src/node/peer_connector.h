@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/periodic_task.h"
-#include "cluster/membership.h"
+#include "cluster/membership/membership.h"
 
 namespace dfamin {
 

@@ -1,6 +1,6 @@
 #include "node/storage_binding.h"
 
-#include "job/job_table.h"
+#include "job/records/job_table.h"
 
 namespace dfamin {
 namespace {

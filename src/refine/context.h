@@ -1,6 +1,6 @@
 #pragma once
 
-#include "refine/checkpoint.h"
+#include "checkpoint/progress_sink.h"
 #include "refine/input_rows.h"
 #include "refine/options.h"
 

@@ -2,16 +2,9 @@
 
 #include <cstdint>
 
-namespace dfamin {
+#include "api/jump_mode.h"
 
-enum class JumpMode : std::uint32_t {
-  kAutomatic,
-  /// For measuring what jumps gain or cost (journal/jump-rounds.md). A deep input then takes one round per
-  /// level, so this is never the default.
-  kOff,
-  /// Jumps often from round 1 on, however little that gains. For tests.
-  kForced,
-};
+namespace dfamin {
 
 /// No option changes the result. Only `seed` and `jump_mode` change the block numbering; the limits exist so
 /// that tests reach every path with small automata.

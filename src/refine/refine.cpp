@@ -1,9 +1,9 @@
 #include "refine/refine.h"
 
-#include "refine/output_rows.h"
-#include "refine/reachability.h"
-#include "refine/rounds.h"
-#include "refine/state_map.h"
+#include "refine/output/output_rows.h"
+#include "refine/output/state_map.h"
+#include "refine/reachability/reachability.h"
+#include "refine/rounds/rounds.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "refine/checkpoint.h"
-#include "refine/edge_index.h"
+#include "checkpoint/progress_sink.h"
+#include "refine/index/edge_index.h"
 #include "refine/options.h"
 
 namespace dfamin {

@@ -4,9 +4,9 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include "cluster/credentials.h"
-#include "job/job_name.h"
-#include "server/protocol.h"
+#include "api/job_name.h"
+#include "api/protocol.h"
+#include "config/credentials.h"
 #include "server/routes.h"
 
 namespace dfamin {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "job/job_service.h"
+#include "api/job_service.h"
 #include "server/http_server.h"
 
 namespace dfamin {

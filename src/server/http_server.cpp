@@ -11,11 +11,11 @@
 #include <boost/beast/http.hpp>
 #include <sstream>
 
+#include "api/protocol.h"
 #include "base/clock.h"
 #include "base/periodic_task.h"
 #include "server/connection_table.h"
 #include "server/limits.h"
-#include "server/protocol.h"
 #include "server/worker_pool.h"
 
 namespace dfamin {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "job/job_service.h"
+#include "api/job_service.h"
 
 namespace dfamin {
 

@@ -5,10 +5,10 @@
 
 #include <optional>
 
-#include "refine/jump_modes.h"
+#include "api/jump_mode.h"
+#include "api/protocol.h"
 #include "server/limits.h"
 #include "server/metrics.h"
-#include "server/protocol.h"
 #include "server/status_page.h"
 
 namespace dfamin {

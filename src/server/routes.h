@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "job/job_service.h"
+#include "api/job_service.h"
 #include "server/http_server.h"
 
 namespace dfamin {

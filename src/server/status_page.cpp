@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <ctime>
 
+#include "api/status_fields.h"
 #include "base/units.h"
 #include "server/block_plot.h"
-#include "server/status_fields.h"
 
 namespace dfamin {
 namespace {

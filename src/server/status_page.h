@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "job/job_service.h"
+#include "api/job_service.h"
 
 namespace dfamin {
 

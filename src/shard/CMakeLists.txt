@@ -1,4 +1,1 @@
-dfamin_add_library(shard
-  SOURCES placement.cpp shard.cpp shard_io.cpp
-  LIBRARIES dfamin_automaton dfamin_comm fmt::fmt
-)
+dfamin_add_module(dfamin_automaton dfamin_collective)

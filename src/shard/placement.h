@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "automaton/types.h"
-#include "comm/communicator.h"
+#include "collective/communicator.h"
 
 namespace dfamin {
 

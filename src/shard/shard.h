@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/segment_store.h"
-#include "comm/collectives.h"
+#include "collective/collectives.h"
 #include "shard/placement.h"
 
 namespace dfamin {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <mutex>
 
-#include "comm/transport.h"
+#include "net/transport.h"
 
 namespace dfamin::storage {
 

@@ -4,7 +4,7 @@
 #include <chrono>
 
 #include "base/clock.h"
-#include "comm/transport.h"
+#include "net/transport.h"
 
 namespace dfamin::storage {
 

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/segment_store.h"
-#include "comm/transport.h"
+#include "net/transport.h"
 
 namespace dfamin {
 

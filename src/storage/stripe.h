@@ -8,7 +8,7 @@
 #include <map>
 #include <vector>
 
-#include "comm/transport.h"
+#include "net/transport.h"
 
 namespace dfamin::storage {
 

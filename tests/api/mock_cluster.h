@@ -4,8 +4,9 @@
 
 #include <deque>
 
-#include "cluster/config.h"
-#include "cluster/credentials.h"
+#include "api/client_config.h"
+#include "config/credentials.h"
+#include "config/node_config.h"
 #include "server/api_server.h"
 
 namespace dfamin {

@@ -1,5 +1,6 @@
 #include <atomic>
 
+#include "api/protocol.h"
 #include "automaton/digest.h"
 #include "automaton/input_segment.h"
 #include "automaton/part_writer.h"
@@ -8,7 +9,6 @@
 #include "base/record_codec.h"
 #include "client/download.h"
 #include "client/upload.h"
-#include "server/protocol.h"
 #include "tests/api/mock_cluster.h"
 #include "tests/support/temporary_directory.h"
 

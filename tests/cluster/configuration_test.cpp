@@ -1,5 +1,6 @@
-#include "cluster/base64.h"
-#include "cluster/credentials.h"
+#include "api/client_config.h"
+#include "base/base64.h"
+#include "config/credentials.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {

@@ -1,8 +1,8 @@
 // With plain etcd, each scenario here that alters a disk loses an acknowledged write.
-#include "cluster/cluster_admin.h"
-#include "cluster/disk_seal.h"
-#include "cluster/etcd_admin.h"
-#include "cluster/etcd_gateway.h"
+#include "cluster/provisioning/cluster_admin.h"
+#include "etcd/client/etcd_admin.h"
+#include "etcd/client/etcd_gateway.h"
+#include "etcd/supervisor/disk_seal.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {

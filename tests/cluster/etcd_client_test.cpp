@@ -1,11 +1,11 @@
-#include "cluster/etcd_client.h"
+#include "etcd/client/etcd_client.h"
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 
-#include "cluster/etcd_admin.h"
-#include "cluster/etcd_gateway.h"
-#include "cluster/prefix_mirror.h"
+#include "etcd/client/etcd_admin.h"
+#include "etcd/client/etcd_gateway.h"
+#include "etcd/client/prefix_mirror.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {

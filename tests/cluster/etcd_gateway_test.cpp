@@ -1,4 +1,4 @@
-#include "cluster/etcd_gateway.h"
+#include "etcd/client/etcd_gateway.h"
 
 #include <asio/ip/tcp.hpp>
 #include <asio/read_until.hpp>

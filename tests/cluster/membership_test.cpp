@@ -1,5 +1,5 @@
-#include "cluster/cluster_admin.h"
-#include "cluster/etcd_admin.h"
+#include "cluster/provisioning/cluster_admin.h"
+#include "etcd/client/etcd_admin.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {

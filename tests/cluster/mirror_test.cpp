@@ -1,4 +1,4 @@
-#include "cluster/mirror_relay.h"
+#include "cluster/membership/mirror_relay.h"
 #include "tests/cluster/test_cluster.h"
 #include "tests/support/test_network.h"
 

@@ -1,4 +1,4 @@
-#include "cluster/start_gate.h"
+#include "etcd/supervisor/start_gate.h"
 
 #include <gtest/gtest.h>
 

@@ -6,11 +6,11 @@
 
 #include <thread>
 
-#include "cluster/cluster_admin.h"
-#include "cluster/local_cluster.h"
-#include "cluster/membership.h"
-#include "cluster/node_files.h"
-#include "cluster/records.h"
+#include "cluster/membership/membership.h"
+#include "cluster/membership/records.h"
+#include "cluster/provisioning/cluster_admin.h"
+#include "cluster/provisioning/local_cluster.h"
+#include "config/node_files.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/support/wait_until.h"
 

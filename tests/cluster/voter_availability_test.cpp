@@ -1,4 +1,4 @@
-#include "cluster/voter_availability.h"
+#include "cluster/membership/voter_availability.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/voter_selection.h"
+#include "cluster/membership/voter_selection.h"
 
 #include <gmock/gmock.h>
 

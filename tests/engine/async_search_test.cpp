@@ -1,9 +1,9 @@
-#include "refine/async_search.h"
+#include "refine/reachability/async_search.h"
 
 #include <gtest/gtest.h>
 
 #include "base/memory_store.h"
-#include "comm/in_process.h"
+#include "collective/in_process.h"
 #include "tests/engine/faulty_communicator.h"
 #include "tests/engine/simulated_job.h"
 #include "tests/support/moore.h"

@@ -5,7 +5,7 @@
 #include <random>
 #include <thread>
 
-#include "comm/communicator.h"
+#include "collective/communicator.h"
 
 namespace dfamin {
 

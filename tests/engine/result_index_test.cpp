@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 #include "base/memory_store.h"
-#include "comm/in_process.h"
+#include "collective/in_process.h"
 
 namespace dfamin {
 namespace {

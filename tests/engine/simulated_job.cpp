@@ -8,7 +8,7 @@
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
 #include "automaton/stored_automaton.h"
-#include "comm/in_process.h"
+#include "collective/in_process.h"
 #include "tests/engine/faulty_communicator.h"
 
 namespace dfamin {

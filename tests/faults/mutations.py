@@ -27,12 +27,12 @@ class Mutation:
     forbidden_rules: frozenset[str] = frozenset()
 
 
-WRONG_MERGE = Edit("src/refine/rounds.cpp", r"rows\.labels\[row\]\);", "rows.labels[row] % 2 + 1);")
+WRONG_MERGE = Edit("src/refine/rounds/rounds.cpp", r"rows\.labels\[row\]\);", "rows.labels[row] % 2 + 1);")
 WRONG_RESULT_RULES = frozenset({"download_bytes", "result_fields"})
 
 MUTATIONS = {
     "no_fencing": Mutation(
-        (Edit("src/job/job_table.cpp", r"transaction\.conditions\.push_back\(compare_mod_revision.*"),),
+        (Edit("src/job/records/job_table.cpp", r"transaction\.conditions\.push_back\(compare_mod_revision.*"),),
         "delayed_commit", frozenset({"committed_round", "end_final"})),
     "no_fsync": Mutation(
         (Edit("src/storage/fragment_disk.cpp", r"file\.sync_to_disk\(\);"),),
@@ -45,17 +45,17 @@ MUTATIONS = {
     # The control: with verification, the same wrong merge fails the job and yields no result.
     "wrong_merge": Mutation((WRONG_MERGE,), "no_faults", frozenset({"no_failure"}), WRONG_RESULT_RULES),
     "trusted_reboot": Mutation(
-        (Edit("src/cluster/disk_seal.cpp", r"DiskState::kRebooted", "DiskState::kIntact"),),
+        (Edit("src/etcd/supervisor/disk_seal.cpp", r"DiskState::kRebooted", "DiskState::kIntact"),),
         "stale_quorum", frozenset({"job_retained", "completion"})),
     "slow_rejoin": Mutation(
-        (Edit("src/cluster/etcd_supervisor.cpp", r"void EtcdSupervisor::join_cluster\(\) \{",
+        (Edit("src/cluster/membership/etcd_supervisor.cpp", r"void EtcdSupervisor::join_cluster\(\) \{",
               r"\g<0> std::this_thread::sleep_for(35s);"),),
         "reboot_overlap", frozenset({"timeout"})),
     "unanimous_start_gate": Mutation(
-        (Edit("src/cluster/start_gate.cpp", r"uncertain_count >= quorum_size", "uncertain_count > 0"),),
+        (Edit("src/etcd/supervisor/start_gate.cpp", r"uncertain_count >= quorum_size", "uncertain_count > 0"),),
         "tolerated_reboot_overlap", frozenset({"minority_progress"})),
     "no_stall_reason": Mutation(
-        (Edit("src/job/scheduler.cpp", r"stall_job\(reason,", 'stall_job("",'),),
+        (Edit("src/job/scheduler/scheduler.cpp", r"stall_job\(reason,", 'stall_job("",'),),
         "stalled_job", frozenset({"stall_reason"})),
 }
 

@@ -1,6 +1,6 @@
 // The slice table of a stored checkpoint, and the checkpoint in it.
 #include "base/memory_store.h"
-#include "job/checkpoint_store.h"
+#include "job/records/checkpoint_store.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {

@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "cluster/hosts_file.h"
+#include "cluster/provisioning/hosts_file.h"
 #include "tests/fuzz/text_input.h"
 
 namespace dfamin {

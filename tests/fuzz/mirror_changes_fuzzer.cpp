@@ -1,4 +1,4 @@
-#include "cluster/mirror_snapshot.h"
+#include "etcd/client/mirror_snapshot.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {

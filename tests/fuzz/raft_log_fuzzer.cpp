@@ -1,4 +1,4 @@
-#include "cluster/raft_log.h"
+#include "etcd/supervisor/raft_log.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/temporary_directory.h"
 

@@ -1,4 +1,4 @@
-#include "job/receipt.h"
+#include "job/transfer/receipt.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {

@@ -1,10 +1,10 @@
 // What a download parses: a segment of the result index on the node, and the response on the client.
 #include <xxhash.h>
 
+#include "api/protocol.h"
 #include "base/memory_store.h"
-#include "comm/in_process.h"
+#include "collective/in_process.h"
 #include "engine/result_index.h"
-#include "server/protocol.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {

@@ -19,9 +19,14 @@ def read_allowed_dependencies():
 def test_modules_include_only_their_documented_dependencies():
     allowed = read_allowed_dependencies()
     assert set(allowed) == {path.name for path in SOURCE_DIRECTORY.iterdir()}
-    for path in SOURCE_DIRECTORY.glob("*/*.*"):
-        assert set(re.findall(r'#include "(\w+)/', path.read_text())) <= allowed[path.parent.name], path
+    for path in SOURCE_DIRECTORY.rglob("*.*"):
+        module = path.relative_to(SOURCE_DIRECTORY).parts[0]
+        assert set(re.findall(r'#include "(\w+)/', path.read_text())) <= allowed[module], path
 
 
 def test_verifier_is_independent_of_the_refinement():
     assert "refine" not in read_allowed_dependencies()["verify"]
+
+
+def test_client_is_independent_of_the_node():
+    assert read_allowed_dependencies()["client"].isdisjoint({"server", "job", "refine", "cluster"})

@@ -1,4 +1,4 @@
-#include "job/checkpoint_store.h"
+#include "job/records/checkpoint_store.h"
 
 #include <gtest/gtest.h>
 

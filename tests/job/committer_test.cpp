@@ -1,4 +1,4 @@
-#include "job/committer.h"
+#include "job/worker/committer.h"
 
 #include "base/memory_store.h"
 #include "tests/cluster/test_cluster.h"

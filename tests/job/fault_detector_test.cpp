@@ -1,4 +1,4 @@
-#include "job/fault_detector.h"
+#include "job/scheduler/fault_detector.h"
 
 #include <gmock/gmock.h>
 

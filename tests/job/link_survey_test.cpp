@@ -1,4 +1,4 @@
-#include "job/link_survey.h"
+#include "job/scheduler/link_survey.h"
 
 #include <gmock/gmock.h>
 

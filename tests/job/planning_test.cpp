@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "job/exclusion_list.h"
-#include "job/job_service.h"
+#include "api/job_service.h"
+#include "job/scheduler/exclusion_list.h"
 #include "tests/job/test_view.h"
 
 namespace dfamin {

@@ -1,4 +1,4 @@
-#include "job/receipt.h"
+#include "job/transfer/receipt.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "job/planning.h"
+#include "job/scheduler/planning.h"
 
 namespace dfamin {
 

@@ -4,7 +4,7 @@
 #include <random>
 #include <set>
 
-#include "refine/splitter.h"
+#include "refine/rounds/splitter.h"
 
 namespace dfamin {
 namespace {

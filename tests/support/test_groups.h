@@ -4,7 +4,7 @@
 #include <future>
 
 #include "base/resource_limits.h"
-#include "comm/network_communicator.h"
+#include "collective/network_communicator.h"
 #include "tests/support/test_network.h"
 
 namespace dfamin {

@@ -7,7 +7,7 @@
 #include <deque>
 #include <string>
 
-#include "comm/transport.h"
+#include "net/transport.h"
 #include "tests/support/temporary_directory.h"
 
 namespace dfamin {

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/memory_store.h"
-#include "comm/in_process.h"
+#include "collective/in_process.h"
 
 namespace dfamin::verify {
 namespace {

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/memory_store.h"
-#include "comm/in_process.h"
+#include "collective/in_process.h"
 #include "tests/verify/naive_proof.h"
 #include "verify/distinct_keys.h"
 

@@ -3,7 +3,7 @@
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
 #include "base/record_codec.h"
-#include "comm/in_process.h"
+#include "collective/in_process.h"
 
 namespace dfamin {
 namespace {

@@ -1,0 +1,29 @@
+#include "api/client_config.h"
+
+#include "api/config_file.h"
+
+namespace dfamin {
+
+ClientConfig load_client_config(const std::filesystem::path& file) {
+  TomlReader reader = parse_config_file(file);
+  ClientConfig config;
+  config.endpoints = reader.read_array<std::string>("endpoints");
+  if (config.endpoints.empty()) reader.reject_key("endpoints", "is missing or empty");
+  for (const std::string& endpoint : config.endpoints) {
+    if (!endpoint.starts_with("https://"))
+      reader.reject_key("endpoints", fmt::format("has '{}', expected https://HOST:PORT", endpoint));
+  }
+  config.ca_certificate = reader.read_value<std::string>("ca_certificate");
+  config.token = reader.read_value<std::string>("token");
+  reader.reject_unknown_keys();
+  return config;
+}
+
+void save_client_config(const ClientConfig& config, const std::filesystem::path& file) {
+  write_config_file(toml::table{{"endpoints", make_toml_array(config.endpoints)},
+                                {"ca_certificate", config.ca_certificate},
+                                {"token", config.token}},
+                    file);
+}
+
+}  // namespace dfamin

@@ -1,0 +1,117 @@
+// The operations behind the HTTP API. Every node serves all of them.
+#pragma once
+
+#include <chrono>
+#include <nlohmann/json.hpp>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "api/jump_mode.h"
+#include "api/upload_types.h"
+#include "automaton/dataset.h"
+
+namespace dfamin {
+
+/// No job has this name, or the job with this ID was deleted.
+class JobNotFoundError : public InvalidInputError {
+ public:
+  using InvalidInputError::InvalidInputError;
+};
+
+/// The name is taken by a job with different input.
+class JobConflictError : public InvalidInputError {
+ public:
+  using InvalidInputError::InvalidInputError;
+};
+
+/// The request is valid but the job's state forbids it, or the job does not fit the cluster.
+class JobRefusedError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct SubmitOptions {
+  std::uint32_t worker_count = 0;  ///< The number of computing nodes, or 0 to choose it automatically.
+  JumpMode jump_mode = JumpMode::kAutomatic;
+  JobId job_id = 0;  ///< If not 0, the job must have this ID: the one that the client uploaded to.
+};
+
+/// The pieces of kRows are encoded by encode_rows, and those of kStateMap by encode_records.
+enum class ResultDataset : std::uint8_t { kRows, kStateMap };
+
+struct ResultPiece : Piece {
+  std::uint64_t digest = 0;  ///< digest_rows or digest_state_map of the content, as the verifier computed it.
+};
+
+/// One sample of this node. `name` has no product prefix, and ends in "_total" if it is a counter.
+struct MetricSample {
+  std::string name;
+  std::string help;
+  double value = 0;
+};
+
+/// Thread-safe. Calls block. Besides the errors above they throw InvalidInputError, and UnavailableError if
+/// etcd has no quorum or storage is unreachable; then the same request may be repeated on any node. Answers
+/// are linearizable: a node that cannot confirm that its view is current throws instead of answering.
+class JobService {
+ public:
+  virtual ~JobService() = default;
+
+  /// Creates the job if `name` is free. Throws if `part` contradicts the finished parts.
+  virtual UploadSession begin_upload(const std::string& name, const PartRange& part) = 0;
+
+  /// Checks and durably stores `segment`, as DatasetWriter passes it to SegmentStore::put_segment. Its pieces
+  /// are adjacent and inside `part`, and `checksum` is their transition checksum.
+  virtual SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
+                                       std::uint64_t checksum, Bytes segment) = 0;
+
+  virtual void finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) = 0;
+
+  /// Returns the finished non-empty parts in ascending order, or nothing if there is no such job. With them
+  /// a client finds a gap before it uploads anything.
+  virtual std::vector<PartRange> list_parts(const std::string& name) = 0;
+
+  /// Seals and queues the job, unless it is already sealed, and returns its status.
+  virtual nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) = 0;
+
+  /// Returns an object with these fields; digests are 16 hexadecimal digits and times are Unix seconds:
+  ///   name, job_id, revision, state, reason (or null), phase (or null), phase_seconds {phase: seconds},
+  ///   phase_bytes_sent {phase: {mean, max}}, round, committed_round, attempt, recovery_count,
+  ///   recoveries [{resumed_from_round, phase, cause, time}], state_count, symbol_count, block_count,
+  ///   blocks_by_round [[round, block_count]], numbering_digest (or null), worker_count, workers [node ID],
+  ///   bytes_sent {mean, max}, peak_memory_bytes {mean, max}, input_bytes, created_at, submitted_at (or
+  ///   null), finished_at (or null), and, null until the job is complete: minimal_state_count,
+  ///   minimal_start_state, digest.
+  virtual nlohmann::json get_status(const std::string& name) = 0;
+
+  /// Returns the status once its `revision` exceeds `revision`, or after `timeout`.
+  virtual nlohmann::json wait_for_status(const std::string& name, std::int64_t revision,
+                                         std::chrono::milliseconds timeout) = 0;
+
+  /// Returns an array of all statuses in order of creation, without `blocks_by_round` and `workers`.
+  virtual nlohmann::json list_jobs() = 0;
+
+  /// Returns the new status. A job that has already ended keeps its state. `job_id` is 0 or its ID.
+  virtual nlohmann::json cancel_job(const std::string& name, JobId job_id) = 0;
+
+  /// Stops the job and frees its name and storage. Does nothing if there is no such job, or if `job_id` is
+  /// neither 0 nor its ID: with the ID, a repeated request cannot delete a new job of the same name.
+  virtual void delete_job(const std::string& name, JobId job_id) = 0;
+
+  /// Returns adjacent pieces of a complete job's result, from the one that contains `first_state`, until
+  /// `end_state` is covered or they have a few MiB. Requires `first_state` < `end_state` <= the item count.
+  virtual std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
+                                               StateId first_state, StateId end_state) = 0;
+
+  /// Returns {coordinator (or null), nodes [{id, healthy, host, zone, ...}]}. Works without a quorum.
+  virtual nlohmann::json get_cluster_status() = 0;
+
+  virtual std::vector<MetricSample> collect_metrics() = 0;
+
+  /// Whether this node believes that it is the coordinator. Does not block.
+  virtual bool is_coordinator() const = 0;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,74 @@
+#include "checkpoint/checkpoint.h"
+
+#include <fmt/core.h>
+
+#include "base/serialization.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::uint32_t kCheckpointVersion = 1;
+
+/// Calls `visit` on every field but the jumps, in the stored order.
+void visit_fields(auto& checkpoint, auto visit) {
+  const auto visit_each = [&](auto&... fields) { (visit(fields), ...); };
+  auto& quotient = checkpoint.quotient;
+  auto& progress = checkpoint.progress;
+  visit_each(checkpoint.input.shape, checkpoint.input.rows, checkpoint.input_checksum, progress,
+             checkpoint.log, checkpoint.log_indexes, checkpoint.block_counts, checkpoint.jump_schedule,
+             quotient.output.shape, quotient.output.rows, quotient.state_map, quotient.lineage,
+             quotient.search_depths, checkpoint.output_chunk_count, checkpoint.verification_progress,
+             checkpoint.digest, checkpoint.row_index, checkpoint.state_map_index);
+}
+
+void visit_jumps(auto& jumps, auto visit) {
+  for (auto& jump : jumps) {
+    visit(jump.round);
+    visit(jump.rule);
+    visit(jump.cutoff);
+    visit(jump.records);
+  }
+}
+
+}  // namespace
+
+Bytes encode_checkpoint(const Checkpoint& checkpoint) {
+  ByteWriter writer;
+  const auto write_field = [&]<typename Field>(const Field& field) {
+    if constexpr (Serializable<Field>) {
+      writer.write_value(field);
+    } else {
+      writer.write_array(field);
+    }
+  };
+  writer.write_value(kCheckpointVersion);
+  visit_fields(checkpoint, write_field);
+  writer.write_value<std::uint64_t>(checkpoint.quotient.jumps.size());
+  visit_jumps(checkpoint.quotient.jumps, write_field);
+  return writer.take_bytes();
+}
+
+Checkpoint decode_checkpoint(ByteSpan encoded) {
+  ByteReader reader(encoded);
+  const auto read_field = [&]<typename Field>(Field& field) {
+    if constexpr (Serializable<Field>) {
+      field = reader.read_value<Field>();
+    } else {
+      field = reader.read_array<Field>();
+    }
+  };
+  if (const auto version = reader.read_value<std::uint32_t>(); version != kCheckpointVersion) {
+    throw CorruptDataError(fmt::format("checkpoint version is {}, expected {}", version, kCheckpointVersion));
+  }
+  Checkpoint checkpoint;
+  visit_fields(checkpoint, read_field);
+  const auto jump_count = reader.read_value<std::uint64_t>();
+  if (checkpoint.progress.phase > Phase::kDone || jump_count > reader.get_remaining().size()) {
+    throw CorruptDataError("checkpoint has an invalid phase or jump_count");
+  }
+  checkpoint.quotient.jumps.resize(jump_count);
+  visit_jumps(checkpoint.quotient.jumps, read_field);
+  return checkpoint;
+}
+
+}  // namespace dfamin

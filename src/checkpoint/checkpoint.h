@@ -1,0 +1,58 @@
+// The durable progress of a job.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "api/phase.h"
+#include "automaton/certificate.h"
+
+namespace dfamin {
+
+struct Progress {
+  Phase phase = Phase::kLoad;
+  std::uint32_t round = 0;  ///< The number of finished rounds.
+  std::uint64_t block_count = 1;
+  std::uint64_t numbering_digest = 0;
+};
+
+/// The (state, block) changes of some ranks in some rounds.
+struct LogSegment {
+  SegmentRef segment;
+  std::uint64_t first_state = 0;  ///< Of the first change. Its owner probably owns the other states too.
+};
+
+/// When the next jump is considered. A function of the input alone.
+struct JumpSchedule {
+  std::uint32_t next_check_round = 0;
+  std::uint32_t last_jump_round = 0;
+  std::array<std::uint32_t, 2> earliest_rounds{};  ///< Indexed by JumpRule.
+};
+
+/// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.
+struct Checkpoint {
+  /// The lowest block that was born in `round` or later. Requires `round` <= `progress.round`.
+  StateId get_first_block(std::uint32_t round) const { return round == 0 ? 1 : block_counts[round - 1]; }
+
+  StoredAutomaton input;
+  std::uint64_t input_checksum = 0;  ///< The transition checksum, computed from the user's files.
+
+  Progress progress;
+  std::vector<LogSegment> log;
+  std::vector<SegmentRef> log_indexes;  ///< Segments that list the LogSegments of older rounds.
+  std::vector<StateId> block_counts;    ///< After each finished round.
+  JumpSchedule jump_schedule;
+  Quotient quotient;                     ///< Filled in as the phases finish.
+  std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.
+  Bytes verification_progress;
+  std::uint64_t digest = 0;  ///< Of the verified output, in Phase::kDone.
+  Dataset row_index;         ///< In Phase::kDone, if the store is remote. See engine/result_index.h.
+  Dataset state_map_index;
+};
+
+Bytes encode_checkpoint(const Checkpoint& checkpoint);
+
+/// Throws CorruptDataError.
+Checkpoint decode_checkpoint(ByteSpan encoded);
+
+}  // namespace dfamin

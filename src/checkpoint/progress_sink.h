@@ -1,0 +1,28 @@
+#pragma once
+
+#include "checkpoint/checkpoint.h"
+
+namespace dfamin {
+
+/// The engine's only access to time and to the job record. No call may block. Every rank calls
+/// report_progress, and only rank 0 calls the other functions.
+class ProgressSink {
+ public:
+  virtual ~ProgressSink() = default;
+
+  /// Called at the start of each phase and after each round. A resumed job passes through kLoad and kIndex
+  /// again, with the `round` of its checkpoint.
+  virtual void report_progress(const Progress& progress) = 0;
+
+  /// Polled once per round or search level: whether the work since the last checkpoint should be saved now.
+  /// Returning true restarts the interval.
+  virtual bool poll_checkpoint_timer() = 0;
+
+  /// Commits `checkpoint` in the background. A later checkpoint supersedes one that is not yet committed.
+  virtual void commit_checkpoint(const Checkpoint& checkpoint) = 0;
+
+  /// Whether checkpoints can be resumed from. If not, the engine keeps no round log.
+  virtual bool is_resumable() const = 0;
+};
+
+}  // namespace dfamin

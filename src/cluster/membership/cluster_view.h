@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "config/node_config.h"
+#include "etcd/client/etcd_client.h"
+
+namespace dfamin {
+
+/// A node that has registered at least once.
+struct NodeInfo {
+  NodeAddress address;
+  std::string zone;
+  unsigned thread_count = 0;
+  std::uint64_t memory_limit_bytes = 0;
+  /// Random for each process. A node that only lost its lease returns with the same value.
+  std::uint64_t incarnation = 0;
+  /// The process holds its lease. A removed node may be alive: it then serves reads until it is drained.
+  bool alive = false;
+  /// An operator removed the node for good. It gets no new work or data, and its data must move elsewhere.
+  bool removed = false;
+  /// The node runs an etcd member. With hundreds of nodes that takes a noticeable share of a core.
+  bool voter = false;
+  /// Of the node's latest registration, which also follows each loss of its lease.
+  Revision registration_revision = 0;
+
+  bool is_healthy() const { return alive && !removed; }
+  bool operator==(const NodeInfo&) const = default;
+};
+
+/// One term of a coordinator.
+struct Coordinator {
+  NodeId node_id = 0;
+  Revision fencing_token = 0;  ///< Increases with each term.
+
+  /// A transaction with this condition fails once the term has ended.
+  Compare get_fence() const;
+  bool operator==(const Coordinator&) const = default;
+};
+
+/// The membership at one etcd revision.
+struct ClusterView {
+  Revision revision = 0;  ///< 0 until the node has reached etcd.
+  std::map<NodeId, NodeInfo> nodes;
+  std::vector<NodeAddress> pending_nodes;  ///< Added by an operator, and not started yet.
+  std::optional<Coordinator> coordinator;
+  std::set<NodeId> desired_voters;  ///< The coordinator's choice; these nodes join etcd.
+  Revision voters_revision = 0;     ///< Of the last change to the current or the desired voters.
+
+  /// In increasing order.
+  std::vector<NodeId> get_healthy_node_ids() const;
+  bool is_healthy(NodeId node_id) const;
+  bool is_coordinator(NodeId node_id) const { return coordinator && coordinator->node_id == node_id; }
+};
+
+}  // namespace dfamin

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/process.h"
+#include "config/node_files.h"
+#include "etcd/client/etcd_admin.h"
+#include "etcd/supervisor/start_gate.h"
+
+namespace dfamin {
+
+/// A node's etcd member: its process, its directory, and the report that peers can ask for. EtcdSupervisor
+/// makes the decisions. Calls must not overlap. The process dies with the thread that started it.
+class LocalMember {
+ public:
+  /// Throws InvalidInputError if the etcd binary is missing.
+  LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport);
+  ~LocalMember();
+
+  VoterReport get_report() const;
+  /// Asks all `members` but this one.
+  std::vector<VoterReport> collect_peer_reports(const std::vector<KnownMember>& members);
+
+  /// Starts with a new directory as one of the initial voters. `token` determines all IDs of the new cluster.
+  void start_as_founder(const std::string& token, const std::vector<std::uint64_t>& founding_incarnations);
+  /// Starts with a new directory, after add_learner has returned `members`.
+  void start_as_learner(const std::vector<EtcdMember>& members);
+  /// Starts from the existing directory. `as_only_voter` drops all other members from the configuration.
+  void restart_process(bool as_only_voter = false);
+  void stop_process();
+  /// Returns true once, after the process has exited by itself.
+  bool reap_process();
+
+  /// Requires that the process is stopped.
+  void erase_directory();
+  /// Declares that the member has caught up with a quorum.
+  void mark_intact();
+  void record_leader(bool has_leader);
+  void record_members(const std::vector<KnownMember>& members);
+
+ private:
+  void create_directory();
+  void start_process(std::vector<std::string> extra_arguments);
+  void update_report(const std::function<void(VoterReport&)>& change);
+
+  const NodeConfig& config_;
+  const NodeFiles files_;
+  const std::filesystem::path etcd_binary_;
+  Transport& transport_;
+  std::optional<ChildProcess> process_;
+  mutable std::mutex mutex_;  // Guards report_.
+  VoterReport report_;
+};
+
+std::vector<KnownMember> get_initial_members(const NodeConfig& config);
+
+}  // namespace dfamin

@@ -1,0 +1,180 @@
+#include "cluster/membership/membership.h"
+
+#include <absl/random/random.h>
+
+#include "base/clock.h"
+#include "cluster/membership/election.h"
+#include "cluster/membership/etcd_supervisor.h"
+#include "cluster/membership/metadata_mirror.h"
+#include "cluster/membership/records.h"
+#include "cluster/membership/voter_discovery.h"
+#include "cluster/membership/voter_manager.h"
+#include "etcd/client/etcd_gateway.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kLeaseCheckInterval = 100ms;
+constexpr auto kElectionCheckInterval = 150ms;
+constexpr auto kVoterCheckInterval = 500ms;
+constexpr auto kSaveInterval = 1s;
+constexpr auto kDiscoveryInterval = 2s;
+constexpr std::size_t kDiscoveryFanOut = 3;
+
+constexpr auto kRejoinTimeout = 8s;
+constexpr auto kDeregistrationTimeout = 500ms;
+
+}  // namespace
+
+class Membership::Impl {
+ public:
+  Impl(NodeConfig config, Transport& transport) : config_(std::move(config)), transport_(transport) {}
+
+  ~Impl() {
+    is_stopping_ = true;
+    try {
+      if (const LeaseId lease = registration_.get_lease()) etcd_.revoke_lease(lease, kDeregistrationTimeout);
+    } catch (const UnavailableError& error) {
+      spdlog::debug("the lease is left to expire: {}", error.what());
+    }
+    etcd_.get_gateway().abort_calls();
+  }
+
+ private:
+  friend class Membership;
+
+  void update_view(const MirrorSnapshot& snapshot) {
+    if (snapshot.get_revision() == 0) return;
+    const auto previous = views_.get_value();
+    ClusterView view = decode_view(snapshot.get_entries(), snapshot.get_revision(), *previous);
+    hide_previous_process(snapshot.get_entries(), view);
+    for (const auto& [node_id, node] : view.nodes) {
+      const auto known = previous->nodes.find(node_id);
+      if (known == previous->nodes.end() || known->second.address != node.address) {
+        transport_.set_peer_address(node_id, node.address.get_peer_address());
+      } else if (known->second.alive != node.alive) {
+        spdlog::info("node {} is {}", node_id, node.alive ? "up" : "down");
+      }
+    }
+    discovery_.observe_view(view);
+    views_.publish_value(std::make_shared<const ClusterView>(std::move(view)));
+    election_task_.request_run();
+    if (views_.get_value()->coordinator != previous->coordinator) voter_task_.request_run();
+  }
+
+  /// The keys of this node's previous process outlive it by up to the failure timeout.
+  void hide_previous_process(const MirrorSnapshot::Entries& entries, ClusterView& view) const {
+    const NodeId node_id = config_.address.id;
+    const auto self = view.nodes.find(node_id);
+    if (self == view.nodes.end()) return;
+    bool& alive = self->second.alive;
+    alive = alive && self->second.incarnation == registration_.get_incarnation();
+    if (view.is_coordinator(node_id) &&
+        !(alive &&
+          entries.at(kCoordinatorKey).lease == entries.at(make_node_key(kAlivePrefix, node_id)).lease)) {
+      view.coordinator.reset();
+    }
+  }
+
+  /// A disconnected node asks others for the voters. The coordinator tells the nodes that are down or
+  /// pending, which reaches a node whose seeds are all gone.
+  void spread_voter_list() {
+    const auto view = views_.get_value();
+    const bool is_connected = registration_.is_connected();
+    if (is_connected && !view->is_coordinator(config_.address.id)) return;
+    std::set<NodeId> candidates;
+    for (const auto& [node_id, node] : view->nodes) {
+      if (!node.removed && !(is_connected && node.alive)) candidates.insert(node_id);
+    }
+    for (const NodeAddress& node : view->pending_nodes) {
+      transport_.set_peer_address(node.id, node.get_peer_address());
+      candidates.insert(node.id);
+    }
+    for (const NodeAddress& seed : config_.seeds) {
+      if (view->revision == 0) candidates.insert(seed.id);
+    }
+    std::vector<NodeId> peers;
+    std::sample(candidates.begin(), candidates.end(), std::back_inserter(peers), kDiscoveryFanOut,
+                absl::BitGen());
+    discovery_.exchange_voters(peers);
+  }
+
+  /// A voter that lost its disk first rejoins etcd, so that "healthy" tells an operator that the next node
+  /// may be stopped.
+  void keep_registered() {
+    raise_thread_priority();  // To that of etcd, which would otherwise starve a voter's renewals.
+    const auto now = Clock::now();
+    if (views_.get_value()->revision == 0) rejoin_deadline_ = now + kRejoinTimeout;
+    if (supervisor_.is_ready() || now > rejoin_deadline_) registration_.renew_or_register();
+  }
+
+  void save_state() {
+    if (registration_.is_connected()) discovery_.save_state();
+  }
+
+  PeriodicTask start_task(std::string name, std::chrono::milliseconds interval,
+                          std::function<void()> function) {
+    return {std::move(name), interval, [this, function = std::move(function)] {
+              if (!is_stopping_) function();
+            }};
+  }
+
+  const NodeConfig config_;
+  Transport& transport_;
+  std::atomic<bool> is_stopping_ = false;
+  Clock::time_point rejoin_deadline_ = Clock::now() + kRejoinTimeout;
+  const File lock_ = lock_node_directories(config_);
+  VoterDiscovery discovery_{config_, transport_};
+  EtcdClient& etcd_ = discovery_.get_etcd();
+  Observable<MirrorSnapshot> snapshots_;
+  Observable<ClusterView> views_;
+  Registration registration_{config_, etcd_, views_};
+  const MembershipContext context_{config_, etcd_, views_, registration_};
+  Election election_{context_};
+  VoterManager voter_manager_{context_};
+  EtcdSupervisor supervisor_{context_, transport_};
+
+  // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.
+  PeriodicTask lease_task_ = start_task("lease", kLeaseCheckInterval, [this] { keep_registered(); });
+  PeriodicTask election_task_ =
+      start_task("election", kElectionCheckInterval, [this] { election_.advance_election(); });
+  PeriodicTask voter_task_ =
+      start_task("voter management", kVoterCheckInterval, [this] { voter_manager_.manage_voters(); });
+  PeriodicTask save_task_ = start_task("saving the state file", kSaveInterval, [this] { save_state(); });
+  PeriodicTask discovery_task_ =
+      start_task("voter discovery", kDiscoveryInterval, [this] { spread_voter_list(); });
+  const Subscription view_subscription_ = snapshots_.subscribe(std::bind_front(&Impl::update_view, this));
+  MetadataMirror mirror_{transport_, discovery_, registration_, snapshots_};
+};
+
+Membership::Membership(const NodeConfig& config, Transport& transport)
+    : impl_(std::make_unique<Impl>(config, transport)) {}
+Membership::~Membership() = default;
+
+EtcdClient& Membership::get_etcd() { return impl_->etcd_; }
+std::uint64_t Membership::get_incarnation() const { return impl_->registration_.get_incarnation(); }
+std::shared_ptr<const ClusterView> Membership::get_view() const { return impl_->views_.get_value(); }
+bool Membership::is_connected() const { return impl_->registration_.is_connected(); }
+
+Subscription Membership::subscribe_to_view(Observable<ClusterView>::Callback callback) {
+  return impl_->views_.subscribe(std::move(callback));
+}
+
+Subscription Membership::subscribe_to_mirror(Observable<MirrorSnapshot>::Callback callback) {
+  return impl_->snapshots_.subscribe(std::move(callback));
+}
+
+std::shared_ptr<const MirrorSnapshot> Membership::get_mirror() const { return impl_->snapshots_.get_value(); }
+
+void Membership::resign_coordinator(std::chrono::milliseconds hold_off) {
+  impl_->election_.request_resignation(hold_off);
+  impl_->election_task_.request_run();
+}
+
+void Membership::mark_drained(NodeId node_id) {
+  get_etcd().put_key(make_node_key(kDrainedPrefix, node_id), "");
+}
+
+}  // namespace dfamin

@@ -1,0 +1,61 @@
+// A node's participation in the cluster: the only object of this module that a node process constructs.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/observable.h"
+#include "cluster/membership/cluster_view.h"
+#include "etcd/client/mirror_snapshot.h"
+
+namespace dfamin {
+
+/// Supervises the node's etcd member if it has one, keeps the node registered, takes part in the coordinator
+/// election, maintains etcd, and keeps the transport's peer addresses current. Owns the etcd keys under
+/// "cluster/" and "mirrored/cluster/". Thread-safe.
+class Membership {
+ public:
+  /// Creates and locks the data directory. Does not wait for etcd, which may lack quorum for any time.
+  /// `transport` must outlive this object.
+  Membership(const NodeConfig& config, Transport& transport);
+  /// Deregisters the node and stops its etcd member.
+  ~Membership();
+  Membership(const Membership&) = delete;
+  Membership& operator=(const Membership&) = delete;
+
+  /// Its endpoints follow the voters.
+  EtcdClient& get_etcd();
+  std::uint64_t get_incarnation() const;
+
+  /// Cached, never null, and stale while this node is cut off: safety must rest on Coordinator::get_fence.
+  /// The view names this node as coordinator, or as alive, only if that holds for this process.
+  std::shared_ptr<const ClusterView> get_view() const;
+
+  /// Whether the node's lease was renewed within the failure timeout. False suggests that the node is cut off
+  /// or that etcd has no quorum.
+  bool is_connected() const;
+
+  /// Both have the contract of Observable::subscribe. The view is updated before the mirror's subscribers
+  /// run.
+  [[nodiscard]] Subscription subscribe_to_view(Observable<ClusterView>::Callback callback);
+  [[nodiscard]] Subscription subscribe_to_mirror(Observable<MirrorSnapshot>::Callback callback);
+
+  /// The keys under kMirroredPrefix. Cached like the view.
+  std::shared_ptr<const MirrorSnapshot> get_mirror() const;
+
+  /// Ends this node's term, if it has one, and lets all other nodes go first in elections for `hold_off`.
+  /// Does not block.
+  void resign_coordinator(std::chrono::milliseconds hold_off);
+
+  /// Records that no stored data depends on the removed node any more, which lets `cluster remove` finish.
+  /// Idempotent. Throws UnavailableError.
+  void mark_drained(NodeId node_id);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace dfamin

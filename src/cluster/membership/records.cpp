@@ -1,0 +1,75 @@
+#include "cluster/membership/records.h"
+
+namespace dfamin {
+
+using nlohmann::json;
+
+Compare Coordinator::get_fence() const { return compare_create_revision(kCoordinatorKey, fencing_token); }
+
+std::vector<NodeId> ClusterView::get_healthy_node_ids() const {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, node] : nodes) {
+    if (node.is_healthy()) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
+bool ClusterView::is_healthy(NodeId node_id) const {
+  return nodes.contains(node_id) && nodes.at(node_id).is_healthy();
+}
+
+ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
+                        const ClusterView& previous) {
+  ClusterView view{.revision = revision};
+  VoterRecord voters;
+  if (const auto entry = entries.find(kVotersKey); entry != entries.end()) {
+    voters = json::parse(entry->second.value);
+    view.desired_voters = voters.desired;
+    view.voters_revision = entry->second.mod_revision;
+  }
+  if (const auto entry = entries.find(kCoordinatorKey); entry != entries.end()) {
+    view.coordinator = Coordinator{json::parse(entry->second.value), entry->second.create_revision};
+  }
+  for (const auto& [key, entry] : entries) {
+    if (key.starts_with(kPendingPrefix)) view.pending_nodes.push_back(json::parse(entry.value));
+    if (!key.starts_with(kNodePrefix)) continue;
+    const NodeId node_id = parse_node_key(key);
+    const auto known = previous.nodes.find(node_id);
+    const bool is_unchanged =
+        known != previous.nodes.end() && known->second.registration_revision == entry.mod_revision;
+    NodeInfo& node = view.nodes[node_id] =
+        is_unchanged ? known->second : json::parse(entry.value).get<NodeInfo>();
+    node.registration_revision = entry.mod_revision;
+    node.alive = entries.contains(make_node_key(kAlivePrefix, node_id));
+    node.removed = entries.contains(make_node_key(kRemovedPrefix, node_id));
+    node.voter = voters.current.contains(node_id);
+  }
+  return view;
+}
+
+ClusterView fetch_view(EtcdClient& etcd) {
+  const RangeResult result = etcd.get_prefix(kViewPrefix);
+  MirrorSnapshot::Entries entries;
+  for (const KeyValue& entry : result.entries) entries.emplace(entry.key, entry);
+  return decode_view(entries, result.revision);
+}
+
+VoterRecord get_voter_record(const ClusterView& view) {
+  VoterRecord record{.desired = view.desired_voters};
+  for (const auto& [node_id, node] : view.nodes) {
+    if (node.voter) record.current.insert(node_id);
+  }
+  return record;
+}
+
+std::optional<NodeAddress> find_member_address(const std::string& peer_url, const ClusterView& view,
+                                               const std::vector<NodeAddress>& seeds) {
+  // Newest first, because a node may reuse the address of a removed one.
+  for (auto node = view.nodes.rbegin(); node != view.nodes.rend(); ++node) {
+    if (node->second.address.get_etcd_peer_url() == peer_url) return node->second.address;
+  }
+  const auto seed = std::ranges::find(seeds, peer_url, &NodeAddress::get_etcd_peer_url);
+  return seed == seeds.end() ? std::nullopt : std::make_optional(*seed);
+}
+
+}  // namespace dfamin

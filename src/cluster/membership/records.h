@@ -1,0 +1,52 @@
+// The cluster module's etcd keys and their JSON values.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/membership/cluster_view.h"
+#include "etcd/client/mirror_snapshot.h"
+
+namespace dfamin {
+
+inline constexpr const char* kViewPrefix = "mirrored/cluster/v1/";
+static_assert(std::string_view(kViewPrefix).starts_with(kMirroredPrefix));
+inline constexpr const char* kNodePrefix = "mirrored/cluster/v1/node/";    // NodeInfo.
+inline constexpr const char* kAlivePrefix = "mirrored/cluster/v1/alive/";  // Empty; under the node's lease.
+inline constexpr const char* kRemovedPrefix = "mirrored/cluster/v1/removed/";  // Empty.
+inline constexpr const char* kPendingPrefix = "mirrored/cluster/v1/pending/";  // NodeAddress.
+inline constexpr const char* kCoordinatorKey =
+    "mirrored/cluster/v1/coordinator";                                   // NodeId; under the node's lease.
+inline constexpr const char* kVotersKey = "mirrored/cluster/v1/voters";  // VoterRecord.
+
+inline constexpr const char* kDrainedPrefix = "cluster/v1/drained/";  // Empty.
+
+struct VoterRecord {
+  std::set<NodeId> current;
+  std::set<NodeId> desired;
+
+  bool operator==(const VoterRecord&) const = default;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
+                                   etcd_peer_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeInfo, address, zone, thread_count, memory_limit_bytes, incarnation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterRecord, current, desired)
+
+inline std::string make_node_key(const char* prefix, NodeId node_id) {
+  return prefix + std::to_string(node_id);
+}
+inline NodeId parse_node_key(const std::string& key) { return std::stoul(key.substr(key.rfind('/') + 1)); }
+
+/// `entries` are those under kViewPrefix. Node records that `previous` already has are not parsed again.
+ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
+                        const ClusterView& previous = {});
+/// A linearizable read.
+ClusterView fetch_view(EtcdClient& etcd);
+
+VoterRecord get_voter_record(const ClusterView& view);
+
+/// Returns the registered node or seed whose etcd member has `peer_url`.
+std::optional<NodeAddress> find_member_address(const std::string& peer_url, const ClusterView& view,
+                                               const std::vector<NodeAddress>& seeds);
+
+}  // namespace dfamin

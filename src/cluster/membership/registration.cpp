@@ -1,0 +1,83 @@
+#include "cluster/membership/registration.h"
+
+#include <absl/random/random.h>
+#include <spdlog/spdlog.h>
+
+#include "base/clock.h"
+#include "cluster/membership/records.h"
+#include "config/node_files.h"
+
+namespace dfamin {
+namespace {
+
+/// A registration takes a TLS handshake and two writes.
+constexpr std::chrono::milliseconds kRegistrationInterval{8};
+/// JSON readers that use doubles represent smaller integers exactly.
+constexpr std::uint64_t kIncarnationLimit = std::uint64_t{1} << 53;
+
+}  // namespace
+
+Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const Observable<ClusterView>& views)
+    : config_(config),
+      etcd_(etcd),
+      views_(views),
+      node_{config.address, config.zone, config.thread_count, config.memory_limit_bytes,
+            absl::Uniform<std::uint64_t>(absl::BitGen(), 1, kIncarnationLimit)} {}
+
+void Registration::renew_or_register() {
+  const auto view = views_.get_value();
+  const auto self = view->nodes.find(node_.address.id);
+  // etcd 3.4 can acknowledge the renewal of a lease that it has revoked.
+  const bool is_revoked =
+      view->revision >= registration_revision_ && (self == view->nodes.end() || !self->second.alive);
+  const auto renewal_time = lease_deadline_.load() - config_.failure_timeout + get_renewal_interval();
+  if (lease_ != 0 && !is_revoked && Clock::now() < renewal_time) return;
+  if (lease_ != 0 && (is_revoked || !etcd_.renew_lease(lease_, get_renewal_interval()))) {
+    spdlog::warn("the lease of node {} has expired; registering again", node_.address.id);
+    lease_ = 0;
+    lease_deadline_.store({});
+  }
+  if (lease_ == 0) {
+    if (!is_turn_to_register(*view)) return;
+    register_node();
+  }
+  lease_deadline_ = Clock::now() + config_.failure_timeout;
+}
+
+/// Nodes that start together take turns in the order of IDs, so that etcd keeps up with the lease renewals.
+bool Registration::is_turn_to_register(const ClusterView& view) {
+  if (view.revision == 0) return false;
+  const auto now = Clock::now();
+  if (!turn_time_) {
+    // After a full restart, the view still shows the previous processes as alive.
+    const NodeId rank = registration_revision_ == 0
+                            ? node_.address.id
+                            : std::count_if(view.nodes.begin(), view.nodes.lower_bound(node_.address.id),
+                                            [](const auto& entry) { return !entry.second.alive; });
+    turn_time_ = now + rank * kRegistrationInterval;
+  }
+  if (now < *turn_time_) return false;
+  turn_time_.reset();
+  return true;
+}
+
+void Registration::register_node() {
+  const LeaseId lease = etcd_.grant_lease(config_.failure_timeout);
+  const NodeFiles files(config_);
+  if (!std::filesystem::exists(files.joined_marker)) write_file_atomically(files.joined_marker, "");
+  const NodeId node_id = node_.address.id;
+  const TransactionResult result = etcd_.commit_transaction(
+      {.on_success = {make_get(kCoordinatorKey), make_delete(make_node_key(kPendingPrefix, node_id)),
+                      make_put(make_node_key(kNodePrefix, node_id), nlohmann::json(node_).dump()),
+                      make_put(make_node_key(kAlivePrefix, node_id), "", lease)}});
+  registration_revision_ = result.revision;
+  lease_ = lease;
+  spdlog::info("node {} registered at revision {}", node_id, result.revision);
+  // A term of this node's previous process would otherwise last until its lease expires.
+  for (const KeyValue& coordinator : result.entries.front()) {
+    if (coordinator.value == std::to_string(node_id))
+      etcd_.revoke_lease(coordinator.lease, get_renewal_interval());
+  }
+}
+
+}  // namespace dfamin

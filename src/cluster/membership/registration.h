@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/clock.h"
+#include "base/observable.h"
+#include "cluster/membership/cluster_view.h"
+
+namespace dfamin {
+
+/// A node's lease and the keys that make it a live member. One thread calls renew_or_register; the const
+/// methods are thread-safe.
+class Registration {
+ public:
+  Registration(const NodeConfig& config, EtcdClient& etcd, const Observable<ClusterView>& views);
+
+  std::uint64_t get_incarnation() const { return node_.incarnation; }
+  /// 0 while the node is not registered.
+  LeaseId get_lease() const { return lease_; }
+  bool is_connected() const { return Clock::now() < lease_deadline_.load(); }
+  /// Leaves time for renewals through three different members.
+  std::chrono::milliseconds get_renewal_interval() const {
+    return std::chrono::milliseconds(config_.failure_timeout) / 4;
+  }
+
+  /// Renews the lease if that is due, or registers with a new one if it has expired. Throws UnavailableError.
+  void renew_or_register();
+
+ private:
+  bool is_turn_to_register(const ClusterView& view);
+  void register_node();
+
+  const NodeConfig& config_;
+  EtcdClient& etcd_;
+  const Observable<ClusterView>& views_;
+  const NodeInfo node_;
+  std::optional<Clock::time_point> turn_time_;
+  Revision registration_revision_ = 0;
+  std::atomic<LeaseId> lease_ = 0;
+  std::atomic<Clock::time_point> lease_deadline_{};
+};
+
+/// What the background tasks of a node's membership share.
+struct MembershipContext {
+  const NodeConfig& config;
+  EtcdClient& etcd;
+  const Observable<ClusterView>& views;
+  const Registration& registration;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,107 @@
+#include "cluster/membership/voter_discovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "cluster/membership/peer_calls.h"
+#include "cluster/membership/records.h"
+#include "config/node_files.h"
+#include "etcd/client/etcd_gateway.h"
+
+namespace dfamin {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterDiscovery::VoterList, revision, addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HighWaterMark, cluster_id, revision)
+
+namespace {
+
+constexpr std::chrono::seconds kExchangeTimeout{1};
+
+}  // namespace
+
+VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
+    : config_(config),
+      transport_(transport),
+      saved_state_(load_state()),
+      etcd_({.credentials = config.credentials, .high_water_mark = saved_state_.high_water_mark}) {
+  for (const NodeAddress& seed : config.seeds) transport.set_peer_address(seed.id, seed.get_peer_address());
+  adopt_voters(saved_state_.voters);
+  transport.register_handler(kExchangeVotersMethod,
+                             [this](NodeId, const Bytes& request, const Responder& responder) {
+                               adopt_voters(decode_json_message(request));
+                               responder.send_reply(encode_json_message(get_voters()));
+                             });
+}
+
+VoterDiscovery::~VoterDiscovery() { transport_.unregister_handler(kExchangeVotersMethod); }
+
+std::vector<NodeId> VoterDiscovery::list_voter_ids() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeId> node_ids(voters_.addresses.size());
+  std::ranges::transform(voters_.addresses, node_ids.begin(), &NodeAddress::id);
+  return node_ids;
+}
+
+void VoterDiscovery::observe_view(const ClusterView& view) {
+  VoterList voters{.revision = view.voters_revision};
+  for (const auto& [node_id, node] : view.nodes) {
+    if (node.voter || view.desired_voters.contains(node_id)) voters.addresses.push_back(node.address);
+  }
+  adopt_voters(std::move(voters));
+}
+
+void VoterDiscovery::exchange_voters(const std::vector<NodeId>& peers) {
+  for (const nlohmann::json& reply :
+       call_peers(transport_, peers, kExchangeVotersMethod, get_voters(), kExchangeTimeout))
+    adopt_voters(reply);
+}
+
+void VoterDiscovery::save_state() {
+  State state{get_voters(), etcd_.get_gateway().get_high_water_mark()};
+  if (state.voters.revision == saved_state_.voters.revision &&
+      state.high_water_mark == saved_state_.high_water_mark)
+    return;
+  write_state_file(NodeFiles(config_).state, {{"cluster_name", config_.cluster_name},
+                                              {"node_id", config_.address.id},
+                                              {"voters", state.voters},
+                                              {"high_water_mark", state.high_water_mark}});
+  saved_state_ = std::move(state);
+}
+
+VoterDiscovery::State VoterDiscovery::load_state() const {
+  const std::optional<nlohmann::json> stored = read_state_file(NodeFiles(config_).state);
+  if (!stored)
+    return {.voters = {.addresses = config_.initial_voters.empty() ? config_.seeds
+                                                                   : config_.get_initial_voter_addresses()}};
+  const std::string cluster_name = stored->at("cluster_name");
+  const NodeId node_id = stored->at("node_id");
+  if (cluster_name != config_.cluster_name || node_id != config_.address.id) {
+    throw InvalidInputError(fmt::format(
+        "{} belongs to node {} of cluster {}, but this is node {} of cluster {}",
+        config_.data_directory.string(), node_id, cluster_name, config_.address.id, config_.cluster_name));
+  }
+  return {stored->at("voters"), stored->at("high_water_mark")};
+}
+
+VoterDiscovery::VoterList VoterDiscovery::get_voters() const {
+  const std::lock_guard lock(mutex_);
+  return voters_;
+}
+
+void VoterDiscovery::adopt_voters(VoterList voters) {
+  const std::lock_guard lock(mutex_);
+  if (voters.revision <= voters_.revision) return;
+  voters_ = std::move(voters);
+  // Each node has its own order, so the clients of a failed member spread over the others.
+  std::ranges::shuffle(voters_.addresses, std::mt19937(config_.address.id));
+  std::vector<std::string> endpoints;
+  for (const NodeAddress& voter : voters_.addresses) {
+    transport_.set_peer_address(voter.id, voter.get_peer_address());
+    endpoints.insert(voter.id == config_.address.id ? endpoints.begin() : endpoints.end(),
+                     voter.get_etcd_client_url());
+  }
+  etcd_.get_gateway().set_endpoints(std::move(endpoints));
+}
+
+}  // namespace dfamin

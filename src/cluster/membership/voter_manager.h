@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/clock.h"
+#include "cluster/membership/registration.h"
+#include "cluster/membership/voter_availability.h"
+
+namespace dfamin {
+
+/// The coordinator's duty to keep etcd's voters alive and well spread. It publishes the desired voters, which
+/// join by themselves (see EtcdSupervisor), and removes the other members.
+class VoterManager {
+ public:
+  explicit VoterManager(const MembershipContext& context);
+
+  /// Takes one step if this node is the coordinator. Calls must not overlap. Throws UnavailableError.
+  void manage_voters();
+
+ private:
+  void register_absent_founder(const NodeAddress& address);
+  bool is_learner_recent(std::uint64_t member_id, const ClusterView& view);
+
+  const MembershipContext context_;
+  const Clock::duration replacement_delay_;
+  VoterAvailability availability_{replacement_delay_};
+  Clock::time_point start_time_ = Clock::now();  ///< Since when this node has been the connected coordinator.
+  std::uint64_t learner_id_ = 0;
+  Clock::time_point learner_start_time_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,39 @@
+// Which nodes should run etcd members. Pure functions.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "net/transport.h"
+
+namespace dfamin {
+
+/// Nine voters keep their quorum without any minority of up to ten nodes, and without one zone in three.
+inline constexpr std::size_t kMaxVoterCount = 9;
+
+struct VoterCandidate {
+  NodeId node_id = 0;
+  std::string host;
+  std::string zone;
+  bool is_incumbent = false;
+  bool is_available = true;
+};
+
+/// Chooses up to kMaxVoterCount candidates. In order of importance it prefers available nodes, an even spread
+/// over zones, an even spread over hosts, incumbents, and low IDs.
+std::set<NodeId> select_voters(std::vector<VoterCandidate> candidates);
+
+struct MemberState {
+  NodeId node_id = 0;
+  bool is_learner = false;
+  bool is_alive = false;  ///< For a learner: it still has time to catch up.
+};
+
+/// Returns the index of a member to remove now: a learner that is dead or not desired, or a voter that is not
+/// desired. A live voter leaves only after its successor has joined, and only if the rest has a live quorum.
+std::optional<std::size_t> plan_member_removal(const std::vector<MemberState>& members,
+                                               const std::set<NodeId>& desired_voters);
+
+}  // namespace dfamin

@@ -1,0 +1,127 @@
+#include "cluster/provisioning/cluster_admin.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "base/clock.h"
+#include "base/process.h"
+#include "cluster/membership/records.h"
+#include "config/node_files.h"
+#include "etcd/supervisor/raft_log.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxSeedCount = 16;
+constexpr auto kBaseTimeout = 15s;
+constexpr auto kTimeoutPerNode = 250ms;
+constexpr auto kPollInterval = 200ms;
+
+/// Any node may be a voter by now. The seeds were voters last, so they come first.
+EtcdClientOptions make_operator_options(const ClusterDirectory& directory) {
+  const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
+  const std::vector<NodeAddress>& seeds = nodes.rbegin()->second.seeds;
+  EtcdClientOptions options{.credentials = directory.get_operator_credentials(),
+                            .timeout = kBaseTimeout + kTimeoutPerNode * std::ssize(nodes)};
+  for (const auto& [node_id, node] : nodes) {
+    const bool is_seed = std::ranges::count(seeds, node.address) > 0;
+    options.endpoints.insert(is_seed ? options.endpoints.begin() : options.endpoints.end(),
+                             node.address.get_etcd_client_url());
+  }
+  return options;
+}
+
+/// Returns what the removal of `node_id` still waits for, or an empty string.
+std::string advance_removal(EtcdClient& etcd, NodeId node_id) try {
+  const std::string removed_key = make_node_key(kRemovedPrefix, node_id);
+  etcd.commit_transaction({{compare_create_revision(removed_key, 0)},
+                           {make_put(removed_key, ""), make_delete(make_node_key(kPendingPrefix, node_id))}});
+  if (!etcd.get_key(make_node_key(kNodePrefix, node_id))) return {};
+  const std::optional<KeyValue> voters = etcd.get_key(kVotersKey);
+  if (!voters || nlohmann::json::parse(voters->value).get<VoterRecord>().current.contains(node_id))
+    return "it is still an etcd voter";
+  return etcd.get_key(make_node_key(kDrainedPrefix, node_id)) ? "" : "its data is moving to other nodes";
+} catch (const UnavailableError& error) {
+  return error.what();
+}
+
+}  // namespace
+
+ClusterAdmin::ClusterAdmin(ClusterDirectory directory)
+    : directory_(std::move(directory)), etcd_(make_operator_options(directory_)) {}
+
+NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& settings) {
+  const ClusterView view = fetch_view(etcd_);
+  NodeId highest_id = view.nodes.empty() ? 0 : view.nodes.rbegin()->first;
+  for (const auto& [node_id, node] : directory_.load_nodes()) {
+    const bool is_repeated =
+        host.api_port ? node.address.api_port == host.api_port : !view.nodes.contains(node_id);
+    if (node.address.host == host.host && node.zone == host.zone && is_repeated) return node_id;
+    highest_id = std::max(highest_id, node_id);
+  }
+  for (const KeyValue& entry : etcd_.get_prefix(kRemovedPrefix).entries)
+    highest_id = std::max(highest_id, parse_node_key(entry.key));
+  const NodeAddress address = directory_.create_node(highest_id + 1, host, settings, choose_seeds(view));
+  update_seeds(view);
+  etcd_.put_key(make_node_key(kPendingPrefix, address.id), nlohmann::json(address).dump());
+  return address.id;
+}
+
+void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout) {
+  const auto deadline = Clock::now() + timeout;
+  const ClusterView view = fetch_view(etcd_);
+  if (!view.nodes.contains(node_id) && !directory_.load_nodes().contains(node_id) &&
+      !etcd_.get_key(make_node_key(kRemovedPrefix, node_id))) {
+    throw InvalidInputError(fmt::format("the cluster has no node {}", node_id));
+  }
+  if (view.get_healthy_node_ids().size() == (view.is_healthy(node_id) ? 1 : 0)) {
+    throw InvalidInputError(fmt::format("cannot remove node {}: no other node is healthy", node_id));
+  }
+  for (std::string logged_obstacle;; std::this_thread::sleep_for(kPollInterval)) {
+    const std::string obstacle = advance_removal(etcd_, node_id);
+    if (obstacle.empty()) break;
+    if (Clock::now() > deadline) {
+      throw UnavailableError(
+          fmt::format("the removal of node {} continues, so leave it running: {}", node_id, obstacle));
+    }
+    if (std::exchange(logged_obstacle, obstacle) != obstacle)
+      spdlog::info("removing node {}: {}", node_id, obstacle);
+  }
+  update_seeds(fetch_view(etcd_));
+}
+
+/// The voters, and other nodes that can name the voters' successors.
+std::vector<NodeAddress> ClusterAdmin::choose_seeds(const ClusterView& view) const {
+  std::vector<NodeAddress> seeds;
+  for (const auto& [node_id, config] : directory_.load_nodes()) {
+    const NodeInfo node = view.nodes.contains(node_id) ? view.nodes.at(node_id) : NodeInfo{config.address};
+    if (!node.removed) seeds.insert(node.voter ? seeds.begin() : seeds.end(), node.address);
+  }
+  seeds.resize(std::min(seeds.size(), kMaxSeedCount));
+  return seeds;
+}
+
+void ClusterAdmin::update_seeds(const ClusterView& view) const {
+  const std::vector<NodeAddress> seeds = choose_seeds(view);
+  for (const auto& [node_id, config] : directory_.load_nodes()) {
+    if (config.seeds != seeds || !config.initial_voters.empty())
+      replace_seeds(seeds, directory_.get_node_config_file(node_id));
+  }
+}
+
+void request_recovery(const NodeConfig& config) {
+  const NodeFiles files(config);
+  if (find_lock_holder(files.lock))
+    throw InvalidInputError(fmt::format("node {} is running; stop it first", config.address.id));
+  if (read_raft_log(files.etcd_directory).position.index == 0) {
+    throw InvalidInputError(
+        fmt::format("{} holds no etcd log; choose a node that was a voter", files.etcd_directory.string()));
+  }
+  create_private_directory(config.runtime_directory);
+  write_file_atomically(files.recovery_marker, "");
+}
+
+}  // namespace dfamin

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "cluster/membership/cluster_view.h"
+#include "cluster/provisioning/cluster_directory.h"
+
+namespace dfamin {
+
+/// Changes the nodes of a running cluster, with the operator's credentials. Methods throw UnavailableError if
+/// etcd has no quorum, and InvalidInputError for a request that cannot be met.
+class ClusterAdmin {
+ public:
+  explicit ClusterAdmin(ClusterDirectory directory);
+
+  /// Generates the directory of a new node, which joins when it is started. IDs are never reused. If a node
+  /// generated for `host` has not joined yet, or has exactly the given port, returns that node instead.
+  NodeId add_node(const HostEntry& host, const NodeSettings& settings);
+
+  /// Marks the node as removed, and waits until it is no voter and no data depends on it. Safe to repeat.
+  void remove_node(NodeId node_id, std::chrono::seconds timeout);
+
+ private:
+  std::vector<NodeAddress> choose_seeds(const ClusterView& view) const;
+  void update_seeds(const ClusterView& view) const;
+
+  ClusterDirectory directory_;
+  EtcdClient etcd_;
+};
+
+/// Makes a stopped node the only voter at its next start, after most voters were lost for good. Writes that
+/// its member had not received are lost. Throws InvalidInputError if the node runs or has no etcd data.
+void request_recovery(const NodeConfig& config);
+
+}  // namespace dfamin

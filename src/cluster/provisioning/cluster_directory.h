@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "api/client_config.h"
+#include "cluster/provisioning/hosts_file.h"
+#include "config/node_config.h"
+
+namespace dfamin {
+
+/// The operator's choices for new nodes. Zero means that a node takes its share of its machine.
+struct NodeSettings {
+  unsigned thread_count = 0;
+  std::uint64_t memory_limit_bytes = 0;
+  /// If set, node I keeps its data in `data_root`/node-I instead of data/ beside its node.toml.
+  std::filesystem::path data_root;
+};
+
+/// The operator's directory: client.toml, the CA and the operator's certificate in authority/, and a
+/// self-contained directory node-I for each node.
+class ClusterDirectory {
+ public:
+  explicit ClusterDirectory(const std::filesystem::path& path);
+
+  const std::filesystem::path& get_path() const { return path_; }
+  std::filesystem::path get_client_config_file() const { return path_ / "client.toml"; }
+  std::filesystem::path get_node_directory(NodeId node_id) const;
+  std::filesystem::path get_node_config_file(NodeId node_id) const {
+    return get_node_directory(node_id) / "node.toml";
+  }
+  /// They give access to etcd.
+  TransportCredentials get_operator_credentials() const;
+
+  bool has_cluster() const;
+  /// Throws InvalidInputError unless the directory holds a cluster.
+  std::map<NodeId, NodeConfig> load_nodes() const;
+
+  /// Generates a cluster with one node per entry. Throws InvalidInputError, and writes nothing, if the
+  /// directory already holds a cluster or parts of one, or if ports conflict.
+  void create_cluster(const std::vector<HostEntry>& hosts, const NodeSettings& settings) const;
+
+  /// Generates the directory of one more node. Throws InvalidInputError if its port is taken.
+  NodeAddress create_node(NodeId node_id, const HostEntry& host, const NodeSettings& settings,
+                          const std::vector<NodeAddress>& seeds) const;
+
+  /// Renames node-I to removed-node-I.
+  void retire_node(NodeId node_id) const;
+
+ private:
+  void write_node(NodeConfig config, const NodeSettings& settings) const;
+  void write_client_config() const;
+
+  std::filesystem::path path_;
+};
+
+/// Whether `host` can only mean the machine itself.
+bool is_loopback_host(const std::string& host);
+
+}  // namespace dfamin

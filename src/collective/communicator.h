@@ -1,0 +1,68 @@
+// Collective operations among the ranks of a job. A rank is one thread, and a node runs one rank per core.
+// All ranks call the same operations in the same order. Every operation throws AbortedError once the group
+// is aborted.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <cstdint>
+#include <stdexcept>
+#include <vector>
+
+#include "base/buffer.h"
+#include "collective/datagram_port.h"
+
+namespace dfamin {
+
+/// Counters that an exchange delivers from every rank to every rank. Zero and small values cost least.
+using Summary = std::array<std::uint32_t, 4>;
+
+struct ExchangeOptions {
+  Summary summary{};
+  /// The caller expects a few KiB from all ranks together. Affects only the route. Equal on all ranks.
+  bool is_sparse = false;
+};
+
+template <typename Record>
+struct Delivery {
+  std::vector<Buffer<Record>> messages;  ///< Indexed by source rank.
+  std::vector<Summary> summaries;        ///< Indexed by source rank.
+};
+
+/// Receives the memory of every rank, indexed by rank.
+using SharedMemoryVisitor = absl::FunctionRef<void(std::span<const ByteSpan>)>;
+
+class Communicator {
+ public:
+  virtual ~Communicator() = default;
+
+  virtual Rank get_rank() const = 0;
+  virtual Rank get_rank_count() const = 0;
+
+  /// Sends `messages[r]`, which may be empty, to each rank r. Also a barrier. If `word_count` is not 0, each
+  /// message is an array of records of that many 32-bit words, and crosses the network in the form of
+  /// encode_records. Callers bound their memory by exchanging in batches.
+  virtual Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
+                                             const ExchangeOptions& options) = 0;
+
+  /// Returns all messages, indexed by source, on rank 0, and nothing on other ranks. Travels up a tree.
+  virtual std::vector<Bytes> gather_bytes(Bytes message) = 0;
+
+  /// Returns the `message` of rank 0 on every rank. Travels down a tree.
+  virtual Bytes broadcast_bytes(Bytes message) = 0;
+
+  /// Whether all ranks share an address space. Not collective, and equal on all ranks.
+  virtual bool has_shared_memory() const { return false; }
+
+  /// Lets the ranks read each other's `memory` in place. Requires has_shared_memory(). Calls `visit`, and
+  /// neither returns nor throws until that call has ended on every rank. `visit` must not call a collective
+  /// operation.
+  virtual void visit_shared_memory(ByteSpan /*memory*/, SharedMemoryVisitor /*visit*/) {
+    throw std::logic_error("visit_shared_memory requires has_shared_memory()");
+  }
+
+  virtual DatagramPort& get_datagram_port() = 0;
+};
+
+}  // namespace dfamin

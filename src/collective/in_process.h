@@ -1,0 +1,13 @@
+#pragma once
+
+#include <functional>
+
+#include "collective/communicator.h"
+
+namespace dfamin {
+
+/// Runs `run_rank` on `rank_count` threads that communicate through memory. If a rank throws, aborts the
+/// others and rethrows the first exception.
+void run_in_process(Rank rank_count, const std::function<void(Communicator&)>& run_rank);
+
+}  // namespace dfamin

@@ -1,0 +1,87 @@
+#include "collective/local_communicator.h"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+
+namespace dfamin {
+
+Delivery<std::byte> LocalCommunicator::exchange_bytes(std::vector<Bytes> messages,
+                                                      std::uint32_t /*word_count*/,
+                                                      const ExchangeOptions& options) {
+  const Rank rank_count = get_rank_count();
+  if (messages.size() != rank_count) {
+    throw std::invalid_argument(
+        fmt::format("exchange has {} messages, expected rank_count {}", messages.size(), rank_count));
+  }
+  // The swap recycles the vector of an earlier exchange.
+  get_own_slot().messages.swap(messages);
+  get_own_slot().summary = options.summary;
+  messages.clear();
+  messages.resize(rank_count);
+  Delivery<std::byte> delivery{.messages = std::move(messages),
+                               .summaries = std::vector<Summary>(rank_count)};
+
+  Rank source = ranks_.first_rank;
+  for (RankSlot& slot : synchronize_ranks()) {
+    // Moving an empty message would take the sender's cache line from the other readers.
+    if (Bytes& message = slot.messages[get_rank()]; !message.empty()) delivery.messages[source].swap(message);
+    delivery.summaries[source++] = slot.summary;
+  }
+  return delivery;
+}
+
+std::vector<Bytes> LocalCommunicator::gather_bytes(Bytes message) {
+  get_own_slot().message = std::move(message);
+  const std::span<RankSlot> slots = synchronize_ranks();
+  if (get_rank() != 0) return {};
+  std::vector<Bytes> messages(get_rank_count());
+  for (std::size_t source = 0; source < slots.size(); ++source) messages[source].swap(slots[source].message);
+  return messages;
+}
+
+Bytes LocalCommunicator::broadcast_bytes(Bytes message) {
+  if (local_index_ == 0) get_own_slot().message = std::move(message);
+  const std::span<RankSlot> slots = synchronize_ranks();
+  if (slots.size() == 1) return std::move(slots[0].message);
+  return slots[0].message;
+}
+
+void LocalCommunicator::complete_operation(std::span<RankSlot> /*slots*/) { ranks_.barrier.release_ranks(); }
+
+void LocalCommunicator::route_datagram(Rank destination, SessionNumber session, Bytes datagram) {
+  ranks_.deliver_datagram(destination, session, std::move(datagram));
+}
+
+void LocalCommunicator::open_session(Handler handler) {
+  ++session_;
+  datagram_handler_ = std::move(handler);
+}
+
+void LocalCommunicator::send_datagram(Rank destination, Bytes datagram) {
+  if (destination >= get_rank_count()) {
+    throw std::invalid_argument(
+        fmt::format("destination is {}, expected less than rank_count {}", destination, get_rank_count()));
+  }
+  ranks_.barrier.throw_if_aborted();
+  route_datagram(destination, session_, std::move(datagram));
+}
+
+RankSlot& LocalCommunicator::get_own_slot() {
+  ranks_.barrier.throw_if_aborted();
+  return ranks_.slots[slot_set_][local_index_];
+}
+
+std::span<RankSlot> LocalCommunicator::synchronize_ranks() {
+  const std::span<RankSlot> slots = ranks_.slots[slot_set_];
+  const std::uint32_t arrival_state = ranks_.barrier.record_arrival([&] { complete_operation(slots); });
+  Mailbox& mailbox = ranks_.mailboxes[local_index_];
+  const std::atomic<bool>* has_datagrams = datagram_handler_ ? &mailbox.get_nonempty_flag() : nullptr;
+  do {
+    if (has_datagrams != nullptr && *has_datagrams) datagram_handler_(mailbox.take_datagrams(session_));
+  } while (!ranks_.barrier.wait_for_release(arrival_state, local_index_, has_datagrams));
+  slot_set_ ^= 1U;
+  return slots;
+}
+
+}  // namespace dfamin

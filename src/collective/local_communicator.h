@@ -1,0 +1,88 @@
+// The node-local stage of every collective operation. Each rank publishes its messages in a slot, all ranks
+// pass one barrier, and each takes its messages from the slots without a copy.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "collective/communicator.h"
+#include "collective/mailbox.h"
+#include "collective/rank_barrier.h"
+
+namespace dfamin {
+
+/// What one rank contributes to an operation.
+struct alignas(kCacheLineSize) RankSlot {
+  std::vector<Bytes> messages;  ///< Of an exchange, indexed by destination rank.
+  Summary summary{};
+  Bytes message;  ///< Of a gather or a broadcast.
+};
+
+/// The state that the ranks of one node share.
+struct LocalRanks {
+  LocalRanks(Rank first_rank, Rank local_rank_count, Rank rank_count)
+      : barrier(local_rank_count),
+        first_rank(first_rank),
+        rank_count(rank_count),
+        mailboxes(local_rank_count) {
+    slots.fill(std::vector<RankSlot>(local_rank_count));
+  }
+
+  Rank get_local_rank_count() const { return slots[0].size(); }
+  bool contains_rank(Rank rank) const { return rank - first_rank < get_local_rank_count(); }
+
+  /// Thread-safe.
+  void deliver_datagram(Rank destination, SessionNumber session, Bytes datagram) {
+    mailboxes.at(destination - first_rank).push_datagram(session, std::move(datagram));
+    barrier.wake_rank(destination - first_rank);
+  }
+
+  RankBarrier barrier;
+  Rank first_rank;
+  Rank rank_count;  ///< On all nodes.
+  /// Operations alternate between the two sets, so a rank may publish while others read the previous set.
+  std::array<std::vector<RankSlot>, 2> slots;
+  std::vector<Mailbox> mailboxes;
+};
+
+/// Delivers messages among the ranks of one node. A subclass adds other nodes by overriding
+/// complete_operation and by filling in the results' entries for remote ranks.
+class alignas(kCacheLineSize) LocalCommunicator : public Communicator, private DatagramPort {
+ public:
+  LocalCommunicator(LocalRanks& ranks, Rank local_index) : ranks_(ranks), local_index_(local_index) {}
+
+  Rank get_rank() const final { return ranks_.first_rank + local_index_; }
+  Rank get_rank_count() const final { return ranks_.rank_count; }
+  Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
+                                     const ExchangeOptions& options) override;
+  std::vector<Bytes> gather_bytes(Bytes message) override;
+  Bytes broadcast_bytes(Bytes message) override;
+  DatagramPort& get_datagram_port() final { return *this; }
+
+ protected:
+  Rank get_local_index() const { return local_index_; }
+
+  /// Runs on the last rank to arrive, with exclusive access to `slots` until the barrier is released.
+  virtual void complete_operation(std::span<RankSlot> slots);
+  virtual void route_datagram(Rank destination, SessionNumber session, Bytes datagram);
+
+ private:
+  bool is_faster_than_collectives() const override { return false; }
+  void open_session(Handler handler) final;
+  void close_session() noexcept final { datagram_handler_ = nullptr; }
+  void send_datagram(Rank destination, Bytes datagram) final;
+
+  /// Throws after an abort, when another rank may still be reading the slot.
+  RankSlot& get_own_slot();
+  /// Passes the barrier and returns the slots of all local ranks.
+  std::span<RankSlot> synchronize_ranks();
+
+  LocalRanks& ranks_;
+  Rank local_index_;
+  unsigned slot_set_ = 0;
+  SessionNumber session_ = 0;
+  Handler datagram_handler_;  ///< Empty between sessions.
+};
+
+}  // namespace dfamin

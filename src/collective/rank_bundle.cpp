@@ -1,0 +1,61 @@
+#include "collective/rank_bundle.h"
+
+#include "base/record_codec.h"
+#include "net/wire_fields.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::size_t kMaxCopiedSize = 1024;
+
+}  // namespace
+
+void append_to_bundle(Payload& bundle, Rank source, Rank destination, Bytes message) {
+  if (message.empty()) return;
+  if (bundle.empty()) bundle.emplace_back();
+  append_varint(bundle.back(), source);
+  append_varint(bundle.back(), destination);
+  append_varint(bundle.back(), message.size());
+  if (message.size() <= kMaxCopiedSize) return bundle.back().append(message);
+  bundle.push_back(std::move(message));
+  bundle.emplace_back();
+}
+
+void extract_from_bundle(ByteSpan bundle, Rank destination, bool is_encoded, std::span<Bytes> messages) {
+  for (ByteReader reader(bundle); !reader.get_remaining().empty();) {
+    const Rank source = read_index(reader, messages.size());
+    const bool is_selected = read_varint(reader) == destination;
+    const ByteSpan message = read_sized_bytes(reader);
+    if (is_selected) messages[source] = is_encoded ? decode_records(message) : Bytes(message);
+  }
+}
+
+Bytes encode_summaries(std::span<const Summary> summaries) {
+  while (!summaries.empty() && summaries.back() == Summary{})
+    summaries = summaries.first(summaries.size() - 1);
+  Bytes encoded;
+  for (const Summary& summary : summaries) {
+    const std::size_t mask_offset = encoded.size();
+    encoded.push_back(std::byte{0});
+    for (std::size_t index = 0; index < summary.size(); ++index) {
+      if (summary[index] == 0) continue;
+      encoded[mask_offset] |= std::byte{1} << index;
+      append_varint(encoded, summary[index]);
+    }
+  }
+  return encoded;
+}
+
+void decode_summaries(ByteSpan encoded, std::span<Summary> summaries) {
+  ByteReader reader(encoded);
+  for (Summary& summary : summaries) {
+    if (reader.get_remaining().empty()) return;
+    const unsigned mask = reader.read_value<std::uint8_t>();
+    for (std::size_t index = 0; index < summary.size(); ++index) {
+      if ((mask >> index & 1U) != 0) summary[index] = read_index(reader, std::uint64_t{1} << 32);
+    }
+  }
+  if (!reader.get_remaining().empty()) throw CorruptDataError("encoded summaries have trailing bytes");
+}
+
+}  // namespace dfamin

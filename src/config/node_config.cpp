@@ -1,0 +1,163 @@
+#include "config/node_config.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include "api/config_file.h"
+#include "base/file.h"
+#include "base/machine.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMebibyteShift = 20;
+constexpr std::uint32_t kMinimumLeaseSeconds = 2;
+constexpr std::size_t kMinimumTokenLength = 16;
+
+NodeAddress read_address(TomlReader& reader) {
+  return {.id = reader.read_value<NodeId>("id"),
+          .host = reader.read_value<std::string>("host"),
+          .api_port = reader.read_value<std::uint16_t>("api_port"),
+          .peer_port = reader.read_value<std::uint16_t>("peer_port"),
+          .etcd_client_port = reader.read_value<std::uint16_t>("etcd_client_port"),
+          .etcd_peer_port = reader.read_value<std::uint16_t>("etcd_peer_port")};
+}
+
+toml::table make_address_table(const NodeAddress& address) {
+  return toml::table{{"id", address.id},
+                     {"host", address.host},
+                     {"api_port", address.api_port},
+                     {"peer_port", address.peer_port},
+                     {"etcd_client_port", address.etcd_client_port},
+                     {"etcd_peer_port", address.etcd_peer_port}};
+}
+
+void read_resources(TomlReader& reader, NodeConfig& config) {
+  config.nodes_per_host = reader.read_count("nodes_per_host", 1, 1);
+  config.thread_count = reader.read_value("threads", 0U);
+  if (config.thread_count == 0)
+    config.thread_count = std::max(1U, get_available_core_count() / config.nodes_per_host);
+  config.memory_limit_bytes = std::uint64_t{reader.read_value("memory_limit_mib", 0U)} << kMebibyteShift;
+  if (config.memory_limit_bytes == 0)
+    config.memory_limit_bytes = get_available_memory_bytes() / config.nodes_per_host;
+  config.disk_reserve_bytes =
+      std::uint64_t{reader.read_count("disk_reserve_mib", config.disk_reserve_bytes >> kMebibyteShift, 0)}
+      << kMebibyteShift;
+}
+
+void read_paths(TomlReader& reader, NodeConfig& config) {
+  config.data_directory = reader.read_path("data_directory", config.data_directory);
+  config.runtime_directory = reader.read_path("runtime_directory", config.runtime_directory);
+  if (*fs::relative(config.runtime_directory, config.data_directory).begin() != "..") {
+    reader.reject_key("runtime_directory", "must be outside data_directory");
+  }
+  config.etcd_binary = reader.read_value("etcd_binary", config.etcd_binary.string());
+  if (config.etcd_binary.has_parent_path()) config.etcd_binary = reader.read_path("etcd_binary", {});
+  config.credentials = {reader.read_path("ca_file", config.credentials.ca_file),
+                        reader.read_path("certificate_file", config.credentials.certificate_file),
+                        reader.read_path("key_file", config.credentials.key_file)};
+}
+
+void read_seeds(TomlReader& reader, NodeConfig& config) {
+  for (TomlReader& seed : reader.read_array<TomlReader>("seeds")) {
+    config.seeds.push_back(read_address(seed));
+    seed.reject_unknown_keys();
+  }
+  config.initial_voters = reader.read_array<NodeId>("initial_voters");
+  for (const NodeId voter : config.initial_voters) {
+    if (std::ranges::find(config.seeds, voter, &NodeAddress::id) == config.seeds.end()) {
+      reader.reject_key("initial_voters", fmt::format("names node {}, which is not among the seeds", voter));
+    }
+  }
+}
+
+toml::array make_seed_array(const std::vector<NodeAddress>& seeds) {
+  toml::array array;
+  for (const NodeAddress& seed : seeds) array.push_back(make_address_table(seed));
+  return array;
+}
+
+std::string make_url(const std::string& host, std::uint16_t port) {
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return fmt::format("https://{}:{}", is_ipv6 ? "[" + host + "]" : host, port);
+}
+
+}  // namespace
+
+std::string NodeAddress::get_api_url() const { return make_url(host, api_port); }
+std::string NodeAddress::get_etcd_client_url() const { return make_url(host, etcd_client_port); }
+std::string NodeAddress::get_etcd_peer_url() const { return make_url(host, etcd_peer_port); }
+
+std::vector<NodeAddress> NodeConfig::get_initial_voter_addresses() const {
+  std::vector<NodeAddress> addresses = seeds;
+  std::erase_if(addresses,
+                [this](const NodeAddress& seed) { return std::ranges::count(initial_voters, seed.id) == 0; });
+  return addresses;
+}
+
+NodeConfig load_node_config(const fs::path& file) {
+  TomlReader reader = parse_config_file(file);
+  NodeConfig config;
+  config.cluster_name = reader.read_value<std::string>("cluster_name");
+  config.address = read_address(reader);
+  config.listen_host = reader.read_value("listen_host", config.listen_host);
+  config.zone = reader.read_value("zone", config.zone);
+  config.client_token = reader.read_value<std::string>("client_token");
+  if (config.client_token.size() < kMinimumTokenLength) {
+    reader.reject_key("client_token", fmt::format("is shorter than {} characters", kMinimumTokenLength));
+  }
+  config.failure_timeout = std::chrono::seconds(
+      reader.read_count("failure_timeout_seconds", config.failure_timeout.count(), kMinimumLeaseSeconds));
+  config.upload_expiry =
+      std::chrono::seconds(reader.read_count("upload_expiry_seconds", config.upload_expiry.count(), 1));
+  config.repair_delay =
+      std::chrono::seconds(reader.read_count("repair_delay_seconds", config.repair_delay.count(), 1));
+  read_resources(reader, config);
+  read_paths(reader, config);
+  read_seeds(reader, config);
+  reader.reject_unknown_keys();
+  return config;
+}
+
+void save_node_config(const NodeConfig& config, const fs::path& file) {
+  toml::table table = make_address_table(config.address);
+  table.insert("cluster_name", config.cluster_name);
+  table.insert("listen_host", config.listen_host);
+  table.insert("zone", config.zone);
+  table.insert("threads", config.thread_count);
+  table.insert("memory_limit_mib", static_cast<std::int64_t>(config.memory_limit_bytes >> kMebibyteShift));
+  table.insert("nodes_per_host", config.nodes_per_host);
+  table.insert("data_directory", config.data_directory.string());
+  table.insert("runtime_directory", config.runtime_directory.string());
+  table.insert("etcd_binary", config.etcd_binary.string());
+  table.insert("ca_file", config.credentials.ca_file.string());
+  table.insert("certificate_file", config.credentials.certificate_file.string());
+  table.insert("key_file", config.credentials.key_file.string());
+  table.insert("client_token", config.client_token);
+  table.insert("failure_timeout_seconds", config.failure_timeout.count());
+  table.insert("upload_expiry_seconds", config.upload_expiry.count());
+  table.insert("repair_delay_seconds", config.repair_delay.count());
+  table.insert("disk_reserve_mib", static_cast<std::int64_t>(config.disk_reserve_bytes >> kMebibyteShift));
+  table.insert("initial_voters", make_toml_array(config.initial_voters));
+  table.insert("seeds", make_seed_array(config.seeds));
+  write_config_file(std::move(table), file);
+}
+
+void replace_seeds(const std::vector<NodeAddress>& seeds, const fs::path& file) {
+  toml::table table = toml::parse(read_file(file));
+  table.erase("initial_voters");
+  table.insert_or_assign("seeds", make_seed_array(seeds));
+  write_config_file(std::move(table), file);
+}
+
+TransportOptions make_transport_options(const NodeConfig& config) {
+  TransportOptions options;
+  options.node_id = config.address.id;
+  options.listen_address = {config.listen_host, config.address.peer_port};
+  options.credentials = config.credentials;
+  return options;
+}
+
+}  // namespace dfamin

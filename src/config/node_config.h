@@ -1,0 +1,81 @@
+// node.toml. Loading resolves relative paths against the file's directory, so that a node's
+// directory can be copied anywhere. The loader throws InvalidInputError, also for an unknown key.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/transport.h"
+
+namespace dfamin {
+
+/// Where a node listens. Other machines connect to `host`.
+struct NodeAddress {
+  NodeId id = 0;
+  std::string host;
+  std::uint16_t api_port = 0;
+  std::uint16_t peer_port = 0;
+  std::uint16_t etcd_client_port = 0;
+  std::uint16_t etcd_peer_port = 0;
+
+  PeerAddress get_peer_address() const { return {host, peer_port}; }
+  /// URLs have the form https://HOST:PORT.
+  std::string get_api_url() const;
+  std::string get_etcd_client_url() const;
+  std::string get_etcd_peer_url() const;
+
+  bool operator==(const NodeAddress&) const = default;
+};
+
+struct NodeConfig {
+  std::string cluster_name;  ///< Random, and equal on all nodes of a cluster.
+  NodeAddress address;
+  std::string listen_host = "0.0.0.0";  ///< The numeric address that all four ports bind.
+  std::string zone;                     ///< Empty if the cluster has no zones.
+
+  /// Ranks to run. Loading replaces 0 by the available cores divided by `nodes_per_host`.
+  unsigned thread_count = 0;
+  /// Loading replaces 0 by the machine's (or cgroup's) whole memory divided by `nodes_per_host`.
+  std::uint64_t memory_limit_bytes = 0;
+  unsigned nodes_per_host = 1;
+
+  /// All durable state. The cluster module owns the subdirectories cluster/ and etcd/.
+  std::filesystem::path data_directory = "data";
+  /// Holds the process lock and the evidence that `data_directory` was not emptied or replaced by a copy.
+  std::filesystem::path runtime_directory = "run";
+  std::filesystem::path etcd_binary = "etcd";  ///< A bare name is looked up in PATH.
+
+  /// For the peer transport, etcd and the HTTPS server.
+  TransportCredentials credentials{"credentials/ca.pem", "credentials/node.pem", "credentials/node.key"};
+  std::string client_token;  ///< See is_authorized in credentials.h.
+
+  /// A node that is silent for this long becomes unhealthy.
+  std::chrono::seconds failure_timeout{4};
+  /// A job that stays in the state `uploading` without activity for this long is deleted.
+  std::chrono::seconds upload_expiry{24 * 3600};
+  /// The fragments of a node that has been unhealthy for this long are rebuilt on other nodes.
+  std::chrono::seconds repair_delay = std::chrono::minutes(30);
+  /// The free disk space that fragments leave to etcd and logs.
+  std::uint64_t disk_reserve_bytes = std::uint64_t{1} << 30;
+
+  std::vector<NodeId> initial_voters;  ///< The nodes that create the etcd cluster. All are in `seeds`.
+  std::vector<NodeAddress> seeds;      ///< Nodes to ask for the current voters.
+
+  std::vector<NodeAddress> get_initial_voter_addresses() const;
+};
+
+NodeConfig load_node_config(const std::filesystem::path& file);
+
+/// Writes `file` atomically, with mode 0600.
+void save_node_config(const NodeConfig& config, const std::filesystem::path& file);
+
+/// Edits a node.toml of an existing cluster. Also drops `initial_voters`, so that a machine reinstalled from
+/// `file` can never create a second cluster.
+void replace_seeds(const std::vector<NodeAddress>& seeds, const std::filesystem::path& file);
+
+TransportOptions make_transport_options(const NodeConfig& config);
+
+}  // namespace dfamin

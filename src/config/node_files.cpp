@@ -1,0 +1,48 @@
+#include "config/node_files.h"
+
+#include <fmt/core.h>
+
+#include "base/process.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Also covers the layout of the etcd keys: a node that saw no job records would delete their data.
+constexpr int kStateFileVersion = 2;
+
+}  // namespace
+
+void create_private_directory(const fs::path& directory) {
+  if (fs::is_directory(directory)) return;
+  fs::create_directories(directory);
+  fs::permissions(directory, fs::perms::owner_all);
+  sync_directory(directory / "..");
+}
+
+File lock_node_directories(const NodeConfig& config) {
+  const NodeFiles files(config);
+  create_private_directory(config.runtime_directory);
+  create_private_directory(config.data_directory);
+  create_private_directory(files.state.parent_path());
+  return lock_file(files.lock);
+}
+
+void write_state_file(const fs::path& file, nlohmann::json object) {
+  object["version"] = kStateFileVersion;
+  write_file_atomically(file, object.dump(2), kPrivateFileMode);
+}
+
+std::optional<nlohmann::json> read_state_file(const fs::path& file) {
+  if (!fs::exists(file)) return std::nullopt;
+  nlohmann::json object = nlohmann::json::parse(read_file(file), nullptr, /*allow_exceptions=*/false);
+  if (!object.contains("version")) return std::nullopt;
+  if (object["version"] != kStateFileVersion) {
+    throw CorruptDataError(fmt::format("{}: format version is {}, expected {}", file.string(),
+                                       object["version"].dump(), kStateFileVersion));
+  }
+  return std::make_optional(std::move(object));
+}
+
+}  // namespace dfamin

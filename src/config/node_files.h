@@ -1,0 +1,45 @@
+// The files that the cluster module keeps in a node's data and runtime directories.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "base/file.h"
+#include "config/node_config.h"
+
+namespace dfamin {
+
+struct NodeFiles {
+  explicit NodeFiles(const NodeConfig& config)
+      : state(config.data_directory / "cluster/state.json"),
+        etcd_directory(config.data_directory / "etcd"),
+        members(etcd_directory / "members.json"),
+        seal(etcd_directory / "seal"),
+        seal_identity(config.runtime_directory / "seal.json"),
+        lock(config.runtime_directory / "lock"),
+        joined_marker(config.runtime_directory / "joined"),
+        recovery_marker(config.runtime_directory / "recover") {}
+
+  std::filesystem::path state;  ///< See VoterDiscovery.
+  std::filesystem::path etcd_directory;
+  std::filesystem::path members;        ///< The etcd members as this node's member last knew them.
+  std::filesystem::path seal;           ///< See disk_seal.h.
+  std::filesystem::path seal_identity;  ///< See disk_seal.h.
+  std::filesystem::path lock;           ///< Held by the node's process.
+  std::filesystem::path
+      joined_marker;  ///< The node has reached etcd once, so it never creates a new cluster.
+  std::filesystem::path recovery_marker;  ///< The operator has made this node the only voter.
+};
+
+/// Creates `directory` and its parents. A newly created `directory` is durable and has mode 0700.
+void create_private_directory(const std::filesystem::path& directory);
+
+/// Creates the node's directories, and returns the held lock.
+File lock_node_directories(const NodeConfig& config);
+
+/// Writes a JSON object atomically, with a format version.
+void write_state_file(const std::filesystem::path& file, nlohmann::json object);
+/// Returns nothing if `file` is missing or damaged. Throws CorruptDataError for another format version.
+std::optional<nlohmann::json> read_state_file(const std::filesystem::path& file);
+
+}  // namespace dfamin

@@ -1,0 +1,48 @@
+// etcd's membership and maintenance calls. All throw UnavailableError.
+#pragma once
+
+#include "etcd/client/etcd_client.h"
+
+namespace dfamin {
+
+struct EtcdMember {
+  std::uint64_t id = 0;
+  std::string peer_url;
+  bool is_learner = false;
+};
+
+struct MemberStatus {
+  std::uint64_t member_id = 0;
+  std::uint64_t leader_id = 0;  ///< 0 if the member has no leader.
+  bool is_learner = false;
+  bool has_space_alarm = false;
+  Revision revision = 0;
+  std::uint64_t database_bytes = 0;
+  std::uint64_t used_bytes = 0;
+};
+
+inline constexpr std::uint64_t kEtcdQuotaBytes = std::uint64_t{2} << 30;
+
+std::vector<EtcdMember> list_members(EtcdClient& etcd);
+/// Returns all members, including the new one.
+std::vector<EtcdMember> add_learner(EtcdClient& etcd, const std::string& peer_url);
+/// Fails until the learner has caught up.
+void promote_learner(EtcdClient& etcd, std::uint64_t member_id);
+void remove_member(EtcdClient& etcd, std::uint64_t member_id);
+
+void transfer_leadership(EtcdClient& leader, std::uint64_t successor_id);
+
+/// Returns once a quorum has committed a log entry and the member in use has applied it.
+void confirm_quorum(EtcdClient& etcd);
+
+MemberStatus fetch_member_status(EtcdClient& member, std::optional<std::chrono::milliseconds> timeout = {});
+
+/// Returns whether the entries of `member` under `prefix` differ from those of two others.
+bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::string& prefix);
+
+/// Defragments the database of `member` if it is large and mostly free, and clears the member's space alarm,
+/// which blocks all writes. Routine compaction is etcd's own job.
+void maintain_database(EtcdClient& member, const MemberStatus& status,
+                       std::uint64_t quota_bytes = kEtcdQuotaBytes);
+
+}  // namespace dfamin

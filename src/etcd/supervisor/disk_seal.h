@@ -1,0 +1,22 @@
+// Local evidence that a voter's etcd directory is the one that it last wrote, and not an older copy.
+//
+// The seal is a file in that directory. Its inode number and change time, which no copy can reproduce, are
+// recorded outside the data directory together with the kernel's boot ID. A snapshot of the whole disk
+// restores both files, but needs a reboot.
+#pragma once
+
+#include "config/node_files.h"
+#include "etcd/supervisor/start_gate.h"
+
+namespace dfamin {
+
+/// Returns kIntact, kRebooted or kReplaced. A replaced directory stays so until it is sealed again.
+DiskState inspect_seal(const NodeFiles& files);
+
+/// Declares that the member has forgotten nothing that it acknowledged.
+void seal_etcd_directory(const NodeFiles& files);
+
+/// Makes every existing copy of the etcd directory, and the original, count as replaced.
+void revoke_seal(const NodeFiles& files);
+
+}  // namespace dfamin

@@ -1,0 +1,64 @@
+// When a stopped etcd member may start although the others have no quorum. Pure functions.
+//
+// Raft assumes that a voter never forgets. A voter that returns with an old disk can form a quorum with
+// voters that never received a write, and that quorum loses the write.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/node_config.h"
+#include "etcd/supervisor/raft_log.h"
+
+namespace dfamin {
+
+enum class DiskState : std::uint8_t {
+  kEmpty,     ///< There is no usable Raft log.
+  kReplaced,  ///< The log is a copy of unknown age.
+  kRebooted,  ///< The log looks intact, but the whole disk may have been rolled back.
+  kIntact,
+};
+
+struct KnownMember {
+  NodeAddress address;
+  std::uint64_t member_id = 0;  ///< 0 until the new cluster has elected its first leader.
+  bool is_learner = false;
+
+  bool operator==(const KnownMember&) const = default;
+};
+
+/// What a node tells its peers about its etcd member.
+struct VoterReport {
+  NodeId node_id = 0;
+  std::uint64_t incarnation = 0;
+  DiskState disk = DiskState::kEmpty;
+  bool is_running = false;
+  bool has_leader = false;
+  bool has_joined = false;  ///< The node has reached a working etcd cluster at some time.
+  RaftLogSummary log;       ///< The position is current only if the member has no leader.
+  std::vector<KnownMember> members;
+  std::string bootstrap_token;                       ///< Set if the member took part in creating the cluster.
+  std::vector<std::uint64_t> founding_incarnations;  ///< The processes for which the token was generated.
+};
+
+/// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.
+/// `peers` are the reports of the other nodes that answered; none has a leader.
+///
+/// Let q be the quorum size. Call a voter *uncertain* if it did not answer or has an empty or replaced disk,
+/// and count one more if any voter has rebooted, for one undetected rollback. With fewer than q uncertain
+/// voters, every acknowledged write is in a log that was reported. `self` then starts if its log is the most
+/// complete, so that it lacks no such write, or if it is among the first q voters when those that run come
+/// first and the rest are ordered by log. Voters that hold a write precede those that lack it, so fewer than
+/// q of the latter run, and they cannot elect a leader.
+std::optional<std::string> find_start_obstacle(const VoterReport& self,
+                                               const std::vector<VoterReport>& peers);
+
+/// Whether all `voter_count` initial voters have answered, and none has ever been part of a working cluster.
+/// An empty disk alone does not prove a first start.
+bool is_cluster_new(const VoterReport& self, const std::vector<VoterReport>& peers, std::size_t voter_count);
+
+/// Returns the report with the most recent member list.
+const VoterReport& find_newest_report(const VoterReport& self, const std::vector<VoterReport>& peers);
+
+}  // namespace dfamin

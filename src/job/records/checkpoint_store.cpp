@@ -1,0 +1,84 @@
+#include "job/records/checkpoint_store.h"
+
+#include <fmt/core.h>
+
+#include "base/hash.h"
+#include "base/serialization.h"
+
+// A segment is the version, an array with a SegmentRange per slice, and the new slices. The range of a new
+// slice has an empty SegmentRef.
+
+namespace dfamin {
+namespace {
+
+constexpr std::uint32_t kSliceTableVersion = 1;
+constexpr std::size_t kMinSliceSize = 4 << 10;
+constexpr unsigned kBoundaryBits = 13;  ///< A slice exceeds the minimum by 2^kBoundaryBits bytes on average.
+
+/// Cuts after the bytes at which a Gear hash of the last 64 bytes has kBoundaryBits leading zeros.
+std::vector<std::string> split_into_slices(ByteSpan bytes) {
+  std::vector<std::string> slices;
+  std::uint64_t hash = 0;
+  std::size_t begin = 0;
+  for (std::size_t end = 1; end <= bytes.size(); ++end) {
+    hash = (hash << 1) + mix_bits(std::to_integer<std::uint64_t>(bytes[end - 1]));
+    if (end == bytes.size() || (hash >> (64 - kBoundaryBits) == 0 && end - begin >= kMinSliceSize)) {
+      slices.emplace_back(view_as_text(bytes.subspan(begin, end - begin)));
+      begin = end;
+    }
+  }
+  return slices;
+}
+
+bool is_new_slice(const SegmentRange& range) { return range.segment.size == 0; }
+
+}  // namespace
+
+SegmentRef CheckpointWriter::write_checkpoint(const Checkpoint& checkpoint) {
+  std::vector<std::string> slices = split_into_slices(encode_checkpoint(checkpoint));
+  std::vector<SegmentRange> ranges;
+  Bytes new_slices;
+  for (const std::string& slice : slices) {
+    if (const auto stored = stored_slices_.find(slice); stored != stored_slices_.end()) {
+      ranges.push_back(stored->second);
+    } else {
+      ranges.push_back({.offset = new_slices.size(), .size = slice.size()});
+      new_slices.append(view_as_bytes(slice));
+    }
+  }
+  ByteWriter writer;
+  writer.write_value(kSliceTableVersion);
+  writer.write_array(ranges);
+  writer.write_bytes(new_slices);
+  const SegmentRef segment = store_.put_segment(writer.take_bytes(), retention_).get();
+
+  stored_slices_.clear();
+  for (std::size_t index = 0; index < slices.size(); ++index) {
+    SegmentRange range = ranges[index];
+    if (is_new_slice(range)) range = {segment, segment.size - new_slices.size() + range.offset, range.size};
+    stored_slices_.emplace(std::move(slices[index]), range);
+  }
+  return segment;
+}
+
+Checkpoint read_checkpoint(SegmentStore& store, const SegmentRef& segment) {
+  const SharedBytes content = store.read_ranges(std::array{SegmentRange{segment, 0, segment.size}})[0];
+  ByteReader reader(content.bytes);
+  if (const auto version = reader.read_value<std::uint32_t>(); version != kSliceTableVersion) {
+    throw CorruptDataError(
+        fmt::format("slice table version is {}, expected {}", version, kSliceTableVersion));
+  }
+  const auto ranges = reader.read_array<std::vector<SegmentRange>>();
+  std::vector<SegmentRange> old_ranges = ranges;
+  std::erase_if(old_ranges, is_new_slice);
+  const std::vector<SharedBytes> old_slices = store.read_ranges(old_ranges);
+
+  Bytes encoded;
+  auto old_slice = old_slices.begin();
+  for (const SegmentRange& range : ranges) {
+    encoded.append(is_new_slice(range) ? reader.read_bytes(range.size) : (old_slice++)->bytes);
+  }
+  return decode_checkpoint(encoded);
+}
+
+}  // namespace dfamin

@@ -1,0 +1,56 @@
+#include "job/records/job_mirror.h"
+
+#include "base/clock.h"
+#include "job/records/job_table.h"
+
+namespace dfamin {
+
+const Job* JobSnapshot::find_job(const std::string& name) const {
+  const auto entry = jobs.find(name);
+  return entry == jobs.end() ? nullptr : entry->second.get();
+}
+
+const Job* JobSnapshot::find_job_with_epoch() const {
+  for (const auto& [name, job] : jobs) {
+    if (job->record.has_epoch()) return job.get();
+  }
+  return nullptr;
+}
+
+JobMirror::JobMirror(Membership& membership)
+    : mirror_subscription_(membership.subscribe_to_mirror(std::bind_front(&JobMirror::decode_jobs, this))) {}
+
+void JobMirror::wait_for_change(const Job& job, Clock::time_point deadline) const {
+  std::unique_lock lock(mutex_);
+  changed_.wait_until(lock, deadline, [&] {
+    const auto snapshot = get_snapshot();
+    const Job* mirrored = snapshot->find_job(job.name);
+    return is_interrupted_ || (mirrored == nullptr ? snapshot->revision : mirrored->revision) > job.revision;
+  });
+  if (is_interrupted_) throw UnavailableError("the node is stopping");
+}
+
+void JobMirror::interrupt_waits() {
+  const std::lock_guard lock(mutex_);
+  is_interrupted_ = true;
+  changed_.notify_all();
+}
+
+void JobMirror::decode_jobs(const MirrorSnapshot& mirror) {
+  std::map<Revision, std::shared_ptr<const Job>> decoded_jobs;
+  const auto previous = get_snapshot();
+  for (const auto& [name, job] : previous->jobs) decoded_jobs[job->revision] = job;
+
+  JobSnapshot snapshot{mirror.get_revision()};
+  for (const auto& [key, entry] : mirror.get_entries()) {
+    if (!key.starts_with(kRecordPrefix)) continue;
+    auto& job = decoded_jobs[entry.mod_revision];
+    if (!job) job = std::make_shared<Job>(decode_job(entry));
+    snapshot.jobs[job->name] = job;
+  }
+  snapshots_.publish_value(std::make_shared<const JobSnapshot>(std::move(snapshot)));
+  const std::lock_guard lock(mutex_);
+  changed_.notify_all();
+}
+
+}  // namespace dfamin

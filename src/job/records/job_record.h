@@ -1,0 +1,171 @@
+// What etcd stores about a job. Every record has a bounded size.
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "api/jump_mode.h"
+#include "api/upload_types.h"
+#include "checkpoint/checkpoint.h"
+#include "collective/communicator.h"
+#include "etcd/client/etcd_client.h"
+
+namespace dfamin {
+
+enum class JobState : std::uint8_t {
+  kUploading,
+  kQueued,
+  kRunning,
+  kStalled,
+  kComplete,
+  kFailed,
+  kCancelled
+};
+
+/// Returns "uploading", "queued", "running", "stalled", "complete", "failed" or "cancelled".
+std::string_view get_state_name(JobState state);
+
+/// Seconds since 1970. Shown to users and used for expiry, never for ordering.
+double get_unix_time();
+
+/// One node process that computes in an epoch.
+struct Participant {
+  NodeId node = 0;
+  std::uint64_t incarnation = 0;
+  Rank first_shard = 0;  ///< Its ranks own consecutive shards.
+  Rank rank_count = 0;
+
+  bool operator==(const Participant&) const = default;
+};
+
+/// An epoch is one run of the engine on a fixed set of processes. The first participant has rank 0.
+struct EpochPlan {
+  std::vector<Participant> participants;  ///< Empty if the job is not computing.
+  Rank shard_count = 0;                   ///< Includes the vacant shards of lost participants.
+
+  std::vector<NodeId> get_node_ids() const;
+  /// Returns the argument of Placement.
+  std::vector<Rank> get_shard_ranks() const;
+};
+
+struct Recovery {
+  std::uint32_t resumed_from_round = 0;
+  std::string phase;  ///< The interrupted one.
+  std::string cause;
+  double time = 0;
+};
+
+/// Fixed when the job is sealed.
+struct JobSpecification {
+  Shape shape;
+  SegmentRef initial_checkpoint;
+  std::uint64_t input_checksum = 0;
+  std::uint64_t input_bytes = 0;
+  std::uint64_t memory_bytes = 0;  ///< The estimate for all ranks together.
+  std::uint32_t requested_worker_count = 0;
+  JumpMode jump_mode = JumpMode::kAutomatic;
+  Revision queue_position = 0;
+};
+
+/// Changes only with the state or the epoch, so that all nodes can mirror it.
+struct JobRecord {
+  JobState state = JobState::kUploading;
+  std::string reason;
+  JobSpecification specification;
+  std::uint32_t attempt = 1;
+  EpochPlan plan;
+  std::string interruption;          ///< Why the last epoch ended, until the next one starts.
+  std::vector<Recovery> recoveries;  ///< The latest ones.
+  std::uint32_t recovery_count = 0;
+  SegmentRef result;  ///< The last checkpoint of a complete job, which lists the segments of its result.
+  Shape minimal_shape;
+  std::uint64_t digest = 0;
+  double created_at = 0;
+  double submitted_at = 0;
+  double started_at = 0;
+  double finished_at = 0;
+
+  bool has_ended() const { return state >= JobState::kComplete; }
+  bool has_epoch() const { return !plan.participants.empty(); }
+  void add_recovery(Recovery recovery);
+  void stall_job(const std::string& stall_reason, const std::string& interruption_cause);
+  void end_job(JobState final_state, const std::string& final_reason = {});
+};
+
+/// Over the computing nodes.
+struct Spread {
+  std::uint64_t mean = 0;
+  std::uint64_t max = 0;
+};
+
+struct UsageSummary {
+  std::vector<NodeId> workers;
+  Spread bytes_sent;
+  Spread peak_memory_bytes;
+  std::map<std::string, Spread> phase_bytes_sent;
+};
+
+/// Written by the node of rank 0 about twice a second, and watched by nobody.
+struct ProgressRecord {
+  SegmentRef checkpoint;  ///< Of size 0 until the attempt has committed one.
+  std::uint32_t committed_round = 0;
+  Revision checkpoint_epoch = 0;  ///< The epoch that committed `checkpoint`.
+
+  // The remaining fields are for display only.
+  Progress current;
+  std::map<std::string, double> phase_seconds;
+  std::vector<std::array<std::uint64_t, 2>> blocks_by_round;
+  UsageSummary usage;
+};
+
+/// A finished part.
+struct PartRecord {
+  PartRange range;
+  std::uint64_t checksum = 0;
+  std::uint64_t patch_count = 0;
+  SegmentRef manifest;  ///< Holds the part's Dataset.
+};
+
+/// The records of one job at one etcd revision.
+struct Job {
+  std::string name;
+  JobId id = 0;  ///< The create_revision of `record`.
+  /// The mod_revision of `record`. It is also the ID of the record's epoch, so any change ends the epoch.
+  Revision revision = 0;
+  JobRecord record;
+  Revision progress_revision = 0;
+  ProgressRecord progress;
+  Revision read_revision = 0;  ///< Of the whole store, when find_job read the job.
+};
+
+/// Shortens text that goes into a record.
+std::string truncate_message(const std::string& message);
+
+// An array instead of an object, because every node receives every participant.
+void to_json(nlohmann::json& json, const Participant& participant);
+void from_json(const nlohmann::json& json, Participant& participant);
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, phase, round, block_count, numbering_digest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochPlan, participants, shard_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSpecification, shape, initial_checkpoint, input_checksum, input_bytes,
+                                   memory_bytes, requested_worker_count, jump_mode, queue_position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobRecord, state, reason, specification, attempt, plan, interruption,
+                                   recoveries, recovery_count, result, minimal_shape, digest, created_at,
+                                   submitted_at, started_at, finished_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSummary, workers, bytes_sent, peak_memory_bytes, phase_bytes_sent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgressRecord, checkpoint, committed_round, checkpoint_epoch, current,
+                                   phase_seconds, blocks_by_round, usage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRecord, range, checksum, patch_count, manifest)
+
+/// Returns the JSON text of `fields` with a format version.
+std::string encode_record(nlohmann::json fields);
+
+/// Throws CorruptDataError if `text` has another version.
+nlohmann::json decode_record(const std::string& text);
+
+}  // namespace dfamin

@@ -1,0 +1,123 @@
+#include "job/records/job_table.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "api/job_name.h"
+#include "api/job_service.h"
+
+namespace dfamin {
+namespace {
+
+void attach_progress(Job& job, std::span<const KeyValue> entries) {
+  job.progress_revision = entries.empty() ? 0 : entries[0].mod_revision;
+  job.progress = entries.empty() ? ProgressRecord{} : decode_record(entries[0].value).get<ProgressRecord>();
+}
+
+}  // namespace
+
+JobKeys::JobKeys(const std::string& name)
+    : record(kRecordPrefix + name),
+      progress(kProgressPrefix + name),
+      activity("job/activity/" + name),
+      part_prefix("job/part/" + name + "/"),
+      receipt_prefix("job/receipt/" + name + "/") {
+  validate_job_name(name);
+}
+
+std::string JobKeys::get_part_key(std::uint64_t end_state) const {
+  return fmt::format("{}{:016x}", part_prefix, end_state);
+}
+
+std::string JobKeys::get_receipt_prefix(StateId part_first_state) const {
+  return fmt::format("{}{:x}/", receipt_prefix, part_first_state);
+}
+
+Job decode_job(const KeyValue& record_entry) {
+  return {.name = record_entry.key.substr(std::string_view(kRecordPrefix).size()),
+          .id = static_cast<JobId>(record_entry.create_revision),
+          .revision = record_entry.mod_revision,
+          .record = decode_record(record_entry.value).get<JobRecord>()};
+}
+
+std::optional<Job> find_job(EtcdClient& etcd, const std::string& name) {
+  const JobKeys keys(name);
+  const auto result =
+      etcd.commit_transaction({.on_success = {make_get(keys.record), make_get(keys.progress)}});
+  if (result.entries[0].empty()) return std::nullopt;
+  Job job = decode_job(result.entries[0][0]);
+  attach_progress(job, result.entries[1]);
+  job.read_revision = result.revision;
+  return job;
+}
+
+Job read_job(EtcdClient& etcd, const std::string& name, JobId job_id) {
+  std::optional<Job> job = find_job(etcd, name);
+  if (job && (job_id == 0 || job_id == job->id)) return std::move(*job);
+  throw JobNotFoundError(job_id == 0 ? fmt::format("job {} does not exist", name)
+                                     : fmt::format("job {} with ID {} was deleted", name, job_id));
+}
+
+void require_not_abandoned(const Job& job) {
+  if (job.record.has_ended() && job.record.state != JobState::kComplete) {
+    throw JobRefusedError(fmt::format("job {} has the state {}; delete it to use its name again", job.name,
+                                      get_state_name(job.record.state)));
+  }
+}
+
+std::vector<Job> read_all_jobs(EtcdClient& etcd) {
+  const auto result = etcd.commit_transaction(
+      {.on_success = {make_get_prefix(kRecordPrefix), make_get_prefix(kProgressPrefix)}});
+  std::vector<Job> jobs;
+  for (const KeyValue& entry : result.entries[0]) {
+    Job& job = jobs.emplace_back(decode_job(entry));
+    const std::string key = kProgressPrefix + job.name;
+    const auto progress = std::ranges::lower_bound(result.entries[1], key, {}, &KeyValue::key);
+    if (progress != result.entries[1].end() && progress->key == key) attach_progress(job, {progress, 1});
+  }
+  std::ranges::sort(jobs, {}, &Job::id);
+  return jobs;
+}
+
+UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
+  const JobKeys keys(job.name);
+  Transaction transaction{
+      std::move(update.conditions), std::move(update.operations), {make_get(keys.progress)}};
+  // The fence: only the current epoch writes.
+  transaction.conditions.push_back(compare_mod_revision(keys.record, job.revision));
+  // Orders the writes within an epoch, where one with an unknown outcome may arrive late.
+  transaction.conditions.push_back(compare_mod_revision(keys.progress, job.progress_revision));
+  if (update.record) transaction.on_success.push_back(make_put(keys.record, encode_record(*update.record)));
+  if (update.progress) {
+    transaction.on_success.push_back(make_put(keys.progress, encode_record(*update.progress)));
+  }
+
+  const TransactionResult result = etcd.commit_transaction(transaction);
+  if (!result.succeeded) {
+    const Revision expected_revision = job.progress_revision;
+    attach_progress(job, result.entries[0]);
+    return job.progress_revision == expected_revision ? UpdateOutcome::kFenced
+                                                      : UpdateOutcome::kProgressChanged;
+  }
+  if (update.record) {
+    job.record = std::move(*update.record);
+    job.revision = result.revision;
+  }
+  if (update.progress) {
+    job.progress = std::move(*update.progress);
+    job.progress_revision = result.revision;
+  }
+  return UpdateOutcome::kApplied;
+}
+
+bool erase_job(EtcdClient& etcd, const std::string& name, std::vector<Compare> conditions) {
+  const JobKeys keys(name);
+  return etcd
+      .commit_transaction({std::move(conditions),
+                           {make_delete(keys.record), make_delete(keys.progress), make_delete(keys.activity),
+                            make_delete_prefix(keys.part_prefix), make_delete_prefix(keys.receipt_prefix)}})
+      .succeeded;
+}
+
+}  // namespace dfamin

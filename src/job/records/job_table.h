@@ -1,0 +1,79 @@
+// The etcd keys of jobs, and the transactions that read and change a job's record and progress.
+// Reads are linearizable. Every function may throw UnavailableError.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "etcd/client/mirror_snapshot.h"
+#include "job/records/job_record.h"
+
+namespace dfamin {
+
+inline constexpr const char* kRecordPrefix = "mirrored/job/";
+inline constexpr const char* kProgressPrefix = "scrubbed/job/progress/";
+static_assert(std::string_view(kRecordPrefix).starts_with(kMirroredPrefix));
+static_assert(std::string_view(kProgressPrefix).starts_with(kScrubbedPrefix));
+
+/// All keys of a job. Each write to them is conditional on the record, and they are deleted together, so a
+/// later job of the same name inherits none.
+struct JobKeys {
+  /// Throws InvalidInputError for an invalid `name`.
+  explicit JobKeys(const std::string& name);
+
+  /// Keys are ordered by `end_state`, so the first key after a state is that of the part that may contain it.
+  std::string get_part_key(std::uint64_t end_state) const;
+  std::string get_receipt_prefix(StateId part_first_state) const;
+  /// Holds until the job `job_id` is sealed, cancelled or deleted: nothing else changes a new record.
+  Compare compare_is_uploading(JobId job_id) const {
+    return compare_mod_revision(record, static_cast<Revision>(job_id));
+  }
+  Operation make_activity_update() const {
+    return make_put(activity, encode_record({{"time", get_unix_time()}}));
+  }
+
+  std::string record;
+  std::string progress;
+  std::string activity;  ///< The Unix time of the latest upload request.
+  std::string part_prefix;
+  std::string receipt_prefix;
+};
+
+/// Returns a job without progress.
+Job decode_job(const KeyValue& record_entry);
+
+std::optional<Job> find_job(EtcdClient& etcd, const std::string& name);
+
+/// Throws JobNotFoundError unless the job exists and `job_id` is 0 or its ID.
+Job read_job(EtcdClient& etcd, const std::string& name, JobId job_id = 0);
+
+/// Throws JobRefusedError if `job` has failed or was cancelled.
+void require_not_abandoned(const Job& job);
+
+/// In order of creation.
+std::vector<Job> read_all_jobs(EtcdClient& etcd);
+
+struct JobUpdate {
+  std::optional<JobRecord> record;
+  std::optional<ProgressRecord> progress;
+  std::vector<Compare> conditions;    ///< Additional ones.
+  std::vector<Operation> operations;  ///< Additional ones.
+};
+
+enum class UpdateOutcome : std::uint8_t {
+  kApplied,
+  /// The stored progress was newer than `job.progress`, and has replaced it. The caller may try again.
+  kProgressChanged,
+  /// The record has changed, so the epoch of `job` is over, or an additional condition failed.
+  kFenced,
+};
+
+/// The only way to change an existing job. Applies `update` to etcd and to `job` if both stored records are
+/// still those of `job`. A delayed transaction can therefore never overwrite a later one.
+UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update);
+
+/// Deletes all keys of the job `name` if `conditions` hold, and returns whether they did.
+bool erase_job(EtcdClient& etcd, const std::string& name, std::vector<Compare> conditions);
+
+}  // namespace dfamin

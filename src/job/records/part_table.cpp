@@ -1,0 +1,58 @@
+#include "job/records/part_table.h"
+
+#include <fmt/core.h>
+
+#include "job/records/job_table.h"
+
+namespace dfamin {
+
+std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name,
+                                          Consistency consistency) {
+  const RangeResult result = etcd.get_prefix(JobKeys(name).part_prefix, consistency);
+  std::vector<PartRecord> records;
+  records.reserve(result.entries.size());
+  for (const KeyValue& entry : result.entries)
+    records.push_back(decode_record(entry.value).get<PartRecord>());
+  return records;
+}
+
+NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name, StateId first_state,
+                                        StateId end_state) {
+  const JobKeys keys(name);
+  const std::string first_key = keys.get_part_key(std::uint64_t{first_state} + 1);
+  const std::string following_key = keys.get_part_key(std::uint64_t{end_state} + 1);
+  const std::string end_key = keys.get_part_key(UINT64_MAX);
+  const TransactionResult result = etcd.commit_transaction(
+      {.on_success = {make_get_range(keys.part_prefix, end_key, 1), make_get_range(first_key, following_key),
+                      make_get_range(following_key, end_key, 1)}});
+  // A new part that overlaps the states ends before the following part. Any first part may have another
+  // header.
+  NeighboringParts parts{
+      .total_count = result.key_counts.at(0),
+      .is_current = compare_no_write_after(result.entries[0].empty() ? keys.part_prefix : first_key,
+                                           result.entries[2].empty() ? end_key : result.entries[2][0].key,
+                                           result.revision)};
+  std::string previous_key;
+  for (const std::vector<KeyValue>& entries : result.entries) {
+    for (const KeyValue& entry : entries) {
+      if (std::exchange(previous_key, entry.key) != entry.key)
+        parts.records.push_back(decode_record(entry.value).get<PartRecord>());
+    }
+  }
+  return parts;
+}
+
+Part describe_part(const PartRange& range, std::string_view adjective) {
+  return {
+      fmt::format("{} part (first_state {}, row_count {})", adjective, range.first_state, range.row_count),
+      range.shape,
+      {range.first_state, range.row_count}};
+}
+
+std::vector<Part> describe_stored_parts(std::span<const PartRecord> records) {
+  std::vector<Part> parts;
+  for (const PartRecord& record : records) parts.push_back(describe_part(record.range, "uploaded"));
+  return parts;
+}
+
+}  // namespace dfamin

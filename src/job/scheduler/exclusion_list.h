@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "job/scheduler/fault_detector.h"
+
+namespace dfamin {
+
+/// The nodes that the coordinator leaves out of new epochs although they hold their leases. An exclusion
+/// doubles in length each time it recurs, so a flapping node causes few recoveries. Times are in seconds.
+class ExclusionList {
+ public:
+  void exclude_node(NodeId node_id, std::uint64_t incarnation, FaultKind kind, double now);
+
+  /// Returns the healthy nodes that are not excluded. A restart ends an exclusion, except a recurring one.
+  std::set<NodeId> select_eligible_nodes(const ClusterView& view, double now) const;
+
+  /// Ends all exclusions except recurring ones. Their faults still count if they recur.
+  void clear_exclusions(double now);
+
+  /// Whether most other healthy nodes, and at least two, are excluded as unreachable. Then the coordinator is
+  /// probably the one that is cut off.
+  bool is_majority_unreachable(const ClusterView& view, double now) const;
+
+ private:
+  struct Exclusion {
+    FaultKind kind = FaultKind::kLost;
+    std::uint64_t incarnation = 0;
+    int fault_count = 0;
+    double end_time = 0;
+  };
+
+  const Exclusion* find_exclusion(const ClusterView& view, NodeId node_id, double now) const;
+
+  std::map<NodeId, Exclusion> exclusions_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,274 @@
+#include "job/scheduler/fault_detector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace dfamin {
+namespace {
+
+constexpr double kMaxStepSeconds = 0.5;
+/// etcd can revoke the leases of healthy nodes, so an expired lease counts only together with this silence.
+constexpr double kSilenceWithoutLeaseSeconds = 0.7;
+constexpr double kSilenceWithLeaseSeconds = 8;
+constexpr double kJoinTimeoutSeconds = 12;
+constexpr double kLinkTimeoutSeconds = 8;
+constexpr double kDeadlockTimeoutSeconds = 40;
+/// One reset connection does not prove that the process has ended.
+constexpr int kMaxRefusalCount = 2;
+
+constexpr double kMinOutageSeconds = 1;
+constexpr double kMaxOutageSeconds = 10;
+constexpr double kToleratedOutageFraction = 0.1;
+
+constexpr double kMinSlowSeconds = 8;
+constexpr double kMinSlowPollCount = 5;
+/// A node is slow if it has under 1 / kSlowFactor of the processor time or bandwidth that it should have.
+constexpr double kSlowFactor = 4;
+/// Lower, because the health probe misses the first 20 ms of each pause.
+constexpr double kThrottledFactor = 2.5;
+constexpr double kSlowRoundTripFactor = 10;
+constexpr double kMinSlowRoundTripSeconds = 0.01;
+constexpr double kMinStragglerWaitSeconds = 0.3;
+/// A node with this multiple of the median load may just have more work.
+constexpr double kSkewFactor = 1.5;
+/// Above this traffic, a delay may be queueing.
+constexpr double kQueueingBytesPerSecond = 10e6;
+
+bool contains_node(std::span<const NodeId> node_ids, NodeId node_id) {
+  return std::ranges::find(node_ids, node_id) != node_ids.end();
+}
+
+std::string describe_nodes(std::span<const NodeId> node_ids) {
+  constexpr std::size_t kMaxListedCount = 8;
+  if (node_ids.size() == 1) return fmt::format("node {}", node_ids[0]);
+  const auto listed = node_ids.first(std::min(node_ids.size(), kMaxListedCount));
+  return fmt::format("{} nodes ({}{})", node_ids.size(), fmt::join(listed, ", "),
+                     listed.size() < node_ids.size() ? ", ..." : "");
+}
+
+}  // namespace
+
+FaultDetector::FaultDetector(Revision epoch, const EpochPlan& plan, double poll_interval_seconds)
+    : epoch_(epoch), poll_interval_seconds_(poll_interval_seconds) {
+  for (const Participant& participant : plan.participants) {
+    members_[participant.node] = {participant.incarnation, {.incarnation = participant.incarnation}};
+  }
+}
+
+void FaultDetector::record_poll(NodeId node_id) {
+  Member& member = members_.at(node_id);
+  if (!member.unanswered_since) member.unanswered_since = now_;
+}
+
+void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
+  Member& member = members_.at(node_id);
+  const ActivityCounters& before = member.report.counters;
+  const ActivityCounters& after = report.counters;
+  if (!member.report.has_joined || report.operation_count != member.report.operation_count ||
+      report.unsent_nodes != member.report.unsent_nodes) {
+    member.operation_time = now_;
+  }
+  if (after.collective_bytes_received != before.collective_bytes_received ||
+      member.report.awaited_nodes.empty()) {
+    member.receive_time = now_;
+  }
+  if (const double seconds = after.clock_seconds - before.clock_seconds;
+      member.report.has_joined && seconds > 0) {
+    member.cpu_load = (after.cpu_seconds - before.cpu_seconds) / seconds;
+    member.paused_fraction = (after.paused_seconds - before.paused_seconds) / seconds;
+    member.traffic_rate = static_cast<double>(after.traffic_bytes - before.traffic_bytes) / seconds;
+    member.peak_cpu_load = std::max(member.peak_cpu_load, member.cpu_load);
+    member.peak_traffic_rate = std::max(member.peak_traffic_rate, member.traffic_rate);
+  }
+  member.report = std::move(report);
+  member.report_time = now_;
+  const double silence_seconds = now_ - member.unanswered_since.value_or(now_);
+  if (silence_seconds > kMinOutageSeconds) member.outage_seconds += silence_seconds;
+  member.unanswered_since.reset();
+  member.refusal_count = 0;
+}
+
+void FaultDetector::record_refusal(NodeId node_id) { ++members_.at(node_id).refusal_count; }
+
+std::optional<Fault> FaultDetector::detect_fault(double elapsed_seconds, const ClusterView& view) {
+  elapsed_seconds = std::min(elapsed_seconds, kMaxStepSeconds);
+  now_ += elapsed_seconds;
+  if (auto fault = detect_silence(view)) return fault;
+  if (auto fault = detect_error()) return fault;
+  if (auto fault = detect_broken_link()) return fault;
+  if (auto fault = detect_deadlock()) return fault;
+  if (auto fault = detect_flapping(elapsed_seconds)) return fault;
+  return detect_slowness(elapsed_seconds);
+}
+
+UsageSummary FaultDetector::get_usage() const {
+  std::vector<WorkerUsage> usages;
+  usages.reserve(members_.size());
+  for (const auto& [node_id, member] : members_) usages.push_back(member.report.usage);
+  return summarize_usage(usages);
+}
+
+double FaultDetector::compute_median(const std::function<double(const Member&)>& get_value) const {
+  std::vector<double> values;
+  values.reserve(members_.size());
+  for (const auto& [node_id, member] : members_) values.push_back(get_value(member));
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+std::optional<Fault> FaultDetector::detect_member_fault(
+    FaultKind kind, std::string_view symptom,
+    const std::function<bool(NodeId, const Member&)>& is_faulty) const {
+  std::vector<NodeId> suspects;
+  for (const auto& [node_id, member] : members_) {
+    if (is_faulty(node_id, member)) suspects.push_back(node_id);
+  }
+  if (suspects.empty()) return std::nullopt;
+  return Fault{kind, suspects, fmt::format("{} {}", describe_nodes(suspects), symptom)};
+}
+
+std::optional<Fault> FaultDetector::detect_silence(const ClusterView& view) const {
+  const auto get_silence = [&](const Member& member) {
+    return now_ - member.unanswered_since.value_or(now_);
+  };
+  const auto has_stopped = [](NodeId /*node_id*/, const Member& member) {
+    return member.refusal_count >= kMaxRefusalCount || member.report.incarnation != member.incarnation;
+  };
+  const auto has_expired = [&](NodeId node_id, const Member& member) {
+    return !view.is_healthy(node_id) && get_silence(member) > kSilenceWithoutLeaseSeconds;
+  };
+  const auto is_unreachable = [&](NodeId /*node_id*/, const Member& member) {
+    return get_silence(member) > kSilenceWithLeaseSeconds;
+  };
+  const auto has_missed_epoch = [&](NodeId /*node_id*/, const Member& member) {
+    return member.report_time > kJoinTimeoutSeconds && member.report.mirror_revision < epoch_;
+  };
+  if (auto fault = detect_member_fault(FaultKind::kLost, "stopped or restarted", has_stopped)) return fault;
+  if (auto fault = detect_member_fault(FaultKind::kLost, "stopped answering and lost the lease", has_expired))
+    return fault;
+  if (auto fault =
+          detect_member_fault(FaultKind::kUnreachable, "did not answer the coordinator", is_unreachable))
+    return fault;
+  return detect_member_fault(FaultKind::kCutOff, "did not receive the epoch from etcd", has_missed_epoch);
+}
+
+std::optional<Fault> FaultDetector::detect_error() const {
+  for (const auto& [node_id, member] : members_) {
+    const EpochError& error = member.report.error;
+    if (error.message.empty()) continue;
+    const std::string cause = fmt::format("node {}: {}", node_id, error.message);
+    return error.is_transient ? Fault{FaultKind::kTransientError, {node_id}, cause}
+                              : Fault{FaultKind::kInternalError, {}, cause};
+  }
+  return std::nullopt;
+}
+
+// A link is broken if a message was sent long ago, and its idle receiver has not received a byte since.
+std::optional<Fault> FaultDetector::detect_broken_link() const {
+  std::map<NodeId, std::set<NodeId>> broken_links;
+  bool has_timed_out = false;
+  for (const auto& [receiver_id, receiver] : members_) {
+    const double idle_time = std::max(receiver.receive_time, receiver.operation_time);
+    if (receiver.report_time - idle_time < kLinkTimeoutSeconds / 2) continue;
+    for (const NodeId sender_id : receiver.report.awaited_nodes) {
+      const Member& sender = members_.at(sender_id);
+      const bool is_sent = sender.report.operation_count == receiver.report.operation_count
+                               ? !contains_node(sender.report.unsent_nodes, receiver_id)
+                               : sender.report.operation_count > receiver.report.operation_count;
+      if (!is_sent || sender.traffic_rate > kQueueingBytesPerSecond) continue;
+      has_timed_out |=
+          receiver.report_time - std::max(idle_time, sender.operation_time) > kLinkTimeoutSeconds;
+      broken_links[receiver_id].insert(sender_id);
+      broken_links[sender_id].insert(receiver_id);
+    }
+  }
+  if (!has_timed_out) return std::nullopt;
+  const auto& [suspect, peers] = *std::ranges::max_element(broken_links, {}, [&](const auto& entry) {
+    return std::pair(entry.second.size(), members_.at(entry.first).report.round_trip_seconds);
+  });
+  return Fault{FaultKind::kCutOff,
+               {suspect},
+               fmt::format("messages are lost between node {} and {}", suspect,
+                           describe_nodes(std::vector(peers.begin(), peers.end()))),
+               *peers.begin()};
+}
+
+std::optional<Fault> FaultDetector::detect_deadlock() const {
+  for (const auto& [node_id, member] : members_) {
+    const double idle_time = std::max(member.receive_time, member.operation_time);
+    if (member.report_time - idle_time < kDeadlockTimeoutSeconds) return std::nullopt;
+  }
+  return Fault{FaultKind::kTransientError, {}, "all nodes were waiting for each other"};
+}
+
+std::optional<Fault> FaultDetector::detect_flapping(double elapsed_seconds) {
+  for (auto& [node_id, member] : members_) {
+    member.outage_seconds = std::max(0.0, member.outage_seconds - kToleratedOutageFraction * elapsed_seconds);
+  }
+  const double limit_seconds = kMaxOutageSeconds + kSkewFactor * compute_median(&Member::outage_seconds);
+  return detect_member_fault(
+      FaultKind::kSlow, "repeatedly stopped answering",
+      [&](NodeId /*node_id*/, const Member& member) { return member.outage_seconds > limit_seconds; });
+}
+
+// That the others wait for a node proves nothing, because it may have more work. Each test below therefore
+// needs evidence that the node gets less from its processor or network than the others do.
+std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
+  const double running_fraction = 1 - compute_median(&Member::paused_fraction);
+  const double cpu_load = compute_median(&Member::cpu_load);
+  const double peak_cpu_load = std::min(1.0, compute_median(&Member::peak_cpu_load));
+  const double traffic_rate = compute_median(&Member::traffic_rate);
+  const double peak_traffic_rate = compute_median(&Member::peak_traffic_rate);
+  const double slow_round_trip =
+      std::max(kMinSlowRoundTripSeconds, kSlowRoundTripFactor * compute_median([](const Member& member) {
+                                           return member.report.round_trip_seconds;
+                                         }));
+  const std::vector<NodeId> stragglers = find_stragglers();
+
+  for (auto& [node_id, member] : members_) {
+    const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction;
+    const bool is_loaded =
+        member.cpu_load > std::max(kSkewFactor * cpu_load, 1 / kSlowFactor) ||
+        member.traffic_rate > std::max(kSkewFactor * traffic_rate, kQueueingBytesPerSecond);
+    const bool is_delayed = member.report.round_trip_seconds > slow_round_trip && !is_loaded;
+    const bool is_starved = contains_node(stragglers, node_id) &&
+                            member.cpu_load * kSlowFactor < peak_cpu_load &&
+                            member.traffic_rate * kSlowFactor < peak_traffic_rate;
+    const bool looks_slow = is_throttled || is_delayed || is_starved;
+    member.slow_seconds =
+        std::max(0.0, member.slow_seconds + (looks_slow ? elapsed_seconds : -elapsed_seconds));
+  }
+  const double limit_seconds = std::max(kMinSlowSeconds, kMinSlowPollCount * poll_interval_seconds_);
+  return detect_member_fault(
+      FaultKind::kSlow, "ran much slower than the others",
+      [&](NodeId /*node_id*/, const Member& member) { return member.slow_seconds > limit_seconds; });
+}
+
+/// Returns the few nodes for which most others have been waiting, if there are such.
+std::vector<NodeId> FaultDetector::find_stragglers() const {
+  std::vector<NodeId> stragglers;
+  std::map<NodeId, std::size_t> waiter_counts;
+  std::size_t waiting_count = 0;
+  const std::size_t max_count = std::max<std::size_t>(1, members_.size() / 10);
+  for (const auto& [node_id, member] : members_) {
+    const WorkerReport& report = member.report;
+    if (!report.has_joined) return {};
+    if (report.awaited_nodes.empty()) stragglers.push_back(node_id);
+    if (report.wait_seconds < kMinStragglerWaitSeconds) continue;
+    ++waiting_count;
+    if (report.awaited_nodes.size() > max_count) continue;
+    for (const NodeId awaited : report.awaited_nodes) ++waiter_counts[awaited];
+  }
+  if (stragglers.empty()) {  // No node is computing, so the wait is for a transfer.
+    for (const auto& [node_id, count] : waiter_counts) {
+      if (2 * count > members_.size()) stragglers.push_back(node_id);
+    }
+  }
+  return 2 * waiting_count >= members_.size() && stragglers.size() <= max_count ? stragglers
+                                                                                : std::vector<NodeId>{};
+}
+
+}  // namespace dfamin

@@ -1,0 +1,83 @@
+// Decides from the participants' reports whether an epoch must be replaced, and without which nodes. It has
+// no clock and no sockets. A wrong decision costs time, never correctness. See journal/recovery.md.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/membership/cluster_view.h"
+#include "job/worker/worker_report.h"
+
+namespace dfamin {
+
+enum class FaultKind : std::uint8_t {
+  kLost,            ///< The process has ended, or is silent and has lost its lease.
+  kUnreachable,     ///< The node holds its lease but does not answer the coordinator.
+  kCutOff,          ///< The node lacks a link to another participant or to etcd.
+  kSlow,            ///< The node is slow or flaps. The epoch could finish, but much later.
+  kTransientError,  ///< See EpochError.
+  kInternalError,
+};
+
+struct Fault {
+  FaultKind kind = FaultKind::kLost;
+  std::vector<NodeId> suspects;  ///< The nodes to exclude.
+  std::string cause;
+  /// Of a broken link, whose first end is the only suspect.
+  std::optional<NodeId> other_end;
+};
+
+class FaultDetector {
+ public:
+  /// Each participant is polled every `poll_interval_seconds`.
+  FaultDetector(Revision epoch, const EpochPlan& plan, double poll_interval_seconds);
+
+  void record_poll(NodeId node_id);
+  void record_report(NodeId node_id, WorkerReport report);
+  /// A poll failed before its timeout, because the connection was refused or reset.
+  void record_refusal(NodeId node_id);
+
+  /// Advances the detector's time. Of a long `elapsed_seconds` only a part counts, because then the caller
+  /// was paused itself and could not receive reports.
+  std::optional<Fault> detect_fault(double elapsed_seconds, const ClusterView& view);
+
+  UsageSummary get_usage() const;
+
+ private:
+  struct Member {
+    std::uint64_t incarnation = 0;
+    WorkerReport report;  ///< The latest.
+    double report_time = 0;
+    std::optional<double> unanswered_since;
+    int refusal_count = 0;
+    /// Since then the node has started no operation and released no message.
+    double operation_time = 0;
+    double receive_time = 0;  ///< Since then it has received no collective byte.
+    // Rates between the last two reports.
+    double cpu_load = 0;
+    double paused_fraction = 0;
+    double traffic_rate = 0;
+    double peak_cpu_load = 0;
+    double peak_traffic_rate = 0;
+    double outage_seconds = 0;  ///< The sum of its recent silences.
+    double slow_seconds = 0;    ///< Grows while the node looks slow, and shrinks otherwise.
+  };
+
+  double compute_median(const std::function<double(const Member&)>& get_value) const;
+  std::optional<Fault> detect_member_fault(FaultKind kind, std::string_view symptom,
+                                           const std::function<bool(NodeId, const Member&)>& is_faulty) const;
+  std::optional<Fault> detect_silence(const ClusterView& view) const;
+  std::optional<Fault> detect_error() const;
+  std::optional<Fault> detect_broken_link() const;
+  std::optional<Fault> detect_deadlock() const;
+  std::optional<Fault> detect_flapping(double elapsed_seconds);
+  std::optional<Fault> detect_slowness(double elapsed_seconds);
+  std::vector<NodeId> find_stragglers() const;
+
+  Revision epoch_;
+  double poll_interval_seconds_;
+  double now_ = 0;
+  std::map<NodeId, Member> members_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,150 @@
+#include "job/scheduler/planning.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "api/job_service.h"
+#include "base/units.h"
+#include "shard/placement.h"
+
+namespace dfamin {
+namespace {
+
+/// The rest of a node's memory is for the operating system, etcd, storage and uploads.
+constexpr std::uint64_t kUsableMemoryPercent = 85;
+/// Erasure coding doubles the bytes, and a tenth of the disks may be unreachable.
+constexpr std::uint64_t kDiskBytesPerStoredPercent = 240;
+
+/// Up to about four seconds of computing, one node wins because its rounds cross no network.
+constexpr std::uint64_t kSingleNodeTransitionsPerThread = 1 << 27;
+constexpr std::uint64_t kDistributedTransitionsPerThread = 1 << 24;
+constexpr std::uint64_t kMinTransitionsPerRank = 1 << 18;
+/// Computing time falls as 1 / n on n nodes, but the latency of a round grows in proportion to n. Their sum
+/// is least where n is the square root of the transitions per thread of one node divided by this value.
+constexpr double kTransitionsPerSquaredNodeCount = 1 << 18;
+
+/// From this size on, etcd and the coordinator take much of a core, and every exchange would wait for their
+/// nodes.
+constexpr std::size_t kLargeClusterNodeCount = 128;
+
+std::uint64_t get_transition_count(const Shape& shape) {
+  return std::uint64_t{shape.state_count} * shape.symbol_count;
+}
+
+/// 0 for a plain node, 1 for an etcd voter, 2 for the coordinator.
+int get_control_load(const ClusterView& view, NodeId node_id) {
+  if (view.coordinator && view.coordinator->node_id == node_id) return 2;
+  return view.nodes.at(node_id).voter ? 1 : 0;
+}
+
+unsigned count_computing_threads(const ClusterView& view, NodeId node_id) {
+  const unsigned thread_count = view.nodes.at(node_id).thread_count;
+  const bool reserves_thread =
+      thread_count > 1 && view.nodes.size() >= kLargeClusterNodeCount && get_control_load(view, node_id) > 0;
+  return reserves_thread ? thread_count - 1 : thread_count;
+}
+
+/// Returns the least count, from `minimum_count` on, of leading `node_ids` that have `memory_bytes`, or 0.
+std::size_t count_nodes_for_memory(const ClusterView& view, std::span<const NodeId> node_ids,
+                                   std::size_t minimum_count, std::uint64_t memory_bytes) {
+  for (std::size_t count = minimum_count; count <= node_ids.size(); ++count) {
+    if (get_usable_memory(view, node_ids.first(count)) >= memory_bytes) return count;
+  }
+  return 0;
+}
+
+std::vector<NodeId> choose_workers(const JobSpecification& job, const ClusterView& view,
+                                   std::vector<NodeId> node_ids) {
+  std::ranges::stable_sort(node_ids, {}, [&](NodeId node_id) { return get_control_load(view, node_id); });
+  std::size_t count =
+      std::min(node_ids.size(), get_preferred_worker_count(job, view.nodes.at(node_ids[0]).thread_count));
+  if (job.requested_worker_count == 0) {
+    // With this headroom, the survivors of a fault can take over the lost shards.
+    const std::size_t ample_count = count_nodes_for_memory(view, node_ids, count, job.memory_bytes / 2 * 3);
+    count = ample_count == 0 ? node_ids.size() : ample_count;
+  }
+  node_ids.resize(count_nodes_for_memory(view, node_ids, count, job.memory_bytes));
+  return node_ids;
+}
+
+EpochPlan assign_shards(const JobSpecification& job, const ClusterView& view,
+                        std::span<const NodeId> workers) {
+  const std::uint64_t rank_limit =
+      std::min<std::uint64_t>(kMaxRankCount, get_transition_count(job.shape) / kMinTransitionsPerRank);
+  EpochPlan plan;
+  for (const NodeId node_id : workers) {
+    const NodeInfo& node = view.nodes.at(node_id);
+    const auto rank_count = static_cast<Rank>(
+        std::clamp<std::uint64_t>(rank_limit / workers.size(), 1, count_computing_threads(view, node_id)));
+    plan.participants.push_back({node_id, node.incarnation, plan.shard_count, rank_count});
+    plan.shard_count += rank_count;
+  }
+  return plan;
+}
+
+}  // namespace
+
+void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
+                      std::uint64_t free_disk_bytes) {
+  const std::size_t node_count =
+      std::ranges::count_if(view.nodes, [](const auto& entry) { return !entry.second.removed; });
+  const std::size_t spare_count = node_count < 3 ? 0 : std::max<std::size_t>(1, node_count / 10);
+  std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  node_ids.resize(std::min(node_ids.size(), node_count - spare_count));
+  const std::uint64_t memory_bytes = get_usable_memory(view, node_ids);
+  const std::uint64_t needed_disk_bytes = estimate.storage_bytes * kDiskBytesPerStoredPercent / 100;
+  const auto fits_on = [&](std::size_t count) {
+    return estimate.memory_bytes * node_ids.size() <= memory_bytes * count &&
+           needed_disk_bytes * node_ids.size() / count <= free_disk_bytes;
+  };
+  if (fits_on(node_ids.size())) return;
+  const std::string message = fmt::format(
+      "job does not fit: it needs {} of memory and {} of disk; the cluster has {} of memory on "
+      "{} nodes, with "
+      "slack for failures, and {} of free disk",
+      format_bytes(estimate.memory_bytes), format_bytes(needed_disk_bytes), format_bytes(memory_bytes),
+      node_ids.size(), format_bytes(free_disk_bytes));
+  if (fits_on(node_count - spare_count)) throw UnavailableError(message + ", while other nodes are down");
+  throw JobRefusedError(message);
+}
+
+std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId> node_ids) {
+  std::uint64_t bytes_per_thread = UINT64_MAX;
+  std::uint64_t thread_count = 0;
+  for (const NodeId node_id : node_ids) {
+    const NodeInfo& node = view.nodes.at(node_id);
+    bytes_per_thread = std::min(bytes_per_thread, node.memory_limit_bytes / node.thread_count);
+    thread_count += count_computing_threads(view, node_id);
+  }
+  return thread_count * bytes_per_thread / 100 * kUsableMemoryPercent;
+}
+
+std::optional<EpochPlan> plan_epoch(const JobSpecification& job, const EpochPlan& previous,
+                                    const ClusterView& view, const std::set<NodeId>& candidates) {
+  if (candidates.empty()) return std::nullopt;
+  EpochPlan survivors = previous;
+  std::erase_if(survivors.participants, [&](const Participant& participant) {
+    return !candidates.contains(participant.node) ||
+           view.nodes.at(participant.node).incarnation != participant.incarnation;
+  });
+  const std::vector<NodeId> workers = choose_workers(job, view, {candidates.begin(), candidates.end()});
+  if (2 * survivors.participants.size() > workers.size() &&
+      get_usable_memory(view, survivors.get_node_ids()) >= job.memory_bytes) {
+    return survivors;
+  }
+  return workers.empty() ? std::nullopt : std::optional(assign_shards(job, view, workers));
+}
+
+std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {
+  if (job.requested_worker_count > 0) return job.requested_worker_count;
+  const std::uint64_t single_node_load = get_transition_count(job.shape) / threads_per_node;
+  if (single_node_load <= kSingleNodeTransitionsPerThread) return 1;
+  const double latency_limit =
+      std::sqrt(static_cast<double>(single_node_load) / kTransitionsPerSquaredNodeCount);
+  return std::min(single_node_load / kDistributedTransitionsPerThread,
+                  static_cast<std::uint64_t>(latency_limit));
+}
+
+}  // namespace dfamin

@@ -1,0 +1,33 @@
+// Decides whether a job fits the cluster, and which nodes compute it.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "cluster/membership/cluster_view.h"
+#include "engine/engine.h"
+#include "job/records/job_record.h"
+
+namespace dfamin {
+
+/// Throws JobRefusedError, with the needed and available figures, unless the job fits the healthy nodes even
+/// when a tenth of the cluster (at least one node of three or more) is down. Throws UnavailableError instead
+/// if it will fit once the missing nodes return. Requires a healthy node.
+void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
+                      std::uint64_t free_disk_bytes);
+
+/// Returns the memory that a job can use on `node_ids`. All ranks get equal shares, so the node with the
+/// least memory per thread limits it.
+std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId> node_ids);
+
+/// Chooses participants among `candidates`, or returns nothing if those lack the memory.
+///
+/// The survivors of `previous` keep their shards, so they load only their share of the lost ones. The job is
+/// planned anew only if that gains: they lack memory, or a new plan has at least twice as many nodes.
+std::optional<EpochPlan> plan_epoch(const JobSpecification& job, const EpochPlan& previous,
+                                    const ClusterView& view, const std::set<NodeId>& candidates);
+
+/// Returns the number of nodes that the job would use in a large enough cluster with unlimited memory.
+std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node);
+
+}  // namespace dfamin

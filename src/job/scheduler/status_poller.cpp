@@ -1,0 +1,64 @@
+#include "job/scheduler/status_poller.h"
+
+#include "base/machine.h"
+#include "job/worker/worker_report.h"
+
+namespace dfamin {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, used_bytes, free_bytes, is_disk_full, is_fully_redundant,
+                                   drained_nodes, unrecoverable_fragment_count, missing_fragment_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, storage, free_disk_share_bytes, resident_bytes, cpu_load)
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kSampleInterval = 2s;
+constexpr auto kStatusTimeout = 1s;
+constexpr auto kCacheTimePerNode = 10ms;
+
+}  // namespace
+
+StatusPoller::StatusPoller(const NodeContext& node)
+    : node_(node), sampling_task_("sampling the load", kSampleInterval, [this] { sample_process(); }) {
+  node_.transport.register_handler(
+      kNodeStatusMethod, [this](NodeId /*source*/, const Bytes& /*request*/, const Responder& responder) {
+        responder.send_reply(encode_message(get_local_status()));
+      });
+}
+
+StatusPoller::~StatusPoller() { node_.transport.unregister_handler(kNodeStatusMethod); }
+
+NodeStatus StatusPoller::get_local_status() const {
+  const StorageStatus storage = node_.storage.get_status();
+  return {storage, storage.free_bytes / node_.config.nodes_per_host, resident_bytes_, cpu_load_};
+}
+
+std::map<NodeId, NodeStatus> StatusPoller::fetch_statuses(const ClusterView& view) {
+  const std::lock_guard lock(mutex_);
+  if (Clock::now() < expiry_time_) return statuses_;
+  std::map<NodeId, std::future<Bytes>> replies;
+  for (const NodeId node_id : view.get_healthy_node_ids())
+    replies[node_id] =
+        node_.transport.call_method(node_id, Lane::kControl, kNodeStatusMethod, {}, kStatusTimeout);
+  statuses_.clear();
+  for (auto& [node_id, reply] : replies) {
+    try {
+      statuses_[node_id] = decode_message<NodeStatus>(reply.get());
+    } catch (const UnavailableError&) {
+      continue;
+    }
+  }
+  expiry_time_ = Clock::now() + kCacheTimePerNode * std::ssize(replies);
+  return statuses_;
+}
+
+void StatusPoller::sample_process() {
+  const Clock::time_point previous_time = std::exchange(sample_time_, Clock::now());
+  const std::clock_t previous_cpu_time = std::exchange(sample_cpu_time_, std::clock());
+  cpu_load_ = static_cast<double>(sample_cpu_time_ - previous_cpu_time) / CLOCKS_PER_SEC /
+              std::chrono::duration<double>(sample_time_ - previous_time).count();
+  resident_bytes_ = get_resident_bytes();
+}
+
+}  // namespace dfamin

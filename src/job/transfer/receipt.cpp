@@ -1,0 +1,77 @@
+#include "job/transfer/receipt.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace dfamin {
+namespace {
+
+constexpr std::uint64_t kTokenVersion = 1;
+
+struct Token {
+  StoredSegment segment;
+  std::uint64_t hash = 0;
+};
+
+std::uint64_t hash_token(const StoredSegment& segment, JobId job_id, const Shape& shape) {
+  ByteWriter writer;
+  writer.write_value(segment);
+  writer.write_value(job_id);
+  writer.write_value(shape);
+  const Bytes bytes = writer.take_bytes();
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), kTokenVersion);
+}
+
+StoredSegment decode_receipt(const SegmentReceipt& receipt, JobId job_id, const Shape& shape) {
+  std::string bytes;
+  if (absl::WebSafeBase64Unescape(receipt.token, &bytes) && bytes.size() == sizeof(Token)) {
+    const auto token = ByteReader(view_as_bytes(bytes)).read_value<Token>();
+    if (token.hash == hash_token(token.segment, job_id, shape)) return token.segment;
+  }
+  throw InvalidInputError(
+      fmt::format("state {}: receipt was not issued for this job and header", receipt.first_state));
+}
+
+}  // namespace
+
+SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const Shape& shape) {
+  const Token token{segment, hash_token(segment, job_id, shape)};
+  return {segment.extent.first_state, segment.extent.end_state, segment.checksum,
+          absl::WebSafeBase64Escape(std::string(view_as_text(std::as_bytes(std::span(&token, 1)))))};
+}
+
+StoredPart assemble_part(const FinishedPart& part, JobId job_id) {
+  StoredPart stored;
+  std::uint64_t checksum = 0;
+  for (const SegmentReceipt& receipt : part.receipts) {
+    const StoredSegment segment = decode_receipt(receipt, job_id, part.range.shape);
+    stored.segments.push_back(segment.extent);
+    stored.patch_count += segment.patch_count;
+    checksum += segment.checksum;
+  }
+  std::ranges::sort(stored.segments, {}, &DatasetSegment::first_state);
+
+  StateId covered_end = part.range.first_state;
+  const auto require_adjacent = [&](StateId state) {
+    if (state != covered_end) {
+      throw InvalidInputError(
+          fmt::format("state {}: the part's segments have a gap or overlap", std::min(state, covered_end)));
+    }
+  };
+  for (const DatasetSegment& segment : stored.segments) {
+    require_adjacent(segment.first_state);
+    covered_end = segment.end_state;
+  }
+  require_adjacent(part.range.get_end_state());
+  if (checksum != part.checksum) {
+    throw InvalidInputError(
+        fmt::format("part at state {}: stored rows have checksum {:016x}, expected {:016x}",
+                    part.range.first_state, checksum, part.checksum));
+  }
+  return stored;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,70 @@
+#include "job/transfer/receipt_log.h"
+
+#include "base/clock.h"
+#include "job/records/job_table.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// With an uploader on every node, etcd gets 40 batches a second.
+constexpr auto kBatchDelayPerNode = 25ms;
+
+}  // namespace
+
+ReceiptLog::ReceiptLog(const NodeContext& node)
+    : node_(node), task_("saving upload receipts", 250ms, [this] { save_due_batches(); }) {}
+
+void ReceiptLog::add_receipt(const std::string& name, JobId job_id, const PartRange& part,
+                             SegmentReceipt receipt) {
+  const auto due_time = Clock::now() + kBatchDelayPerNode * std::ssize(node_.membership.get_view()->nodes);
+  const std::lock_guard lock(mutex_);
+  auto batch = find_batch(job_id, part);
+  if (batch == batches_.end()) batch = batches_.insert(batch, {name, job_id, part, due_time});
+  batch->receipts.push_back(std::move(receipt));
+}
+
+std::vector<SegmentReceipt> ReceiptLog::collect_receipts(JobId job_id, const PartRange& part,
+                                                         std::span<const KeyValue> entries) {
+  std::vector<SegmentReceipt> receipts;
+  for (const KeyValue& entry : entries) {
+    const nlohmann::json batch = decode_record(entry.value);
+    if (batch.at("part").get<PartRange>() != part) continue;
+    for (const auto& receipt : batch.at("receipts")) receipts.push_back(receipt.get<SegmentReceipt>());
+  }
+  const std::lock_guard lock(mutex_);
+  if (const auto batch = find_batch(job_id, part); batch != batches_.end()) {
+    receipts.insert(receipts.end(), batch->receipts.begin(), batch->receipts.end());
+  }
+  return receipts;
+}
+
+std::vector<ReceiptLog::Batch>::iterator ReceiptLog::find_batch(JobId job_id, const PartRange& part) {
+  return std::ranges::find_if(
+      batches_, [&](const Batch& batch) { return batch.job_id == job_id && batch.part == part; });
+}
+
+std::optional<ReceiptLog::Batch> ReceiptLog::take_due_batch() {
+  const std::lock_guard lock(mutex_);
+  if (batches_.empty() || batches_.front().due_time > Clock::now()) return std::nullopt;
+  Batch batch = std::move(batches_.front());
+  batches_.erase(batches_.begin());
+  return batch;
+}
+
+void ReceiptLog::save_due_batches() {
+  while (const std::optional<Batch> batch = take_due_batch()) {
+    const JobKeys keys(batch->name);
+
+    const std::string key =
+        keys.get_receipt_prefix(batch->part.first_state) + std::to_string(batch->receipts[0].first_state);
+    node_.etcd.commit_transaction(
+        {{keys.compare_is_uploading(batch->job_id),
+          compare_create_revision(keys.get_part_key(batch->part.get_end_state()), 0)},
+         {make_put(key, encode_record({{"part", batch->part}, {"receipts", batch->receipts}})),
+          keys.make_activity_update()}});
+  }
+}
+
+}  // namespace dfamin

@@ -1,0 +1,115 @@
+#include "job/transfer/result_reader.h"
+
+#include <absl/container/btree_map.h>
+#include <fmt/core.h>
+
+#include "engine/result_index.h"
+#include "job/records/checkpoint_store.h"
+#include "job/records/job_table.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::size_t kMaxCacheEntries = 4;
+constexpr std::uint64_t kResponseBytes = 4 << 20;
+constexpr std::size_t kMaxResponsePieces = 4096;
+
+}  // namespace
+
+/// The result index of one dataset, read on demand.
+class ResultReader::PieceIndex {
+ public:
+  PieceIndex(SegmentRef checkpoint, ResultDataset dataset) : checkpoint_(checkpoint), dataset_(dataset) {}
+
+  std::vector<VerifiedPiece> locate_pieces(SegmentStore& store, StateId first_state, StateId end_state) {
+    const std::lock_guard lock(mutex_);
+    load_segments(store, first_state, end_state);
+    std::vector<VerifiedPiece> entries;
+    std::uint64_t byte_count = 0;
+    for (StateId state = first_state;
+         state < end_state && byte_count < kResponseBytes && entries.size() < kMaxResponsePieces;) {
+      const auto piece = pieces_by_end_state_.upper_bound(state);
+      if (piece == pieces_by_end_state_.end() || piece->second.location.first_state > state) {
+        throw CorruptDataError(fmt::format("result has no piece for state {}", state));
+      }
+      byte_count += entries.emplace_back(piece->second).location.range.size;
+      state = piece->first;
+    }
+    return entries;
+  }
+
+ private:
+  void load_segments(SegmentStore& store, StateId first_state, StateId end_state) {
+    if (!unread_segments_) {
+      Checkpoint checkpoint = read_checkpoint(store, checkpoint_);
+      unread_segments_ =
+          std::move(dataset_ == ResultDataset::kRows ? checkpoint.row_index : checkpoint.state_map_index);
+    }
+    const auto is_needed = [&](const DatasetSegment& segment) {
+      return segment.first_state < end_state && first_state < segment.end_state;
+    };
+    Dataset needed;
+    std::ranges::copy_if(*unread_segments_, std::back_inserter(needed), is_needed);
+    for (const VerifiedPiece& piece : read_result_index(store, needed)) {
+      pieces_by_end_state_[piece.location.first_state + piece.location.row_count] = piece;
+    }
+    std::erase_if(*unread_segments_, is_needed);
+  }
+
+  const SegmentRef checkpoint_;
+  const ResultDataset dataset_;
+  std::mutex mutex_;  ///< Guards the members below.
+  std::optional<Dataset> unread_segments_;
+  absl::btree_map<StateId, VerifiedPiece> pieces_by_end_state_;
+};
+
+Job ResultReader::read_complete_job(const std::string& name, JobId job_id) {
+  // A complete job never changes, so a download in progress reads nothing from etcd.
+  const auto snapshot = node_.mirror.get_snapshot();
+  const Job* mirrored = snapshot->find_job(name);
+  if (mirrored != nullptr && mirrored->id == job_id && mirrored->record.state == JobState::kComplete)
+    return *mirrored;
+
+  Job job = read_job(node_.etcd, name, job_id);
+  if (job.record.state != JobState::kComplete) {
+    throw JobRefusedError(
+        fmt::format("job {} has the state {}, expected complete", name, get_state_name(job.record.state)));
+  }
+  return job;
+}
+
+std::vector<ResultPiece> ResultReader::read_result(const std::string& name, JobId job_id,
+                                                   ResultDataset dataset, StateId first_state,
+                                                   StateId end_state) {
+  const Job job = read_complete_job(name, job_id);
+  const Shape& shape =
+      dataset == ResultDataset::kRows ? job.record.minimal_shape : job.record.specification.shape;
+  if (first_state >= end_state || end_state > shape.state_count) {
+    throw InvalidInputError(
+        fmt::format("first_state is {} and end_state {}, expected first_state < end_state <= {}", first_state,
+                    end_state, shape.state_count));
+  }
+  const auto store = node_.storage.open_store(job.id);
+  const auto entries = open_index(job, dataset)->locate_pieces(*store, first_state, end_state);
+  std::vector<SegmentRange> ranges(entries.size());
+  std::ranges::transform(entries, ranges.begin(),
+                         [](const VerifiedPiece& piece) { return piece.location.range; });
+  std::vector<ResultPiece> pieces;
+  for (SharedBytes& encoded : store->read_ranges(ranges)) {
+    const auto& [location, digest] = entries[pieces.size()];
+    pieces.push_back({{location.first_state, location.row_count, std::move(encoded)}, digest});
+  }
+  return pieces;
+}
+
+std::shared_ptr<ResultReader::PieceIndex> ResultReader::open_index(const Job& job, ResultDataset dataset) {
+  const std::lock_guard lock(mutex_);
+  for (const CacheEntry& entry : cache_) {
+    if (entry.job_id == job.id && entry.dataset == dataset) return entry.index;
+  }
+  if (cache_.size() == kMaxCacheEntries) cache_.pop_front();
+  cache_.push_back({job.id, dataset, std::make_shared<PieceIndex>(job.record.result, dataset)});
+  return cache_.back().index;
+}
+
+}  // namespace dfamin

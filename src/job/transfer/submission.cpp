@@ -1,0 +1,93 @@
+#include "job/transfer/submission.h"
+
+#include <spdlog/spdlog.h>
+
+#include "engine/engine.h"
+#include "job/records/checkpoint_store.h"
+#include "job/records/job_table.h"
+#include "job/records/part_table.h"
+#include "job/scheduler/planning.h"
+
+namespace dfamin {
+namespace {
+
+Checkpoint assemble_initial_checkpoint(SegmentStore& store, std::span<const PartRecord> parts) {
+  Checkpoint checkpoint{.input = {parts[0].range.shape}};
+  std::vector<SegmentRange> ranges;
+  for (const PartRecord& part : parts) {
+    ranges.push_back({part.manifest, 0, part.manifest.size});
+    checkpoint.input_checksum += part.checksum;
+  }
+  for (const SharedBytes& manifest : store.read_ranges(ranges)) {
+    const auto segments = Bytes(manifest.bytes).reinterpret_as<DatasetSegment>();
+    checkpoint.input.rows.insert(checkpoint.input.rows.end(), segments.begin(), segments.end());
+  }
+  return checkpoint;
+}
+
+/// Counts a healthy node that does not answer like this one.
+std::uint64_t estimate_free_disk_bytes(StatusPoller& poller, const ClusterView& view) {
+  std::map<NodeId, NodeStatus> statuses = poller.fetch_statuses(view);
+  const NodeStatus local_status = poller.get_local_status();
+  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  if (local_status.storage.is_disk_full && 2 * statuses.size() < node_ids.size())
+    throw UnavailableError("this node's disk is full, and most nodes did not report their free space");
+  std::uint64_t free_bytes = 0;
+  for (const NodeId node_id : node_ids)
+    free_bytes += statuses.try_emplace(node_id, local_status).first->second.free_disk_share_bytes;
+  return free_bytes;
+}
+
+JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, JobId job_id,
+                           std::span<const PartRecord> parts) {
+  const auto view = node.membership.get_view();
+  if (!view->is_healthy(node.config.address.id))
+    throw UnavailableError("this node has not joined the cluster");
+  const auto store = node.storage.open_store(job_id);
+  const Checkpoint checkpoint = assemble_initial_checkpoint(*store, parts);
+  JobSpecification specification{.shape = checkpoint.input.shape,
+                                 .input_checksum = checkpoint.input_checksum};
+  for (const DatasetSegment& segment : checkpoint.input.rows)
+    specification.input_bytes += segment.segment.size;
+  std::uint64_t patch_count = 0;
+  for (const PartRecord& part : parts) patch_count += part.patch_count;
+
+  const ResourceEstimate estimate =
+      estimate_resources(specification.shape, patch_count, specification.input_bytes);
+  require_capacity(estimate, *view, estimate_free_disk_bytes(poller, *view));
+  specification.memory_bytes = estimate.memory_bytes;
+  specification.initial_checkpoint = CheckpointWriter(*store, Retention::kInput).write_checkpoint(checkpoint);
+  return specification;
+}
+
+}  // namespace
+
+Job seal_job(const NodeContext& node, StatusPoller& poller, const std::string& name,
+             const SubmitOptions& options) {
+  const JobKeys keys(name);
+  Job job = read_job(node.etcd, name, options.job_id);
+  while (job.record.state == JobState::kUploading) {
+    const std::vector<PartRecord> parts = read_part_records(node.etcd, name, Consistency::kMonotonic);
+    validate_coverage(describe_stored_parts(parts));
+    JobRecord record = job.record;
+    record.state = JobState::kQueued;
+    record.specification = admit_job(node, poller, job.id, parts);
+    record.specification.requested_worker_count = options.worker_count;
+    record.specification.jump_mode = options.jump_mode;
+    record.specification.queue_position = job.read_revision;
+    record.submitted_at = get_unix_time();
+    if (update_job(node.etcd, job,
+                   {.record = record, .operations = {make_delete_prefix(keys.receipt_prefix)}}) ==
+        UpdateOutcome::kApplied) {
+      spdlog::info("event=job_accepted job={} state_count={} part_count={} input_bytes={} memory_bytes={}",
+                   name, record.specification.shape.state_count, parts.size(),
+                   record.specification.input_bytes, record.specification.memory_bytes);
+      return job;
+    }
+    job = read_job(node.etcd, name, job.id);
+  }
+  require_not_abandoned(job);
+  return job;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,208 @@
+#include "job/transfer/upload_service.h"
+
+#include "automaton/input_segment.h"
+#include "job/records/job_table.h"
+#include "job/records/part_table.h"
+#include "job/transfer/receipt.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::size_t kMaxPartCount = 65'536;
+constexpr std::size_t kPartsPerTransaction = (kMaxTransactionOperations - 1) / 2;
+
+[[noreturn]] void reject_different_input(const Job& job, std::string_view difference) {
+  throw JobConflictError(fmt::format(
+      "job {} already has different input: {}; use another name or delete the job", job.name, difference));
+}
+
+/// Throws JobConflictError if `new_parts` overlap the stored ones or have another header.
+void require_compatible_parts(const Job& job, const NeighboringParts& stored,
+                              std::span<const Part> new_parts) {
+  if (stored.total_count + new_parts.size() > kMaxPartCount) {
+    throw InvalidInputError(fmt::format("job {} would have {} parts, expected at most {}", job.name,
+                                        stored.total_count + new_parts.size(), kMaxPartCount));
+  }
+  std::vector<Part> parts = describe_stored_parts(stored.records);
+  parts.insert(parts.end(), new_parts.begin(), new_parts.end());
+  try {
+    validate_parts(parts);
+  } catch (const InvalidInputError& error) {
+    reject_different_input(job, error.what());
+  }
+}
+
+/// Whether the disjoint `parts` are the whole input of the sealed `job`, perhaps divided differently.
+bool is_whole_input(const Job& job, std::span<const FinishedPart> parts) {
+  const JobSpecification& specification = job.record.specification;
+  std::uint64_t row_count = 0;
+  std::uint64_t checksum = 0;
+  for (const FinishedPart& part : parts) {
+    if (part.range.shape != specification.shape) return false;
+    row_count += part.range.row_count;
+    checksum += part.checksum;
+  }
+  return row_count == specification.shape.state_count && checksum == specification.input_checksum;
+}
+
+/// Returns the non-empty `parts` that are not stored. Throws if one differs from its stored version.
+std::vector<const FinishedPart*> select_new_parts(const Job& job, const NeighboringParts& stored,
+                                                  std::span<const FinishedPart> parts) {
+  std::vector<const FinishedPart*> new_parts;
+  std::vector<Part> descriptions;
+  for (const FinishedPart& part : parts) {
+    const auto record = std::ranges::partition_point(stored.records, [&](const PartRecord& other) {
+      return other.range.get_end_state() < part.range.get_end_state();
+    });
+    if (record == stored.records.end() || record->range != part.range) {
+      descriptions.push_back(describe_part(part.range, "new"));
+      if (part.range.row_count > 0) new_parts.push_back(&part);
+    } else if (record->checksum != part.checksum) {
+      reject_different_input(job, describe_part(part.range, "uploaded").path + " has other rows");
+    }
+  }
+  require_compatible_parts(job, stored, descriptions);
+  return new_parts;
+}
+
+SegmentSummary validate_segment(ByteSpan segment, const PartRange& part, std::uint64_t checksum) {
+  const Part description = describe_part(part, "new");
+  validate_parts({&description, 1});
+  try {
+    const SegmentSummary summary = validate_input_segment(segment, part.shape);
+    if (summary.range.first_state < part.first_state ||
+        summary.range.get_end_state() > part.get_end_state()) {
+      throw CorruptDataError(fmt::format("rows from state {} exceed the part", summary.range.first_state));
+    }
+    if (summary.checksum != checksum) {
+      throw CorruptDataError(
+          fmt::format("checksum is {:016x}, expected {:016x}", summary.checksum, checksum));
+    }
+    return summary;
+  } catch (const CorruptDataError& error) {
+    throw InvalidInputError(fmt::format("{}: invalid segment: {}", description.path, error.what()));
+  }
+}
+
+}  // namespace
+
+UploadSession UploadService::begin_upload(const std::string& name, const PartRange& part) {
+  const JobKeys keys(name);
+  const Part description = describe_part(part, "new");
+  validate_parts({&description, 1});
+  const TransactionResult result = node_.etcd.commit_transaction(
+      {{compare_create_revision(keys.record, 0)},
+       {make_put(keys.record, encode_record(JobRecord{.created_at = get_unix_time()})),
+        keys.make_activity_update()},
+       {make_get(keys.record), make_get(keys.get_part_key(part.get_end_state())),
+        make_get_prefix(keys.get_receipt_prefix(part.first_state)), keys.make_activity_update()}});
+  if (result.succeeded) {
+    spdlog::info("event=job_created job={} job_id={}", name, result.revision);
+    return {static_cast<JobId>(result.revision)};
+  }
+
+  const Job job = decode_job(result.entries[0].at(0));
+  require_not_abandoned(job);
+  if (!result.entries[1].empty() &&
+      decode_record(result.entries[1][0].value).get<PartRecord>().range == part) {
+    return {job.id, /*is_stored=*/true};
+  }
+  if (job.record.state != JobState::kUploading && job.record.specification.shape == part.shape) {
+    return {job.id, /*is_stored=*/true};
+  }
+  NeighboringParts other_parts =
+      read_neighboring_parts(node_.etcd, name, part.first_state, part.get_end_state());
+  // Another client may have finished the same part since the transaction.
+  other_parts.total_count -=
+      std::erase_if(other_parts.records, [&](const PartRecord& record) { return record.range == part; });
+  require_compatible_parts(job, other_parts, {&description, 1});
+  return {job.id, /*is_stored=*/false, receipt_log_.collect_receipts(job.id, part, result.entries[2])};
+}
+
+SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_id, const PartRange& part,
+                                            std::uint64_t checksum, Bytes segment) {
+  // A stale mirror is harmless here: finish_parts decides whether the segment counts.
+  const auto snapshot = node_.mirror.get_snapshot();
+  const Job* mirrored = snapshot->find_job(name);
+  if (mirrored == nullptr || mirrored->id != job_id || mirrored->record.has_ended()) {
+    const Job job = read_job(node_.etcd, name, job_id);
+    require_not_abandoned(job);
+    job_id = job.id;
+  }
+  const SegmentSummary summary = validate_segment(segment, part, checksum);
+  const SegmentRef stored =
+      node_.storage.open_store(job_id)->put_segment(std::move(segment), Retention::kInput).get();
+  SegmentReceipt receipt =
+      issue_receipt({{stored, summary.range.first_state, summary.range.get_end_state(), summary.piece_count},
+                     summary.patch_count,
+                     checksum},
+                    job_id, part.shape);
+  receipt_log_.add_receipt(name, job_id, part, receipt);
+  return receipt;
+}
+
+void UploadService::finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) {
+  std::vector<Part> descriptions;
+  StateId first_state = std::numeric_limits<StateId>::max();
+  StateId end_state = 0;
+  for (const FinishedPart& part : parts) {
+    descriptions.push_back(describe_part(part.range, "new"));
+    first_state = std::min(first_state, part.range.first_state);
+    end_state = std::max<StateId>(end_state, part.range.get_end_state());
+  }
+  validate_parts(descriptions);
+  for (;;) {
+    // The job is read last, which proves that the parts are its own.
+    const NeighboringParts stored = read_neighboring_parts(node_.etcd, name, first_state, end_state);
+    const Job job = read_job(node_.etcd, name, job_id);
+    require_not_abandoned(job);
+    const bool is_sealed = job.record.state != JobState::kUploading;
+    if (is_sealed && is_whole_input(job, parts)) return;
+    const std::vector<const FinishedPart*> new_parts = select_new_parts(job, stored, parts);
+    if (new_parts.empty()) return;
+    if (is_sealed) continue;  // It was sealed after `stored` was read; now its parts leave no gap.
+    const auto batch = std::span(new_parts).first(std::min(new_parts.size(), kPartsPerTransaction));
+    if (try_record_parts(job, batch, stored.is_current) && batch.size() == new_parts.size()) return;
+  }
+}
+
+bool UploadService::try_record_parts(const Job& job, std::span<const FinishedPart* const> parts,
+                                     const Compare& neighbors_are_current) const {
+  const auto store = node_.storage.open_store(job.id);
+  std::vector<std::pair<PartRecord, std::future<SegmentRef>>> writes;
+  for (const FinishedPart* part : parts) {
+    const StoredPart stored = assemble_part(*part, job.id);
+    writes.emplace_back(
+        PartRecord{part->range, part->checksum, stored.patch_count},
+        store->put_segment(Bytes(std::as_bytes(std::span(stored.segments))), Retention::kInput));
+  }
+  const JobKeys keys(job.name);
+  Transaction transaction{{keys.compare_is_uploading(job.id), neighbors_are_current},
+                          {keys.make_activity_update()}};
+  for (auto& [record, write] : writes) {
+    record.manifest = write.get();
+    const std::string key = keys.get_part_key(record.range.get_end_state());
+
+    transaction.on_success.push_back(make_put(key, encode_record(record)));
+    transaction.on_success.push_back(make_delete_prefix(keys.get_receipt_prefix(record.range.first_state)));
+  }
+  return node_.etcd.commit_transaction(transaction).succeeded;
+}
+
+void expire_uploads(const NodeContext& node) {
+  const double cutoff_time = get_unix_time() - static_cast<double>(node.config.upload_expiry.count());
+  const auto snapshot = node.mirror.get_snapshot();
+  for (const auto& [name, job] : snapshot->jobs) {
+    if (job->record.state != JobState::kUploading || job->record.created_at > cutoff_time) continue;
+    const JobKeys keys(name);
+    const std::optional<KeyValue> activity = node.etcd.get_key(keys.activity);
+    if (activity && decode_record(activity->value).at("time").get<double>() < cutoff_time &&
+        erase_job(node.etcd, name,
+                  {keys.compare_is_uploading(job->id),
+                   compare_mod_revision(keys.activity, activity->mod_revision)})) {
+      spdlog::warn("event=upload_expired job={} job_id={}", name, job->id);
+    }
+  }
+}
+
+}  // namespace dfamin

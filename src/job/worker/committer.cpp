@@ -1,0 +1,190 @@
+#include "job/worker/committer.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// With the time to store the log and the checkpoint, a commit then lags by under 2 s.
+constexpr double kCheckpointIntervalSeconds = 0.7;
+/// On many nodes the writes of a checkpoint delay several exchanges. Commits still lag by under 2 s.
+constexpr double kLargeJobCheckpointIntervalSeconds = 1.2;
+constexpr std::size_t kLargeJobNodeCount = 64;
+constexpr double kProgressIntervalSeconds = 0.5;
+/// A job that ends sooner writes only its result.
+constexpr double kMinCommitIntervalSeconds = 0.1;
+constexpr double kWriteFailureTimeoutSeconds = 10;
+constexpr std::uint32_t kMaxAttempts = 2;
+constexpr std::uint64_t kSeriesSpacingDivisor = 8;
+
+/// Keeps the latest point, and before it points whose rounds grow geometrically: at most about 200.
+void add_series_point(std::vector<std::array<std::uint64_t, 2>>& series, const Progress& progress) {
+  while (!series.empty() && series.back()[0] >= progress.round) series.pop_back();
+  if (series.size() >= 2) {
+    const std::uint64_t kept_round = series[series.size() - 2][0];
+    if (series.back()[0] <= kept_round + kept_round / kSeriesSpacingDivisor) series.pop_back();
+  }
+  series.push_back({progress.round, progress.block_count});
+}
+
+void log_outcome(const Job& job) {
+  for (const auto& [phase, bytes_sent] : job.progress.usage.phase_bytes_sent) {
+    if (!job.progress.phase_seconds.contains(phase)) continue;
+    spdlog::info("event=phase_summary job={} phase={} seconds={:.3f} mean_bytes_sent={} max_bytes_sent={}",
+                 job.name, phase, job.progress.phase_seconds.at(phase), bytes_sent.mean, bytes_sent.max);
+  }
+  spdlog::info("event=attempt_ended job={} state={} round={} minimal_state_count={} recovery_count={}",
+               job.name, get_state_name(job.record.state), job.progress.committed_round,
+               job.record.minimal_shape.state_count, job.record.recovery_count);
+}
+
+}  // namespace
+
+Committer::Committer(EtcdClient& etcd, SegmentStore& store, const Job& job)
+    : etcd_(etcd),
+      store_(store),
+      name_(job.name),
+      epoch_record_(job.record),
+      pending_{job.progress},
+      job_(job),
+      checkpoint_writer_(store, Retention::kScratch),
+      task_("committing job " + job.name, 100ms, [this] { publish_if_due(); }) {}
+
+void Committer::report_progress(const Progress& progress) {
+  const std::lock_guard lock(mutex_);
+  if (progress.phase != pending_.progress.current.phase) {
+    count_phase_time();
+    spdlog::info("event=phase_started job={} phase={} round={} block_count={}", name_,
+                 get_phase_name(progress.phase), progress.round, progress.block_count);
+  }
+  pending_.progress.current = progress;
+  add_series_point(pending_.progress.blocks_by_round, progress);
+}
+
+bool Committer::poll_checkpoint_timer() {
+  const double now = get_clock_seconds();
+  const std::lock_guard lock(mutex_);
+  const bool is_large_job = epoch_record_.plan.participants.size() >= kLargeJobNodeCount;
+  const double interval = is_large_job ? kLargeJobCheckpointIntervalSeconds : kCheckpointIntervalSeconds;
+  if (now < checkpoint_clock_ + interval) return false;
+  checkpoint_clock_ = now;
+  return true;
+}
+
+void Committer::commit_checkpoint(const Checkpoint& checkpoint) {
+  auto copy = std::make_shared<const Checkpoint>(checkpoint);
+  const std::lock_guard lock(mutex_);
+  pending_.checkpoint = std::move(copy);
+  task_.request_run();
+}
+
+void Committer::report_usage(UsageSummary usage) {
+  const std::lock_guard lock(mutex_);
+  if (!pending_.final_record) set_usage(std::move(usage));
+}
+
+void Committer::complete_job(Checkpoint result, UsageSummary usage) {
+  report_progress(result.progress);
+  JobRecord record = epoch_record_;
+  record.minimal_shape = result.quotient.output.shape;
+  record.digest = result.digest;
+  record.end_job(JobState::kComplete);
+
+  const std::lock_guard lock(mutex_);
+  set_usage(std::move(usage));
+  pending_.checkpoint =
+      std::make_shared<const Checkpoint>(Checkpoint{.progress = result.progress,
+                                                    .digest = result.digest,
+                                                    .row_index = std::move(result.row_index),
+                                                    .state_map_index = std::move(result.state_map_index)});
+  pending_.final_record = std::move(record);
+  task_.request_run();
+}
+
+void Committer::reject_result(const VerificationError& error) {
+  JobRecord record = epoch_record_;
+  spdlog::critical("event=verification_failed job={} attempt={} error=\"{}\"", name_, record.attempt,
+                   error.what());
+  if (record.attempt < kMaxAttempts) {
+    ++record.attempt;
+    record.state = JobState::kQueued;
+    record.reason.clear();
+    record.plan = {};
+  } else {
+    record.end_job(JobState::kFailed,
+                   fmt::format("verification failed in {} attempts: {}", kMaxAttempts, error.what()));
+  }
+  const std::lock_guard lock(mutex_);
+  pending_.checkpoint.reset();
+  pending_.final_record = std::move(record);
+  task_.request_run();
+}
+
+EpochError Committer::get_error() const {
+  const std::lock_guard lock(mutex_);
+  if (get_clock_seconds() < publish_time_ + kWriteFailureTimeoutSeconds) return {};
+  return {write_error_, /*is_transient=*/true};
+}
+
+void Committer::count_phase_time() {
+  const double start_time = std::exchange(phase_clock_, get_clock_seconds());
+  if (const Phase phase = pending_.progress.current.phase; phase != Phase::kDone) {
+    pending_.progress.phase_seconds[std::string(get_phase_name(phase))] += phase_clock_ - start_time;
+  }
+}
+
+void Committer::set_usage(UsageSummary usage) {
+  usage.workers = epoch_record_.plan.get_node_ids();
+  pending_.progress.usage = std::move(usage);
+}
+
+void Committer::publish_if_due() {
+  std::unique_lock lock(mutex_);
+  const double interval =
+      pending_.checkpoint == stored_checkpoint_ ? kProgressIntervalSeconds : kMinCommitIntervalSeconds;
+  if (is_epoch_over_ || (!pending_.final_record && get_clock_seconds() < publish_time_ + interval)) return;
+  count_phase_time();
+  PendingWrite write = pending_;
+  lock.unlock();
+  try {
+    write_records(std::move(write));
+    lock.lock();
+    publish_time_ = get_clock_seconds();
+    write_error_.clear();
+  } catch (const AbortedError&) {
+    is_epoch_over_ = true;
+  } catch (const std::exception& error) {
+    lock.lock();
+    write_error_ = fmt::format("cannot commit: {}", error.what());
+    throw;
+  }
+}
+
+void Committer::write_records(PendingWrite write) {
+  if (write.checkpoint && write.checkpoint != stored_checkpoint_) {
+    stored_segment_ = write.final_record
+                          ? CheckpointWriter(store_, Retention::kResult).write_checkpoint(*write.checkpoint)
+                          : checkpoint_writer_.write_checkpoint(*write.checkpoint);
+    stored_checkpoint_ = write.checkpoint;
+  }
+  ProgressRecord progress = std::move(write.progress);
+  if (write.final_record && write.final_record->attempt != epoch_record_.attempt) {
+    progress = {.phase_seconds = progress.phase_seconds};
+  } else if (stored_checkpoint_) {
+    progress.checkpoint = stored_segment_;
+    progress.committed_round = stored_checkpoint_->progress.round;
+    progress.checkpoint_epoch = job_.revision;
+    if (write.final_record && write.final_record->state == JobState::kComplete)
+      write.final_record->result = stored_segment_;
+  }
+  const UpdateOutcome outcome = update_job(etcd_, job_, {write.final_record, std::move(progress)});
+  if (outcome == UpdateOutcome::kFenced) {
+    spdlog::info("event=commit_fenced job={} epoch={}", name_, job_.revision);
+    is_epoch_over_ = true;
+  } else if (outcome == UpdateOutcome::kApplied && write.final_record) {
+    log_outcome(job_);
+    is_epoch_over_ = true;
+  }
+}
+
+}  // namespace dfamin

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/periodic_task.h"
+#include "job/records/checkpoint_store.h"
+#include "job/records/job_table.h"
+#include "job/worker/worker_report.h"
+
+namespace dfamin {
+
+/// Records the progress, the checkpoints and the outcome of one epoch, on the node of rank 0. No method
+/// blocks: a thread writes the latest state, and retries until it succeeds or the epoch is over. Thread-safe.
+class Committer {
+ public:
+  /// `job` has the epoch's record and the progress from which it resumes.
+  Committer(EtcdClient& etcd, SegmentStore& store, const Job& job);
+
+  // See ProgressSink.
+  void report_progress(const Progress& progress);
+  bool poll_checkpoint_timer();
+  void commit_checkpoint(const Checkpoint& checkpoint);
+
+  void report_usage(UsageSummary usage);
+
+  /// The only path to JobState::kComplete. `result` is the verified checkpoint that run_engine returned.
+  void complete_job(Checkpoint result, UsageSummary usage);
+
+  /// Queues a second attempt, or fails the job if this was the second one.
+  void reject_result(const VerificationError& error);
+
+  /// Is set while writes have been failing for several seconds.
+  EpochError get_error() const;
+
+ private:
+  struct PendingWrite {
+    ProgressRecord progress;  ///< Names the checkpoint from which the epoch resumed.
+    std::shared_ptr<const Checkpoint> checkpoint;
+    std::optional<JobRecord> final_record;
+  };
+
+  // These two require `mutex_`.
+  void count_phase_time();
+  void set_usage(UsageSummary usage);
+
+  void publish_if_due();
+  void write_records(PendingWrite write);
+
+  EtcdClient& etcd_;
+  SegmentStore& store_;
+  const std::string name_;
+  const JobRecord epoch_record_;
+
+  mutable std::mutex mutex_;  ///< Guards this group of members.
+  PendingWrite pending_;
+  double phase_clock_ = get_clock_seconds();
+  double checkpoint_clock_ = phase_clock_;
+  double publish_time_ = phase_clock_;  ///< Of the last successful write.
+  std::string write_error_;
+
+  // Only `task_` uses this group.
+  Job job_;
+  CheckpointWriter checkpoint_writer_;
+  std::shared_ptr<const Checkpoint> stored_checkpoint_;
+  SegmentRef stored_segment_;
+  bool is_epoch_over_ = false;
+
+  PeriodicTask task_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,167 @@
+#include "job/worker/epoch_run.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+namespace dfamin {
+namespace {
+
+/// Leases, etcd and the transport get the processor first, so that a busy node is not taken for a dead one.
+constexpr int kRankNiceIncrement = 5;
+
+void lower_thread_priority() {
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kRankNiceIncrement);
+}
+
+/// Collective. Returns the summary on rank 0. One rank of each node passes its `usage`.
+UsageSummary gather_usage(Communicator& communicator, const std::optional<WorkerUsage>& usage) {
+  ByteWriter writer;
+  if (usage) writer.write_value(*usage);
+  std::vector<WorkerUsage> usages;
+  for (const Bytes& message : communicator.gather_bytes(writer.take_bytes())) {
+    if (!message.empty()) usages.push_back(ByteReader(message).read_value<WorkerUsage>());
+  }
+  return usages.empty() ? UsageSummary{} : summarize_usage(usages);
+}
+
+}  // namespace
+
+class EpochRun::RankSink : public ProgressSink {
+ public:
+  /// `committer` is null except on rank 0.
+  RankSink(EpochRun& run, Rank local_index, Committer* committer)
+      : run_(run), local_index_(local_index), committer_(committer) {}
+
+  void report_progress(const Progress& progress) override {
+    if (local_index_ == 0 && std::exchange(phase_, progress.phase) != progress.phase) {
+      run_.attempt_.usage_meter.begin_phase(phase_, run_.get_bytes_sent());
+    }
+    if (committer_ != nullptr) committer_->report_progress(progress);
+  }
+  bool poll_checkpoint_timer() override {
+    return committer_ != nullptr && committer_->poll_checkpoint_timer();
+  }
+  void commit_checkpoint(const Checkpoint& checkpoint) override {
+    if (committer_ != nullptr) committer_->commit_checkpoint(checkpoint);
+  }
+  bool is_resumable() const override { return true; }
+
+ private:
+  EpochRun& run_;
+  Rank local_index_;
+  Committer* committer_;
+  Phase phase_ = Phase::kLoad;
+};
+
+EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, AttemptState& attempt)
+    : node_(node),
+      job_(std::move(job)),
+      attempt_(attempt),
+      placement_(job_.record.specification.shape, job_.record.plan.get_shard_ranks()),
+      store_(node.storage.open_store(job_.id)),
+      health_probe_(node.transport, job_.record.plan.get_node_ids(),
+                    node.membership.get_view()->get_healthy_node_ids()) {
+  attempt_.usage_meter.begin_epoch();
+  catch_errors([&] { start_ranks(groups); });
+}
+
+EpochRun::~EpochRun() {
+  abort_ranks({"the epoch has ended"});
+  rank_threads_.clear();
+  attempt_.usage_meter.begin_phase(Phase::kLoad, get_bytes_sent());
+}
+
+void EpochRun::complete_report(const ReportRequest& request, WorkerReport& report) {
+  GroupProgress progress = group_ ? group_->get_progress() : GroupProgress{};
+  report.has_joined = true;
+  report.usage = attempt_.usage_meter.get_usage(get_bytes_sent());
+  report.counters = health_probe_.get_counters();
+  report.round_trip_seconds = health_probe_.get_round_trip_seconds();
+  report.operation_count = progress.operation_count;
+  report.wait_seconds = std::chrono::duration<double>(progress.current_wait_time).count();
+  report.awaited_nodes = std::move(progress.awaited_nodes);
+  report.unsent_nodes = std::move(progress.unsent_nodes);
+
+  const std::lock_guard lock(mutex_);
+  report.error = error_.message.empty() && committer_ ? committer_->get_error() : error_;
+  if (committer_) committer_->report_usage(request.usage);
+}
+
+std::uint64_t EpochRun::get_bytes_sent() const {
+  return store_->get_bytes_sent() + (group_ ? group_->get_progress().bytes_sent : 0);
+}
+
+void EpochRun::start_ranks(GroupRegistry& groups) {
+  std::vector<GroupMember> members;
+  members.reserve(job_.record.plan.participants.size());
+  for (const Participant& participant : job_.record.plan.participants) {
+    members.push_back({participant.node, participant.rank_count});
+  }
+  group_ = groups.create_group(job_.revision, members);
+  const Rank rank_count = group_->get_local_rank_count();
+  spdlog::info("event=epoch_joined job={} epoch={} local_rank_count={}", job_.name, job_.revision,
+               rank_count);
+  attempt_.caches.resize(rank_count);
+  for (Rank index = 0; index < rank_count; ++index) {
+    if (!attempt_.caches[index]) attempt_.caches[index] = create_shard_cache();
+    rank_threads_.emplace_back([this, index] { catch_errors([&] { run_rank(index); }); });
+  }
+}
+
+void EpochRun::run_rank(Rank local_index) {
+  Communicator& communicator = group_->get_communicator(local_index);
+  const bool is_root = communicator.get_rank() == 0;
+  Checkpoint checkpoint = is_root ? start_committer() : Checkpoint{};
+  lower_thread_priority();  // After the committer's thread has started, which would inherit it.
+
+  const Shard shard(communicator, *store_, placement_);
+  RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
+  const RefineOptions options{.seed = job_.record.attempt, .jump_mode = job_.record.specification.jump_mode};
+  try {
+    Checkpoint result =
+        run_engine(shard, std::move(checkpoint), options, sink, *attempt_.caches[local_index]);
+    UsageSummary usage = gather_usage(
+        communicator,
+        local_index == 0 ? std::optional(attempt_.usage_meter.get_usage(get_bytes_sent())) : std::nullopt);
+    if (is_root) committer_->complete_job(std::move(result), std::move(usage));
+  } catch (const VerificationError& error) {
+    if (is_root) committer_->reject_result(error);
+  }
+}
+
+Checkpoint EpochRun::start_committer() {
+  // The mirror has no progress. No earlier epoch can change it any more.
+  const std::optional<Job> job = find_job(node_.etcd, job_.name);
+  if (!job || job->revision != job_.revision) throw AbortedError("the epoch has ended");
+  {
+    const std::lock_guard lock(mutex_);
+    committer_ = std::make_unique<Committer>(node_.etcd, *store_, *job);
+  }
+  const SegmentRef& committed = job->progress.checkpoint;
+  return read_checkpoint(*store_,
+                         committed.size > 0 ? committed : job->record.specification.initial_checkpoint);
+}
+
+void EpochRun::catch_errors(const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const AbortedError& error) {
+    abort_ranks({error.what(), /*is_transient=*/true});
+  } catch (const std::exception& error) {
+    spdlog::error("event=rank_failed job={} epoch={} error=\"{}\"", job_.name, job_.revision, error.what());
+    const bool is_transient = dynamic_cast<const UnavailableError*>(&error) != nullptr ||
+                              dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
+                              dynamic_cast<const std::system_error*>(&error) != nullptr;
+    abort_ranks({error.what(), is_transient});
+  }
+}
+
+void EpochRun::abort_ranks(EpochError error) {
+  const std::lock_guard lock(mutex_);
+  if (!error_.message.empty()) return;
+  error_ = std::move(error);
+  if (group_) group_->abort(error_.message);
+  store_->abort_operations();
+}
+
+}  // namespace dfamin

@@ -1,0 +1,72 @@
+#include "job/worker/worker.h"
+
+#include <malloc.h>
+
+#include "job/scheduler/link_survey.h"
+
+namespace dfamin {
+
+Worker::Worker(const NodeContext& node, GroupRegistry& groups)
+    : node_(node),
+      groups_(groups),
+      task_("worker", std::chrono::seconds(1), [this] { follow_epoch(); }),
+      subscription_(node.mirror.subscribe([this](const JobSnapshot&) { task_.request_run(); })) {
+  register_survey_handlers(node_.transport);
+  node_.transport.register_handler(
+      kWorkerReportMethod, [this](NodeId /*source*/, const Bytes& request, const Responder& responder) {
+        responder.send_reply(encode_message(make_report(decode_message<ReportRequest>(request))));
+      });
+}
+
+Worker::~Worker() { node_.transport.unregister_handler(kWorkerReportMethod); }
+
+void Worker::follow_epoch() {
+  if (run_) {
+    const auto snapshot = node_.mirror.get_snapshot();
+    const Job* job = snapshot->find_job_with_epoch();
+    if (job != nullptr && job->revision == run_->get_epoch()) return;
+    std::unique_ptr<EpochRun> ended_run;  // Joins its ranks after the lock is released.
+    const std::lock_guard lock(mutex_);
+    ended_run = std::move(run_);
+  }
+
+  const auto snapshot = node_.mirror.get_snapshot();
+  const Job* job = snapshot->find_job_with_epoch();
+  if (job == nullptr || !is_participant(*job)) return release_attempt();
+  if (!attempt_ || attempt_->job_id != job->id || attempt_->attempt != job->record.attempt) {
+    release_attempt();
+    attempt_.emplace();
+    attempt_->job_id = job->id;
+    attempt_->attempt = job->record.attempt;
+  }
+  auto run = std::make_unique<EpochRun>(node_, groups_, *job, *attempt_);
+  const std::lock_guard lock(mutex_);
+  run_ = std::move(run);
+}
+
+void Worker::release_attempt() {
+  if (!attempt_) return;
+  attempt_.reset();
+  malloc_trim(0);
+}
+
+bool Worker::is_participant(const Job& job) const {
+  return std::ranges::any_of(job.record.plan.participants, [&](const Participant& participant) {
+    return participant.node == node_.config.address.id &&
+           participant.incarnation == node_.membership.get_incarnation();
+  });
+}
+
+WorkerReport Worker::make_report(const ReportRequest& request) const {
+  WorkerReport report{.incarnation = node_.membership.get_incarnation(),
+                      .mirror_revision = node_.mirror.get_snapshot()->revision};
+  if (request.epoch == 0) {
+    report.declines_work = node_.storage.get_status().is_disk_full || Clock::now() < decline_deadline_.load();
+    report.stalled_peers = node_.transport.list_stalled_peers();
+  }
+  const std::lock_guard lock(mutex_);
+  if (run_ && run_->get_epoch() == request.epoch) run_->complete_report(request, report);
+  return report;
+}
+
+}  // namespace dfamin

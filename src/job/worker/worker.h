@@ -1,0 +1,32 @@
+#pragma once
+
+#include "job/worker/epoch_run.h"
+
+namespace dfamin {
+
+/// Runs this node's part of whichever epoch the job records name, and answers the coordinator's polls.
+class Worker {
+ public:
+  Worker(const NodeContext& node, GroupRegistry& groups);
+  ~Worker();
+
+  /// Asks coordinators to plan without this node, unless the job needs its memory. Thread-safe.
+  void decline_work(Clock::duration duration) { decline_deadline_ = Clock::now() + duration; }
+
+ private:
+  void follow_epoch();
+  void release_attempt();
+  bool is_participant(const Job& job) const;
+  WorkerReport make_report(const ReportRequest& request) const;
+
+  NodeContext node_;
+  GroupRegistry& groups_;
+  std::atomic<Clock::time_point> decline_deadline_{};
+  std::optional<AttemptState> attempt_;  ///< Only `task_` and `run_` use it.
+  mutable std::mutex mutex_;             ///< Guards the pointer `run_`, which only `task_` changes.
+  std::unique_ptr<EpochRun> run_;
+  PeriodicTask task_;
+  Subscription subscription_;
+};
+
+}  // namespace dfamin

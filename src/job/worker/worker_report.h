@@ -1,0 +1,77 @@
+// The calls between nodes that this module makes. Messages are MessagePack.
+#pragma once
+
+#include <chrono>
+
+#include "base/clock.h"
+#include "job/worker/usage_meter.h"
+
+namespace dfamin {
+
+inline constexpr MethodId kPingMethod = 300;          ///< Empty request and reply.
+inline constexpr MethodId kWorkerReportMethod = 301;  ///< ReportRequest to WorkerReport.
+inline constexpr MethodId kNodeStatusMethod = 302;    ///< Empty request to NodeStatus.
+inline constexpr MethodId kSurveyMethod = 303;        ///< Node IDs to the unreachable ones among them.
+
+/// Of the monotonic clock.
+inline double get_clock_seconds() {
+  return std::chrono::duration<double>(Clock::now().time_since_epoch()).count();
+}
+
+struct ReportRequest {
+  Revision epoch = 0;  ///< 0 for the probe before an epoch.
+  UsageSummary usage;  ///< From the previous reports, for the node of rank 0 to publish.
+};
+
+/// Only the differences between two samples of one epoch are meaningful.
+struct ActivityCounters {
+  double clock_seconds = 0;
+  double cpu_seconds = 0;
+  double paused_seconds = 0;  ///< In which the process could not run at all.
+  std::uint64_t traffic_bytes = 0;
+  std::uint64_t collective_bytes_received = 0;
+};
+
+struct EpochError {
+  std::string message;        ///< Empty if there is no error.
+  bool is_transient = false;  ///< Storage, etcd or memory was unavailable.
+};
+
+struct WorkerReport {
+  std::uint64_t incarnation = 0;
+  Revision mirror_revision = 0;
+  // The next two fields are set only for a probe.
+  bool declines_work = false;  ///< Its disk is full, or it reaches few nodes.
+  std::set<NodeId> stalled_peers;
+  bool has_joined = false;  ///< The node runs the requested epoch. Otherwise the fields below are unset.
+
+  EpochError error;
+  WorkerUsage usage;
+  ActivityCounters counters;
+  double round_trip_seconds = 0;  ///< The lowest recent mean among a few other nodes.
+  // See GroupProgress.
+  std::uint64_t operation_count = 0;
+  double wait_seconds = 0;
+  std::vector<NodeId> awaited_nodes;
+  std::vector<NodeId> unsent_nodes;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportRequest, epoch, usage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActivityCounters, clock_seconds, cpu_seconds, paused_seconds,
+                                   traffic_bytes, collective_bytes_received)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochError, message, is_transient)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerReport, incarnation, mirror_revision, declines_work, stalled_peers,
+                                   has_joined, error, usage, counters, round_trip_seconds, operation_count,
+                                   wait_seconds, awaited_nodes, unsent_nodes)
+
+inline Bytes encode_message(const nlohmann::json& message) {
+  const std::vector<std::uint8_t> packed = nlohmann::json::to_msgpack(message);
+  return Bytes(std::as_bytes(std::span(packed)));
+}
+
+template <typename Message>
+Message decode_message(ByteSpan bytes) {
+  return nlohmann::json::from_msgpack(view_as_text(bytes)).get<Message>();
+}
+
+}  // namespace dfamin

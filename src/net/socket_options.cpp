@@ -1,0 +1,50 @@
+#include "net/socket_options.h"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+
+namespace dfamin {
+namespace {
+
+/// Short enough to keep an idle path in the tables of tunnels and firewalls, which may expire after 30 s.
+constexpr int kKeepaliveIdleSeconds = 25;
+constexpr int kKeepaliveIntervalSeconds = 10;
+
+void set_option(int descriptor, int level, int name, std::int64_t value) {
+  const int narrow_value = static_cast<int>(value);
+  if (setsockopt(descriptor, level, name, &narrow_value, sizeof narrow_value) != 0) {
+    throw std::system_error(errno, std::generic_category(), "setsockopt");
+  }
+}
+
+/// Asio leaves descriptors inheritable, and a child process would keep the port and the connections open.
+void set_close_on_exec(int descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
+
+}  // namespace
+
+void configure_connected_socket(asio::ip::tcp::socket& socket, std::chrono::milliseconds timeout) {
+  const int descriptor = socket.native_handle();
+  set_close_on_exec(descriptor);
+  socket.non_blocking(true);
+  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout.count());
+  set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+}
+
+void select_loss_based_congestion_control(asio::ip::tcp::socket& socket) {
+  constexpr std::string_view kAlgorithm = "reno";  // The one that every kernel allows every user.
+  if (setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size()) !=
+      0) {
+    throw std::system_error(errno, std::generic_category(), "setsockopt TCP_CONGESTION");
+  }
+}
+
+void configure_acceptor(asio::ip::tcp::acceptor& acceptor, std::chrono::milliseconds timeout) {
+  set_close_on_exec(acceptor.native_handle());
+  set_option(acceptor.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT,
+             std::chrono::ceil<std::chrono::seconds>(timeout).count());
+}
+
+}  // namespace dfamin

@@ -1,0 +1,77 @@
+#include "refine/index/edge_runs.h"
+
+#include <array>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "refine/index/edge_runs.cpp"
+#include <hwy/foreach_target.h>
+
+#include "refine/index/target_groups-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dfamin::HWY_NAMESPACE {
+
+/// Appends the runs of the `width` symbols from `first_symbol`. Each symbol has one open run at a time.
+HWY_INLINE void append_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order,
+                            std::uint16_t first_symbol, std::uint32_t width, RunVisitor visit) {
+  constexpr std::size_t kRowPrefetchDistance = 4;
+  const auto get_targets = [&](std::size_t position) {
+    return &rows.get_row(row_order[std::min(position, row_order.size() - 1)])[first_symbol];
+  };
+  constexpr std::size_t kBatchSize = 192;
+  std::array<EdgeRun, kBatchSize + kSymbolsPerMask> runs;
+  EdgeRun* run = runs.data();
+  alignas(64) std::array<StateId, kSymbolsPerMask> first_positions{};
+  for (std::size_t end_position = 1; end_position <= row_order.size(); ++end_position) {
+    const StateId* later_targets = get_targets(end_position + kRowPrefetchDistance);
+    for (std::uint32_t symbol = 0; symbol < width; symbol += 16) __builtin_prefetch(later_targets + symbol);
+    const StateId* targets = get_targets(end_position - 1);
+    const SymbolMask closed = end_position == row_order.size()
+                                  ? get_full_mask(width)
+                                  : find_differences(targets, get_targets(end_position), width);
+    const auto find_group = [&](int symbol) HWY_ATTR {
+      return find_value(targets, width, targets[symbol]) &
+             find_value(first_positions.data(), width, first_positions[symbol]);
+    };
+    for_each_group(closed, find_group, [&](int symbol, SymbolMask group) {
+      *run++ = {group, targets[symbol], first_symbol, static_cast<std::uint16_t>(first_positions[symbol]),
+                static_cast<std::uint16_t>(end_position)};
+    });
+    if (run >= runs.data() + kBatchSize) visit({runs.data(), std::exchange(run, runs.data())});
+    fill_values(first_positions.data(), width, closed, end_position);
+  }
+  visit({runs.data(), run});
+}
+
+HWY_FLATTEN void append_all_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order,
+                                 RunVisitor visit) {
+  for (std::uint32_t first = 0; first < rows.symbol_count; first += kSymbolsPerMask) {
+    if (rows.symbol_count - first >= kSymbolsPerMask) {  // A constant width unrolls the vector loops.
+      append_runs(rows, row_order, first, kSymbolsPerMask, visit);
+    } else {
+      append_runs(rows, row_order, first, rows.symbol_count - first, visit);
+    }
+  }
+}
+
+}  // namespace dfamin::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dfamin {
+
+HWY_EXPORT(append_all_runs);
+
+void append_row_order(InputRows& input, const Chunk& chunk, Buffer<std::uint16_t>& row_order) {
+  input.for_each_piece_head(chunk, [&](StateId first_state, const PackedRows& packed) {
+    for (const std::uint16_t row : list_rows_in_preorder(packed.references))
+      row_order.push_back(first_state - chunk.first_state + row);
+  });
+}
+
+void find_edge_runs(const DenseRows& rows, std::span<const std::uint16_t> row_order, RunVisitor visit) {
+  HWY_DYNAMIC_DISPATCH(append_all_runs)(rows, row_order.first(rows.get_row_count()), visit);
+}
+
+}  // namespace dfamin
+#endif

@@ -1,0 +1,49 @@
+#include "refine/reachability/local_search.h"
+
+#include "refine/sort.h"
+
+namespace dfamin {
+namespace {
+
+// GCC drops a call of a function that only prefetches.
+[[gnu::always_inline]] inline void prefetch_frontier(const SearchState& state, const ForwardEdges& edges) {
+  constexpr std::size_t kRowPrefetchDistance = 8;
+  const std::span<const LocalIndex> frontier = state.get_frontier();
+  if (frontier.size() <= 2 * kRowPrefetchDistance) return;
+  edges.prefetch_row(frontier[2 * kRowPrefetchDistance]);
+  __builtin_prefetch(&state.depths[frontier[kRowPrefetchDistance]]);
+  const std::span<const StateId> row = edges.get_targets(frontier[kRowPrefetchDistance]);
+  for (std::size_t offset = 0; offset < row.size(); offset += 16) __builtin_prefetch(&row[offset]);
+  __builtin_prefetch(&row.back());
+}
+
+}  // namespace
+
+LocalSearch::LocalSearch(const RefineContext& context, SearchState& state)
+    : shard(context.shard), state(state), edges(context), known_states(shard) {}
+
+void LocalSearch::expand_frontier(std::size_t target_limit) {
+  while (!state.get_frontier().empty() && remote_targets.size() < target_limit) {
+    if (state.expanded_count == level_end_) sort_wide_frontier();
+    prefetch_frontier(state, edges);
+    const LocalIndex index = state.queue[state.expanded_count++];
+    for (const StateId target : known_states.insert_states(edges.get_targets(index))) {
+      const StateLocation owner = shard.placement.locate_state(target);
+      if (owner.rank == shard.rank) {
+        state.visit_state(owner.index, state.depths[index] + 1);
+      } else {
+        remote_targets.push_back(target);
+      }
+    }
+  }
+}
+
+/// Makes the reads of rows and depths nearly sequential.
+void LocalSearch::sort_wide_frontier() {
+  constexpr std::size_t kMaxMeanGap = 64;
+  level_end_ = state.queue.size();
+  if (state.get_frontier().size() * kMaxMeanGap > shard.local_state_count)
+    sort_keys(std::span(state.queue).subspan(state.expanded_count));
+}
+
+}  // namespace dfamin

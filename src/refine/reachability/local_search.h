@@ -1,0 +1,29 @@
+#pragma once
+
+#include "refine/index/forward_edges.h"
+#include "refine/reachability/known_states.h"
+#include "refine/reachability/search_state.h"
+
+namespace dfamin {
+
+/// The part of the reachability search that needs no communication.
+struct LocalSearch {
+  LocalSearch(const RefineContext& context, SearchState& state);
+
+  /// Expands the frontier to closure over this rank's states, or until `remote_targets` has `target_limit`
+  /// elements.
+  void expand_frontier(std::size_t target_limit);
+
+  const Shard& shard;
+  SearchState& state;
+  ForwardEdges edges;
+  KnownStates known_states;        ///< Visited, or in the `remote_targets` of some rank.
+  Buffer<StateId> remote_targets;  ///< Of expanded states. No collective operation has delivered them yet.
+
+ private:
+  void sort_wide_frontier();
+
+  std::size_t level_end_ = 0;  ///< In `state.queue`: the end of the part that sort_wide_frontier has seen.
+};
+
+}  // namespace dfamin

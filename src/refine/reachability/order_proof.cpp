@@ -1,0 +1,77 @@
+#include "refine/reachability/order_proof.h"
+
+#include "refine/bitmap.h"
+#include "refine/recent_states.h"
+
+namespace dfamin {
+namespace {
+
+/// Calls `visit` with each target of `chunk` that is greater than one of its sources. The lowest source of a
+/// target has it in a patch.
+template <typename Visit>
+void for_each_proved_state(const RefineContext& context, const Chunk& chunk, Visit visit) {
+  context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
+    Buffer<StateId> targets(rows.patch_targets.size());
+    std::size_t count = 0;
+    for (StateId row = 0; row < rows.get_row_count(); ++row) {
+      for (std::uint32_t patch = rows.patch_offsets[row]; patch < rows.patch_offsets[row + 1]; ++patch) {
+        targets[count] = rows.patch_targets[patch];
+        count += static_cast<std::size_t>(rows.patch_targets[patch] > first_state + row);
+      }
+    }
+    std::for_each_n(targets.begin(), count, visit);
+  });
+}
+
+/// The first batch is small, because a scrambled numbering fails in it.
+std::vector<ChunkBatch> plan_proof_batches(const RefineContext& context) {
+  const ChunkBatch first_batch = plan_batches(context.shard, 0, 1)[0];
+  const std::uint64_t patch_count = 2 * std::uint64_t{context.options.batch_record_count};
+  std::vector<ChunkBatch> batches =
+      plan_batches(context.shard, first_batch.end_chunk, context.input.estimate_chunk_count(patch_count));
+  batches.insert(batches.begin(), first_batch);
+  return batches;
+}
+
+}  // namespace
+
+StateId find_first_unproved_state(const RefineContext& context) {
+  const Shard& shard = context.shard;
+  Bitmap is_proved(shard.local_state_count);
+  RecentStates sent_states(shard.shape.state_count);
+  Outbox<LocalIndex> outbox(shard.rank_count);
+  const auto prove_state = [&](StateId state) {
+    const StateLocation owner = shard.placement.locate_state(state);
+    if (shard.rank_count == 1) {
+      is_proved.set_bit(owner.index);
+    } else if (sent_states.insert_state(state)) {
+      outbox[owner.rank].push_back(owner.index);
+    }
+  };
+  if (const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+      start.rank == shard.rank) {
+    const Chunk& chunk = shard.chunks[start.index >> shard.chunk_bits];
+    prove_state(shard.shape.start_state);
+    std::ranges::for_each(context.input.unpack_chunk(chunk).get_row(start.index - chunk.first_index),
+                          prove_state);
+  }
+
+  // Batches ascend, so the states of a batch are decided after it, and a failure ends the pass early.
+  for (const ChunkBatch& batch : plan_proof_batches(context)) {
+    for (const Chunk& chunk : batch.owned_chunks) for_each_proved_state(context, chunk, prove_state);
+    for (const Buffer<LocalIndex>& message : exchange_records(shard.communicator, outbox).messages) {
+      for (const LocalIndex index : message) is_proved.set_bit(index);
+    }
+    StateId first_unproved = kNoState;
+    for (const Chunk& chunk : batch.owned_chunks) {
+      for (StateId row = 0; row < chunk.state_count && first_unproved == kNoState; ++row) {
+        if (!is_proved.test_bit(chunk.first_index + row)) first_unproved = chunk.first_state + row;
+      }
+    }
+    first_unproved = all_reduce_value(shard.communicator, first_unproved, std::ranges::min);
+    if (first_unproved != kNoState) return first_unproved;
+  }
+  return shard.shape.state_count;
+}
+
+}  // namespace dfamin

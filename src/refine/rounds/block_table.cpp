@@ -1,0 +1,64 @@
+#include "refine/rounds/block_table.h"
+
+#include "refine/sort.h"
+
+namespace dfamin {
+namespace {
+
+/// With fewer ranks, notifying all of them costs less than keeping lists.
+constexpr Rank kMinListedRankCount = 5;
+
+}  // namespace
+
+BlockTable::BlockTable(const Shard& shard, const BlockLayout& layout)
+    : layout_(layout),
+      rank_bits_(shard.rank_count < kMinListedRankCount ? 0 : std::bit_width(shard.rank_count - 1)),
+      sizes_(layout.get_slot_count(shard.rank)),
+      holder_offsets_(rank_bits_ == 0 ? 0 : sizes_.size()) {
+  holder_lists_.push_back(shard.rank_count);
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) holder_lists_.push_back(rank);
+}
+
+std::span<const CompactRank> BlockTable::get_holders(BlockId block) const {
+  const std::size_t offset = rank_bits_ == 0 ? 0 : holder_offsets_[layout_.locate_block(block).index];
+  return {&holder_lists_[offset + 1], holder_lists_[offset]};
+}
+
+void BlockTable::add_blocks(std::span<const Holding> holdings) {
+  for (auto holding = holdings.begin(); holding != holdings.end();) {
+    const BlockId block = holding->block;
+    const std::size_t list_offset = holder_lists_.size();
+    holder_lists_.push_back(std::numeric_limits<CompactRank>::max());
+    StateId size = 0;
+    for (; holding != holdings.end() && holding->block == block; ++holding) {
+      size += holding->count_and_rank >> rank_bits_;
+      const auto holder = static_cast<CompactRank>(holding->count_and_rank & ((1U << rank_bits_) - 1));
+      if (holder != holder_lists_.back()) holder_lists_.push_back(holder);
+    }
+    const LocalIndex slot = layout_.locate_block(block).index;
+    sizes_[slot] = size;
+    holder_lists_[list_offset] = holder_lists_.size() - list_offset - 1;
+    const bool keeps_list = rank_bits_ != 0 && list_offset <= std::numeric_limits<std::uint32_t>::max();
+    if (!keeps_list) holder_lists_.resize(list_offset);
+    if (rank_bits_ != 0) holder_offsets_[slot] = keeps_list ? list_offset : 0;
+  }
+}
+
+void BlockTable::add_unsorted_blocks(std::span<const Buffer<Holding>> holdings) {
+  // The rotation moves the holder above the count, so that the keys sort by block, then holder.
+  const auto rotation = static_cast<int>(rank_bits_);
+  Buffer<std::uint64_t> keys;
+  for (const Buffer<Holding>& message : holdings) {
+    for (const Holding& holding : message) {
+      keys.push_back(pack_pair(holding.block, std::rotr(holding.count_and_rank, rotation)));
+    }
+  }
+  sort_keys(keys);
+  Buffer<Holding> sorted(keys.size());
+  std::ranges::transform(keys, sorted.begin(), [&](std::uint64_t key) {
+    return Holding{get_high(key), std::rotl(get_low(key), rotation)};
+  });
+  add_blocks(sorted);
+}
+
+}  // namespace dfamin

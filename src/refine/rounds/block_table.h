@@ -1,0 +1,55 @@
+#pragma once
+
+#include "refine/block_layout.h"
+#include "refine/index/subscriptions.h"
+
+namespace dfamin {
+
+/// Tells the owner of a new block that one rank holds some of its members.
+struct Holding {
+  BlockId block;
+  std::uint32_t count_and_rank;  ///< Packed by BlockTable::announce_holding.
+};
+
+/// What a rank knows about the blocks that it owns: their sizes, and which ranks hold their members.
+/// Blocks that are born with one member are never entered.
+class BlockTable {
+ public:
+  BlockTable(const Shard& shard, const BlockLayout& layout);
+
+  StateId& get_size(BlockId block) { return sizes_[layout_.locate_block(block).index]; }
+  /// Indexed as by BlockLayout::locate_block.
+  std::span<const StateId> get_sizes() const { return sizes_; }
+
+  bool lists_holders() const { return rank_bits_ != 0; }
+  /// A superset of the ranks that hold members of `block`, without repetitions.
+  std::span<const CompactRank> get_holders(BlockId block) const;
+
+  /// Appends to `holdings` that `holder` has `count` members of `block`.
+  void announce_holding(BlockId block, Rank holder, StateId count, Buffer<Holding>& holdings) const {
+    const StateId max_count = kNoState >> rank_bits_;
+    if (rank_bits_ == 0 && !holdings.empty() && holdings.back().block == block) {
+      holdings.back().count_and_rank += count;
+      return;
+    }
+    if (rank_bits_ == 0) holder = 0;
+    for (; count > max_count; count -= max_count)
+      holdings.push_back({block, max_count << rank_bits_ | holder});
+    holdings.push_back({block, count << rank_bits_ | holder});
+  }
+
+  /// Enters new blocks. The holdings of one block are adjacent, and so are those of one block and holder.
+  void add_blocks(std::span<const Holding> holdings);
+
+  /// Like add_blocks, for holdings in any order.
+  void add_unsorted_blocks(std::span<const Buffer<Holding>> holdings);
+
+ private:
+  const BlockLayout& layout_;
+  unsigned rank_bits_;  ///< 0 if there are so few ranks that all count as holders of every block.
+  Buffer<StateId> sizes_;
+  Buffer<std::uint32_t> holder_offsets_;
+  Buffer<CompactRank> holder_lists_;  ///< Each list is its length, then its ranks. The first has all ranks.
+};
+
+}  // namespace dfamin

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "base/hash.h"
+#include "refine/bitmap.h"
+#include "refine/blocks.h"
+#include "refine/index/edge_index.h"
+
+namespace dfamin {
+
+/// The leading 96 bits of the fingerprint of one state.
+struct StateFingerprint {
+  std::uint64_t high;
+  std::uint32_t low;
+  Position position;
+};
+
+/// The fingerprints of one round: for each state, the sum of weight(symbol) * block modulo 2^128 over its
+/// transitions into states that just got a new block. The members of a block agreed on all targets one round
+/// ago, so these changes alone decide the split. With random weights, the leading 96 bits are a strongly
+/// universal hash of those blocks (multilinear hashing).
+///
+/// The sum is linear, which saves work twice. A set of symbols has one weight, the sum of its symbols'
+/// weights. And a run of positions takes two additions to a difference array, whatever its length.
+class Fingerprints {
+ public:
+  static constexpr std::size_t kMaxBatchSize = 256;
+  using Visitor = absl::FunctionRef<void(std::span<const StateFingerprint>)>;
+
+  /// No state is tracked at first.
+  Fingerprints(const Shard& shard, std::uint32_t seed);
+
+  /// Called once. `indexes` have their entries, cover the chunks of the shard and outlive this object.
+  void attach_indexes(std::span<const EdgeIndex> indexes);
+
+  void track_state(Position position) {
+    is_tracked_.set_bit(position);
+    ++tracked_count_;
+  }
+  void untrack_state(Position position) {
+    is_tracked_.clear_bit(position);
+    --tracked_count_;
+  }
+
+  /// Adds each change to the predecessors of its state. A state changes at most once in a round. Requires
+  /// attach_indexes, unless there are no changes.
+  void add_changes(std::span<const Change> changes);
+
+  /// Adds the changes of all targets of one state: for each symbol the target's new block, or 0.
+  void add_row(Position position, std::span<const BlockId> new_blocks);
+
+  /// Adds a label or a jump value to the fingerprint of one state. A `value` of 0 has no effect.
+  void add_value(Position position, std::uint64_t value);
+
+  /// Calls `visit` with the tracked states whose fingerprint is not 0, in batches and in ascending order, and
+  /// resets all fingerprints. States with similar rows, which often have equal fingerprints, are adjacent.
+  void drain_states(Visitor visit);
+
+  /// No other call may follow.
+  void release_memory() { differences_ = {}; }
+
+ private:
+  struct ChangedEntry {
+    EdgeIndex::Entry entry;
+    BlockId block;
+  };
+
+  void add_index_changes(const EdgeIndex& edges, Position first_position, const Uint128* weights,
+                         std::span<const Change> changes);
+  ChangedEntry* remove_untracked_entries(std::span<ChangedEntry> batch, EdgeIndex::EntryFormat format,
+                                         Position first_position) const;
+  template <bool kMarksPositions>
+  void add_entries(std::span<const ChangedEntry> batch, EdgeIndex::EntryFormat format,
+                   Position first_position, const Uint128* weights);
+  void add_to_state(Position position, Uint128 term);
+  bool is_dense() const;
+  void drain_marked_positions(Visitor visit);
+  void drain_all_positions(Visitor visit);
+
+  std::span<const EdgeIndex> indexes_;
+  Buffer<Uint128> symbol_weights_;  ///< Followed by those for the two halves of a value.
+  Buffer<Uint128> set_weights_;     ///< For the symbol sets of each index.
+  Buffer<Uint128> differences_;     ///< The fingerprint of each position minus that of the one before.
+  Bitmap is_tracked_;
+  std::size_t tracked_count_ = 0;
+  /// Unless is_dense, includes the positions whose difference is not 0. May have repetitions.
+  Buffer<Position> marks_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,85 @@
+// Whether a key is new is unpredictable, so the main loops of this file do not branch on it.
+#include "refine/rounds/key_combiner.h"
+
+#include "refine/sort.h"
+#include "shard/lookup.h"
+
+namespace dfamin {
+namespace {
+
+constexpr unsigned kMinTableBits = 10;
+constexpr unsigned kMaxTableBits = 21;
+constexpr unsigned kIndexBits = 24;
+constexpr std::uint32_t kIndexLimit = 1U << kIndexBits;
+
+/// The high bits of a hash select the slot, and the low ones are the tag.
+std::uint32_t encode_entry(std::uint32_t hash, std::uint32_t key_index) {
+  return (hash << kIndexBits) + key_index;
+}
+
+}  // namespace
+
+void KeyCombiner::clear_keys(std::size_t max_key_count) {
+  previous_key_count_ = std::max(keys_.size(), std::exchange(taken_key_count_, 0));
+  keys_.clear();
+  // Pages that are never written cost nothing, whereas growing leaves the old copies behind.
+  keys_.reserve(max_key_count);
+}
+
+void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexes) {
+  // A narrow round uses a prefix of the table, which stays in the cache.
+  const unsigned table_bits = std::clamp<unsigned>(
+      std::bit_width(std::max(previous_key_count_, keys_.size())) + 1, kMinTableBits, kMaxTableBits);
+  if (table_.size() >> table_bits == 0) table_.assign(std::size_t{1} << table_bits, 0);
+  std::array<std::uint32_t, kMaxBatchSize> hashes;
+  const auto get_entry = [&, table = table_.data()](std::size_t index) -> std::uint32_t& {
+    return table[hashes[index] >> (32 - table_bits)];
+  };
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    hashes[index] = hash_to_slot(pack_pair(batch[index].fingerprint[0], batch[index].order), 32);
+    if (index < kPrefetchDistance) __builtin_prefetch(&get_entry(index), 1);
+  }
+
+  const std::uint32_t old_count = keys_.size();
+  keys_.resize(old_count + batch.size());
+  Key* keys = keys_.data();
+  keys[old_count] = {.fingerprint = {0, 0, 2}};  // Equal to no key of `batch`.
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    __builtin_prefetch(&get_entry(std::min(index + kPrefetchDistance, batch.size() - 1)), 1);
+    const std::uint32_t distance = encode_entry(hashes[index], old_count) - get_entry(index);
+    key_indexes[index] = old_count - select_value(distance <= std::min(old_count, kIndexLimit), distance, 0U);
+    __builtin_prefetch(&keys[key_indexes[index]], 1);
+  }
+
+  // First the keys of earlier batches, where no comparison waits for another. The rest are mostly distinct.
+  std::array<std::uint32_t, kMaxBatchSize> misses;
+  std::size_t miss_count = 0;
+  for (std::uint32_t index = 0; index < batch.size(); ++index) {
+    Key& key = keys[key_indexes[index]];
+    const bool is_hit = key.has_same_part(batch[index]);
+    key.count += select_value(is_hit, batch[index].count, 0U);
+    misses[miss_count] = index;
+    miss_count += static_cast<std::size_t>(!is_hit);
+  }
+
+  std::uint32_t key_count = old_count;
+  for (const std::uint32_t index : std::span(misses).first(miss_count)) {
+    std::uint32_t key_index = get_entry(index) - encode_entry(hashes[index], 0);
+    if (key_index - old_count < key_count - old_count && keys[key_index].has_same_part(batch[index])) {
+      keys[key_index].count += batch[index].count;
+    } else {
+      key_index = key_count++;
+      keys[key_index] = batch[index];
+      get_entry(index) = encode_entry(hashes[index], key_index);
+    }
+    key_indexes[index] = key_index;
+  }
+  keys_.resize(key_count);
+}
+
+Buffer<Key> KeyCombiner::take_keys() {
+  taken_key_count_ = keys_.size();
+  return std::move(keys_);
+}
+
+}  // namespace dfamin

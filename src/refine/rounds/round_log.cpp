@@ -1,0 +1,205 @@
+#include "refine/rounds/round_log.h"
+
+#include "base/record_codec.h"
+
+namespace dfamin {
+namespace {
+
+/// A segment costs a message to each machine of a stripe, so ranks with fewer changes share one.
+constexpr std::uint64_t kMinSegmentChangeCount = 1U << 17;
+/// The checkpoint is rewritten at each commit, so a list of more segments moves to an index segment.
+constexpr std::size_t kMaxListedSegmentCount = 64;
+
+bool is_pending(const std::future<SegmentRef>& write) {
+  return write.valid() && write.wait_for(std::chrono::seconds(0)) == std::future_status::timeout;
+}
+
+template <Serializable Record>
+std::future<SegmentRef> put_records(SegmentStore& store, std::span<const Record> records) {
+  return store.put_segment(encode_records(records), Retention::kScratch);
+}
+
+LogMessages create_messages(Rank rank_count) {
+  return {Outbox<Change>(rank_count), Outbox<CutReport>(rank_count)};
+}
+
+std::vector<SharedBytes> read_segments(SegmentStore& store, std::span<const SegmentRef> segments) {
+  std::vector<SegmentRange> ranges;
+  for (const SegmentRef& segment : segments) ranges.push_back({segment, 0, segment.size});
+  return store.read_ranges(ranges);
+}
+
+/// Returns the log segments that this rank replays.
+Buffer<SegmentRef> assign_segments(const RefineContext& context) {
+  const Shard& shard = context.shard;
+  Outbox<SegmentRef> outbox(shard.rank_count);
+  const auto assign_to_owners = [&](std::span<const LogSegment> segments) {
+    for (const LogSegment& entry : segments) {
+      outbox[shard.placement.locate_state(entry.first_state).rank].push_back(entry.segment);
+    }
+  };
+  assign_to_owners(context.checkpoint.log);
+  for (const SharedBytes& index : read_segments(shard.store, context.checkpoint.log_indexes)) {
+    assign_to_owners(decode_records(index.bytes).reinterpret_as<LogSegment>());
+  }
+  return std::move(exchange_records(shard.communicator, outbox).messages[0]);
+}
+
+void replay_change(Member& member, BlockId block) {
+  if (block > member.block) {
+    member.parent_block = std::exchange(member.block, block);
+  } else {
+    member.parent_block = std::max(member.parent_block, block);
+  }
+}
+
+}  // namespace
+
+RoundFlags RoundLog::poll_flags() {
+  if (cut_) {
+    if (cut_->is_regrouping || is_pending(cut_->changes) || is_pending(cut_->index)) return kWriteInProgress;
+    cut_->messages.reports[0] = {wait_for_report()};
+  }
+  return context_.is_resumable && context_.shard.rank == 0 && context_.sink.poll_checkpoint_timer()
+             ? kCutRequested
+             : 0;
+}
+
+void RoundLog::append_round(std::span<const Change> changes, const Buffer<Change>* all_changes,
+                            const RoundTotals& totals, bool is_next_round_short) {
+  const std::uint64_t round_hash = mix_bits(context_.checkpoint.progress.round);
+  for (const Change& change : changes)
+    digest_ += mix_bits(pack_pair(change.state, change.block) ^ round_hash);
+  has_rounds_ = true;
+  if (!context_.is_resumable) return;
+  if (all_changes == nullptr) {
+    changes_.append(changes);
+    total_change_count_ += totals.renumbered_count;
+  } else if (context_.shard.rank == mix_bits(cut_count_) % context_.shard.rank_count) {
+    changes_.append(*all_changes);
+  }
+  is_cut_requested_ = is_cut_requested_ || (totals.flags & kCutRequested) != 0;
+  if (cut_ && (totals.flags & kWriteInProgress) == 0) commit_cut();
+  if (cut_) {
+    finish_regrouping();
+    cut_->messages = create_messages(context_.shard.rank_count);
+  } else if (is_cut_requested_) {
+    start_cut();
+    if (!is_next_round_short) finish_regrouping();
+  }
+}
+
+void RoundLog::flush_rounds() {
+  if (cut_) commit_cut();
+  if (!has_rounds_) return;
+  start_cut();
+  commit_cut();
+}
+
+void RoundLog::start_cut() {
+  const Shard& shard = context_.shard;
+  Cut& cut = cut_.emplace(Cut{.report = {.digest = std::exchange(digest_, 0)},
+                              .messages = create_messages(shard.rank_count),
+                              .is_sparse = total_change_count_ < kMinSegmentChangeCount / 32});
+  if (const std::optional<Rank> writing_rank = choose_writing_rank()) {
+    cut.messages.changes[*writing_rank].swap(changes_);
+    cut.is_regrouping = true;
+  } else {
+    write_changes(std::exchange(changes_, {}));
+  }
+  if (shard.rank == 0) {
+    cut.checkpoint = context_.checkpoint;
+    if (cut.checkpoint.log.size() > kMaxListedSegmentCount) {
+      cut.index = put_records<LogSegment>(shard.store, cut.checkpoint.log);
+    }
+  }
+  ++cut_count_;
+  total_change_count_ = 0;
+  has_rounds_ = false;
+  is_cut_requested_ = false;
+}
+
+/// If there are few changes, one rank of each group writes those of the group, a different one each time.
+std::optional<Rank> RoundLog::choose_writing_rank() const {
+  const Shard& shard = context_.shard;
+  if (total_change_count_ == 0) return std::nullopt;
+  const std::uint64_t group_size = std::min<std::uint64_t>(
+      kMinSegmentChangeCount * shard.rank_count / total_change_count_, shard.rank_count);
+  if (group_size <= 1) return std::nullopt;
+  const std::uint64_t rotation = mix_bits(cut_count_) % group_size;
+  return (shard.rank - shard.rank % group_size + rotation) % shard.rank_count;
+}
+
+void RoundLog::finish_regrouping() {
+  if (!std::exchange(cut_->is_regrouping, false)) return;
+  Outbox<Change> messages = std::exchange(cut_->messages.changes, Outbox<Change>(context_.shard.rank_count));
+  if (!cut_->messages.is_delivered)
+    messages =
+        exchange_records(context_.shard.communicator, messages, {.is_sparse = cut_->is_sparse}).messages;
+  write_changes(concatenate_messages(std::move(messages)));
+}
+
+void RoundLog::write_changes(std::span<const Change> changes) {
+  if (changes.empty()) return;
+  cut_->report.segment.first_state = changes[0].state;
+  cut_->changes = put_records(context_.shard.store, changes);
+}
+
+const CutReport& RoundLog::wait_for_report() {
+  if (cut_->changes.valid()) cut_->report.segment.segment = cut_->changes.get();
+  return cut_->report;
+}
+
+/// Returns the reports of all ranks on rank 0.
+Buffer<CutReport> RoundLog::collect_reports() {
+  if (cut_->messages.is_delivered) return concatenate_messages(std::move(cut_->messages.reports));
+  finish_regrouping();
+  return gather_records<CutReport>(context_.shard.communicator, {&wait_for_report(), 1});
+}
+
+void RoundLog::commit_cut() {
+  const Buffer<CutReport> reports = collect_reports();
+  Cut cut = std::move(*cut_);
+  cut_.reset();
+  if (context_.shard.rank != 0) return;
+  assert(reports.size() == context_.shard.rank_count);
+
+  Checkpoint& current = context_.checkpoint;
+  if (cut.index.valid()) {
+    current.log_indexes.push_back(cut.index.get());
+    current.log.clear();
+  }
+  for (const CutReport& report : reports) {
+    if (report.segment.segment.size != 0) current.log.push_back(report.segment);
+    current.progress.numbering_digest += report.digest;
+  }
+  cut.checkpoint.log = current.log;
+  cut.checkpoint.log_indexes = current.log_indexes;
+  cut.checkpoint.progress.numbering_digest = current.progress.numbering_digest;
+  context_.sink.commit_checkpoint(cut.checkpoint);
+}
+
+void replay_log(const RefineContext& context, Partition& partition) {
+  const Shard& shard = context.shard;
+  std::vector<SharedBytes> segments = read_segments(shard.store, assign_segments(context));
+  Outbox<Change> outbox(shard.rank_count);
+  for (bool has_more = true; has_more;) {
+    for (std::size_t count = 0; !segments.empty() && count < context.options.batch_record_count;
+         segments.pop_back()) {
+      const Buffer<Change> changes = decode_records(segments.back().bytes).reinterpret_as<Change>();
+      for (const Change& change : changes)
+        outbox[shard.placement.locate_state(change.state).rank].push_back(change);
+      count += changes.size();
+    }
+    const Delivery<Change> delivery =
+        exchange_records(shard.communicator, outbox, {.summary = {segments.empty() ? 0U : 1U}});
+    for (const Buffer<Change>& message : delivery.messages) {
+      for (const Change& change : message) {
+        replay_change(partition[shard.placement.locate_state(change.state).index], change.block);
+      }
+    }
+    has_more = sum_summaries(delivery.summaries, 0) != 0;
+  }
+}
+
+}  // namespace dfamin

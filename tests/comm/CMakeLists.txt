@@ -1,4 +1,0 @@
-dfamin_add_test(comm
-  SOURCES communicator_test.cpp network_group_test.cpp routed_operation_test.cpp transport_test.cpp
-  LIBRARIES dfamin_comm
-)
