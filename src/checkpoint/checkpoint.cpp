@@ -1,13 +1,14 @@
 #include "checkpoint/checkpoint.h"
 
-#include <fmt/core.h>
-
+#include "base/format_version.h"
 #include "base/serialization.h"
 
 namespace dfamin {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 1;
+/// Raise it with any change to the fields or to the meaning of what they name. A job that has a checkpoint of
+/// another version recomputes from its input.
+constexpr FormatVersion kCheckpointFormat{"checkpoint", 2};
 
 /// Calls `visit` on every field but the jumps, in the stored order.
 void visit_fields(auto& checkpoint, auto visit) {
@@ -41,7 +42,7 @@ Bytes encode_checkpoint(const Checkpoint& checkpoint) {
       writer.write_array(field);
     }
   };
-  writer.write_value(kCheckpointVersion);
+  writer.write_value(kCheckpointFormat.current);
   visit_fields(checkpoint, write_field);
   writer.write_value<std::uint64_t>(checkpoint.quotient.jumps.size());
   visit_jumps(checkpoint.quotient.jumps, write_field);
@@ -57,9 +58,7 @@ Checkpoint decode_checkpoint(ByteSpan encoded) {
       field = reader.read_array<Field>();
     }
   };
-  if (const auto version = reader.read_value<std::uint32_t>(); version != kCheckpointVersion) {
-    throw CorruptDataError(fmt::format("checkpoint version is {}, expected {}", version, kCheckpointVersion));
-  }
+  kCheckpointFormat.require_readable(reader.read_value<std::uint32_t>());
   Checkpoint checkpoint;
   visit_fields(checkpoint, read_field);
   const auto jump_count = reader.read_value<std::uint64_t>();

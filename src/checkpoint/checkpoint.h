@@ -52,7 +52,7 @@ struct Checkpoint {
 
 Bytes encode_checkpoint(const Checkpoint& checkpoint);
 
-/// Throws CorruptDataError.
+/// Throws CorruptDataError or UnsupportedVersionError.
 Checkpoint decode_checkpoint(ByteSpan encoded);
 
 }  // namespace dfamin

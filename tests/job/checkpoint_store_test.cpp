@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/memory_store.h"
+#include "checkpoint/checkpoint.h"
 
 namespace dfamin {
 namespace {
@@ -14,18 +15,18 @@ TEST(CheckpointStoreTest, StoresLittleMoreThanWhatChanged) {
   Checkpoint checkpoint;
   for (int index = 0; index < 80'000; ++index) checkpoint.input.rows.push_back({make_segment()});
   MemoryStore store;
-  CheckpointWriter writer(store, Retention::kScratch);
+  SliceWriter writer(store, Retention::kScratch);
   const Bytes first_encoded = encode_checkpoint(checkpoint);
-  const SegmentRef first_segment = writer.write_checkpoint(checkpoint);
+  const SegmentRef first_segment = writer.write_slices(encode_checkpoint(checkpoint));
 
   while (++checkpoint.progress.round < 5) {
     for (int rank = 0; rank < 800; ++rank) checkpoint.log.push_back({make_segment()});
     checkpoint.block_counts.push_back(checkpoint.progress.round);
-    const SegmentRef segment = writer.write_checkpoint(checkpoint);
+    const SegmentRef segment = writer.write_slices(encode_checkpoint(checkpoint));
     EXPECT_LT(segment.size, first_segment.size / 20);
-    EXPECT_EQ(encode_checkpoint(read_checkpoint(store, segment)), encode_checkpoint(checkpoint));
+    EXPECT_EQ(read_slices(store, segment), encode_checkpoint(checkpoint));
   }
-  EXPECT_EQ(encode_checkpoint(read_checkpoint(store, first_segment)), first_encoded);
+  EXPECT_EQ(read_slices(store, first_segment), first_encoded);
 }
 
 }  // namespace

@@ -16,9 +16,9 @@ class CommitterTest : public ClusterTest {
 
   Job read_stored_job() { return read_job(get_etcd(0), kName); }
 
-  Job start_epoch(std::uint32_t attempt = 1) {
-    get_etcd(0).put_key(JobKeys(kName).record,
-                        encode_record(JobRecord{.state = JobState::kRunning, .attempt = attempt}));
+  Job start_epoch(JobRecord record = {}) {
+    record.state = JobState::kRunning;
+    get_etcd(0).put_key(JobKeys(kName).record, encode_record(record));
     return read_stored_job();
   }
 
@@ -27,7 +27,8 @@ class CommitterTest : public ClusterTest {
   void commit_round(Committer& committer, std::uint32_t round) {
     committer.commit_checkpoint(make_checkpoint(round));
     ASSERT_TRUE(wait_until([&] { return read_stored_job().progress.committed_round == round; }));
-    EXPECT_EQ(read_checkpoint(store_, read_stored_job().progress.checkpoint).progress.round, round);
+    EXPECT_EQ(decode_checkpoint(read_slices(store_, read_stored_job().progress.checkpoint)).progress.round,
+              round);
   }
 
   Job wait_for_state(JobState state) {
@@ -64,9 +65,19 @@ TEST_F(CommitterTest, FailedVerificationGetsOneNewAttemptFromTheStart) {
   EXPECT_EQ(job.record.attempt, 2);
   EXPECT_EQ(job.progress.checkpoint, SegmentRef{});
 
-  Committer second_committer = make_committer(start_epoch(job.record.attempt));
+  Committer second_committer = make_committer(start_epoch(job.record));
   second_committer.reject_result(VerificationError("missed merge"));
   EXPECT_THAT(wait_for_state(JobState::kFailed).record.reason, testing::HasSubstr("missed merge"));
+}
+
+TEST_F(CommitterTest, DiscardedCheckpointRestoresTheFirstSeedAndTheRetry) {
+  Committer committer = make_committer(start_epoch({.attempt = 2, .rejection_count = 1}));
+  commit_round(committer, 9);
+  committer.discard_checkpoint(UnsupportedVersionError("checkpoint has format version 1"));
+  const Job job = wait_for_state(JobState::kQueued);
+  EXPECT_EQ(job.record.attempt, 3);
+  EXPECT_EQ(job.record.rejection_count, 0);
+  EXPECT_EQ(job.progress.checkpoint, SegmentRef{});
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "job/records/checkpoint_store.h"
 
-#include <fmt/core.h>
-
+#include "base/format_version.h"
 #include "base/hash.h"
 #include "base/serialization.h"
 
@@ -11,7 +10,7 @@
 namespace dfamin {
 namespace {
 
-constexpr std::uint32_t kSliceTableVersion = 1;
+constexpr FormatVersion kSliceTableFormat{"slice table", 1};
 constexpr std::size_t kMinSliceSize = 4 << 10;
 constexpr unsigned kBoundaryBits = 13;  ///< A slice exceeds the minimum by 2^kBoundaryBits bytes on average.
 
@@ -34,8 +33,8 @@ bool is_new_slice(const SegmentRange& range) { return range.segment.size == 0; }
 
 }  // namespace
 
-SegmentRef CheckpointWriter::write_checkpoint(const Checkpoint& checkpoint) {
-  std::vector<std::string> slices = split_into_slices(encode_checkpoint(checkpoint));
+SegmentRef SliceWriter::write_slices(ByteSpan content) {
+  std::vector<std::string> slices = split_into_slices(content);
   std::vector<SegmentRange> ranges;
   Bytes new_slices;
   for (const std::string& slice : slices) {
@@ -47,7 +46,7 @@ SegmentRef CheckpointWriter::write_checkpoint(const Checkpoint& checkpoint) {
     }
   }
   ByteWriter writer;
-  writer.write_value(kSliceTableVersion);
+  writer.write_value(kSliceTableFormat.current);
   writer.write_array(ranges);
   writer.write_bytes(new_slices);
   const SegmentRef segment = store_.put_segment(writer.take_bytes(), retention_).get();
@@ -61,13 +60,10 @@ SegmentRef CheckpointWriter::write_checkpoint(const Checkpoint& checkpoint) {
   return segment;
 }
 
-Checkpoint read_checkpoint(SegmentStore& store, const SegmentRef& segment) {
+Bytes read_slices(SegmentStore& store, const SegmentRef& segment) {
   const SharedBytes content = store.read_ranges(std::array{SegmentRange{segment, 0, segment.size}})[0];
   ByteReader reader(content.bytes);
-  if (const auto version = reader.read_value<std::uint32_t>(); version != kSliceTableVersion) {
-    throw CorruptDataError(
-        fmt::format("slice table version is {}, expected {}", version, kSliceTableVersion));
-  }
+  kSliceTableFormat.require_readable(reader.read_value<std::uint32_t>());
   const auto ranges = reader.read_array<std::vector<SegmentRange>>();
   std::vector<SegmentRange> old_ranges = ranges;
   std::erase_if(old_ranges, is_new_slice);
@@ -78,7 +74,7 @@ Checkpoint read_checkpoint(SegmentStore& store, const SegmentRef& segment) {
   for (const SegmentRange& range : ranges) {
     encoded.append(is_new_slice(range) ? reader.read_bytes(range.size) : (old_slice++)->bytes);
   }
-  return decode_checkpoint(encoded);
+  return encoded;
 }
 
 }  // namespace dfamin

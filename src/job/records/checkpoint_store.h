@@ -6,25 +6,26 @@
 
 #include <string>
 
-#include "checkpoint/checkpoint.h"
+#include "base/segment_store.h"
 
 namespace dfamin {
 
 /// Not thread-safe.
-class CheckpointWriter {
+class SliceWriter {
  public:
-  CheckpointWriter(SegmentStore& store, Retention retention) : store_(store), retention_(retention) {}
+  SliceWriter(SegmentStore& store, Retention retention) : store_(store), retention_(retention) {}
 
-  /// Returns when `checkpoint` is durable. It depends only on segments of this writer.
-  SegmentRef write_checkpoint(const Checkpoint& checkpoint);
+  /// Returns when `content` is durable. It depends only on segments of this writer.
+  SegmentRef write_slices(ByteSpan content);
 
  private:
   SegmentStore& store_;
   Retention retention_;
-  absl::flat_hash_map<std::string, SegmentRange> stored_slices_;  ///< Of the previous checkpoint, by content.
+  absl::flat_hash_map<std::string, SegmentRange> stored_slices_;  ///< Of the previous write, by content.
 };
 
-/// Throws CorruptDataError or the errors of `store`.
-Checkpoint read_checkpoint(SegmentStore& store, const SegmentRef& segment);
+/// Returns what write_slices stored. Throws CorruptDataError, UnsupportedVersionError or the errors of
+/// `store`.
+Bytes read_slices(SegmentStore& store, const SegmentRef& segment);
 
 }  // namespace dfamin

@@ -60,7 +60,7 @@ struct Recovery {
 /// Fixed when the job is sealed.
 struct JobSpecification {
   Shape shape;
-  SegmentRef initial_checkpoint;
+  SegmentRef initial_checkpoint;  ///< Holds the InputManifest.
   std::uint64_t input_checksum = 0;
   std::uint64_t input_bytes = 0;
   std::uint64_t memory_bytes = 0;  ///< The estimate for all ranks together.
@@ -75,11 +75,12 @@ struct JobRecord {
   std::string reason;
   JobSpecification specification;
   std::uint32_t attempt = 1;
+  std::uint32_t rejection_count = 0;  ///< Of attempts that failed verification. Selects the seed.
   EpochPlan plan;
   std::string interruption;          ///< Why the last epoch ended, until the next one starts.
   std::vector<Recovery> recoveries;  ///< The latest ones.
   std::uint32_t recovery_count = 0;
-  SegmentRef result;  ///< The last checkpoint of a complete job, which lists the segments of its result.
+  SegmentRef result;  ///< Holds the ResultManifest of a complete job.
   Shape minimal_shape;
   std::uint64_t digest = 0;
   double created_at = 0;
@@ -153,9 +154,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochPlan, participants, shard_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSpecification, shape, initial_checkpoint, input_checksum, input_bytes,
                                    memory_bytes, requested_worker_count, jump_mode, queue_position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobRecord, state, reason, specification, attempt, plan, interruption,
-                                   recoveries, recovery_count, result, minimal_shape, digest, created_at,
-                                   submitted_at, started_at, finished_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specification, attempt,
+                                                rejection_count, plan, interruption, recoveries,
+                                                recovery_count, result, minimal_shape, digest, created_at,
+                                                submitted_at, started_at, finished_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSummary, workers, bytes_sent, peak_memory_bytes, phase_bytes_sent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgressRecord, checkpoint, committed_round, checkpoint_epoch, current,

@@ -4,8 +4,8 @@
 #include <fmt/core.h>
 
 #include "engine/result_index.h"
-#include "job/records/checkpoint_store.h"
 #include "job/records/job_table.h"
+#include "job/records/manifests.h"
 
 namespace dfamin {
 namespace {
@@ -19,7 +19,7 @@ constexpr std::size_t kMaxResponsePieces = 4096;
 /// The result index of one dataset, read on demand.
 class ResultReader::PieceIndex {
  public:
-  PieceIndex(SegmentRef checkpoint, ResultDataset dataset) : checkpoint_(checkpoint), dataset_(dataset) {}
+  PieceIndex(SegmentRef manifest, ResultDataset dataset) : manifest_(manifest), dataset_(dataset) {}
 
   std::vector<VerifiedPiece> locate_pieces(SegmentStore& store, StateId first_state, StateId end_state) {
     const std::lock_guard lock(mutex_);
@@ -41,9 +41,9 @@ class ResultReader::PieceIndex {
  private:
   void load_segments(SegmentStore& store, StateId first_state, StateId end_state) {
     if (!unread_segments_) {
-      Checkpoint checkpoint = read_checkpoint(store, checkpoint_);
+      ResultManifest manifest = read_result_manifest(store, manifest_);
       unread_segments_ =
-          std::move(dataset_ == ResultDataset::kRows ? checkpoint.row_index : checkpoint.state_map_index);
+          std::move(dataset_ == ResultDataset::kRows ? manifest.row_index : manifest.state_map_index);
     }
     const auto is_needed = [&](const DatasetSegment& segment) {
       return segment.first_state < end_state && first_state < segment.end_state;
@@ -56,7 +56,7 @@ class ResultReader::PieceIndex {
     std::erase_if(*unread_segments_, is_needed);
   }
 
-  const SegmentRef checkpoint_;
+  const SegmentRef manifest_;
   const ResultDataset dataset_;
   std::mutex mutex_;  ///< Guards the members below.
   std::optional<Dataset> unread_segments_;

@@ -3,26 +3,26 @@
 #include <spdlog/spdlog.h>
 
 #include "engine/engine.h"
-#include "job/records/checkpoint_store.h"
 #include "job/records/job_table.h"
+#include "job/records/manifests.h"
 #include "job/records/part_table.h"
 #include "job/scheduler/planning.h"
 
 namespace dfamin {
 namespace {
 
-Checkpoint assemble_initial_checkpoint(SegmentStore& store, std::span<const PartRecord> parts) {
-  Checkpoint checkpoint{.input = {parts[0].range.shape}};
+InputManifest assemble_input_manifest(SegmentStore& store, std::span<const PartRecord> parts) {
+  InputManifest input{.automaton = {parts[0].range.shape}};
   std::vector<SegmentRange> ranges;
   for (const PartRecord& part : parts) {
     ranges.push_back({part.manifest, 0, part.manifest.size});
-    checkpoint.input_checksum += part.checksum;
+    input.checksum += part.checksum;
   }
   for (const SharedBytes& manifest : store.read_ranges(ranges)) {
     const auto segments = Bytes(manifest.bytes).reinterpret_as<DatasetSegment>();
-    checkpoint.input.rows.insert(checkpoint.input.rows.end(), segments.begin(), segments.end());
+    input.automaton.rows.insert(input.automaton.rows.end(), segments.begin(), segments.end());
   }
-  return checkpoint;
+  return input;
 }
 
 /// Counts a healthy node that does not answer like this one.
@@ -44,10 +44,9 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, JobId 
   if (!view->is_healthy(node.config.address.id))
     throw UnavailableError("this node has not joined the cluster");
   const auto store = node.storage.open_store(job_id);
-  const Checkpoint checkpoint = assemble_initial_checkpoint(*store, parts);
-  JobSpecification specification{.shape = checkpoint.input.shape,
-                                 .input_checksum = checkpoint.input_checksum};
-  for (const DatasetSegment& segment : checkpoint.input.rows)
+  const InputManifest input = assemble_input_manifest(*store, parts);
+  JobSpecification specification{.shape = input.automaton.shape, .input_checksum = input.checksum};
+  for (const DatasetSegment& segment : input.automaton.rows)
     specification.input_bytes += segment.segment.size;
   std::uint64_t patch_count = 0;
   for (const PartRecord& part : parts) patch_count += part.patch_count;
@@ -56,7 +55,7 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, JobId 
       estimate_resources(specification.shape, patch_count, specification.input_bytes);
   require_capacity(estimate, *view, estimate_free_disk_bytes(poller, *view));
   specification.memory_bytes = estimate.memory_bytes;
-  specification.initial_checkpoint = CheckpointWriter(*store, Retention::kInput).write_checkpoint(checkpoint);
+  specification.initial_checkpoint = write_input_manifest(*store, input);
   return specification;
 }
 

@@ -1,5 +1,7 @@
 #include "job/worker/committer.h"
 
+#include "job/records/manifests.h"
+
 namespace dfamin {
 namespace {
 
@@ -105,14 +107,27 @@ void Committer::reject_result(const VerificationError& error) {
   JobRecord record = epoch_record_;
   spdlog::critical("event=verification_failed job={} attempt={} error=\"{}\"", name_, record.attempt,
                    error.what());
-  if (record.attempt < kMaxAttempts) {
+  if (++record.rejection_count == kMaxAttempts) {
+    record.end_job(JobState::kFailed,
+                   fmt::format("verification failed in {} attempts: {}", kMaxAttempts, error.what()));
+  }
+  end_attempt(std::move(record));
+}
+
+void Committer::discard_checkpoint(const UnsupportedVersionError& error) {
+  JobRecord record = epoch_record_;
+  spdlog::warn("event=checkpoint_discarded job={} attempt={} error=\"{}\"", name_, record.attempt,
+               error.what());
+  record.rejection_count = 0;
+  end_attempt(std::move(record));
+}
+
+void Committer::end_attempt(JobRecord record) {
+  if (!record.has_ended()) {
     ++record.attempt;
     record.state = JobState::kQueued;
     record.reason.clear();
     record.plan = {};
-  } else {
-    record.end_job(JobState::kFailed,
-                   fmt::format("verification failed in {} attempts: {}", kMaxAttempts, error.what()));
   }
   const std::lock_guard lock(mutex_);
   pending_.checkpoint.reset();
@@ -162,9 +177,11 @@ void Committer::publish_if_due() {
 
 void Committer::write_records(PendingWrite write) {
   if (write.checkpoint && write.checkpoint != stored_checkpoint_) {
+    const Checkpoint& checkpoint = *write.checkpoint;
     stored_segment_ = write.final_record
-                          ? CheckpointWriter(store_, Retention::kResult).write_checkpoint(*write.checkpoint)
-                          : checkpoint_writer_.write_checkpoint(*write.checkpoint);
+                          ? write_result_manifest(
+                                store_, {checkpoint.digest, checkpoint.row_index, checkpoint.state_map_index})
+                          : checkpoint_writer_.write_slices(encode_checkpoint(checkpoint));
     stored_checkpoint_ = write.checkpoint;
   }
   ProgressRecord progress = std::move(write.progress);

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/format_version.h"
 #include "base/periodic_task.h"
 #include "job/records/checkpoint_store.h"
 #include "job/records/job_table.h"
@@ -26,8 +27,11 @@ class Committer {
   /// The only path to JobState::kComplete. `result` is the verified checkpoint that run_engine returned.
   void complete_job(Checkpoint result, UsageSummary usage);
 
-  /// Queues a second attempt, or fails the job if this was the second one.
+  /// Queues an attempt with the next seed, or fails the job if this was its second rejection.
   void reject_result(const VerificationError& error);
+
+  /// Queues an attempt with the first seed, because the checkpoint is of another version.
+  void discard_checkpoint(const UnsupportedVersionError& error);
 
   /// Is set while writes have been failing for several seconds.
   EpochError get_error() const;
@@ -38,6 +42,8 @@ class Committer {
     std::shared_ptr<const Checkpoint> checkpoint;
     std::optional<JobRecord> final_record;
   };
+
+  void end_attempt(JobRecord record);
 
   // These two require `mutex_`.
   void count_phase_time();
@@ -60,7 +66,7 @@ class Committer {
 
   // Only `task_` uses this group.
   Job job_;
-  CheckpointWriter checkpoint_writer_;
+  SliceWriter checkpoint_writer_;
   std::shared_ptr<const Checkpoint> stored_checkpoint_;
   SegmentRef stored_segment_;
   bool is_epoch_over_ = false;

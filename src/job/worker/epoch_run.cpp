@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "job/records/manifests.h"
+
 namespace dfamin {
 namespace {
 
@@ -111,15 +113,17 @@ void EpochRun::start_ranks(GroupRegistry& groups) {
 void EpochRun::run_rank(Rank local_index) {
   Communicator& communicator = group_->get_communicator(local_index);
   const bool is_root = communicator.get_rank() == 0;
-  Checkpoint checkpoint = is_root ? start_committer() : Checkpoint{};
+  std::optional<Checkpoint> checkpoint = is_root ? start_committer() : Checkpoint{};
+  if (!checkpoint) return;
   lower_thread_priority();  // After the committer's thread has started, which would inherit it.
 
   const Shard shard(communicator, *store_, placement_);
   RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
-  const RefineOptions options{.seed = job_.record.attempt, .jump_mode = job_.record.specification.jump_mode};
+  const RefineOptions options{.seed = job_.record.rejection_count + 1,
+                              .jump_mode = job_.record.specification.jump_mode};
   try {
     Checkpoint result =
-        run_engine(shard, std::move(checkpoint), options, sink, *attempt_.caches[local_index]);
+        run_engine(shard, std::move(*checkpoint), options, sink, *attempt_.caches[local_index]);
     UsageSummary usage = gather_usage(
         communicator,
         local_index == 0 ? std::optional(attempt_.usage_meter.get_usage(get_bytes_sent())) : std::nullopt);
@@ -129,7 +133,7 @@ void EpochRun::run_rank(Rank local_index) {
   }
 }
 
-Checkpoint EpochRun::start_committer() {
+std::optional<Checkpoint> EpochRun::start_committer() {
   // The mirror has no progress. No earlier epoch can change it any more.
   const std::optional<Job> job = find_job(node_.etcd, job_.name);
   if (!job || job->revision != job_.revision) throw AbortedError("the epoch has ended");
@@ -137,9 +141,16 @@ Checkpoint EpochRun::start_committer() {
     const std::lock_guard lock(mutex_);
     committer_ = std::make_unique<Committer>(node_.etcd, *store_, *job);
   }
-  const SegmentRef& committed = job->progress.checkpoint;
-  return read_checkpoint(*store_,
-                         committed.size > 0 ? committed : job->record.specification.initial_checkpoint);
+  if (job->progress.checkpoint.size == 0) {
+    InputManifest input = read_input_manifest(*store_, job->record.specification.initial_checkpoint);
+    return Checkpoint{.input = std::move(input.automaton), .input_checksum = input.checksum};
+  }
+  try {
+    return decode_checkpoint(read_slices(*store_, job->progress.checkpoint));
+  } catch (const UnsupportedVersionError& error) {
+    committer_->discard_checkpoint(error);
+    return std::nullopt;
+  }
 }
 
 void EpochRun::catch_errors(const std::function<void()>& function) {

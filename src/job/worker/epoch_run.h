@@ -37,8 +37,9 @@ class EpochRun {
   std::uint64_t get_bytes_sent() const;
   void start_ranks(GroupRegistry& groups);
   void run_rank(Rank local_index);
-  /// Creates `committer_`, and returns the checkpoint from which the epoch resumes.
-  Checkpoint start_committer();
+  /// Creates `committer_`, and returns the checkpoint from which the epoch resumes, or nothing if the
+  /// job has to start a new attempt.
+  std::optional<Checkpoint> start_committer();
   /// Turns an exception of `function` into the error of the epoch.
   void catch_errors(const std::function<void()>& function);
   void abort_ranks(EpochError error);

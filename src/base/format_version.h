@@ -1,0 +1,31 @@
+// Every stored and wire format carries a version. docs/upgrades.md lists them.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <stdexcept>
+#include <string_view>
+
+namespace dfamin {
+
+/// Intact data in a format version that this program does not read. It must not be repaired or deleted.
+class UnsupportedVersionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct FormatVersion {
+  std::string_view name;
+  std::uint32_t current = 1;  ///< The version that is written.
+  std::uint32_t oldest_readable = current;
+
+  /// Returns `version`. Throws UnsupportedVersionError unless it is readable.
+  std::uint32_t require_readable(std::uint32_t version) const {
+    if (version >= oldest_readable && version <= current) return version;
+    throw UnsupportedVersionError(fmt::format("{} has format version {}, expected {}{}", name, version,
+                                              oldest_readable < current ? "at most " : "", current));
+  }
+};
+
+}  // namespace dfamin

@@ -1,0 +1,30 @@
+// The roots of a job's irreplaceable data. Unlike a checkpoint, they stay readable in every later version.
+#pragma once
+
+#include "automaton/dataset.h"
+
+namespace dfamin {
+
+/// The input of a sealed job.
+struct InputManifest {
+  StoredAutomaton automaton;
+  std::uint64_t checksum = 0;  ///< The transition checksum, computed from the user's files.
+};
+
+/// The result of a complete job. Each index lists the verified pieces of a dataset: see
+/// engine/result_index.h.
+struct ResultManifest {
+  std::uint64_t digest = 0;
+  Dataset row_index;
+  Dataset state_map_index;
+};
+
+// These return when the manifest is durable.
+SegmentRef write_input_manifest(SegmentStore& store, const InputManifest& manifest);
+SegmentRef write_result_manifest(SegmentStore& store, const ResultManifest& manifest);
+
+// These throw CorruptDataError, UnsupportedVersionError or the errors of `store`.
+InputManifest read_input_manifest(SegmentStore& store, const SegmentRef& segment);
+ResultManifest read_result_manifest(SegmentStore& store, const SegmentRef& segment);
+
+}  // namespace dfamin
