@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/machine.h"
 #include "cli/local_commands.h"
 #include "generate/generator.h"
 #include "interchange/automaton_writer.h"
@@ -17,6 +18,7 @@ struct GenerateOptions : LocalOptions {
 
 void run_generate(GenerateOptions options) {
   options.generator.family = options.inputs.at(0);
+  options.generator.memory_limit_bytes = get_available_memory_bytes();
   const StateRange range = select_part_range(options.part, options.generator.state_count);
   const std::unique_ptr<Generator> generator = make_generator(options.generator);
   const Shape shape = generator->get_shape();
@@ -59,7 +61,14 @@ void add_generate_command(CLI::App& app) {
   command->add_option("--seed", generator.seed, "Random seed");
   command->add_option("--symbols", generator.symbol_count, "Number of symbols");
   command->add_option("--reduction", generator.reduction, "Reachable states per minimal state, 1 to 1000");
-  command->add_option("--depth", generator.depth, "Moore rounds of counter, literal and layered");
+  command->add_option("--depth", generator.depth, "Moore rounds of counter, literal, layered and mixed");
+  command
+      ->add_option_function<std::string>(
+          "--numbering",
+          [&generator](const std::string& name) { generator.numbering = get_state_numberings().at(name); },
+          "Order of the states")
+      ->default_str("native")
+      ->check(CLI::IsMember(get_state_numberings()));
   command->callback([options] { run_generate(*options); });
 }
 

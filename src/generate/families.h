@@ -13,6 +13,8 @@ std::unique_ptr<Generator> make_ids_generator(const GeneratorOptions& options);
 std::unique_ptr<Generator> make_sink_generator(const GeneratorOptions& options);
 std::unique_ptr<Generator> make_random_generator(const GeneratorOptions& options);
 std::unique_ptr<Generator> make_cycle_generator(const GeneratorOptions& options);
+std::unique_ptr<Generator> make_fibonacci_generator(const GeneratorOptions& options);
+std::unique_ptr<Generator> make_mixed_generator(const GeneratorOptions& options);
 std::unique_ptr<Generator> make_counter_generator(const GeneratorOptions& options);
 std::unique_ptr<Generator> make_literal_generator(const GeneratorOptions& options);
 std::unique_ptr<Generator> make_layered_generator(const GeneratorOptions& options);

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "generate/families.h"
+#include "generate/numbering.h"
 
 namespace dfamin {
 namespace {
@@ -22,7 +23,8 @@ constexpr std::array kFamilies = {
     Family{"ids", make_ids_generator, 4},      Family{"sink", make_sink_generator},
     Family{"random", make_random_generator},   Family{"counter", make_counter_generator},
     Family{"literal", make_literal_generator}, Family{"layered", make_layered_generator},
-    Family{"cycle", make_cycle_generator},
+    Family{"cycle", make_cycle_generator},     Family{"fibonacci", make_fibonacci_generator},
+    Family{"mixed", make_mixed_generator, 4},
 };
 
 void check_range(std::string_view name, double value, double minimum, double maximum) {
@@ -45,6 +47,16 @@ Automaton Generator::generate_automaton() const {
   return automaton;
 }
 
+const std::map<std::string, StateNumbering>& get_state_numberings() {
+  static const std::map<std::string, StateNumbering> kNumberings = {
+      {"native", StateNumbering::kNative},
+      {"breadth-first", StateNumbering::kBreadthFirst},
+      {"depth-first", StateNumbering::kDepthFirst},
+      {"interleaved", StateNumbering::kInterleaved},
+      {"hashed", StateNumbering::kHashed}};
+  return kNumberings;
+}
+
 std::vector<std::string> list_families() {
   std::vector<std::string> names(kFamilies.size());
   std::ranges::transform(kFamilies, names.begin(), &Family::name);
@@ -61,7 +73,7 @@ std::unique_ptr<Generator> make_generator(const GeneratorOptions& options) {
   check_range("symbol_count", options.symbol_count, family->min_symbol_count, kMaxSymbolCount);
   check_range("reduction", options.reduction, 1, kMaxReduction);
   check_range("depth", options.depth, 1, kMaxStateCount);
-  return family->make_generator(options);
+  return renumber_states(family->make_generator(options), options);
 }
 
 }  // namespace dfamin

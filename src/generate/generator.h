@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,19 +14,37 @@ namespace dfamin {
 
 inline constexpr double kMaxReduction = 1000;
 
+enum class StateNumbering : std::uint8_t {
+  kNative,  ///< The family's own.
+  kBreadthFirst,
+  kDepthFirst,
+  kInterleaved,  ///< Breadth-first on parallel workers, which take blocks of numbers in turn.
+  kHashed,
+};
+
+/// By the names that users give them.
+const std::map<std::string, StateNumbering>& get_state_numberings();
+
+/// The memory of the numberings that traverse the automaton: two tables of states, and a bit set.
+inline constexpr std::uint64_t kTraversalBytesPerState = 2 * sizeof(StateId) + 1;
+
 /// Equal options give the same automaton on every machine.
 struct GeneratorOptions {
   std::string family;  ///< One of list_families().
   StateId state_count = 0;
-  std::uint32_t symbol_count = 64;  ///< At least 4 for `ids`.
+  std::uint32_t symbol_count = 64;  ///< At least 4 for `ids` and `mixed`.
   std::uint64_t seed = 1;
   /// The approximate ratio of reachable states to minimal states: 1 (exactly none merge) to kMaxReduction.
   double reduction = 1.03;
   /// The layer count of `counter`, `literal` and `layered`. Limited to the minimal state count.
+  /// In `mixed`, the length of the longest rules.
   StateId depth = 1000;
+  StateNumbering numbering = StateNumbering::kNative;
+  /// What a numbering may use for a traversal. Does not change the automaton.
+  std::uint64_t memory_limit_bytes = std::numeric_limits<std::uint64_t>::max();
 };
 
-/// Computes any range of rows of one automaton, in memory that has a fixed bound. Thread-safe.
+/// Computes any range of rows of one automaton. Thread-safe.
 class Generator {
  public:
   virtual ~Generator() = default;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "tests/support/moore.h"
 
@@ -16,6 +17,32 @@ using testing::ThrowsMessage;
 
 StateId count_reachable_states(const Automaton& automaton) {
   return std::ranges::count(find_reachable_with_queue(automaton), true);
+}
+
+/// Returns the labels and targets of the reachable states, renumbered breadth-first. The results are equal
+/// for isomorphic automata.
+std::vector<StateId> list_rows_breadth_first(const Automaton& automaton) {
+  std::vector<StateId> queue{automaton.shape.start_state};
+  std::map<StateId, StateId> indexes{{queue[0], 0}};
+  std::vector<StateId> table;
+  for (std::size_t head = 0; head < queue.size(); ++head) {
+    table.push_back(automaton.rows.labels[queue[head]]);
+    for (const StateId target : automaton.rows.get_row(queue[head])) {
+      if (indexes.emplace(target, queue.size()).second) queue.push_back(target);
+      table.push_back(indexes[target]);
+    }
+  }
+  return table;
+}
+
+StateId count_states_without_lower_predecessor(const Automaton& automaton) {
+  std::vector<bool> has_predecessor(automaton.shape.state_count);
+  for (StateId state = 0; state < automaton.shape.state_count; ++state) {
+    for (const StateId target : automaton.rows.get_row(state)) {
+      if (target > state) has_predecessor[target] = true;
+    }
+  }
+  return std::ranges::count(has_predecessor, false);
 }
 
 void expect_known_minimal_size(const GeneratorOptions& options) {
@@ -39,7 +66,7 @@ INSTANTIATE_TEST_SUITE_P(All, FamilyTest, testing::ValuesIn(list_families()),
                          [](const auto& info) { return info.param; });
 
 TEST_P(FamilyTest, ReportsTheMinimalSizeOfEverySmallAutomaton) {
-  const std::uint32_t min_symbol_count = GetParam() == "ids" ? 4 : 1;
+  const std::uint32_t min_symbol_count = GetParam() == "ids" || GetParam() == "mixed" ? 4 : 1;
   std::uint32_t seed = 0;
   for (StateId state_count = 1; state_count <= 70; ++state_count) {
     for (const double reduction : {1.0, 1.03, 1.5, 2.0, 3.7, 20.0, 1000.0}) {
@@ -84,6 +111,65 @@ TEST_P(FamilyTest, UsesTheWholeIdRangeAtTheStateLimit) {
     EXPECT_LT(std::ranges::max(rows.targets), kMaxStateCount);
   }
   EXPECT_GT(generator->get_minimal_state_count(), 4'000'000'000);
+}
+
+TEST_P(FamilyTest, GivesTheSameAutomatonInEveryNumbering) {
+  for (const StateId state_count : {1, 2, 70, 3001}) {
+    GeneratorOptions options{GetParam(), state_count, 6, 4, 1.5, 20};
+    const Automaton native = make_generator(options)->generate_automaton();
+    const std::vector<StateId> expected = list_rows_breadth_first(native);
+    for (const auto& [name, numbering] : get_state_numberings()) {
+      options.numbering = numbering;
+      EXPECT_EQ(list_rows_breadth_first(make_generator(options)->generate_automaton()), expected) << name;
+    }
+  }
+}
+
+TEST(NumberingTest, FollowsTheOrderOfItsSearch) {
+  GeneratorOptions options{.family = "mixed", .state_count = 5000, .symbol_count = 8, .depth = 30};
+  const auto generate_in = [&](StateNumbering numbering) {
+    options.numbering = numbering;
+    return make_generator(options)->generate_automaton();
+  };
+  const Automaton breadth_first = generate_in(StateNumbering::kBreadthFirst);
+  EXPECT_THAT(list_rows_breadth_first(breadth_first),
+              testing::ElementsAreArray(breadth_first.rows.copy_table(0, options.state_count)));
+
+  const Automaton depth_first = generate_in(StateNumbering::kDepthFirst);
+  StateId visited_count = 0;
+  const std::function<void(StateId)> visit_state = [&](StateId state) {
+    ASSERT_EQ(state, visited_count++);
+    for (const StateId target : depth_first.rows.get_row(state)) {
+      if (target >= visited_count) visit_state(target);
+    }
+  };
+  visit_state(depth_first.shape.start_state);
+  EXPECT_EQ(visited_count, options.state_count);
+
+  EXPECT_GT(count_states_without_lower_predecessor(generate_in(StateNumbering::kInterleaved)), 500);
+  EXPECT_GT(count_states_without_lower_predecessor(generate_in(StateNumbering::kHashed)), 500);
+}
+
+TEST(GeneratorTest, MixedIsMinimalWithSeveralGroupsAndManySeeds) {
+  expect_known_minimal_size({"mixed", 280'000, 4, 1, 1.03, 2});
+  for (std::uint32_t seed = 0; seed < 24; ++seed) {
+    expect_known_minimal_size({"mixed", 1000 + 200 * seed, 4 + seed % 9, seed, 1.1, 1 + 3 * seed});
+  }
+}
+
+TEST(GeneratorTest, MixedNeedsAboutOneRoundPerSymbolOfItsLongestRule) {
+  const auto generator =
+      make_generator({.family = "mixed", .state_count = 5000, .symbol_count = 8, .depth = 90});
+  EXPECT_NEAR(minimize_with_moore(generator->generate_automaton()).round_count, 90, 5);
+}
+
+TEST(GeneratorTest, FibonacciSpellsTheFibonacciWord) {
+  const Automaton cycle = make_generator({"fibonacci", 13, 1, 1, 1.0})->generate_automaton();
+  std::string word;
+  for (StateId state = cycle.shape.start_state; word.size() < 14; state = cycle.rows.targets[state]) {
+    word += std::to_string(cycle.rows.labels[state]);
+  }
+  EXPECT_EQ(word, "01001010010010");
 }
 
 TEST(GeneratorTest, DeepFamiliesNeedOneRoundPerLayer) {
@@ -132,6 +218,11 @@ TEST(GeneratorTest, RejectsInvalidOptions) {
   expect_error({.family = "sink", .state_count = 1, .reduction = 0.5}, "reduction is 0.5");
   expect_error({.family = "sink", .state_count = 1, .reduction = std::nan("")}, "reduction is nan");
   expect_error({.family = "counter", .state_count = 1, .depth = 0}, "depth is 0");
+  expect_error({.family = "sink",
+                .state_count = 1'000'000'000,
+                .numbering = StateNumbering::kDepthFirst,
+                .memory_limit_bytes = 8'000'000'000},
+               "needs 9 GB of memory");
 }
 
 }  // namespace

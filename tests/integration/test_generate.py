@@ -4,12 +4,14 @@ import struct
 
 import pytest
 
-FAMILIES = ["ids", "sink", "random", "counter", "literal", "layered", "cycle"]
+FAMILIES = ["ids", "sink", "random", "counter", "literal", "layered", "cycle", "fibonacci", "mixed"]
 MAX_STATE_COUNT = 2**32 - 2
 
 
 @pytest.mark.parametrize("arguments", [
     *([family, "--states", 30_011, "--depth", 300] for family in FAMILIES),
+    *(["mixed", "--states", 40_000 + index, "--depth", 300, "--numbering", numbering]
+      for index, numbering in enumerate(["breadth-first", "depth-first", "interleaved", "hashed"])),
     ["ids", "--states", 2_100_005, "--symbols", 4],  # Three flag sets.
     ["ids", "--states", 2_100_003, "--symbols", 4, "--reduction", 2.5],  # Two flag sets, two line numbers.
 ], ids=lambda arguments: f"{arguments[0]}-{arguments[2]}")
@@ -22,7 +24,7 @@ def test_reported_size_equals_the_verified_result(dfamin, tmp_path, arguments):
 
 
 @pytest.mark.parametrize("state_count", [2, 20_003])
-@pytest.mark.parametrize("family", ["ids", "random"])
+@pytest.mark.parametrize("family", ["ids", "random", "mixed"])
 def test_parts_in_mixed_formats_equal_the_whole(dfamin, tmp_path, family, state_count):
     arguments = ["generate", family, "--states", state_count, "--seed", 9]
     parts = [tmp_path / name for name in ["0.dfa", "1.edges", "2.dfa.zst", "3.edges.zst"]]
@@ -50,6 +52,7 @@ def test_writes_the_last_part_of_the_largest_automaton(dfamin, tmp_path):
     (["ids", "--states", -5], "--states"),
     (["ids", "--states", 2**32 + 10], "--states"),
     (["ids", "--states", 10, "--reduction", 1001], "reduction is 1001"),
+    (["ids", "--states", 10, "--numbering", "sorted"], "sorted"),
     (["ids", "--states", 10, "--part", "2/2"], "2/2"),
 ])
 def test_rejects_bad_arguments_and_writes_nothing(dfamin, tmp_path, arguments, message):
