@@ -20,7 +20,7 @@ double measure_milliseconds(SegmentStore& store, const Checkpoint& result, Rank 
   int run_count = 0;
   do {
     run_in_process(rank_count, [&](Communicator& communicator) {
-      verify_quotient(Shard(communicator, store, placement),
+      verify_quotient(Shard(communicator, store, placement, {.shares_memory = !store.is_remote()}),
                       {result.input, result.input_checksum, result.quotient});
     });
     ++run_count;

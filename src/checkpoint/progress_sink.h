@@ -20,9 +20,6 @@ class ProgressSink {
 
   /// Commits `checkpoint` in the background. A later checkpoint supersedes one that is not yet committed.
   virtual void commit_checkpoint(const Checkpoint& checkpoint) = 0;
-
-  /// Whether checkpoints can be resumed from. If not, the engine keeps no round log.
-  virtual bool is_resumable() const = 0;
 };
 
 }  // namespace dfamin

@@ -7,7 +7,6 @@
 
 #include <array>
 #include <cstdint>
-#include <stdexcept>
 #include <vector>
 
 #include "base/buffer.h"
@@ -53,14 +52,12 @@ class Communicator {
   virtual Bytes broadcast_bytes(Bytes message) = 0;
 
   /// Whether all ranks share an address space. Not collective, and equal on all ranks.
-  virtual bool has_shared_memory() const { return false; }
+  virtual bool has_shared_memory() const = 0;
 
   /// Lets the ranks read each other's `memory` in place. Requires has_shared_memory(). Calls `visit`, and
   /// neither returns nor throws until that call has ended on every rank. `visit` must not call a collective
   /// operation.
-  virtual void visit_shared_memory(ByteSpan /*memory*/, SharedMemoryVisitor /*visit*/) {
-    throw std::logic_error("visit_shared_memory requires has_shared_memory()");
-  }
+  virtual void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) = 0;
 
   virtual DatagramPort& get_datagram_port() = 0;
 };

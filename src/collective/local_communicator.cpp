@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <exception>
 #include <stdexcept>
 
 namespace dfamin {
@@ -45,6 +46,34 @@ Bytes LocalCommunicator::broadcast_bytes(Bytes message) {
   const std::span<RankSlot> slots = synchronize_ranks();
   if (slots.size() == 1) return std::move(slots[0].message);
   return slots[0].message;
+}
+
+void LocalCommunicator::visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) {
+  if (!has_shared_memory()) throw std::logic_error("visit_shared_memory requires has_shared_memory()");
+  RankBarrier& barrier = ranks_.barrier;
+  const auto pass_barrier = [&] {
+    barrier.wait_for_release(barrier.record_arrival([&] { barrier.release_ranks(); }), local_index_,
+                             /*interrupt_flag=*/nullptr);
+  };
+  barrier.throw_if_aborted();
+  ranks_.shared_memory[local_index_] = memory;
+  std::exception_ptr error;
+  try {
+    pass_barrier();
+    try {
+      const std::shared_lock lock(ranks_.visitor_mutex);
+      barrier.throw_if_aborted();
+      visit(ranks_.shared_memory);
+    } catch (...) {
+      error = std::current_exception();
+    }
+    pass_barrier();
+  } catch (const AbortedError&) {
+    // The caller is about to free `memory`. Current readers must finish first, and later ones see the abort.
+    const std::lock_guard lock(ranks_.visitor_mutex);
+    throw;
+  }
+  if (error) std::rethrow_exception(error);
 }
 
 void LocalCommunicator::complete_operation(std::span<RankSlot> /*slots*/) { ranks_.barrier.release_ranks(); }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <shared_mutex>
 #include <span>
 #include <vector>
 
@@ -25,7 +26,8 @@ struct LocalRanks {
       : barrier(local_rank_count),
         first_rank(first_rank),
         rank_count(rank_count),
-        mailboxes(local_rank_count) {
+        mailboxes(local_rank_count),
+        shared_memory(local_rank_count) {
     slots.fill(std::vector<RankSlot>(local_rank_count));
   }
 
@@ -44,6 +46,8 @@ struct LocalRanks {
   /// Operations alternate between the two sets, so a rank may publish while others read the previous set.
   std::array<std::vector<RankSlot>, 2> slots;
   std::vector<Mailbox> mailboxes;
+  std::vector<ByteSpan> shared_memory;  ///< The arguments of visit_shared_memory.
+  std::shared_mutex visitor_mutex;      ///< Shared by the ranks that are reading `shared_memory`.
 };
 
 /// Delivers messages among the ranks of one node. A subclass adds other nodes by overriding
@@ -58,6 +62,8 @@ class alignas(kCacheLineSize) LocalCommunicator : public Communicator, private D
                                      const ExchangeOptions& options) override;
   std::vector<Bytes> gather_bytes(Bytes message) override;
   Bytes broadcast_bytes(Bytes message) override;
+  bool has_shared_memory() const final { return ranks_.get_local_rank_count() == ranks_.rank_count; }
+  void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) final;
   DatagramPort& get_datagram_port() final { return *this; }
 
  protected:

@@ -7,6 +7,15 @@
 namespace dfamin {
 namespace {
 
+/// An exchange in memory has almost no fixed cost, so batches are sized for the cache, spreading pays early,
+/// and only the smallest rounds are worth numbering on one rank. See journal/single-machine.md.
+RefineOptions adapt_to_shared_memory(RefineOptions options) {
+  options.batch_record_count = std::min(options.batch_record_count, 1U << 18);
+  options.spread_key_count = std::min(options.spread_key_count, 256U);
+  options.narrow_state_count = std::min(options.narrow_state_count, 16U);
+  return options;
+}
+
 /// Gives the other ranks the fields of rank 0's checkpoint that name no segments.
 void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
   Checkpoint shared{
@@ -30,7 +39,8 @@ std::shared_ptr<ShardCache> create_shard_cache() { return std::make_shared<Shard
 Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOptions& options,
                       ProgressSink& sink, ShardCache& cache) {
   share_checkpoint(shard, checkpoint);
-  compute_quotient(shard, checkpoint, options, sink, cache);
+  compute_quotient(shard, checkpoint, shard.profile.shares_memory ? adapt_to_shared_memory(options) : options,
+                   sink, cache);
 
   sink.report_progress(checkpoint.progress);
   const Bytes saved_progress = checkpoint.verification_progress;
@@ -38,13 +48,13 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOpt
     checkpoint.verification_progress = std::move(progress);
     sink.commit_checkpoint(checkpoint);
   };
-  if (shard.rank == 0 && !sink.is_resumable()) save_progress = nullptr;
+  if (!shard.profile.is_resumable) save_progress = nullptr;
   VerifiedPieces pieces;
   VerificationTask task{checkpoint.input, checkpoint.input_checksum, checkpoint.quotient, saved_progress,
                         save_progress};
-  if (shard.store.is_remote()) task.verified_pieces = &pieces;
+  if (shard.profile.indexes_result) task.verified_pieces = &pieces;
   checkpoint.digest = verify_quotient(shard, task);
-  if (shard.store.is_remote()) write_result_indexes(shard, pieces, checkpoint);
+  if (shard.profile.indexes_result) write_result_indexes(shard, pieces, checkpoint);
   checkpoint.progress.phase = Phase::kDone;
   return checkpoint;
 }

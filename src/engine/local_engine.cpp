@@ -11,11 +11,6 @@ namespace {
 constexpr std::uint32_t kMaxAttemptCount = 2;
 /// A thread with fewer transitions costs more in synchronization than it saves.
 constexpr std::uint64_t kMinTransitionsPerRank = 1U << 19;
-/// An exchange in memory has almost no fixed cost, so batches are sized for the cache, spreading pays early,
-/// and only the smallest rounds are worth numbering on one rank. See journal/single-machine.md.
-constexpr std::uint32_t kInProcessBatchRecordCount = 1U << 18;
-constexpr std::uint32_t kInProcessSpreadKeyCount = 256;
-constexpr std::uint32_t kInProcessNarrowStateCount = 16;
 
 class CallbackSink final : public ProgressSink {
  public:
@@ -30,7 +25,6 @@ class CallbackSink final : public ProgressSink {
       std::exchange(observer_.report_quotient, nullptr)(checkpoint);
     }
   }
-  bool is_resumable() const override { return false; }
 
  private:
   LocalObserver observer_;
@@ -45,14 +39,11 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
   const auto rank_count = static_cast<Rank>(std::clamp<std::uint64_t>(
       transition_count / kMinTransitionsPerRank, 1, std::clamp<Rank>(thread_count, 1, kMaxRankCount)));
   const Placement placement(input.shape, rank_count);
-  options.batch_record_count = std::min(options.batch_record_count, kInProcessBatchRecordCount);
-  options.narrow_state_count = std::min(options.narrow_state_count, kInProcessNarrowStateCount);
-  options.spread_key_count = std::min(options.spread_key_count, kInProcessSpreadKeyCount);
   for (LocalResult result;; ++result.attempt, ++options.seed) {
     try {
       run_in_process(rank_count, [&](Communicator& communicator) {
         if (observer.prepare_thread) observer.prepare_thread(communicator.get_rank());
-        const Shard shard(communicator, store, placement);
+        const Shard shard(communicator, store, placement, kInProcessProfile);
         CallbackSink sink(shard.rank == 0 ? observer : LocalObserver{});
         Checkpoint checkpoint =
             run_engine(shard, {input, input_checksum}, options, sink, *create_shard_cache());

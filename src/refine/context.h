@@ -24,7 +24,6 @@ struct RefineContext {
   /// The current state of the job. Only rank 0 has the datasets and the log; the rest is equal on all ranks.
   Checkpoint& checkpoint;
   ProgressSink& sink;
-  bool is_resumable;
 };
 
 }  // namespace dfamin

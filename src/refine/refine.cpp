@@ -11,9 +11,7 @@ namespace dfamin {
 void compute_quotient(const Shard& shard, Checkpoint& checkpoint, const RefineOptions& options,
                       ProgressSink& sink, ShardCache& cache) {
   if (checkpoint.progress.phase >= Phase::kVerification) return;
-  const bool is_resumable =
-      all_reduce_value(shard.communicator, shard.rank == 0 && sink.is_resumable() ? 1 : 0) != 0;
-  const RefineContext context{shard, options, cache.input, checkpoint, sink, is_resumable};
+  const RefineContext context{shard, options, cache.input, checkpoint, sink};
   context.report_phase(Phase::kLoad);
   cache.input.load_chunks(shard, checkpoint.input.rows);
 

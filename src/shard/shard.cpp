@@ -4,10 +4,12 @@
 
 namespace dfamin {
 
-Shard::Shard(Communicator& communicator, SegmentStore& store, const Placement& placement)
+Shard::Shard(Communicator& communicator, SegmentStore& store, const Placement& placement,
+             const ExecutionProfile& profile)
     : communicator(communicator),
       store(store),
       placement(placement),
+      profile(profile),
       shape(placement.get_shape()),
       rank(communicator.get_rank()),
       rank_count(communicator.get_rank_count()),

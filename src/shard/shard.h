@@ -6,6 +6,7 @@
 
 #include "base/segment_store.h"
 #include "collective/collectives.h"
+#include "shard/execution_profile.h"
 #include "shard/placement.h"
 
 namespace dfamin {
@@ -19,7 +20,8 @@ struct Chunk {
 
 /// One rank's share of a job: the input states that it owns, and its access to other ranks and to storage.
 struct Shard {
-  Shard(Communicator& communicator, SegmentStore& store, const Placement& placement);
+  Shard(Communicator& communicator, SegmentStore& store, const Placement& placement,
+        const ExecutionProfile& profile = {});
 
   StateId get_state(LocalIndex index) const {
     const Chunk& chunk = chunks[index >> chunk_bits];
@@ -29,6 +31,7 @@ struct Shard {
   Communicator& communicator;
   SegmentStore& store;
   const Placement& placement;
+  ExecutionProfile profile;
   Shape shape;
   Rank rank;
   Rank rank_count;

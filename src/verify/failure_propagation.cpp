@@ -76,8 +76,8 @@ std::string announce_failure(Communicator& communicator, const std::exception& e
 void run_with_failure_propagation(const Shard& shard, const std::function<void(const Shard&)>& run_checks) {
   std::string message;
   try {
-    CheckedCommunicator communicator(shard.communicator, shard.store.is_remote());
-    run_checks(Shard(communicator, shard.store, shard.placement));
+    CheckedCommunicator communicator(shard.communicator, !shard.profile.shares_memory);
+    run_checks(Shard(communicator, shard.store, shard.placement, shard.profile));
     exchange_summaries(communicator, {});
     return;
   } catch (const VerificationError& error) {

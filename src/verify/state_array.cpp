@@ -2,9 +2,7 @@
 
 namespace dfamin::verify {
 
-bool can_share_arrays(const Shard& shard) {
-  return shard.rank_count == 1 || (!shard.store.is_remote() && shard.communicator.has_shared_memory());
-}
+bool can_share_arrays(const Shard& shard) { return shard.rank_count == 1 || shard.profile.shares_memory; }
 
 std::shared_ptr<Bytes> allocate_array(const Context& context, std::size_t byte_count) {
   const Shard& shard = context.shard;

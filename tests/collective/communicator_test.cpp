@@ -61,9 +61,9 @@ TEST_P(CommunicatorTest, DeliversLongRunsOfGathersAndBroadcasts) {
   });
 }
 
-TEST_P(CommunicatorTest, HasSharedMemoryOnlyInProcess) {
+TEST_P(CommunicatorTest, HasSharedMemoryOnlyWithinOneNode) {
   run_ranks([](Communicator& communicator) {
-    EXPECT_EQ(communicator.has_shared_memory(), GetParam().is_in_process);
+    EXPECT_EQ(communicator.has_shared_memory(), GetParam().rank_counts.size() == 1);
   });
 }
 

@@ -17,7 +17,6 @@ class NullSink final : public ProgressSink {
   void report_progress(const Progress& /*progress*/) override {}
   bool poll_checkpoint_timer() override { return false; }
   void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
-  bool is_resumable() const override { return false; }
 };
 
 /// Searches a random path through all states that rank 0 does not own, on three loopback nodes.
@@ -61,7 +60,7 @@ class AsyncSearchTest : public testing::Test {
     const RefineOptions options;
     Checkpoint checkpoint;
     NullSink sink;
-    const RefineContext context{shard, options, rows, checkpoint, sink, /*is_resumable=*/false};
+    const RefineContext context{shard, options, rows, checkpoint, sink};
     SearchState state(shard.local_state_count);
     const StateLocation start = placement.locate_state(path[0]);
     if (start.rank == shard.rank) state.visit_state(start.index, 0);

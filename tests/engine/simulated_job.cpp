@@ -53,7 +53,10 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
   const Rank crashing_rank = random_() % rank_shards.size();
   const std::uint64_t seed = random_();
   has_shared_memory_ = seed % 5 < 2;
-  is_resumable_ = operation_limit != 0 || seed % 7 >= 2;
+  const ExecutionProfile profile{.shares_memory = has_shared_memory_,
+                                 .compresses_segments = store_.is_remote(),
+                                 .is_resumable = operation_limit != 0 || seed % 7 >= 2,
+                                 .indexes_result = store_.is_remote()};
   try {
     run_in_process(rank_shards.size(), [&](Communicator& inner) {
       const Rank rank = inner.get_rank();
@@ -64,8 +67,8 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
                                               .datagram_fault_percent = static_cast<unsigned>(seed % 3 * 20),
                                               .received_datagram_count = &received_datagram_count_});
       Checkpoint result =
-          run_engine(Shard(communicator, store_, placement), rank == 0 ? checkpoint_ : Checkpoint{}, options,
-                     *this, *caches_[rank_shards[rank]]);
+          run_engine(Shard(communicator, store_, placement, profile), rank == 0 ? checkpoint_ : Checkpoint{},
+                     options, *this, *caches_[rank_shards[rank]]);
       if (rank != 0) return;
       checkpoint_ = std::move(result);
       operation_count_ = communicator.get_operation_count();

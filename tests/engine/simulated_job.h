@@ -36,14 +36,12 @@ class SimulatedJob final : private ProgressSink {
   void report_progress(const Progress& /*progress*/) override {}
   bool poll_checkpoint_timer() override { return random_() % 3 == 0; }
   void commit_checkpoint(const Checkpoint& checkpoint) override;
-  bool is_resumable() const override { return is_resumable_; }
 
   RandomEngine random_;
   MemoryStore store_;
   Checkpoint checkpoint_;
   std::vector<std::shared_ptr<ShardCache>> caches_;  ///< By shard. Null for a vacant one.
   bool has_shared_memory_ = false;
-  bool is_resumable_ = true;
   std::uint64_t operation_count_ = 0;
   std::atomic<std::uint64_t> received_datagram_count_ = 0;
 };

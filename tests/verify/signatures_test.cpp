@@ -128,7 +128,7 @@ TEST(DistinctKeysTest, FindsOneRepetitionInEachBucket) {
   for (const bool is_remote : {false, true}) {
     MemoryStore store(is_remote);
     run_in_process(3, [&](Communicator& communicator) {
-      const Shard shard(communicator, store, placement);
+      const Shard shard(communicator, store, placement, {.shares_memory = !is_remote});
       for (std::uint64_t prefix = 0; prefix < 32; ++prefix) {
         std::mt19937_64 random(shard.rank);
         std::vector<SegmentRef> segments;

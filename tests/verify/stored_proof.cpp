@@ -92,7 +92,7 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
 
   std::vector<std::string> verdicts(options.rank_count, kAccepted);
   run_in_process(options.rank_count, [&](Communicator& communicator) {
-    const Shard shard(communicator, store, placement);
+    const Shard shard(communicator, store, placement, {.shares_memory = !store.is_remote()});
     VerifiedPieces pieces;
     const VerificationTask task{shard.rank == 0 ? input : input_header,
                                 input_checksum,

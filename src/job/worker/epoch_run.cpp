@@ -46,7 +46,6 @@ class EpochRun::RankSink : public ProgressSink {
   void commit_checkpoint(const Checkpoint& checkpoint) override {
     if (committer_ != nullptr) committer_->commit_checkpoint(checkpoint);
   }
-  bool is_resumable() const override { return true; }
 
  private:
   EpochRun& run_;
@@ -117,7 +116,7 @@ void EpochRun::run_rank(Rank local_index) {
   if (!checkpoint) return;
   lower_thread_priority();  // After the committer's thread has started, which would inherit it.
 
-  const Shard shard(communicator, *store_, placement_);
+  const Shard shard(communicator, *store_, placement_, get_cluster_profile(communicator));
   RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
   const RefineOptions options{.seed = job_.record.rejection_count + 1,
                               .jump_mode = job_.record.specification.jump_mode};

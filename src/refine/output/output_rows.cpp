@@ -69,7 +69,7 @@ void write_with_shared_map(const RefineContext& context, std::span<const StateId
       const StateId first_state = first_output_states[chunk.first_index >> shard.chunk_bits];
       if (!select_output_rows(context.input, chunk, state_map, first_state, rows)) continue;
       gather_shared_values(state_maps, rows.patch_targets, locate, rows.patch_targets);
-      Bytes segment = encode_row_segment(first_state, rows, shard.store.is_remote());
+      Bytes segment = encode_row_segment(first_state, rows, shard.profile.compresses_segments);
       segments.push_back({shard.store.put_segment(std::move(segment), Retention::kResult).get(), first_state,
                           static_cast<StateId>(first_state + rows.get_row_count()), /*piece_count=*/1});
     }
@@ -100,7 +100,8 @@ void write_batch(const RefineContext& context, std::span<const Chunk> chunks,
     PackedRows rows = std::move(piece.rows);
     rows.patch_targets.append({target, rows.patch_symbols.size()});
     target += rows.patch_symbols.size();
-    writer.add_piece(piece.first_state, rows.get_row_count(), encode_rows(rows, shard.store.is_remote()));
+    writer.add_piece(piece.first_state, rows.get_row_count(),
+                     encode_rows(rows, shard.profile.compresses_segments));
   }
 }
 
@@ -131,7 +132,7 @@ void write_in_batches(const RefineContext& context, std::span<const StateId> sta
 
 void write_output_rows(const RefineContext& context, std::span<const StateId> state_map) {
   const Buffer<StateId> first_output_states = find_first_output_states(context.shard, state_map);
-  if (context.is_resumable || !context.shard.communicator.has_shared_memory()) {
+  if (context.shard.profile.is_resumable || !context.shard.profile.shares_memory) {
     write_in_batches(context, state_map, first_output_states);
   } else {
     write_with_shared_map(context, state_map, first_output_states);

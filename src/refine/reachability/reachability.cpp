@@ -72,7 +72,8 @@ class Search {
 
   /// Returns whether a checkpoint is due. Only rank 0 knows.
   bool poll_checkpoint_timer() {
-    if (context_.is_resumable && shard_.rank == 0 && context_.sink.poll_checkpoint_timer()) ++tick_count_;
+    if (shard_.profile.is_resumable && shard_.rank == 0 && context_.sink.poll_checkpoint_timer())
+      ++tick_count_;
     return tick_count_ >= kTicksPerCheckpoint;
   }
 

@@ -12,7 +12,7 @@ constexpr std::uint32_t kLoadGrowthDivisor = 16;
 
 /// Among ranks that share memory, an exchange costs less than the requests that would save it.
 std::uint32_t choose_request_limit(const RoundState& state) {
-  if (state.shard.communicator.has_shared_memory()) return 0;
+  if (state.shard.profile.shares_memory) return 0;
   return std::min(std::uint64_t{state.options.forward_request_count} * state.shard.rank_count,
                   kMaxRequestCount);
 }

@@ -60,7 +60,8 @@ RoundFlags RoundLog::poll_flags() {
     if (cut_->is_regrouping || is_pending(cut_->changes) || is_pending(cut_->index)) return kWriteInProgress;
     cut_->messages.reports[0] = {wait_for_report()};
   }
-  return context_.is_resumable && context_.shard.rank == 0 && context_.sink.poll_checkpoint_timer()
+  return context_.shard.profile.is_resumable && context_.shard.rank == 0 &&
+                 context_.sink.poll_checkpoint_timer()
              ? kCutRequested
              : 0;
 }
@@ -71,7 +72,7 @@ void RoundLog::append_round(std::span<const Change> changes, const Buffer<Change
   for (const Change& change : changes)
     digest_ += mix_bits(pack_pair(change.state, change.block) ^ round_hash);
   has_rounds_ = true;
-  if (!context_.is_resumable) return;
+  if (!context_.shard.profile.is_resumable) return;
   if (all_changes == nullptr) {
     changes_.append(changes);
     total_change_count_ += totals.renumbered_count;

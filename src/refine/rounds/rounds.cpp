@@ -105,7 +105,7 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
     const RoundTotals totals =
         tree_totals ? *tree_totals : exchange_round.split_blocks(flags, log.get_messages());
     if (!tree_totals) tree_round.invalidate_sizes();
-    if (shard.store.is_remote()) {
+    if (shard.profile.compresses_segments) {
       sort_changes(std::span(state.changes).first(state.unsent_change_count), shard.chunk_bits);
       sort_changes(std::span(state.changes).subspan(state.unsent_change_count), shard.chunk_bits);
     }
