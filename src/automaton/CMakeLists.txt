@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_base PkgConfig::highway PkgConfig::xxhash PkgConfig::zstd)
+dfamin_add_module(dfamin_base OpenSSL::Crypto PkgConfig::highway PkgConfig::xxhash PkgConfig::zstd)

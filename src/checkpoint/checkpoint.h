@@ -48,6 +48,7 @@ struct Checkpoint {
   std::uint64_t digest = 0;  ///< Of the verified output, in Phase::kDone.
   Dataset row_index;         ///< In Phase::kDone, if the store is remote. See engine/result_index.h.
   Dataset state_map_index;
+  StateId reachable_state_count = 0;  ///< In Phase::kDone. Not encoded: the job record keeps it.
 };
 
 Bytes encode_checkpoint(const Checkpoint& checkpoint);

@@ -1,5 +1,6 @@
 #include "engine/engine.h"
 
+#include "engine/input_hash.h"
 #include "engine/result_index.h"
 #include "refine/refine.h"
 #include "verify/verify.h"
@@ -36,9 +37,10 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
 
 std::shared_ptr<ShardCache> create_shard_cache() { return std::make_shared<ShardCache>(); }
 
-Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOptions& options,
-                      ProgressSink& sink, ShardCache& cache) {
+Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions options, ProgressSink& sink,
+                      ShardCache& cache) {
   share_checkpoint(shard, checkpoint);
+  if (options.seed != kFirstSeed) options.input_hash = hash_input(shard, checkpoint.input.rows);
   compute_quotient(shard, checkpoint, shard.profile.shares_memory ? adapt_to_shared_memory(options) : options,
                    sink, cache);
 
@@ -53,7 +55,9 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOpt
   VerificationTask task{checkpoint.input, checkpoint.input_checksum, checkpoint.quotient, saved_progress,
                         save_progress};
   if (shard.profile.indexes_result) task.verified_pieces = &pieces;
-  checkpoint.digest = verify_quotient(shard, task);
+  const VerifiedResult result = verify_quotient(shard, task);
+  checkpoint.digest = result.digest;
+  checkpoint.reachable_state_count = result.reachable_state_count;
   if (shard.profile.indexes_result) write_result_indexes(shard, pieces, checkpoint);
   checkpoint.progress.phase = Phase::kDone;
   return checkpoint;

@@ -18,8 +18,8 @@ std::shared_ptr<ShardCache> create_shard_cache();
 /// `input_checksum`. Returns the checkpoint of Phase::kDone, which is not passed to `sink`: the caller
 /// records completion. `checkpoint` and the result are used on rank 0 only.
 /// Throws VerificationError on every rank, or the errors of the communicator and the store on some.
-Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, const RefineOptions& options,
-                      ProgressSink& sink, ShardCache& cache);
+Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions options, ProgressSink& sink,
+                      ShardCache& cache);
 
 /// Upper estimates for all ranks together, before erasure coding.
 struct ResourceEstimate {

@@ -1,15 +1,19 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "api/jump_mode.h"
 
 namespace dfamin {
 
+inline constexpr std::uint32_t kFirstSeed = 1;
+
 /// No option changes the result. Only `seed` and `jump_mode` change the block numbering; the limits exist so
 /// that tests reach every path with small automata.
 struct RefineOptions {
-  std::uint32_t seed = 1;  ///< Of the fingerprints: the number of the attempt.
+  std::uint32_t seed = kFirstSeed;             ///< Of draw_weight: the number of the attempt.
+  std::array<unsigned char, 32> input_hash{};  ///< run_engine sets it, unless `seed` is kFirstSeed.
   JumpMode jump_mode = JumpMode::kAutomatic;
   /// A rank sends about this many records in one exchange, at most.
   std::uint32_t batch_record_count = 6U << 20;

@@ -15,7 +15,7 @@ namespace {
 /// Every sweep reads the output rows. This holds the compressed rows of a typical compiled automaton.
 constexpr std::size_t kOutputCacheBytesPerState = 32;
 
-std::uint64_t run_checks(const Shard& shard, const VerificationTask& task) {
+VerifiedResult run_checks(const Shard& shard, const VerificationTask& task) {
   const StoredAutomaton& output = task.quotient.output;
   verify::Progress progress(shard, task);
   Buffer<StateId> state_map = read_column<StateId>(shard, task.quotient.state_map);
@@ -39,18 +39,20 @@ std::uint64_t run_checks(const Shard& shard, const VerificationTask& task) {
     *task.verified_pieces = {verify::list_output_pieces(context, totals.output_digest),
                              verify::list_state_map_pieces(context, state_map)};
   }
+  const auto reachable_state_count = all_reduce_value<StateId>(
+      shard.communicator, state_map.size() - std::ranges::count(state_map, kNoState));
   state_map = {};
   verify::check_minimality(context);
-  return digest_shape(output.shape) + totals.output_digest;
+  return {digest_shape(output.shape) + totals.output_digest, reachable_state_count};
 }
 
 }  // namespace
 
-std::uint64_t verify_quotient(const Shard& shard, const VerificationTask& task) {
-  std::uint64_t digest = 0;
+VerifiedResult verify_quotient(const Shard& shard, const VerificationTask& task) {
+  VerifiedResult result;
   verify::run_with_failure_propagation(
-      shard, [&](const Shard& checked_shard) { digest = run_checks(checked_shard, task); });
-  return digest;
+      shard, [&](const Shard& checked_shard) { result = run_checks(checked_shard, task); });
+  return result;
 }
 
 }  // namespace dfamin

@@ -39,8 +39,12 @@ struct VerificationTask {
   VerifiedPieces* verified_pieces = nullptr;  ///< Filled in, unless it is null on all ranks.
 };
 
-/// Collective. Returns the digest of the output on every rank. If any check fails, throws VerificationError
-/// on every rank.
-std::uint64_t verify_quotient(const Shard& shard, const VerificationTask& task);
+struct VerifiedResult {
+  std::uint64_t digest = 0;           ///< Of the output.
+  StateId reachable_state_count = 0;  ///< Of the input.
+};
+
+/// Collective. Returns the same on every rank. If any check fails, throws VerificationError on every rank.
+VerifiedResult verify_quotient(const Shard& shard, const VerificationTask& task);
 
 }  // namespace dfamin

@@ -103,7 +103,7 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
                                 options.batch_bytes,
                                 &pieces};
     try {
-      EXPECT_EQ(verify_quotient(shard, task), expected_digest);
+      EXPECT_EQ(verify_quotient(shard, task).digest, expected_digest);
       for (const auto& [piece, digest] : pieces.state_map) {
         const auto expected = std::span(expected_state_map).subspan(piece.first_state, piece.row_count);
         EXPECT_EQ(digest, digest_state_map(piece.first_state, expected));

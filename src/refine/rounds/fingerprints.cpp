@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "refine/sort.h"
+#include "refine/weights.h"
 #include "shard/lookup.h"
 
 namespace dfamin {
@@ -20,16 +21,13 @@ StateFingerprint truncate_fingerprint(Uint128 sum, std::size_t position) {
 
 }  // namespace
 
-Fingerprints::Fingerprints(const Shard& shard, std::uint32_t seed)
+Fingerprints::Fingerprints(const Shard& shard, const RefineOptions& options)
     : symbol_weights_(shard.shape.symbol_count + kValueWeightCount),
       differences_(((shard.chunks.size() << shard.chunk_bits) / Bitmap::kWordBits + 1) * Bitmap::kWordBits,
                    0),
       is_tracked_(differences_.size()) {
-  const auto draw_weight = [counter = pack_pair(seed, 0)]() mutable {
-    counter += 2;
-    return Uint128{mix_bits(mix_bits(counter))} << 64 | mix_bits(mix_bits(counter + 1));
-  };
-  std::ranges::generate(symbol_weights_, draw_weight);
+  for (std::size_t index = 0; index < symbol_weights_.size(); ++index)
+    symbol_weights_[index] = draw_weight(options, index);
 }
 
 void Fingerprints::attach_indexes(std::span<const EdgeIndex> indexes) {

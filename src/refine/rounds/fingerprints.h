@@ -8,6 +8,7 @@
 #include "refine/bitmap.h"
 #include "refine/blocks.h"
 #include "refine/index/edge_index.h"
+#include "refine/options.h"
 
 namespace dfamin {
 
@@ -31,7 +32,7 @@ class Fingerprints {
   using Visitor = absl::FunctionRef<void(std::span<const StateFingerprint>)>;
 
   /// No state is tracked at first.
-  Fingerprints(const Shard& shard, std::uint32_t seed);
+  Fingerprints(const Shard& shard, const RefineOptions& options);
 
   /// Called once. `indexes` have their entries, cover the chunks of the shard and outlive this object.
   void attach_indexes(std::span<const EdgeIndex> indexes);

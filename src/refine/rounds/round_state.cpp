@@ -28,7 +28,7 @@ RoundState::RoundState(const Shard& shard, std::span<EdgeIndex> indexes, const R
       indexes(indexes),
       layout(shard.shape.state_count, shard.rank_count),
       members(order_members(shard, indexes, initial_partition)),
-      fingerprints(shard, options.seed),
+      fingerprints(shard, options),
       block_table(shard, layout),
       block_count(initial_block_count),
       splitter(options.heavy_block_size, block_table.lists_holders()),
