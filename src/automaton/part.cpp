@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "automaton/file_extension.h"
 #include "automaton/part_layouts.h"
 #include "base/numbers.h"
 #include "base/serialization.h"
@@ -127,10 +128,9 @@ std::vector<Part> sort_non_empty_parts(std::span<const Part> parts) {
 }  // namespace
 
 std::optional<PartFormat> find_part_format(const fs::path& path) {
-  const bool is_compressed = path.extension() == ".zst";
-  const fs::path extension = is_compressed ? path.stem().extension() : path.extension();
-  if (extension == ".dfa") return PartFormat{PartLayout::kTable, is_compressed};
-  if (extension == ".edges") return PartFormat{PartLayout::kEdgeList, is_compressed};
+  const auto [format, compression] = parse_file_extension(path);
+  if (format == ".dfa") return PartFormat{PartLayout::kTable, !compression.empty()};
+  if (format == ".edges") return PartFormat{PartLayout::kEdgeList, !compression.empty()};
   return std::nullopt;
 }
 

@@ -7,10 +7,14 @@
 namespace dfamin {
 namespace {
 
+constexpr std::uint16_t kGzipMagic = 0x8B1F;
+
 File open_input_file(const std::string& path) {
   try {
+    if (path == kStandardStreamPath) return open_standard_input();
     if (std::filesystem::exists(path) && !std::filesystem::is_regular_file(path)) {
-      throw InvalidInputError(fmt::format("{}: input is not a regular file", path));
+      throw InvalidInputError(
+          fmt::format("{}: input is not a regular file; pass a pipe as standard input, with -", path));
     }
     return {path, O_RDONLY};
   } catch (const std::system_error& error) {
@@ -30,7 +34,8 @@ const std::byte* StreamSlice::read_bytes(std::size_t offset, std::size_t size, B
   return scratch.data();
 }
 
-PartStream::PartStream(const std::string& path) : file_(open_input_file(path)), file_size_(file_.get_size()) {
+PartStream::PartStream(const std::string& path)
+    : path_(path), file_(open_input_file(path)), file_size_(file_.get_size()) {
   std::uint32_t magic = 0;
   file_.read_at(0, std::as_writable_bytes(std::span(&magic, 1)));
   if (magic == ZSTD_MAGICNUMBER || (magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
@@ -39,6 +44,9 @@ PartStream::PartStream(const std::string& path) : file_(open_input_file(path)), 
     ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax,
                            ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
     input_storage_.resize(ZSTD_DStreamInSize());
+  } else if (static_cast<std::uint16_t>(magic) == kGzipMagic) {
+    gzip_file_.reset(gzopen(file_.get_path().c_str(), "rbe"));
+    if (!gzip_file_) throw_file_error("open", path);
   }
 }
 
@@ -60,7 +68,20 @@ std::uint64_t PartStream::skip_bytes(std::uint64_t size) {
   return skipped;
 }
 
+Bytes PartStream::inflate_bytes(std::size_t size) {
+  Bytes content(size);
+  content.resize(gzfread(content.data(), 1, size, gzip_file_.get()));
+  int status = Z_OK;
+  gzerror(gzip_file_.get(), &status);
+  if (status != Z_OK) {
+    throw InvalidInputError(
+        fmt::format("{}: gzip stream is {}", path_, status == Z_BUF_ERROR ? "truncated" : "corrupt"));
+  }
+  return content;
+}
+
 Bytes PartStream::decompress_bytes(std::size_t size) {
+  if (gzip_file_) return inflate_bytes(size);
   Bytes content(size);
   ZSTD_outBuffer output{content.data(), size, 0};
   while (output.pos < size) {
@@ -71,9 +92,8 @@ Bytes PartStream::decompress_bytes(std::size_t size) {
     const std::size_t previous_size = output.pos;
     const std::size_t status = ZSTD_decompressStream(context_.get(), &output, &input_);
     if (ZSTD_isError(status) != 0) {
-      throw InvalidInputError(fmt::format("{}: zstd stream is corrupt before byte {}: {}",
-                                          file_.get_path().string(), file_offset_,
-                                          ZSTD_getErrorName(status)));
+      throw InvalidInputError(fmt::format("{}: zstd stream is corrupt before byte {}: {}", path_,
+                                          file_offset_, ZSTD_getErrorName(status)));
     }
     if (input_.size == 0 && output.pos == previous_size) break;
     is_inside_frame_ = status != 0;

@@ -1,6 +1,7 @@
 // The uncompressed content of a part file, read in order.
 #pragma once
 
+#include <zlib.h>
 #include <zstd.h>
 
 #include <memory>
@@ -38,12 +39,13 @@ class StreamSlice {
 /// A size for read_elements that amortizes the system call and stays in the second-level cache.
 inline constexpr std::size_t kReadBlockBytes = 128 << 10;
 
-/// Throws InvalidInputError if the file is not a readable regular file or its zstd stream is corrupt.
+/// Reads a plain, zstd or gzip file, or standard input for kStandardStreamPath. Throws InvalidInputError if
+/// the file is not a readable regular file or its compressed stream is corrupt.
 class PartStream {
  public:
   explicit PartStream(const std::string& path);
 
-  bool is_compressed() const { return context_ != nullptr; }
+  bool is_compressed() const { return context_ || gzip_file_; }
 
   /// Consumes `size` bytes, or as many as remain.
   StreamSlice take_slice(std::size_t size);
@@ -56,11 +58,14 @@ class PartStream {
 
  private:
   Bytes decompress_bytes(std::size_t size);
+  Bytes inflate_bytes(std::size_t size);
 
+  std::string path_;
   File file_;
   std::uint64_t file_size_;
   std::uint64_t file_offset_ = 0;
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{nullptr, ZSTD_freeDCtx};
+  std::unique_ptr<gzFile_s, decltype(&gzclose)> gzip_file_{nullptr, gzclose};
   Bytes input_storage_;
   ZSTD_inBuffer input_{};
   bool is_inside_frame_ = false;

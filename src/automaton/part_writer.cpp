@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "automaton/digest.h"
+#include "automaton/file_extension.h"
 #include "automaton/part_layouts.h"
 #include "automaton/row_codec.h"
 #include "automaton/zstd_frame.h"
@@ -188,7 +189,8 @@ PartWriter::PartWriter(const std::string& path, const Shape& shape, StateRange r
                        std::unique_ptr<AtomicFile> file)
     : implementation_(std::make_unique<Implementation>(
           Part{path, shape, range,
-               find_part_format(path).value_or(PartFormat{.is_compressed = path.ends_with(".zst")})},
+               find_part_format(path).value_or(
+                   PartFormat{.is_compressed = parse_file_extension(path).compression == ".zst"})},
           thread_count, std::move(file))) {}
 
 PartWriter::~PartWriter() = default;

@@ -1,11 +1,15 @@
 #include "base/file.h"
 
 #include <fmt/core.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
+#include <cstdio>
 #include <random>
 #include <system_error>
 
@@ -17,9 +21,13 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t kWritebackBytes = 4 << 20;
+constexpr std::size_t kCopyBlockBytes = 1 << 20;
+
+std::atomic<bool> is_standard_output_written = false;
 
 /// Follows symbolic links, so that the rename replaces the target of a link.
 fs::path resolve_output_path(const fs::path& path) {
+  if (path == kStandardStreamPath) return path;
   if (fs::exists(path) && !fs::is_regular_file(path)) {
     throw InvalidInputError(fmt::format("{}: output exists and is not a regular file", path.string()));
   }
@@ -37,6 +45,58 @@ File create_temporary_file(const fs::path& path, mode_t mode) {
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::operation_not_supported) throw;
     return {path, O_CREAT | O_EXCL | O_WRONLY, mode};
+  }
+}
+
+/// Gives `file` the owner, group, access control list and mode of `original`, as far as the process may.
+void copy_permissions(const fs::path& original, const File& file) {
+  constexpr const char* kAclName = "system.posix_acl_access";
+  struct stat status {};
+  if (stat(original.c_str(), &status) != 0) return;
+  const int descriptor = file.get_descriptor();
+  // The rights of one group must not pass to another.
+  if (fchown(descriptor, status.st_uid, status.st_gid) != 0 && fchown(descriptor, -1, status.st_gid) != 0) {
+    status.st_mode &= ~S_IRWXG;
+  }
+  Bytes acl(XATTR_SIZE_MAX);
+  const ssize_t acl_size = getxattr(original.c_str(), kAclName, acl.data(), acl.size());
+  if (acl_size < 0) fremovexattr(descriptor, kAclName);  // The directory may have passed on a default list.
+  if ((acl_size >= 0 && fsetxattr(descriptor, kAclName, acl.data(), acl_size, 0) != 0) ||
+      (fchmod(descriptor, status.st_mode & ACCESSPERMS) != 0 && errno != EPERM)) {  // FAT has no modes.
+    throw_file_error("keep the permissions of", original);
+  }
+}
+
+File create_replacement_file(const fs::path& path, const fs::path& temporary_path, mode_t mode) {
+  if (path == kStandardStreamPath) return create_scratch_file(fs::temp_directory_path());
+  if (mode != kDefaultFileMode || !fs::exists(path)) return create_temporary_file(temporary_path, mode);
+  File file = create_temporary_file(temporary_path, kPrivateFileMode);
+  copy_permissions(path, file);
+  return file;
+}
+
+std::string get_descriptor_path(const File& file) {
+  return fmt::format("/proc/self/fd/{}", file.get_descriptor());
+}
+
+File copy_standard_input() {
+  File file = create_scratch_file(fs::temp_directory_path());
+  Bytes block(kCopyBlockBytes);
+  for (std::uint64_t offset = 0; const std::size_t size = std::fread(block.data(), 1, block.size(), stdin);
+       offset += size) {
+    file.write_at(offset, {block.data(), size});
+  }
+  if (std::ferror(stdin) != 0) throw_file_error("read", "standard input");
+  return file;
+}
+
+void copy_to_standard_output(const File& file) {
+  is_standard_output_written = true;
+  Bytes block(kCopyBlockBytes);
+  for (std::uint64_t offset = 0; const std::size_t size = file.read_at(offset, block); offset += size) {
+    if (std::fwrite(block.data(), 1, size, stdout) != size || std::fflush(stdout) != 0) {
+      throw_file_error("write to", "standard output");
+    }
   }
 }
 
@@ -91,7 +151,7 @@ void File::sync_to_disk() const {
 AtomicFile::AtomicFile(const fs::path& path, mode_t mode)
     : path_(resolve_output_path(path)),
       temporary_path_(make_temporary_path(path_.parent_path() / ".dfamin")),
-      file_(create_temporary_file(temporary_path_, mode)) {}
+      file_(create_replacement_file(path_, temporary_path_, mode)) {}
 
 AtomicFile::~AtomicFile() { unlink(temporary_path_.c_str()); }
 
@@ -116,9 +176,10 @@ void AtomicFile::append_bytes(ByteSpan bytes) {
 }
 
 void AtomicFile::commit_file() {
+  if (path_ == kStandardStreamPath) return copy_to_standard_output(file_);
   file_.sync_to_disk();
   if (file_.get_path() != temporary_path_) {
-    const std::string source = fmt::format("/proc/self/fd/{}", file_.get_descriptor());
+    const std::string source = get_descriptor_path(file_);
     if (linkat(AT_FDCWD, source.c_str(), AT_FDCWD, temporary_path_.c_str(), AT_SYMLINK_FOLLOW) != 0) {
       throw_file_error("create", temporary_path_);
     }
@@ -137,6 +198,13 @@ File create_scratch_file(const fs::path& directory) {
   fs::remove(file.get_path());
   return file;
 }
+
+File open_standard_input() {
+  static const File kCopy = copy_standard_input();
+  return {get_descriptor_path(kCopy), O_RDONLY};
+}
+
+bool has_written_standard_output() { return is_standard_output_written; }
 
 void sync_directory(const fs::path& directory) { File(directory, O_RDONLY | O_DIRECTORY).sync_to_disk(); }
 

@@ -16,6 +16,9 @@ namespace dfamin {
 inline constexpr mode_t kDefaultFileMode = 0666;
 inline constexpr mode_t kPrivateFileMode = 0600;
 
+/// The path that stands for standard input or standard output.
+inline constexpr std::string_view kStandardStreamPath = "-";
+
 /// Throws std::system_error for `errno`, with the message "cannot `operation` `path`".
 [[noreturn]] void throw_file_error(std::string_view operation, const std::filesystem::path& path);
 
@@ -42,14 +45,16 @@ class File {
   int descriptor_;
 };
 
-/// An output file that appears, or replaces an existing one, only when it is complete and durable.
+/// An output file that appears, or replaces an existing one, only when it is complete and durable. With the
+/// default `mode`, it keeps the permissions of the file that it replaces. For kStandardStreamPath, the
+/// content waits in $TMPDIR until commit_file copies it to standard output.
 class AtomicFile {
  public:
   /// Throws InvalidInputError if `path` has no parent directory, or exists and is not a regular file.
   explicit AtomicFile(const std::filesystem::path& path, mode_t mode = kDefaultFileMode);
   ~AtomicFile();
 
-  /// Absolute, and without symbolic links.
+  /// Absolute and without symbolic links, or kStandardStreamPath.
   const std::filesystem::path& get_path() const { return path_; }
 
   /// Allocates a range that will be written, without changing the file size. A failure is left to that write.
@@ -78,6 +83,12 @@ std::filesystem::path make_temporary_path(const std::filesystem::path& prefix);
 
 /// Returns an empty private file on the file system of `directory`, which is deleted when it is closed.
 File create_scratch_file(const std::filesystem::path& directory);
+
+/// Returns a seekable copy of standard input, which the first call makes in $TMPDIR.
+File open_standard_input();
+
+/// Whether an AtomicFile was committed to standard output.
+bool has_written_standard_output();
 
 /// Makes the creation, renaming and removal of the entries of `directory` durable.
 void sync_directory(const std::filesystem::path& directory);

@@ -6,6 +6,7 @@
 #include "automaton/row_codec.h"
 #include "cli/local_commands.h"
 #include "interchange/automaton_writer.h"
+#include "interchange/output_path.h"
 
 namespace dfamin {
 namespace {
@@ -17,8 +18,10 @@ struct ConvertOptions : InputOptions {
 void run_convert(const ConvertOptions& options) {
   const Input input = open_automaton(options.inputs, options.text);
   const Shape shape = input.parts[0].shape;
-  AutomatonWriter writer(options.output, shape, {0, shape.state_count}, options.thread_count,
-                         {options.text.dialect, input.symbol_names});
+  TextOptions text = make_output_options(input, options.text);
+  text.must_keep_states = true;
+  validate_output_paths({options.output}, text, input.files);
+  AutomatonWriter writer(options.output, shape, {0, shape.state_count}, options.thread_count, text);
   std::uint64_t digest = digest_shape(shape);
   const auto encode_piece = [](const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
     piece.digest = digest_rows(piece.range.first_state, rows);
@@ -44,7 +47,9 @@ void add_convert_command(CLI::App& app) {
   const auto options = std::make_shared<ConvertOptions>();
   CLI::App* command = app.add_subcommand("convert", "Write an automaton as one file in another format");
   add_input_options(*command, *options);
-  command->add_option("-o,--output", options->output, "Output file; its extension selects the format")
+  command
+      ->add_option("-o,--output", options->output,
+                   "Output file, whose extension selects the format, or - for standard output")
       ->required();
   command->callback([options] { run_convert(*options); });
 }

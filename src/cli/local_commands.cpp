@@ -5,13 +5,15 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/file.h"
 #include "cli/shared_options.h"
 
 namespace dfamin {
 
 void add_local_options(CLI::App& command, LocalOptions& options, const std::string& input_option) {
   command
-      .add_option(input_option, options.inputs, "Part files, directories of them, or text (.att, .csv, .tsv)")
+      .add_option(input_option, options.inputs,
+                  "Parts or text (.att, .csv, .tsv), directories of them, or - for standard input")
       ->required();
   add_thread_option(command, options.thread_count);
   command.add_flag("--json", options.is_json, "Print the report as JSON");
@@ -28,6 +30,12 @@ Input open_automaton(const std::vector<std::string>& inputs, const TextOptions& 
   return input;
 }
 
+TextOptions make_output_options(const Input& input, TextOptions options) {
+  options.symbol_names = input.symbol_names;
+  options.has_att_input = input.is_att();
+  return options;
+}
+
 nlohmann::ordered_json describe_input(const Input& input) {
   nlohmann::ordered_json report = {{"state_count", input.parts[0].shape.state_count}};
   if (input.file_state_count) report["file_state_count"] = *input.file_state_count;
@@ -40,12 +48,13 @@ void print_report(const nlohmann::ordered_json& report, bool is_json) {
   const auto format_json = [](const nlohmann::ordered_json& value) {
     return value.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
   };
+  std::FILE* stream = has_written_standard_output() ? stderr : stdout;
   if (is_json) {
-    fmt::print("{}\n", format_json(report));
+    fmt::print(stream, "{}\n", format_json(report));
     return;
   }
   for (const auto& [name, value] : report.items()) {
-    fmt::print("{}: {}\n", name, value.is_string() ? value.get<std::string>() : format_json(value));
+    fmt::print(stream, "{}: {}\n", name, value.is_string() ? value.get<std::string>() : format_json(value));
   }
 }
 

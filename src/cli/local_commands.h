@@ -29,10 +29,14 @@ void add_input_options(CLI::App& command, InputOptions& options, const std::stri
 /// Opens the one whole automaton that `inputs` hold. Throws InvalidInputError.
 Input open_automaton(const std::vector<std::string>& inputs, const TextOptions& options);
 
+/// Returns the options for an output that has the symbols of `input`.
+TextOptions make_output_options(const Input& input, TextOptions options);
+
 /// Returns the report fields for the size of `input`.
 nlohmann::ordered_json describe_input(const Input& input);
 
-/// Prints the object `report` to standard output, as JSON or as one "name: value" line per field.
+/// Prints the object `report` to standard output, as JSON or as one "name: value" line per field. If
+/// standard output has received a file, the report goes to standard error.
 void print_report(const nlohmann::ordered_json& report, bool is_json);
 
 }  // namespace dfamin

@@ -58,11 +58,12 @@ class PhaseTimer {
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
   const Input input = open_automaton(options.inputs, options.text);
-  validate_output_paths(options.paths);
-  validate_state_map(options.paths, options.text.dialect, input.parts[0].shape.start_state);
+  const TextOptions text = make_output_options(input, options.text);
+  validate_output_paths(options.paths, text, input.files);
+  validate_state_map(options.paths, text, input.parts[0].shape.start_state);
   MemoryStore store;
   const StoredInput stored = store_parts(store, input.parts, {options.thread_count});
-  ResultWriter writer(store, options.paths, options.thread_count, {options.text.dialect, input.symbol_names});
+  ResultWriter writer(store, options.paths, options.thread_count, text);
   const auto report_progress = [&](const Progress& progress) {
     timer.report_progress(progress);
     writer.reserve_states(progress.block_count, stored.automaton.shape.symbol_count);

@@ -4,8 +4,8 @@
 
 #include "base/space_reserver.h"
 #include "checkpoint/checkpoint.h"
-#include "cli/shared_options.h"
 #include "interchange/automaton_writer.h"
+#include "interchange/output_path.h"
 
 namespace dfamin {
 

@@ -5,7 +5,6 @@
 #include <CLI/CLI.hpp>
 
 #include "api/jump_mode.h"
-#include "base/file.h"
 #include "base/machine.h"
 #include "interchange/symbol_table.h"
 
@@ -31,40 +30,36 @@ void add_text_options(CLI::App& command, TextOptions& options) {
       {"openfst", AttDialect::kOpenFst},
       {"openfst-acceptor", AttDialect::kOpenFstAcceptor},
       {"foma", AttDialect::kFoma},
-      {"hfst", AttDialect::kFoma}};
+      {"hfst", AttDialect::kHfst}};
   command
       .add_option_function<std::string>(
           "--att-dialect", [&options](const std::string& name) { options.dialect = kDialects.at(name); },
           "Conventions of AT&T text (default: only those that the tools share)")
       ->check(CLI::IsMember(kDialects));
+  // Callbacks run in the order of these definitions, so the dialect is known.
   command
       .add_option_function<std::string>(
           "--symbol-table",
-          [&options](const std::string& path) { options.symbol_names = read_symbol_table(path); },
+          [&options](const std::string& path) { options = read_symbol_table(path, options.dialect); },
           "OpenFst symbol table with the names of the symbols")
       ->type_name("FILE");
 }
 
 void add_output_options(CLI::App& command, OutputPaths& paths) {
-  command.add_option("-o,--output", paths.output, "Output file; its extension selects the format")
+  command
+      .add_option("-o,--output", paths.output,
+                  "Output file, whose extension selects the format, or - for standard output")
       ->required();
   command.add_option("--state-map", paths.state_map, "File for the output state of each input state");
 }
 
-void validate_output_paths(const OutputPaths& paths) {
-  const AtomicFile output(paths.output);
-  if (!paths.state_map.empty() && AtomicFile(paths.state_map).get_path() == output.get_path()) {
-    throw InvalidInputError(fmt::format("{}: --output and --state-map name the same file", paths.output));
-  }
-}
-
-void validate_state_map(const OutputPaths& paths, AttDialect dialect, StateId start_state) {
-  const bool is_renumbered = find_text_format(paths.output) == TextFormat::kAtt &&
-                             !starts_on_first_line(dialect) && start_state != 0;
+void validate_state_map(const OutputPaths& paths, const TextOptions& options, StateId start_state) {
+  const bool is_renumbered = select_output_format(paths.output, options) == TextFormat::kAtt &&
+                             !starts_on_first_line(options.dialect) && start_state != 0;
   if (is_renumbered && !paths.state_map.empty()) {
     throw InvalidInputError(
         fmt::format("{}: AT&T text renumbers start_state {} as 0, so it would not match the state map; use "
-                    "--att-dialect openfst or another format",
+                    "another format, or --att-dialect openfst if only OpenFst will read it",
                     paths.output, start_state));
   }
 }

@@ -5,7 +5,7 @@
 
 #include "automaton/types.h"
 #include "cli/commands.h"
-#include "interchange/text_format.h"
+#include "interchange/output_path.h"
 #include "refine/options.h"
 
 namespace dfamin {
@@ -18,17 +18,9 @@ void add_jumps_option(CLI::App& command, JumpMode& jump_mode);
 /// Adds `--att-dialect` and `--symbol-table`.
 void add_text_options(CLI::App& command, TextOptions& options);
 
-struct OutputPaths {
-  std::string output;
-  std::string state_map;  ///< Empty for none.
-};
-
 void add_output_options(CLI::App& command, OutputPaths& paths);
 
-/// Finds an unusable path before the work instead of after it. Throws InvalidInputError.
-void validate_output_paths(const OutputPaths& paths);
-
 /// Throws InvalidInputError if the output file might number its states otherwise than the state map.
-void validate_state_map(const OutputPaths& paths, AttDialect dialect, StateId start_state);
+void validate_state_map(const OutputPaths& paths, const TextOptions& options, StateId start_state);
 
 }  // namespace dfamin

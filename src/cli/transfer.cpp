@@ -87,11 +87,16 @@ void run_submit(const TransferOptions& options) {
 }
 
 void run_download(const TransferOptions& options) {
-  validate_output_paths(options.paths);
+  validate_output_paths(options.paths, options.text);
+  if (const std::string table_path = get_symbol_table_path(options.job_name);
+      options.text.symbol_names.empty() && std::filesystem::exists(table_path)) {
+    fmt::print(stderr, "the output has symbol numbers; for the names in {0}, add --symbol-table {0}\n",
+               table_path);
+  }
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
   const JobResult result = find_job_result(client, options.job_name);
-  validate_state_map(options.paths, options.text.dialect, result.shape.start_state);
+  validate_state_map(options.paths, options.text, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
   download_result(client, result,
                   {options.paths.output, options.paths.state_map, options.part_selector, options.thread_count,

@@ -7,6 +7,10 @@
 #include "automaton/part_reader.h"
 #include "cli/local_commands.h"
 #include "engine/result_check.h"
+#include "interchange/att.h"
+#include "interchange/input_files.h"
+#include "interchange/line_reader.h"
+#include "interchange/symbol_table.h"
 
 namespace dfamin {
 namespace {
@@ -40,26 +44,59 @@ nlohmann::ordered_json describe_fault(const ResultFault& fault, const Input& inp
   return report;
 }
 
+[[noreturn]] void report_fault(const ResultFault& fault, const Input& input, bool is_json) {
+  const nlohmann::ordered_json report = describe_fault(fault, input);
+  print_report(report, is_json);
+  throw VerificationError(report.at("reason").get<std::string>());
+}
+
+/// Opens the output, and reports a fault unless its symbols are those of `input`. Parts and edge lists
+/// without names are compared by symbol number.
+Input open_output(const VerifyOptions& options, const Input& input) {
+  const bool has_names = !input.symbol_names.empty();
+  const SymbolNames names =
+      has_names ? input.symbol_names : make_numeral_names(input.parts[0].shape.symbol_count);
+  if (find_input_files(options.outputs).format == InputFormat::kAtt) {
+    try {
+      return open_automaton(options.outputs, {options.text.dialect, names, options.text.symbol_aliases,
+                                              /*lossy_table_path=*/"", /*may_renumber_states=*/true});
+    } catch (const UnknownSymbolError& error) {
+      report_fault({has_names || !is_numeral(error.symbol) ? "symbol_names" : "symbol_count",
+                    fmt::format("output has the symbol {}, which the input lacks{}", quote_text(error.symbol),
+                                has_names ? "" : "; the input has only symbol numbers")},
+                   input, options.is_json);
+    }
+  }
+  Input output = open_automaton(options.outputs, {options.text.dialect});
+  const auto decode_name = [&](const std::string& name) {
+    return decode_symbol_name(name, options.text.dialect);
+  };
+  const auto [expected, actual] =
+      std::ranges::mismatch(names, output.symbol_names, {}, decode_name, decode_name);
+  if ((has_names || input.is_att()) && expected != names.end() && actual != output.symbol_names.end()) {
+    report_fault(
+        {"symbol_names", fmt::format("symbol {} of the output is {}, expected {}", expected - names.begin(),
+                                     quote_text(*actual), quote_text(*expected))},
+        input, options.is_json);
+  }
+  return output;
+}
+
 void run_verify(const VerifyOptions& options) {
   Input input = open_automaton(options.inputs, options.text);
-  TextOptions output_text{.dialect = options.text.dialect,
-                          .min_symbol_count = input.parts[0].shape.symbol_count,
-                          .may_renumber_states = true};
-  if (find_text_format(options.outputs[0]) == TextFormat::kAtt) output_text.symbol_names = input.symbol_names;
-  Input output = open_automaton(options.outputs, output_text);
+  Input output = open_output(options, input);
   Automaton original = load_parts(std::exchange(input.parts, {}), {options.thread_count});
   Automaton result = load_parts(std::exchange(output.parts, {}), {options.thread_count});
   // The tools that write AT&T text, and this program too, renumber its states.
   const ResultCheckOptions check{options.thread_count, /*should_check_numbering=*/!output.is_att()};
-  nlohmann::ordered_json report = {
+  const nlohmann::ordered_json report = {
       {"verified", true},
       {"numbering_checked", check.should_check_numbering},
       {"minimal_state_count", result.shape.state_count},
       {"digest", format_digest(digest_shape(result.shape) + digest_rows(0, result.rows))}};
   const std::optional fault = find_result_fault(std::move(original), std::move(result), check);
-  if (fault) report = describe_fault(*fault, input);
+  if (fault) report_fault(*fault, input, options.is_json);
   print_report(report, options.is_json);
-  if (fault) throw VerificationError(report.at("reason").get<std::string>());
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_etcd)
+dfamin_add_module(dfamin_etcd dfamin_interchange)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "automaton/types.h"
+#include "base/errors.h"
 #include "interchange/text_format.h"
 
 namespace dfamin {
@@ -12,11 +13,20 @@ struct AttAcceptor {
   StateId file_state_count = 0;
 };
 
+/// An arc has a symbol that TextOptions::symbol_names lacks.
+class UnknownSymbolError : public InvalidInputError {
+ public:
+  UnknownSymbolError(const std::string& message, std::string symbol)
+      : InvalidInputError(message), symbol(std::move(symbol)) {}
+
+  std::string symbol;
+};
+
 /// Reads the file twice, and keeps only the table in memory. Throws InvalidInputError.
 AttAcceptor read_att(const std::string& path, const TextOptions& options);
 
-/// Writes all transitions, and the symbol table. The start state comes first. Unless the dialect
-/// starts_on_first_line, it exchanges its number with state 0.
+/// Writes the transitions that do not lead to the dead state, and the symbol table. The start state comes
+/// first. Unless the dialect starts_on_first_line, it exchanges its number with state 0.
 void write_att(const std::string& path, const Automaton& automaton, const TextOptions& options);
 
 /// Returns the number of states of `minimal` without its dead state, which is how OpenFst and foma count.

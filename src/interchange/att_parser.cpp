@@ -10,24 +10,29 @@ namespace {
 /// Leaves a number for the sink.
 constexpr StateId kMaxState = kMaxStateCount - 2;
 
+/// HFST prints weights with the decimal mark of the locale.
 std::optional<double> parse_weight(std::string_view field) {
-  return parse_number<double>(trim_spaces(field));
+  std::string text(trim_spaces(field));
+  std::ranges::replace(text, ',', '.');
+  return parse_number<double>(text);
 }
 
 }  // namespace
 
 std::optional<AttLine> AttParser::parse_line() {
   if (!reader_.read_line()) return std::nullopt;
-  const LineReader::Fields fields = reader_.split_at_whitespace();
+  const LineReader::Fields fields = split_fields();
   if (fields[0] == "--") reader_.reject_line("\"--\" starts a second automaton, expected one per file");
   AttLine line{.state = reader_.parse_number(fields[0], "state", kMaxState)};
+  if (first_state_ == kNoState) first_state_ = line.state;
   if (fields.size() >= 3) {
     line.target = reader_.parse_number(fields[1], "target", kMaxState);
     line.symbol = parse_symbol_columns(fields);
     return line;
   }
   // foma escapes no symbol. Such an arc to state 0 would otherwise be read as a final state of weight 0.
-  if (fields.size() == 2 && is_numeral(fields[1]) && reader_.get_line().ends_with('\t')) {
+  if (fields.size() == 2 && is_numeral(fields[1]) &&
+      std::find(fields[1].end(), reader_.get_line().end(), '\t') != reader_.get_line().end()) {
     reader_.reject_line(
         "symbol is empty, a tab or a line break; give it a name, or remove the trailing tabs if this is a "
         "final state");
@@ -38,36 +43,63 @@ std::optional<AttLine> AttParser::parse_line() {
   return line;
 }
 
-std::string_view AttParser::parse_symbol(std::string_view field) const {
-  if (field.empty()) reader_.reject_line("symbol is empty");
-  const std::string_view trimmed = trim_spaces(field);
-  if (trimmed.size() == field.size() || field == " " || options_.has_literal_names()) return field;
-  if (!is_numeral(trimmed)) {
+/// A space separates columns, except in an arc as foma writes it: the same name twice, between tabs.
+LineReader::Fields AttParser::split_fields() {
+  if (reader_.get_line().find(' ') == std::string_view::npos) return reader_.split_at_tabs();
+  const LineReader::Fields fields = reader_.split_at_tabs();
+  if (fields.size() < 4 || fields[2] != fields[3]) return reader_.split_at_whitespace();
+  const std::string_view trimmed = trim_spaces(fields[2]);
+  if (options_.dialect == AttDialect::kFoma || trimmed == fields[2] || fields[2] == " ") return fields;
+  if (trimmed.empty() || (options_.dialect == AttDialect::kPortable && !is_numeral(trimmed))) {
     reader_.reject_line(
-        fmt::format("symbol {} has surrounding spaces; remove them, or keep them with --att-dialect foma",
-                    quote_text(field)));
+        fmt::format("symbol {} has surrounding spaces, which only foma keeps; remove them, or "
+                    "write each as @_SPACE_@",
+                    quote_text(fields[2])));
   }
-  return trimmed;
+  return reader_.split_at_whitespace();
+}
+
+/// Returns the end of a message about `field` in column 4. It names no dialect that moves the start state
+/// without saying so.
+std::string AttParser::suggest_weight_column(std::string_view field) const {
+  if (parse_weight(field) != 0.0) return "";
+  if (options_.dialect == AttDialect::kOpenFst ||
+      (options_.dialect == AttDialect::kPortable && first_state_ == 0)) {
+    return "; if column 4 is a weight, use --att-dialect openfst-acceptor";
+  }
+  if (options_.dialect != AttDialect::kPortable || is_numeral(field))
+    return "; if column 4 is a weight, remove it";
+  return fmt::format(
+      "; if column 4 is a weight, the start state is ambiguous: it is 0 with --att-dialect foma, "
+      "and {} for OpenFst",
+      first_state_);
 }
 
 std::string_view AttParser::parse_symbol_columns(LineReader::Fields fields) {
-  const bool has_output_column = options_.dialect != AttDialect::kOpenFstAcceptor;
+  const std::string_view symbol = fields[2];
+  const bool has_equal_symbols = fields.size() > 3 && fields[3] == symbol;
+  // pyfoma writes acceptors with one symbol column and the weight "0.0".
+  const bool has_weight_column =
+      options_.dialect == AttDialect::kOpenFstAcceptor ||
+      (fields.size() == 4 && !has_equal_symbols && starts_at_state_zero(options_.dialect) &&
+       !is_numeral(fields[3]) && parse_weight(fields[3]) == 0.0);
+  const bool has_output_column = fields.size() > 3 && !has_weight_column;
   const std::size_t weight_index = has_output_column ? 4 : 3;
   if (fields.size() > weight_index + 1) {
     reader_.reject_line(
         fmt::format("arc has {} columns, expected at most {}", fields.size(), weight_index + 1));
   }
-  constexpr std::string_view kHint = "if column 4 is a weight, use --att-dialect openfst-acceptor";
-  if (first_arc_column_count_ == 0) first_arc_column_count_ = fields.size();
-  if (has_output_column && (fields.size() == 3) != (first_arc_column_count_ == 3)) {
-    reader_.reject_line(fmt::format("columns are ambiguous: this arc has {} and the first arc has {}; {}",
-                                    fields.size(), first_arc_column_count_, kHint));
-  }
-  const std::string_view symbol = parse_symbol(fields[2]);
-  if (has_output_column && fields.size() > 3 && fields[3] != symbol && trim_spaces(fields[3]) != symbol) {
+  if (has_output_column != has_output_column_.value_or(has_output_column)) {
     reader_.reject_line(
-        fmt::format("transducer arc has input symbol {} and output symbol {}, expected equal symbols; {}",
-                    quote_text(symbol), quote_text(fields[3]), kHint));
+        fmt::format("columns are ambiguous: only one of this arc and the first arc has an output symbol{}",
+                    has_output_column ? suggest_weight_column(fields[3]) : ""));
+  }
+  has_output_column_ = has_output_column;
+  if (has_output_column && !has_equal_symbols) {
+    reader_.reject_line(
+        fmt::format("transducer arc has input symbol {} and output symbol {}, expected equal symbols{}",
+                    quote_text(symbol), quote_text(fields[3]),
+                    fields.size() == 4 ? suggest_weight_column(fields[3]) : ""));
   }
   if (fields.size() > weight_index) require_zero_weight(fields[weight_index]);
   return symbol;

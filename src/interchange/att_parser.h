@@ -28,13 +28,15 @@ class AttParser {
   const LineReader& get_reader() const { return reader_; }
 
  private:
-  std::string_view parse_symbol(std::string_view field) const;
+  LineReader::Fields split_fields();
+  std::string suggest_weight_column(std::string_view field) const;
   std::string_view parse_symbol_columns(LineReader::Fields fields);
   void require_zero_weight(std::string_view field) const;
 
   LineReader reader_;
   const TextOptions& options_;
-  std::size_t first_arc_column_count_ = 0;
+  StateId first_state_ = kNoState;         ///< Of the first line.
+  std::optional<bool> has_output_column_;  ///< Of the first arc.
 };
 
 }  // namespace dfamin

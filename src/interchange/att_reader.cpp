@@ -1,5 +1,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <map>
 
@@ -35,8 +36,8 @@ class AttReader {
   AttAcceptor read_acceptor() {
     scan_file();
     start_state_ = select_start_state();
-    const bool has_names =
-        options_.has_literal_names() || !std::ranges::all_of(tokens_, is_numeral, &Token::text);
+    has_numerals_ = std::ranges::all_of(tokens_, is_numeral, &Token::text);
+    const bool has_names = !has_numerals_ || !symbol_names_.empty() || starts_at_state_zero(options_.dialect);
     allocate_rows(has_names ? resolve_names() : resolve_numbers());
     if (!uses_.empty()) uses_[start_state_].is_entered = true;
     AttParser parser(path_, options_);
@@ -68,14 +69,32 @@ class AttReader {
   void add_token(std::string_view text, std::uint64_t line_number) {
     if (!token_indexes_.try_emplace(absl::string_view(text.data(), text.size()), tokens_.size()).second)
       return;
-    if (is_epsilon_name(text)) {
-      reject_line(path_, line_number,
-                  fmt::format("symbol {} is epsilon, expected a deterministic automaton", text));
-    }
+    reject_epsilon(text, line_number);
     if (tokens_.size() == kMaxSymbolCount) {
       reject_line(path_, line_number, fmt::format("file has more than {} symbols", kMaxSymbolCount));
     }
     tokens_.push_back({std::string(text), line_number});
+  }
+
+  void reject_epsilon(std::string_view text, std::uint64_t line_number) const {
+    const auto alias = options_.symbol_aliases.find(text);
+    const bool is_alias = alias != options_.symbol_aliases.end();
+    if (is_epsilon_name(text) || (is_alias && alias->second.empty())) {
+      reject_line(path_, line_number,
+                  fmt::format("symbol {} is epsilon, expected a deterministic automaton",
+                              is_epsilon_name(text) ? std::string(text) : quote_text(text)));
+    }
+    if (!may_be_epsilon_name(text) || !symbol_names_.empty()) return;  // The table decides.
+    if (!starts_at_state_zero(options_.dialect)) {
+      reject_line(
+          path_, line_number,
+          fmt::format("symbol {} is epsilon, expected a deterministic automaton; an ordinary symbol of "
+                      "this name needs a number above 0 in a symbol table",
+                      text));
+    }
+    spdlog::warn(
+        "{}: line {}: symbol {} is an ordinary symbol, as in foma and HFST; other tools write it for epsilon",
+        path_, line_number, text);
   }
 
   StateId select_start_state() const {
@@ -85,24 +104,35 @@ class AttReader {
                               "--att-dialect foma or hfst",
                               first_state_));
     }
-    return options_.dialect == AttDialect::kFoma ? 0 : first_state_;
+    return starts_at_state_zero(options_.dialect) ? 0 : first_state_;
   }
 
-  /// Sets the symbol of each token, and returns the symbol count.
+  /// Sets the symbol of each token, and returns the symbol count. Numbers that exceed the alphabet size limit
+  /// make all numbers names.
   std::uint32_t resolve_numbers() {
-    std::uint32_t symbol_count = options_.min_symbol_count;
+    std::uint32_t symbol_count = 1;
     for (Token& token : tokens_) {
       const std::uint32_t number = parse_number<std::uint32_t>(token.text).value_or(0);
-      if (number == 0 || number > kMaxSymbolCount || token.text.starts_with('0')) {
-        reject_line(
-            path_, token.line_number,
-            fmt::format("symbol is {}{}, expected 1 to {}; if the symbols are names, use --att-dialect foma",
-                        quote_text(token.text), token.text == "0" ? " (epsilon)" : "", kMaxSymbolCount));
-      }
+      if (number == 0 || (token.text.starts_with('0') && options_.dialect == AttDialect::kPortable))
+        reject_number(token);
+      token.text = std::to_string(number);
       token.symbol = number - 1;
       symbol_count = std::max(symbol_count, number);
     }
-    return symbol_count;
+    return symbol_count > kMaxSymbolCount ? resolve_names() : symbol_count;
+  }
+
+  [[noreturn]] void reject_number(const Token& token) const {
+    // The other dialect must not move the start state.
+    const bool may_be_foma = options_.dialect == AttDialect::kPortable && first_state_ == 0;
+    reject_line(
+        path_, token.line_number,
+        fmt::format(
+            "symbol is {}{}, expected 1 to {} without leading zeros{}", quote_text(token.text),
+            token.text == "0" ? " (epsilon)" : "", std::numeric_limits<std::uint32_t>::max(),
+            may_be_foma
+                ? "; numerals are names only in the files of foma and HFST, which --att-dialect selects"
+                : ""));
   }
 
   /// As resolve_numbers. Names without a table are numbered by length and then by bytes.
@@ -110,23 +140,45 @@ class AttReader {
     if (symbol_names_.empty()) {
       std::map<std::pair<std::size_t, std::string>, std::string> spellings;
       for (const Token& token : tokens_) {
-        const std::string name = unescape_symbol_name(token.text);
+        const std::string name = decode_symbol_name(token.text, options_.dialect);
         spellings.try_emplace({name.size(), name}, token.text);
       }
       for (const auto& [key, spelling] : spellings) symbol_names_.push_back(spelling);
     }
     std::map<std::string, std::uint32_t> symbols;
-    for (const std::string& name : symbol_names_) symbols.emplace(unescape_symbol_name(name), symbols.size());
+    for (std::uint32_t symbol = 0; symbol < symbol_names_.size(); ++symbol) {
+      symbols.emplace(decode_symbol_name(symbol_names_[symbol], options_.dialect), symbol);
+    }
     for (Token& token : tokens_) {
-      const auto entry = symbols.find(unescape_symbol_name(token.text));
-      if (entry == symbols.end()) {
-        reject_line(
-            path_, token.line_number,
-            fmt::format("symbol {} is epsilon or is not in the symbol table", quote_text(token.text)));
-      }
+      const auto alias = options_.symbol_aliases.find(token.text);
+      const auto entry = symbols.find(decode_symbol_name(
+          alias == options_.symbol_aliases.end() ? token.text : alias->second, options_.dialect));
+      if (entry == symbols.end()) reject_unknown_name(token);
       token.symbol = entry->second;
     }
-    return symbol_names_.empty() ? options_.min_symbol_count : symbol_names_.size();
+    if (symbol_names_.size() > kMaxSymbolCount) remove_unused_names();
+    return std::max<std::size_t>(symbol_names_.size(), 1);
+  }
+
+  [[noreturn]] void reject_unknown_name(const Token& token) const {
+    if (token.text == "0" && !starts_at_state_zero(options_.dialect)) reject_number(token);
+    throw UnknownSymbolError(
+        fmt::format("{}: line {}: symbol {} is not in the symbol table{}", path_, token.line_number,
+                    quote_text(token.text),
+                    has_numerals_ ? "; the file has numbers, not names, and such a file needs no table" : ""),
+        token.text);
+  }
+
+  void remove_unused_names() {
+    std::map<std::uint32_t, std::uint32_t> new_symbols;
+    for (const Token& token : tokens_) new_symbols[token.symbol] = 0;
+    SymbolNames used_names;
+    for (auto& [symbol, new_symbol] : new_symbols) {
+      new_symbol = used_names.size();
+      used_names.push_back(symbol_names_[symbol]);
+    }
+    for (Token& token : tokens_) token.symbol = new_symbols[token.symbol];
+    symbol_names_ = std::move(used_names);
   }
 
   void allocate_rows(std::uint32_t symbol_count) {
@@ -189,13 +241,17 @@ class AttReader {
       }
       if (!uses_[state].is_entered) sink = state;
     }
+    if (!options_.may_renumber_states || sink < state_count_) return sink;
+    // The dead state may be there without its loops, or as a gap in the numbers.
+    for (sink = 0; sink < state_count_ && (uses_[sink].has_arc || rows_.labels[sink] != 0);) ++sink;
     return sink;
   }
 
   void complete_rows() {
     const StateId sink = select_sink();
     const std::uint32_t sink_row_size = sink < state_count_ ? rows_.symbol_count : 0;
-    const bool needs_sink = state_count_ == 0 || std::ranges::count(rows_.targets, kNoState) > sink_row_size;
+    const bool needs_sink = state_count_ == 0 || (sink < state_count_ && uses_[sink].is_entered) ||
+                            std::ranges::count(rows_.targets, kNoState) > sink_row_size;
     rows_.resize_rows(std::max(state_count_, sink + 1), rows_.symbol_count);
     rows_.labels[sink] = 0;
     std::ranges::fill(rows_.get_row(sink), sink);
@@ -225,6 +281,7 @@ class AttReader {
   StateId state_count_ = 0;
   std::uint64_t highest_state_line_number_ = 0;
   bool has_state_zero_ = false;
+  bool has_numerals_ = false;  ///< And no other symbols.
   std::vector<Token> tokens_;
   absl::flat_hash_map<std::string, std::size_t> token_indexes_;
 

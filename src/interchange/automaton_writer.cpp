@@ -7,6 +7,7 @@
 #include "interchange/att.h"
 #include "interchange/csv.h"
 #include "interchange/dot_writer.h"
+#include "interchange/output_path.h"
 #include "interchange/symbol_table.h"
 
 namespace dfamin {
@@ -17,7 +18,7 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
     : path_(path),
       range_(range),
       options_(std::move(options)),
-      format_(find_text_format(path)),
+      format_(select_output_format(path, options_)),
       collected_{shape, {.symbol_count = shape.symbol_count}} {
   validate_name_count(options_.symbol_names, shape);
   if (!format_) {
@@ -27,6 +28,7 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
   if (!is_edge_list(format_) && range.row_count != shape.state_count) {
     throw InvalidInputError(fmt::format("{}: this format holds only a whole automaton, not a part", path));
   }
+  if (format_ == TextFormat::kAtt) validate_spellings(path, options_.symbol_names, options_.dialect);
   if (format_ == TextFormat::kDot && shape.state_count > kMaxDotStateCount) {
     throw InvalidInputError(fmt::format("{}: automaton has {} states, expected at most {} for DOT", path,
                                         shape.state_count, kMaxDotStateCount));
@@ -58,8 +60,12 @@ void AutomatonWriter::sync_rows() {
 std::uint64_t AutomatonWriter::commit_file(std::optional<std::uint64_t> expected_digest) {
   const std::uint64_t digest =
       part_writer_ ? part_writer_->commit_file(expected_digest) : commit_text(expected_digest);
-  if ((part_writer_ || is_edge_list(format_)) && !options_.symbol_names.empty()) {
-    write_symbol_table(path_, options_.symbol_names);
+  if ((part_writer_ || is_edge_list(format_)) && path_ != kStandardStreamPath) {
+    if (options_.symbol_names.empty()) {
+      std::filesystem::remove(get_symbol_table_path(path_));  // It would name the symbols of this file.
+    } else {
+      write_symbol_table(path_, options_.symbol_names, options_.dialect);
+    }
   }
   return digest;
 }

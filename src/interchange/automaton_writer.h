@@ -13,7 +13,8 @@ class AutomatonWriter {
   /// Throws InvalidInputError if the format of `path` cannot hold `range` of an automaton of `shape`.
   /// `part_file` is passed to the PartWriter.
   AutomatonWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count,
-                  TextOptions options = {}, std::unique_ptr<AtomicFile> part_file = nullptr);
+                  TextOptions options = {.must_keep_states = true},
+                  std::unique_ptr<AtomicFile> part_file = nullptr);
 
   void add_rows(StateId row_count, PartWriter::RowProducer produce);
   void add_piece(const Piece& piece);

@@ -7,7 +7,7 @@
 
 namespace dfamin {
 
-/// Returns "NAME.labels.csv" for "NAME.csv", and likewise for ".tsv" and before ".zst".
+/// Returns "NAME.labels.csv" for "NAME.csv", and likewise for ".tsv" and before ".zst" or ".gz".
 std::string get_label_path(const std::string& edge_path);
 
 /// Reads a complete automaton from files of both kinds, in any order. If `paths` has no label file, those at

@@ -1,9 +1,12 @@
 #include "interchange/csv_parser.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <array>
+
+#include "base/numbers.h"
 
 namespace dfamin {
 
@@ -23,22 +26,117 @@ constexpr std::array<CsvColumn, 5> kColumns = {{
     {&CsvRow::start, 1, {"start"}},
 }};
 
-/// No valid field contains a separator or a quote, so a field that does is left to fail as a number or name.
+constexpr std::string_view kPunctuation = ",\t;| \"#";
+constexpr std::string_view kExpectedHeader =
+    "expected the header source,symbol,target or state,label[,start]";
+constexpr std::uint64_t kMaxTitleLineCount = 1000;
+
 std::string_view unquote_field(std::string_view field) {
   field = trim_spaces(field);
   const bool is_quoted = field.size() >= 2 && field.starts_with('"') && field.ends_with('"');
   return is_quoted ? trim_spaces(field.substr(1, field.size() - 2)) : field;
 }
 
+const CsvColumn* find_column(std::string_view name) {
+  const std::string lower_case_name = absl::AsciiStrToLower(std::string(name));
+  const auto column = std::ranges::find_if(kColumns, [&](const CsvColumn& candidate) {
+    return std::ranges::count(candidate.names, lower_case_name) > 0;
+  });
+  return column == kColumns.end() ? nullptr : &*column;
+}
+
+char find_separator(std::string_view header) {
+  const std::size_t index = header.find_first_of(",\t;|");
+  return index == std::string_view::npos ? ' ' : header[index];
+}
+
+std::vector<std::string> split_words(std::string_view line) {
+  return absl::StrSplit(std::string(line), absl::ByAnyChar(std::string(kPunctuation)), absl::SkipEmpty());
+}
+
+/// Whether most words of `line` are column names, which those of a title are not.
+bool is_header_line(std::string_view line) {
+  std::vector<std::string> words = split_words(line);
+  std::erase_if(words, [](const std::string& word) { return word == "Unnamed:" || is_numeral(word); });
+  const std::size_t name_count = std::ranges::count_if(words, find_column);
+  return name_count >= 2 &&
+         (line.starts_with('#') ? name_count == words.size() : 2 * name_count > words.size());
+}
+
+bool is_data_line(std::string_view line) {
+  const std::vector<std::string> words = split_words(line);
+  return !line.starts_with('#') && words.size() >= 2 && is_numeral(words[0]) && is_numeral(words[1]);
+}
+
+/// Returns the line number of the header, which is the last one before the data, or 0. NumPy writes it as a
+/// comment.
+std::uint64_t find_header_line(const std::string& path) {
+  std::uint64_t line_number = 0;
+  for (LineReader reader(path); reader.read_line() && reader.get_line_number() <= kMaxTitleLineCount;) {
+    if (is_data_line(reader.get_line())) break;
+    if (!is_header_line(reader.get_line())) continue;
+    line_number = reader.get_line_number();
+    if (!reader.get_line().starts_with('#')) break;
+  }
+  return line_number;
+}
+
+/// Returns the digits of an integer that is written as a float, such as "7.0", "7,00" or "7.000000e+00".
+/// Returns `field` if digits may have been rounded away ("1.23E+09") or the mark may group them ("7.000").
+std::string remove_zero_fraction(std::string_view field) {
+  const std::size_t mark_index = field.find_first_of(".,");
+  if (mark_index == std::string_view::npos) return std::string(field);
+  const std::size_t exponent_index = std::min(field.find_first_of("eE", mark_index), field.size());
+  const std::string_view fraction = field.substr(mark_index + 1, exponent_index - mark_index - 1);
+  std::optional<std::size_t> exponent = 0;
+  if (exponent_index < field.size()) {
+    exponent = parse_number<std::size_t>(
+        field.substr(exponent_index + (field.substr(exponent_index + 1, 1) == "+" ? 2 : 1)));
+  } else if (fraction.size() == 3 && mark_index <= 3 && !field.starts_with('0')) {
+    exponent.reset();
+  }
+  if (!exponent || *exponent > fraction.size() ||
+      fraction.find_first_not_of('0', *exponent) != std::string_view::npos) {
+    return std::string(field);
+  }
+  return fmt::format("{}{}", field.substr(0, mark_index), fraction.substr(0, *exponent));
+}
+
 }  // namespace
 
+bool CsvParser::has_header(const std::string& path) { return find_header_line(path) > 0; }
+
+bool CsvParser::has_rows(const std::string& path) {
+  try {
+    LineReader reader(path);
+    return reader.read_line() && (is_data_line(reader.get_line()) || has_header(path));
+  } catch (const InvalidInputError&) {
+    return false;
+  }
+}
+
 CsvParser::CsvParser(const std::string& path) : reader_(path) {
-  if (!read_content_line())
-    throw InvalidInputError(fmt::format("{}: file is empty, expected a header", path));
+  const std::uint64_t header_line_number = find_header_line(path);
+  if (!reader_.read_line())
+    throw InvalidInputError(fmt::format("{}: file is empty, {}", path, kExpectedHeader));
+  if (header_line_number == 0 && is_data_line(reader_.get_line())) {
+    reader_.reject_line(fmt::format("header is missing, {}", kExpectedHeader));
+  }
+  while (reader_.get_line_number() < header_line_number) reader_.require_unchanged_file(reader_.read_line());
+  parse_header();
+}
+
+void CsvParser::parse_header() {
   header_ = reader_.get_line();
-  const std::size_t separator_index = header_.find_first_of(",\t;|");
-  if (separator_index != std::string::npos) separator_ = header_[separator_index];
-  for (const std::string_view field : split_fields()) add_column(unquote_field(field));
+  separator_ = find_separator(header_);
+  for (std::string_view field : split_fields()) {
+    if (columns_.empty() && field.starts_with('#')) {
+      field.remove_prefix(1);
+      if (field.empty() && separator_ == ' ') continue;
+    }
+    add_column(unquote_field(field));
+  }
+  while (!columns_.empty() && columns_.back() == nullptr) columns_.pop_back();
   const bool has_edge_columns =
       has_column(&CsvRow::symbol) && has_column(&CsvRow::target) && !has_column(&CsvRow::start);
   const bool has_label_columns = !has_column(&CsvRow::symbol) && !has_column(&CsvRow::target);
@@ -53,20 +151,25 @@ bool CsvParser::has_column(std::uint32_t CsvRow::*field) const {
 }
 
 std::optional<CsvRow> CsvParser::parse_row() {
-  do {
-    if (!read_content_line()) return std::nullopt;
-  } while (reader_.get_line() == header_);  // Concatenated files repeat it.
+  do {  // Concatenated files repeat the header.
+    if (!reader_.read_line()) return std::nullopt;
+  } while (!absl::ascii_isdigit(reader_.get_line()[0]) &&
+           (reader_.get_line() == header_ ||
+            reader_.get_line().find_first_not_of(",\t;| \"") == std::string_view::npos));
   const LineReader::Fields fields = split_fields();
-  if (fields.size() < columns_.size() ||
-      !std::ranges::all_of(fields.subspan(columns_.size()), std::ranges::empty, unquote_field)) {
+  // A spreadsheet may omit the separator before an empty last cell.
+  const std::size_t min_field_count = columns_.size() - (columns_.back()->field == &CsvRow::start ? 1 : 0);
+  if (fields.size() < min_field_count ||
+      !std::ranges::all_of(fields.subspan(std::min(fields.size(), columns_.size())), std::ranges::empty,
+                           unquote_field)) {
     reader_.reject_line(fmt::format("row {} has {} fields, expected {} integers as in the header",
                                     quote_text(reader_.get_line()), fields.size(), columns_.size()));
   }
   CsvRow row;
-  for (std::size_t index = 0; index < columns_.size(); ++index) {
+  for (std::size_t index = 0; index < std::min(fields.size(), columns_.size()); ++index) {
     const std::string_view field = unquote_field(fields[index]);
     if (const CsvColumn* column = columns_[index]) {
-      row.*column->field = reader_.parse_number(field, column->names[0], column->maximum);
+      row.*column->field = parse_value(field, *column);
     } else if (!field.empty() && (index > 0 || !is_numeral(field))) {
       reader_.reject_line(
           fmt::format("column {} has the value {} but no name", index + 1, quote_text(field)));
@@ -75,34 +178,31 @@ std::optional<CsvRow> CsvParser::parse_row() {
   return row;
 }
 
-bool CsvParser::read_content_line() {
-  while (reader_.read_line()) {
-    const std::string_view line = reader_.get_line();
-    if (absl::ascii_isdigit(line[0])) return true;
-    const bool is_comment = header_.empty() && (line.starts_with('#') || line.starts_with("sep="));
-    if (!is_comment && line.find_first_not_of(",\t;| \"") != std::string_view::npos) return true;
+std::uint32_t CsvParser::parse_value(std::string_view field, const CsvColumn& column) const {
+  if (is_numeral(field)) return reader_.parse_number(field, column.names[0], column.maximum);
+  if (column.field == &CsvRow::start || column.field == &CsvRow::label) {
+    const std::string text = absl::AsciiStrToLower(std::string(field));
+    if (text == "true") return 1;
+    if (text == "false" || (text.empty() && column.field == &CsvRow::start)) return 0;
   }
-  return false;
+  return reader_.parse_number(remove_zero_fraction(field), column.names[0], column.maximum);
 }
 
 LineReader::Fields CsvParser::split_fields() {
-  return separator_ == ' ' ? reader_.split_at_whitespace() : reader_.split_line(separator_);
+  return separator_ == ' ' ? reader_.split_at_whitespace() : reader_.split_quoted_fields(separator_);
 }
 
 void CsvParser::add_column(std::string_view name) {
-  if (name.empty()) return columns_.push_back(nullptr);
-  const std::string lower_case_name = absl::AsciiStrToLower(std::string(name));
-  const auto column = std::ranges::find_if(kColumns, [&](const CsvColumn& candidate) {
-    return std::ranges::count(candidate.names, lower_case_name) > 0;
-  });
-  if (column == kColumns.end()) reject_header(fmt::format("column name {} is unknown", quote_text(name)));
+  if (name.empty() || name.starts_with("Unnamed: "))
+    return columns_.push_back(nullptr);  // As pandas calls it.
+  const CsvColumn* column = find_column(name);
+  if (column == nullptr) reject_header(fmt::format("column name {} is unknown", quote_text(name)));
   if (has_column(column->field)) reject_header(fmt::format("{} repeats an earlier column", quote_text(name)));
-  columns_.push_back(&*column);
+  columns_.push_back(column);
 }
 
 void CsvParser::reject_header(std::string_view reason) const {
-  reader_.reject_line(fmt::format(
-      "columns are ambiguous: {}, expected the header source,symbol,target or state,label[,start]", reason));
+  reader_.reject_line(fmt::format("columns are ambiguous: {}, {}", reason, kExpectedHeader));
 }
 
 }  // namespace dfamin

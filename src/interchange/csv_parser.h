@@ -31,11 +31,17 @@ class CsvParser {
 
   const LineReader& get_reader() const { return reader_; }
 
+  /// Whether the text file `path` begins as an edge file or a label file does, even if its header is invalid.
+  static bool has_header(const std::string& path);
+
+  /// Whether the file `path` is text with a header, or begins with a row of numbers as AT&T text does too.
+  static bool has_rows(const std::string& path);
+
  private:
-  /// Skips comments before the header, and the lines that have only empty fields.
-  bool read_content_line();
   LineReader::Fields split_fields();
+  void parse_header();
   void add_column(std::string_view name);
+  std::uint32_t parse_value(std::string_view field, const CsvColumn& column) const;
   [[noreturn]] void reject_header(std::string_view reason) const;
 
   LineReader reader_;

@@ -5,9 +5,10 @@ namespace dfamin {
 
 std::string get_label_path(const std::string& edge_path) {
   std::filesystem::path path = edge_path;
+  const bool is_compressed = !parse_file_extension(path).compression.empty();
   const std::string extension = path.extension();
   path.replace_extension();
-  return (extension == ".zst" ? get_label_path(path) : path.string() + ".labels") + extension;
+  return (is_compressed ? get_label_path(path) : path.string() + ".labels") + extension;
 }
 
 void write_csv(const std::string& path, char separator, const DenseRows& rows, StateId first_state,

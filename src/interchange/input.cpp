@@ -2,25 +2,30 @@
 
 #include <fmt/core.h>
 
+#include "base/file.h"
 #include "interchange/att.h"
 #include "interchange/csv.h"
+#include "interchange/input_files.h"
 #include "interchange/symbol_table.h"
 
 namespace dfamin {
 namespace {
 
-/// Returns the CSV and TSV files in `path` if it is a directory with some and without binary parts.
-/// Otherwise returns `path` itself.
-std::vector<std::string> expand_directory(const std::string& path) {
-  std::vector<std::string> files;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(path, ignored)) {
-    if (entry.path().filename().string().starts_with('.')) continue;
-    if (find_part_format(entry.path())) return {path};
-    if (is_edge_list(find_text_format(entry.path()))) files.push_back(entry.path());
+/// Returns the names in the symbol tables that were written beside `paths`.
+SymbolNames read_companion_names(std::span<const std::string> paths, const Shape& shape, AttDialect dialect) {
+  SymbolNames names;
+  for (const std::string& path : paths) {
+    const std::string table_path = get_symbol_table_path(path);
+    std::error_code ignored;
+    if (path == kStandardStreamPath || !std::filesystem::exists(table_path, ignored)) continue;
+    SymbolNames table_names = read_symbol_table(table_path, dialect).symbol_names;
+    validate_name_count(table_names, shape, table_path);
+    if (!names.empty() && names != table_names) {
+      throw InvalidInputError(fmt::format("{}: symbol names differ from those of another part", table_path));
+    }
+    names = std::move(table_names);
   }
-  std::ranges::sort(files);
-  return files.empty() ? std::vector{path} : files;
+  return names;
 }
 
 Part make_memory_part(const std::string& path, Automaton automaton) {
@@ -33,29 +38,20 @@ Part make_memory_part(const std::string& path, Automaton automaton) {
 }  // namespace
 
 Input open_input(std::span<const std::string> paths, const TextOptions& options) {
-  std::vector<std::string> files;
-  for (const std::string& path : paths) std::ranges::move(expand_directory(path), std::back_inserter(files));
-  const std::optional first_format = files.empty() ? std::nullopt : find_text_format(files[0]);
-  for (const std::string& file : files) {
-    const std::optional format = find_text_format(file);
-    if (format == TextFormat::kDot)
-      throw InvalidInputError(fmt::format("{}: DOT is an output format only", file));
-    if (format == TextFormat::kAtt && files.size() > 1) {
-      throw InvalidInputError(fmt::format("{}: an AT&T file must be the only input", file));
-    }
-    if (is_edge_list(format) != is_edge_list(first_format)) {
-      throw InvalidInputError(fmt::format("{} and {}: the formats cannot be combined", files[0], file));
-    }
-  }
-  if (first_format == TextFormat::kAtt) {
+  const auto [format, files] = find_input_files(paths);
+  if (format == InputFormat::kAtt) {
     AttAcceptor acceptor = read_att(files[0], options);
     return {{make_memory_part(files[0], std::move(acceptor.automaton))},
             std::move(acceptor.symbol_names),
-            acceptor.file_state_count};
+            acceptor.file_state_count,
+            files};
   }
-  Input input{first_format ? std::vector{make_memory_part(files[0], read_csv(files))} : open_parts(files),
-              options.symbol_names};
-  validate_name_count(options.symbol_names, input.parts[0].shape);
+  Input input{format == InputFormat::kPart ? open_parts(files)
+                                           : std::vector{make_memory_part(files[0], read_csv(files))},
+              options.symbol_names, std::nullopt, files};
+  const Shape& shape = input.parts[0].shape;
+  if (input.symbol_names.empty()) input.symbol_names = read_companion_names(files, shape, options.dialect);
+  validate_name_count(input.symbol_names, shape);
   return input;
 }
 

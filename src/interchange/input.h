@@ -10,11 +10,13 @@ struct Input {
   std::vector<Part> parts;  ///< As from open_parts. Text is one part with all rows in memory.
   SymbolNames symbol_names;
   std::optional<StateId> file_state_count;  ///< Of AT&T text, before a sink is added.
+  std::vector<std::string> files;
 
   bool is_att() const { return file_state_count.has_value(); }
 };
 
-/// Selects the format by the extensions of `paths`. Throws InvalidInputError.
+/// Opens the result of find_input_files. Without names in `options`, parts and edge lists have those of the
+/// symbol tables beside them. Throws InvalidInputError.
 Input open_input(std::span<const std::string> paths, const TextOptions& options);
 
 }  // namespace dfamin

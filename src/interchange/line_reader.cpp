@@ -32,21 +32,48 @@ std::string describe_nondeterminism(StateId state, std::string_view symbol, Stat
 LineReader::LineReader(const std::string& path) : path_(path), stream_(path) {
   read_block();
   if (remaining_.find('\0') != std::string_view::npos) {
-    dfamin::reject_line(path_, 1, "file is binary or UTF-16, expected UTF-8 text");
+    dfamin::reject_line(path_, 1, "file is binary or UTF-16 without a byte order mark, expected UTF-8 text");
   }
-  if (remaining_.starts_with(kByteOrderMark)) remaining_.remove_prefix(kByteOrderMark.size());
 }
 
 bool LineReader::read_block() {
   const StreamSlice slice = stream_.take_slice(kReadBlockBytes);
   if (slice.get_size() == 0) {
     if (stream_.is_truncated()) throw InvalidInputError(fmt::format("{}: zstd stream is truncated", path_));
+    if (!undecoded_.empty()) throw InvalidInputError(fmt::format("{}: UTF-16 text is truncated", path_));
     return false;
   }
+  const std::string_view block(slice.read_elements<char>(0, slice.get_size(), scratch_).data(),
+                               slice.get_size());
+  if (buffer_.empty() && !utf16_decoder_ &&
+      (block.starts_with("\xFF\xFE") || block.starts_with("\xFE\xFF"))) {
+    iconv_t decoder = iconv_open("UTF-8", "UTF-16");
+    if (reinterpret_cast<std::intptr_t>(decoder) == -1) throw_file_error("decode the UTF-16 text of", path_);
+    utf16_decoder_.reset(decoder);
+  }
   buffer_.erase(0, buffer_.size() - remaining_.size());
-  buffer_.append(slice.read_elements<char>(0, slice.get_size(), scratch_).data(), slice.get_size());
+  if (utf16_decoder_) {
+    append_utf16(block);
+  } else {
+    buffer_.append(block);
+  }
   remaining_ = buffer_;
   return true;
+}
+
+void LineReader::append_utf16(std::string_view block) {
+  undecoded_.append(block);
+  char* input = undecoded_.data();
+  std::size_t input_size = undecoded_.size();
+  std::size_t output_size = 2 * input_size;
+  buffer_.resize(buffer_.size() + output_size);
+  char* output = &buffer_[buffer_.size() - output_size];
+  if (iconv(utf16_decoder_.get(), &input, &input_size, &output, &output_size) == SIZE_MAX &&
+      errno != EINVAL) {
+    throw InvalidInputError(fmt::format("{}: UTF-16 text is invalid after line {}", path_, line_number_));
+  }
+  buffer_.resize(buffer_.size() - output_size);
+  undecoded_.erase(0, undecoded_.size() - input_size);
 }
 
 bool LineReader::read_line() {
@@ -59,27 +86,35 @@ bool LineReader::read_line() {
              std::ranges::find_if(remaining_, [](char byte) { return byte == '\n' || byte == '\r'; })};
     if (line_.size() > kMaxLineBytes) reject_line(fmt::format("line is longer than {} bytes", kMaxLineBytes));
     remaining_.remove_prefix(line_.size());
+    // Concatenated files have several.
+    while (line_.starts_with(kByteOrderMark)) line_.remove_prefix(kByteOrderMark.size());
     if (remaining_.starts_with('\r')) remaining_.remove_prefix(1);
     if (remaining_.starts_with('\n')) remaining_.remove_prefix(1);
   } while (std::ranges::all_of(line_, [](char byte) { return byte == ' ' || byte == '\t'; }));
   return true;
 }
 
-LineReader::Fields LineReader::split_line(char separator) {
+LineReader::Fields LineReader::split_quoted_fields(char separator) {
   fields_.clear();
   const char* field_start = line_.begin();
+  bool is_quoted = false;
   for (const char& byte : line_) {
-    if (byte == separator) fields_.emplace_back(std::exchange(field_start, &byte + 1), &byte);
+    is_quoted ^= byte == '"';
+    if (byte == separator && !is_quoted) fields_.emplace_back(std::exchange(field_start, &byte + 1), &byte);
   }
   fields_.emplace_back(field_start, line_.end());
-  while (!fields_.empty() && fields_.back().empty()) fields_.pop_back();
   return fields_;
 }
 
-LineReader::Fields LineReader::split_at_whitespace() {
-  if (line_.find('\t') != std::string_view::npos) return split_line('\t');
-  split_line(' ');
-  std::erase(fields_, std::string_view());
+LineReader::Fields LineReader::split_at_runs(char first_separator, char second_separator) {
+  fields_.clear();
+  const char* field_start = line_.begin();
+  for (const char& byte : line_) {
+    if (byte != first_separator && byte != second_separator) continue;
+    if (field_start != &byte) fields_.emplace_back(field_start, &byte);
+    field_start = &byte + 1;
+  }
+  if (field_start != line_.end()) fields_.emplace_back(field_start, line_.end());
   return fields_;
 }
 

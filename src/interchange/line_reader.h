@@ -1,5 +1,7 @@
 #pragma once
 
+#include <iconv.h>
+
 #include <string_view>
 #include <vector>
 
@@ -27,8 +29,8 @@ inline bool is_numeral(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, [](char digit) { return digit >= '0' && digit <= '9'; });
 }
 
-/// Reads a text file, which may be compressed, in bounded memory. Accepts a UTF-8 byte order mark, and LF,
-/// CRLF or CR line ends. Errors are InvalidInputError with the path and the line number.
+/// Reads a text file, which may be compressed, in bounded memory. Accepts UTF-8, UTF-16 with a byte order
+/// mark, and LF, CRLF or CR line ends. Errors are InvalidInputError with the path and the line number.
 class LineReader {
  public:
   using Fields = std::span<const std::string_view>;
@@ -41,11 +43,15 @@ class LineReader {
   std::string_view get_line() const { return line_; }
   std::uint64_t get_line_number() const { return line_number_; }
 
-  /// Omits empty fields at the end of the line. The result is valid until the next split.
-  Fields split_line(char separator);
+  /// Splits at `separator` outside of double quotes, which stay in the fields. The result is valid until the
+  /// next split.
+  Fields split_quoted_fields(char separator);
 
-  /// Splits at tabs only if the line has one, so that a space can be a field. Otherwise at runs of spaces.
-  Fields split_at_whitespace();
+  /// Splits at runs of spaces and tabs, as OpenFst and HFST do.
+  Fields split_at_whitespace() { return split_at_runs(' ', '\t'); }
+
+  /// Splits at runs of tabs, as foma does.
+  Fields split_at_tabs() { return split_at_runs('\t', '\t'); }
 
   /// Returns the value of the decimal `field`, which messages call `name`.
   std::uint32_t parse_number(std::string_view field, std::string_view name, std::uint32_t maximum) const;
@@ -60,10 +66,14 @@ class LineReader {
  private:
   /// Appends to `remaining_`. Returns false at the end of the file.
   bool read_block();
+  void append_utf16(std::string_view block);
+  Fields split_at_runs(char first_separator, char second_separator);
 
   std::string path_;
   PartStream stream_;
   bool is_at_end_ = false;  ///< Of `stream_`.
+  std::unique_ptr<void, decltype(&iconv_close)> utf16_decoder_{nullptr, iconv_close};
+  std::string undecoded_;  ///< An incomplete UTF-16 character at the end of a block.
   std::string buffer_;
   Bytes scratch_;
   std::string_view remaining_;  ///< A suffix of `buffer_`.

@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include "automaton/file_extension.h"
 #include "automaton/zstd_frame.h"
 #include "base/file.h"
 
@@ -11,7 +12,8 @@ namespace dfamin {
 /// Writes a text file atomically, and compresses it if `path` ends in ".zst".
 class LineWriter {
  public:
-  explicit LineWriter(const std::string& path) : file_(path), is_compressed_(path.ends_with(".zst")) {}
+  explicit LineWriter(const std::string& path)
+      : file_(path), is_compressed_(parse_file_extension(path).compression == ".zst") {}
 
   /// `format` is the result of FMT_COMPILE.
   template <typename Format, typename... Arguments>

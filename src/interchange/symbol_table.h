@@ -1,4 +1,6 @@
 // Symbol names, and OpenFst's tables of them, in which number 0 is epsilon and number n is symbol n - 1.
+//
+// A name keeps the spelling of the file that it came from, until a dialect needs another.
 #pragma once
 
 #include "automaton/types.h"
@@ -8,22 +10,43 @@ namespace dfamin {
 
 bool is_epsilon_name(std::string_view name);
 
-/// Replaces the escapes of HFST, so that the spellings of one symbol compare equal.
-std::string unescape_symbol_name(std::string_view name);
+/// Whether `name` is epsilon for some tools, and a letter or a word for others.
+bool may_be_epsilon_name(std::string_view name);
+
+/// Replaces the escapes that `dialect` has, so that the spellings of one symbol compare equal.
+std::string decode_symbol_name(std::string_view name, AttDialect dialect);
+
+/// Escapes the spaces that `dialect` would take for separators.
+std::string encode_symbol_name(std::string_view name, AttDialect dialect);
+
+/// Throws InvalidInputError if `dialect` has no spelling for one of `names`.
+void validate_spellings(const std::string& path, const SymbolNames& names, AttDialect dialect);
 
 /// The symbol of the arc that gives its source a label.
 inline constexpr std::string_view kLabelNamePrefix = "<label:";
 std::string format_label_name(Label label);
 std::optional<Label> parse_label_name(std::string_view name);
 
-/// Omits epsilon and the names of labels, and invents a name for each number that the table skips. Throws
-/// InvalidInputError.
-SymbolNames read_symbol_table(const std::string& path);
+/// The symbol of a number that a table skips.
+inline constexpr std::string_view kUnusedNamePrefix = "<unused:";
+
+/// Returns the names "1", "2", ... that AT&T text gives to symbols without names.
+SymbolNames make_numeral_names(std::uint32_t symbol_count);
+
+/// Returns the options for text in `dialect` with the table `path`. The names omit epsilon and labels. If the
+/// numbers exceed kMaxSymbolCount, they only order the names. Throws InvalidInputError.
+TextOptions read_symbol_table(const std::string& path, AttDialect dialect);
 
 /// Throws InvalidInputError unless `names` is empty or has one name per symbol.
-void validate_name_count(const SymbolNames& names, const Shape& shape);
+void validate_name_count(const SymbolNames& names, const Shape& shape,
+                         std::string_view table = "symbol table");
 
-/// Writes the file `automaton_path` + ".syms".
-void write_symbol_table(const std::string& automaton_path, const SymbolNames& names);
+inline std::string get_symbol_table_path(const std::string& automaton_path) {
+  return automaton_path + ".syms";
+}
+
+/// Writes the file get_symbol_table_path(automaton_path).
+void write_symbol_table(const std::string& automaton_path, const SymbolNames& names,
+                        AttDialect dialect = AttDialect::kPortable);
 
 }  // namespace dfamin

@@ -1,12 +1,11 @@
 #include "interchange/text_format.h"
 
-#include <absl/strings/ascii.h>
+#include "automaton/file_extension.h"
 
 namespace dfamin {
 
 std::optional<TextFormat> find_text_format(const std::filesystem::path& path) {
-  const std::string extension =
-      absl::AsciiStrToLower((path.extension() == ".zst" ? path.stem() : path).extension().string());
+  const std::string extension = parse_file_extension(path).format;
   if (extension == ".att" || extension == ".txt") return TextFormat::kAtt;
   if (extension == ".csv") return TextFormat::kCsv;
   if (extension == ".tsv") return TextFormat::kTsv;

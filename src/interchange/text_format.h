@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,7 +11,7 @@ namespace dfamin {
 
 enum class TextFormat { kAtt, kCsv, kTsv, kDot };
 
-/// Returns the format that the extension of `path` stands for, in any case and before an optional ".zst".
+/// Returns the format that the extension of `path` stands for, in any case and before that of a compressor.
 std::optional<TextFormat> find_text_format(const std::filesystem::path& path);
 
 inline bool is_edge_list(std::optional<TextFormat> format) {
@@ -21,26 +22,37 @@ enum class AttDialect {
   kPortable,         ///< What OpenFst, foma and HFST read alike.
   kOpenFst,          ///< The state on the first line is the start state.
   kOpenFstAcceptor,  ///< As kOpenFst, and an arc has one symbol column.
-  kFoma,             ///< Also HFST. State 0 is the start state, and every symbol is a name.
+  kFoma,             ///< State 0 is the start state, every symbol is a name, and a name may have spaces.
+  kHfst,             ///< As kFoma, but spaces are escaped.
 };
 
 inline bool starts_on_first_line(AttDialect dialect) {
   return dialect == AttDialect::kOpenFst || dialect == AttDialect::kOpenFstAcceptor;
 }
 
+inline bool starts_at_state_zero(AttDialect dialect) {
+  return dialect == AttDialect::kFoma || dialect == AttDialect::kHfst;
+}
+
 /// The name of each symbol, or empty if the symbols have only numbers.
 using SymbolNames = std::vector<std::string>;
+
+/// Maps a name to the earlier name with the same number, or to "" if it is epsilon.
+using SymbolAliases = std::map<std::string, std::string, std::less<>>;
 
 struct TextOptions {
   AttDialect dialect = AttDialect::kPortable;
   SymbolNames symbol_names;
-  /// An AT&T file omits the symbols that have no arc, so its alphabet may be known to be larger.
-  std::uint32_t min_symbol_count = 1;
-  /// Removes the target of AT&T label arcs even if it is not the last state. Otherwise it stays, unreachable.
+  SymbolAliases symbol_aliases;
+  /// The file of `symbol_names`, if a table that is written from them would differ from it.
+  std::string lossy_table_path;
+  /// For AT&T input: removes the states that only the file's numbering or its label arcs call for. Otherwise
+  /// they stay, unreachable.
   bool may_renumber_states = false;
-
-  /// Whether an AT&T symbol is a name even if it is a numeral or has surrounding spaces.
-  bool has_literal_names() const { return dialect == AttDialect::kFoma || !symbol_names.empty(); }
+  /// For AT&T output: omits the dead state only if reading restores it exactly.
+  bool must_keep_states = false;
+  /// Makes standard output AT&T text even without a dialect or symbol names.
+  bool has_att_input = false;
 };
 
 }  // namespace dfamin

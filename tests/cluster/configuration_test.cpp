@@ -23,9 +23,17 @@ TEST(HostsFileTest, AcceptsFilesOfAnyEditor) {
                                    HostEntry{"fd00::1", 80}));
 }
 
+TEST(HostsFileTest, AcceptsSpreadsheetsAndSkipsTheirHeader) {
+  for (const char* text :
+       {"Host Zone\na z1\nb z2\n", "# nodes\ra z1\rb z2\r", "ip_address;rack\n\"a\";z1\nb;z2;\n"}) {
+    EXPECT_THAT(parse_hosts(text), testing::ElementsAre(HostEntry{"a", {}, "z1"}, HostEntry{"b", {}, "z2"}))
+        << text;
+  }
+}
+
 TEST(HostsFileTest, NamesTheBadLine) {
-  for (const char* line :
-       {"b:0", "b:65536", "b:", ":80", "b zone extra", "b,IP:1.2.3.4", "[1::2::3]", "https://b"}) {
+  for (const char* line : {"b:0", "b:65536", "b:", ":80", "b zone extra", "b,IP:1.2.3.4", "[1::2::3]",
+                           "https://b", "hostname", "host port"}) {
     EXPECT_THAT([&] { parse_hosts(std::string("a\n") + line); },
                 ThrowsMessage<InvalidInputError>(HasSubstr("line 2")))
         << line;

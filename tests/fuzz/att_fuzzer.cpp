@@ -29,8 +29,9 @@ constexpr std::string_view kFragments[] = {"0 1 1 1\n",
 
 /// Any exception is a failure: a file that was written must be readable.
 void require_round_trip(const std::string& path, const AttAcceptor& acceptor, AttDialect dialect) noexcept {
-  write_att(path, acceptor.automaton, {dialect, acceptor.symbol_names});
-  const Automaton restored = read_att(path, {dialect, read_symbol_table(path + ".syms")}).automaton;
+  write_att(path, acceptor.automaton,
+            {.dialect = dialect, .symbol_names = acceptor.symbol_names, .must_keep_states = true});
+  const Automaton restored = read_att(path, read_symbol_table(path + ".syms", dialect)).automaton;
   require_property(restored.shape.state_count == acceptor.automaton.shape.state_count);
   require_property(restored.shape.symbol_count == acceptor.automaton.shape.symbol_count);
   require_property(!find_distinguishing_word(acceptor.automaton, restored));
@@ -40,10 +41,10 @@ void require_round_trip(const std::string& path, const AttAcceptor& acceptor, At
 
 void fuzz_input(ByteReader input) {
   const auto flags = input.read_value<std::uint8_t>();
-  TextOptions options{static_cast<AttDialect>(flags % 4)};
+  TextOptions options{static_cast<AttDialect>(flags % 16 % 5)};
   if (const std::size_t table_size = flags / 16; table_size > 0) {
-    options.symbol_names =
-        read_symbol_table(write_fuzzed_text("table", input.read_bytes(table_size), kFragments));
+    options = read_symbol_table(write_fuzzed_text("table", input.read_bytes(table_size), kFragments),
+                                options.dialect);
   }
   const std::string path = write_fuzzed_text("input.att", input.get_remaining(), kFragments);
   const AttAcceptor acceptor = read_att(path, options);

@@ -4,6 +4,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 from local_cluster import CommandRunner, LocalCluster
+from small_automata import read_table
 
 JOB_NUMBERS = itertools.count()
 
@@ -37,6 +38,15 @@ def start_cluster(tmp_path_factory):
     """A function that starts a cluster of `node_count` nodes for this test alone."""
     with ExitStack() as stack:
         yield lambda node_count: stack.enter_context(run_cluster(tmp_path_factory, node_count))
+
+
+@pytest.fixture
+def load_files(dfamin, tmp_path):
+    """A function that returns the rows and the start state that `convert` reads from its arguments."""
+    def convert_to_table(*arguments):
+        dfamin.run("convert", *arguments, "-o", tmp_path / "loaded.dfa")
+        return read_table(tmp_path / "loaded.dfa")
+    return convert_to_table
 
 
 @pytest.fixture

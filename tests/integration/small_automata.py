@@ -7,6 +7,11 @@ Rows = list[tuple[int, ...]]
 
 HEADER = struct.Struct("<8sIIQQQQ16x")
 
+# One automaton, as rows and as an edge list.
+ROWS = [(0, 1, 2), (1, 2, 0), (0, 2, 2)]
+EDGES = "source,symbol,target\n0,0,1\n0,1,2\n1,0,2\n1,1,0\n2,0,2\n2,1,2\n"
+LABELS = "state,label\n0,0\n1,1\n2,0\n"
+
 
 def write_table(path: Path, rows: Rows, start_state: int = 0) -> Path:
     header = HEADER.pack(b"DFATABLE", 1, len(rows[0]) - 1, len(rows), start_state, 0, len(rows))
@@ -22,5 +27,6 @@ def read_table(path: Path) -> tuple[Rows, int]:
 
 
 def write_text(path: Path, text: str) -> Path:
+    path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(text.encode())
     return path

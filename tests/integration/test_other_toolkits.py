@@ -1,4 +1,4 @@
-"""Exchanges AT&T text with OpenFst and foma, and compares results with theirs."""
+"""Exchanges AT&T text with OpenFst, foma and HFST, and compares results with theirs."""
 
 import random
 import re
@@ -77,6 +77,7 @@ def test_labels_survive_fstminimize(dfamin, tmp_path):
     ("[a|b]* a [a|b]^3", []),
     ('{hello} " " ["+Noun"|é|%0]', []),
     ("?* a \\b", []),
+    ('"a b" " c" " "', ["--att-dialect", "foma"]),
     ("[%0|1]* 1 %0", ["--att-dialect", "foma"]),
     ("0", []),
 ])
@@ -87,3 +88,67 @@ def test_foma_reads_result_of_its_own_file(dfamin, tmp_path, expression, options
     assert report["trimmed_state_count"] == int(re.search(r"(\d+) states?,", summary)[1])
     comparison = run_foma(f"read att {output}", "minimize net", f"read att {path}", "test equivalent")
     assert "1 (1 = TRUE" in comparison
+
+
+def list_hfst_words(path):
+    run_program("hfst-txt2fst", path, "-o", path.with_suffix(".hfst"))
+    return sorted(run_program("hfst-fst2strings", path.with_suffix(".hfst")).splitlines())
+
+
+@pytest.mark.parametrize("space", [" ", "@_SPACE_@"])
+def test_hfst_lists_the_finite_language_of_a_result(dfamin, tmp_path, space):
+    text = f"0\t1\tx\tx\n1\t2\t{space}\t{space}\n1\t3\t:\t:\n0 4 y y\n2\n3\n"
+    path = write_text(tmp_path / "input.att", text)
+    dfamin.run("minimize", path, "--att-dialect", "hfst", "-o", tmp_path / "output.att")
+    assert list_hfst_words(tmp_path / "output.att") == ["x ", "x:"]
+
+
+def test_space_passes_from_hfst_to_foma_and_openfst(dfamin, tmp_path):
+    stored, output = tmp_path / "stored.dfa", tmp_path / "output.att"
+    path = write_text(tmp_path / "input.att", "0 1 x x\n1 2 @_SPACE_@ @_SPACE_@\n2 3 y y\n3\n")
+    dfamin.run("minimize", path, "--att-dialect", "hfst", "-o", stored)
+    dfamin.run("convert", stored, "--att-dialect", "foma", "-o", output)
+    assert run_foma(f"read att {output}", "print words").endswith("\nx y\n")
+    dfamin.run("convert", output, "--att-dialect", "openfst", "-o", output)
+    options = [f"--isymbols={output}.syms", f"--osymbols={output}.syms"]
+    assert count_fst_states(compile_fst(output, *options)) == 4
+
+
+def test_wildcard_still_excludes_a_symbol_that_leads_only_to_the_dead_state(dfamin, tmp_path):
+    path = write_text(tmp_path / "input.att", "0 1 @_IDENTITY_SYMBOL_@\n0 2 b\n1\n")
+    output = tmp_path / "output.att"
+    dfamin.run("minimize", path, "-o", output)
+    assert run_foma(f"read att {output}", "apply up a", "apply up b").splitlines()[-2:] == ["a", "???"]
+    dfamin.run("verify", "--input", path, "--output", output)
+
+
+@pytest.mark.parametrize("table", [
+    "<eps> 0\nx 120\ny 121\n",
+    "x 7\ny 2000000000\n",
+    "<eps>\t\t0 \n x \t+1\ny 02\nx 3\n",
+    "<eps> 0\nx 1\ny 1\n",
+    "none 0\n<eps> 1\nx 2\ny 3\n",
+    "".join(f"word{number} {number}\n" for number in range(5000)) + "y 5000\nx 5001\n",
+], ids=["gaps", "sparse", "repeated_name", "repeated_number", "other_epsilon", "large"])
+def test_result_compiles_with_the_table_of_its_input(dfamin, tmp_path, table):
+    table_path, output = write_text(tmp_path / "words.syms", table), tmp_path / "output.att"
+    path = write_text(tmp_path / "input.att", "0 1 x x\n1 2 y y\n2 3 y y\n2\n3\n")
+    dfamin.run("minimize", path, "--symbol-table", table_path, "-o", output)
+    options = [f"--isymbols={table_path}", f"--osymbols={table_path}"]
+    run_program("fstequivalent", compile_fst(path, *options), compile_fst(output, *options))
+    dfamin.run("verify", "--input", path, "--output", output, "--symbol-table", table_path)
+
+
+def test_code_points_survive_as_numbers(dfamin, tmp_path):
+    path = write_text(tmp_path / "input.att", "2 0 26085 26085\n0 1 97 97\n1 0 26085 26085\n1\n")
+    dfamin.run("minimize", path, "--att-dialect", "openfst", "-o", tmp_path / "output.att")
+    run_program("fstequivalent", compile_fst(path), compile_fst(tmp_path / "output.att"))
+
+
+def test_binaries_of_toolkits_are_named(dfamin, tmp_path):
+    path = write_text(tmp_path / "input.att", "0\t1\t1\t1\n1\n")
+    run_program("hfst-txt2fst", path, "-o", tmp_path / "input.hfst")
+    run_foma(f"read att {path}", f"save stack {tmp_path / 'input.foma'}")
+    for binary, remedy in [(compile_fst(path), "fstprint"), (tmp_path / "input.hfst", "hfst-fst2txt"),
+                           (tmp_path / "input.foma", "write att")]:
+        assert remedy in dfamin.run("info", binary, exit_code=2).stderr

@@ -1,12 +1,11 @@
 """AT&T text, CSV, TSV and DOT, as inputs and outputs of the commands."""
 
-import pytest
-from small_automata import read_table, write_table, write_text
+import re
 
-ROWS = [(0, 1, 2), (1, 2, 0), (0, 2, 2)]
+import pytest
+from small_automata import EDGES, LABELS, ROWS, read_table, write_table, write_text
+
 ATT = "0\t1\t1\t1\n1\t0\t2\t2\n1\n"
-EDGES = "source,symbol,target\n0,0,1\n0,1,2\n1,0,2\n1,1,0\n2,0,2\n2,1,2\n"
-LABELS = "state,label\n0,0\n1,1\n2,0\n"
 LABELLED_ROWS = [(16777217, 1, 2), (16777216, 2, 3), (0, 0, 4), (0xFFFFFFFF, 3, 3), (1, 4, 0)]
 
 LINE_VARIANTS = {
@@ -33,19 +32,15 @@ CSV_VARIANTS = LINE_VARIANTS | {
     "quotes": map_fields(lambda fields: [f'"{field}"' for field in fields]),
     "column_order": map_fields(reversed),
     "padding": lambda text: text.replace("\n", ",,\n") + ",,,\n",
+    "title": lambda text: "Export of 1 May,,\nstate machine from the nightly build\n\n" + text,
+    "comment_header": lambda text: "# " + text,
+    "index_column": lambda text: "Unnamed: 0," + text.replace("\n", "\n9,")[:-2],
+    "floats": map_fields(lambda fields: [field + ".0" * field.isdigit() for field in fields]),
+    "numpy": lambda text: "# " + re.sub(r"\d", lambda digit: f"{int(digit[0]):.18e}", text).replace(",", " "),
 }
 
 
-@pytest.fixture
-def load_files(dfamin, tmp_path):
-    """A function that returns the rows and the start state that `convert` reads from its arguments."""
-    def convert_to_table(*arguments):
-        dfamin.run("convert", *arguments, "-o", tmp_path / "loaded.dfa")
-        return read_table(tmp_path / "loaded.dfa")
-    return convert_to_table
-
-
-@pytest.mark.parametrize("separator", ["\t", "  "])
+@pytest.mark.parametrize("separator", ["\t", "  ", "\t\t", " \t"])
 @pytest.mark.parametrize("variant", LINE_VARIANTS)
 def test_att_variants_equal_clean_file(load_files, tmp_path, variant, separator):
     text = LINE_VARIANTS[variant](ATT.replace("\t", separator))
@@ -68,6 +63,11 @@ def test_att_variants_equal_clean_file(load_files, tmp_path, variant, separator)
     ("0 1 1\n0 1 <label:9>\n1\n", None, ([(9, 1), (1, 2), (0, 2)], 0)),
     ("0 2 1\n2 1 <label:9>\n1\n", None, ([(0, 2), (0, 1), (9, 1)], 0)),
     ("", None, ([(0, 0)], 0)),
+    ("0 1\ta a\n1\t0 b\tb\n1\n", None, (ROWS, 0)),
+    ("0\t1\ta\ta\t0,000000\n1\t0\tb\tb\t0,000000\n1\t0,000000\n", "hfst", (ROWS, 0)),
+    ("1\t0\tb\t0.0\n0\t1\ta\t0.0\n1\t0.0\n", "foma", (ROWS, 0)),
+    ("0 1 9000 9000\n1 0 128512 128512\n1\n", None, (ROWS, 0)),
+    ("0 1 01 01\n1 0 2 2\n1\n", "openfst", (ROWS, 0)),
 ])
 def test_att_conventions(load_files, tmp_path, text, dialect, expected):
     options = ["--att-dialect", dialect] if dialect else []
@@ -82,6 +82,8 @@ def test_att_conventions(load_files, tmp_path, text, dialect, expected):
     ("0\t0\t\t\t\t\n", "line 1: symbol is empty, a tab or a line break"),
     ("0\t0\t\n\t\n\n", "line 1: symbol is empty, a tab or a line break"),
     ("0\t0\t\r\t\r\n", "line 1: symbol is empty, a tab or a line break"),
+    ("1\t0\t \n", "line 1: symbol is empty, a tab or a line break"),
+    ("0\t1\tx y\n", "line 1: transducer arc"),
     ("0 1 b @0@\n", "line 1: transducer arc"),
     ("0 1 7 0\n", "line 1: transducer arc"),
     ("0 1 1\n0 1 7 7\n", "line 2: columns are ambiguous"),
@@ -103,6 +105,89 @@ def test_invalid_att_is_rejected_with_line_number(dfamin, tmp_path, text, messag
     process = dfamin.run("minimize", path, "-o", tmp_path / "output.att", exit_code=2)
     assert f"{path}: {message}" in process.stderr
     assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.parametrize("dialect", ["openfst", "openfst-acceptor", "foma", "hfst"])
+@pytest.mark.parametrize("name", ["<EPS>", "<Epsilon>", "<>", "*e*", "ε", "eps", "EPSILON"])
+def test_epsilon_is_never_silently_a_symbol(dfamin, tmp_path, name, dialect):
+    path = write_text(tmp_path / "input.att", f"0 1 {name}\n1\n")
+    is_letter_or_word = name.isalpha() and dialect in ["foma", "hfst"]
+    process = dfamin.run("info", path, "--att-dialect", dialect, exit_code=0 if is_letter_or_word else 2)
+    assert re.search("is epsilon|for epsilon", process.stderr)
+
+
+def test_symbol_table_makes_epsilon_letter_a_symbol(load_files, tmp_path):
+    table = write_text(tmp_path / "greek.syms", "<eps> 0\nδ 1\nε 2\n")
+    path = write_text(tmp_path / "input.att", "0 1 δ\n1 0 ε\n1\n")
+    assert load_files(path, "--symbol-table", table) == (ROWS, 0)
+
+
+@pytest.mark.parametrize("text, dialect, suggested_dialects", [
+    ("0 1 a 0.0\n1\n", None, ["openfst-acceptor"]),
+    ("0 1 a b\n1\n", None, []),
+    ("1 0 b 0.0\n0 1 a 0.0\n1\n", None, ["foma"]),
+    ("1 0 2 0\n0 1 1 0\n1\n", None, []),
+    ("1 0 2 0\n0 1 1 0\n1\n", "foma", []),
+    ("1 0 2 0\n0 1 1 0\n1\n", "openfst", ["openfst-acceptor"]),
+    ("0 1 0 0\n1\n", "openfst", []),
+    ("1 2 0 0\n2\n", None, []),
+])
+def test_hints_keep_start_state_and_epsilon(dfamin, tmp_path, text, dialect, suggested_dialects):
+    options = ["--att-dialect", dialect] if dialect else []
+    message = dfamin.run("info", write_text(tmp_path / "input.att", text), *options, exit_code=2).stderr
+    assert re.findall(r"--att-dialect ([\w-]+)", message) == suggested_dialects
+
+
+def test_table_for_numeric_file_is_explained(dfamin, tmp_path):
+    table, path = write_text(tmp_path / "words.txt", "on 1\n"), write_text(tmp_path / "input.att", "0 0 1\n")
+    assert "has numbers, not names" in dfamin.run("info", path, "--symbol-table", table, exit_code=2).stderr
+
+
+def test_start_column_may_be_boolean_or_blank(load_files, tmp_path):
+    labels = write_text(tmp_path / "labels.csv", "state,label,start\n0,0,FALSE\n1,1,True\n2,0,\n")
+    assert load_files(write_text(tmp_path / "edges.csv", EDGES), labels) == (ROWS, 1)
+
+
+@pytest.mark.parametrize("extension", ["dfa", "csv"])
+def test_names_follow_a_file_until_it_is_replaced(dfamin, tmp_path, extension):
+    text, stored = "0\t1\t0\t0\n1\t2\t \t \n2\n", tmp_path / f"stored.{extension}"
+    dfamin.run("minimize", write_text(tmp_path / "input.att", text), "--att-dialect", "foma", "-o", stored)
+    assert dfamin.run("convert", stored, "--att-dialect", "foma", "-o", "-").stdout == text
+    dfamin.run("convert", write_table(tmp_path / "input.dfa", ROWS), "-o", stored)
+    assert dfamin.run("convert", stored, "--att-dialect", "foma", "-o", "-").stdout == ATT
+
+
+@pytest.mark.parametrize("rows", [
+    [(0, 2), (0, 1), (1, 1)],
+    [(1, 0), (0, 1)],
+    [(1, 0, 1), (0, 1, 1)],
+    [(0, 1), (0, 1)],
+    [(1, 2), (0, 2), (0, 2)],
+    [(0, 2, 1), (0, 1, 1), (9, 1, 0)],
+    [(0, 0, 0)],
+])
+def test_conversion_to_att_keeps_dead_states_and_unused_symbols(dfamin, load_files, tmp_path, rows):
+    dfamin.run("convert", write_table(tmp_path / "input.dfa", rows), "-o", tmp_path / "text.att")
+    assert load_files(tmp_path / "text.att") == (rows, 0)
+
+
+def test_result_omits_dead_state_and_keeps_other_numbers(dfamin, tmp_path):
+    path = write_table(tmp_path / "input.dfa", [(0, 2, 1), (0, 1, 1), (1, 1, 1)])
+    dfamin.run("minimize", path, "-o", tmp_path / "output.att")
+    assert (tmp_path / "output.att").read_text() == "0\t2\t1\t1\n2\n"
+    assert dfamin.run_json("verify", "--input", path, "--output", tmp_path / "output.att")["verified"]
+
+
+@pytest.mark.parametrize("input_symbols", ["xy", "12"])
+@pytest.mark.parametrize("extension", ["att", "dfa", "csv"])
+def test_verify_compares_symbol_names(dfamin, tmp_path, input_symbols, extension):
+    template, output = "0 1 {}\n1 0 {}\n1\n", tmp_path / f"output.{extension}"
+    path = write_text(tmp_path / "input.att", template.format(*input_symbols))
+    dfamin.run("minimize", path, "-o", output)
+    dfamin.run("verify", "--input", path, "--output", output)
+    dfamin.run("minimize", write_text(tmp_path / "other.att", template.format(*"pq")), "-o", output)
+    report = dfamin.run_json("verify", "--input", path, "--output", output, exit_code=1)
+    assert report["failed_check"] == "symbol_names"
 
 
 def test_fourth_column_is_weight_in_acceptor_dialect(dfamin, tmp_path):
@@ -133,14 +218,19 @@ def test_csv_variants_equal_clean_file(load_files, tmp_path, variant):
 
 
 @pytest.mark.parametrize("edges, labels, message", [
-    ("0,0,0\n", LABELS, "edges.csv: line 1: columns are ambiguous"),
+    ("0,0,0\n", LABELS, "edges.csv: line 1: header is missing"),
     ("source,target,label\n", LABELS, "edges.csv: line 1: columns are ambiguous"),
     ("source,symbol,target,to\n", LABELS, "edges.csv: line 1: columns are ambiguous"),
     ("source,symbol,target,weight\n", LABELS, 'line 1: columns are ambiguous: column name "weight"'),
     (EDGES + "0,0,2\n", LABELS, "edges.csv: line 8: automaton is nondeterministic"),
     (EDGES + "#REF!,0,0\n", LABELS, 'edges.csv: line 8: state is "#REF!"'),
     (EDGES + "0,,2\n", LABELS, 'edges.csv: line 8: symbol is ""'),
-    (EDGES + '0,0,"1,000"\n', LABELS, "edges.csv: line 8: row"),
+    (EDGES + '0,0,"1,000"\n', LABELS, 'edges.csv: line 8: target is "1,000"'),
+    (EDGES + "0,0\n", LABELS, 'edges.csv: line 8: row "0,0" has 2 fields, expected 3'),
+    (EDGES, LABELS + "3,1.000\n", 'states.csv: line 5: label is "1.000"'),
+    (EDGES, LABELS + "3,1.23E+09\n", 'states.csv: line 5: label is "1.23E+09"'),
+    (EDGES, LABELS + "3,0.5\n", 'states.csv: line 5: label is "0.5"'),
+    (EDGES, LABELS + "3,\n", 'states.csv: line 5: label is ""'),
     (EDGES + "0,2,3\n", LABELS, "edges.csv: line 8: state 3 has no label"),
     (EDGES.replace("1,1,0\n", ""), LABELS, "edges.csv: state 1: transition on symbol 1 is missing"),
     (EDGES, LABELS.replace("1,1\n", ""), "states.csv: state 1 has no label"),
@@ -196,6 +286,9 @@ def test_job_reads_and_writes_text(cluster, job_name, load_files, tmp_path, monk
     cluster.run("submit", job_name, path, "--wait")
     cluster.run("download", job_name, "-o", "output.att", "--symbol-table", f"{job_name}.syms")
     assert cluster.run_json("verify", "--input", path, "--output", "output.att")["verified"]
+    assert f"{job_name}.syms" in cluster.run("download", job_name, "-o", "numbers.att").stderr
+    piped = cluster.run("download", job_name, "-o", "-", "--symbol-table", f"{job_name}.syms").stdout
+    assert piped == (tmp_path / "output.att").read_text()
     cluster.run("download", job_name, "-o", "part.att", "--part", "0/2", exit_code=2)
     (tmp_path / "parts").mkdir()
     for index in range(2):

@@ -2,16 +2,32 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/strip.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 #include <fmt/core.h>
 
-#include <fstream>
 #include <regex>
 
 #include "base/errors.h"
+#include "interchange/line_reader.h"
 
 namespace dfamin {
+namespace {
+
+constexpr std::string_view kHostColumnNames[] = {
+    "host",     "hosts",   "hostname",  "hostnames", "address", "addresses", "addr",
+    "ip",       "ips",     "ipaddress", "fqdn",      "name",    "node",      "nodes",
+    "nodename", "machine", "machines",  "server",    "servers", "host:port", "host[:port]"};
+constexpr std::string_view kZoneColumnNames[] = {"zone",   "[zone]", "az", "availabilityzone", "rack",
+                                                 "region", "site",   "dc", "datacenter",       "location"};
+
+bool is_column_name(std::span<const std::string_view> names, std::string field) {
+  std::erase(field, '_');
+  return std::ranges::count(names, absl::AsciiStrToLower(field)) > 0;
+}
+
+}  // namespace
 
 HostEntry parse_host_entry(const std::string& text) {
   constexpr std::size_t kMaxLength = 400;
@@ -35,17 +51,23 @@ HostEntry parse_host_entry(const std::string& text) {
 }
 
 std::vector<HostEntry> read_hosts_file(const std::filesystem::path& file) {
-  std::ifstream stream(file);
-  if (!stream) throw InvalidInputError(fmt::format("cannot read the hosts file {}", file.string()));
   std::vector<HostEntry> entries;
-  std::string line;
-  for (int line_number = 1; std::getline(stream, line); ++line_number) {
-    line = line.substr(0, line.find('#'));
-    const std::string text(absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF")));
+  for (LineReader reader(file); reader.read_line();) {
+    const std::string_view line = reader.get_line();
+    const std::vector<std::string> fields = absl::StrSplit(std::string(line.substr(0, line.find('#'))),
+                                                           absl::ByAnyChar(" \t,;\""), absl::SkipEmpty());
+    if (fields.empty()) continue;
+    if (is_column_name(kHostColumnNames, fields[0])) {
+      if (fields.size() == 2 && is_column_name(kZoneColumnNames, fields[1])) continue;
+      reader.reject_line(
+          fmt::format("{} looks like a header, expected HOST[:PORT] [ZONE]; remove it, or give a "
+                      "host of this name a port",
+                      quote_text(line)));
+    }
     try {
-      if (!text.empty()) entries.push_back(parse_host_entry(text));
+      entries.push_back(parse_host_entry(absl::StrJoin(fields, " ")));
     } catch (const InvalidInputError& error) {
-      throw InvalidInputError(fmt::format("{}, line {}: {}", file.string(), line_number, error.what()));
+      reader.reject_line(error.what());
     }
   }
   if (entries.empty()) throw InvalidInputError(fmt::format("{} lists no host", file.string()));

@@ -20,8 +20,8 @@ struct HostEntry {
 /// Throws InvalidInputError.
 HostEntry parse_host_entry(const std::string& text);
 
-/// Reads one entry per line. Ignores blank lines, comments from `#`, carriage returns and a byte order mark.
-/// Throws InvalidInputError with the line number.
+/// Reads one entry per line. The fields may also be separated and quoted as in CSV. Ignores blank lines,
+/// comments from `#` and a header such as "host zone". Throws InvalidInputError with the line number.
 std::vector<HostEntry> read_hosts_file(const std::filesystem::path& file);
 
 }  // namespace dfamin

@@ -1,0 +1,20 @@
+// Finds the files of an input, and their formats. Errors are InvalidInputError.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+namespace dfamin {
+
+enum class InputFormat { kPart, kAtt, kEdgeList };
+
+struct InputFiles {
+  InputFormat format = InputFormat::kPart;
+  std::vector<std::string> paths;  ///< Not empty.
+};
+
+/// Replaces each directory of `paths` by all data files below it. Throws unless they have one format.
+InputFiles find_input_files(std::span<const std::string> paths);
+
+}  // namespace dfamin
