@@ -291,6 +291,7 @@ components:
       properties:
         coordinator: {type: [integer, "null"]}
         connected: {type: boolean, description: If false the other fields may be out of date.}
+        version: {type: string, description: The program version that the cluster runs.}
         fully_redundant: {type: boolean, description: No stored data awaits repair.}
         nodes:
           type: array
@@ -300,6 +301,8 @@ components:
             properties:
               id: {type: integer}
               healthy: {type: boolean}
+              version: {type: string, description: "Of the program, when the node last registered."}
+              standby: {type: boolean, description: The node runs another version than the cluster.}
               removed: {type: boolean}
               voter: {type: boolean, description: The node runs an etcd member.}
               host: {type: string}

@@ -5,11 +5,12 @@
 #include <algorithm>
 
 #include "automaton/row_codec.h"
+#include "base/format_version.h"
 
 namespace dfamin {
 namespace {
 
-constexpr std::uint32_t kSegmentVersion = 2;
+constexpr FormatVersion kSegmentFormat{"segment", 2};
 constexpr std::size_t kFullSegmentBytes = 4 << 20;
 constexpr std::size_t kReadBatchBytes = 16 << 20;
 
@@ -33,10 +34,7 @@ std::uint64_t get_directory_size(std::uint32_t piece_count) {
 void parse_directory(ByteSpan prefix, const SegmentRef& segment, std::vector<PieceLocation>& pieces) {
   ByteReader reader(prefix);
   const auto header = reader.read_value<DirectoryHeader>();
-  if (header.version != kSegmentVersion) {
-    throw CorruptDataError(
-        fmt::format("segment version is {}, expected {}", header.version, kSegmentVersion));
-  }
+  kSegmentFormat.require_readable(header.version);
   std::uint64_t offset = get_directory_size(header.piece_count);
   std::uint64_t end_state = 0;
   for (std::uint32_t index = 0; index < header.piece_count; ++index) {
@@ -114,7 +112,7 @@ bool SegmentBuilder::is_full() const {
 }
 
 Bytes SegmentBuilder::take_segment() {
-  const DirectoryHeader header{kSegmentVersion, static_cast<std::uint32_t>(extent_.piece_count)};
+  const DirectoryHeader header{kSegmentFormat.current, static_cast<std::uint32_t>(extent_.piece_count)};
   Bytes segment;
   segment.reserve(get_directory_size(header.piece_count) + payload_.size());
   segment.append(std::as_bytes(std::span(&header, 1)));
@@ -127,7 +125,7 @@ Bytes SegmentBuilder::take_segment() {
 
 Bytes encode_row_segment(StateId first_state, const PackedRows& rows, bool compress) {
   ByteWriter writer;
-  writer.write_value(DirectoryHeader{kSegmentVersion, 1});
+  writer.write_value(DirectoryHeader{kSegmentFormat.current, 1});
   writer.write_value(DirectoryEntry{});
   encode_rows(rows, compress, writer);
   Bytes segment = writer.take_bytes();

@@ -4,15 +4,16 @@
 #include <fmt/core.h>
 
 #include <cstdint>
-#include <stdexcept>
 #include <string_view>
+
+#include "base/errors.h"
 
 namespace dfamin {
 
 /// Intact data in a format version that this program does not read. It must not be repaired or deleted.
-class UnsupportedVersionError : public std::runtime_error {
+class UnsupportedVersionError : public InvalidInputError {
  public:
-  using std::runtime_error::runtime_error;
+  using InvalidInputError::InvalidInputError;
 };
 
 struct FormatVersion {

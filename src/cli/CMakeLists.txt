@@ -14,7 +14,6 @@ target_link_libraries(dfamin PRIVATE
   spdlog::spdlog
 )
 target_include_directories(dfamin PRIVATE "${PROJECT_SOURCE_DIR}/src")
-target_compile_definitions(dfamin PRIVATE DFAMIN_VERSION="${PROJECT_VERSION}")
 set_target_properties(dfamin PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
 
 if(NOT DFAMIN_SANITIZERS)

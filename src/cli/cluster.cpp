@@ -6,6 +6,7 @@
 #include "base/process.h"
 #include "cli/commands.h"
 #include "client/api_client.h"
+#include "cluster/membership/cluster_view.h"
 #include "cluster/provisioning/cluster_admin.h"
 #include "cluster/provisioning/local_cluster.h"
 
@@ -118,12 +119,13 @@ void print_cluster_status(const ClusterArguments& arguments) {
                                    : ClusterDirectory(arguments.directory).get_client_config_file();
   const json status = ApiClient(load_client_config(config_file), {.timeout = 5s}).get_cluster_status();
   if (arguments.print_json) return fmt::print("{}\n", status.dump(2));
-  constexpr std::string_view kRowFormat = "{:>4}  {:<24} {:<12} {:<8} {}\n";
-  fmt::print(kRowFormat, "ID", "HOST", "ZONE", "STATE", "ROLES");
+  constexpr std::string_view kRowFormat = "{:>4}  {:<24} {:<12} {:<8} {:<8} {}\n";
+  fmt::print(kRowFormat, "ID", "HOST", "ZONE", "VERSION", "STATE", "ROLES");
   for (const json& node : status.at("nodes")) {
     const char* liveness = node.at("healthy") ? "healthy" : "down";
+    if (node.value("standby", false)) liveness = "standby";
     fmt::print(kRowFormat, node.at("id").get<NodeId>(), node.value("host", ""), node.value("zone", ""),
-               node.at("removed") ? "removed" : liveness,
+               node.value("version", kFirstVersion), node.at("removed") ? "removed" : liveness,
                fmt::format("{}{}", node.at("voter") ? "voter " : "",
                            node.at("id") == status.at("coordinator") ? "coordinator" : ""));
   }

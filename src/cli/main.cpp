@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/errors.h"
+#include "base/program_version.h"
 #include "cli/allocator.h"
 #include "cli/commands.h"
 
@@ -20,7 +21,7 @@ int run_command(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("dfamin"));
 
   CLI::App app("Minimizes deterministic automata, in one process or on a cluster.", "dfamin");
-  app.set_version_flag("--version", "dfamin " DFAMIN_VERSION);
+  app.set_version_flag("--version", "dfamin " + dfamin::get_program_version());
   app.require_subcommand(1);
   dfamin::add_minimize_command(app);
   dfamin::add_verify_command(app);

@@ -157,6 +157,7 @@ TransportOptions make_transport_options(const NodeConfig& config) {
   options.node_id = config.address.id;
   options.listen_address = {config.listen_host, config.address.peer_port};
   options.credentials = config.credentials;
+  options.program_version = config.program_version;
   return options;
 }
 

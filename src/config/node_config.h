@@ -31,7 +31,8 @@ struct NodeAddress {
 };
 
 struct NodeConfig {
-  std::string cluster_name;  ///< Random, and equal on all nodes of a cluster.
+  std::string cluster_name;                             ///< Random, and equal on all nodes of a cluster.
+  std::string program_version = get_program_version();  ///< Not in the file.
   NodeAddress address;
   std::string listen_host = "0.0.0.0";  ///< The numeric address that all four ports bind.
   std::string zone;                     ///< Empty if the cluster has no zones.

@@ -1,7 +1,6 @@
 #include "config/node_files.h"
 
-#include <fmt/core.h>
-
+#include "base/format_version.h"
 #include "base/process.h"
 
 namespace dfamin {
@@ -10,7 +9,7 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Also covers the layout of the etcd keys: a node that saw no job records would delete their data.
-constexpr int kStateFileVersion = 2;
+constexpr std::uint32_t kStateFileVersion = 2;
 
 }  // namespace
 
@@ -38,10 +37,7 @@ std::optional<nlohmann::json> read_state_file(const fs::path& file) {
   if (!fs::exists(file)) return std::nullopt;
   nlohmann::json object = nlohmann::json::parse(read_file(file), nullptr, /*allow_exceptions=*/false);
   if (!object.contains("version")) return std::nullopt;
-  if (object["version"] != kStateFileVersion) {
-    throw CorruptDataError(fmt::format("{}: format version is {}, expected {}", file.string(),
-                                       object["version"].dump(), kStateFileVersion));
-  }
+  FormatVersion{file.native(), kStateFileVersion}.require_readable(object["version"]);
   return std::make_optional(std::move(object));
 }
 

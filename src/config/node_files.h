@@ -39,7 +39,7 @@ File lock_node_directories(const NodeConfig& config);
 
 /// Writes a JSON object atomically, with a format version.
 void write_state_file(const std::filesystem::path& file, nlohmann::json object);
-/// Returns nothing if `file` is missing or damaged. Throws CorruptDataError for another format version.
+/// Returns nothing if `file` is missing or damaged. Throws UnsupportedVersionError.
 std::optional<nlohmann::json> read_state_file(const std::filesystem::path& file);
 
 }  // namespace dfamin

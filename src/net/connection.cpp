@@ -14,8 +14,9 @@ namespace {
 
 using asio::ip::tcp;
 
-/// Covers frames and all messages of the network communicator.
-constexpr std::uint16_t kProtocolVersion = 2;
+/// Of the frame header and the hello. The program version, which follows the hello, covers all other
+/// messages.
+constexpr std::uint16_t kProtocolVersion = 3;
 
 /// The most that one system call reads or writes, after which other connections get their turn.
 constexpr std::size_t kBatchSize = 16 * kTlsRecordSize;
@@ -47,6 +48,7 @@ Connection::Connection(LaneContext& context, NodeId peer, std::optional<PeerAddr
   ByteWriter hello;
   hello.write_value(
       Hello{kProtocolVersion, static_cast<std::uint16_t>(context.lane), context.options.node_id, peer});
+  hello.write_bytes(view_as_bytes(context.options.program_version));
   encoder_.push_frame({.type = FrameType::kHello}, make_shared_message(hello.take_bytes()));
 }
 
@@ -269,14 +271,16 @@ void Connection::handle_frame(Frame frame) {
 }
 
 void Connection::handle_hello(const Frame& frame) {
-  const auto hello = ByteReader(frame.body).read_value<Hello>();
-  const auto require_equal = [&](std::string_view field, std::uint32_t actual, std::uint32_t expected) {
+  ByteReader reader(frame.body);
+  const auto hello = reader.read_value<Hello>();
+  const auto require_equal = [&](std::string_view field, const auto& actual, const auto& expected) {
     if (actual == expected) return;
-    throw CorruptDataError(
+    throw UnavailableError(
         fmt::format("hello of node {}: {} is {}, expected {}", hello.source, field, actual, expected));
   };
   require_equal("protocol version", hello.version, kProtocolVersion);
-  require_equal("lane", hello.lane, static_cast<std::uint32_t>(context_.lane));
+  require_equal("program version", view_as_text(reader.get_remaining()), context_.options.program_version);
+  require_equal("lane", hello.lane, static_cast<std::uint16_t>(context_.lane));
   require_equal("destination node", hello.destination, context_.options.node_id);
   {
     const std::lock_guard lock(mutex_);

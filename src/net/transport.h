@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/program_version.h"
 
 namespace dfamin {
 
@@ -58,6 +59,7 @@ struct TransportOptions {
   NodeId node_id = 0;
   PeerAddress listen_address = make_loopback_address(0);  ///< Port 0 selects a free port.
   TransportCredentials credentials;
+  std::string program_version = get_program_version();  ///< A peer with another one is refused.
   unsigned bulk_thread_count = 2;
   /// A connection is closed if its handshake, or the acknowledgment of sent data, takes longer. The next
   /// message opens a new one, so a healed partition is not prolonged by TCP's exponential backoff.

@@ -8,6 +8,8 @@ nlohmann::json describe_node(const NodeInfo& node) {
           {"healthy", node.is_healthy()},
           {"host", node.address.host},
           {"zone", node.zone},
+          {"version", node.version},
+          {"standby", node.standby},
           {"removed", node.removed},
           {"voter", node.voter},
           {"thread_count", node.thread_count},
@@ -39,6 +41,7 @@ nlohmann::json describe_cluster(const Membership& membership, StatusPoller& poll
     is_fully_redundant &= !node.is_healthy() || description.value("fully_redundant", false);
   }
   return {{"connected", is_connected},
+          {"version", view->version},
           {"coordinator", view->coordinator ? nlohmann::json(view->coordinator->node_id) : nlohmann::json()},
           {"fully_redundant", is_fully_redundant},
           {"nodes", std::move(nodes)}};

@@ -20,6 +20,7 @@ Node::Node(NodeConfig config)
                 .replacement_delay = config_.repair_delay},
                transport_, placement_register_),
       view_subscription_(membership_.subscribe_to_view([this](const ClusterView& view) {
+        if (view.version != config_.program_version) return;
         // The first node to register must not take itself for the whole cluster.
         if (!view.nodes.empty() && view.nodes.size() >= config_.initial_voters.size())
           storage_.set_members(list_storage_members(view));
@@ -35,9 +36,9 @@ Node::Node(NodeConfig config)
       api_server_({config_.listen_host, config_.address.api_port,
                    read_file(config_.credentials.certificate_file), read_file(config_.credentials.key_file)},
                   config_.client_token, *job_service_) {
-  spdlog::info("event=node_started node={} api_url={} thread_count={} memory_limit_bytes={}",
-               config_.address.id, config_.address.get_api_url(), config_.thread_count,
-               config_.memory_limit_bytes);
+  spdlog::info("event=node_started node={} version={} api_url={} thread_count={} memory_limit_bytes={}",
+               config_.address.id, config_.program_version, config_.address.get_api_url(),
+               config_.thread_count, config_.memory_limit_bytes);
 }
 
 Node::~Node() {
@@ -46,6 +47,7 @@ Node::~Node() {
 }
 
 void Node::collect_garbage() {
+  if (membership_.get_view()->version != config_.program_version) return;
   // The nodes take turns, so that etcd serves about this many of their reads a second.
   constexpr std::size_t kNodesPerTurn = 10;
   const std::size_t turn_count = membership_.get_view()->nodes.size() / kNodesPerTurn + 1;

@@ -132,10 +132,16 @@ class NodeJobService : public JobService {
   /// Fails at once instead of after a timeout of etcd or storage, so that the client moves on to another
   /// node.
   void require_quorum() const {
-    if (node_.membership.is_connected()) return;
-    throw UnavailableError(
-        "this node reaches no etcd quorum; unfinished jobs are stalled for lack of a quorum unless a "
-        "majority runs elsewhere, and resume when it returns");
+    if (!node_.membership.is_connected()) {
+      throw UnavailableError(
+          "this node reaches no etcd quorum; unfinished jobs are stalled for lack of a quorum unless a "
+          "majority runs elsewhere, and resume when it returns");
+    }
+    if (const auto view = node_.membership.get_view(); view->version != node_.config.program_version) {
+      throw UnavailableError(
+          fmt::format("this node is on standby: it has version {}, and the cluster has version {}",
+                      node_.config.program_version, view->version));
+    }
   }
 
   NodeContext node_;

@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "base/file.h"
+#include "base/format_version.h"
 
 namespace dfamin::storage {
 namespace {
@@ -61,9 +62,10 @@ struct FragmentDisk::Group {
     std::uint64_t offset = 0;
   };
 
-  std::mutex mutex;  ///< Guards the next three members.
+  std::mutex mutex;  ///< Guards the next four members.
   bool is_loaded = false;
   std::set<std::uint32_t> pack_numbers;
+  std::set<std::uint32_t> newer_pack_numbers;  ///< Those with a record of a newer version. Never deleted.
   std::map<FragmentId, Location> index;
 
   // Guarded by `write_mutex_`.
@@ -174,9 +176,11 @@ void FragmentDisk::retain_groups(const LiveGroups& live_groups) {
   for (const auto& [key, group] : copy_groups()) {
     if (is_live(key)) continue;
     const std::scoped_lock lock(group->mutex);
-    group->is_loaded = true;
+    load_index(key, *group);
     group->index.clear();
-    for (const std::uint32_t pack_number : group->pack_numbers) fs::remove(get_pack_path(key, pack_number));
+    for (const std::uint32_t pack_number : group->pack_numbers) {
+      if (!group->newer_pack_numbers.contains(pack_number)) fs::remove(get_pack_path(key, pack_number));
+    }
     used_bytes_ -= group->used_bytes;
     const std::scoped_lock groups_lock(groups_mutex_);
     groups_.erase(key);
@@ -239,6 +243,9 @@ void FragmentDisk::load_index(const SegmentGroup& key, Group& group) const {
     } catch (const std::system_error& error) {
       if (!is_data_loss(error)) throw;
       spdlog::warn("unreadable pack: {}", error.what());
+    } catch (const UnsupportedVersionError& error) {
+      spdlog::error("{} is left unchanged: {}", get_pack_path(key, pack_number).string(), error.what());
+      group.newer_pack_numbers.insert(pack_number);
     }
   }
   group.is_loaded = true;

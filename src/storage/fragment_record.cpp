@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include "base/format_version.h"
 #include "base/hash.h"
 #include "base/serialization.h"
 #include "storage/erasure_code.h"
@@ -10,11 +11,12 @@
 namespace dfamin::storage {
 namespace {
 
-/// The last character is the format version.
-constexpr std::array<char, 8> kMagic = {'D', 'F', 'A', 'F', 'R', 'A', 'G', '1'};
+constexpr FormatVersion kFragmentFormat{"fragment", 1};
+constexpr std::array<char, 7> kMagic = {'D', 'F', 'A', 'F', 'R', 'A', 'G'};
 
 struct RecordHeader {
-  std::array<char, 8> magic = kMagic;
+  std::array<char, 7> magic = kMagic;
+  std::uint8_t version_digit = '0' + kFragmentFormat.current;
   FragmentId fragment;
   std::uint64_t checksum = 0;
 };
@@ -93,7 +95,9 @@ std::vector<Bytes> encode_segment(std::uint64_t job_id, const SegmentRef& segmen
 std::optional<FragmentId> parse_record_header(ByteSpan bytes) {
   if (bytes.size() < kRecordHeaderSize) return std::nullopt;
   const auto header = ByteReader(bytes).read_value<RecordHeader>();
-  if (header.magic != kMagic || header.checksum != hash_identity(header.fragment)) return std::nullopt;
+  if (header.magic != kMagic || header.version_digit <= '0') return std::nullopt;
+  kFragmentFormat.require_readable(header.version_digit - '0');
+  if (header.checksum != hash_identity(header.fragment)) return std::nullopt;
   return header.fragment;
 }
 

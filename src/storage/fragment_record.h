@@ -49,7 +49,7 @@ Bytes make_record(const FragmentId& fragment, ByteSpan payload);
 /// Returns the records of all fragments that the locator of `segment` counts.
 std::vector<Bytes> encode_segment(std::uint64_t job_id, const SegmentRef& segment, ByteSpan content);
 
-/// Returns nothing unless `bytes` starts with an intact header of this format version.
+/// Returns nothing unless `bytes` starts with an intact header. Throws UnsupportedVersionError.
 std::optional<FragmentId> parse_record_header(ByteSpan bytes);
 
 /// Checks consecutive blocks of a payload, the first of which has the index `first_block`.

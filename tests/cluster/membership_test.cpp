@@ -41,7 +41,7 @@ TEST_F(MembershipTest, ResignationPassesTheRoleToAnotherNode) {
 TEST_F(MembershipTest, SurvivesTheLossOfAllLeases) {
   start_cluster(3);
   const Coordinator first = wait_for_successor(0, {});
-  for (const KeyValue& entry : get_etcd(0).get_prefix(kAlivePrefix).entries)
+  for (const KeyValue& entry : get_etcd(0).get_prefix(get_lease_prefix(get_program_version())).entries)
     get_etcd(0).revoke_lease(entry.lease, 5s);
   wait_for_successor(0, first);
   wait_until_settled();

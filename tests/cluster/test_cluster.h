@@ -37,7 +37,12 @@ class ClusterTest : public testing::Test {
         .add_node(allocate_loopback_hosts(1, get_directory().load_nodes()).front(), {});
   }
 
-  void start_node(NodeId node_id) { nodes_[node_id] = std::make_unique<Node>(get_config(node_id)); }
+  void start_node(NodeId node_id, const std::string& program_version = get_program_version()) {
+    NodeConfig config = get_config(node_id);
+    config.program_version = program_version;
+    nodes_[node_id] = std::make_unique<Node>(config);
+  }
+
   void stop_node(NodeId node_id) { nodes_.erase(node_id); }
 
   void stop_all_nodes() {

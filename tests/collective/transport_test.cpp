@@ -103,6 +103,16 @@ TEST_F(TransportTest, MatchesConcurrentRepliesOfAllSizes) {
 
 TEST_F(TransportTest, CallsItself) { EXPECT_EQ(start_call(server, kEchoMethod).get(), ""); }
 
+TEST_F(TransportTest, RefusesAPeerOfAnotherVersion) {
+  TransportOptions options = network.make_options(1);
+  options.program_version += ".1";
+  Transport other_server(options);
+  register_echo(other_server);
+  network.publish_address(other_server);
+  EXPECT_NE(start_call(caller, kEchoMethod).get(), "");
+  EXPECT_EQ(start_call(other_server, kEchoMethod).get(), "");
+}
+
 TEST_F(TransportTest, KeepsOrderOfMessages) {
   std::atomic<std::size_t> received_count = 0;
   server.register_handler(kOtherMethod,

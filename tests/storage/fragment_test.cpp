@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/file.h"
+#include "base/serialization.h"
 #include "storage/erasure_code.h"
 #include "storage/fragment_disk.h"
 #include "tests/storage/storage_cluster.h"
@@ -127,6 +128,20 @@ TEST_F(FragmentDiskTest, FullDiskRefusesWritesAndServesReads) {
   EXPECT_THROW(append_fragment(other_fragment), UnavailableError);
   EXPECT_TRUE(is_readable(fragment));
   EXPECT_EQ(disk->get_used_bytes(), get_record_size(fragment.segment));
+}
+
+TEST_F(FragmentDiskTest, PackOfANewerVersionIsNeitherCorruptNorDeleted) {
+  append_fragment(fragment);
+  File(pack_path, O_WRONLY).write_at(0, view_as_bytes("DFAFRAG2"));
+  const std::string content = read_file(pack_path);
+  reopen_disk();
+  EXPECT_FALSE(is_readable(fragment));
+  EXPECT_EQ(disk->get_corrupt_count(), 0);
+  append_fragment(other_fragment);
+  reopen_disk();
+  disk->retain_groups({.job_id_limit = kTestJobId + 1});
+  EXPECT_FALSE(is_readable(other_fragment));
+  EXPECT_EQ(read_file(pack_path), content);
 }
 
 TEST_F(FragmentDiskTest, DeletesOnlyGroupsThatTheSnapshotProvesDead) {

@@ -12,6 +12,9 @@
 
 namespace dfamin {
 
+/// The version of a node or cluster that has recorded none.
+inline constexpr const char* kFirstVersion = "0.1.0";
+
 /// A node that has registered at least once.
 struct NodeInfo {
   NodeAddress address;
@@ -20,8 +23,12 @@ struct NodeInfo {
   std::uint64_t memory_limit_bytes = 0;
   /// Random for each process. A node that only lost its lease returns with the same value.
   std::uint64_t incarnation = 0;
-  /// The process holds its lease. A removed node may be alive: it then serves reads until it is drained.
+  std::string version = kFirstVersion;  ///< Of the program.
+  /// The process holds its lease and has the cluster's version. A removed node may be alive: it then serves
+  /// reads until it is drained.
   bool alive = false;
+  /// The process holds its lease, but has another version. See upgrade.h.
+  bool standby = false;
   /// An operator removed the node for good. It gets no new work or data, and its data must move elsewhere.
   bool removed = false;
   /// The node runs an etcd member. With hundreds of nodes that takes a noticeable share of a core.
@@ -29,6 +36,7 @@ struct NodeInfo {
   /// Of the node's latest registration, which also follows each loss of its lease.
   Revision registration_revision = 0;
 
+  bool has_lease() const { return alive || standby; }
   bool is_healthy() const { return alive && !removed; }
   bool operator==(const NodeInfo&) const = default;
 };
@@ -46,6 +54,8 @@ struct Coordinator {
 /// The membership at one etcd revision.
 struct ClusterView {
   Revision revision = 0;  ///< 0 until the node has reached etcd.
+  std::string version;    ///< Of the cluster. Empty while `revision` is 0.
+  Revision version_revision = 0;
   std::map<NodeId, NodeInfo> nodes;
   std::vector<NodeAddress> pending_nodes;  ///< Added by an operator, and not started yet.
   std::optional<Coordinator> coordinator;

@@ -26,8 +26,11 @@ void Election::advance_election() {
       view->get_healthy_node_ids().size() >= kMinNodeCountForHandover) {
     request_resignation(kHandoverInterval);
   }
-  if (view->is_coordinator(node_id) &&
-      (view->coordinator->fencing_token == resigned_term_ || !view->is_healthy(node_id))) {
+  const bool must_resign = view->is_coordinator(node_id) &&
+                           (view->coordinator->fencing_token == resigned_term_ || !view->is_healthy(node_id));
+  // A node that was paused during an upgrade may win an election with its stale view.
+  if (must_resign || (view->coordinator && view->is_healthy(node_id) &&
+                      view->nodes.at(view->coordinator->node_id).standby)) {
     context_.etcd.commit_transaction({{view->coordinator->get_fence()}, {make_delete(kCoordinatorKey)}});
   }
   if (view->coordinator || !view->is_healthy(node_id) || lease == 0 || view->revision < known_term_) {

@@ -254,7 +254,8 @@ void EtcdSupervisor::record_member_list(const std::vector<EtcdMember>& etcd_memb
 /// A new leader extends all leases, which would nearly double the time to notice that its predecessor is
 /// dead.
 void EtcdSupervisor::expire_if_unreachable(const KnownMember& former_leader) {
-  const auto alive = local_etcd_.get_key(make_node_key(kAlivePrefix, former_leader.address.id));
+  const auto alive = local_etcd_.get_key(
+      make_node_key(get_lease_prefix(context_.config.program_version), former_leader.address.id));
   if (alive && member_.collect_peer_reports({former_leader}).empty())
     local_etcd_.revoke_lease(alive->lease, kLocalTimeout);
 }

@@ -7,6 +7,7 @@
 #include "cluster/membership/etcd_supervisor.h"
 #include "cluster/membership/metadata_mirror.h"
 #include "cluster/membership/records.h"
+#include "cluster/membership/upgrade.h"
 #include "cluster/membership/voter_discovery.h"
 #include "cluster/membership/voter_manager.h"
 #include "etcd/client/etcd_gateway.h"
@@ -58,6 +59,9 @@ class Membership::Impl {
         spdlog::info("node {} is {}", node_id, node.alive ? "up" : "down");
       }
     }
+    if (view.version != previous->version && view.version != config_.program_version && !view.nodes.empty()) {
+      spdlog::warn("event=standby node_version={} cluster_version={}", config_.program_version, view.version);
+    }
     discovery_.observe_view(view);
     views_.publish_value(std::make_shared<const ClusterView>(std::move(view)));
     election_task_.request_run();
@@ -72,8 +76,8 @@ class Membership::Impl {
     bool& alive = self->second.alive;
     alive = alive && self->second.incarnation == registration_.get_incarnation();
     if (view.is_coordinator(node_id) &&
-        !(alive &&
-          entries.at(kCoordinatorKey).lease == entries.at(make_node_key(kAlivePrefix, node_id)).lease)) {
+        !(alive && entries.at(kCoordinatorKey).lease ==
+                       entries.at(make_node_key(get_lease_prefix(view.version), node_id)).lease)) {
       view.coordinator.reset();
     }
   }
@@ -138,8 +142,10 @@ class Membership::Impl {
 
   // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.
   PeriodicTask lease_task_ = start_task("lease", kLeaseCheckInterval, [this] { keep_registered(); });
-  PeriodicTask election_task_ =
-      start_task("election", kElectionCheckInterval, [this] { election_.advance_election(); });
+  PeriodicTask election_task_ = start_task("election", kElectionCheckInterval, [this] {
+    upgrade_cluster(context_);
+    election_.advance_election();
+  });
   PeriodicTask voter_task_ =
       start_task("voter management", kVoterCheckInterval, [this] { voter_manager_.manage_voters(); });
   PeriodicTask save_task_ = start_task("saving the state file", kSaveInterval, [this] { save_state(); });

@@ -20,7 +20,11 @@ bool ClusterView::is_healthy(NodeId node_id) const {
 
 ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
                         const ClusterView& previous) {
-  ClusterView view{.revision = revision};
+  ClusterView view{.revision = revision, .version = kFirstVersion};
+  if (const auto entry = entries.find(kVersionKey); entry != entries.end()) {
+    view.version = entry->second.value;
+    view.version_revision = entry->second.mod_revision;
+  }
   VoterRecord voters;
   if (const auto entry = entries.find(kVotersKey); entry != entries.end()) {
     voters = json::parse(entry->second.value);
@@ -31,7 +35,8 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
     view.coordinator = Coordinator{json::parse(entry->second.value), entry->second.create_revision};
   }
   for (const auto& [key, entry] : entries) {
-    if (key.starts_with(kPendingPrefix)) view.pending_nodes.push_back(json::parse(entry.value));
+    if (key.starts_with(kPendingPrefix) && key != kVersionKey)
+      view.pending_nodes.push_back(json::parse(entry.value));
     if (!key.starts_with(kNodePrefix)) continue;
     const NodeId node_id = parse_node_key(key);
     const auto known = previous.nodes.find(node_id);
@@ -40,7 +45,9 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
     NodeInfo& node = view.nodes[node_id] =
         is_unchanged ? known->second : json::parse(entry.value).get<NodeInfo>();
     node.registration_revision = entry.mod_revision;
-    node.alive = entries.contains(make_node_key(kAlivePrefix, node_id));
+    const bool has_lease = entries.contains(make_node_key(get_lease_prefix(node.version), node_id));
+    node.alive = has_lease && node.version == view.version;
+    node.standby = has_lease && !node.alive;
     node.removed = entries.contains(make_node_key(kRemovedPrefix, node_id));
     node.voter = voters.current.contains(node_id);
   }

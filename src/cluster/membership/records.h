@@ -10,13 +10,15 @@ namespace dfamin {
 
 inline constexpr const char* kViewPrefix = "mirrored/cluster/v1/";
 static_assert(std::string_view(kViewPrefix).starts_with(kMirroredPrefix));
-inline constexpr const char* kNodePrefix = "mirrored/cluster/v1/node/";    // NodeInfo.
-inline constexpr const char* kAlivePrefix = "mirrored/cluster/v1/alive/";  // Empty; under the node's lease.
+inline constexpr const char* kNodePrefix = "mirrored/cluster/v1/node/";        // NodeInfo.
 inline constexpr const char* kRemovedPrefix = "mirrored/cluster/v1/removed/";  // Empty.
 inline constexpr const char* kPendingPrefix = "mirrored/cluster/v1/pending/";  // NodeAddress.
 inline constexpr const char* kCoordinatorKey =
     "mirrored/cluster/v1/coordinator";                                   // NodeId; under the node's lease.
 inline constexpr const char* kVotersKey = "mirrored/cluster/v1/voters";  // VoterRecord.
+/// The cluster's version. A node of kFirstVersion fails to decode a view with this key, and so never
+/// registers.
+inline constexpr const char* kVersionKey = "mirrored/cluster/v1/pending/version";
 
 inline constexpr const char* kDrainedPrefix = "cluster/v1/drained/";  // Empty.
 
@@ -29,10 +31,16 @@ struct VoterRecord {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
                                    etcd_peer_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeInfo, address, zone, thread_count, memory_limit_bytes, incarnation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeInfo, address, zone, thread_count, memory_limit_bytes,
+                                                incarnation, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterRecord, current, desired)
 
-inline std::string make_node_key(const char* prefix, NodeId node_id) {
+/// Each running node has an empty key under its lease. The prefix hides it from the nodes of kFirstVersion.
+inline std::string get_lease_prefix(const std::string& version) {
+  return kViewPrefix + (version == kFirstVersion ? "alive/" : "alive-" + version + "/");
+}
+
+inline std::string make_node_key(const std::string& prefix, NodeId node_id) {
   return prefix + std::to_string(node_id);
 }
 inline NodeId parse_node_key(const std::string& key) { return std::stoul(key.substr(key.rfind('/') + 1)); }

@@ -21,15 +21,19 @@ Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const Obs
     : config_(config),
       etcd_(etcd),
       views_(views),
-      node_{config.address, config.zone, config.thread_count, config.memory_limit_bytes,
-            absl::Uniform<std::uint64_t>(absl::BitGen(), 1, kIncarnationLimit)} {}
+      node_{config.address,
+            config.zone,
+            config.thread_count,
+            config.memory_limit_bytes,
+            absl::Uniform<std::uint64_t>(absl::BitGen(), 1, kIncarnationLimit),
+            config.program_version} {}
 
 void Registration::renew_or_register() {
   const auto view = views_.get_value();
   const auto self = view->nodes.find(node_.address.id);
   // etcd 3.4 can acknowledge the renewal of a lease that it has revoked.
   const bool is_revoked =
-      view->revision >= registration_revision_ && (self == view->nodes.end() || !self->second.alive);
+      view->revision >= registration_revision_ && (self == view->nodes.end() || !self->second.has_lease());
   const auto renewal_time = lease_deadline_.load() - config_.failure_timeout + get_renewal_interval();
   if (lease_ != 0 && !is_revoked && Clock::now() < renewal_time) return;
   if (lease_ != 0 && (is_revoked || !etcd_.renew_lease(lease_, get_renewal_interval()))) {
@@ -53,7 +57,7 @@ bool Registration::is_turn_to_register(const ClusterView& view) {
     const NodeId rank = registration_revision_ == 0
                             ? node_.address.id
                             : std::count_if(view.nodes.begin(), view.nodes.lower_bound(node_.address.id),
-                                            [](const auto& entry) { return !entry.second.alive; });
+                                            [](const auto& entry) { return !entry.second.has_lease(); });
     turn_time_ = now + rank * kRegistrationInterval;
   }
   if (now < *turn_time_) return false;
@@ -69,7 +73,7 @@ void Registration::register_node() {
   const TransactionResult result = etcd_.commit_transaction(
       {.on_success = {make_get(kCoordinatorKey), make_delete(make_node_key(kPendingPrefix, node_id)),
                       make_put(make_node_key(kNodePrefix, node_id), nlohmann::json(node_).dump()),
-                      make_put(make_node_key(kAlivePrefix, node_id), "", lease)}});
+                      make_put(make_node_key(get_lease_prefix(node_.version), node_id), "", lease)}});
   registration_revision_ = result.revision;
   lease_ = lease;
   spdlog::info("node {} registered at revision {}", node_id, result.revision);

@@ -4,12 +4,13 @@
 
 #include <chrono>
 
+#include "base/format_version.h"
 #include "shard/placement.h"
 
 namespace dfamin {
 namespace {
 
-constexpr int kRecordVersion = 1;
+constexpr FormatVersion kRecordFormat{"job record", 2, 1};  // Version 2 adds fields that have defaults.
 constexpr std::size_t kMaxRecoveryEntries = 64;
 constexpr std::size_t kMaxMessageLength = 400;
 
@@ -75,15 +76,13 @@ void from_json(const nlohmann::json& json, Participant& participant) {
 }
 
 std::string encode_record(nlohmann::json fields) {
-  fields["version"] = kRecordVersion;
+  fields["version"] = kRecordFormat.current;
   return fields.dump(-1, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
 }
 
 nlohmann::json decode_record(const std::string& text) {
   auto fields = nlohmann::json::parse(text);
-  if (const int version = fields.value("version", 0); version != kRecordVersion) {
-    throw CorruptDataError(fmt::format("job record version is {}, expected {}", version, kRecordVersion));
-  }
+  kRecordFormat.require_readable(fields.value("version", 0U));
   return fields;
 }
 

@@ -167,7 +167,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRecord, range, checksum, patch_count, man
 /// Returns the JSON text of `fields` with a format version.
 std::string encode_record(nlohmann::json fields);
 
-/// Throws CorruptDataError if `text` has another version.
+/// Throws UnsupportedVersionError.
 nlohmann::json decode_record(const std::string& text);
 
 }  // namespace dfamin

@@ -160,6 +160,7 @@ void EpochRun::catch_errors(const std::function<void()>& function) {
   } catch (const std::exception& error) {
     spdlog::error("event=rank_failed job={} epoch={} error=\"{}\"", job_.name, job_.revision, error.what());
     const bool is_transient = dynamic_cast<const UnavailableError*>(&error) != nullptr ||
+                              dynamic_cast<const UnsupportedVersionError*>(&error) != nullptr ||
                               dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
                               dynamic_cast<const std::system_error*>(&error) != nullptr;
     abort_ranks({error.what(), is_transient});

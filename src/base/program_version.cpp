@@ -1,0 +1,7 @@
+#include "base/program_version.h"
+
+namespace dfamin {
+
+std::string get_program_version() { return DFAMIN_VERSION; }
+
+}  // namespace dfamin

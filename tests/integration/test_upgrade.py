@@ -1,0 +1,122 @@
+"""Starts this program on the data that each release wrote. make_release_fixture.py records that data."""
+
+import errno
+import json
+import os
+import shutil
+import socket
+import subprocess
+import tomllib
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from local_cluster import BINARY, LocalCluster, run_program, wait_until
+from make_release_fixture import NODE_COUNT, RELEASE_DIRECTORY, hash_download
+
+PREVIOUS_BINARY = os.environ.get("DFAMIN_PREVIOUS_BINARY")
+
+
+def read_version(binary):
+    return run_program(binary, "--version").split()[1]
+
+
+def try_lock_addresses(lock, release):
+    """etcd's data fixes the addresses of a recorded cluster, so its users on one machine take turns."""
+    try:
+        lock.bind(f"\0dfamin-release-{release}")
+        return True
+    except OSError as error:
+        assert error.errno == errno.EADDRINUSE
+        return False
+
+
+@contextmanager
+def restore_cluster(directory, release):
+    """Yields the stopped cluster of `release`, with its own node.toml and data, and new certificates."""
+    cluster = LocalCluster(directory / "cluster", NODE_COUNT)
+    recorded = directory / "recorded"
+    recorded.mkdir()
+    run_program("tar", "-xJf", RELEASE_DIRECTORY / f"{release}.tar.xz", "-C", recorded)
+    cluster.run("cluster", "init", "--hosts", recorded / "hosts.txt", "--directory", cluster.directory)
+    for path in recorded.glob("cluster/node-*/*"):
+        path.replace(directory / path.relative_to(recorded))
+    token = tomllib.loads((cluster.directory / "node-0/node.toml").read_text())["client_token"]
+    cluster.config_file.write_text(cluster.config_file.read_text().replace(cluster.load_config()["token"], token))
+    with socket.socket(socket.AF_UNIX) as lock:
+        wait_until(lambda: try_lock_addresses(lock, release))
+        try:
+            yield cluster
+        finally:
+            cluster.stop_nodes()
+            for data_directory in cluster.directory.glob("node-*/data"):
+                shutil.rmtree(data_directory)
+
+
+def check_recorded_jobs(cluster):
+    recorded = cluster.directory.with_name("recorded")
+    assert hash_download(cluster, "complete") == (recorded / "download.sha256").read_text()
+    cluster.run("upload", "uploading", recorded / "uploading/1.dfa.zst")
+    cluster.run("submit", "uploading")
+    for name, digest in json.loads((recorded / "digests.json").read_text()).items():
+        status = cluster.run_json("wait", name)
+        assert (status["state"], status["digest"]) == ("complete", digest), name
+        assert status["attempt"] <= (2 if name == "running" else 1), name
+        output = recorded / f"{name}.dfa"
+        cluster.run("download", name, "-o", output)
+        assert cluster.run_json("info", output)["digest"] == digest, name
+
+
+def list_node_states(cluster, node_id):
+    """Returns (version, healthy, standby) of each node as `node_id` sees them, or nothing while it starts."""
+    try:
+        report = json.loads(cluster.send_request("GET", "/v1/cluster", node_id=node_id).body)
+    except OSError:
+        return None
+    return [(node["version"], node["healthy"], node["standby"]) for node in report["nodes"]]
+
+
+@pytest.mark.parametrize("release", sorted(path.name.removesuffix(".tar.xz")
+                                           for path in RELEASE_DIRECTORY.iterdir()))
+def test_jobs_of_a_release_continue(tmp_path, release):
+    with restore_cluster(tmp_path, release) as cluster:
+        cluster.start_nodes()
+        check_recorded_jobs(cluster)
+        assert list_node_states(cluster, 0) == [(read_version(BINARY), True, False)] * NODE_COUNT
+        table = cluster.run("cluster", "status", exit_code=None).stdout
+        assert table.count(f" {read_version(BINARY)} ") == NODE_COUNT
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY, reason="DFAMIN_PREVIOUS_BINARY names no program of a release")
+def test_nodes_of_two_versions_do_not_work_together(tmp_path):
+    old_version, new_version = read_version(PREVIOUS_BINARY), read_version(BINARY)
+    with restore_cluster(tmp_path, old_version) as cluster, ExitStack() as stack:
+        processes = {}
+
+        def restart_node(node_id, binary):
+            if node_id in processes:
+                processes[node_id].terminate()
+                processes[node_id].wait()
+            config_file = cluster.directory / f"node-{node_id}/node.toml"
+            processes[node_id] = stack.enter_context(subprocess.Popen([binary, "node", "--config", config_file]))
+            stack.callback(processes[node_id].kill)
+
+        def wait_for_states(*expected):
+            wait_until(lambda: list_node_states(cluster, 0) == list(expected))
+
+        for node_id in range(NODE_COUNT):
+            restart_node(node_id, PREVIOUS_BINARY)
+        cluster.run("status", "complete")
+        old, standby, new = (old_version, True, False), (new_version, False, True), (new_version, True, False)
+        restart_node(0, BINARY)
+        wait_for_states(standby, old, old)
+        assert cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
+        restart_node(1, BINARY)
+        wait_for_states(standby, standby, old)
+        restart_node(2, BINARY)
+        wait_for_states(new, new, new)
+
+        restart_node(2, PREVIOUS_BINARY)
+        check_recorded_jobs(cluster)
+        wait_for_states(new, new, (new_version, False, False))
+        restart_node(2, BINARY)
+        wait_for_states(new, new, new)
