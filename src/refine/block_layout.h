@@ -38,7 +38,7 @@ class BlockLayout {
     const std::uint32_t layer = keep_bits(order >> group_bits_, layer_bits_);
     const std::uint32_t group =
         keep_bits((order >> (group_bits_ + layer_bits_)) * kInverseMultiplier, bucket_bits_);
-    return (layer << bucket_bits_ | group) << group_bits_ | keep_bits(order, group_bits_);
+    return BlockId((layer << bucket_bits_ | group) << group_bits_ | keep_bits(order, group_bits_));
   }
 
   Rank get_order_owner(std::uint32_t order) const {
@@ -50,7 +50,7 @@ class BlockLayout {
     const std::uint32_t bucket = get_bucket(block);
     const Rank rank = get_bucket_owner(bucket);
     const std::uint32_t group = get_layer(block) * get_bucket_count(rank) + bucket - first_buckets_[rank];
-    return {rank, group << group_bits_ | keep_bits(block, group_bits_)};
+    return {rank, LocalIndex(group << group_bits_ | keep_bits(block, group_bits_))};
   }
 
   /// The size of the per-block arrays of `rank`.

@@ -7,11 +7,12 @@
 
 namespace dfamin {
 
-using BlockId = StateId;
-inline constexpr BlockId kNoBlock = kNoState;
+using BlockId = TypedIndex<struct BlockIdTag>;
+inline constexpr BlockId kRootBlock(0);
+inline constexpr BlockId kNoBlock(kNoState);
 
 /// The index of a state in the row order of its rank's edge indexes, one index after another.
-using Position = StateId;
+using Position = TypedIndex<struct PositionTag>;
 
 /// A state got a new block. New blocks have the highest numbers, so a state's block only ever increases.
 struct Change {

@@ -23,9 +23,6 @@ struct RefineOptions {
   std::uint32_t spread_key_count = 8192;
   /// A round takes the tree path if the last one touched at most this many states per rank. 0 disables it.
   std::uint32_t narrow_state_count = 64;
-  /// Changes are forwarded if a rank's touched states have fewer subscriptions than this, times the rank
-  /// count. 0 disables it, and so does shared memory.
-  std::uint32_t forward_request_count = 128;
 };
 
 }  // namespace dfamin

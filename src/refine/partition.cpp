@@ -15,7 +15,7 @@ Buffer<TouchedState> scan_remainders(std::span<const Member> members,
                                      std::span<const BlockId> blocks) {
   const unsigned filter_bits = std::min<unsigned>(std::bit_width(blocks.size()) + 4, 32);
   Bitmap filter(std::size_t{1} << filter_bits);
-  absl::flat_hash_map<BlockId, std::uint32_t> block_indexes(blocks.size());
+  absl::flat_hash_map<StateId, std::uint32_t> block_indexes(blocks.size());
   for (std::uint32_t index = 0; index < blocks.size(); ++index) {
     filter.set_bit(hash_to_slot(blocks[index], filter_bits));
     block_indexes.emplace(blocks[index], index);
@@ -30,7 +30,7 @@ Buffer<TouchedState> scan_remainders(std::span<const Member> members,
   for (std::size_t first = 0; first < members.size(); first += Bitmap::kWordBits) {
     std::size_t count = 0;
     for_each_bit(~is_touched.get_word(first / Bitmap::kWordBits), first, [&](std::size_t position) {
-      candidates[count] = position;
+      candidates[count] = Position(position);
       count += static_cast<std::size_t>(filter.test_bit(hash_to_slot(members[position].block, filter_bits)));
     });
     for (const Position position : std::span(candidates).first(count)) {
@@ -57,14 +57,14 @@ Buffer<TouchedState> MemberIndex::find_remainders(std::span<const Member> member
   sort_keys(indexed_blocks);
   Buffer<std::uint64_t> indexed_positions;
   for (const std::uint64_t pair : indexed_blocks) {
-    for (const std::uint64_t entry : find_entries(members, get_high(pair)))
+    for (const std::uint64_t entry : find_entries(members, BlockId(get_high(pair))))
       indexed_positions.push_back(pack_pair(get_low(entry), get_low(pair)));
   }
   sort_keys(indexed_positions);
   Buffer<TouchedState> remainders;
   for (const std::uint64_t pair : indexed_positions) {
     if (!std::ranges::binary_search(touched_states, get_high(pair), {}, &TouchedState::position))
-      remainders.push_back({get_high(pair), get_low(pair)});
+      remainders.push_back({Position(get_high(pair)), get_low(pair)});
   }
   return remainders;
 }
@@ -73,7 +73,7 @@ void MemberIndex::sort_entries(std::span<const Member> members) {
   if (entries_.empty()) {
     entries_.reserve(std::ranges::count_if(members, can_split, &Member::size_class) + members.size() / 4 + 1);
     entries_.push_back(pack_pair(0, kNoState));  // An end marker, so that the list is not empty.
-    for (Position position = 0; position < members.size(); ++position) {
+    for (Position position{}; position < members.size(); ++position) {
       if (can_split(members[position].size_class))
         entries_.push_back(pack_pair(members[position].block, position));
     }

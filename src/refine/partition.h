@@ -1,5 +1,6 @@
 #pragma once
 
+#include "refine/bitmap.h"
 #include "refine/blocks.h"
 #include "refine/sort.h"
 
@@ -12,8 +13,29 @@ struct Member {
   SizeClass size_class = SizeClass::kLeaf;  ///< kLeaf for an unreachable state.
 };
 
-/// The block of each state of this rank, by LocalIndex.
-using Partition = Buffer<Member>;
+/// The block of each state of this rank.
+using Partition = IndexedBuffer<LocalIndex, Member>;
+
+/// The positions of the states that are not known to be alone in their block.
+class SplittableStates {
+ public:
+  explicit SplittableStates(std::size_t position_count) : bitmap_(position_count) {}
+
+  void insert_state(Position position) {
+    bitmap_.set_bit(position);
+    ++count_;
+  }
+  void erase_state(Position position) {
+    bitmap_.clear_bit(position);
+    --count_;
+  }
+  const Bitmap& get_bitmap() const { return bitmap_; }
+  std::size_t get_count() const { return count_; }
+
+ private:
+  Bitmap bitmap_;
+  std::size_t count_ = 0;
+};
 
 /// A state with a nonzero fingerprint.
 struct TouchedState {
@@ -21,7 +43,7 @@ struct TouchedState {
   std::uint32_t key_index;
 };
 
-/// Finds the untouched members of a block, which is needed only when they are not its largest part.
+/// Finds the untouched members of a block, which is needed only when they are not its largest subblock.
 ///
 /// A wide round scans the untouched states. A narrow one uses a sorted list of the members, which is built on
 /// demand, and dropped when many states have moved since.

@@ -47,9 +47,9 @@ void sort_keys(std::span<std::uint64_t> keys) {
   sorter(keys.data(), keys.size(), hwy::SortAscending());
 }
 
-void sort_distinct_keys(Buffer<std::uint32_t>& keys) {
+std::size_t sort_distinct_keys(std::span<std::uint32_t> keys) {
   sort_keys(keys);
-  keys.resize(std::unique(keys.begin(), keys.end()) - keys.begin());
+  return std::unique(keys.begin(), keys.end()) - keys.begin();
 }
 
 }  // namespace dfamin

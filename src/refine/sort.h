@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/hash.h"
+#include "base/typed_index.h"
 
 namespace dfamin {
 
@@ -14,8 +15,19 @@ namespace dfamin {
 void sort_keys(std::span<std::uint32_t> keys);
 void sort_keys(std::span<std::uint64_t> keys);
 
+/// Moves the distinct keys to the front, in ascending order, and returns their number.
+std::size_t sort_distinct_keys(std::span<std::uint32_t> keys);
+
+template <typename Tag>
+void sort_keys(std::span<TypedIndex<Tag>> keys) {
+  sort_keys(get_integers(keys));
+}
+
 /// Sorts `keys` and removes repetitions.
-void sort_distinct_keys(Buffer<std::uint32_t>& keys);
+template <typename Key>
+void sort_distinct_keys(Buffer<Key>& keys) {
+  keys.resize(sort_distinct_keys(get_integers(std::span(keys))));
+}
 
 /// `condition ? if_true : if_false` in a form that the compiler does not turn into a branch.
 template <std::unsigned_integral Value>

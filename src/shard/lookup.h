@@ -113,7 +113,7 @@ Buffer<Value> look_up_values(Communicator& communicator, std::span<const Value> 
   const Delivery<LocalIndex> requests = exchange_records(communicator, plan.requests);
   Outbox<Value> outbox(rank_count);
   for (Rank rank = 0; rank < rank_count; ++rank) {
-    gather_values(values, requests.messages[rank], std::identity{}, outbox[rank]);
+    gather_values(values, get_integers(std::span(requests.messages[rank])), std::identity{}, outbox[rank]);
   }
   const Delivery<Value> replies = exchange_records(communicator, outbox);
   Buffer<Value> requested_values(plan.reply_locations.size());

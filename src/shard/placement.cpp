@@ -41,7 +41,7 @@ Placement::Placement(const Shape& shape, std::span<const Rank> shard_ranks)
   if (rank_count == 0 || rank_count > kMaxRankCount) {
     throw std::invalid_argument(fmt::format("rank_count is {}, expected 1 to {}", rank_count, kMaxRankCount));
   }
-  std::vector<LocalIndex> chunk_counts(rank_count);
+  std::vector<std::uint32_t> chunk_counts(rank_count);
   chunk_locations_.resize(((shape.state_count - 1) >> chunk_bits_) + 1);
   const std::uint64_t chunk_count = chunk_locations_.size();
   const std::uint64_t cycle_count =
@@ -49,7 +49,7 @@ Placement::Placement(const Shape& shape, std::span<const Rank> shard_ranks)
   const std::uint64_t run_count = std::min(cycle_count * shard_ranks.size(), chunk_count);
   for (std::uint64_t chunk = 0; chunk < chunk_count; ++chunk) {
     const Rank rank = choose_rank(chunk * run_count / chunk_count, shard_ranks);
-    chunk_locations_[chunk] = {rank, chunk_counts.at(rank)++ << chunk_bits_};
+    chunk_locations_[chunk] = {rank, LocalIndex(chunk_counts.at(rank)++ << chunk_bits_)};
   }
   max_owned_count_ = std::ranges::max(chunk_counts);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "automaton/types.h"
+#include "base/typed_index.h"
 #include "collective/communicator.h"
 
 namespace dfamin {
@@ -14,11 +15,11 @@ inline constexpr Rank kNoRank = std::numeric_limits<Rank>::max();
 inline constexpr Rank kMaxRankCount = 16384;
 
 /// The index of a state in the per-state arrays of the rank that owns it. It ascends with the state.
-using LocalIndex = StateId;
+using LocalIndex = TypedIndex<struct LocalIndexTag>;
 
 struct StateLocation {
   Rank rank = 0;
-  LocalIndex index = 0;
+  LocalIndex index{};
 };
 
 /// Assigns the chunks of an automaton to ranks. Immutable, so the ranks of a node share one instance.
@@ -41,7 +42,7 @@ class Placement {
 
   StateLocation locate_state(StateId state) const {
     const StateLocation chunk = chunk_locations_[state >> chunk_bits_];
-    return {chunk.rank, chunk.index + (state & ((StateId{1} << chunk_bits_) - 1))};
+    return {chunk.rank, chunk.index.add_offset(state & ((StateId{1} << chunk_bits_) - 1))};
   }
 
  private:

@@ -18,7 +18,7 @@ Shard::Shard(Communicator& communicator, SegmentStore& store, const Placement& p
     const StateId first_state = chunk << chunk_bits;
     if (placement.locate_state(first_state).rank != rank) continue;
     const StateId state_count = std::min(StateId{1} << chunk_bits, shape.state_count - first_state);
-    chunks.push_back({first_state, state_count, local_state_count});
+    chunks.push_back({first_state, state_count, LocalIndex(local_state_count)});
     local_state_count += state_count;
   }
 }

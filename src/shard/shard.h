@@ -15,7 +15,7 @@ namespace dfamin {
 struct Chunk {
   StateId first_state = 0;
   StateId state_count = 0;
-  LocalIndex first_index = 0;  ///< Its index in Shard::chunks, times the chunk size.
+  LocalIndex first_index{};  ///< Its index in Shard::chunks, times the chunk size.
 };
 
 /// One rank's share of a job: the input states that it owns, and its access to other ranks and to storage.
@@ -37,7 +37,7 @@ struct Shard {
   Rank rank_count;
   unsigned chunk_bits;
   std::vector<Chunk> chunks;  ///< Ascending. May be empty.
-  LocalIndex local_state_count = 0;
+  StateId local_state_count = 0;
 };
 
 /// Cuts this rank's chunks into batches of `chunks_per_batch`, or 1 if that is 0. Empty batches at the end

@@ -107,7 +107,7 @@ Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage)
     const std::span<AncestorNode> nodes = nodes_.select_range(range);
     for (StateId row = 0; row < nodes.size(); ++row) {
       const StateId state = range.first_state + row;
-      const Lineage origin = lineage[range.first_index + row];
+      const Lineage origin = lineage[range.first_index.add_offset(row)];
       nodes[row] = origin.parent == kNoState
                        ? AncestorNode{state, kRootBirth, state}
                        : AncestorNode{state, get_birth(origin.birth_round), origin.parent};

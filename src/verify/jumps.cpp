@@ -107,8 +107,9 @@ class EquationCheck {
   }
 
   Buffer<JumpValue> fetch_values(std::span<const StateId> states) const {
-    const auto answer = [&](std::span<const LocalIndex> indexes, Buffer<JumpValue>& values) {
-      gather_values<JumpValue>(values_.get_values(), indexes, std::identity{}, values);
+    const auto answer = [&](auto indexes, Buffer<JumpValue>& values) {
+      gather_values<JumpValue>(values_.get_values(), get_integers(std::span(indexes)), std::identity{},
+                               values);
     };
     Buffer<JumpValue> values;
     if (context_.is_shared) {

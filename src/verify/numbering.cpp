@@ -39,15 +39,15 @@ void Numbering::assign_ranges(const Shard& shard, std::span<const StateId> state
     own_limits.push_back(find_output_limit(state_map.subspan(chunk.first_index, chunk.state_count)));
   Outbox<StateId> outbox(shard.rank_count, own_limits);
   const Delivery<StateId> limits = exchange_records(shard.communicator, outbox);
-  std::vector<LocalIndex> owned_counts(shard.rank_count);
+  std::vector<StateId> owned_counts(shard.rank_count);
   StateId state_count = 0;
   for (std::uint32_t chunk = 0; chunk < shard.placement.get_chunk_count(); ++chunk) {
     const auto [rank, index] = shard.placement.locate_state(chunk << shard.chunk_bits);
     const StateId new_count =
         std::max(state_count, limits.messages[rank][index >> shard.chunk_bits]) - state_count;
-    if (rank == shard.rank) ranges_.push_back({state_count, new_count, owned_counts[rank]});
+    if (rank == shard.rank) ranges_.push_back({state_count, new_count, LocalIndex(owned_counts[rank])});
     if (new_count > 0 && (owners_.empty() || owners_.back().location.rank != rank))
-      owners_.push_back({state_count, {rank, owned_counts[rank]}});
+      owners_.push_back({state_count, {rank, LocalIndex(owned_counts[rank])}});
     owned_counts[rank] += new_count;
     state_count += new_count;
   }

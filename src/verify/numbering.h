@@ -32,7 +32,7 @@ class Numbering {
   /// Requires that `output_state` is below the output's `state_count`.
   StateLocation locate_state(StateId output_state) const {
     const Owner* owner = find_owner(output_state);
-    return {owner->location.rank, owner->location.index + (output_state - owner->first_state)};
+    return {owner->location.rank, owner->location.index.add_offset(output_state - owner->first_state)};
   }
 
   /// Returns the last of the consecutive states from `output_state` on that have one owner.

@@ -37,7 +37,7 @@ void ReachabilityCheck::initialize_targets(const Chunk& chunk, std::span<const s
   const std::span<Target> targets = targets_.select_range(chunk);
   const StateId start_row = shard_.shape.start_state - chunk.first_state;
   for (StateId row = 0; row < targets.size(); ++row) {
-    const LocalIndex index = chunk.first_index + row;
+    const LocalIndex index = chunk.first_index.add_offset(row);
     const Depth depth = has_depths_ ? depths_[index] : static_cast<Depth>(row != start_row);
     const bool is_mapped = state_map_[index] != kNoState;
     if (is_mapped && (depth == 0) != (row == start_row)) {
@@ -123,7 +123,7 @@ void ReachabilityCheck::visit_targets_with_cache(std::span<const StateId> states
   proved_states_->find_states(states, output_states_, misses_);
   const auto get_request = [states, misses = misses_.data(),
                             depths = source_depths_.data()](std::size_t miss) {
-    return Request{states[misses[miss]], depths[misses[miss]]};
+    return Request{LocalIndex(states[misses[miss]]), depths[misses[miss]]};
   };
   answer_requests(misses_.size(), get_request, miss_replies_, /*fills_cache=*/true);
   for (std::size_t miss = 0; miss < misses_.size(); ++miss)
@@ -140,7 +140,7 @@ std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch)
     visit_targets_with_cache(states);
   } else {
     const auto get_request = [states, depths = source_depths_.data()](std::size_t patch) {
-      return Request{states[patch], depths[patch]};
+      return Request{LocalIndex(states[patch]), depths[patch]};
     };
     answer_requests(states.size(), get_request, output_states_);
   }

@@ -29,7 +29,7 @@ struct RequestPlan {
       Request* request = outbox.emplace_back(request_count).data();
       for (const Run run : owner_runs) {
         for (std::size_t index = run.begin; index < run.end; ++index)
-          *request++ = make_request(states[index] - run.offset, index);
+          *request++ = make_request(LocalIndex(states[index] - run.offset), index);
       }
     }
     return outbox;

@@ -23,8 +23,7 @@ RefineOptions choose_options(RandomEngine& random, JumpMode jump_mode) {
           .batch_record_count = 64U << random() % 6,
           .heavy_block_size = 2U << random() % 7,
           .spread_key_count = 1U << random() % 6,
-          .narrow_state_count = (1U << random() % 8) - 1,
-          .forward_request_count = (1U << random() % 10) - 1};
+          .narrow_state_count = (1U << random() % 8) - 1};
 }
 
 void expect_minimal_output(SimulatedJob& job, const MooreResult& expected) {
@@ -107,28 +106,8 @@ TEST(EngineProperty, MinimizesDeepAutomataWithoutJumps) {
   });
 }
 
-TEST(EngineProperty, ForwardingSavesAnExchangeInMostSmallRounds) {
-  std::int64_t round_count = 0;
-  std::int64_t saved_count = 0;
-  for_each_seed(kCaseCount / 20, [&](RandomEngine& random) {
-    const Automaton input = make_deep_automaton(random, 200);
-    const Rank rank_count = 2 + random() % 6;
-    const std::uint64_t seed = random();
-    SimulatedJob plain(input, rank_count, seed);
-    plain.run_epoch({.jump_mode = JumpMode::kOff, .narrow_state_count = 0, .forward_request_count = 0});
-    SimulatedJob forwarding(input, rank_count, seed);
-    forwarding.run_epoch({.jump_mode = JumpMode::kOff, .narrow_state_count = 0});
-    EXPECT_EQ(forwarding.get_checkpoint().progress.numbering_digest,
-              plain.get_checkpoint().progress.numbering_digest);
-    if (forwarding.has_shared_memory()) return;
-    round_count += plain.get_checkpoint().progress.round;
-    saved_count += static_cast<std::int64_t>(plain.get_operation_count() - forwarding.get_operation_count());
-  });
-  EXPECT_GT(saved_count, round_count * 3 / 4);
-}
-
-/// Returns the fewest rounds that jobs on a chain commit within 1,000 operations. A round takes two, and a
-/// third of the rounds end in a checkpoint.
+/// Returns the fewest rounds that jobs on a chain commit within 1,000 operations. An exchange round takes
+/// three and a tree round two. A third of the rounds end in a checkpoint.
 std::uint32_t count_committed_rounds(std::uint32_t narrow_state_count) {
   constexpr StateId kLastState = 600;
   std::string chain;
@@ -144,8 +123,8 @@ std::uint32_t count_committed_rounds(std::uint32_t narrow_state_count) {
   return round_counts.empty() ? 0 : std::ranges::min(round_counts);
 }
 
-TEST(EngineProperty, CheckpointsOfForwardedRoundsTakeNoOperations) {
-  EXPECT_GT(count_committed_rounds(/*narrow_state_count=*/0), 450);
+TEST(EngineProperty, CheckpointsOfExchangeRoundsTakeNoOperations) {
+  EXPECT_GT(count_committed_rounds(/*narrow_state_count=*/0), 300);
 }
 
 TEST(EngineProperty, CheckpointsOfTreeRoundsTakeOneOperation) {

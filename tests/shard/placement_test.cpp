@@ -11,7 +11,7 @@ constexpr Shape kLargestShape{kMaxStateCount, 64, 0};
 
 TEST(Placement, GivesEachRankConsecutiveIndexesUpToTheStateLimit) {
   const Placement placement(kLargestShape, 7);
-  std::vector<LocalIndex> next_indexes(7);
+  std::vector<StateId> next_indexes(7);
   for (std::uint32_t chunk = 0; chunk < placement.get_chunk_count(); ++chunk) {
     const StateLocation owner = placement.locate_state(chunk << placement.get_chunk_bits());
     ASSERT_EQ(owner.index, next_indexes.at(owner.rank));

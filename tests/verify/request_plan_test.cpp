@@ -32,7 +32,7 @@ void check_random_plan(const Shard& shard, std::size_t list_size) {
   const auto answer = [&](std::span<const Request> requests, Buffer<Request>& replies) {
     EXPECT_EQ(std::ranges::adjacent_find(requests, std::greater_equal{}, &Request::index), requests.end());
     for (const Request& request : requests)
-      replies.push_back({shard.get_state(request.index), request.value});
+      replies.push_back({LocalIndex(shard.get_state(request.index)), request.value});
   };
   Buffer<Request> replies;
   plan.fetch_values(shard, plan.make_requests<Request>(plan.find_minimums(values)), answer, replies);

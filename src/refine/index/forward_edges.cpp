@@ -20,9 +20,9 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
   for (const Chunk& chunk : chunks) {
     const DenseRows* rows = nullptr;
     for (StateId row = 0; row < chunk.state_count; ++row) {
-      if (!is_selected(chunk.first_index + row)) continue;
+      if (!is_selected(chunk.first_index.add_offset(row))) continue;
       if (rows == nullptr) rows = &context.input.unpack_chunk(chunk);
-      visit(chunk.first_index + row, rows->get_row(row));
+      visit(chunk.first_index.add_offset(row), rows->get_row(row));
     }
   }
 }
@@ -51,7 +51,8 @@ ForwardEdges::ForwardEdges(const RefineContext& context)
     if (stored_targets == nullptr ||
         add_stored_rows(chunk.first_index, layout, stored_targets) < chunk.state_count) {
       context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& packed) {
-        copy_missing_rows(chunk.first_index + (first_state - chunk.first_state), packed, unpacked, targets);
+        copy_missing_rows(chunk.first_index.add_offset(first_state - chunk.first_state), packed, unpacked,
+                          targets);
       });
     }
     finish_chunk(targets, stored_targets);
@@ -96,12 +97,13 @@ void ForwardEdges::for_each_batch(
     absl::FunctionRef<void(LocalIndex, LocalIndex, std::span<const StateId>)> visit) const {
   const Shard& shard = context_.shard;
   Buffer<StateId> targets;
-  LocalIndex end = 0;
+  LocalIndex end{};
   do {
     const LocalIndex first = end;
     targets.clear();
     while (end < shard.local_state_count && targets.size() < context_.options.batch_record_count) {
-      targets.append(get_targets(end++));
+      targets.append(get_targets(end));
+      ++end;
     }
     visit(first, end, targets);
   } while (all_reduce_value(shard.communicator, shard.local_state_count - end) != 0);

@@ -30,7 +30,7 @@ Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> inde
       const StateLocation owner = shard.placement.locate_state(target);
       outbox[owner.rank].push_back(owner.index);
     }
-    LocalIndex state_count = 0;
+    StateId state_count = 0;
     for (const Chunk& chunk : batch.owned_chunks) state_count += chunk.state_count;
     append_states(state_count, exchange_records(shard.communicator, outbox).messages);
     first_target = end_target;
@@ -38,7 +38,7 @@ Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> inde
 }
 
 /// A counting sort of `requests`, which name only the next `state_count` states.
-void Subscriptions::append_states(LocalIndex state_count, std::span<const Buffer<LocalIndex>> requests) {
+void Subscriptions::append_states(StateId state_count, std::span<const Buffer<LocalIndex>> requests) {
   const std::size_t first_index = lists_.size();
   Buffer<CompactRank> counts(state_count, 0);
   for (const Buffer<LocalIndex>& request : requests) {

@@ -12,7 +12,6 @@ static_assert(kMaxRankCount <= std::numeric_limits<CompactRank>::max());
 /// each of them, however many transitions there are.
 class Subscriptions {
  public:
-  Subscriptions() = default;
   /// Collective.
   Subscriptions(const Shard& shard, std::span<const EdgeIndex> indexes, std::uint32_t batch_record_count);
 
@@ -35,7 +34,7 @@ class Subscriptions {
     std::array<CompactRank, 3> ranks;  ///< Or, if they do not fit, their offset in `long_lists_`.
   };
 
-  void append_states(LocalIndex state_count, std::span<const Buffer<LocalIndex>> requests);
+  void append_states(StateId state_count, std::span<const Buffer<LocalIndex>> requests);
 
   Buffer<List> lists_;  ///< By local index. A single rank has one list for all states.
   Buffer<CompactRank> long_lists_;

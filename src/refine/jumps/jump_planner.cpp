@@ -50,9 +50,9 @@ void limit_block_count(Communicator& communicator, Buffer<ActiveBlock>& blocks) 
 
 /// Returns, for each local state that went from an older block to one from `first_recent_block` on, the older
 /// one.
-Buffer<BlockId> list_departures(const RoundState& state, BlockId first_recent_block) {
+Buffer<BlockId> list_departures(const JumpRound& state, BlockId first_recent_block) {
   Buffer<BlockId> parents;
-  for (const Member& member : state.members) {
+  for (const Member& member : state.partition.get_members()) {
     if (member.block >= first_recent_block && member.parent_block < first_recent_block)
       parents.push_back(member.parent_block);
   }
@@ -60,17 +60,18 @@ Buffer<BlockId> list_departures(const RoundState& state, BlockId first_recent_bl
 }
 
 /// Finds the blocks of at least `min_size` members among the `parents` of all ranks.
-Activity find_active_blocks(RoundState& state, Buffer<BlockId> parents, StateId min_size) {
-  const Shard& shard = state.shard;
+Activity find_active_blocks(const Shard& shard, const JumpRound& state, Buffer<BlockId> parents,
+                            StateId min_size) {
   sort_distinct_keys(parents);
   Outbox<BlockId> outbox(shard.rank_count);
-  for (const BlockId block : parents) outbox[state.layout.locate_block(block).rank].push_back(block);
+  for (const BlockId block : parents)
+    outbox[state.partition.get_layout().locate_block(block).rank].push_back(block);
   parents = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
   sort_distinct_keys(parents);
 
   Buffer<ActiveBlock> owned;
   for (const BlockId block : parents) {
-    if (const StateId size = state.block_table.get_size(block); size >= min_size)
+    if (const StateId size = state.partition.get_block_table().get_size(block); size >= min_size)
       owned.push_back({block, size});
   }
   limit_block_count(shard.communicator, owned);
@@ -82,7 +83,7 @@ Activity find_active_blocks(RoundState& state, Buffer<BlockId> parents, StateId 
 
 Buffer<std::uint32_t> index_active_members(const Partition& partition, std::span<const ActiveBlock> blocks) {
   Buffer<std::uint32_t> indexes(partition.size(), JumpScope::kInactive);
-  for (LocalIndex index = 0; index < partition.size(); ++index) {
+  for (LocalIndex index{}; index < partition.size(); ++index) {
     if (!can_split(partition[index].size_class)) continue;
     const auto active = std::ranges::lower_bound(blocks, partition[index].block, {}, &ActiveBlock::block);
     if (active != blocks.end() && active->block == partition[index].block)
@@ -123,7 +124,7 @@ bool has_finite_value(const JumpRecord& record) {
 }
 
 /// Returns the length of the longest path, and applies the jump if that is at least `min_length`.
-std::uint32_t attempt_jump(const RefineContext& context, RoundState& state, const JumpScope& scope,
+std::uint32_t attempt_jump(const RefineContext& context, const JumpRound& state, const JumpScope& scope,
                            JumpRule rule, std::uint32_t min_length) {
   const JumpValues values = rule == JumpRule::kDistance ? compute_distances(context, scope)
                                                         : compute_witness_paths(context, scope, min_length);
@@ -134,10 +135,10 @@ std::uint32_t attempt_jump(const RefineContext& context, RoundState& state, cons
   max_length = all_reduce_value(context.shard.communicator, max_length, std::ranges::max);
   if (max_length < min_length) return max_length;
 
-  for (LocalIndex index = 0; index < values.records.size(); ++index) {
+  for (LocalIndex index{}; index < values.records.size(); ++index) {
     const JumpRecord& record = values.records[index];
     if (has_finite_value(record))
-      state.fingerprints.add_value(state.get_position(scope.partition[index].state),
+      state.fingerprints.add_value(state.partition.get_position(scope.partition[index].state),
                                    pack_pair(record.length, record.tag));
   }
   Checkpoint& checkpoint = context.checkpoint;
@@ -167,35 +168,35 @@ bool accept_distance_rule(const RefineContext& context, const JumpScope& scope,
   return round >= earliest_round;
 }
 
-void jump_if_profitable(const RefineContext& context, RoundState& state, RoundLog& log, bool is_forced) {
+void jump_if_profitable(const RefineContext& context, const JumpRound& state, RoundLog& log, bool is_forced) {
   const Checkpoint& checkpoint = context.checkpoint;
   JumpSchedule& schedule = context.checkpoint.jump_schedule;
   const std::uint32_t round = checkpoint.progress.round;
   const std::uint32_t window = std::max((round - schedule.last_jump_round) / 2, 1U);
-  const BlockId first_recent_block = checkpoint.get_first_block(round - window);
+  const BlockId first_recent_block = BlockId(checkpoint.get_first_block(round - window));
   Buffer<BlockId> parents = list_departures(state, first_recent_block);
   const std::uint64_t departed_count = all_reduce_value(context.shard.communicator, parents.size());
   const auto lasts_long_enough = [&](std::uint64_t member_count) {
     return is_forced || member_count * window >= kMinSavedRoundCount * departed_count;
   };
   // A bound that needs no communication: every block has a member, and an active one has many.
-  const std::uint64_t surplus_count = context.shard.shape.state_count - state.block_count;
+  const std::uint64_t surplus_count = context.shard.shape.state_count - state.partition.get_next_block();
   if (!lasts_long_enough(surplus_count * kMinActiveBlockSize / (kMinActiveBlockSize - 1))) return;
   const Activity activity =
-      find_active_blocks(state, std::move(parents), is_forced ? 2 : kMinActiveBlockSize);
+      find_active_blocks(context.shard, state, std::move(parents), is_forced ? 2 : kMinActiveBlockSize);
   if (activity.blocks.empty() || !lasts_long_enough(activity.member_count)) return;
 
-  const Partition partition = state.copy_partition();
+  const Partition partition = state.partition.copy_partition();
   const JumpScope scope{partition,
                         {context.shard, state.indexes, state.subscriptions},
                         first_recent_block,
-                        checkpoint.get_first_block(round - std::min(window, kMaxWitnessWindow)),
-                        checkpoint.get_first_block(round - 1),
+                        BlockId(checkpoint.get_first_block(round - std::min(window, kMaxWitnessWindow))),
+                        BlockId(checkpoint.get_first_block(round - 1)),
                         activity.blocks.size(),
                         index_active_members(partition, activity.blocks)};
   if (is_forced) {
     attempt_jump(context, state, scope,
-                 static_cast<JumpRule>(mix_bits(pack_pair(round, state.block_count)) % 2), 1);
+                 static_cast<JumpRule>(mix_bits(pack_pair(round, state.partition.get_next_block())) % 2), 1);
     return;
   }
   for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kWitness}) {
@@ -211,14 +212,17 @@ void jump_if_profitable(const RefineContext& context, RoundState& state, RoundLo
 
 }  // namespace
 
-void consider_jump(const RefineContext& context, RoundState& state, RoundLog& log) {
+bool is_jump_due(const RefineContext& context) {
+  const JumpMode mode = context.options.jump_mode;
+  return mode != JumpMode::kOff &&
+         context.checkpoint.progress.round >= std::max(context.checkpoint.jump_schedule.next_check_round,
+                                                       mode == JumpMode::kForced ? 1 : kFirstCheckRound);
+}
+
+void consider_jump(const RefineContext& context, const JumpRound& state, RoundLog& log) {
   JumpSchedule& schedule = context.checkpoint.jump_schedule;
   const std::uint32_t round = context.checkpoint.progress.round;
   const bool is_forced = context.options.jump_mode == JumpMode::kForced;
-  if (context.options.jump_mode == JumpMode::kOff ||
-      round < std::max(schedule.next_check_round, is_forced ? 1 : kFirstCheckRound)) {
-    return;
-  }
   if (round >= std::ranges::min(schedule.earliest_rounds)) jump_if_profitable(context, state, log, is_forced);
   // Only now: the checkpoint that precedes a jump must still have this round as its next check.
   schedule.next_check_round = clamp_round(std::uint64_t{round} + (is_forced ? 1 + round / 4 : round));

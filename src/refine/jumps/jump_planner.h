@@ -1,13 +1,22 @@
-// Decides when to jump. Every input of the decision is a function of the automaton and the rounds so far, so
-// that the numbering depends on no timing, topology or failure.
 #pragma once
 
+#include "refine/rounds/rank_partition.h"
 #include "refine/rounds/round_log.h"
 
 namespace dfamin {
 
-/// Collective. Called in each round before its keys are collected. If a jump is due and gains enough, adds
-/// its values to the fingerprints and its certificate to `context.checkpoint`.
-void consider_jump(const RefineContext& context, RoundState& state, RoundLog& log);
+/// What a jump needs of the current round.
+struct JumpRound {
+  RankPartition& partition;
+  Fingerprints& fingerprints;
+  std::span<const EdgeIndex> indexes;
+  const Subscriptions& subscriptions;
+};
+
+/// Whether to call consider_jump in the current round. Equal on all ranks.
+bool is_jump_due(const RefineContext& context);
+
+/// Collective. Adds the values of a jump to the fingerprints, if one is likely to save many rounds.
+void consider_jump(const RefineContext& context, const JumpRound& state, RoundLog& log);
 
 }  // namespace dfamin

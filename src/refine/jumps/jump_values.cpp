@@ -19,7 +19,7 @@ struct Distance {
 void follow_successors(const Shard& shard, std::span<const StateId> successors, std::uint32_t multiplier,
                        Buffer<JumpRecord>& records) {
   Buffer<Link> links(records.size(), kEndlessLink);
-  for (LocalIndex index = 0; index < records.size(); ++index) {
+  for (LocalIndex index{}; index < records.size(); ++index) {
     const JumpRecord& record = records[index];
     if (record.role == JumpRecord::kTerminal) links[index] = {kNoState, 0, record.tag};
     if (record.is_active() && successors[index] != kNoState)
@@ -27,7 +27,7 @@ void follow_successors(const Shard& shard, std::span<const StateId> successors, 
   }
   contract_paths(shard, links, multiplier);
   resolve_paths(shard, links, multiplier);
-  for (LocalIndex index = 0; index < records.size(); ++index) {
+  for (LocalIndex index{}; index < records.size(); ++index) {
     if (!records[index].is_active()) continue;
     records[index].length = links[index].length;
     records[index].tag = links[index].tag;
@@ -58,7 +58,7 @@ std::uint32_t improve_successors(const Shard& shard, const ForwardEdges& edges,
 /// Returns the local members of the blocks from `first_block` on.
 Buffer<LocalIndex> list_members(const Partition& partition, BlockId first_block) {
   Buffer<LocalIndex> members;
-  for (LocalIndex index = 0; index < partition.size(); ++index) {
+  for (LocalIndex index{}; index < partition.size(); ++index) {
     if (partition[index].block != kNoBlock && partition[index].block >= first_block) members.push_back(index);
   }
   return members;
@@ -107,7 +107,7 @@ bool has_witness_path(const JumpScope& scope, std::span<const std::uint32_t> wit
 JumpValues compute_distances(const RefineContext& context, const JumpScope& scope) {
   JumpValues values{Buffer<JumpRecord>(scope.partition.size(), JumpRecord{})};
   Buffer<std::uint32_t> costs(scope.partition.size(), ForwardEdges::kProhibitiveCost);
-  for (LocalIndex index = 0; index < costs.size(); ++index) {
+  for (LocalIndex index{}; index < costs.size(); ++index) {
     const BlockId block = scope.partition[index].block;
     if (scope.is_active(index)) {
       values.records[index].role = 0;
@@ -154,7 +154,7 @@ JumpValues compute_witness_paths(const RefineContext& context, const JumpScope& 
   const Buffer<std::uint32_t> witnesses = choose_witnesses(context.shard, scope);
   if (!has_witness_path(scope, witnesses, min_length)) return {};
   JumpValues values{Buffer<JumpRecord>(scope.partition.size())};
-  for (LocalIndex index = 0; index < scope.partition.size(); ++index) {
+  for (LocalIndex index{}; index < scope.partition.size(); ++index) {
     const BlockId block = scope.partition[index].block;
     const std::uint32_t role =
         scope.is_active(index) ? witnesses[scope.active_indexes[index]] : JumpRecord::kTerminal;

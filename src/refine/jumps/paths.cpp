@@ -41,7 +41,7 @@ void extend_links(const Shard& shard, Buffer<Link>& links, std::uint32_t multipl
 
 void contract_paths(const Shard& shard, Buffer<Link>& links, std::uint32_t multiplier) {
   Buffer<LocalIndex> walkers;
-  for (LocalIndex index = 0; index < links.size(); ++index) {
+  for (LocalIndex index{}; index < links.size(); ++index) {
     if (links[index].next != kNoState) walkers.push_back(index);
   }
   extend_links(shard, links, multiplier, std::move(walkers), [&](LocalIndex index) {
@@ -56,7 +56,7 @@ void resolve_paths(const Shard& shard, Buffer<Link>& links, std::uint32_t multip
   constexpr int kLevelCount = 3;
   constexpr int kBitsPerLevel = 3;
   std::array<Buffer<LocalIndex>, kLevelCount> levels;
-  for (LocalIndex index = 0; index < links.size(); ++index) {
+  for (LocalIndex index{}; index < links.size(); ++index) {
     if (links[index].next == kNoState) continue;
     const int level = std::countl_zero(get_priority_key(shard.get_state(index))) / kBitsPerLevel;
     levels[std::max(kLevelCount - 1 - level, 0)].push_back(index);

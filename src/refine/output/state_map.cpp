@@ -31,8 +31,8 @@ class BlockMinima {
       for (const Proposal& proposal : message)
         values_[proposal.slot] = std::min(values_[proposal.slot], proposal.value);
     }
-    return look_up_values<StateId>(shard_.communicator, values_, blocks,
-                                   [&](BlockId block) { return layout_.locate_block(block); });
+    return look_up_values<StateId>(shard_.communicator, values_, get_integers(blocks),
+                                   [&](StateId block) { return layout_.locate_block(BlockId(block)); });
   }
 
  private:
@@ -54,7 +54,7 @@ Bitmap find_representatives(const Shard& shard, const Partition& partition) {
   RecentStates seen_blocks(shard.shape.state_count);
   Buffer<LocalIndex> candidates;
   Buffer<BlockId> blocks;
-  for (LocalIndex index = 0; index < partition.size(); ++index) {
+  for (LocalIndex index{}; index < partition.size(); ++index) {
     const Member& member = partition[index];
     if (member.block == kNoBlock) continue;
     if (!can_split(member.size_class)) {
@@ -101,11 +101,12 @@ Buffer<StateId> write_state_map(const RefineContext& context, const Partition& p
   const Shard& shard = context.shard;
   const Bitmap is_representative = find_representatives(shard, partition);
   const auto for_each_representative = [&](const Chunk& chunk, auto visit) {
-    is_representative.for_each_set_bit(chunk.first_index, chunk.first_index + chunk.state_count, visit);
+    is_representative.for_each_set_bit(chunk.first_index, chunk.first_index + chunk.state_count,
+                                       [&](std::size_t index) { visit(LocalIndex(index)); });
   };
   Buffer<StateId> counts(shard.chunks.size(), 0);
   for (std::size_t chunk = 0; chunk < counts.size(); ++chunk) {
-    for_each_representative(shard.chunks[chunk], [&](std::size_t) { ++counts[chunk]; });
+    for_each_representative(shard.chunks[chunk], [&](LocalIndex) { ++counts[chunk]; });
   }
   const ChunkScan scan = scan_chunks(shard, std::move(counts), std::plus<>());
 
@@ -113,7 +114,7 @@ Buffer<StateId> write_state_map(const RefineContext& context, const Partition& p
   BlockMinima output_states(shard);
   for (std::size_t chunk = 0; chunk < shard.chunks.size(); ++chunk) {
     StateId output_state = scan.prefixes[chunk];
-    for_each_representative(shard.chunks[chunk], [&](std::size_t index) {
+    for_each_representative(shard.chunks[chunk], [&](LocalIndex index) {
       // A leaf has no other member and no child, so no state looks it up.
       if (partition[index].size_class != SizeClass::kLeaf)
         output_states.propose_value(partition[index].block, output_state);
@@ -124,13 +125,13 @@ Buffer<StateId> write_state_map(const RefineContext& context, const Partition& p
   // A representative looks up its parent block, and any other state its own. The root and unreachable
   // states need nothing, and look up the root.
   Buffer<BlockId> blocks(partition.size());
-  for (LocalIndex index = 0; index < partition.size(); ++index) {
+  for (LocalIndex index{}; index < partition.size(); ++index) {
     const BlockId block =
         is_representative.test_bit(index) ? partition[index].parent_block : partition[index].block;
-    blocks[index] = block == kNoBlock ? 0 : block;
+    blocks[index] = block == kNoBlock ? kRootBlock : block;
   }
   const Buffer<StateId> answers = output_states.look_up_minima(blocks);
-  for (LocalIndex index = 0; index < partition.size(); ++index) {
+  for (LocalIndex index{}; index < partition.size(); ++index) {
     if (state_map[index] == kNoState && partition[index].block != kNoBlock) state_map[index] = answers[index];
   }
 
@@ -139,7 +140,7 @@ Buffer<StateId> write_state_map(const RefineContext& context, const Partition& p
   Buffer<Lineage> lineages;
   for (std::size_t chunk = 0; chunk < shard.chunks.size(); ++chunk) {
     lineages.clear();
-    for_each_representative(shard.chunks[chunk], [&](std::size_t index) {
+    for_each_representative(shard.chunks[chunk], [&](LocalIndex index) {
       const BlockId block = partition[index].block;
       lineages.push_back(block == 0 ? Lineage{} : Lineage{answers[index], birth_rounds.find_round(block)});
     });

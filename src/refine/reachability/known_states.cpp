@@ -41,7 +41,7 @@ void KnownStates::insert_visited_states(const Bitmap& is_visited) {
   // Chunks are aligned to their size, so a group lies within one word of either bitmap.
   const unsigned group_size = std::min(1U << shard_.chunk_bits, 32U);
   Buffer<StateGroup> groups;
-  for (LocalIndex index = 0; index < shard_.local_state_count; index += group_size) {
+  for (LocalIndex index{}; index < shard_.local_state_count; index = index.add_offset(group_size)) {
     const std::uint64_t word = is_visited.get_word(index / Bitmap::kWordBits) >> (index % Bitmap::kWordBits);
     const auto bits = static_cast<std::uint32_t>(word % (std::uint64_t{1} << group_size));
     if (bits != 0) groups.push_back({shard_.get_state(index), bits});

@@ -65,7 +65,7 @@ StateId find_first_unproved_state(const RefineContext& context) {
     StateId first_unproved = kNoState;
     for (const Chunk& chunk : batch.owned_chunks) {
       for (StateId row = 0; row < chunk.state_count && first_unproved == kNoState; ++row) {
-        if (!is_proved.test_bit(chunk.first_index + row)) first_unproved = chunk.first_state + row;
+        if (!is_proved.test_bit(chunk.first_index.add_offset(row))) first_unproved = chunk.first_state + row;
       }
     }
     first_unproved = all_reduce_value(shard.communicator, first_unproved, std::ranges::min);

@@ -44,14 +44,14 @@ Buffer<StateId> choose_successors(const RefineContext& context, const ForwardEdg
   }
   const std::uint32_t symbol = choose_symbol(context, search, attempt);
   Buffer<StateId> successors(search.depths.size());
-  for (LocalIndex index = 0; index < successors.size(); ++index)
+  for (LocalIndex index{}; index < successors.size(); ++index)
     successors[index] = edges.get_targets(index)[0];
   for_each_row(
       context, context.shard.chunks, [&](LocalIndex index) { return edges.get_targets(index).size() > 1; },
       [&](LocalIndex index, std::span<const StateId> row) { successors[index] = row[symbol]; });
   const Buffer<std::uint32_t> depths =
       look_up_states<std::uint32_t>(context.shard, search.depths, successors);
-  for (LocalIndex index = 0; index < successors.size(); ++index) {
+  for (LocalIndex index{}; index < successors.size(); ++index) {
     if (depths[index] != kUnvisitedDepth) successors[index] = kNoState;
   }
   return successors;

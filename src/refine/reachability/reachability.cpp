@@ -132,7 +132,7 @@ class Search {
 void visit_proved_states(const Shard& shard, StateId end_state, SearchState& search) {
   const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
   if (start.rank == shard.rank) search.visit_state(start.index, 0);
-  for (LocalIndex index = 0; index < shard.local_state_count && shard.get_state(index) < end_state; ++index) {
+  for (LocalIndex index{}; index < shard.local_state_count && shard.get_state(index) < end_state; ++index) {
     const StateId state = shard.get_state(index);
     search.visit_state(index, state < shard.shape.start_state ? state + 1 : state);
   }
@@ -154,7 +154,7 @@ Bitmap find_reachable_states(const RefineContext& context) {
   bool needs_search = all_reduce_value(shard.communicator, stored_depths.size()) != 0;
   if (needs_search) {
     const Buffer<std::uint32_t> depths = read_column<std::uint32_t>(shard, stored_depths);
-    for (LocalIndex index = 0; index < depths.size(); ++index) {
+    for (LocalIndex index{}; index < depths.size(); ++index) {
       if (depths[index] != kUnvisitedDepth) search.visit_state(index, depths[index]);
     }
   } else {

@@ -11,8 +11,7 @@ inline constexpr std::uint32_t kUnvisitedDepth = std::numeric_limits<std::uint32
 /// predecessor of lower depth, which lets the verifier check reachability in one pass. Depths need not be
 /// shortest, and are below the number of visited states.
 struct SearchState {
-  explicit SearchState(LocalIndex state_count)
-      : depths(state_count, kUnvisitedDepth), is_visited(state_count) {
+  explicit SearchState(StateId state_count) : depths(state_count, kUnvisitedDepth), is_visited(state_count) {
     queue.reserve(state_count);
   }
 

@@ -24,15 +24,15 @@ std::span<const CompactRank> BlockTable::get_holders(BlockId block) const {
   return {&holder_lists_[offset + 1], holder_lists_[offset]};
 }
 
-void BlockTable::add_blocks(std::span<const Holding> holdings) {
-  for (auto holding = holdings.begin(); holding != holdings.end();) {
-    const BlockId block = holding->block;
+void BlockTable::add_blocks(std::span<const BlockMemberCount> member_counts) {
+  for (auto member_count = member_counts.begin(); member_count != member_counts.end();) {
+    const BlockId block = member_count->block;
     const std::size_t list_offset = holder_lists_.size();
     holder_lists_.push_back(std::numeric_limits<CompactRank>::max());
     StateId size = 0;
-    for (; holding != holdings.end() && holding->block == block; ++holding) {
-      size += holding->count_and_rank >> rank_bits_;
-      const auto holder = static_cast<CompactRank>(holding->count_and_rank & ((1U << rank_bits_) - 1));
+    for (; member_count != member_counts.end() && member_count->block == block; ++member_count) {
+      size += member_count->count_and_rank >> rank_bits_;
+      const auto holder = static_cast<CompactRank>(member_count->count_and_rank & ((1U << rank_bits_) - 1));
       if (holder != holder_lists_.back()) holder_lists_.push_back(holder);
     }
     const LocalIndex slot = layout_.locate_block(block).index;
@@ -44,19 +44,19 @@ void BlockTable::add_blocks(std::span<const Holding> holdings) {
   }
 }
 
-void BlockTable::add_unsorted_blocks(std::span<const Buffer<Holding>> holdings) {
+void BlockTable::add_unsorted_blocks(std::span<const Buffer<BlockMemberCount>> member_counts) {
   // The rotation moves the holder above the count, so that the keys sort by block, then holder.
   const auto rotation = static_cast<int>(rank_bits_);
   Buffer<std::uint64_t> keys;
-  for (const Buffer<Holding>& message : holdings) {
-    for (const Holding& holding : message) {
-      keys.push_back(pack_pair(holding.block, std::rotr(holding.count_and_rank, rotation)));
+  for (const Buffer<BlockMemberCount>& message : member_counts) {
+    for (const BlockMemberCount& member_count : message) {
+      keys.push_back(pack_pair(member_count.block, std::rotr(member_count.count_and_rank, rotation)));
     }
   }
   sort_keys(keys);
-  Buffer<Holding> sorted(keys.size());
+  Buffer<BlockMemberCount> sorted(keys.size());
   std::ranges::transform(keys, sorted.begin(), [&](std::uint64_t key) {
-    return Holding{get_high(key), std::rotl(get_low(key), rotation)};
+    return BlockMemberCount{BlockId(get_high(key)), std::rotl(get_low(key), rotation)};
   });
   add_blocks(sorted);
 }

@@ -6,9 +6,9 @@
 namespace dfamin {
 
 /// Tells the owner of a new block that one rank holds some of its members.
-struct Holding {
+struct BlockMemberCount {
   BlockId block;
-  std::uint32_t count_and_rank;  ///< Packed by BlockTable::announce_holding.
+  std::uint32_t count_and_rank;  ///< Packed by BlockTable::announce_members.
 };
 
 /// What a rank knows about the blocks that it owns: their sizes, and which ranks hold their members.
@@ -25,24 +25,26 @@ class BlockTable {
   /// A superset of the ranks that hold members of `block`, without repetitions.
   std::span<const CompactRank> get_holders(BlockId block) const;
 
-  /// Appends to `holdings` that `holder` has `count` members of `block`.
-  void announce_holding(BlockId block, Rank holder, StateId count, Buffer<Holding>& holdings) const {
+  /// Appends to `member_counts` that `holder` has `count` members of `block`.
+  void announce_members(BlockId block, Rank holder, StateId count,
+                        Buffer<BlockMemberCount>& member_counts) const {
     const StateId max_count = kNoState >> rank_bits_;
-    if (rank_bits_ == 0 && !holdings.empty() && holdings.back().block == block) {
-      holdings.back().count_and_rank += count;
+    if (rank_bits_ == 0 && !member_counts.empty() && member_counts.back().block == block) {
+      member_counts.back().count_and_rank += count;
       return;
     }
     if (rank_bits_ == 0) holder = 0;
     for (; count > max_count; count -= max_count)
-      holdings.push_back({block, max_count << rank_bits_ | holder});
-    holdings.push_back({block, count << rank_bits_ | holder});
+      member_counts.push_back({block, max_count << rank_bits_ | holder});
+    member_counts.push_back({block, count << rank_bits_ | holder});
   }
 
-  /// Enters new blocks. The holdings of one block are adjacent, and so are those of one block and holder.
-  void add_blocks(std::span<const Holding> holdings);
+  /// Enters new blocks. The member_counts of one block are adjacent, and so are those of one block and
+  /// holder.
+  void add_blocks(std::span<const BlockMemberCount> member_counts);
 
-  /// Like add_blocks, for holdings in any order.
-  void add_unsorted_blocks(std::span<const Buffer<Holding>> holdings);
+  /// Like add_blocks, for member_counts in any order.
+  void add_unsorted_blocks(std::span<const Buffer<BlockMemberCount>> member_counts);
 
  private:
   const BlockLayout& layout_;

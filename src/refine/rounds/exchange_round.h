@@ -1,50 +1,50 @@
-// The general form of a round: one exchange for the keys, and one for the assignments.
+// The general form of the steps "split" and "number": one exchange for the keys, and one for the assignments.
 #pragma once
 
-#include "refine/rounds/change_forwarder.h"
-#include "refine/rounds/round_log.h"
+#include "refine/rounds/piggyback.h"
+#include "refine/rounds/rank_partition.h"
+#include "refine/rounds/round_plan.h"
 
 namespace dfamin {
 
 class ExchangeRound {
  public:
-  explicit ExchangeRound(RoundState& state) : state_(state), forwarder_(state) {}
+  ExchangeRound(const RefineContext& context, RankPartition& partition, Splitter& splitter)
+      : shard_(context.shard), options_(context.options), partition_(partition), splitter_(splitter) {}
 
-  /// Whether the next round can deliver `state.holdings` with its keys. Equal on all ranks.
-  bool can_carry_holdings() const { return forwarder_.is_profitable() && !expects_spread_; }
-
-  /// Collective. Sends the round's keys to the owners of their blocks, and applies the assignments. A small
-  /// round also forwards its changes (change_forwarder.h). Several ranks deliver `log_messages`, unless null.
+  /// Collective. Sends `keys` to the owners of their blocks, and applies the assignments.
   ///
-  /// When heavy blocks have many keys, their fingerprint range is divided among all ranks. Those send tallies
-  /// to the owners and receive verdicts, which takes two more exchanges and does not change the numbers.
-  RoundTotals split_blocks(RoundFlags flags, LogMessages* log_messages);
+  /// If heavy keys are spread, the ranks that receive them send tallies to the owners and get decisions back,
+  /// which takes two more exchanges.
+  RoundResult split_blocks(RoundKeys& keys, const RoundPlan& plan, Piggyback& piggyback);
 
  private:
-  RoundTotals split_locally(RoundFlags flags);
-  std::uint32_t count_heavy_keys();
-  void route_keys();
-  Outbox<Key> distribute_keys() const;
-  std::vector<Buffer<Key>> exchange_keys();
-  Numbering number_spread_parts(std::span<const Tally> tallies);
-  Numbering number_owned_parts(std::span<const Tally> tallies);
-  void append_remainder_moves(const Numbering& numbering, std::span<Buffer<Assignment>> messages) const;
-  void apply_remainder_moves(std::span<const Buffer<Assignment>> messages,
-                             std::span<const std::uint32_t> first_indexes,
-                             std::span<const BlockId> first_blocks);
-  void apply_assignments(std::span<const Buffer<Assignment>> assignments,
-                         std::span<const BlockId> first_blocks);
-  void add_forwarded_changes(std::span<const Buffer<Change>> messages, std::span<const BlockId> first_blocks);
-  void announce_blocks(const Numbering& numbering, std::span<const BlockId> first_blocks);
+  /// Where a key was sent.
+  struct KeyRoute {
+    CompactRank owner;
+    CompactRank receiver;
+    std::uint32_t index;  ///< In the message to `receiver`.
+  };
 
-  RoundState& state_;
-  ChangeForwarder forwarder_;
-  bool is_forwarding_ = false;   ///< In this round.
-  bool is_spread_ = false;       ///< In this round.
-  bool expects_spread_ = false;  ///< In the next round.
-  Buffer<KeyRoute> key_routes_;
-  Buffer<std::uint32_t> key_counts_;              ///< By receiver.
-  std::vector<Buffer<ForwardRequest>> requests_;  ///< By source.
+  std::uint32_t count_heavy_keys(std::span<const Key> keys) const;
+  Outbox<Key> route_keys(std::span<const Key> keys);
+  std::vector<Buffer<Key>> exchange_keys(RoundKeys& keys, RoundTotals& totals);
+  Numbering number_owned_subblocks(std::span<const Tally> tallies);
+  Numbering number_spread_subblocks(std::span<const Tally> tallies);
+  void append_remainder_moves(Split& split) const;
+  Buffer<Change> apply_assignments(RoundKeys& keys, std::vector<Buffer<Assignment>> messages,
+                                   std::span<const BlockId> first_blocks);
+  Outbox<BlockMemberCount> announce_blocks(const Numbering& numbering,
+                                           std::span<const BlockId> first_blocks) const;
+
+  const Shard& shard_;
+  const RefineOptions& options_;
+  RankPartition& partition_;
+  Splitter& splitter_;
+  // Of the current round:
+  bool is_spread_ = false;
+  Buffer<KeyRoute> key_routes_;       ///< Empty on a single rank, which sends all keys to itself.
+  Buffer<std::uint32_t> key_counts_;  ///< By receiver.
 };
 
 }  // namespace dfamin

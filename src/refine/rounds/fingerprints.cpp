@@ -21,11 +21,12 @@ StateFingerprint truncate_fingerprint(Uint128 sum, std::size_t position) {
 
 }  // namespace
 
-Fingerprints::Fingerprints(const Shard& shard, const RefineOptions& options)
+Fingerprints::Fingerprints(const Shard& shard, const RefineOptions& options,
+                           const SplittableStates& tracked_states)
     : symbol_weights_(shard.shape.symbol_count + kValueWeightCount),
       differences_(((shard.chunks.size() << shard.chunk_bits) / Bitmap::kWordBits + 1) * Bitmap::kWordBits,
                    0),
-      is_tracked_(differences_.size()) {
+      tracked_states_(tracked_states) {
   for (std::size_t index = 0; index < symbol_weights_.size(); ++index)
     symbol_weights_[index] = draw_weight(options, index);
 }
@@ -44,7 +45,7 @@ void Fingerprints::attach_indexes(std::span<const EdgeIndex> indexes) {
 
 bool Fingerprints::is_dense() const { return marks_.size() * kMaxDenseMarkSpacing >= differences_.size(); }
 
-void Fingerprints::add_to_state(Position position, Uint128 term) {
+void Fingerprints::add_to_state(std::uint32_t position, Uint128 term) {
   differences_[position] += term;
   differences_[position + 1] -= term;
   if (!is_dense()) marks_.append(std::array{position, position + 1});
@@ -62,7 +63,7 @@ void Fingerprints::add_value(Position position, std::uint64_t value) {
 
 void Fingerprints::add_changes(std::span<const Change> changes) {
   const Uint128* weights = set_weights_.data();
-  Position first_position = 0;
+  std::uint32_t first_position = 0;
   for (const EdgeIndex& edges : indexes_) {
     add_index_changes(edges, first_position, weights, changes);
     weights += edges.get_symbol_sets().size();
@@ -71,14 +72,14 @@ void Fingerprints::add_changes(std::span<const Change> changes) {
 }
 
 /// Collects the entries that lead from a tracked state to a changed one, and adds them in batches.
-void Fingerprints::add_index_changes(const EdgeIndex& edges, Position first_position, const Uint128* weights,
-                                     std::span<const Change> changes) {
+void Fingerprints::add_index_changes(const EdgeIndex& edges, std::uint32_t first_position,
+                                     const Uint128* weights, std::span<const Change> changes) {
   const EdgeIndex::EntryFormat format = edges.get_format();
   std::array<std::span<const EdgeIndex::Entry>, EdgeIndex::kMaxLookupCount> ranges;
   std::array<ChangedEntry, 2 * kMaxBatchSize> batch;
   const auto add_batch = [&](ChangedEntry* end) {
     // The test is a cache miss of its own, so it pays only if many states are untracked.
-    if (tracked_count_ < differences_.size() / 4 * 3)
+    if (tracked_states_.get_count() < differences_.size() / 4 * 3)
       end = remove_untracked_entries({batch.data(), end}, format, first_position);
     if (is_dense()) return add_entries<false>({batch.data(), end}, format, first_position, weights);
     add_entries<true>({batch.data(), end}, format, first_position, weights);
@@ -104,20 +105,20 @@ void Fingerprints::add_index_changes(const EdgeIndex& edges, Position first_posi
 /// Returns the new end of `batch`.
 Fingerprints::ChangedEntry* Fingerprints::remove_untracked_entries(std::span<ChangedEntry> batch,
                                                                    EdgeIndex::EntryFormat format,
-                                                                   Position first_position) const {
+                                                                   std::uint32_t first_position) const {
   ChangedEntry* end = batch.data();
   for (const ChangedEntry changed : batch) {
     *end = changed;
     end += static_cast<std::size_t>(
-        is_tracked_.may_have_set_bit(first_position + format.get_position(changed.entry),
-                                     EdgeIndex::EntryFormat::get_length(changed.entry)));
+        tracked_states_.get_bitmap().may_have_set_bit(first_position + format.get_position(changed.entry),
+                                                      EdgeIndex::EntryFormat::get_length(changed.entry)));
   }
   return end;
 }
 
 template <bool kMarksPositions>
 [[gnu::noinline]] void Fingerprints::add_entries(std::span<const ChangedEntry> batch,
-                                                 EdgeIndex::EntryFormat format, Position first_position,
+                                                 EdgeIndex::EntryFormat format, std::uint32_t first_position,
                                                  const Uint128* weights) {
   constexpr std::size_t kDistance = 32;
   Uint128* differences = differences_.data();
@@ -132,8 +133,8 @@ template <bool kMarksPositions>
   };
   for (std::size_t index = 0; index < std::min(kDistance, batch.size()); ++index) prefetch_run(index);
   marks_.resize(marks_.size() + 2 * batch.size());
-  Position* mark = marks_.end() - 2 * batch.size();
-  const auto add_term = [&](Position position, Uint128 term) {
+  std::uint32_t* mark = marks_.end() - 2 * batch.size();
+  const auto add_term = [&](std::uint32_t position, Uint128 term) {
     if constexpr (kMarksPositions) {
       *mark = position;
       mark += static_cast<std::size_t>(static_cast<std::uint64_t>(differences[position]) == 0);
@@ -144,7 +145,7 @@ template <bool kMarksPositions>
     if (index + kDistance < batch.size()) prefetch_run(index + kDistance);
     const auto [entry, block] = batch[index];
     const Uint128 term = weights[format.get_symbol_set(entry)] * block;
-    const Position position = get_position(index);
+    const std::uint32_t position = get_position(index);
     add_term(position, term);
     add_term(position + EdgeIndex::EntryFormat::get_length(entry), -term);
   }
@@ -169,10 +170,12 @@ void Fingerprints::drain_marked_positions(Visitor visit) {
     __builtin_prefetch(&differences_[marks_[std::min(index + 2 * kPrefetchDistance, marks_.size() - 1)]], 1);
     sum += std::exchange(differences_[marks_[index]], 0);
     if (sum == 0) continue;  // As it is at the last mark.
-    is_tracked_.for_each_set_bit(marks_[index], marks_[index + 1], [&](std::size_t position) {
-      *end++ = truncate_fingerprint(sum, position);
-      if (end == batch.end()) visit({batch.data(), std::exchange(end, batch.data())});
-    });
+    tracked_states_.get_bitmap().for_each_set_bit(marks_[index], marks_[index + 1],
+                                                  [&](std::size_t position) {
+                                                    *end++ = truncate_fingerprint(sum, position);
+                                                    if (end == batch.end())
+                                                      visit({batch.data(), std::exchange(end, batch.data())});
+                                                  });
   }
   visit({batch.data(), end});
 }
@@ -183,7 +186,7 @@ void Fingerprints::drain_all_positions(Visitor visit) {
   Uint128* difference = differences_.data();
   Uint128 sum = 0;
   for (std::size_t first = 0; first < differences_.size(); first += Bitmap::kWordBits) {
-    std::uint64_t tracked_bits = is_tracked_.get_word(first / Bitmap::kWordBits);
+    std::uint64_t tracked_bits = tracked_states_.get_bitmap().get_word(first / Bitmap::kWordBits);
     for (std::size_t position = first; position < first + Bitmap::kWordBits; ++position, tracked_bits >>= 1) {
       sum += std::exchange(*difference++, 0);
       *end = truncate_fingerprint(sum, position);

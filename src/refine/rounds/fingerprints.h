@@ -5,10 +5,9 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "refine/bitmap.h"
-#include "refine/blocks.h"
 #include "refine/index/edge_index.h"
 #include "refine/options.h"
+#include "refine/partition.h"
 
 namespace dfamin {
 
@@ -31,20 +30,11 @@ class Fingerprints {
   static constexpr std::size_t kMaxBatchSize = 256;
   using Visitor = absl::FunctionRef<void(std::span<const StateFingerprint>)>;
 
-  /// No state is tracked at first.
-  Fingerprints(const Shard& shard, const RefineOptions& options);
+  /// Only the `tracked_states` get fingerprints. They outlive this object.
+  Fingerprints(const Shard& shard, const RefineOptions& options, const SplittableStates& tracked_states);
 
   /// Called once. `indexes` have their entries, cover the chunks of the shard and outlive this object.
   void attach_indexes(std::span<const EdgeIndex> indexes);
-
-  void track_state(Position position) {
-    is_tracked_.set_bit(position);
-    ++tracked_count_;
-  }
-  void untrack_state(Position position) {
-    is_tracked_.clear_bit(position);
-    --tracked_count_;
-  }
 
   /// Adds each change to the predecessors of its state. A state changes at most once in a round. Requires
   /// attach_indexes, unless there are no changes.
@@ -60,23 +50,20 @@ class Fingerprints {
   /// resets all fingerprints. States with similar rows, which often have equal fingerprints, are adjacent.
   void drain_states(Visitor visit);
 
-  /// No other call may follow.
-  void release_memory() { differences_ = {}; }
-
  private:
   struct ChangedEntry {
     EdgeIndex::Entry entry;
     BlockId block;
   };
 
-  void add_index_changes(const EdgeIndex& edges, Position first_position, const Uint128* weights,
+  void add_index_changes(const EdgeIndex& edges, std::uint32_t first_position, const Uint128* weights,
                          std::span<const Change> changes);
   ChangedEntry* remove_untracked_entries(std::span<ChangedEntry> batch, EdgeIndex::EntryFormat format,
-                                         Position first_position) const;
+                                         std::uint32_t first_position) const;
   template <bool kMarksPositions>
   void add_entries(std::span<const ChangedEntry> batch, EdgeIndex::EntryFormat format,
-                   Position first_position, const Uint128* weights);
-  void add_to_state(Position position, Uint128 term);
+                   std::uint32_t first_position, const Uint128* weights);
+  void add_to_state(std::uint32_t position, Uint128 term);
   bool is_dense() const;
   void drain_marked_positions(Visitor visit);
   void drain_all_positions(Visitor visit);
@@ -85,10 +72,9 @@ class Fingerprints {
   Buffer<Uint128> symbol_weights_;  ///< Followed by those for the two halves of a value.
   Buffer<Uint128> set_weights_;     ///< For the symbol sets of each index.
   Buffer<Uint128> differences_;     ///< The fingerprint of each position minus that of the one before.
-  Bitmap is_tracked_;
-  std::size_t tracked_count_ = 0;
+  const SplittableStates& tracked_states_;
   /// Unless is_dense, includes the positions whose difference is not 0. May have repetitions.
-  Buffer<Position> marks_;
+  Buffer<std::uint32_t> marks_;
 };
 
 }  // namespace dfamin

@@ -56,7 +56,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   std::size_t miss_count = 0;
   for (std::uint32_t index = 0; index < batch.size(); ++index) {
     Key& key = keys[key_indexes[index]];
-    const bool is_hit = key.has_same_part(batch[index]);
+    const bool is_hit = key.has_same_subblock(batch[index]);
     key.count += select_value(is_hit, batch[index].count, 0U);
     misses[miss_count] = index;
     miss_count += static_cast<std::size_t>(!is_hit);
@@ -65,7 +65,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   std::uint32_t key_count = old_count;
   for (const std::uint32_t index : std::span(misses).first(miss_count)) {
     std::uint32_t key_index = get_entry(index) - encode_entry(hashes[index], 0);
-    if (key_index - old_count < key_count - old_count && keys[key_index].has_same_part(batch[index])) {
+    if (key_index - old_count < key_count - old_count && keys[key_index].has_same_subblock(batch[index])) {
       keys[key_index].count += batch[index].count;
     } else {
       key_index = key_count++;

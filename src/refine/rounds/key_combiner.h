@@ -8,9 +8,9 @@ namespace dfamin {
 
 /// Some members of one block with one fingerprint.
 ///
-/// A collision merges states, which verification rejects. A job has fewer than 2^33 parts in split blocks.
-/// One in a light block has under 2^14 siblings, so 64 bits collide in under 2^-18 of the largest jobs. A
-/// heavy block has 78 bits, and the under 2^63 pairs of states collide in under 2^-15 of them.
+/// A collision merges states, which verification rejects. A job has fewer than 2^33 subblocks in split
+/// blocks. One in a light block has under 2^14 siblings, so 64 bits collide in under 2^-18 of the largest
+/// jobs. A heavy block has 78 bits, and the under 2^63 pairs of states collide in under 2^-15 of them.
 struct Key {
   std::uint32_t order;  ///< BlockLayout::get_order of the block.
   /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.
@@ -19,7 +19,7 @@ struct Key {
 
   bool is_heavy() const { return fingerprint[2] != 0; }
   /// Compares the block and the fingerprint, without a branch.
-  bool has_same_part(const Key& other) const {
+  bool has_same_subblock(const Key& other) const {
     std::array<std::uint64_t, 2> left{};
     std::array<std::uint64_t, 2> right{};
     std::memcpy(left.data(), this, sizeof left);

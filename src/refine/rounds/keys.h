@@ -14,6 +14,8 @@ struct RoundKeys {
 
   const Buffer<Key>& get_keys() const { return combiner_.get_keys(); }
 
+  Buffer<Key> take_keys() { return combiner_.take_keys(); }
+
   Buffer<TouchedState> touched_states;
 
  private:

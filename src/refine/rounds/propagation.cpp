@@ -1,26 +1,107 @@
 #include "refine/rounds/propagation.h"
 
+#include "refine/index/forward_edges.h"
+
 namespace dfamin {
 namespace {
 
-// Changes and holdings share an exchange. A message is holdings, then changes, then a trailer with the
-// number of holdings; or it is empty.
-static_assert(sizeof(Holding) == sizeof(Change));
+// Changes and member counts share an exchange. A message is member counts, then changes, then a trailer with
+// the number of member counts; or it is empty.
+static_assert(sizeof(BlockMemberCount) == sizeof(Change));
 
 constexpr std::size_t kGroupSize = 64;
 
+}  // namespace
+
+const Subscriptions& Propagator::index_edges() {
+  if (!subscriptions_) {
+    for (EdgeIndex& edges : indexes_) edges.build_entries(context_.shard, context_.input);
+    subscriptions_.emplace(context_.shard, indexes_, context_.options.batch_record_count);
+    fingerprints_.attach_indexes(indexes_);
+  }
+  return *subscriptions_;
+}
+
+void Propagator::deliver_messages(PendingMessages pending, const RoundPlan& plan) {
+  if (plan.gathers_changes && !subscriptions_) {
+    gather_changes(pending.changes);
+    return send_messages({}, std::move(pending.member_counts));
+  }
+  index_edges();
+  if (pending.all_changes) return fingerprints_.add_changes(*pending.all_changes);
+  send_messages(pending.changes, std::move(pending.member_counts));
+}
+
+/// A plain Moore round, in which each state reads the blocks of its targets. The fingerprints equal those
+/// that the edge index gives.
+void Propagator::gather_changes(std::span<const Change> changes) {
+  const Shard& shard = context_.shard;
+  const std::size_t symbol_count = shard.shape.symbol_count;
+  IndexedBuffer<LocalIndex, BlockId> new_blocks(shard.local_state_count, kRootBlock);
+  for (const Change& change : changes)
+    new_blocks[shard.placement.locate_state(change.state).index] = change.block;
+
+  const auto get_position = [&](LocalIndex index) { return partition_.get_position(shard.get_state(index)); };
+  const auto is_selected = [&](LocalIndex index) {
+    return partition_.get_splittable_states().get_bitmap().test_bit(get_position(index));
+  };
+  Buffer<Position> positions;
+  Buffer<StateId> targets;
+  for (const std::span<const Chunk> chunks : plan_balanced_batches(
+           shard, context_.input.estimate_chunk_count(context_.options.batch_record_count))) {
+    positions.clear();
+    targets.clear();
+    for_each_row(context_, chunks, is_selected, [&](LocalIndex index, std::span<const StateId> row) {
+      positions.push_back(get_position(index));
+      targets.append(row);
+    });
+    const Buffer<BlockId> blocks = look_up_states<BlockId>(shard, new_blocks, targets);
+    for (std::size_t row = 0; row < positions.size(); ++row) {
+      fingerprints_.add_row(positions[row], std::span(blocks).subspan(row * symbol_count, symbol_count));
+    }
+  }
+}
+
+void Propagator::send_messages(std::span<const Change> changes, Outbox<BlockMemberCount> member_counts) {
+  const Shard& shard = context_.shard;
+  member_counts.resize(shard.rank_count);
+  if (shard.rank_count == 1) {
+    fingerprints_.add_changes(changes);
+    return partition_.get_block_table().add_blocks(member_counts[0]);
+  }
+  Outbox<Change> outbox(shard.rank_count);
+  Buffer<BlockId> trailers(shard.rank_count);
+  for (bool has_more = true; has_more;) {
+    for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+      trailers[rank] = BlockId(member_counts[rank].size());
+      outbox[rank] = std::move(member_counts[rank]).reinterpret_as<Change>();
+    }
+    for (std::size_t count = 0; !changes.empty() && count < context_.options.batch_record_count;) {
+      const std::size_t group_size = std::min(kGroupSize, changes.size());
+      count += distribute_changes(changes.first(group_size), outbox);
+      changes = changes.subspan(group_size);
+    }
+    for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+      if (!outbox[rank].empty()) outbox[rank].push_back({outbox[rank].back().state, trailers[rank]});
+    }
+    const auto remains = static_cast<std::uint32_t>(!changes.empty());
+    Delivery<Change> delivery = exchange_records(shard.communicator, outbox, {.summary = {remains}});
+    for (Buffer<Change>& message : delivery.messages) receive_message(std::move(message));
+    has_more = sum_summaries(delivery.summaries, 0) != 0;
+  }
+}
+
 /// Appends up to kGroupSize `changes` to the messages for their subscribers, and returns the number of
 /// copies. The cache misses of each loop overlap.
-std::size_t distribute_changes(const RoundState& state, std::span<const Change> changes,
-                               Outbox<Change>& outbox) {
+std::size_t Propagator::distribute_changes(std::span<const Change> changes, Outbox<Change>& outbox) const {
   const auto get_index = [&](Change change) {
-    return state.shard.placement.locate_state(change.state).index;
+    return context_.shard.placement.locate_state(change.state).index;
   };
-  for (const Change change : changes) state.subscriptions.prefetch_list(get_index(change));
+  for (const Change change : changes) subscriptions_->prefetch_list(get_index(change));
   std::array<std::span<const CompactRank>, kGroupSize> subscribers;
   std::size_t copy_count = 0;
   for (std::size_t index = 0; index < changes.size(); ++index) {
-    subscribers[index] = state.subscriptions.get_subscribers(get_index(changes[index]));
+    subscribers[index] = subscriptions_->get_subscribers(get_index(changes[index]));
     __builtin_prefetch(subscribers[index].data());
     copy_count += subscribers[index].size();
   }
@@ -30,47 +111,12 @@ std::size_t distribute_changes(const RoundState& state, std::span<const Change> 
   return copy_count;
 }
 
-void receive_changes(RoundState& state, Buffer<Change> message) {
+void Propagator::receive_message(Buffer<Change> message) {
   if (message.empty()) return;
-  const std::size_t holding_count = message.back().block;
-  state.fingerprints.add_changes({message.begin() + holding_count, message.end() - 1});
-  const Buffer<Holding> holdings = std::move(message).reinterpret_as<Holding>();
-  state.block_table.add_blocks(std::span(holdings).first(holding_count));
-}
-
-}  // namespace
-
-void propagate_changes(RoundState& state) {
-  const Shard& shard = state.shard;
-  std::span<const Change> changes =
-      std::span(state.changes).first(std::exchange(state.unsent_change_count, 0));
-  state.backlog = Backlog::kNone;
-  if (shard.rank_count == 1) {
-    state.fingerprints.add_changes(changes);
-    state.block_table.add_blocks(state.holdings[0]);
-    state.holdings[0].clear();
-    return;
-  }
-  Outbox<Change> outbox(shard.rank_count);
-  Buffer<std::uint32_t> holding_counts(shard.rank_count);
-  for (bool has_more = true; has_more;) {
-    for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-      holding_counts[rank] = state.holdings[rank].size();
-      outbox[rank] = std::move(state.holdings[rank]).reinterpret_as<Change>();
-    }
-    for (std::size_t count = 0; !changes.empty() && count < state.options.batch_record_count;) {
-      const std::size_t group_size = std::min(kGroupSize, changes.size());
-      count += distribute_changes(state, changes.first(group_size), outbox);
-      changes = changes.subspan(group_size);
-    }
-    for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-      if (!outbox[rank].empty()) outbox[rank].push_back({outbox[rank].back().state, holding_counts[rank]});
-    }
-    const auto remains = static_cast<std::uint32_t>(!changes.empty());
-    Delivery<Change> delivery = exchange_records(shard.communicator, outbox, {.summary = {remains}});
-    for (Buffer<Change>& message : delivery.messages) receive_changes(state, std::move(message));
-    has_more = sum_summaries(delivery.summaries, 0) != 0;
-  }
+  const std::size_t first_change = message.back().block;
+  fingerprints_.add_changes({message.begin() + first_change, message.end() - 1});
+  const Buffer<BlockMemberCount> member_counts = std::move(message).reinterpret_as<BlockMemberCount>();
+  partition_.get_block_table().add_blocks(std::span(member_counts).first(first_change));
 }
 
 }  // namespace dfamin

@@ -1,11 +1,35 @@
+// The first step of a round: the last round's changes reach the fingerprints of their predecessors.
 #pragma once
 
-#include "refine/rounds/round_state.h"
+#include "refine/rounds/rank_partition.h"
+#include "refine/rounds/round_plan.h"
 
 namespace dfamin {
 
-/// Collective. Sends the unsent changes of `state` to their subscribers, which add them to their
-/// fingerprints, and `state.holdings` to the owners of the new blocks.
-void propagate_changes(RoundState& state);
+class Propagator {
+ public:
+  /// The arguments outlive this object.
+  Propagator(const RefineContext& context, std::span<EdgeIndex> indexes, RankPartition& partition,
+             Fingerprints& fingerprints)
+      : context_(context), indexes_(indexes), partition_(partition), fingerprints_(fingerprints) {}
+
+  /// Collective. Builds the entries of the edge indexes and the subscriptions, unless they exist.
+  const Subscriptions& index_edges();
+
+  /// Collective. Also enters the new blocks in the block tables of their owners.
+  void deliver_messages(PendingMessages pending, const RoundPlan& plan);
+
+ private:
+  void gather_changes(std::span<const Change> changes);
+  void send_messages(std::span<const Change> changes, Outbox<BlockMemberCount> member_counts);
+  std::size_t distribute_changes(std::span<const Change> changes, Outbox<Change>& outbox) const;
+  void receive_message(Buffer<Change> message);
+
+  const RefineContext& context_;
+  std::span<EdgeIndex> indexes_;
+  RankPartition& partition_;
+  Fingerprints& fingerprints_;
+  std::optional<Subscriptions> subscriptions_;
+};
 
 }  // namespace dfamin

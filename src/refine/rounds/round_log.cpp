@@ -10,6 +10,8 @@ constexpr std::uint64_t kMinSegmentChangeCount = 1U << 17;
 /// The checkpoint is rewritten at each commit, so a list of more segments moves to an index segment.
 constexpr std::size_t kMaxListedSegmentCount = 64;
 
+enum PiggybackFlag : std::uint32_t { kCutRequested = 1, kWriteInProgress = 2 };
+
 bool is_pending(const std::future<SegmentRef>& write) {
   return write.valid() && write.wait_for(std::chrono::seconds(0)) == std::future_status::timeout;
 }
@@ -19,8 +21,16 @@ std::future<SegmentRef> put_records(SegmentStore& store, std::span<const Record>
   return store.put_segment(encode_records(records), Retention::kScratch);
 }
 
-LogMessages create_messages(Rank rank_count) {
-  return {Outbox<Change>(rank_count), Outbox<CutReport>(rank_count)};
+/// Collective. Returns the records that `piggyback` has delivered, or else those that `send_records` returns.
+template <Serializable Record>
+Buffer<Record> receive_records(const Piggyback& piggyback, auto send_records) {
+  if (!piggyback.is_delivered) return send_records();
+  Outbox<Record> messages(piggyback.messages.size());
+  for (Rank source = 0; source < messages.size(); ++source) {
+    ByteReader reader(piggyback.messages[source]);
+    read_section(reader, messages[source]);
+  }
+  return concatenate_messages(std::move(messages));
 }
 
 std::vector<SharedBytes> read_segments(SegmentStore& store, std::span<const SegmentRef> segments) {
@@ -55,56 +65,60 @@ void replay_change(Member& member, BlockId block) {
 
 }  // namespace
 
-RoundFlags RoundLog::poll_flags() {
-  if (cut_) {
-    if (cut_->is_regrouping || is_pending(cut_->changes) || is_pending(cut_->index)) return kWriteInProgress;
-    cut_->messages.reports[0] = {wait_for_report()};
+// The messages are the changes of a cut while it regroups, and then its reports.
+Piggyback RoundLog::prepare_piggyback() {
+  const Shard& shard = context_.shard;
+  Piggyback piggyback{.messages = std::vector<Bytes>(cut_ ? shard.rank_count : 0)};
+  if (cut_ && (!cut_->regrouped_changes.empty() || is_pending(cut_->changes) || is_pending(cut_->index))) {
+    for (Rank rank = 0; rank < cut_->regrouped_changes.size(); ++rank) {
+      if (!cut_->regrouped_changes[rank].empty())
+        append_section(piggyback.messages[rank], cut_->regrouped_changes[rank]);
+    }
+    piggyback.flags = kWriteInProgress;
+    return piggyback;
   }
-  return context_.shard.profile.is_resumable && context_.shard.rank == 0 &&
-                 context_.sink.poll_checkpoint_timer()
-             ? kCutRequested
-             : 0;
+  if (cut_) append_section(piggyback.messages[0], Buffer<CutReport>{wait_for_report()});
+  if (shard.profile.is_resumable && shard.rank == 0 && context_.sink.poll_checkpoint_timer())
+    piggyback.flags = kCutRequested;
+  return piggyback;
 }
 
-void RoundLog::append_round(std::span<const Change> changes, const Buffer<Change>* all_changes,
-                            const RoundTotals& totals, bool is_next_round_short) {
+void RoundLog::append_round(const RoundResult& result, const Piggyback& piggyback) {
+  const PendingMessages& pending = result.pending;
   const std::uint64_t round_hash = mix_bits(context_.checkpoint.progress.round);
-  for (const Change& change : changes)
+  for (const Change& change : pending.changes)
     digest_ += mix_bits(pack_pair(change.state, change.block) ^ round_hash);
   has_rounds_ = true;
   if (!context_.shard.profile.is_resumable) return;
-  if (all_changes == nullptr) {
-    changes_.append(changes);
-    total_change_count_ += totals.renumbered_count;
+  if (!pending.all_changes) {
+    changes_.append(pending.changes);
+    total_change_count_ += result.totals.renumbered_count;
   } else if (context_.shard.rank == mix_bits(cut_count_) % context_.shard.rank_count) {
-    changes_.append(*all_changes);
+    changes_.append(*pending.all_changes);
   }
-  is_cut_requested_ = is_cut_requested_ || (totals.flags & kCutRequested) != 0;
-  if (cut_ && (totals.flags & kWriteInProgress) == 0) commit_cut();
+  is_cut_requested_ = is_cut_requested_ || (piggyback.flags & kCutRequested) != 0;
+  if (cut_ && (piggyback.flags & kWriteInProgress) == 0) commit_cut(piggyback);
   if (cut_) {
-    finish_regrouping();
-    cut_->messages = create_messages(context_.shard.rank_count);
+    finish_regrouping(piggyback);
   } else if (is_cut_requested_) {
     start_cut();
-    if (!is_next_round_short) finish_regrouping();
   }
 }
 
 void RoundLog::flush_rounds() {
-  if (cut_) commit_cut();
+  if (cut_) commit_cut({});
   if (!has_rounds_) return;
   start_cut();
-  commit_cut();
+  commit_cut({});
 }
 
 void RoundLog::start_cut() {
   const Shard& shard = context_.shard;
   Cut& cut = cut_.emplace(Cut{.report = {.digest = std::exchange(digest_, 0)},
-                              .messages = create_messages(shard.rank_count),
                               .is_sparse = total_change_count_ < kMinSegmentChangeCount / 32});
   if (const std::optional<Rank> writing_rank = choose_writing_rank()) {
-    cut.messages.changes[*writing_rank].swap(changes_);
-    cut.is_regrouping = true;
+    cut.regrouped_changes.resize(shard.rank_count);
+    cut.regrouped_changes[*writing_rank].swap(changes_);
   } else {
     write_changes(std::exchange(changes_, {}));
   }
@@ -131,13 +145,13 @@ std::optional<Rank> RoundLog::choose_writing_rank() const {
   return (shard.rank - shard.rank % group_size + rotation) % shard.rank_count;
 }
 
-void RoundLog::finish_regrouping() {
-  if (!std::exchange(cut_->is_regrouping, false)) return;
-  Outbox<Change> messages = std::exchange(cut_->messages.changes, Outbox<Change>(context_.shard.rank_count));
-  if (!cut_->messages.is_delivered)
-    messages =
-        exchange_records(context_.shard.communicator, messages, {.is_sparse = cut_->is_sparse}).messages;
-  write_changes(concatenate_messages(std::move(messages)));
+void RoundLog::finish_regrouping(const Piggyback& piggyback) {
+  if (cut_->regrouped_changes.empty()) return;
+  Outbox<Change> outbox = std::exchange(cut_->regrouped_changes, {});
+  write_changes(receive_records<Change>(piggyback, [&] {
+    return concatenate_messages(
+        exchange_records(context_.shard.communicator, outbox, {.is_sparse = cut_->is_sparse}).messages);
+  }));
 }
 
 void RoundLog::write_changes(std::span<const Change> changes) {
@@ -151,15 +165,11 @@ const CutReport& RoundLog::wait_for_report() {
   return cut_->report;
 }
 
-/// Returns the reports of all ranks on rank 0.
-Buffer<CutReport> RoundLog::collect_reports() {
-  if (cut_->messages.is_delivered) return concatenate_messages(std::move(cut_->messages.reports));
-  finish_regrouping();
-  return gather_records<CutReport>(context_.shard.communicator, {&wait_for_report(), 1});
-}
-
-void RoundLog::commit_cut() {
-  const Buffer<CutReport> reports = collect_reports();
+void RoundLog::commit_cut(const Piggyback& piggyback) {
+  const Buffer<CutReport> reports = receive_records<CutReport>(piggyback, [&] {
+    finish_regrouping(piggyback);
+    return gather_records<CutReport>(context_.shard.communicator, {&wait_for_report(), 1});
+  });
   Cut cut = std::move(*cut_);
   cut_.reset();
   if (context_.shard.rank != 0) return;

@@ -4,7 +4,9 @@
 #include <optional>
 
 #include "refine/context.h"
-#include "refine/rounds/round_state.h"
+#include "refine/partition.h"
+#include "refine/rounds/piggyback.h"
+#include "refine/rounds/round_plan.h"
 
 namespace dfamin {
 
@@ -13,33 +15,21 @@ struct CutReport {
   std::uint64_t digest;
 };
 
-/// What a cut of the log has to send. A round may deliver it within one of its own exchanges.
-struct LogMessages {
-  Outbox<Change> changes;
-  Outbox<CutReport> reports;
-  bool is_delivered = false;  ///< The outboxes now hold the received records, by source rank.
-};
-
 /// Makes the changes of the rounds durable, off the critical path.
 ///
 /// When rank 0's timer is due, all ranks *cut* the log after the same round and start to store their changes
 /// since the last cut. Rounds go on meanwhile. After the first round in which no rank is still writing, rank
-/// 0 collects the segments and commits the checkpoint of the cut. Both signals travel as RoundFlags.
+/// 0 collects the segments and commits the checkpoint of the cut. All of this rides on the rounds where it
+/// can.
 class RoundLog {
  public:
   explicit RoundLog(const RefineContext& context) : context_(context) {}
 
-  /// Returns this rank's flags for the next round.
-  RoundFlags poll_flags();
+  /// Returns what the next round should carry.
+  Piggyback prepare_piggyback();
 
-  /// After poll_flags, returns the messages that the next round may deliver. Null on all ranks or on none.
-  LogMessages* get_messages() { return cut_ ? &cut_->messages : nullptr; }
-
-  /// Collective. Logs this rank's `changes` of the round that `context.checkpoint` has just counted.
-  /// `all_changes` has those of all ranks if every rank knows them, and is null otherwise. If
-  /// `is_next_round_short`, a new cut leaves its messages to that round.
-  void append_round(std::span<const Change> changes, const Buffer<Change>* all_changes,
-                    const RoundTotals& totals, bool is_next_round_short);
+  /// Collective. Logs the round that carried `piggyback`, which `context.checkpoint` has just counted.
+  void append_round(const RoundResult& result, const Piggyback& piggyback);
 
   /// Collective. Waits until all rounds are durable, and commits them.
   void flush_rounds();
@@ -48,20 +38,19 @@ class RoundLog {
   struct Cut {
     Checkpoint checkpoint;  ///< On rank 0.
     CutReport report{};
-    LogMessages messages;
-    bool is_regrouping = false;  ///< The changes are in `messages`.
+    /// Not empty on any rank while the changes are on their way to the ranks that write them.
+    Outbox<Change> regrouped_changes;
     bool is_sparse = false;
     std::future<SegmentRef> changes;
-    std::future<SegmentRef> index;  ///< On rank 0: a segment that replaces the unindexed part of the log.
+    std::future<SegmentRef> index;  ///< On rank 0: a segment that replaces the unindexed subblock of the log.
   };
 
   void start_cut();
-  void commit_cut();
+  void commit_cut(const Piggyback& piggyback);
   std::optional<Rank> choose_writing_rank() const;
-  void finish_regrouping();
+  void finish_regrouping(const Piggyback& piggyback);
   void write_changes(std::span<const Change> changes);
   const CutReport& wait_for_report();
-  Buffer<CutReport> collect_reports();
 
   const RefineContext& context_;
   std::optional<Cut> cut_;

@@ -2,37 +2,12 @@
 
 #include "refine/jumps/jump_planner.h"
 #include "refine/rounds/exchange_round.h"
-#include "refine/rounds/gather_round.h"
 #include "refine/rounds/propagation.h"
 #include "refine/rounds/round_log.h"
 #include "refine/rounds/tree_round.h"
 
 namespace dfamin {
 namespace {
-
-/// States with label 0 stay untouched, and so form the remainder of the root block.
-void add_labels(const RefineContext& context, RoundState& state) {
-  for (const Chunk& chunk : context.shard.chunks) {
-    context.input.for_each_piece_head(chunk, [&](StateId first_state, const PackedRows& rows) {
-      for (StateId row = 0; row < rows.get_row_count(); ++row) {
-        if (rows.labels[row] != 0)
-          state.fingerprints.add_value(state.get_position(first_state + row), rows.labels[row]);
-      }
-    });
-  }
-}
-
-/// Collective. Adds the last round's changes to the fingerprints of their predecessors.
-void deliver_changes(const RefineContext& context, RoundState& state) {
-  if (!state.is_indexed) {
-    if (is_gather_profitable(context, state)) {
-      gather_changes(context, state);
-    } else {
-      state.index_edges(context.input);
-    }
-  }
-  propagate_changes(state);
-}
 
 /// Ascending states compress best. The changes of a wide round are grouped by chunk already, so it is enough
 /// to sort short ranges of whole chunks.
@@ -47,9 +22,126 @@ void sort_changes(std::span<Change> changes, unsigned chunk_bits) {
     }
     sort_keys(pairs);
     std::ranges::transform(pairs, changes.begin(), [](std::uint64_t pair) {
-      return Change{get_high(pair), get_low(pair)};
+      return Change{get_high(pair), BlockId(get_low(pair))};
     });
   }
+}
+
+/// The rounds of one epoch on one rank.
+class Refinement {
+ public:
+  /// Collective.
+  Refinement(const RefineContext& context, std::span<EdgeIndex> indexes, Partition partition,
+             StateId reachable_count)
+      : context_(context),
+        progress_(context.checkpoint.progress),
+        indexes_(indexes),
+        reachable_count_(reachable_count),
+        partition_(context.shard, indexes, std::move(partition), progress_.block_count,
+                   context.options.heavy_block_size),
+        fingerprints_(std::in_place, context.shard, context.options, partition_.get_splittable_states()),
+        propagator_(context, indexes, partition_, *fingerprints_),
+        splitter_(context.options.heavy_block_size, partition_.get_block_table().lists_holders()),
+        exchange_round_(context, partition_, splitter_),
+        tree_round_(context, partition_, splitter_),
+        log_(context) {
+    if (progress_.round > 0) {
+      last_round_.pending.changes =
+          partition_.list_changes(BlockId(context.checkpoint.get_first_block(progress_.round - 1)));
+      last_round_.totals.renumbered_count =
+          all_reduce_value(context.shard.communicator, last_round_.pending.changes.size());
+    }
+    if (!choose_round_plan(context, last_round_.totals, reachable_count).gathers_changes)
+      propagator_.index_edges();
+  }
+
+  /// Collective.
+  void run_round() {
+    const RoundPlan plan = choose_round_plan(context_, last_round_.totals, reachable_count_);
+
+    // 1. Propagate.
+    if (progress_.round == 0) {
+      add_labels();
+    } else {
+      propagator_.deliver_messages(std::move(last_round_.pending), plan);
+    }
+    if (is_jump_due(context_))
+      consider_jump(context_, {partition_, *fingerprints_, indexes_, propagator_.index_edges()}, log_);
+
+    // 2. Fingerprint.
+    keys_.collect_keys(*fingerprints_, partition_.get_members(), partition_.get_layout());
+
+    // 3. Split, and 4. number.
+    Piggyback piggyback = log_.prepare_piggyback();
+    std::optional<RoundResult> result;
+    if (plan.uses_tree) result = tree_round_.split_blocks(keys_, piggyback);
+    last_round_ = result ? std::move(*result) : exchange_round_.split_blocks(keys_, plan, piggyback);
+
+    record_round(piggyback);
+  }
+
+  /// Collective. No other call may follow.
+  Partition finish_rounds() {
+    log_.flush_rounds();
+    fingerprints_.reset();  // The copy reuses their memory.
+    return partition_.copy_partition();
+  }
+
+ private:
+  /// States with label 0 stay untouched, and so form the remainder of the root block.
+  void add_labels() {
+    for (const Chunk& chunk : context_.shard.chunks) {
+      context_.input.for_each_piece_head(chunk, [&](StateId first_state, const PackedRows& rows) {
+        for (StateId row = 0; row < rows.get_row_count(); ++row) {
+          if (rows.labels[row] != 0)
+            fingerprints_->add_value(partition_.get_position(first_state + row), rows.labels[row]);
+        }
+      });
+    }
+  }
+
+  void record_round(const Piggyback& piggyback) {
+    if (context_.shard.profile.compresses_segments)
+      sort_changes(last_round_.pending.changes, context_.shard.chunk_bits);
+    partition_.finish_round(last_round_.totals.new_block_count);
+    progress_.block_count = partition_.get_next_block();
+    context_.checkpoint.block_counts.push_back(progress_.block_count);
+    ++progress_.round;
+    context_.report_phase(Phase::kRounds);
+    log_.append_round(last_round_, piggyback);
+  }
+
+  const RefineContext& context_;
+  Progress& progress_;
+  std::span<EdgeIndex> indexes_;
+  StateId reachable_count_;
+  RankPartition partition_;
+  std::optional<Fingerprints> fingerprints_;
+  Propagator propagator_;
+  RoundKeys keys_;
+  Splitter splitter_;
+  ExchangeRound exchange_round_;
+  TreeRound tree_round_;
+  RoundLog log_;
+  RoundResult last_round_;
+};
+
+/// Puts all reachable states of `shard` in the root block.
+Partition create_partition(const Shard& shard, const Bitmap& is_reachable) {
+  Partition partition(shard.local_state_count);
+  for (LocalIndex index{}; index < partition.size(); ++index) {
+    partition[index] = {.state = shard.get_state(index)};
+    if (!is_reachable.test_bit(index)) continue;
+    partition[index].block = kRootBlock;
+    partition[index].size_class = SizeClass::kLight;
+  }
+  return partition;
+}
+
+bool is_stable(const Checkpoint& checkpoint, StateId reachable_count) {
+  const Progress& progress = checkpoint.progress;
+  return progress.round > 0 && (progress.block_count == reachable_count ||
+                                progress.block_count == checkpoint.get_first_block(progress.round - 1));
 }
 
 }  // namespace
@@ -57,70 +149,18 @@ void sort_changes(std::span<Change> changes, unsigned chunk_bits) {
 Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
                      std::vector<EdgeIndex>& indexes) {
   const Shard& shard = context.shard;
-  Checkpoint& checkpoint = context.checkpoint;
-  Progress& progress = checkpoint.progress;
   context.report_phase(Phase::kIndex);
-
-  Partition partition(shard.local_state_count);
-  StateId reachable_count = 0;
-  for (LocalIndex index = 0; index < partition.size(); ++index) {
-    partition[index] = {.state = shard.get_state(index)};
-    if (!is_reachable.test_bit(index)) continue;
-    partition[index].block = 0;
-    partition[index].size_class = SizeClass::kLight;
-    ++reachable_count;
-  }
-  reachable_count = all_reduce_value(shard.communicator, reachable_count);
-  if (progress.round > 0) replay_log(context, partition);
-  const auto is_stable = [&] {
-    return progress.round > 0 && (progress.block_count == reachable_count ||
-                                  progress.block_count == checkpoint.get_first_block(progress.round - 1));
-  };
-  if (is_stable()) return partition;
+  Partition partition = create_partition(shard, is_reachable);
+  const auto reachable_count = all_reduce_value<StateId>(
+      shard.communicator, std::ranges::count(partition, kRootBlock, &Member::block));
+  if (context.checkpoint.progress.round > 0) replay_log(context, partition);
+  if (is_stable(context.checkpoint, reachable_count)) return partition;
 
   update_edge_indexes(shard, context.input, indexes);
-  RoundState state(shard, indexes, context.options, std::exchange(partition, {}),
-                   checkpoint.get_first_block(std::max(progress.round, 1U) - 1), progress.block_count);
-  if (!may_gather(context)) state.index_edges(context.input);
-  if (progress.round == 0) add_labels(context, state);
+  Refinement refinement(context, indexes, std::move(partition), reachable_count);
   context.report_phase(Phase::kRounds);
-
-  RoundLog log(context);
-  ExchangeRound exchange_round(state);
-  TreeRound tree_round(state);
-  bool prefers_tree = false;
-  if (progress.round == 0) state.backlog = Backlog::kNone;
-  while (!is_stable()) {
-    if (state.backlog == Backlog::kHoldingsAndChanges ||
-        (state.backlog == Backlog::kHoldings && (prefers_tree || !exchange_round.can_carry_holdings()))) {
-      deliver_changes(context, state);
-    }
-    state.changes.clear();
-    consider_jump(context, state, log);
-    state.round_keys.collect_keys(state.fingerprints, state.members, state.layout);
-
-    const RoundFlags flags = log.poll_flags();
-    const std::optional<RoundTotals> tree_totals =
-        prefers_tree && state.is_indexed ? tree_round.split_blocks(flags) : std::nullopt;
-    const RoundTotals totals =
-        tree_totals ? *tree_totals : exchange_round.split_blocks(flags, log.get_messages());
-    if (!tree_totals) tree_round.invalidate_sizes();
-    if (shard.profile.compresses_segments) {
-      sort_changes(std::span(state.changes).first(state.unsent_change_count), shard.chunk_bits);
-      sort_changes(std::span(state.changes).subspan(state.unsent_change_count), shard.chunk_bits);
-    }
-    prefers_tree = tree_round.is_profitable(totals);
-
-    state.block_count += totals.new_block_count;
-    checkpoint.block_counts.push_back(state.block_count);
-    progress.block_count = state.block_count;
-    ++progress.round;
-    context.report_phase(Phase::kRounds);
-    log.append_round(state.changes, tree_totals ? &tree_round.get_changes() : nullptr, totals,
-                     !prefers_tree && exchange_round.can_carry_holdings());
-  }
-  log.flush_rounds();
-  return state.take_partition();
+  while (!is_stable(context.checkpoint, reachable_count)) refinement.run_round();
+  return refinement.finish_rounds();
 }
 
 }  // namespace dfamin

@@ -2,8 +2,8 @@
 //
 // The simplest correct model: in each round, split every block by the blocks of its members' targets, until
 // no block splits. This engine computes the same partition after each round, but visits only the transitions
-// into states that the last round renumbered, and it never renumbers the largest part of a block. The total
-// work is O(transitions * log(states)), whatever the number of rounds.
+// into states that the last round renumbered, and it never renumbers the largest subblock of a block. The
+// total work is O(transitions * log(states)), whatever the number of rounds.
 #pragma once
 
 #include "refine/bitmap.h"

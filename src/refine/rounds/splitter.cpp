@@ -7,7 +7,7 @@
 namespace dfamin {
 namespace {
 
-/// Assignment::size_class for a new block and for a keeper: of one member, light, and heavy.
+/// Assignment::size_class for a new block and for a retained subblock: of one member, light, and heavy.
 constexpr std::array<std::array<SizeClass, 3>, 2> kSizeClasses{
     {{SizeClass::kLeaf, SizeClass::kLight, SizeClass::kHeavy},
      {SizeClass::kSingleton, SizeClass::kLight, SizeClass::kLight}}};
@@ -24,10 +24,10 @@ int count_leading_zeros(Uint128 value) {
 
 }  // namespace
 
-Numbering number_parts(std::span<const Tally> tallies, const BlockLayout& layout,
-                       absl::FunctionRef<StateId&(BlockId)> get_size) {
+Numbering number_subblocks(std::span<const Tally> tallies, const BlockLayout& layout,
+                           absl::FunctionRef<StateId&(BlockId)> get_size) {
   Numbering numbering;
-  numbering.verdicts.reserve(tallies.size());
+  numbering.decisions.reserve(tallies.size());
   for (std::size_t first = 0, end = 0; first < tallies.size(); first = end) {
     const BlockId block = layout.get_block(tallies[first].order);
     StateId& size = get_size(block);
@@ -36,23 +36,24 @@ Numbering number_parts(std::span<const Tally> tallies, const BlockLayout& layout
     for (; end < tallies.size() && tallies[end].order == tallies[first].order; ++end) {
       assert(tallies[end].member_count <= remainder_size);
       remainder_size -= tallies[end].member_count;
-      if (tallies[end].largest_part_size > tallies[largest].largest_part_size) largest = end;
+      if (tallies[end].largest_subblock_size > tallies[largest].largest_subblock_size) largest = end;
     }
-    const StateId largest_size = tallies[largest].largest_part_size;
-    const StateId keeper_size =
+    const StateId largest_size = tallies[largest].largest_subblock_size;
+    const StateId retained_size =
         remainder_size != 0 && largest_size <= std::uint64_t{remainder_size} + kRemainderBias ? remainder_size
                                                                                               : largest_size;
-    if (remainder_size != 0 && remainder_size != keeper_size) {
+    if (remainder_size != 0 && remainder_size != retained_size) {
       numbering.remainder_moves.push_back({block, numbering.new_block_count++, remainder_size});
     }
     for (std::size_t index = first; index < end; ++index) {
-      const auto has_keeper = static_cast<std::uint32_t>(index == largest && remainder_size != keeper_size);
-      numbering.verdicts.push_back({numbering.new_block_count, has_keeper});
-      numbering.new_block_count += tallies[index].part_count - has_keeper;
+      const auto has_retained_subblock =
+          static_cast<std::uint32_t>(index == largest && remainder_size != retained_size);
+      numbering.decisions.push_back({numbering.new_block_count, has_retained_subblock});
+      numbering.new_block_count += tallies[index].subblock_count - has_retained_subblock;
     }
-    numbering.renumbered_count += size - keeper_size;
-    numbering.split_block_count += size != keeper_size ? 1 : 0;
-    size = keeper_size;
+    numbering.renumbered_count += size - retained_size;
+    numbering.split_block_count += size != retained_size ? 1 : 0;
+    size = retained_size;
   }
   return numbering;
 }
@@ -83,7 +84,8 @@ void Splitter::sort_indexes(std::span<const IndexedKey> keys, std::uint64_t inde
     for (std::size_t next = 1; next < range.size(); ++next) {
       __builtin_prefetch(&keys[range[std::min(next + kPrefetchDistance, range.size() - 1)] & index_mask]);
       const bool is_tied = (range[next] ^ range[next - 1]) <= index_mask;
-      if (is_tied == keys[range[next] & index_mask].key.has_same_part(keys[range[next - 1] & index_mask].key))
+      if (is_tied ==
+          keys[range[next] & index_mask].key.has_same_subblock(keys[range[next - 1] & index_mask].key))
         continue;
       const auto is_outside = [&](std::uint64_t index) { return (index ^ range[next]) > index_mask; };
       const auto tied = range.begin() + static_cast<std::ptrdiff_t>(next);
@@ -128,42 +130,43 @@ Buffer<std::uint32_t> Splitter::partition_keys(std::span<const Buffer<Key>> mess
   return cursors;
 }
 
-// Most parts have one or two keys, and most blocks one or two parts. Nested loops over them would mispredict
-// once per part, so the loops below are flat and overwrite the current element until the next one starts.
-void Splitter::append_parts(std::span<const IndexedKey> keys) {
+// Most subblocks have one or two keys, and most blocks one or two subblocks. Nested loops over them would
+// mispredict once per subblock, so the loops below are flat and overwrite the current element until the next
+// one starts.
+void Splitter::append_subblocks(std::span<const IndexedKey> keys) {
   Buffer<std::uint64_t> indexes(keys.size());
   std::iota(indexes.begin(), indexes.end(), std::uint64_t{0});
   const std::uint64_t index_mask = std::bit_ceil(keys.size()) - 1;
   sort_indexes(keys, index_mask, indexes);
   const Key* previous = &keys[indexes[0] & index_mask].key;
-  std::uint32_t part = parts_.size();
-  parts_.resize(part + keys.size());
+  std::uint32_t subblock = subblocks_.size();
+  subblocks_.resize(subblock + keys.size());
   StateId size = 0;
   for (std::size_t item = 0; item < indexes.size(); ++item) {
     __builtin_prefetch(&keys[indexes[std::min(item + kPrefetchDistance, indexes.size() - 1)] & index_mask]);
     const auto& [key, index] = keys[indexes[item] & index_mask];
-    const bool is_same_part = key.has_same_part(*std::exchange(previous, &key));
-    part += static_cast<std::uint32_t>(!is_same_part);
-    size = select_value(is_same_part, size, 0U) + key.count;
-    parts_[part] = {key.order, size};
-    key_parts_[index] = part;
+    const bool is_same_subblock = key.has_same_subblock(*std::exchange(previous, &key));
+    subblock += static_cast<std::uint32_t>(!is_same_subblock);
+    size = select_value(is_same_subblock, size, 0U) + key.count;
+    subblocks_[subblock] = {key.order, size};
+    key_subblocks_[index] = subblock;
   }
-  parts_.resize(part + 1);
+  subblocks_.resize(subblock + 1);
 }
 
-void Splitter::find_parts(std::span<const Buffer<Key>> messages) {
+void Splitter::find_subblocks(std::span<const Buffer<Key>> messages) {
   Buffer<IndexedKey> keys(count_keys(messages));
-  key_parts_ = Buffer<std::uint32_t>(keys.size());
-  parts_.reserve(keys.size());
+  key_subblocks_ = Buffer<std::uint32_t>(keys.size());
+  subblocks_.reserve(keys.size());
   std::uint32_t first = 0;
   for (const std::uint32_t end : partition_keys(messages, keys)) {
-    if (end != first) append_parts(std::span(keys).first(end).subspan(first));
+    if (end != first) append_subblocks(std::span(keys).first(end).subspan(first));
     first = end;
   }
 }
 
 // The members of a block lie on many ranks, each of which sends a key. Hashing costs less than sorting those.
-void Splitter::combine_and_find_parts(std::span<const Buffer<Key>> messages, std::size_t key_count) {
+void Splitter::combine_and_find_subblocks(std::span<const Buffer<Key>> messages, std::size_t key_count) {
   Buffer<std::uint32_t> indexes(key_count);
   std::uint32_t* next_index = indexes.data();
   combiner_.clear_keys(key_count);
@@ -175,91 +178,96 @@ void Splitter::combine_and_find_parts(std::span<const Buffer<Key>> messages, std
       keys = keys.subspan(count);
     }
   }
-  find_parts(std::array{combiner_.take_keys()});
-  gather_values<std::uint32_t>(key_parts_, indexes, std::identity{}, indexes);
-  key_parts_ = std::move(indexes);
+  find_subblocks(std::array{combiner_.take_keys()});
+  gather_values<std::uint32_t>(key_subblocks_, indexes, std::identity{}, indexes);
+  key_subblocks_ = std::move(indexes);
 }
 
 Buffer<Tally> Splitter::tally_keys(std::span<const Buffer<Key>> messages) {
-  message_sizes_.resize(messages.size());
-  std::ranges::transform(messages, message_sizes_.begin(), &Buffer<Key>::size);
-  key_parts_ = {};
+  key_subblocks_ = {};
   holders_ = {};
-  parts_ = {};
-  part_assignments_ = {};
+  subblocks_ = {};
+  subblock_assignments_ = {};
   const std::size_t key_count = count_keys(messages);
   if (expects_equal_keys_) {
-    combine_and_find_parts(messages, key_count);
+    combine_and_find_subblocks(messages, key_count);
   } else {
-    find_parts(messages);
+    find_subblocks(messages);
   }
-  expects_equal_keys_ = parts_.size() < key_count / 3 * 2;
+  expects_equal_keys_ = subblocks_.size() < key_count / 3 * 2;
 
-  Buffer<Tally> tallies(parts_.size());
-  if (parts_.empty()) return tallies;
+  Buffer<Tally> tallies(subblocks_.size());
+  if (subblocks_.empty()) return tallies;
   std::size_t index = 0;
-  Tally tally{parts_[0].order, 0, 0, 0};
-  for (const Part part : parts_) {
-    const StateId kept_bits = select_value(part.order == tally.order, ~StateId{0}, 0U);
+  Tally tally{subblocks_[0].order, 0, 0, 0};
+  for (const Subblock subblock : subblocks_) {
+    const StateId kept_bits = select_value(subblock.order == tally.order, ~StateId{0}, 0U);
     index += 1 & ~kept_bits;
-    tally = {part.order, (tally.part_count & kept_bits) + 1, (tally.member_count & kept_bits) + part.size,
-             std::max(tally.largest_part_size & kept_bits, part.size)};
+    tally = {subblock.order, (tally.subblock_count & kept_bits) + 1,
+             (tally.member_count & kept_bits) + subblock.size,
+             std::max(tally.largest_subblock_size & kept_bits, subblock.size)};
     tallies[index] = tally;
   }
   tallies.resize(index + 1);
   return tallies;
 }
 
-void Splitter::assign_parts(std::span<const Tally> tallies, std::span<const Verdict> verdicts) {
-  part_assignments_ = Buffer<Assignment>(parts_.size());
+void Splitter::assign_subblocks(std::span<const Tally> tallies,
+                                std::span<const NumberingDecision> decisions) {
+  subblock_assignments_ = Buffer<Assignment>(subblocks_.size());
   std::size_t tally = 0;
   StateId numbered_count = 0;  // In this tally, as is the following.
-  std::uint32_t keeper_count = 0;
-  for (std::size_t index = 0; index < parts_.size(); ++index) {
-    const Part part = parts_[index];
-    const bool is_first = part.order != parts_[std::max<std::size_t>(index, 1) - 1].order;
+  std::uint32_t retained_count = 0;
+  for (std::size_t index = 0; index < subblocks_.size(); ++index) {
+    const Subblock subblock = subblocks_[index];
+    const bool is_first = subblock.order != subblocks_[std::max<std::size_t>(index, 1) - 1].order;
     tally += static_cast<std::size_t>(is_first);
-    keeper_count = select_value(is_first, 0U, keeper_count);
-    const std::uint32_t is_keeper = select_value(part.size == tallies[tally].largest_part_size,
-                                                 verdicts[tally].has_keeper - keeper_count, 0U);
-    keeper_count += is_keeper;
-    numbered_count = select_value(is_first, 0U, numbered_count) + 1 - is_keeper;
+    retained_count = select_value(is_first, 0U, retained_count);
+    const std::uint32_t is_retained =
+        select_value(subblock.size == tallies[tally].largest_subblock_size,
+                     decisions[tally].has_retained_subblock - retained_count, 0U);
+    retained_count += is_retained;
+    numbered_count = select_value(is_first, 0U, numbered_count) + 1 - is_retained;
     const std::size_t size_level =
-        select_value<std::size_t>(part.size > 1, part.size < heavy_block_size_ ? 1 : 2, 0);
-    part_assignments_[index] = {(verdicts[tally].first_offset + numbered_count) * (1 - is_keeper),
-                                kSizeClasses[is_keeper][size_level]};
+        select_value<std::size_t>(subblock.size > 1, subblock.size < heavy_block_size_ ? 1 : 2, 0);
+    subblock_assignments_[index] = {(decisions[tally].first_offset + numbered_count) * (1 - is_retained),
+                                    kSizeClasses[is_retained][size_level]};
   }
 }
 
-Outbox<Assignment> Splitter::assign_keys(std::span<const Tally> tallies, std::span<const Verdict> verdicts) {
-  assign_parts(tallies, verdicts);
-  Outbox<Assignment> assignments(message_sizes_.size());
-  std::span<const std::uint32_t> key_parts = key_parts_;
+Split Splitter::split_blocks(std::span<const Buffer<Key>> messages,
+                             absl::FunctionRef<Numbering(std::span<const Tally>)> number_tallies) {
+  const Buffer<Tally> tallies = tally_keys(messages);
+  Numbering numbering = number_tallies(tallies);
+  assign_subblocks(tallies, numbering.decisions);
+  Outbox<Assignment> assignments(messages.size());
+  std::span<const std::uint32_t> key_subblocks = key_subblocks_;
   for (Rank source = 0; source < assignments.size(); ++source) {
-    gather_values<Assignment>(part_assignments_, key_parts.first(message_sizes_[source]), std::identity{},
-                              assignments[source]);
-    key_parts = key_parts.subspan(message_sizes_[source]);
+    gather_values<Assignment>(subblock_assignments_, key_subblocks.first(messages[source].size()),
+                              std::identity{}, assignments[source]);
+    key_subblocks = key_subblocks.subspan(messages[source].size());
   }
   list_holders(assignments);
-  return assignments;
+  return {std::move(numbering), std::move(assignments)};
 }
 
 void Splitter::list_holders(std::span<const Buffer<Assignment>> assignments) {
-  holders_.resize(lists_holders_ ? key_parts_.size() : parts_.size());
+  holders_.resize(lists_holders_ ? key_subblocks_.size() : subblocks_.size());
   std::uint64_t* end = holders_.data();
-  const auto add_if_new = [&](Assignment assignment, std::uint32_t part, Rank source) {
-    *end = pack_pair(part, source);
+  const auto add_if_new = [&](Assignment assignment, std::uint32_t subblock, Rank source) {
+    *end = pack_pair(subblock, source);
     end += static_cast<std::size_t>(assignment.offset_plus_one != 0) &
            static_cast<std::size_t>(can_split(assignment.size_class));
   };
   if (lists_holders_) {
-    const std::uint32_t* part = key_parts_.data();
+    const std::uint32_t* subblock = key_subblocks_.data();
     for (Rank source = 0; source < assignments.size(); ++source) {
-      for (const Assignment assignment : assignments[source]) add_if_new(assignment, *part++, source);
+      for (const Assignment assignment : assignments[source]) add_if_new(assignment, *subblock++, source);
     }
     sort_keys(std::span(holders_.data(), end));
   } else {
-    for (std::uint32_t part = 0; part < parts_.size(); ++part) add_if_new(part_assignments_[part], part, 0);
+    for (std::uint32_t subblock = 0; subblock < subblocks_.size(); ++subblock)
+      add_if_new(subblock_assignments_[subblock], subblock, 0);
   }
   holders_.resize(end - holders_.data());
 }

@@ -7,42 +7,40 @@
 
 #include <optional>
 
-#include "refine/rounds/round_state.h"
+#include "refine/rounds/piggyback.h"
+#include "refine/rounds/rank_partition.h"
+#include "refine/rounds/round_plan.h"
 
 namespace dfamin {
 
 class TreeRound {
  public:
-  explicit TreeRound(RoundState& state) : state_(state) {}
+  TreeRound(const RefineContext& context, RankPartition& partition, Splitter& splitter)
+      : shard_(context.shard), options_(context.options), partition_(partition), splitter_(splitter) {}
 
-  /// Whether the round after one with `totals` is likely to be faster on the tree.
-  bool is_profitable(const RoundTotals& totals) const;
-
-  /// Collective. Applies the round's assignments, and also does the work of propagate_changes. Returns
-  /// nothing, and has no effect, if some rank has touched too many states.
-  std::optional<RoundTotals> split_blocks(RoundFlags flags);
-
-  /// The changes of all ranks in the last round on the tree.
-  const Buffer<Change>& get_changes() const { return changes_; }
-
-  /// Must be called after each round of another form.
-  void invalidate_sizes() { cached_sizes_.clear(); }
+  /// Collective. Splits by `keys`, and applies the assignments. Delivers only the flags of `piggyback`.
+  /// Returns nothing, and has no effect, if some rank has touched too many states.
+  std::optional<RoundResult> split_blocks(const RoundKeys& keys, Piggyback& piggyback);
 
  private:
   struct Requests;
   struct Outcome;
 
-  Bytes encode_request(RoundFlags flags) const;
-  Bytes encode_reply(const Requests& requests, std::span<const Tally> tallies);
-  Buffer<BlockId> find_uncached_blocks(std::span<const Tally> tallies) const;
+  Bytes encode_request(const RoundKeys& keys, std::uint32_t flags) const;
+  Bytes encode_reply(const Requests& requests);
+  Buffer<BlockId> find_uncached_blocks(const Requests& requests) const;
   void fetch_sizes(std::span<const BlockId> blocks);
-  Outcome decide_round(const Requests& requests, std::span<const Tally> tallies);
-  void apply_outcome(Outcome& outcome);
+  Outcome decide_round(const Requests& requests);
+  Buffer<Change> apply_outcome(const RoundKeys& keys, Outcome& outcome);
   void enter_blocks(const Outcome& outcome);
 
-  RoundState& state_;
-  Buffer<Change> changes_;
-  absl::flat_hash_map<BlockId, StateId> cached_sizes_;  ///< On rank 0.
+  const Shard& shard_;
+  const RefineOptions& options_;
+  RankPartition& partition_;
+  Splitter& splitter_;
+  absl::flat_hash_map<StateId, StateId> cached_sizes_;  ///< On rank 0, by block.
+  /// The cache is stale if a round of another form has since added blocks.
+  BlockId cached_next_block_ = kRootBlock;
 };
 
 }  // namespace dfamin

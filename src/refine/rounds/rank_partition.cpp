@@ -1,0 +1,119 @@
+#include "refine/rounds/rank_partition.h"
+
+#include "shard/lookup.h"
+
+namespace dfamin {
+
+RankPartition::RankPartition(const Shard& shard, std::span<const EdgeIndex> indexes, Partition partition,
+                             StateId block_count, StateId heavy_block_size)
+    : shard_(shard),
+      layout_(shard.shape.state_count, shard.rank_count),
+      block_table_(shard, layout_),
+      positions_(shard.local_state_count),
+      splittable_states_(shard.chunks.size() << shard.chunk_bits),
+      next_block_(block_count) {
+  members_.reserve(shard.chunks.size() << shard.chunk_bits);
+  for (const EdgeIndex& edges : indexes) {
+    for (std::size_t offset = 0; offset < edges.get_position_count(); ++offset) {
+      const StateId state = edges.get_state(offset);
+      if (state == kNoState) {
+        members_.push_back({});
+        continue;
+      }
+      const LocalIndex index = shard.placement.locate_state(state).index;
+      positions_[index] = Position(members_.size());
+      members_.push_back(partition[index]);
+    }
+  }
+  partition = {};
+  count_blocks(heavy_block_size);
+}
+
+Buffer<Change> RankPartition::list_changes(BlockId first_block) const {
+  Buffer<Change> changes;
+  for (const Member& member : members_) {
+    if (member.block != kNoBlock && member.block >= first_block)
+      changes.push_back({member.state, member.block});
+  }
+  return changes;
+}
+
+Partition RankPartition::copy_partition() const {
+  Partition partition(positions_.size());
+  std::ranges::transform(positions_, partition.begin(),
+                         [&](Position position) { return members_[position]; });
+  return partition;
+}
+
+void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
+                                      Buffer<Change>& changes) {
+  std::size_t count = 0;
+  for (const TouchedState state : states) {
+    const Assignment assignment = assignments[state.key_index];
+    states[count] = state;
+    count += static_cast<std::size_t>(assignment.offset_plus_one != 0) |
+             static_cast<std::size_t>(!can_split(assignment.size_class));
+  }
+  changes.reserve(changes.size() + count);
+  for (std::size_t index = 0; index < count; ++index) {
+    __builtin_prefetch(&members_[states[std::min(index + kPrefetchDistance, count - 1)].position], 1);
+    const Position position = states[index].position;
+    const Assignment assignment = assignments[states[index].key_index];
+    Member& member = members_[position];
+    member.size_class = assignment.size_class;
+    if (assignment.offset_plus_one != 0) {
+      member.parent_block = std::exchange(member.block, BlockId(assignment.offset_plus_one - 1));
+      changes.push_back({member.state, member.block});
+    }
+    if (can_split(member.size_class)) {
+      member_index_.add_member(member.block, position);
+    } else {
+      splittable_states_.erase_state(position);
+    }
+  }
+}
+
+/// Fills the block table and the size classes, and lists the states that can split.
+void RankPartition::count_blocks(StateId heavy_block_size) {
+  // Block 0 has all states at first, and needs no sorting.
+  Buffer<std::uint64_t> pairs;
+  StateId root_count = 0;
+  for (Position position{}; position < members_.size(); ++position) {
+    const BlockId block = members_[position].block;
+    root_count += block == 0 ? 1 : 0;
+    if (block != 0 && block != kNoBlock) pairs.push_back(pack_pair(block, position));
+  }
+  sort_keys(pairs);
+
+  Buffer<StateId> blocks;
+  Outbox<BlockMemberCount> member_counts(shard_.rank_count);
+  const auto announce_block = [&](BlockId block, StateId count) {
+    blocks.push_back(block);
+    block_table_.announce_members(block, shard_.rank, count, member_counts[layout_.locate_block(block).rank]);
+  };
+  if (root_count != 0) announce_block(kRootBlock, root_count);
+  for (std::size_t first = 0, end = 0; first < pairs.size(); first = end) {
+    while (end < pairs.size() && get_high(pairs[end]) == get_high(pairs[first])) ++end;
+    announce_block(BlockId(get_high(pairs[first])), end - first);
+  }
+  block_table_.add_unsorted_blocks(exchange_records(shard_.communicator, member_counts).messages);
+  const Buffer<StateId> sizes =
+      look_up_values(shard_.communicator, block_table_.get_sizes(), blocks,
+                     [&](StateId block) { return layout_.locate_block(BlockId(block)); });
+
+  const auto classify_member = [&](Position position, StateId size) {
+    members_[position].size_class =
+        std::max(classify_new_block(size, heavy_block_size), SizeClass::kSingleton);
+    if (size > 1) splittable_states_.insert_state(position);
+  };
+  for (Position position{}; position < members_.size(); ++position) {
+    if (members_[position].block == 0) classify_member(position, sizes[0]);
+  }
+  std::size_t block_index = 0;
+  for (const std::uint64_t pair : pairs) {
+    if (blocks[block_index] != get_high(pair)) ++block_index;
+    classify_member(Position(get_low(pair)), sizes[block_index]);
+  }
+}
+
+}  // namespace dfamin

@@ -1,0 +1,51 @@
+#include "refine/rounds/round_plan.h"
+
+namespace dfamin {
+namespace {
+
+/// An input whose rows have nothing in common is usually stable after a few plain Moore rounds, which
+/// together cost less than its edge index (journal/moore-or-hopcroft.md).
+bool is_gather_profitable(const RefineContext& context, const RoundTotals& totals, StateId reachable_count) {
+  constexpr std::uint32_t kLastGatherRound = 4;
+  constexpr std::uint32_t kMinPatchesPerRow = 24;
+  constexpr std::uint64_t kMaxRowsPerChange = 8;
+  const Progress& progress = context.checkpoint.progress;
+  const std::uint64_t patches_per_row = context.input.get_patches_per_chunk() >> context.shard.chunk_bits;
+  // Between this many states and twice as many share their block, and so have a row to read.
+  const std::uint64_t row_count = reachable_count - progress.block_count;
+  return progress.round <= kLastGatherRound && context.options.jump_mode != JumpMode::kForced &&
+         patches_per_row >= std::max(kMinPatchesPerRow, context.shard.shape.symbol_count / 2) &&
+         (progress.round == 0 || row_count <= kMaxRowsPerChange * totals.renumbered_count);
+}
+
+/// Rank 0 receives about 16 bytes per touched state, and every node forwards 3 or 4 bytes per change to all
+/// its children. At these limits, either takes less than half as long as a small exchange on hundreds of
+/// machines.
+bool is_tree_profitable(const RefineContext& context, const RoundTotals& totals) {
+  constexpr std::uint64_t kMaxTouchedCount = 32768;
+  constexpr StateId kMaxRenumberedCount = 8192;
+  constexpr StateId kMaxSplitBlockCount = 1024;  // Their sizes travel down too.
+  const std::uint64_t rank_count = context.shard.rank_count;
+  return rank_count > 1 &&
+         totals.touched_count <=
+             std::min(context.options.narrow_state_count * rank_count, kMaxTouchedCount) &&
+         totals.max_rank_touched_count <= kMaxTreeRankTouchedCount &&
+         totals.renumbered_count <= kMaxRenumberedCount && totals.split_block_count <= kMaxSplitBlockCount;
+}
+
+bool is_spreading_profitable(const RefineContext& context, const RoundTotals& totals) {
+  const std::uint64_t limit = context.options.spread_key_count;
+  return totals.max_link_heavy_key_count > limit ||
+         totals.heavy_key_count > limit * std::max<Rank>(context.shard.rank_count / 64, 6);
+}
+
+}  // namespace
+
+RoundPlan choose_round_plan(const RefineContext& context, const RoundTotals& totals,
+                            StateId reachable_count) {
+  return {.gathers_changes = is_gather_profitable(context, totals, reachable_count),
+          .uses_tree = is_tree_profitable(context, totals),
+          .spreads_heavy_keys = is_spreading_profitable(context, totals)};
+}
+
+}  // namespace dfamin
