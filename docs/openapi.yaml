@@ -140,6 +140,10 @@ paths:
         - {$ref: "#/components/parameters/OptionalJobId"}
         - {name: workers, in: query, description: Computing nodes; 0 is automatic., schema: *uint32}
         - {name: jumps, in: query, schema: {enum: [auto, "off", forced], default: auto}}
+        - name: expect_input_digest
+          in: query
+          description: The request fails with 400 unless the input has this digest.
+          schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}
       responses: *status_responses
   /v1/jobs/{name}/cancel:
     parameters: *job_path
@@ -217,21 +221,31 @@ components:
     Receipt:
       type: object
       additionalProperties: false
-      required: [first_state, end_state, checksum, token]
-      properties: {first_state: *uint32, end_state: *uint32, checksum: *uint64, token: {type: string}}
+      required: [first_state, end_state, digest, hash, token]
+      properties:
+        first_state: *uint32
+        end_state: *uint32
+        digest: *uint64
+        hash: &uint128 {type: array, items: *uint64, minItems: 2, maxItems: 2}
+        token: {type: string}
     UploadSession:
       type: object
       additionalProperties: false
-      required: [job_id, is_stored, receipts]
+      required: [job_id, is_stored, receipts, hash_key]
       properties:
         job_id: *uint64
-        is_stored: {type: boolean, description: Only the part's checksum remains to be compared.}
+        is_stored: {type: boolean, description: Only the part's hash remains to be compared.}
+        hash_key: *uint128
         receipts: &receipts {type: array, items: {$ref: "#/components/schemas/Receipt"}}
     FinishedPart:
       type: object
       additionalProperties: false
-      required: [range, checksum, receipts]
-      properties: {range: {$ref: "#/components/schemas/Part"}, checksum: *uint64, receipts: *receipts}
+      required: [range, checksum, hash, receipts]
+      properties:
+        range: {$ref: "#/components/schemas/Part"}
+        checksum: *uint64
+        hash: *uint128
+        receipts: *receipts
     PerNode:
       description: A quantity over the computing nodes.
       type: object
@@ -278,6 +292,8 @@ components:
         workers: {type: array, items: {type: integer}, description: Node IDs.}
         bytes_sent: {$ref: "#/components/schemas/PerNode"}
         peak_memory_bytes: {$ref: "#/components/schemas/PerNode"}
+        input_digest: *digest
+        reachable_state_count: {type: [integer, "null"], description: "Of the input, once the job is complete."}
         input_bytes: {type: integer, description: "Compressed, before erasure coding."}
         created_at: {type: number}
         submitted_at: {type: [number, "null"]}

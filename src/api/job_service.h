@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -36,6 +37,7 @@ struct SubmitOptions {
   std::uint32_t worker_count = 0;  ///< The number of computing nodes, or 0 to choose it automatically.
   JumpMode jump_mode = JumpMode::kAutomatic;
   JobId job_id = 0;  ///< If not 0, the job must have this ID: the one that the client uploaded to.
+  std::optional<std::uint64_t> expected_input_digest;
 };
 
 /// The pieces of kRows are encoded by encode_rows, and those of kStateMap by encode_records.
@@ -83,7 +85,7 @@ class JobService {
   ///   blocks_by_round [[round, block_count]], numbering_digest (or null), worker_count, workers [node ID],
   ///   bytes_sent {mean, max}, peak_memory_bytes {mean, max}, input_bytes, created_at, submitted_at (or
   ///   null), finished_at (or null), and, null until the job is complete: minimal_state_count,
-  ///   minimal_start_state, digest.
+  ///   minimal_start_state, digest, reachable_state_count; input_digest is null until it is sealed.
   virtual nlohmann::json get_status(const std::string& name) = 0;
 
   /// Returns the status once its `revision` exceeds `revision`, or after `timeout`.

@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "automaton/types.h"
+#include "automaton/row_hash.h"
 
 namespace dfamin {
 
@@ -30,32 +30,44 @@ struct PartRange {
 };
 
 /// Proves that the rows [`first_state`, `end_state`) are durable. A resuming client skips a segment if it has
-/// a receipt with the same range and `checksum`.
+/// a receipt with the same range and `hash`.
 struct SegmentReceipt {
   StateId first_state = 0;
   StateId end_state = 0;
-  std::uint64_t checksum = 0;  ///< The transition checksum of these rows.
-  std::string token;           ///< Opaque. Valid on every node, for one job and shape.
+  std::uint64_t digest = 0;  ///< digest_rows of these rows.
+  RowHash hash;
+  std::string token;  ///< Opaque. Valid on every node, for one job and shape.
 };
 
 struct UploadSession {
   JobId job_id = 0;
   /// The part is already finished or the job is sealed. The client stores no segment: it computes the
-  /// checksum and calls finish_parts without receipts, which compares it.
+  /// hash and calls finish_parts without receipts, which compares it.
   bool is_stored = false;
   std::vector<SegmentReceipt> receipts;  ///< Of earlier uploads of this part. May lack the last few seconds.
+  RowHashKey hash_key{};                 ///< Of all hashes of this job.
 };
 
 struct FinishedPart {
   PartRange range;
   std::uint64_t checksum = 0;            ///< The transition checksum of the whole part.
   std::vector<SegmentReceipt> receipts;  ///< Cover `range` exactly, in any order.
+  RowHash hash;                          ///< Of the whole part.
 };
+
+/// Whether `part` is one segment that is cheaper to send again than to resume. Its receipt is not saved, so
+/// a client that knows the job's ID skips step 1.
+inline bool is_small_part(const PartRange& part, StateId segment_row_count, std::size_t segment_size) {
+  return segment_row_count == part.row_count && segment_size <= 256 << 10;
+}
+
+inline void to_json(nlohmann::json& json, const RowHash& hash) { json = hash.words; }
+inline void from_json(const nlohmann::json& json, RowHash& hash) { json.get_to(hash.words); }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, state_count, symbol_count, start_state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRange, shape, first_state, row_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, checksum, token)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, digest, hash, token)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts, hash)
 
 }  // namespace dfamin

@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
+
+#include "base/errors.h"
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -85,6 +89,20 @@ std::uint64_t digest_state_map(StateId first_state, std::span<const StateId> out
 }
 
 std::string format_digest(std::uint64_t digest) { return fmt::format("{:016x}", digest); }
+
+std::uint64_t parse_digest(std::string_view text) {
+  std::uint64_t digest = 0;
+  if (text.size() != 2 * sizeof digest ||
+      std::from_chars(text.begin(), text.end(), digest, 16).ptr != text.end())
+    throw InvalidInputError(fmt::format("digest is \"{:.40}\", expected 16 hexadecimal digits", text));
+  return digest;
+}
+
+void require_input_digest(std::uint64_t actual, std::uint64_t expected, std::string_view remedy) {
+  if (actual == expected) return;
+  throw InvalidInputError(fmt::format("input_digest is {}, expected {}: a part is stale or damaged{}",
+                                      format_digest(actual), format_digest(expected), remedy));
+}
 
 }  // namespace dfamin
 #endif

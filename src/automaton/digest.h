@@ -10,7 +10,8 @@
 
 namespace dfamin {
 
-/// The digest of an automaton is digest_shape plus digest_rows of all its rows (docs/formats.md).
+/// The digest of an automaton is digest_shape plus digest_rows of all its rows (docs/formats.md). The share
+/// of a range is the digest of its rows, plus digest_shape if it has state 0.
 std::uint64_t digest_shape(const Shape& shape);
 std::uint64_t digest_rows(StateId first_state, const DenseRows& rows);
 
@@ -42,5 +43,10 @@ inline std::uint64_t checksum_transition(StateId source, std::uint32_t symbol, S
 
 /// Returns 16 lower-case hexadecimal digits.
 std::string format_digest(std::uint64_t digest);
+/// Throws InvalidInputError unless `text` is 16 hexadecimal digits.
+std::uint64_t parse_digest(std::string_view text);
+
+/// Throws InvalidInputError, whose message ends with `remedy`, unless the digests are equal.
+void require_input_digest(std::uint64_t actual, std::uint64_t expected, std::string_view remedy = {});
 
 }  // namespace dfamin

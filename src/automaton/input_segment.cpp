@@ -72,11 +72,13 @@ StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const 
   return input;
 }
 
-SegmentSummary validate_input_segment(ByteSpan content, const Shape& shape) {
+ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const RowHashKey& key) {
   const unsigned chunk_bits = get_chunk_bits(shape);
-  SegmentSummary summary;
+  const RowHasher hasher(key, shape.symbol_count);
+  ValidSegment valid;
+  SegmentSummary& summary = valid.summary;
   PackedRows packed;
-  DenseRows rows;
+  Buffer<std::uint32_t> table;
   for (const Piece& piece : parse_segment({.bytes = content})) {
     const auto require = [&](bool condition, std::string_view reason) {
       if (!condition) throw CorruptDataError(fmt::format("piece at state {} {}", piece.first_state, reason));
@@ -90,13 +92,15 @@ SegmentSummary validate_input_segment(ByteSpan content, const Shape& shape) {
     require(packed.get_row_count() == range.row_count, "has another row count than its directory entry");
     require(std::ranges::max(packed.patch_targets) < shape.state_count,
             "has a target that is not less than state_count");
-    unpack_rows(packed, rows);
+    unpack_table(packed, table);
+    valid.digest += digest_table(range.first_state, shape.symbol_count, table);
+    valid.hash += hasher.hash_table(range.first_state, table);
     add_to_summary(summary, {.range = range,
-                             .checksum = checksum_rows(range.first_state, rows),
+                             .checksum = checksum_table(range.first_state, shape.symbol_count, table),
                              .patch_count = packed.patch_targets.size()});
   }
   if (summary.piece_count == 0) throw CorruptDataError("segment has no piece");
-  return summary;
+  return valid;
 }
 
 }  // namespace dfamin

@@ -5,6 +5,7 @@
 
 #include "automaton/dataset.h"
 #include "automaton/part_reader.h"
+#include "automaton/row_hash.h"
 
 namespace dfamin {
 
@@ -37,9 +38,14 @@ struct StoredInput {
 /// Validates and stores `parts`. Requires that they passed validate_coverage.
 StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const ReadOptions& options);
 
-/// Decodes an untrusted segment, and returns its summary, for comparison with that of the sender. Throws
-/// CorruptDataError unless it is a valid input segment, targets included, of an automaton of `shape`.
-/// Requires a valid `shape`.
-SegmentSummary validate_input_segment(ByteSpan content, const Shape& shape);
+struct ValidSegment {
+  SegmentSummary summary;    ///< For comparison with that of the sender.
+  std::uint64_t digest = 0;  ///< digest_rows.
+  RowHash hash;
+};
+
+/// Decodes an untrusted segment. Throws CorruptDataError unless it is a valid input segment, targets
+/// included, of an automaton of `shape`. Requires a valid `shape`.
+ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const RowHashKey& key);
 
 }  // namespace dfamin

@@ -33,6 +33,24 @@ HWY_INLINE simd::Vec<decltype(kTag)> shift_odd_lanes(simd::Vec<decltype(kTag)> v
 }
 #endif
 
+/// Returns the sum of `left[i] * right[i]` for i below `count`, modulo 2^64.
+HWY_INLINE std::uint64_t sum_products(const std::uint32_t* left, const std::uint32_t* right,
+                                      std::size_t count) {
+  auto sums = simd::Zero(kSumTag);
+  std::size_t index = 0;
+  for (; index + simd::Lanes(kTag) <= count; index += simd::Lanes(kTag)) {
+    const auto left_lanes = simd::LoadU(kTag, left + index);
+    const auto right_lanes = simd::LoadU(kTag, right + index);
+    sums = simd::Add(sums, simd::MulEven(left_lanes, right_lanes));
+#if HWY_TARGET != HWY_SCALAR
+    sums = simd::Add(sums, simd::MulEven(shift_odd_lanes(left_lanes), shift_odd_lanes(right_lanes)));
+#endif
+  }
+  std::uint64_t sum = sum_lanes(sums);
+  for (; index < count; ++index) sum += std::uint64_t{left[index]} * right[index];
+  return sum;
+}
+
 }  // namespace dfamin::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

@@ -31,8 +31,8 @@ HWY_FLATTEN void apply_patches(const PackedRows& packed, const StateId* patch_va
 }
 
 /// The weights and targets are aligned, and `count` is a multiple of kRowPadding.
-HWY_INLINE std::uint64_t sum_products(const std::uint32_t* weights, const StateId* targets,
-                                      std::size_t count) {
+HWY_INLINE std::uint64_t weigh_targets(const std::uint32_t* weights, const StateId* targets,
+                                       std::size_t count) {
   auto sums = simd::Zero(kSumTag);
   for (std::size_t index = 0; index < count; index += simd::Lanes(kTag)) {
     const auto left = simd::Load(kTag, weights + index);
@@ -76,7 +76,7 @@ HWY_FLATTEN std::uint64_t checksum_in_slots(StateId first_state, const PackedRow
     unpacker.unpack_row(row, slots + reference_slot * stride, slots + slot * stride);
     const std::uint64_t label_term = std::uint64_t{kChecksumWeights[0]} * (packed.labels[row] + 1);
     checksum += get_checksum_factor(first_state + row) *
-                (label_term + sum_products(weights, slots + slot * stride, stride));
+                (label_term + weigh_targets(weights, slots + slot * stride, stride));
     // A row that refers to itself frees its slot only once.
     free_slot_if(slot, last_uses[row] == row);
     free_slot_if(reference_slot,

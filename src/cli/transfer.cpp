@@ -49,7 +49,8 @@ UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const T
   validate_headers(merge_with_uploaded_parts(client, options.job_name, input.parts));
   std::uint64_t state_count = 0;
   for (const Part& part : input.parts) state_count += part.range.row_count;
-  const UploadSummary summary = upload_parts(client, options.job_name, input.parts, options.thread_count,
+  const UploadSummary summary = upload_parts(client, options.job_name, input.parts,
+                                             {options.thread_count, options.submission.expected_input_digest},
                                              make_observer(display, "upload", state_count));
   // A job has only symbol numbers, so the numbering that the reader chose must be kept here.
   if (input.symbol_names != options.text.symbol_names) {
@@ -67,7 +68,8 @@ void run_upload(const TransferOptions& options) {
   display.finish_line();
   print_report({{"name", options.job_name},
                 {"sent_bytes", summary.sent_bytes},
-                {"skipped_bytes", summary.skipped_bytes}},
+                {"skipped_bytes", summary.skipped_bytes},
+                {"digest_share", format_digest(summary.digest_share)}},
                options.is_json);
 }
 
@@ -138,6 +140,14 @@ void add_submit_command(CLI::App& app) {
       .add_option("--workers", options.submission.worker_count,
                   "Number of computing nodes (default: automatic)")
       ->check(CLI::Range(1U, std::numeric_limits<std::uint32_t>::max()).description(""));
+  command
+      .add_option_function<std::string>(
+          "--expect-input-digest",
+          [&submission = options.submission](const std::string& text) {
+            submission.expected_input_digest = parse_digest(text);
+          },
+          "Refuse the job unless its input has this digest")
+      ->type_name("HEX");
   command.add_flag("--wait", options.should_wait, "Show the job's progress until it ends");
   add_jumps_option(command, options.submission.jump_mode);
 }

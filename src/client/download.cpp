@@ -85,7 +85,7 @@ JobResult find_job_result(ApiClient& client, const std::string& name) {
           .shape = {status.at("minimal_state_count"), status.at("symbol_count"),
                     status.at("minimal_start_state")},
           .input_state_count = status.at("state_count"),
-          .digest = std::stoull(status.at("digest").get<std::string>(), nullptr, 16)};
+          .digest = parse_digest(status.at("digest").get<std::string>())};
 }
 
 void download_result(ApiClient& client, const JobResult& result, const DownloadOptions& options,

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <map>
-#include <tuple>
+#include <future>
 
+#include "automaton/digest.h"
 #include "automaton/input_segment.h"
 
 namespace dfamin {
@@ -13,6 +13,9 @@ namespace {
 
 /// Enough to hide the round trips and disk syncs of a segment behind the transfer of the others.
 constexpr unsigned kUploadConnectionCount = 6;
+/// With this many parts, those round trips outweigh the transfer.
+constexpr std::size_t kManyPartsCount = 64;
+constexpr unsigned kManyPartsConnectionCount = 16;
 
 PartRange get_part_range(const Part& part) {
   return {part.shape, part.range.first_state, part.range.row_count};
@@ -20,25 +23,32 @@ PartRange get_part_range(const Part& part) {
 
 class Uploader {
  public:
-  Uploader(ApiClient& client, const std::string& name, const TransferObserver& observe)
+  Uploader(ApiClient& client, const std::string& name, const TransferObserver& observe,
+           unsigned connection_count)
       : client_(client),
         name_(name),
         observe_(observe),
-        requests_(client, kUploadConnectionCount, [this](StoredSegment segment) {
-          observe_(segment.receipt.end_state - segment.receipt.first_state);
-          parts_[segment.part_index].receipts.push_back(std::move(segment.receipt));
-        }) {}
+        requests_(client, connection_count,
+                  [this](StoredSegment segment) { add_receipt(std::move(segment)); }) {}
 
   void upload_part(const Part& part, unsigned thread_count) {
+    const PartRange range = get_part_range(part);
+    std::shared_future<UploadSession> session;
     read_input_segments(part, {.thread_count = thread_count}, /*compress=*/true, [&](InputSegment segment) {
       // Not before the first valid segment, so that most invalid files do not even create the job.
-      if (segment.summary.range.first_state == part.range.first_state) begin_part(get_part_range(part));
-      add_segment(std::move(segment));
+      if (!session.valid()) session = begin_part(range, segment);
+      parts_.back().checksum += segment.summary.checksum;
+      requests_.submit_task([this, range, session, part_index = parts_.size() - 1,
+                             segment = std::move(segment)](std::monostate&) mutable {
+        // The content is freed now, not when the result is consumed.
+        return store_segment(part_index, range, session.get(), std::exchange(segment, {}));
+      });
     });
   }
 
-  UploadSummary finish_upload() {
+  UploadSummary finish_upload(std::optional<std::uint64_t> expected_digest_share) {
     requests_.drain_results();
+    if (expected_digest_share) require_input_digest(summary_.digest_share, *expected_digest_share);
     if (!parts_.empty()) client_.finish_parts(name_, summary_.job_id, parts_);
     return summary_;
   }
@@ -46,64 +56,87 @@ class Uploader {
  private:
   struct StoredSegment {
     std::size_t part_index;
-    SegmentReceipt receipt;
+    std::size_t size;
+    bool is_sent;
+    SegmentReceipt receipt;  ///< Without a token if the whole part is stored.
   };
 
-  void begin_part(const PartRange& range) {
-    const UploadSession session = client_.begin_upload(name_, range);
-    if (!parts_.empty() && session.job_id != summary_.job_id) {
-      throw JobNotFoundError(fmt::format("job {} was deleted during the upload", name_));
+  /// The first part creates the job. Later ones begin on the thread of their first segment, if at all.
+  std::shared_future<UploadSession> begin_part(const PartRange& range, const InputSegment& first_segment) {
+    const bool is_first = parts_.empty();
+    if (is_first) {
+      first_session_ = client_.begin_upload(name_, range);
+      summary_.job_id = first_session_.job_id;
     }
-    summary_.job_id = session.job_id;
     parts_.push_back({.range = range});
-    is_part_stored_ = session.is_stored;
-    earlier_receipts_.clear();
-    for (const SegmentReceipt& receipt : session.receipts) {
-      earlier_receipts_[{receipt.first_state, receipt.end_state, receipt.checksum}] = receipt;
-    }
+    if (range.first_state == 0) summary_.digest_share += digest_shape(range.shape);
+    const bool is_small =
+        is_small_part(range, first_segment.summary.range.row_count, first_segment.content.size());
+    return std::async(std::launch::deferred, [this, range, is_first, is_small]() -> UploadSession {
+      if (is_first) return first_session_;
+      if (is_small && !first_session_.is_stored) return {first_session_.job_id};
+      UploadSession session = client_.begin_upload(name_, range);
+      if (session.job_id != first_session_.job_id)
+        throw JobNotFoundError(fmt::format("job {} was deleted during the upload", name_));
+      return session;
+    });
   }
 
-  void add_segment(InputSegment segment) {
-    FinishedPart& part = parts_.back();
+  /// Sends `segment` unless `session` shows that its rows are stored. Runs on the threads of `requests_`.
+  StoredSegment store_segment(std::size_t part_index, const PartRange& part, const UploadSession& session,
+                              const InputSegment& segment) const {
     const StateRange range = segment.summary.range;
-    part.checksum += segment.summary.checksum;
-    const auto earlier =
-        earlier_receipts_.find({range.first_state, range.get_end_state(), segment.summary.checksum});
-    if (is_part_stored_ || earlier != earlier_receipts_.end()) {
-      if (!is_part_stored_) part.receipts.push_back(earlier->second);
-      summary_.skipped_bytes += segment.content.size();
-      observe_(range.row_count);
-      return;
+    const std::size_t size = segment.content.size();
+    if (session.is_stored || !session.receipts.empty()) {
+      const ValidSegment valid = validate_input_segment(segment.content, part.shape, session.hash_key);
+      if (session.is_stored)
+        return {
+            part_index, size, false, {range.first_state, range.get_end_state(), valid.digest, valid.hash}};
+      for (const SegmentReceipt& receipt : session.receipts) {
+        if (receipt.first_state == range.first_state && receipt.end_state == range.get_end_state() &&
+            receipt.hash == valid.hash)
+          return {part_index, size, false, receipt};
+      }
     }
-    summary_.sent_bytes += segment.content.size();
-    requests_.submit_task([this, job_id = summary_.job_id, part_index = parts_.size() - 1,
-                           part_range = part.range, segment = std::move(segment)](std::monostate&) mutable {
-      const Bytes content = std::move(segment.content);  // Freed now, not when the result is consumed.
-      return StoredSegment{
-          part_index, client_.store_segment(name_, job_id, part_range, segment.summary.checksum, content)};
-    });
+    return {part_index, size, true,
+            client_.store_segment(name_, session.job_id, part, segment.summary.checksum, segment.content)};
+  }
+
+  void add_receipt(StoredSegment segment) {
+    observe_(segment.receipt.end_state - segment.receipt.first_state);
+    (segment.is_sent ? summary_.sent_bytes : summary_.skipped_bytes) += segment.size;
+    summary_.digest_share += segment.receipt.digest;
+    FinishedPart& part = parts_[segment.part_index];
+    part.hash += segment.receipt.hash;
+    if (!segment.receipt.token.empty()) part.receipts.push_back(std::move(segment.receipt));
   }
 
   ApiClient& client_;
   const std::string& name_;
   const TransferObserver& observe_;
+  UploadSession first_session_;
   UploadSummary summary_;
   std::vector<FinishedPart> parts_;
-
-  // Of the part that is being read. The key of a receipt is its first state, end state and checksum.
-  bool is_part_stored_ = false;
-  std::map<std::tuple<StateId, StateId, std::uint64_t>, SegmentReceipt> earlier_receipts_;
-
   RequestPipeline<StoredSegment> requests_;
 };
+
+bool covers_all_states(std::span<const Part> parts) {
+  std::uint64_t row_count = 0;
+  for (const Part& part : parts) row_count += part.range.row_count;
+  return !parts.empty() && row_count == parts[0].shape.state_count;
+}
 
 }  // namespace
 
 std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string& name,
                                             std::span<const Part> parts) {
   std::vector<Part> merged;
-  for (const PartRange& uploaded : client.list_parts(name)) {
-    if (std::ranges::find(parts, uploaded, get_part_range) != parts.end()) continue;
+  // The node compares a whole input with that of a sealed job, however each is divided.
+  for (const PartRange& uploaded :
+       covers_all_states(parts) ? std::vector<PartRange>() : client.list_parts(name)) {
+    const auto candidates = std::ranges::equal_range(parts, uploaded.first_state, {},
+                                                     [](const Part& part) { return part.range.first_state; });
+    if (std::ranges::count(candidates, uploaded, get_part_range) > 0) continue;
     merged.push_back({.path = fmt::format("an earlier upload to job {}", name),
                       .shape = uploaded.shape,
                       .range = {uploaded.first_state, uploaded.row_count}});
@@ -113,10 +146,11 @@ std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string
 }
 
 UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
-                           unsigned thread_count, const TransferObserver& observe) {
-  Uploader uploader(client, name, observe);
-  for (const Part& part : parts) uploader.upload_part(part, thread_count);
-  return uploader.finish_upload();
+                           const UploadOptions& options, const TransferObserver& observe) {
+  Uploader uploader(client, name, observe,
+                    parts.size() < kManyPartsCount ? kUploadConnectionCount : kManyPartsConnectionCount);
+  for (const Part& part : parts) uploader.upload_part(part, options.thread_count);
+  return uploader.finish_upload(covers_all_states(parts) ? options.expected_input_digest : std::nullopt);
 }
 
 }  // namespace dfamin

@@ -6,19 +6,26 @@
 namespace dfamin {
 
 /// Returns the headers of `parts` and of the other parts that the job already has, for validate_parts or
-/// validate_coverage.
+/// validate_coverage. Requires `parts` as from open_parts.
 std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string& name,
                                             std::span<const Part> parts);
+
+struct UploadOptions {
+  unsigned thread_count = 1;  ///< For reading, while earlier segments are sent.
+  /// If the parts are the whole input, they count only if they have this digest.
+  std::optional<std::uint64_t> expected_input_digest;
+};
 
 struct UploadSummary {
   JobId job_id = 0;  ///< 0 if all parts are empty.
   std::uint64_t sent_bytes = 0;
   std::uint64_t skipped_bytes = 0;  ///< Of the segments that an earlier upload stored.
+  std::uint64_t digest_share = 0;   ///< Of the parts: see digest_shape.
 };
 
-/// Validates, compresses and stores `parts`, reading on `thread_count` threads while earlier segments are
-/// sent. The parts count for the job only if all are valid. Throws InvalidInputError otherwise.
+/// Validates, compresses and stores `parts`. The parts count for the job only if all are valid. Throws
+/// InvalidInputError otherwise.
 UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
-                           unsigned thread_count, const TransferObserver& observe);
+                           const UploadOptions& options, const TransferObserver& observe);
 
 }  // namespace dfamin

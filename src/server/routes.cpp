@@ -7,6 +7,7 @@
 
 #include "api/jump_mode.h"
 #include "api/protocol.h"
+#include "automaton/digest.h"
 #include "server/limits.h"
 #include "server/metrics.h"
 #include "server/status_page.h"
@@ -116,9 +117,11 @@ HttpResponse submit_job(JobService& service, RouteRequest& request) {
   if (jump_mode == get_jump_modes().end()) {
     throw InvalidInputError("query parameter jumps: expected auto, off or forced");
   }
-  const SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
-                              .jump_mode = jump_mode->second,
-                              .job_id = parse_parameter<JobId>(request, "job_id", 0)};
+  SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
+                        .jump_mode = jump_mode->second,
+                        .job_id = parse_parameter<JobId>(request, "job_id", 0)};
+  if (const auto digest = request.query.find("expect_input_digest"); digest != request.query.end())
+    options.expected_input_digest = parse_digest(digest->second);
   return make_json_response(service.submit_job(request.job_name, options));
 }
 

@@ -21,12 +21,14 @@ using testing::Unused;
 /// Incompressible rows of this shape fill several segments and more than one download window.
 constexpr Shape kShape{.state_count = 140'000, .symbol_count = 64};
 constexpr JobId kJobId = 7;
+constexpr RowHashKey kHashKey{1, 2};
 constexpr unsigned kThreadCount = 2;
 
 void ignore_progress(StateId /*state_count*/) {}
 
-SegmentReceipt make_receipt(const SegmentSummary& summary) {
-  return {summary.range.first_state, summary.range.get_end_state(), summary.checksum, "token"};
+SegmentReceipt make_receipt(ByteSpan segment) {
+  const auto [summary, digest, hash] = validate_input_segment(segment, kShape, kHashKey);
+  return {summary.range.first_state, summary.range.get_end_state(), digest, hash, "token"};
 }
 
 ResultPiece attach_digest(const Piece& piece) {
@@ -89,17 +91,17 @@ class TransferTest : public testing::Test {
 
 TEST_F(TransferTest, ResumedUploadSkipsOnlySegmentsWithAMatchingReceipt) {
   ASSERT_GE(segments.size(), 3);
-  SegmentReceipt receipt_of_other_rows = make_receipt(segments[0].summary);
-  ++receipt_of_other_rows.checksum;
+  SegmentReceipt receipt_of_other_rows = make_receipt(segments[0].content);
+  ++receipt_of_other_rows.hash.words[1];
   ON_CALL(service, begin_upload)
-      .WillByDefault(
-          Return(UploadSession{kJobId, false, {receipt_of_other_rows, make_receipt(segments[1].summary)}}));
+      .WillByDefault(Return(UploadSession{
+          kJobId, false, {receipt_of_other_rows, make_receipt(segments[1].content)}, kHashKey}));
   ON_CALL(service, store_segment).WillByDefault([](Unused, Unused, Unused, Unused, const Bytes& segment) {
-    return make_receipt(validate_input_segment(segment, kShape));
+    return make_receipt(segment);
   });
   std::vector<nlohmann::json> expected_receipts;
   expected_receipts.reserve(segments.size());
-  for (const InputSegment& segment : segments) expected_receipts.emplace_back(make_receipt(segment.summary));
+  for (const InputSegment& segment : segments) expected_receipts.emplace_back(make_receipt(segment.content));
   EXPECT_CALL(service, finish_parts)
       .Times(testing::AtLeast(1))
       .WillRepeatedly([&](Unused, Unused, std::span<const FinishedPart> finished) {
@@ -107,7 +109,7 @@ TEST_F(TransferTest, ResumedUploadSkipsOnlySegmentsWithAMatchingReceipt) {
         EXPECT_TRUE(std::ranges::is_permutation(receipts, expected_receipts));
       });
 
-  EXPECT_EQ(upload_parts(client, "job", parts, kThreadCount, ignore_progress).skipped_bytes,
+  EXPECT_EQ(upload_parts(client, "job", parts, {kThreadCount}, ignore_progress).skipped_bytes,
             segments[1].content.size());
 }
 

@@ -45,7 +45,7 @@ TEST_F(PartFileTest, SegmentsDoNotDependOnLayoutOrRecordOrder) {
   write_part("a.dfa", make_table(automaton, range));
   const auto expected = read_segments("a.dfa", {});
   ASSERT_EQ(expected.size(), 1);
-  EXPECT_EQ(validate_input_segment(expected[0].second, automaton.shape), expected[0].first);
+  EXPECT_EQ(validate_input_segment(expected[0].second, automaton.shape, {}).summary, expected[0].first);
   for (const std::vector<Edge>& edges : list_edge_orders(list_edges(automaton, range))) {
     write_part("a.edges", make_edge_list(automaton, range, edges));
     EXPECT_EQ(read_segments("a.edges", {}), expected);
@@ -69,7 +69,7 @@ TEST_F(PartFileTest, ReadsPartThatEndsAtStateLimit) {
                        Buffer<StateId>(range.row_count, kMaxStateCount - 1)};
   ASSERT_EQ(segments.size(), 1);
   EXPECT_EQ(segments[0].summary, (SegmentSummary{range, 2, 2, checksum_rows(range.first_state, rows)}));
-  EXPECT_EQ(validate_input_segment(segments[0].content, shape), segments[0].summary);
+  EXPECT_EQ(validate_input_segment(segments[0].content, shape, {}).summary, segments[0].summary);
 }
 
 TEST_F(PartFileTest, ReadsLongWindowAfterSkippableFrame) {

@@ -39,18 +39,19 @@ constexpr Shape kShape{301, 1, 0};
 static_assert(get_chunk_bits(kShape) == 2);
 
 TEST(InputSegmentTest, RejectsInvalidPieces) {
-  EXPECT_EQ(validate_input_segment(make_segment({{2, 2}, {4, 2}}, 300), kShape).range, (StateRange{2, 4}));
+  EXPECT_EQ(validate_input_segment(make_segment({{2, 2}, {4, 2}}, 300), kShape, {}).summary.range,
+            (StateRange{2, 4}));
   for (const Bytes& segment :
        {make_segment({}), make_segment({{0, 2}, {4, 2}}), make_segment({{3, 2}}), make_segment({{300, 2}}),
         make_segment({{0, 3}}), make_segment({{0, 2}}, 301)}) {
-    EXPECT_THROW(validate_input_segment(segment, kShape), CorruptDataError);
+    EXPECT_THROW(validate_input_segment(segment, kShape, {}), CorruptDataError);
   }
 }
 
 TEST(InputSegmentTest, RejectsEveryTruncation) {
   const Bytes segment = make_segment({{2, 2}, {4, 2}});
   for (std::size_t size = 0; size < segment.size(); ++size) {
-    EXPECT_THROW(validate_input_segment({segment.data(), size}, kShape), CorruptDataError) << size;
+    EXPECT_THROW(validate_input_segment({segment.data(), size}, kShape, {}), CorruptDataError) << size;
   }
 }
 

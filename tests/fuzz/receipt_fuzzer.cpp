@@ -15,7 +15,7 @@ void fuzz_input(ByteReader input) {
   mutate_bytes(input, token);
   receipt.token = view_as_text(token);
 
-  const StoredPart part = assemble_part({kRange, kSegment.checksum, {receipt}}, kJobId);
+  const PartRecord part = assemble_part({kRange, kSegment.checksum, {receipt}}, kJobId);
   require_property(part.segments.at(0).segment == kSegment.extent.segment);
   require_property(part.patch_count == kSegment.patch_count);
 }

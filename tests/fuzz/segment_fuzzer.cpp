@@ -22,7 +22,7 @@ void fuzz_input(ByteReader input) {
   const bool is_mutation = read_below(input, 2) != 0;
   Bytes segment = is_mutation ? make_valid_segment() : Bytes(input.get_remaining());
   if (is_mutation) mutate_bytes(input, segment);
-  const StateRange range = validate_input_segment(segment, kShape).range;
+  const StateRange range = validate_input_segment(segment, kShape, {}).summary.range;
   require_property(range.first_state < range.get_end_state() && range.get_end_state() <= kShape.state_count);
 }
 

@@ -1,7 +1,14 @@
 """Inputs that are chosen to collide in a hash with fixed weights. Lattice reduction found the differences."""
 
-from small_automata import read_table, write_table
+import json
+import random
 
+import pytest
+from local_cluster import wait_until
+from small_automata import HEADER, read_table, write_table
+
+# Weighted with the symbol weights of the transition checksum, these sum to 0.
+CHECKSUM_DIFFERENCES = [10, 7, -18, 3, 5, 0, -8, -7]
 # Weighted with the fingerprint weights of the constant seeds 1 and 2, these sum to nearly 0.
 FINGERPRINT_DIFFERENCES = [57, 15, 11, -38, 37, 31, -55, -39, 1, -45, -6, 31, -34, 2, 6, -35, -25, 49, 14, 4,
                            -49, 45, -13, -14, 22, -29, 21, -1, 19, -56, 3, 23]
@@ -30,3 +37,43 @@ def test_fingerprint_collision_is_minimized_and_numbered_alike(cluster, job_name
     for field in ("attempt", "digest", "numbering_digest"):
         assert status[field] == local[field]
     assert cluster.run_json("verify", "--input", input_path, "--output", input_path)["verified"]
+
+
+def write_checksum_collision(directory, row_count=2 * MIDDLE_STATE):
+    """Returns two tables of random rows with one checksum, which differ in the row of state 0."""
+    generator = random.Random(1)
+    rows = [tuple(generator.randrange(row_count) for _ in range(1 + len(CHECKSUM_DIFFERENCES)))
+            for _ in range(1, row_count)]
+    first_rows = [[MIDDLE_STATE + factor * difference for difference in CHECKSUM_DIFFERENCES]
+                  for factor in (0, 1)]
+    return [write_table(directory / f"input-{index}.dfa", [(0, *targets), *rows])
+            for index, targets in enumerate(first_rows)]
+
+
+@pytest.mark.parametrize("command", [["upload"], ["submit", "--wait"]])
+def test_checksum_collision_is_different_input(cluster, job_name, tmp_path, command):
+    first, second = write_checksum_collision(tmp_path)
+    cluster.run(*command, job_name, first)
+    assert "different input" in cluster.run(*command, job_name, second, exit_code=2).stderr
+    cluster.run(*command, job_name, first)
+
+
+def test_resumed_upload_sends_a_segment_whose_checksum_collides(cluster, job_name, tmp_path):
+    first, second = write_checksum_collision(tmp_path, row_count=50_000)
+    # A wrong expectation stores every segment, but finishes no part.
+    cluster.run("submit", job_name, first, "--expect-input-digest", "0" * 16, exit_code=2)
+    wait_until(lambda: count_receipts(cluster, job_name, first) > 0)
+
+    status = cluster.run_json("submit", job_name, second, "--wait")
+
+    assert status["digest"] == cluster.run_json("minimize", second, "-o", tmp_path / "output.dfa")["digest"]
+
+
+def count_receipts(cluster, job_name, path):
+    """Returns the fewest receipts of the table `path` that a node knows."""
+    _, _, symbol_count, state_count, start_state, _, _ = HEADER.unpack_from(path.read_bytes())
+    shape = {"state_count": state_count, "symbol_count": symbol_count, "start_state": start_state}
+    part = json.dumps({"shape": shape, "first_state": 0, "row_count": state_count})
+    responses = [cluster.send_request("POST", f"/v1/jobs/{job_name}/uploads", part, node_id=node_id)
+                 for node_id in range(cluster.node_count)]
+    return min(len(json.loads(response.body)["receipts"]) for response in responses)

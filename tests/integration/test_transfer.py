@@ -145,6 +145,59 @@ def test_upload_resumes_after_an_interruption(cluster, job_name, tmp_path):
     assert status["minimal_state_count"] == generated["minimal_state_count"]
 
 
+def test_sealed_job_recognizes_its_input_in_any_division_and_format(cluster, job_name, tmp_path):
+    def generate_parts(part_count, seed=1):
+        paths = [tmp_path / f"part-{index}.{SUFFIXES[index]}" for index in range(part_count)]
+        for index, path in enumerate(paths):
+            cluster.run("generate", "random", "--states", 1001, "--seed", seed, "--part",
+                        f"{index}/{part_count}", "-o", path)
+        return paths
+
+    status = cluster.run_json("submit", job_name, *generate_parts(3), "--wait")
+
+    for part_count in (1, 4):
+        assert cluster.run_json("submit", job_name, *generate_parts(part_count)) == status
+        cluster.run("submit", job_name, *generate_parts(part_count, seed=2), exit_code=2)
+
+
+def test_other_start_state_is_different_input(cluster, job_name, tmp_path):
+    first, second = write_parts(tmp_path, [encode_table([1, 0], start_state=state) for state in (0, 1)])
+    cluster.run("submit", job_name, first)
+    assert "start_state" in cluster.run("submit", job_name, second, exit_code=2).stderr
+
+
+def test_stale_part_is_refused_by_the_expected_digest(cluster, job_name, tmp_path):
+    first, second, stale = write_parts(
+        tmp_path, [encode_table([0]), encode_table([0], first_state=1), encode_table([1], first_state=1)])
+    digest = cluster.run_json("info", first, second)["digest"]
+    expectation = ["--expect-input-digest", digest]
+
+    assert digest in cluster.run("submit", job_name, first, stale, *expectation, exit_code=2).stderr
+    status = cluster.run_json("submit", job_name, first, second, *expectation, "--wait")
+    assert (status["input_digest"], status["reachable_state_count"]) == (digest, 1)
+    cluster.run("submit", job_name, *expectation)
+    for other_digest in ("0" * 16, digest[1:], "", "x" * 16):
+        cluster.run("submit", job_name, "--expect-input-digest", other_digest, exit_code=2)
+
+    cluster.run("delete", job_name)
+    for path in (first, stale):
+        cluster.run("upload", job_name, path)
+    assert digest in cluster.run("submit", job_name, *expectation, exit_code=2).stderr
+    assert cluster.run_json("status", job_name)["state"] == "uploading"
+
+
+def test_many_small_parts_upload_repeatedly(cluster, job_name, tmp_path):
+    part_count = 1200  # More than two etcd transactions hold.
+    paths = write_parts(tmp_path, [encode_table([state // 2], state_count=part_count, first_state=state)
+                                   for state in range(part_count)])
+    cluster.run("upload", job_name, *paths[500:520])
+    for _ in range(2):
+        status = cluster.run_json("submit", job_name, tmp_path, "--wait")
+    assert status["input_digest"] == cluster.run_json("info", tmp_path)["digest"]
+    paths[700].write_bytes(encode_table([0], state_count=part_count, first_state=700))
+    assert "states 700 to 700" in cluster.run("upload", job_name, *paths[690:710], exit_code=2).stderr
+
+
 def test_downloaded_parts_form_the_result(cluster, complete_job, tmp_path):
     name = complete_job["name"]
     cluster.run("download", name, "-o", tmp_path / "whole.dfa", "--state-map", tmp_path / "whole.map")

@@ -16,7 +16,7 @@ FinishedPart make_part(StateId second_first_state = 30) {
 }
 
 TEST(ReceiptTest, AcceptsReceiptsInAnyOrder) {
-  const StoredPart part = assemble_part(make_part(), kJobId);
+  const PartRecord part = assemble_part(make_part(), kJobId);
   ASSERT_EQ(part.segments.size(), 2);
   EXPECT_EQ(part.segments[0].first_state, 10);
   EXPECT_EQ(part.patch_count, 3);
@@ -29,6 +29,7 @@ TEST(ReceiptTest, RejectsReceiptsOfAnotherJob) {
 TEST(ReceiptTest, RejectsReceiptsThatDoNotMatchThePart) {
   std::vector<FinishedPart> parts = {make_part(29), make_part(31)};
   ++parts.emplace_back(make_part()).checksum;
+  ++parts.emplace_back(make_part()).hash.words[1];
   ++parts.emplace_back(make_part()).range.row_count;
   --parts.emplace_back(make_part()).range.shape.state_count;
   parts.emplace_back(make_part()).receipts[0].token[0] = 'z';

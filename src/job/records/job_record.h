@@ -62,6 +62,8 @@ struct JobSpecification {
   Shape shape;
   SegmentRef initial_checkpoint;  ///< Holds the InputManifest.
   std::uint64_t input_checksum = 0;
+  std::uint64_t input_digest = 0;
+  bool has_input_digest = false;  ///< False if release 0.1.0 sealed the job.
   std::uint64_t input_bytes = 0;
   std::uint64_t memory_bytes = 0;  ///< The estimate for all ranks together.
   std::uint32_t requested_worker_count = 0;
@@ -82,6 +84,7 @@ struct JobRecord {
   std::uint32_t recovery_count = 0;
   SegmentRef result;  ///< Holds the ResultManifest of a complete job.
   Shape minimal_shape;
+  StateId reachable_state_count = 0;  ///< 0 if release 0.1.0 completed the job.
   std::uint64_t digest = 0;
   double created_at = 0;
   double submitted_at = 0;
@@ -121,14 +124,6 @@ struct ProgressRecord {
   UsageSummary usage;
 };
 
-/// A finished part.
-struct PartRecord {
-  PartRange range;
-  std::uint64_t checksum = 0;
-  std::uint64_t patch_count = 0;
-  SegmentRef manifest;  ///< Holds the part's Dataset.
-};
-
 /// The records of one job at one etcd revision.
 struct Job {
   std::string name;
@@ -152,17 +147,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, phase, round, block_count, numbering_digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochPlan, participants, shard_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSpecification, shape, initial_checkpoint, input_checksum, input_bytes,
-                                   memory_bytes, requested_worker_count, jump_mode, queue_position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial_checkpoint, input_checksum,
+                                                input_digest, has_input_digest, input_bytes, memory_bytes,
+                                                requested_worker_count, jump_mode, queue_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specification, attempt,
                                                 rejection_count, plan, interruption, recoveries,
-                                                recovery_count, result, minimal_shape, digest, created_at,
-                                                submitted_at, started_at, finished_at)
+                                                recovery_count, result, minimal_shape, reachable_state_count,
+                                                digest, created_at, submitted_at, started_at, finished_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSummary, workers, bytes_sent, peak_memory_bytes, phase_bytes_sent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgressRecord, checkpoint, committed_round, checkpoint_epoch, current,
                                    phase_seconds, blocks_by_round, usage)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRecord, range, checksum, patch_count, manifest)
 
 /// Returns the JSON text of `fields` with a format version.
 std::string encode_record(nlohmann::json fields);

@@ -21,6 +21,7 @@ JobKeys::JobKeys(const std::string& name)
     : record(kRecordPrefix + name),
       progress(kProgressPrefix + name),
       activity("job/activity/" + name),
+      hash_key("job/key/" + name),
       part_prefix("job/part/" + name + "/"),
       receipt_prefix("job/receipt/" + name + "/") {
   validate_job_name(name);
@@ -116,7 +117,8 @@ bool erase_job(EtcdClient& etcd, const std::string& name, std::vector<Compare> c
   return etcd
       .commit_transaction({std::move(conditions),
                            {make_delete(keys.record), make_delete(keys.progress), make_delete(keys.activity),
-                            make_delete_prefix(keys.part_prefix), make_delete_prefix(keys.receipt_prefix)}})
+                            make_delete(keys.hash_key), make_delete_prefix(keys.part_prefix),
+                            make_delete_prefix(keys.receipt_prefix)}})
       .succeeded;
 }
 

@@ -36,6 +36,7 @@ struct JobKeys {
   std::string record;
   std::string progress;
   std::string activity;  ///< The Unix time of the latest upload request.
+  std::string hash_key;  ///< The RowHashKey of its parts.
   std::string part_prefix;
   std::string receipt_prefix;
 };

@@ -16,6 +16,26 @@ std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& n
   return records;
 }
 
+std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
+  std::vector<PartRecord> parts = read_part_records(etcd, job.name, Consistency::kMonotonic);
+  read_job(etcd, job.name, job.id);  // Proves that the parts are not those of a later job.
+  validate_coverage(describe_stored_parts(parts));
+  return parts;
+}
+
+Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> parts) {
+  Dataset segments;
+  std::vector<SegmentRange> manifests;
+  for (const PartRecord& part : parts) {
+    std::ranges::copy(part.segments, std::back_inserter(segments));
+    if (part.segments.empty()) manifests.push_back({part.manifest, 0, part.manifest.size});
+  }
+  for (const SharedBytes& manifest : store.read_ranges(manifests))
+    std::ranges::copy(Bytes(manifest.bytes).reinterpret_as<DatasetSegment>(), std::back_inserter(segments));
+  std::ranges::sort(segments, {}, &DatasetSegment::first_state);
+  return segments;
+}
+
 NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name, StateId first_state,
                                         StateId end_state) {
   const JobKeys keys(name);

@@ -6,8 +6,30 @@
 
 namespace dfamin {
 
+struct PartRecord {
+  PartRange range;
+  std::uint64_t checksum = 0;
+  std::uint64_t patch_count = 0;
+  /// A Dataset of one segment is in `segments`. Any other is in the segment `manifest`.
+  Dataset segments;
+  SegmentRef manifest;
+  bool is_hashed = false;    ///< Release 0.1.0 recorded neither `digest` nor `hash`: see hash_stored_parts.
+  std::uint64_t digest = 0;  ///< digest_rows of the stored rows.
+  RowHash hash;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetSegment, segment, first_state, end_state, piece_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
+                                                is_hashed, digest, hash)
+
 /// In ascending order.
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name, Consistency consistency);
+
+/// Returns all parts of `job`. Throws InvalidInputError if they leave a gap, or JobNotFoundError.
+std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job);
+
+/// Returns the segments of `parts` in ascending order.
+Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> parts);
 
 struct NeighboringParts {
   std::vector<PartRecord> records;  ///< In ascending order.

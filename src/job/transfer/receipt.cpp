@@ -9,7 +9,7 @@
 namespace dfamin {
 namespace {
 
-constexpr std::uint64_t kTokenVersion = 1;
+constexpr std::uint64_t kTokenVersion = 2;
 
 struct Token {
   StoredSegment segment;
@@ -39,18 +39,19 @@ StoredSegment decode_receipt(const SegmentReceipt& receipt, JobId job_id, const 
 
 SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const Shape& shape) {
   const Token token{segment, hash_token(segment, job_id, shape)};
-  return {segment.extent.first_state, segment.extent.end_state, segment.checksum,
+  return {segment.extent.first_state, segment.extent.end_state, segment.digest, segment.hash,
           absl::WebSafeBase64Escape(std::string(view_as_text(std::as_bytes(std::span(&token, 1)))))};
 }
 
-StoredPart assemble_part(const FinishedPart& part, JobId job_id) {
-  StoredPart stored;
-  std::uint64_t checksum = 0;
+PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
+  PartRecord stored{.range = part.range, .is_hashed = true};
   for (const SegmentReceipt& receipt : part.receipts) {
     const StoredSegment segment = decode_receipt(receipt, job_id, part.range.shape);
     stored.segments.push_back(segment.extent);
     stored.patch_count += segment.patch_count;
-    checksum += segment.checksum;
+    stored.checksum += segment.checksum;
+    stored.digest += segment.digest;
+    stored.hash += segment.hash;
   }
   std::ranges::sort(stored.segments, {}, &DatasetSegment::first_state);
 
@@ -66,10 +67,9 @@ StoredPart assemble_part(const FinishedPart& part, JobId job_id) {
     covered_end = segment.end_state;
   }
   require_adjacent(part.range.get_end_state());
-  if (checksum != part.checksum) {
-    throw InvalidInputError(
-        fmt::format("part at state {}: stored rows have checksum {:016x}, expected {:016x}",
-                    part.range.first_state, checksum, part.checksum));
+  if (stored.checksum != part.checksum || stored.hash != part.hash) {
+    throw InvalidInputError(fmt::format("part at state {}: the stored rows have another checksum or hash",
+                                        part.range.first_state));
   }
   return stored;
 }

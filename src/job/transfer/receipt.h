@@ -3,8 +3,7 @@
 
 #include <string>
 
-#include "api/upload_types.h"
-#include "automaton/dataset.h"
+#include "job/records/part_table.h"
 
 namespace dfamin {
 
@@ -13,18 +12,15 @@ struct StoredSegment {
   DatasetSegment extent;
   std::uint64_t patch_count = 0;
   std::uint64_t checksum = 0;
+  std::uint64_t digest = 0;
+  RowHash hash;
 };
 
 SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const Shape& shape);
 
-struct StoredPart {
-  Dataset segments;  ///< Ascending.
-  std::uint64_t patch_count = 0;
-};
-
-/// Throws InvalidInputError unless the receipts of `part` were issued for this job and shape, cover its range
-/// exactly, and add up to its checksum. This detects accidents; an authenticated client is trusted not to
-/// forge a token, and the verifier checks the stored rows against the checksum in any case.
-StoredPart assemble_part(const FinishedPart& part, JobId job_id);
+/// Returns a record with all `segments` and no `manifest`. Throws InvalidInputError unless the receipts of
+/// `part` were issued for this job and shape, cover its range exactly, and add up to its checksum and hash.
+/// This detects accidents; an authenticated client is trusted not to forge a token.
+PartRecord assemble_part(const FinishedPart& part, JobId job_id);
 
 }  // namespace dfamin

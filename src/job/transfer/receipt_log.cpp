@@ -31,7 +31,10 @@ std::vector<SegmentReceipt> ReceiptLog::collect_receipts(JobId job_id, const Par
   for (const KeyValue& entry : entries) {
     const nlohmann::json batch = decode_record(entry.value);
     if (batch.at("part").get<PartRange>() != part) continue;
-    for (const auto& receipt : batch.at("receipts")) receipts.push_back(receipt.get<SegmentReceipt>());
+    for (const auto& receipt : batch.at("receipts")) {
+      // One of release 0.1.0 has no hash, and does not prove which rows are stored.
+      if (receipt.contains("hash")) receipts.push_back(receipt.get<SegmentReceipt>());
+    }
   }
   const std::lock_guard lock(mutex_);
   if (const auto batch = find_batch(job_id, part); batch != batches_.end()) {

@@ -2,27 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
+#include "automaton/digest.h"
 #include "engine/engine.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
 #include "job/records/part_table.h"
 #include "job/scheduler/planning.h"
+#include "job/transfer/input_identity.h"
 
 namespace dfamin {
 namespace {
 
-InputManifest assemble_input_manifest(SegmentStore& store, std::span<const PartRecord> parts) {
-  InputManifest input{.automaton = {parts[0].range.shape}};
-  std::vector<SegmentRange> ranges;
-  for (const PartRecord& part : parts) {
-    ranges.push_back({part.manifest, 0, part.manifest.size});
-    input.checksum += part.checksum;
+/// Requires that `parts` cover all states. Checks the expectation of `options`.
+std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std::span<PartRecord> parts,
+                                   const SubmitOptions& options) {
+  hash_stored_parts(node, job, parts);
+  std::uint64_t digest = digest_shape(parts[0].range.shape);
+  for (const PartRecord& part : parts) digest += part.digest;
+  if (options.expected_input_digest) {
+    require_input_digest(digest, *options.expected_input_digest,
+                         fmt::format("; delete the job {} and upload the right parts", job.name));
   }
-  for (const SharedBytes& manifest : store.read_ranges(ranges)) {
-    const auto segments = Bytes(manifest.bytes).reinterpret_as<DatasetSegment>();
-    input.automaton.rows.insert(input.automaton.rows.end(), segments.begin(), segments.end());
-  }
-  return input;
+  return digest;
 }
 
 /// Counts a healthy node that does not answer like this one.
@@ -44,7 +45,8 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, JobId 
   if (!view->is_healthy(node.config.address.id))
     throw UnavailableError("this node has not joined the cluster");
   const auto store = node.storage.open_store(job_id);
-  const InputManifest input = assemble_input_manifest(*store, parts);
+  InputManifest input{{parts[0].range.shape, read_part_segments(*store, parts)}};
+  for (const PartRecord& part : parts) input.checksum += part.checksum;
   JobSpecification specification{.shape = input.automaton.shape, .input_checksum = input.checksum};
   for (const DatasetSegment& segment : input.automaton.rows)
     specification.input_bytes += segment.segment.size;
@@ -66,11 +68,13 @@ Job seal_job(const NodeContext& node, StatusPoller& poller, const std::string& n
   const JobKeys keys(name);
   Job job = read_job(node.etcd, name, options.job_id);
   while (job.record.state == JobState::kUploading) {
-    const std::vector<PartRecord> parts = read_part_records(node.etcd, name, Consistency::kMonotonic);
-    validate_coverage(describe_stored_parts(parts));
+    std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
+    const std::uint64_t input_digest = compute_input_digest(node, job, parts, options);
     JobRecord record = job.record;
     record.state = JobState::kQueued;
     record.specification = admit_job(node, poller, job.id, parts);
+    record.specification.input_digest = input_digest;
+    record.specification.has_input_digest = true;
     record.specification.requested_worker_count = options.worker_count;
     record.specification.jump_mode = options.jump_mode;
     record.specification.queue_position = job.read_revision;
@@ -86,6 +90,10 @@ Job seal_job(const NodeContext& node, StatusPoller& poller, const std::string& n
     job = read_job(node.etcd, name, job.id);
   }
   require_not_abandoned(job);
+  if (options.expected_input_digest) {
+    std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
+    compute_input_digest(node, job, parts, options);
+  }
   return job;
 }
 

@@ -1,14 +1,18 @@
 #include "job/transfer/upload_service.h"
 
+#include <ranges>
+
 #include "automaton/input_segment.h"
 #include "job/records/job_table.h"
 #include "job/records/part_table.h"
+#include "job/transfer/input_identity.h"
 #include "job/transfer/receipt.h"
 
 namespace dfamin {
 namespace {
 
 constexpr std::size_t kMaxPartCount = 65'536;
+constexpr std::size_t kMaxCachedKeyCount = 256;
 constexpr std::size_t kPartsPerTransaction = (kMaxTransactionOperations - 1) / 2;
 
 [[noreturn]] void reject_different_input(const Job& job, std::string_view difference) {
@@ -32,44 +36,55 @@ void require_compatible_parts(const Job& job, const NeighboringParts& stored,
   }
 }
 
-/// Whether the disjoint `parts` are the whole input of the sealed `job`, perhaps divided differently.
-bool is_whole_input(const Job& job, std::span<const FinishedPart> parts) {
-  const JobSpecification& specification = job.record.specification;
+bool covers_sealed_input(const Job& job, std::span<const FinishedPart> parts) {
+  const Shape& shape = job.record.specification.shape;
   std::uint64_t row_count = 0;
-  std::uint64_t checksum = 0;
-  for (const FinishedPart& part : parts) {
-    if (part.range.shape != specification.shape) return false;
-    row_count += part.range.row_count;
-    checksum += part.checksum;
-  }
-  return row_count == specification.shape.state_count && checksum == specification.input_checksum;
+  for (const FinishedPart& part : parts) row_count += part.range.row_count;
+  return row_count == shape.state_count && parts[0].range.shape == shape;
+}
+
+/// Throws JobConflictError unless `parts` have the rows of `stored`. Both cover the same states.
+void require_equal_rows(const Job& job, std::span<const PartRecord> stored,
+                        std::span<const FinishedPart> parts) {
+  RowHash stored_hash;
+  RowHash hash;
+  for (const PartRecord& record : stored) stored_hash += record.hash;
+  for (const FinishedPart& part : parts) hash += part.hash;
+  if (hash == stored_hash) return;
+  reject_different_input(job, fmt::format("states {} to {} have other rows", stored.front().range.first_state,
+                                          stored.back().range.get_end_state() - 1));
 }
 
 /// Returns the non-empty `parts` that are not stored. Throws if one differs from its stored version.
-std::vector<const FinishedPart*> select_new_parts(const Job& job, const NeighboringParts& stored,
-                                                  std::span<const FinishedPart> parts) {
-  std::vector<const FinishedPart*> new_parts;
+std::vector<FinishedPart> select_new_parts(const NodeContext& node, const Job& job,
+                                           const NeighboringParts& stored,
+                                           std::span<const FinishedPart> parts) {
+  std::vector<FinishedPart> new_parts;
   std::vector<Part> descriptions;
   for (const FinishedPart& part : parts) {
-    const auto record = std::ranges::partition_point(stored.records, [&](const PartRecord& other) {
+    const auto found = std::ranges::partition_point(stored.records, [&](const PartRecord& other) {
       return other.range.get_end_state() < part.range.get_end_state();
     });
-    if (record == stored.records.end() || record->range != part.range) {
+    if (found == stored.records.end() || found->range != part.range) {
       descriptions.push_back(describe_part(part.range, "new"));
-      if (part.range.row_count > 0) new_parts.push_back(&part);
-    } else if (record->checksum != part.checksum) {
-      reject_different_input(job, describe_part(part.range, "uploaded").path + " has other rows");
+      if (part.range.row_count > 0) new_parts.push_back(part);
+    } else {
+      PartRecord record = *found;
+      hash_stored_parts(node, job, {&record, 1});
+      require_equal_rows(job, {&record, 1}, {&part, 1});
     }
   }
   require_compatible_parts(job, stored, descriptions);
   return new_parts;
 }
 
-SegmentSummary validate_segment(ByteSpan segment, const PartRange& part, std::uint64_t checksum) {
+ValidSegment validate_segment(ByteSpan segment, const PartRange& part, std::uint64_t checksum,
+                              const RowHashKey& key) {
   const Part description = describe_part(part, "new");
   validate_parts({&description, 1});
   try {
-    const SegmentSummary summary = validate_input_segment(segment, part.shape);
+    const ValidSegment valid = validate_input_segment(segment, part.shape, key);
+    const SegmentSummary& summary = valid.summary;
     if (summary.range.first_state < part.first_state ||
         summary.range.get_end_state() > part.get_end_state()) {
       throw CorruptDataError(fmt::format("rows from state {} exceed the part", summary.range.first_state));
@@ -78,7 +93,7 @@ SegmentSummary validate_segment(ByteSpan segment, const PartRange& part, std::ui
       throw CorruptDataError(
           fmt::format("checksum is {:016x}, expected {:016x}", summary.checksum, checksum));
     }
-    return summary;
+    return valid;
   } catch (const CorruptDataError& error) {
     throw InvalidInputError(fmt::format("{}: invalid segment: {}", description.path, error.what()));
   }
@@ -87,6 +102,12 @@ SegmentSummary validate_segment(ByteSpan segment, const PartRange& part, std::ui
 }  // namespace
 
 UploadSession UploadService::begin_upload(const std::string& name, const PartRange& part) {
+  UploadSession session = open_session(name, part);
+  session.hash_key = get_hash_key(name, session.job_id);
+  return session;
+}
+
+UploadSession UploadService::open_session(const std::string& name, const PartRange& part) {
   const JobKeys keys(name);
   const Part description = describe_part(part, "new");
   validate_parts({&description, 1});
@@ -129,61 +150,80 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
     require_not_abandoned(job);
     job_id = job.id;
   }
-  const SegmentSummary summary = validate_segment(segment, part, checksum);
+  const std::size_t size = segment.size();
+  const auto [summary, digest, hash] = validate_segment(segment, part, checksum, get_hash_key(name, job_id));
   const SegmentRef stored =
       node_.storage.open_store(job_id)->put_segment(std::move(segment), Retention::kInput).get();
   SegmentReceipt receipt =
       issue_receipt({{stored, summary.range.first_state, summary.range.get_end_state(), summary.piece_count},
                      summary.patch_count,
-                     checksum},
+                     checksum,
+                     digest,
+                     hash},
                     job_id, part.shape);
-  receipt_log_.add_receipt(name, job_id, part, receipt);
+  if (!is_small_part(part, summary.range.row_count, size))
+    receipt_log_.add_receipt(name, job_id, part, receipt);
   return receipt;
 }
 
 void UploadService::finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) {
   std::vector<Part> descriptions;
-  StateId first_state = std::numeric_limits<StateId>::max();
-  StateId end_state = 0;
-  for (const FinishedPart& part : parts) {
-    descriptions.push_back(describe_part(part.range, "new"));
-    first_state = std::min(first_state, part.range.first_state);
-    end_state = std::max<StateId>(end_state, part.range.get_end_state());
-  }
+  for (const FinishedPart& part : parts) descriptions.push_back(describe_part(part.range, "new"));
   validate_parts(descriptions);
-  for (;;) {
+  for (std::vector<FinishedPart> pending(parts.begin(), parts.end()); !pending.empty();) {
+    const StateId first_state =
+        std::ranges::min(pending | std::views::transform(&FinishedPart::range), {}, &PartRange::first_state)
+            .first_state;
+    const StateId end_state =
+        std::ranges::max(pending | std::views::transform(&FinishedPart::range), {}, &PartRange::get_end_state)
+            .get_end_state();
     // The job is read last, which proves that the parts are its own.
     const NeighboringParts stored = read_neighboring_parts(node_.etcd, name, first_state, end_state);
     const Job job = read_job(node_.etcd, name, job_id);
     require_not_abandoned(job);
     const bool is_sealed = job.record.state != JobState::kUploading;
-    if (is_sealed && is_whole_input(job, parts)) return;
-    const std::vector<const FinishedPart*> new_parts = select_new_parts(job, stored, parts);
-    if (new_parts.empty()) return;
-    if (is_sealed) continue;  // It was sealed after `stored` was read; now its parts leave no gap.
-    const auto batch = std::span(new_parts).first(std::min(new_parts.size(), kPartsPerTransaction));
-    if (try_record_parts(job, batch, stored.is_current) && batch.size() == new_parts.size()) return;
+    if (is_sealed && covers_sealed_input(job, pending)) {
+      // The two may be divided differently.
+      std::vector<PartRecord> records = read_covering_parts(node_.etcd, job);
+      hash_stored_parts(node_, job, records);
+      return require_equal_rows(job, records, pending);
+    }
+    pending = select_new_parts(node_, job, stored, pending);
+    // If it was sealed after `stored` was read, the next iteration finds parts that leave no gap.
+    if (is_sealed || pending.empty()) continue;
+    const std::size_t batch_size = std::min(pending.size(), kPartsPerTransaction);
+    if (try_record_parts(job, std::span(pending).last(batch_size), stored.is_current))
+      pending.resize(pending.size() - batch_size);
   }
 }
 
-bool UploadService::try_record_parts(const Job& job, std::span<const FinishedPart* const> parts,
+RowHashKey UploadService::get_hash_key(const std::string& name, JobId job_id) {
+  std::unique_lock lock(mutex_);
+  if (const auto cached = hash_keys_.find(job_id); cached != hash_keys_.end()) return cached->second;
+  lock.unlock();
+  const RowHashKey key = load_hash_key(node_.etcd, name, job_id);
+  lock.lock();
+  if (hash_keys_.size() >= kMaxCachedKeyCount) hash_keys_.erase(hash_keys_.begin());
+  return hash_keys_[job_id] = key;
+}
+
+bool UploadService::try_record_parts(const Job& job, std::span<const FinishedPart> parts,
                                      const Compare& neighbors_are_current) const {
   const auto store = node_.storage.open_store(job.id);
   std::vector<std::pair<PartRecord, std::future<SegmentRef>>> writes;
-  for (const FinishedPart* part : parts) {
-    const StoredPart stored = assemble_part(*part, job.id);
-    writes.emplace_back(
-        PartRecord{part->range, part->checksum, stored.patch_count},
-        store->put_segment(Bytes(std::as_bytes(std::span(stored.segments))), Retention::kInput));
+  for (const FinishedPart& part : parts) {
+    auto& [record, write] = writes.emplace_back(assemble_part(part, job.id), std::future<SegmentRef>());
+    if (record.segments.size() == 1) continue;
+    const Dataset segments = std::exchange(record.segments, {});
+    write = store->put_segment(Bytes(std::as_bytes(std::span(segments))), Retention::kInput);
   }
   const JobKeys keys(job.name);
   Transaction transaction{{keys.compare_is_uploading(job.id), neighbors_are_current},
                           {keys.make_activity_update()}};
   for (auto& [record, write] : writes) {
-    record.manifest = write.get();
-    const std::string key = keys.get_part_key(record.range.get_end_state());
-
-    transaction.on_success.push_back(make_put(key, encode_record(record)));
+    if (write.valid()) record.manifest = write.get();
+    transaction.on_success.push_back(
+        make_put(keys.get_part_key(record.range.get_end_state()), encode_record(record)));
     transaction.on_success.push_back(make_delete_prefix(keys.get_receipt_prefix(record.range.first_state)));
   }
   return node_.etcd.commit_transaction(transaction).succeeded;

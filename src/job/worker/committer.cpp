@@ -90,6 +90,7 @@ void Committer::complete_job(Checkpoint result, UsageSummary usage) {
   JobRecord record = epoch_record_;
   record.minimal_shape = result.quotient.output.shape;
   record.digest = result.digest;
+  record.reachable_state_count = result.reachable_state_count;
   record.end_job(JobState::kComplete);
 
   const std::lock_guard lock(mutex_);

@@ -1,0 +1,82 @@
+#include "job/transfer/input_identity.h"
+
+#include <fmt/core.h>
+
+#include <variant>
+
+#include "api/job_service.h"
+#include "automaton/input_segment.h"
+#include "base/ordered_pipeline.h"
+#include "job/records/job_table.h"
+
+namespace dfamin {
+namespace {
+
+constexpr unsigned kHashThreadCount = 4;
+
+Compare compare_job_exists(const JobKeys& keys, JobId job_id) {
+  return compare_create_revision(keys.record, static_cast<Revision>(job_id));
+}
+
+PartRecord hash_stored_part(SegmentStore& store, const RowHashKey& key, PartRecord part) {
+  std::uint64_t checksum = 0;
+  for (const DatasetSegment& segment : read_part_segments(store, {&part, 1})) {
+    const SegmentRange range{segment.segment, 0, segment.segment.size};
+    const ValidSegment valid =
+        validate_input_segment(store.read_ranges({&range, 1})[0].bytes, part.range.shape, key);
+    checksum += valid.summary.checksum;
+    part.digest += valid.digest;
+    part.hash += valid.hash;
+  }
+  if (checksum != part.checksum) {
+    throw CorruptDataError(
+        fmt::format("part at state {}: stored rows have checksum {:016x}, expected {:016x}",
+                    part.range.first_state, checksum, part.checksum));
+  }
+  part.is_hashed = true;
+  return part;
+}
+
+}  // namespace
+
+RowHashKey load_hash_key(EtcdClient& etcd, const std::string& name, JobId job_id) {
+  const JobKeys keys(name);
+  const RowHashKey new_key = generate_row_hash_key();
+  const TransactionResult result =
+      etcd.commit_transaction({{compare_job_exists(keys, job_id), compare_create_revision(keys.hash_key, 0)},
+                               {make_put(keys.hash_key, encode_record({{"key", new_key}}))},
+                               {make_get(keys.record), make_get(keys.hash_key)}});
+  if (result.succeeded) return new_key;
+  if (result.entries[0].empty() || decode_job(result.entries[0][0]).id != job_id)
+    throw JobNotFoundError(fmt::format("job {} with ID {} was deleted", name, job_id));
+  return decode_record(result.entries[1].at(0).value).at("key");
+}
+
+void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRecord> parts) {
+  if (std::ranges::all_of(parts, &PartRecord::is_hashed)) return;
+  if (job.record.has_ended()) {
+    throw JobConflictError(
+        fmt::format("job {} ended without a hash of its input, because release 0.1.0 stored that input, so "
+                    "no input can be "
+                    "compared with it; download its result, use another name or delete the job",
+                    job.name));
+  }
+  const JobKeys keys(job.name);
+  const RowHashKey key = load_hash_key(node.etcd, job.name, job.id);
+  const auto store = node.storage.open_store(job.id);
+  OrderedPipeline<std::monostate, const PartRecord*> pipeline(kHashThreadCount, [&](const PartRecord* part) {
+    node.etcd.commit_transaction(
+        {{compare_job_exists(keys, job.id)},
+         {make_put(keys.get_part_key(part->range.get_end_state()), encode_record(*part))}});
+  });
+  for (PartRecord& part : parts) {
+    if (part.is_hashed) continue;
+    pipeline.submit_task([&](std::monostate& /*scratch*/) {
+      part = hash_stored_part(*store, key, part);
+      return &part;
+    });
+  }
+  pipeline.drain_results();
+}
+
+}  // namespace dfamin

@@ -1,0 +1,16 @@
+// What identifies a job's input: its shape, and the RowHash of its parts under a random key of the job.
+#pragma once
+
+#include "job/node_context.h"
+#include "job/records/part_table.h"
+
+namespace dfamin {
+
+/// Returns the key of the job, which the first call creates. Throws JobNotFoundError.
+RowHashKey load_hash_key(EtcdClient& etcd, const std::string& name, JobId job_id);
+
+/// Computes the missing `hash` and `digest` of `parts` from their stored rows, and saves them to etcd. Throws
+/// JobConflictError if one is missing and `job` has ended, which deletes those rows.
+void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRecord> parts);
+
+}  // namespace dfamin

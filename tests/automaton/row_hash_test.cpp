@@ -1,0 +1,54 @@
+#include "automaton/row_hash.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <numeric>
+#include <set>
+
+namespace dfamin {
+namespace {
+
+constexpr RowHashKey kKey{1, 2};
+constexpr std::uint32_t kSymbolCount = 20;
+constexpr std::size_t kRowSize = 1 + kSymbolCount;
+
+std::vector<std::uint32_t> make_table() {
+  std::vector<std::uint32_t> table(3 * kRowSize);
+  std::iota(table.begin(), table.end(), UINT32_MAX - table.size());
+  return table;
+}
+
+TEST(RowHashTest, AddsUpOverRanges) {
+  const RowHasher hasher(kKey, kSymbolCount);
+  const std::vector table = make_table();
+  RowHash sum = hasher.hash_table(8, std::span(table).subspan(kRowSize));
+  sum += hasher.hash_table(7, std::span(table).first(kRowSize));
+  EXPECT_EQ(sum, hasher.hash_table(7, table));
+}
+
+TEST(RowHashTest, DependsOnTheKeyTheStatesAndEveryValue) {
+  const RowHasher hasher(kKey, kSymbolCount);
+  std::vector table = make_table();
+  std::set hashes = {hasher.hash_table(7, table).words, hasher.hash_table(8, table).words,
+                     RowHasher(generate_row_hash_key(), kSymbolCount).hash_table(7, table).words,
+                     RowHasher(generate_row_hash_key(), kSymbolCount).hash_table(7, table).words};
+  for (std::uint32_t& value : table) {
+    value ^= 1U << 31;
+    hashes.insert(hasher.hash_table(7, table).words);
+  }
+  EXPECT_EQ(hashes.size(), 4 + table.size());
+}
+
+// etcd stores these hashes, and clients and nodes compute them on different processors.
+TEST(RowHashTest, HasAFixedValueOnEveryInstructionSet) {
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    EXPECT_EQ(RowHasher(kKey, kSymbolCount).hash_table(7, make_table()),
+              (RowHash{{0x9F13F4EA8718038E, 0x7D5F9DD9F053CD75}}));
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+}  // namespace
+}  // namespace dfamin
