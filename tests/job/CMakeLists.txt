@@ -2,6 +2,7 @@ dfamin_add_test(job
   SOURCES
     checkpoint_store_test.cpp
     committer_test.cpp
+    decisions_test.cpp
     fault_detector_test.cpp
     link_survey_test.cpp
     planning_test.cpp

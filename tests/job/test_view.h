@@ -20,7 +20,8 @@ inline ClusterView make_view(NodeId node_count) {
 inline EpochPlan plan_on_healthy_nodes(const JobSpecification& job, const ClusterView& view,
                                        const EpochPlan& previous = {}) {
   const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
-  return plan_epoch(job, previous, view, {node_ids.begin(), node_ids.end()}).value_or(EpochPlan{});
+  return plan_epoch({.specification = job, .plan = previous}, view, {node_ids.begin(), node_ids.end()})
+      .value_or(EpochPlan{});
 }
 
 }  // namespace dfamin

@@ -92,6 +92,9 @@ struct JobRecord {
   double finished_at = 0;
 
   bool has_ended() const { return state >= JobState::kComplete; }
+  bool is_waiting() const {
+    return (state == JobState::kQueued || state == JobState::kStalled) && !has_epoch();
+  }
   bool has_epoch() const { return !plan.participants.empty(); }
   void add_recovery(Recovery recovery);
   void stall_job(const std::string& stall_reason, const std::string& interruption_cause);

@@ -121,10 +121,11 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
   return thread_count * bytes_per_thread / 100 * kUsableMemoryPercent;
 }
 
-std::optional<EpochPlan> plan_epoch(const JobSpecification& job, const EpochPlan& previous,
-                                    const ClusterView& view, const std::set<NodeId>& candidates) {
+std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& view,
+                                    const std::set<NodeId>& candidates) {
   if (candidates.empty()) return std::nullopt;
-  EpochPlan survivors = previous;
+  const JobSpecification& job = record.specification;
+  EpochPlan survivors = record.plan;
   std::erase_if(survivors.participants, [&](const Participant& participant) {
     return !candidates.contains(participant.node) ||
            view.nodes.at(participant.node).incarnation != participant.incarnation;

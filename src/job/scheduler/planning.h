@@ -22,10 +22,10 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
 
 /// Chooses participants among `candidates`, or returns nothing if those lack the memory.
 ///
-/// The survivors of `previous` keep their shards, so they load only their share of the lost ones. The job is
-/// planned anew only if that gains: they lack memory, or a new plan has at least twice as many nodes.
-std::optional<EpochPlan> plan_epoch(const JobSpecification& job, const EpochPlan& previous,
-                                    const ClusterView& view, const std::set<NodeId>& candidates);
+/// The survivors of `record.plan` keep their shards, so they load only their share of the lost ones. The job
+/// is planned anew only if that gains: they lack memory, or a new plan has at least twice as many nodes.
+std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& view,
+                                    const std::set<NodeId>& candidates);
 
 /// Returns the number of nodes that the job would use in a large enough cluster with unlimited memory.
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node);

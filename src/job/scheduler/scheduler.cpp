@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
-
-#include "base/units.h"
 #include "job/records/job_table.h"
 #include "job/scheduler/link_survey.h"
 #include "job/scheduler/planning.h"
@@ -12,39 +9,8 @@
 namespace dfamin {
 namespace {
 
-/// While the cluster starts, jobs wait until no node has joined for a moment, instead of taking the first
-/// few.
-constexpr double kJoinPauseSeconds = 2;
-
 constexpr std::chrono::minutes kResignationDuration{1};
-
 constexpr double kMemoryRetrySeconds = 1;
-constexpr double kMaxErrorRetrySeconds = 15;
-/// An error that is no outage and recurs this often at one checkpoint would recur for ever.
-constexpr int kMaxInternalErrorCount = 5;
-
-bool has_missing_nodes(const ClusterView& view) {
-  return std::ranges::any_of(view.nodes,
-                             [](const auto& entry) { return !entry.second.alive && !entry.second.removed; });
-}
-
-/// Returns the healthy nodes that have not failed a probe. Leaves out excluded nodes and those that decline
-/// work, unless the job needs their memory.
-std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
-                                   const ExclusionList& exclusions, const std::set<NodeId>& probed_nodes,
-                                   const std::map<NodeId, WorkerReport>& reports) {
-  std::set<NodeId> reachable;
-  std::set<NodeId> preferred = exclusions.select_eligible_nodes(view, get_clock_seconds());
-  for (const NodeId node_id : view.get_healthy_node_ids()) {
-    const auto report = reports.find(node_id);
-    const bool has_answered =
-        report != reports.end() && report->second.incarnation == view.nodes.at(node_id).incarnation;
-    if (has_answered || !probed_nodes.contains(node_id)) reachable.insert(node_id);
-    if (has_answered ? report->second.declines_work : probed_nodes.contains(node_id))
-      preferred.erase(node_id);
-  }
-  return !plan_epoch(job.specification, job.plan, view, preferred) ? reachable : preferred;
-}
 
 }  // namespace
 
@@ -56,23 +22,18 @@ Scheduler::Scheduler(const NodeContext& node, Worker& worker)
 
 void Scheduler::schedule_jobs() {
   const auto view = node_.membership.get_view();
-  if (is_cluster_starting(*view) || !update_term(*view)) return;
+  startup_ = advance_startup(startup_, *view, get_clock_seconds());
+  if (!startup_.has_started || !update_term(*view)) return;
   const auto snapshot = node_.mirror.get_snapshot();
   if (snapshot->revision < term_.required_mirror_revision) return;
   if (const Job* job = snapshot->find_job_with_epoch()) return supervise_epoch(*job, *view);
   term_.monitor.reset();
-  start_next_job(*snapshot);
-}
-
-bool Scheduler::is_cluster_starting(const ClusterView& view) {
-  if (has_cluster_started_) return false;
-  const double now = get_clock_seconds();
-  const std::size_t healthy_node_count = view.get_healthy_node_ids().size();
-  if (healthy_node_count == 0 || healthy_node_count > peak_healthy_node_count_) last_join_time_ = now;
-  peak_healthy_node_count_ = std::max(peak_healthy_node_count_, healthy_node_count);
-  has_cluster_started_ =
-      healthy_node_count > 0 && (!has_missing_nodes(view) || now > last_join_time_ + kJoinPauseSeconds);
-  return !has_cluster_started_;
+  std::erase_if(term_.retries, [&](const auto& entry) {
+    return std::ranges::none_of(snapshot->jobs,
+                                [&](const auto& job) { return job.second->id == entry.first; });
+  });
+  if (const Job* job = select_next_job(*snapshot, term_.retries, get_clock_seconds()))
+    start_epoch(*job, job->record.interruption);
 }
 
 bool Scheduler::update_term(const ClusterView& view) {
@@ -103,12 +64,15 @@ void Scheduler::supervise_epoch(const Job& mirrored_job, const ClusterView& view
   const std::vector<NodeId> excluded = exclude_suspects(*fault, job->record.plan);
   spdlog::warn("event=fault_detected job={} epoch={} excluded_nodes=[{}] cause=\"{}\"", job->name,
                job->revision, fmt::join(excluded, ","), fault->cause);
-  if (fault->kind == FaultKind::kSlow &&
-      !plan_epoch(job->record.specification, job->record.plan, view,
-                  term_.exclusions.select_eligible_nodes(view, get_clock_seconds()))) {
-    return;  // The job needs the memory of the slow nodes.
-  }
-  if (!back_off_after_error(*job, *fault)) start_epoch(*job, truncate_message(fault->cause));
+  // The job may need the memory of the slow nodes.
+  if (fault->kind == FaultKind::kSlow && !plan_epoch(job->record, view, select_eligible_nodes(view))) return;
+
+  RetryState& retry = term_.retries[job->id];
+  FaultResponse response = respond_to_fault(*job, retry, *fault, get_clock_seconds());
+  retry = response.retry;
+  job->record = std::move(response.record);
+  if (job->record.has_epoch()) return start_epoch(*job, truncate_message(fault->cause));
+  write_record(*job, [&] { return job->record; });
 }
 
 std::vector<NodeId> Scheduler::exclude_suspects(const Fault& fault, const EpochPlan& plan) {
@@ -122,46 +86,10 @@ std::vector<NodeId> Scheduler::exclude_suspects(const Fault& fault, const EpochP
   return node_ids;
 }
 
-void Scheduler::start_next_job(const JobSnapshot& snapshot) {
-  const double now = get_clock_seconds();
-  std::map<JobId, RetryState> retries;
-  // A job that keeps stalling goes last, or two of them could take turns for ever.
-  std::map<std::tuple<double, Revision, JobId>, const Job*> runnable_jobs;
-  for (const auto& [name, job] : snapshot.jobs) {
-    if (job->record.state != JobState::kQueued && job->record.state != JobState::kStalled) continue;
-    const RetryState& retry = retries[job->id] = term_.retries[job->id];
-    if (retry.retry_time > now) continue;
-    runnable_jobs[{retry.error_count > 0 ? retry.retry_time : 0, job->record.specification.queue_position,
-                   job->id}] = job.get();
-  }
-  term_.retries = std::move(retries);
-  if (runnable_jobs.empty()) return;
-  Job job = *runnable_jobs.begin()->second;
-  start_epoch(job, runnable_jobs.begin()->second->record.interruption);
-}
-
-bool Scheduler::back_off_after_error(Job& job, const Fault& fault) {
-  RetryState& retry = term_.retries[job.id];
-  if (retry.checkpoint != job.progress.checkpoint) retry = {job.progress.checkpoint};
-  if (fault.kind != FaultKind::kTransientError && fault.kind != FaultKind::kInternalError) return false;
-  if (fault.kind == FaultKind::kInternalError) ++retry.internal_error_count;
-  if (++retry.error_count == 1) return false;
-
-  retry.retry_time =
-      get_clock_seconds() + std::min(std::ldexp(0.5, retry.error_count), kMaxErrorRetrySeconds);
-  write_record(job, [&](JobRecord& record) {
-    if (retry.internal_error_count >= kMaxInternalErrorCount)
-      return record.end_job(JobState::kFailed, fault.cause);
-    record.stall_job(fault.cause, fault.cause);
-  });
-  return true;
-}
-
-void Scheduler::start_epoch(Job& job, const std::string& interruption) {
+void Scheduler::start_epoch(Job job, const std::string& interruption) {
   // A requested worker count means all healthy nodes, also those that had a fault during an earlier job.
-  if (job.record.started_at == 0 &&
-      job.record.specification.requested_worker_count >
-          term_.exclusions.select_eligible_nodes(*node_.membership.get_view(), get_clock_seconds()).size()) {
+  if (job.record.started_at == 0 && job.record.specification.requested_worker_count >
+                                        select_eligible_nodes(*node_.membership.get_view()).size()) {
     term_.exclusions.clear_exclusions(get_clock_seconds());
   }
   const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job);
@@ -172,50 +100,36 @@ void Scheduler::start_epoch(Job& job, const std::string& interruption) {
     worker_.decline_work(kResignationDuration);
     return node_.membership.resign_coordinator(kResignationDuration);
   }
-  if (!plan) {
-    retry.retry_time = get_clock_seconds() + kMemoryRetrySeconds;
-    const std::vector<NodeId> node_ids = view->get_healthy_node_ids();
-    const std::string reason = fmt::format(
-        "waiting for nodes: the job needs {} of memory on reachable nodes, and the {} healthy ones have {}",
-        format_bytes(job.record.specification.memory_bytes), node_ids.size(),
-        format_bytes(get_usable_memory(*view, node_ids)));
-    if (job.record.reason != reason)
-      write_record(job, [&](JobRecord& record) { record.stall_job(reason, interruption); });
-    return task_.request_run();
+  if (plan)
+    return write_record(job, [&] { return begin_epoch(job, *plan, retry, interruption, get_unix_time()); });
+
+  retry.retry_time = get_clock_seconds() + kMemoryRetrySeconds;
+  if (const std::string reason = describe_missing_memory(job.record, *view); job.record.reason != reason) {
+    job.record.stall_job(reason, interruption);
+    write_record(job, [&] { return job.record; });
   }
-  write_record(job, [&](JobRecord& record) {
-    record.plan = *plan;
-    record.interruption.clear();
-    if (record.started_at == 0) record.started_at = get_unix_time();
-    if (retry.error_count < 2) {  // Otherwise it stays stalled until the new epoch commits.
-      record.state = JobState::kRunning;
-      record.reason.clear();
-    }
-    if (interruption.empty()) return;
-    record.add_recovery({job.progress.committed_round,
-                         std::string(get_phase_name(job.progress.current.phase)), interruption,
-                         get_unix_time()});
-  });
+  task_.request_run();
 }
 
 std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job) {
   std::map<NodeId, WorkerReport> reports;
-  std::set<NodeId> probed_nodes;
+  Probes probes;
   for (;;) {
     const auto view = node_.membership.get_view();
     const std::set<NodeId> candidates =
-        select_candidates(job.record, *view, term_.exclusions, probed_nodes, reports);
-    std::optional<EpochPlan> plan = plan_epoch(job.record.specification, job.record.plan, *view, candidates);
+        select_candidates(job.record, *view, select_eligible_nodes(*view), probes);
+    std::optional<EpochPlan> plan = plan_epoch(job.record, *view, candidates);
     if (!plan) return std::nullopt;
 
-    const auto is_probed = [&](NodeId node_id) { return probed_nodes.contains(node_id); };
+    const auto is_probed = [&](NodeId node_id) { return probes.contains(node_id); };
     std::vector<NodeId> node_ids = plan->get_node_ids();
     if (std::ranges::all_of(node_ids, is_probed)) return plan;
     // After a first failure, probe all candidates at once instead of one substitute after another.
-    if (!probed_nodes.empty()) node_ids.assign(candidates.begin(), candidates.end());
+    if (!probes.empty()) node_ids.assign(candidates.begin(), candidates.end());
     std::erase_if(node_ids, is_probed);
     ProbeResult result = probe_nodes(node_, node_ids);
-    probed_nodes.insert(node_ids.begin(), node_ids.end());
+    for (const NodeId node_id : node_ids) probes[node_id] = std::nullopt;
+    for (const auto& [node_id, report] : result.reports) probes[node_id] = report;
     reports.merge(result.reports);
     const auto exclude_node = [&](NodeId node_id, FaultKind kind) {
       term_.exclusions.exclude_node(node_id, view->nodes.at(node_id).incarnation, kind, get_clock_seconds());
@@ -229,12 +143,10 @@ std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job) {
   }
 }
 
-void Scheduler::write_record(Job& job, const std::function<void(JobRecord&)>& change_record) {
+void Scheduler::write_record(Job& job, const std::function<JobRecord()>& make_record) {
   for (;;) {
-    JobRecord record = job.record;
-    change_record(record);
-    const UpdateOutcome outcome = update_job(
-        node_.etcd, job, {.record = std::move(record), .conditions = {term_.coordinator.get_fence()}});
+    const UpdateOutcome outcome =
+        update_job(node_.etcd, job, {.record = make_record(), .conditions = {term_.coordinator.get_fence()}});
     if (outcome == UpdateOutcome::kFenced) return;
     if (outcome == UpdateOutcome::kApplied) break;
   }

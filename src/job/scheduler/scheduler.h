@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/periodic_task.h"
+#include "job/scheduler/decisions.h"
 #include "job/scheduler/epoch_monitor.h"
 #include "job/scheduler/exclusion_list.h"
 #include "job/worker/worker.h"
@@ -15,47 +16,36 @@ class Scheduler {
   Scheduler(const NodeContext& node, Worker& worker);
 
  private:
-  /// The errors of a job since it last committed a checkpoint.
-  struct RetryState {
-    SegmentRef checkpoint;
-    int error_count = 0;
-    int internal_error_count = 0;
-    double retry_time = 0;
-  };
-
   /// Is discarded when the term ends.
   struct Term {
     Coordinator coordinator;
     Revision required_mirror_revision = 0;
     ExclusionList exclusions;
-    std::map<JobId, RetryState> retries;
+    RetryStates retries;
     std::unique_ptr<EpochMonitor> monitor;
   };
 
   void schedule_jobs();
-  bool is_cluster_starting(const ClusterView& view);
   /// Returns whether this node is the coordinator and reaches etcd.
   bool update_term(const ClusterView& view);
   void supervise_epoch(const Job& mirrored_job, const ClusterView& view);
   /// Returns the excluded nodes.
   std::vector<NodeId> exclude_suspects(const Fault& fault, const EpochPlan& plan);
-  void start_next_job(const JobSnapshot& snapshot);
-  /// Returns whether the job has stalled or failed, instead of getting a new epoch at once.
-  bool back_off_after_error(Job& job, const Fault& fault);
+  std::set<NodeId> select_eligible_nodes(const ClusterView& view) const {
+    return term_.exclusions.select_eligible_nodes(view, get_clock_seconds());
+  }
   /// Stalls the job if the nodes lack memory. `interruption` is the cause of the recovery, or empty.
-  void start_epoch(Job& job, const std::string& interruption);
+  void start_epoch(Job job, const std::string& interruption);
   std::optional<EpochPlan> plan_on_reachable_nodes(const Job& job);
-  /// Writes the result of `change_record`, which may be called again when `job.progress` has advanced. Does
+  /// Writes the result of `make_record`, which may be called again when `job.progress` has advanced. Does
   /// nothing if the record was changed by someone else or the term has ended.
-  void write_record(Job& job, const std::function<void(JobRecord&)>& change_record);
+  void write_record(Job& job, const std::function<JobRecord()>& make_record);
 
   NodeContext node_;
   Worker& worker_;
   // Only `task_` uses these.
   Term term_;
-  std::size_t peak_healthy_node_count_ = 0;
-  double last_join_time_ = 0;
-  bool has_cluster_started_ = false;
+  StartupState startup_;
 
   PeriodicTask task_;
   Subscription subscription_;

@@ -1,0 +1,96 @@
+#include "job/scheduler/decisions.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/units.h"
+#include "job/scheduler/planning.h"
+
+namespace dfamin {
+namespace {
+
+constexpr double kJoinPauseSeconds = 2;
+
+constexpr double kMaxErrorRetrySeconds = 15;
+/// An error that is no outage and recurs this often at one checkpoint would recur for ever.
+constexpr int kMaxInternalErrorCount = 5;
+
+}  // namespace
+
+StartupState advance_startup(StartupState state, const ClusterView& view, double now) {
+  if (state.has_started) return state;
+  const std::size_t healthy_count = view.get_healthy_node_ids().size();
+  if (healthy_count == 0 || healthy_count > state.peak_healthy_node_count) state.last_join_time = now;
+  const bool is_complete = std::ranges::all_of(
+      view.nodes, [](const auto& entry) { return entry.second.alive || entry.second.removed; });
+  return {std::max(state.peak_healthy_node_count, healthy_count), state.last_join_time,
+          healthy_count > 0 && (is_complete || now > state.last_join_time + kJoinPauseSeconds)};
+}
+
+const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now) {
+  // A job that keeps stalling goes last, or two of them could take turns for ever.
+  std::map<std::tuple<double, Revision, JobId>, const Job*> runnable_jobs;
+  for (const auto& [name, job] : snapshot.jobs) {
+    const RetryState retry = retries.contains(job->id) ? retries.at(job->id) : RetryState{};
+    if (!job->record.is_waiting() || retry.retry_time > now) continue;
+    runnable_jobs[{retry.error_count > 0 ? retry.retry_time : 0, job->record.specification.queue_position,
+                   job->id}] = job.get();
+  }
+  return runnable_jobs.empty() ? nullptr : runnable_jobs.begin()->second;
+}
+
+FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, double now) {
+  JobRecord record = job.record;
+  if (retry.checkpoint != job.progress.checkpoint) retry = {job.progress.checkpoint};
+  if (fault.kind == FaultKind::kInternalError) ++retry.internal_error_count;
+  const bool is_error = fault.kind == FaultKind::kTransientError || fault.kind == FaultKind::kInternalError;
+  if (retry.internal_error_count >= kMaxInternalErrorCount) {
+    record.end_job(JobState::kFailed, fault.cause);
+  } else if (is_error && ++retry.error_count > 1) {
+    retry.retry_time = now + std::min(std::ldexp(0.5, retry.error_count), kMaxErrorRetrySeconds);
+    record.stall_job(fault.cause, fault.cause);
+  }
+  return {record, retry};
+}
+
+std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
+                                   std::set<NodeId> eligible_nodes, const Probes& probes) {
+  std::set<NodeId> reachable_nodes;
+  for (const NodeId node_id : view.get_healthy_node_ids()) {
+    const auto probe = probes.find(node_id);
+    const bool is_probed = probe != probes.end();
+    const bool is_reachable =
+        !is_probed || (probe->second && probe->second->incarnation == view.nodes.at(node_id).incarnation);
+    if (is_reachable) reachable_nodes.insert(node_id);
+    if (!is_reachable || (is_probed && probe->second->declines_work)) eligible_nodes.erase(node_id);
+  }
+  return plan_epoch(job, view, eligible_nodes) ? eligible_nodes : reachable_nodes;
+}
+
+JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
+                      const std::string& interruption, double unix_time) {
+  JobRecord record = job.record;
+  record.plan = std::move(plan);
+  record.interruption.clear();
+  if (record.started_at == 0) record.started_at = unix_time;
+  if (retry.error_count < 2) {  // Otherwise it stays stalled until the new epoch commits.
+    record.state = JobState::kRunning;
+    record.reason.clear();
+  }
+  if (!interruption.empty()) {
+    record.add_recovery({job.progress.committed_round,
+                         std::string(get_phase_name(job.progress.current.phase)), interruption, unix_time});
+  }
+  return record;
+}
+
+std::string describe_missing_memory(const JobRecord& job, const ClusterView& view) {
+  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  return fmt::format(
+      "waiting for nodes: the job needs {} of memory on reachable nodes, and the {} healthy ones have {}",
+      format_bytes(job.specification.memory_bytes), node_ids.size(),
+      format_bytes(get_usable_memory(view, node_ids)));
+}
+
+}  // namespace dfamin

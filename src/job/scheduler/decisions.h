@@ -1,0 +1,53 @@
+// The decisions of Scheduler, as functions without I/O or clocks. `now` is in seconds of the monotonic clock.
+#pragma once
+
+#include "job/records/job_mirror.h"
+#include "job/scheduler/fault_detector.h"
+
+namespace dfamin {
+
+/// While the cluster starts, jobs wait until no node has joined for a moment, instead of taking the first
+/// few.
+struct StartupState {
+  std::size_t peak_healthy_node_count = 0;
+  double last_join_time = 0;
+  bool has_started = false;
+};
+
+StartupState advance_startup(StartupState state, const ClusterView& view, double now);
+
+/// The errors of a job since it last committed a checkpoint.
+struct RetryState {
+  SegmentRef checkpoint;
+  int error_count = 0;
+  int internal_error_count = 0;
+  double retry_time = 0;
+};
+using RetryStates = std::map<JobId, RetryState>;
+
+/// Returns the queued or stalled job that gets the next epoch, or null.
+const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now);
+
+struct FaultResponse {
+  JobRecord record;  ///< If it still has an epoch, a new one replaces that at once.
+  RetryState retry;
+};
+
+FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, double now);
+
+/// The probes before an epoch. A node that did not answer has no report.
+using Probes = std::map<NodeId, std::optional<WorkerReport>>;
+
+/// Returns the healthy nodes that have not failed a probe. Leaves out those that are not `eligible_nodes` or
+/// decline work, unless the job needs their memory.
+std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
+                                   std::set<NodeId> eligible_nodes, const Probes& probes);
+
+/// Returns the record of `job` in a new epoch. `interruption` is the cause of the recovery, or empty.
+JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
+                      const std::string& interruption, double unix_time);
+
+/// Returns the reason of a job for which there is no plan.
+std::string describe_missing_memory(const JobRecord& job, const ClusterView& view);
+
+}  // namespace dfamin

@@ -1,0 +1,124 @@
+#include "job/scheduler/decisions.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/job/test_view.h"
+
+namespace dfamin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Job make_job(JobId job_id, JobState state = JobState::kQueued) {
+  return {.name = "job-" + std::to_string(job_id),
+          .id = job_id,
+          .record = {.state = state,
+                     .specification = {.shape = {1000, 64},
+                                       .memory_bytes = kGibibyte,
+                                       .queue_position = static_cast<Revision>(job_id)}}};
+}
+
+JobSnapshot make_snapshot(const std::vector<Job>& jobs) {
+  JobSnapshot snapshot;
+  for (const Job& job : jobs) snapshot.jobs[job.name] = std::make_shared<Job>(job);
+  return snapshot;
+}
+
+JobId get_id(const Job* job) { return job == nullptr ? 0 : job->id; }
+
+/// A running job, and the steps that the scheduler takes for it.
+class FaultResponseTest : public testing::Test {
+ protected:
+  FaultResponseTest() { start_epoch(); }
+
+  /// Returns false if the nodes lack memory.
+  bool start_epoch() {
+    const std::vector<NodeId> node_ids = view_.get_healthy_node_ids();
+    const std::optional plan = plan_epoch(job_.record, view_, {node_ids.begin(), node_ids.end()});
+    if (plan) job_.record = begin_epoch(job_, *plan, retry_, "", /*unix_time=*/1);
+    return plan.has_value();
+  }
+
+  /// Returns the delay until the next epoch, in seconds.
+  double inject_fault(FaultKind kind) {
+    const FaultResponse response = respond_to_fault(job_, retry_, {kind, {}, "the cause"}, /*now=*/0);
+    job_.record = response.record;
+    retry_ = response.retry;
+    return job_.record.has_epoch() ? 0 : retry_.retry_time;
+  }
+
+  std::vector<double> repeat_fault(FaultKind kind, std::size_t count) {
+    std::vector<double> delays;
+    while (delays.size() < count) {
+      delays.push_back(inject_fault(kind));
+      EXPECT_FALSE(job_.record.has_ended());
+      EXPECT_TRUE(start_epoch());
+    }
+    return delays;
+  }
+
+  ClusterView view_ = make_view(20);
+  Job job_ = make_job(1);
+  RetryState retry_;
+};
+
+TEST(StartupTest, WaitsUntilAllNodesHaveJoinedOrJoiningPauses) {
+  ClusterView view = make_view(3);
+  EXPECT_TRUE(advance_startup({}, view, 10).has_started);
+  view.nodes[1].alive = view.nodes[2].alive = false;
+  StartupState state = advance_startup({}, view, 10);
+  view.nodes[1].alive = true;
+  state = advance_startup(state, view, 11.5);
+  EXPECT_FALSE(advance_startup(state, view, 13).has_started);
+  EXPECT_TRUE(advance_startup(state, view, 14).has_started);
+}
+
+TEST(QueueTest, RunsJobsInOrderOfSubmissionAndFailingOnesLast) {
+  const JobSnapshot snapshot =
+      make_snapshot({make_job(1, JobState::kComplete), make_job(2, JobState::kStalled),
+                     make_job(3, JobState::kUploading), make_job(10)});
+  EXPECT_EQ(get_id(select_next_job(snapshot, {}, 5)), 2);
+  RetryStates retries{{2, {.error_count = 2, .retry_time = 4}}};
+  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 5)), 10);
+  retries[10].retry_time = 6;
+  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 5)), 2);
+  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 3)), 0);
+}
+
+TEST_F(FaultResponseTest, TransientErrorsBackOffUntilTheJobCommits) {
+  EXPECT_THAT(repeat_fault(FaultKind::kTransientError, 7), ElementsAre(0, 2, 4, 8, 15, 15, 15));
+  EXPECT_EQ(job_.record.state, JobState::kStalled);
+  ++job_.progress.checkpoint.size;
+  EXPECT_THAT(repeat_fault(FaultKind::kTransientError, 1), ElementsAre(0));
+  EXPECT_EQ(job_.record.state, JobState::kRunning);
+}
+
+TEST_F(FaultResponseTest, FifthInternalErrorAtOneCheckpointFailsTheJob) {
+  repeat_fault(FaultKind::kInternalError, 4);
+  inject_fault(FaultKind::kInternalError);
+  EXPECT_EQ(job_.record.state, JobState::kFailed);
+  EXPECT_EQ(job_.record.reason, "the cause");
+}
+
+TEST_F(FaultResponseTest, RecoveryNamesTheCommittedRound) {
+  job_.progress.committed_round = 17;
+  const JobRecord record = begin_epoch(job_, job_.record.plan, {}, "node 3 stopped", /*unix_time=*/9);
+  ASSERT_EQ(record.recovery_count, 1);
+  EXPECT_EQ(record.recoveries[0].resumed_from_round, 17);
+  EXPECT_EQ(record.started_at, 1);
+}
+
+TEST(CandidateTest, UsesExcludedAndDecliningNodesOnlyForTheirMemory) {
+  const ClusterView view = make_view(5);
+  const Probes probes{
+      {1, WorkerReport{.declines_work = true}}, {2, std::nullopt}, {3, WorkerReport{.incarnation = 7}}};
+  JobRecord job = make_job(1).record;
+  EXPECT_THAT(select_candidates(job, view, {0, 1, 2, 3}, probes), ElementsAre(0));
+  job.specification.memory_bytes = 100 * kGibibyte;
+  EXPECT_THAT(select_candidates(job, view, {0, 1, 2, 3}, probes), ElementsAre(0, 1, 4));
+  EXPECT_THAT(describe_missing_memory(job, view), HasSubstr("needs 107 GB of memory"));
+}
+
+}  // namespace
+}  // namespace dfamin
