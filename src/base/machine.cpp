@@ -1,23 +1,32 @@
 #include "base/machine.h"
 
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
+#include <array>
+#include <cstdlib>
 #include <fstream>
 #include <vector>
 
 namespace dfamin {
 namespace {
 
-std::vector<std::filesystem::path> list_cgroup_directories() {
-  constexpr std::string_view kUnifiedPrefix = "0::/";
-  std::vector<std::filesystem::path> directories{"/sys/fs/cgroup"};
-  std::ifstream cgroups("/proc/self/cgroup");
+namespace fs = std::filesystem;
+
+/// Returns the directories of the process's cgroup and of its ancestors, in the hierarchy of `controller` in
+/// version 1, or in the unified hierarchy if `controller` is empty. In a container some do not exist.
+std::vector<fs::path> list_cgroup_directories(const fs::path& root, std::string_view controller) {
+  std::vector<fs::path> directories{root / "sys/fs/cgroup" / controller};
+  std::ifstream cgroups(root / "proc/self/cgroup");
   for (std::string line; std::getline(cgroups, line);) {
-    if (!line.starts_with(kUnifiedPrefix)) continue;
-    for (const auto& component : std::filesystem::path(line.substr(kUnifiedPrefix.size()))) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() < 3) continue;
+    const std::vector<std::string> controllers = absl::StrSplit(fields[1], ',');
+    if (std::ranges::count(controllers, controller) == 0) continue;
+    for (const fs::path& component : fs::path(fields[2]).relative_path()) {
       directories.push_back(directories.back() / component);
     }
   }
@@ -26,34 +35,49 @@ std::vector<std::filesystem::path> list_cgroup_directories() {
 
 }  // namespace
 
-unsigned get_available_core_count() {
+unsigned get_available_core_count(const fs::path& root) {
   cpu_set_t cores{};
   sched_getaffinity(0, sizeof(cores), &cores);
-  unsigned core_count = CPU_COUNT(&cores);
-  for (const auto& directory : list_cgroup_directories()) {
-    unsigned quota = 0;
-    unsigned period = 0;
+  std::int64_t core_count = CPU_COUNT(&cores);
+  std::int64_t quota = 0;
+  std::int64_t period = 0;
+  for (const fs::path& directory : list_cgroup_directories(root, "")) {
     if (std::ifstream(directory / "cpu.max") >> quota >> period)
       core_count = std::min(core_count, quota / period);
   }
-  return std::max(core_count, 1U);
+  for (const fs::path& directory : list_cgroup_directories(root, "cpu")) {
+    if (std::ifstream(directory / "cpu.cfs_quota_us") >> quota && quota > 0 &&
+        std::ifstream(directory / "cpu.cfs_period_us") >> period)
+      core_count = std::min(core_count, quota / period);
+  }
+  return std::max<std::int64_t>(core_count, 1);
 }
 
-std::uint64_t get_available_memory_bytes() {
+std::uint64_t get_available_memory_bytes(const fs::path& root) {
   std::uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  for (const auto& directory : list_cgroup_directories()) {
-    std::uint64_t limit = 0;
-    if (std::ifstream(directory / "memory.max") >> limit) memory_bytes = std::min(memory_bytes, limit);
+  for (const auto& [controller, file_name] :
+       {std::pair("", "memory.max"), {"memory", "memory.limit_in_bytes"}}) {
+    for (const fs::path& directory : list_cgroup_directories(root, controller)) {
+      std::uint64_t limit = 0;
+      if (std::ifstream(directory / file_name) >> limit) memory_bytes = std::min(memory_bytes, limit);
+    }
   }
   return memory_bytes;
 }
 
-std::uint64_t get_resident_bytes() {
-  std::uint64_t virtual_pages = 0;
-  std::uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
-  return resident_pages * sysconf(_SC_PAGESIZE);
+ResidentSize get_resident_size() {
+  std::array<char, 128> text{};
+  const int descriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  const bool is_read = read(descriptor, text.data(), text.size() - 1) > 0;
+  close(descriptor);
+  if (!is_read) return {};
+  char* field = text.data();
+  const auto parse_field = [&] { return std::strtoull(field, &field, 10) * sysconf(_SC_PAGESIZE); };
+  parse_field();  // The virtual size.
+  return {parse_field(), parse_field()};
 }
+
+std::uint64_t get_resident_bytes() { return get_resident_size().total_bytes; }
 
 std::string get_boot_id() {
   std::string boot_id;

@@ -2,10 +2,17 @@
 
 #ifdef DFAMIN_USES_JEMALLOC
 #include <jemalloc/jemalloc.h>
+#include <sys/mman.h>
 
-#include <cstdint>
+#include <algorithm>
+#include <cstdlib>
 #include <mutex>
+#include <new>
+#include <utility>
 #include <vector>
+
+#include "base/machine.h"
+#include "base/memory_budget.h"
 
 // On a virtual machine the first touch of a page costs more than computing on it, so freed memory stays in
 // one arena for later phases to reuse, in huge pages. See journal/scaling.md.
@@ -31,7 +38,88 @@ unsigned create_arena() {
   return mallctl("arenas.create", &arena, &size, nullptr, 0) == 0 ? reserve_address_space(arena) : 0;
 }
 
+std::uint64_t measure_usage() {
+  std::uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
+  std::size_t heap_bytes = 0;
+  std::size_t size = sizeof heap_bytes;
+  mallctl("stats.resident", &heap_bytes, &size, nullptr, 0);
+  // jemalloc counts pages that are still untouched. The kernel counts stacks and the rest of huge pages.
+  const dfamin::ResidentSize resident = dfamin::get_resident_size();
+  return std::max<std::uint64_t>(heap_bytes + resident.file_bytes, resident.total_bytes);
+}
+
+void purge_free_memory() { mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0); }
+
+extent_hooks_t* default_hooks = nullptr;
+
+/// jemalloc never unmaps memory. If it filled the address space under RLIMIT_AS, no thread could start again.
+void* map_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size, std::size_t alignment,
+                 bool* is_zeroed, bool* is_committed, unsigned arena) {
+  constexpr std::size_t kStackReserveBytes = 128 << 20;
+  if (size > kStackReserveBytes / 8 || dfamin::can_refuse_allocation()) {
+    void* probe = mmap(nullptr, size + kStackReserveBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (probe == MAP_FAILED) return nullptr;
+    munmap(probe, size + kStackReserveBytes);
+  }
+  return default_hooks->alloc(default_hooks, address, size, alignment, is_zeroed, is_committed, arena);
+}
+
+/// A thread reports its smaller allocations to the budget in sums of this size.
+constexpr std::size_t kReportSize = 64 << 10;
+constinit thread_local std::size_t unreported_bytes = 0;
+
+[[gnu::noinline]] void* report_and_allocate(std::size_t size, auto allocate) {
+  dfamin::MemoryBudget& budget = dfamin::get_process_budget();
+  const bool can_refuse = dfamin::can_refuse_allocation();
+  // Refusing the large allocations first makes the exception come from bulk data, not from shared state.
+  const std::uint64_t percent =
+      can_refuse && size >= kReportSize ? dfamin::kJobMemoryPercent : dfamin::kNodeMemoryPercent;
+  const std::size_t reported_bytes = std::max(size, std::exchange(unreported_bytes, 0));
+  void* memory = budget.begin_allocation(reported_bytes, percent) || !can_refuse ? allocate() : nullptr;
+  budget.finish_allocation(reported_bytes);
+  if (memory == nullptr) budget.record_failure(size);
+  return memory;
+}
+
+/// Returns the result of `allocate`, or null if the budget refuses `size` bytes.
+void* allocate_within_budget(std::size_t size, auto allocate) {
+  unreported_bytes += size;
+  return unreported_bytes < kReportSize ? allocate() : report_and_allocate(size, allocate);
+}
+
+void* throw_if_null(void* memory) { return memory != nullptr ? memory : throw std::bad_alloc(); }
+
 }  // namespace
+
+// Containers allocate with operator new, and Buffer with reallocarray. jemalloc supplies operator delete.
+// NOLINTBEGIN(misc-new-delete-overloads,cert-dcl54-cpp,readability-inconsistent-declaration-parameter-name)
+void* operator new(std::size_t size) {
+  return throw_if_null(allocate_within_budget(size, [=] { return std::malloc(size); }));
+}
+void* operator new(std::size_t size, std::align_val_t alignment) {
+  return throw_if_null(
+      allocate_within_budget(size, [=] { return aligned_alloc(static_cast<std::size_t>(alignment), size); }));
+}
+void* operator new[](std::size_t size) { return operator new(size); }
+void* operator new[](std::size_t size, std::align_val_t alignment) { return operator new(size, alignment); }
+
+extern "C" void* reallocarray(void* memory, std::size_t count, std::size_t element_size) noexcept {
+  std::size_t size = 0;
+  if (__builtin_mul_overflow(count, element_size, &size)) return nullptr;
+  return allocate_within_budget(size, [=] { return std::realloc(memory, size); });
+}
+// NOLINTEND(misc-new-delete-overloads,cert-dcl54-cpp,readability-inconsistent-declaration-parameter-name)
+
+void dfamin::enforce_memory_limit(std::uint64_t limit_bytes) {
+  get_process_budget().set_limit(limit_bytes, {measure_usage, purge_free_memory});
+  std::size_t size = sizeof(void*);
+  mallctl("arena.0.extent_hooks", &default_hooks, &size, nullptr, 0);
+  static extent_hooks_t hooks = *default_hooks;
+  hooks.alloc = map_extent;
+  extent_hooks_t* new_hooks = &hooks;
+  mallctl("arena.0.extent_hooks", nullptr, nullptr, &new_hooks, size);
+}
 
 void dfamin::configure_allocator() {
   // jemalloc 5.3 creates arena 0 before it applies oversize_threshold, so that arena would still return each
@@ -52,5 +140,6 @@ void dfamin::select_thread_arena(unsigned thread_index) {
 #else
 // A sanitizer supplies the allocator.
 void dfamin::configure_allocator() {}
+void dfamin::enforce_memory_limit(std::uint64_t /*limit_bytes*/) {}
 void dfamin::select_thread_arena(unsigned /*thread_index*/) {}
 #endif

@@ -41,14 +41,21 @@ int run_command(int argc, char** argv) {
   return EXIT_SUCCESS;
 }
 
+int choose_exit_code(const std::exception& error, std::string_view command) {
+  constexpr int kNoVerdictExitCode = 3;  // For `verify`, EXIT_FAILURE means that the result is wrong.
+  if (dynamic_cast<const dfamin::InvalidInputError*>(&error) != nullptr) return kBadInputExitCode;
+  const bool is_verdict = dynamic_cast<const dfamin::VerificationError*>(&error) != nullptr;
+  return command == "verify" && !is_verdict ? kNoVerdictExitCode : EXIT_FAILURE;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   try {
     return run_command(argc, argv);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "dfamin: {}\n", error.what());
-    return dynamic_cast<const dfamin::InvalidInputError*>(&error) != nullptr ? kBadInputExitCode
-                                                                             : EXIT_FAILURE;
+    const bool is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+    fmt::print(stderr, "dfamin: {}\n", is_out_of_memory ? "out of memory" : error.what());
+    return choose_exit_code(error, argc > 1 ? argv[1] : "");
   }
 }

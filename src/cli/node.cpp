@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/resource_limits.h"
+#include "cli/allocator.h"
 #include "cli/commands.h"
 
 namespace dfamin {
@@ -17,7 +18,9 @@ void run_node(const std::string& config_file) {
   sigaddset(&stop_signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);  // The node's threads inherit the mask.
 
-  const Node node(load_node_config(config_file));
+  NodeConfig config = load_node_config(config_file);
+  enforce_memory_limit(config.memory_limit_bytes);
+  const Node node(std::move(config));
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);
 }

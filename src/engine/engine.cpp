@@ -54,6 +54,7 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
   VerifiedPieces pieces;
   VerificationTask task{checkpoint.input, checkpoint.input_checksum, checkpoint.quotient, saved_progress,
                         save_progress};
+  task.batch_bytes = options.verification_batch_bytes;
   if (shard.profile.indexes_result) task.verified_pieces = &pieces;
   const VerifiedResult result = verify_quotient(shard, task);
   checkpoint.digest = result.digest;
@@ -61,20 +62,6 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
   if (shard.profile.indexes_result) write_result_indexes(shard, pieces, checkpoint);
   checkpoint.progress.phase = Phase::kDone;
   return checkpoint;
-}
-
-ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_count,
-                                    std::uint64_t input_bytes) {
-  // Partition, fingerprints, block table, the keys of a round that touches every state, and allocator slack.
-  constexpr std::uint64_t kMemoryPerState = 400;
-  // An index entry, its share of the directory, and a subscription.
-  constexpr std::uint64_t kMemoryPerRun = 11;
-  // The log, the state map, the lineage, search depths and a jump.
-  constexpr std::uint64_t kStoragePerState = 56;
-  const std::uint64_t run_count =
-      std::min(2 * patch_count, std::uint64_t{shape.state_count} * shape.symbol_count);
-  return {.memory_bytes = input_bytes + kMemoryPerState * shape.state_count + kMemoryPerRun * run_count,
-          .storage_bytes = input_bytes + kStoragePerState * shape.state_count};
 }
 
 }  // namespace dfamin

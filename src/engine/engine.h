@@ -21,13 +21,4 @@ std::shared_ptr<ShardCache> create_shard_cache();
 Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions options, ProgressSink& sink,
                       ShardCache& cache);
 
-/// Upper estimates for all ranks together, before erasure coding.
-struct ResourceEstimate {
-  std::uint64_t memory_bytes = 0;
-  std::uint64_t storage_bytes = 0;  ///< In addition to the input.
-};
-
-/// `patch_count` is the total over the input's PackedRows, and `input_bytes` the size of its segments.
-ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_count, std::uint64_t input_bytes);
-
 }  // namespace dfamin

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/memory_budget.h"
+
 namespace dfamin {
 
 SharedMessage make_shared_message(Bytes bytes) {
@@ -67,6 +69,7 @@ std::optional<Frame> FrameDecoder::commit_bytes(std::size_t size) {
       throw CorruptDataError(
           fmt::format("frame size is {}, expected at most {}", header.size, max_frame_size_));
     }
+    require_memory(header.size);
     frame_.body.resize(header.size);
   }
   if (received_size_ < sizeof(FrameHeader) + header.size) return std::nullopt;

@@ -17,6 +17,7 @@ struct RefineOptions {
   JumpMode jump_mode = JumpMode::kAutomatic;
   /// A rank sends about this many records in one exchange, at most.
   std::uint32_t batch_record_count = 6U << 20;
+  std::uint64_t verification_batch_bytes = 0;  ///< See VerificationTask::batch_bytes.
   /// The keys of a block that was born with at least this many members may be spread over all ranks.
   std::uint32_t heavy_block_size = 1U << 14;
   /// Heavy blocks are spread in rounds in which a rank has more of their keys than this for one owner.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/memory_budget.h"
 #include "server/limits.h"
 
 namespace dfamin {
@@ -40,6 +41,8 @@ bool ConnectionTable::reserve_memory(int descriptor, std::size_t size) {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(descriptor);
   if (found == entries_.end() || size > kTransferMemoryBytes - reserved_bytes_) return false;
+  const std::uint64_t share_bytes = get_process_budget().get_limit_bytes() / kTransferMemoryDivisor;
+  if (share_bytes != 0 && reserved_bytes_ != 0 && reserved_bytes_ + size > share_bytes) return false;
   found->second.reserved_bytes += size;
   reserved_bytes_ += size;
   return true;

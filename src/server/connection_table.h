@@ -25,7 +25,7 @@ class ConnectionTable {
   /// Any state but kBusy releases the reserved memory.
   void set_state(int descriptor, ConnectionState state, Clock::time_point deadline);
 
-  /// Returns false if the total would exceed kTransferMemoryBytes.
+  /// Returns false if the total would exceed the transfer memory of limits.h.
   bool reserve_memory(int descriptor, std::size_t size);
 
   void close_expired_connections();

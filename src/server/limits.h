@@ -16,6 +16,8 @@ inline constexpr std::size_t kMaxPartListSize = 64 << 20;
 
 /// The memory of all larger request bodies and of all result responses.
 inline constexpr std::size_t kTransferMemoryBytes = 256 << 20;
+/// Concurrent transfers also get at most `memory_limit_mib` divided by this.
+inline constexpr std::size_t kTransferMemoryDivisor = 16;
 /// A transfer reserves at least this much of it.
 inline constexpr std::size_t kMinTransferReservation = 4 << 20;
 

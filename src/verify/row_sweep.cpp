@@ -17,9 +17,9 @@ constexpr std::size_t kBytesPerPatch = 48;
 /// Large batches save exchanges and repeated requests.
 std::size_t choose_batch_bytes(const Context& context) {
   const Shard& shard = context.shard;
-  if (context.task.batch_bytes != 0) return context.task.batch_bytes;
   const std::size_t transition_count = std::size_t{shard.local_state_count} * shard.shape.symbol_count;
-  return std::clamp(2 * transition_count, kMinBatchBytes, kMaxBatchBytes);
+  const std::size_t batch_bytes = std::clamp(2 * transition_count, kMinBatchBytes, kMaxBatchBytes);
+  return context.task.batch_bytes == 0 ? batch_bytes : std::min(batch_bytes, context.task.batch_bytes);
 }
 
 /// Returns how many of `pieces` start in their first `byte_count` bytes.

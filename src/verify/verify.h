@@ -34,7 +34,7 @@ struct VerificationTask {
   std::function<void(Bytes)> save_progress;
   /// Progress is saved after the first batch that ends this long after the previous save.
   std::chrono::milliseconds progress_interval{3000};
-  /// The memory for one batch of rows on one rank, or 0 to derive it from the size of the shard.
+  /// Bounds the memory for one batch of rows on one rank, unless it is 0.
   std::size_t batch_bytes = 0;
   VerifiedPieces* verified_pieces = nullptr;  ///< Filled in, unless it is null on all ranks.
 };

@@ -67,14 +67,17 @@ class LocalCluster(CommandRunner):
         self.config_file = directory / "client.toml"
         self.environment["DFAMIN_CONFIG"] = str(self.config_file)
 
-    def start_nodes(self):
-        self.run("cluster", "up", "--nodes", self.node_count, "--directory", self.directory)
+    def start_nodes(self, *options):
+        self.run("cluster", "up", "--nodes", self.node_count, "--directory", self.directory, *options)
 
     def stop_nodes(self):
         self.run("cluster", "down", "--directory", self.directory)
 
+    def get_process_id(self, node_id):
+        return int((self.directory / f"node-{node_id}/node.pid").read_text())
+
     def signal_node(self, node_id, signal_number):
-        os.kill(int((self.directory / f"node-{node_id}/node.pid").read_text()), signal_number)
+        os.kill(self.get_process_id(node_id), signal_number)
 
     @contextmanager
     def pause_node(self, node_id):

@@ -42,7 +42,7 @@ class FaultResponseTest : public testing::Test {
 
   /// Returns the delay until the next epoch, in seconds.
   double inject_fault(FaultKind kind) {
-    const FaultResponse response = respond_to_fault(job_, retry_, {kind, {}, "the cause"}, /*now=*/0);
+    const FaultResponse response = respond_to_fault(job_, retry_, {kind, {}, "the cause"}, view_, /*now=*/0);
     job_.record = response.record;
     retry_ = response.retry;
     return job_.record.has_epoch() ? 0 : retry_.retry_time;
@@ -99,6 +99,43 @@ TEST_F(FaultResponseTest, FifthInternalErrorAtOneCheckpointFailsTheJob) {
   inject_fault(FaultKind::kInternalError);
   EXPECT_EQ(job_.record.state, JobState::kFailed);
   EXPECT_EQ(job_.record.reason, "the cause");
+}
+
+TEST_F(FaultResponseTest, ShortageBringsMoreNodesAndSmallerBatchesUntilTheJobFails) {
+  std::vector<std::size_t> worker_counts;
+  std::vector<std::uint64_t> batch_mebibytes;
+  while (!job_.record.has_ended() && start_epoch()) {
+    worker_counts.push_back(job_.record.plan.participants.size());
+    batch_mebibytes.push_back(job_.record.plan.batch_bytes >> 20);
+    inject_fault(FaultKind::kMemoryShortage);
+  }
+  EXPECT_THAT(worker_counts, ElementsAre(1, 4, 16, 20));
+  EXPECT_THAT(batch_mebibytes, ElementsAre(512, 128, 32, 8));
+  EXPECT_EQ(job_.record.state, JobState::kFailed);
+  EXPECT_EQ(job_.record.reason,
+            "job does not fit: it needs more than the 146 GB of memory of all 20 nodes; the cause");
+}
+
+TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
+  view_.nodes[7].alive = false;
+  repeat_fault(FaultKind::kMemoryShortage, 3);
+  inject_fault(FaultKind::kMemoryShortage);
+  EXPECT_FALSE(job_.record.has_ended());
+  EXPECT_FALSE(start_epoch());
+  EXPECT_THAT(describe_missing_memory(job_.record, view_), HasSubstr("needs more than 139 GB"));
+  view_.nodes[7].alive = true;
+  ASSERT_TRUE(start_epoch());
+  EXPECT_EQ(job_.record.plan.participants.size(), 20);
+}
+
+TEST_F(FaultResponseTest, JobThatKeepsLosingNodesPausesEverLongerButNeverFails) {
+  EXPECT_THAT(repeat_fault(FaultKind::kLost, 10), ElementsAre(0, 0, 0, 4, 16, 64, 256, 1024, 3600, 3600));
+  // A new coordinator knows only the stored record.
+  retry_ = {};
+  job_.record = decode_record(encode_record(job_.record)).get<JobRecord>();
+  EXPECT_THAT(repeat_fault(FaultKind::kLost, 1), ElementsAre(3600));
+  ++job_.progress.checkpoint.size;
+  EXPECT_THAT(repeat_fault(FaultKind::kLost, 1), ElementsAre(0));
 }
 
 TEST_F(FaultResponseTest, RecoveryNamesTheCommittedRound) {

@@ -2,6 +2,7 @@
 
 #include "api/job_service.h"
 #include "job/scheduler/exclusion_list.h"
+#include "shard/placement.h"
 #include "tests/job/test_view.h"
 
 namespace dfamin {

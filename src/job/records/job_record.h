@@ -1,6 +1,7 @@
 // What etcd stores about a job. Every record has a bounded size.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <string>
@@ -44,6 +45,7 @@ struct Participant {
 struct EpochPlan {
   std::vector<Participant> participants;  ///< Empty if the job is not computing.
   Rank shard_count = 0;                   ///< Includes the vacant shards of lost participants.
+  std::uint64_t batch_bytes = 0;  ///< A rank's memory for one batch of records, or 0 for the defaults.
 
   std::vector<NodeId> get_node_ids() const;
   /// Returns the argument of Placement.
@@ -71,6 +73,16 @@ struct JobSpecification {
   Revision queue_position = 0;
 };
 
+/// What the epochs of a job have shown about its need for memory. See respond_to_fault.
+struct MemoryHistory {
+  std::uint32_t reduction_count = 0;  ///< How often the batches were made smaller.
+  std::uint64_t exhausted_bytes = 0;  ///< The usable memory of the latest epoch that may have lacked memory.
+  std::uint64_t required_bytes = 0;   ///< Less is known not to suffice.
+  /// The epochs that lost a node since `loss_checkpoint` was committed. The job may have got them killed.
+  std::uint32_t loss_count = 0;
+  SegmentRef loss_checkpoint;
+};
+
 /// Changes only with the state or the epoch, so that all nodes can mirror it.
 struct JobRecord {
   JobState state = JobState::kUploading;
@@ -79,6 +91,7 @@ struct JobRecord {
   std::uint32_t attempt = 1;
   std::uint32_t rejection_count = 0;  ///< Of attempts that failed verification. Selects the seed.
   EpochPlan plan;
+  MemoryHistory memory;
   std::string interruption;          ///< Why the last epoch ended, until the next one starts.
   std::vector<Recovery> recoveries;  ///< The latest ones.
   std::uint32_t recovery_count = 0;
@@ -96,6 +109,9 @@ struct JobRecord {
     return (state == JobState::kQueued || state == JobState::kStalled) && !has_epoch();
   }
   bool has_epoch() const { return !plan.participants.empty(); }
+  std::uint64_t get_required_memory() const {
+    return std::max(specification.memory_bytes, memory.required_bytes);
+  }
   void add_recovery(Recovery recovery);
   void stall_job(const std::string& stall_reason, const std::string& interruption_cause);
   void end_job(JobState final_state, const std::string& final_reason = {});
@@ -148,13 +164,15 @@ void from_json(const nlohmann::json& json, Participant& participant);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, phase, round, block_count, numbering_digest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochPlan, participants, shard_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochPlan, participants, shard_count, batch_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemoryHistory, reduction_count, exhausted_bytes, required_bytes,
+                                   loss_count, loss_checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial_checkpoint, input_checksum,
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
                                                 requested_worker_count, jump_mode, queue_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specification, attempt,
-                                                rejection_count, plan, interruption, recoveries,
+                                                rejection_count, plan, memory, interruption, recoveries,
                                                 recovery_count, result, minimal_shape, reachable_state_count,
                                                 digest, created_at, submitted_at, started_at, finished_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)

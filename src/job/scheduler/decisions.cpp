@@ -16,6 +16,48 @@ constexpr double kMaxErrorRetrySeconds = 15;
 /// An error that is no outage and recurs this often at one checkpoint would recur for ever.
 constexpr int kMaxInternalErrorCount = 5;
 
+constexpr std::uint32_t kMaxBatchReductionCount = 3;
+
+/// Nodes that fail together can cause this many recoveries from one checkpoint.
+constexpr std::uint32_t kToleratedLossCount = 3;
+constexpr double kLossRetryFactor = 4;
+constexpr double kMaxLossRetrySeconds = 3600;
+
+void ask_for_more_memory(JobRecord& record, const ClusterView& view) {
+  record.memory.exhausted_bytes = get_usable_memory(view, record.plan.get_node_ids());
+  record.memory.reduction_count = std::min(record.memory.reduction_count + 1, kMaxBatchReductionCount);
+}
+
+void respond_to_shortage(JobRecord& record, const Fault& fault, const ClusterView& view) {
+  const bool had_smallest_batches = record.memory.reduction_count == kMaxBatchReductionCount;
+  ask_for_more_memory(record, view);
+  if (!had_smallest_batches) return;
+  record.memory.required_bytes = record.memory.exhausted_bytes + 1;
+  const std::vector<NodeId> workers = record.plan.get_node_ids();
+  const bool had_all_nodes = std::ranges::all_of(view.nodes, [&](const auto& entry) {
+    return entry.second.removed || std::ranges::count(workers, entry.first) > 0;
+  });
+  if (!had_all_nodes) return;
+  record.end_job(JobState::kFailed,
+                 fmt::format("job does not fit: it needs more than the {} of memory of all {} nodes; {}",
+                             format_bytes(record.memory.exhausted_bytes), workers.size(), fault.cause));
+}
+
+/// Returns the seconds for which the job stalls.
+double respond_to_loss(JobRecord& record, const Fault& fault, const ClusterView& view) {
+  const std::uint32_t loss_count = ++record.memory.loss_count;
+  if (loss_count <= kToleratedLossCount) return 0;
+  ask_for_more_memory(record, view);
+  const double seconds =
+      std::min(std::pow(kLossRetryFactor, loss_count - kToleratedLossCount), kMaxLossRetrySeconds);
+  record.stall_job(
+      fmt::format("lost nodes {} times without progress, and pauses for {}; if they were killed for "
+                  "lack of memory, lower their memory_limit_mib: {}",
+                  loss_count, format_duration(seconds), fault.cause),
+      fault.cause);
+  return seconds;
+}
+
 }  // namespace
 
 StartupState advance_startup(StartupState state, const ClusterView& view, double now) {
@@ -40,12 +82,19 @@ const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retri
   return runnable_jobs.empty() ? nullptr : runnable_jobs.begin()->second;
 }
 
-FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, double now) {
+FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, const ClusterView& view,
+                               double now) {
   JobRecord record = job.record;
   if (retry.checkpoint != job.progress.checkpoint) retry = {job.progress.checkpoint};
+  if (std::exchange(record.memory.loss_checkpoint, job.progress.checkpoint) != job.progress.checkpoint)
+    record.memory.loss_count = 0;
   if (fault.kind == FaultKind::kInternalError) ++retry.internal_error_count;
   const bool is_error = fault.kind == FaultKind::kTransientError || fault.kind == FaultKind::kInternalError;
-  if (retry.internal_error_count >= kMaxInternalErrorCount) {
+  if (fault.kind == FaultKind::kMemoryShortage) {
+    respond_to_shortage(record, fault, view);
+  } else if (fault.kind == FaultKind::kLost) {
+    retry.retry_time = now + respond_to_loss(record, fault, view);
+  } else if (retry.internal_error_count >= kMaxInternalErrorCount) {
     record.end_job(JobState::kFailed, fault.cause);
   } else if (is_error && ++retry.error_count > 1) {
     retry.retry_time = now + std::min(std::ldexp(0.5, retry.error_count), kMaxErrorRetrySeconds);
@@ -88,9 +137,9 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
 std::string describe_missing_memory(const JobRecord& job, const ClusterView& view) {
   const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
   return fmt::format(
-      "waiting for nodes: the job needs {} of memory on reachable nodes, and the {} healthy ones have {}",
-      format_bytes(job.specification.memory_bytes), node_ids.size(),
-      format_bytes(get_usable_memory(view, node_ids)));
+      "waiting for nodes: the job needs {}{} of memory on reachable nodes, and the {} healthy ones have {}",
+      job.memory.required_bytes > 0 ? "more than " : "", format_bytes(job.get_required_memory()),
+      node_ids.size(), format_bytes(get_usable_memory(view, node_ids)));
 }
 
 }  // namespace dfamin

@@ -33,7 +33,11 @@ struct FaultResponse {
   RetryState retry;
 };
 
-FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, double now);
+/// After a memory shortage the job gets smaller batches and more nodes. It fails only if the smallest batches
+/// do not fit on all nodes of the cluster, so that lost nodes never fail it. A job that loses nodes again and
+/// again without a commit may be getting them killed: it gets the same remedy, and ever longer pauses.
+FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, const ClusterView& view,
+                               double now);
 
 /// The probes before an epoch. A node that did not answer has no report.
 using Probes = std::map<NodeId, std::optional<WorkerReport>>;

@@ -160,6 +160,7 @@ std::optional<Fault> FaultDetector::detect_error() const {
     const EpochError& error = member.report.error;
     if (error.message.empty()) continue;
     const std::string cause = fmt::format("node {}: {}", node_id, error.message);
+    if (error.exceeds_memory_limit) return Fault{FaultKind::kMemoryShortage, {}, cause};
     return error.is_transient ? Fault{FaultKind::kTransientError, {node_id}, cause}
                               : Fault{FaultKind::kInternalError, {}, cause};
   }

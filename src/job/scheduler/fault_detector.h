@@ -17,6 +17,7 @@ enum class FaultKind : std::uint8_t {
   kSlow,            ///< The node is slow or flaps. The epoch could finish, but much later.
   kTransientError,  ///< See EpochError.
   kInternalError,
+  kMemoryShortage,  ///< The epoch would exceed the memory_limit_mib of a node.
 };
 
 struct Fault {

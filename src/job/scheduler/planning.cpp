@@ -6,14 +6,19 @@
 #include <cmath>
 
 #include "api/job_service.h"
+#include "base/memory_budget.h"
 #include "base/units.h"
 #include "shard/placement.h"
 
 namespace dfamin {
 namespace {
 
-/// The rest of a node's memory is for the operating system, etcd, storage and uploads.
-constexpr std::uint64_t kUsableMemoryPercent = 85;
+/// A rank's batches get its share of the usable memory, divided by this.
+constexpr std::uint64_t kBatchMemoryDivisor = 8;
+constexpr std::uint64_t kMinBatchBytes = 256 << 10;
+constexpr std::uint64_t kMaxBatchBytes = 512 << 20;
+/// After a shortage, a job gets this multiple of the memory if possible, and batches smaller by this factor.
+constexpr std::uint64_t kShortageFactor = 4;
 /// Erasure coding doubles the bytes, and a tenth of the disks may be unreachable.
 constexpr std::uint64_t kDiskBytesPerStoredPercent = 240;
 
@@ -55,17 +60,19 @@ std::size_t count_nodes_for_memory(const ClusterView& view, std::span<const Node
   return 0;
 }
 
-std::vector<NodeId> choose_workers(const JobSpecification& job, const ClusterView& view,
+std::vector<NodeId> choose_workers(const JobRecord& record, const ClusterView& view,
                                    std::vector<NodeId> node_ids) {
+  const JobSpecification& job = record.specification;
   std::ranges::stable_sort(node_ids, {}, [&](NodeId node_id) { return get_control_load(view, node_id); });
   std::size_t count =
       std::min(node_ids.size(), get_preferred_worker_count(job, view.nodes.at(node_ids[0]).thread_count));
-  if (job.requested_worker_count == 0) {
-    // With this headroom, the survivors of a fault can take over the lost shards.
-    const std::size_t ample_count = count_nodes_for_memory(view, node_ids, count, job.memory_bytes / 2 * 3);
-    count = ample_count == 0 ? node_ids.size() : ample_count;
-  }
-  node_ids.resize(count_nodes_for_memory(view, node_ids, count, job.memory_bytes));
+  // With the headroom of an automatic count, the survivors of a fault can take over the lost shards.
+  const std::uint64_t automatic_bytes = std::max(job.memory_bytes / 2 * 3, estimate_search_memory(job.shape));
+  const std::uint64_t ample_bytes = std::max(job.requested_worker_count == 0 ? automatic_bytes : 0,
+                                             kShortageFactor * record.memory.exhausted_bytes);
+  const std::size_t ample_count = count_nodes_for_memory(view, node_ids, count, ample_bytes);
+  count = ample_count == 0 ? node_ids.size() : ample_count;
+  node_ids.resize(count_nodes_for_memory(view, node_ids, count, record.get_required_memory()));
   return node_ids;
 }
 
@@ -82,6 +89,19 @@ EpochPlan assign_shards(const JobSpecification& job, const ClusterView& view,
     plan.shard_count += rank_count;
   }
   return plan;
+}
+
+std::uint64_t choose_batch_bytes(const EpochPlan& plan, const ClusterView& view,
+                                 std::uint32_t reduction_count) {
+  std::uint64_t rank_bytes = UINT64_MAX;
+  for (const Participant& participant : plan.participants)
+    rank_bytes =
+        std::min(rank_bytes, view.nodes.at(participant.node).memory_limit_bytes / participant.rank_count);
+  // Each reduction must take effect, also where the share exceeds what the engine would use.
+  std::uint64_t batch_bytes =
+      std::min(rank_bytes / 100 * kJobMemoryPercent / kBatchMemoryDivisor, kMaxBatchBytes);
+  for (std::uint32_t index = 0; index < reduction_count; ++index) batch_bytes /= kShortageFactor;
+  return std::max(batch_bytes, kMinBatchBytes);
 }
 
 }  // namespace
@@ -118,24 +138,28 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
     bytes_per_thread = std::min(bytes_per_thread, node.memory_limit_bytes / node.thread_count);
     thread_count += count_computing_threads(view, node_id);
   }
-  return thread_count * bytes_per_thread / 100 * kUsableMemoryPercent;
+  return thread_count * bytes_per_thread / 100 * kJobMemoryPercent;
 }
 
 std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& view,
                                     const std::set<NodeId>& candidates) {
   if (candidates.empty()) return std::nullopt;
-  const JobSpecification& job = record.specification;
-  EpochPlan survivors = record.plan;
-  std::erase_if(survivors.participants, [&](const Participant& participant) {
+  EpochPlan plan = record.plan;
+  std::erase_if(plan.participants, [&](const Participant& participant) {
     return !candidates.contains(participant.node) ||
            view.nodes.at(participant.node).incarnation != participant.incarnation;
   });
-  const std::vector<NodeId> workers = choose_workers(job, view, {candidates.begin(), candidates.end()});
-  if (2 * survivors.participants.size() > workers.size() &&
-      get_usable_memory(view, survivors.get_node_ids()) >= job.memory_bytes) {
-    return survivors;
+  const std::vector<NodeId> workers = choose_workers(record, view, {candidates.begin(), candidates.end()});
+  const std::uint64_t survivor_bytes = get_usable_memory(view, plan.get_node_ids());
+  const bool lack_memory =
+      survivor_bytes < record.get_required_memory() ||
+      (survivor_bytes <= record.memory.exhausted_bytes && plan.participants.size() < workers.size());
+  if (lack_memory || 2 * plan.participants.size() <= workers.size()) {
+    if (workers.empty()) return std::nullopt;
+    plan = assign_shards(record.specification, view, workers);
   }
-  return workers.empty() ? std::nullopt : std::optional(assign_shards(job, view, workers));
+  plan.batch_bytes = choose_batch_bytes(plan, view, record.memory.reduction_count);
+  return plan;
 }
 
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {

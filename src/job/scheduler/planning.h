@@ -5,7 +5,7 @@
 #include <set>
 
 #include "cluster/membership/cluster_view.h"
-#include "engine/engine.h"
+#include "engine/resources.h"
 #include "job/records/job_record.h"
 
 namespace dfamin {
@@ -24,6 +24,7 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
 ///
 /// The survivors of `record.plan` keep their shards, so they load only their share of the lost ones. The job
 /// is planned anew only if that gains: they lack memory, or a new plan has at least twice as many nodes.
+/// The batches of the plan follow the memory of its ranks and `record.memory`.
 std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& view,
                                     const std::set<NodeId>& candidates);
 

@@ -68,7 +68,7 @@ void Scheduler::supervise_epoch(const Job& mirrored_job, const ClusterView& view
   if (fault->kind == FaultKind::kSlow && !plan_epoch(job->record, view, select_eligible_nodes(view))) return;
 
   RetryState& retry = term_.retries[job->id];
-  FaultResponse response = respond_to_fault(*job, retry, *fault, get_clock_seconds());
+  FaultResponse response = respond_to_fault(*job, retry, *fault, view, get_clock_seconds());
   retry = response.retry;
   job->record = std::move(response.record);
   if (job->record.has_epoch()) return start_epoch(*job, truncate_message(fault->cause));
@@ -104,7 +104,8 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
     return write_record(job, [&] { return begin_epoch(job, *plan, retry, interruption, get_unix_time()); });
 
   retry.retry_time = get_clock_seconds() + kMemoryRetrySeconds;
-  if (const std::string reason = describe_missing_memory(job.record, *view); job.record.reason != reason) {
+  if (const std::string reason = describe_missing_memory(job.record, *view);
+      job.record.reason != reason || job.record.has_epoch()) {
     job.record.stall_job(reason, interruption);
     write_record(job, [&] { return job.record; });
   }

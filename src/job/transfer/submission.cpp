@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "automaton/digest.h"
-#include "engine/engine.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
 #include "job/records/part_table.h"

@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "base/memory_budget.h"
+#include "engine/resources.h"
 #include "job/records/manifests.h"
 
 namespace dfamin {
@@ -63,6 +65,7 @@ EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, Atte
       health_probe_(node.transport, job_.record.plan.get_node_ids(),
                     node.membership.get_view()->get_healthy_node_ids()) {
   attempt_.usage_meter.begin_epoch();
+  get_process_budget().clear_shortage();
   catch_errors([&] { start_ranks(groups); });
 }
 
@@ -85,6 +88,9 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
 
   const std::lock_guard lock(mutex_);
   report.error = error_.message.empty() && committer_ ? committer_->get_error() : error_;
+  // A shortage on any thread is the cause of whatever error followed it.
+  if (const std::optional<MemoryShortage> shortage = get_process_budget().get_shortage())
+    report.error = {describe_shortage(*shortage), /*is_transient=*/true, shortage->limit_bytes != 0};
   if (committer_) committer_->report_usage(request.usage);
 }
 
@@ -118,9 +124,11 @@ void EpochRun::run_rank(Rank local_index) {
 
   const Shard shard(communicator, *store_, placement_, get_cluster_profile(communicator));
   RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
-  const RefineOptions options{.seed = job_.record.rejection_count + 1,
-                              .jump_mode = job_.record.specification.jump_mode};
+  RefineOptions options{.seed = job_.record.rejection_count + 1,
+                        .jump_mode = job_.record.specification.jump_mode};
+  if (job_.record.plan.batch_bytes != 0) limit_batch_memory(job_.record.plan.batch_bytes, options);
   try {
+    const JobThreadScope memory_scope;
     Checkpoint result =
         run_engine(shard, std::move(*checkpoint), options, sink, *attempt_.caches[local_index]);
     UsageSummary usage = gather_usage(
@@ -129,6 +137,9 @@ void EpochRun::run_rank(Rank local_index) {
     if (is_root) committer_->complete_job(std::move(result), std::move(usage));
   } catch (const VerificationError& error) {
     if (is_root) committer_->reject_result(error);
+  } catch (const std::bad_alloc&) {
+    attempt_.caches[local_index].reset();  // It may be half built.
+    throw;
   }
 }
 

@@ -1,7 +1,5 @@
 #include "job/worker/worker.h"
 
-#include <malloc.h>
-
 #include "job/scheduler/link_survey.h"
 
 namespace dfamin {
@@ -32,9 +30,8 @@ void Worker::follow_epoch() {
 
   const auto snapshot = node_.mirror.get_snapshot();
   const Job* job = snapshot->find_job_with_epoch();
-  if (job == nullptr || !is_participant(*job)) return release_attempt();
+  if (job == nullptr || !is_participant(*job)) return attempt_.reset();
   if (!attempt_ || attempt_->job_id != job->id || attempt_->attempt != job->record.attempt) {
-    release_attempt();
     attempt_.emplace();
     attempt_->job_id = job->id;
     attempt_->attempt = job->record.attempt;
@@ -42,12 +39,6 @@ void Worker::follow_epoch() {
   auto run = std::make_unique<EpochRun>(node_, groups_, *job, *attempt_);
   const std::lock_guard lock(mutex_);
   run_ = std::move(run);
-}
-
-void Worker::release_attempt() {
-  if (!attempt_) return;
-  attempt_.reset();
-  malloc_trim(0);
 }
 
 bool Worker::is_participant(const Job& job) const {

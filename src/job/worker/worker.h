@@ -15,7 +15,6 @@ class Worker {
 
  private:
   void follow_epoch();
-  void release_attempt();
   bool is_participant(const Job& job) const;
   WorkerReport make_report(const ReportRequest& request) const;
 

@@ -1,0 +1,107 @@
+#include "base/memory_budget.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <exception>
+#include <new>
+
+#include "base/units.h"
+
+namespace dfamin {
+namespace {
+
+/// Bounds the rate of measurements in a process that is at its limit.
+constexpr std::int64_t kMinCreditBytes = 1 << 20;
+/// Bounds the delay until a measurement sees what C libraries have allocated without a report.
+constexpr std::int64_t kMaxCreditBytes = 128 << 20;
+
+constinit MemoryBudget process_budget;
+constinit std::atomic<unsigned> job_thread_count = 0;
+constinit thread_local bool is_job_thread = false;
+
+}  // namespace
+
+std::string describe_shortage(const MemoryShortage& shortage) {
+  return fmt::format("out of memory: {} requested with {} in use, {}", format_bytes(shortage.requested_bytes),
+                     format_bytes(shortage.used_bytes),
+                     shortage.limit_bytes == 0 ? "and the kernel refused it"
+                                               : fmt::format("and a job may fill {}% of memory_limit_mib {}",
+                                                             kJobMemoryPercent, shortage.limit_bytes >> 20));
+}
+
+void MemoryBudget::set_limit(std::uint64_t limit_bytes, HeapOperations heap) {
+  limit_bytes_ = limit_bytes;
+  heap_ = heap;
+}
+
+bool MemoryBudget::begin_allocation(std::uint64_t size, std::uint64_t percent) {
+  if (limit_bytes_ == 0) return true;
+  // A larger size fails either way, and could overflow the sums.
+  const auto charged_bytes = static_cast<std::int64_t>(std::min(size, limit_bytes_));
+  pending_bytes_ += charged_bytes;
+  if (credit_bytes_.fetch_sub(charged_bytes) >= charged_bytes) return true;
+
+  const std::lock_guard lock(measurement_mutex_);
+  credit_bytes_ = 0;
+  // In this order, an allocation that ends meanwhile counts twice rather than not at all.
+  const std::uint64_t pending_bytes = pending_bytes_;
+  std::uint64_t used_bytes = heap_.measure_usage();
+  const std::uint64_t job_limit_bytes = limit_bytes_ * kJobMemoryPercent / 100;
+  if (used_bytes + pending_bytes > job_limit_bytes) {
+    heap_.purge_free_memory();
+    used_bytes = heap_.measure_usage();
+  }
+  const std::uint64_t total_bytes = used_bytes + pending_bytes;
+  credit_bytes_ =
+      std::clamp(static_cast<std::int64_t>(job_limit_bytes - total_bytes), kMinCreditBytes, kMaxCreditBytes);
+  if (total_bytes <= limit_bytes_ * percent / 100) return true;
+  record_shortage({size, total_bytes - charged_bytes, limit_bytes_});
+  return false;
+}
+
+void MemoryBudget::finish_allocation(std::uint64_t size) {
+  if (limit_bytes_ != 0) pending_bytes_ -= std::min(size, limit_bytes_);
+}
+
+void MemoryBudget::record_failure(std::uint64_t size) {
+  if (limit_bytes_ != 0) record_shortage({size, heap_.measure_usage()});
+}
+
+std::optional<MemoryShortage> MemoryBudget::get_shortage() const {
+  const std::lock_guard lock(shortage_mutex_);
+  return shortage_;
+}
+
+void MemoryBudget::clear_shortage() {
+  const std::lock_guard lock(shortage_mutex_);
+  shortage_.reset();
+}
+
+void MemoryBudget::record_shortage(const MemoryShortage& shortage) {
+  const std::lock_guard lock(shortage_mutex_);
+  if (!shortage_) shortage_ = shortage;
+}
+
+MemoryBudget& get_process_budget() { return process_budget; }
+
+JobThreadScope::JobThreadScope() {
+  is_job_thread = true;
+  ++job_thread_count;
+}
+
+JobThreadScope::~JobThreadScope() {
+  is_job_thread = false;
+  --job_thread_count;
+}
+
+bool can_refuse_allocation() { return is_job_thread && std::uncaught_exceptions() == 0; }
+
+void require_memory(std::uint64_t size) {
+  if (size < kMinCreditBytes / 16 || job_thread_count == 0) return;
+  const bool fits = process_budget.begin_allocation(size, kNodeMemoryPercent);
+  process_budget.finish_allocation(size);
+  if (!fits) throw std::bad_alloc();
+}
+
+}  // namespace dfamin

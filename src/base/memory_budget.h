@@ -1,0 +1,89 @@
+// Keeps the memory of a process below a limit, by accounting for allocations before they are made.
+//
+// The allocator reports each allocation, and subtracts its size from a credit. Once the credit is spent, the
+// budget measures the process, and grants the distance to the limit as new credit. So freeing needs no
+// accounting, and memory that the allocator retains counts. See journal/memory-limit.md.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <string>
+
+namespace dfamin {
+
+/// A job may fill this share of the limit. The rest is for etcd, the kernel and the services of the node.
+inline constexpr std::uint64_t kJobMemoryPercent = 85;
+/// If the services of the node fill this share, its job must stop.
+inline constexpr std::uint64_t kNodeMemoryPercent = 92;
+
+/// The operations of the allocator. They must not call MemoryBudget.
+struct HeapOperations {
+  /// Returns the resident size that the process would have if it touched all allocated memory.
+  std::uint64_t (*measure_usage)() = nullptr;
+  /// Returns freed memory to the kernel.
+  void (*purge_free_memory)() = nullptr;
+};
+
+struct MemoryShortage {
+  std::uint64_t requested_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t limit_bytes = 0;  ///< 0 if the kernel refused the allocation.
+};
+
+std::string describe_shortage(const MemoryShortage& shortage);
+
+/// Thread-safe, and allocates nothing.
+class MemoryBudget {
+ public:
+  /// Call it at most once, before other threads use the budget. Without it, every reservation succeeds.
+  void set_limit(std::uint64_t limit_bytes, HeapOperations heap);
+  /// Returns 0 if there is no limit.
+  std::uint64_t get_limit_bytes() const { return limit_bytes_; }
+
+  /// Announces an allocation of `size` bytes. If it would fill more than `percent` of the limit even after a
+  /// purge, records a shortage and returns false. In either case, call finish_allocation afterwards.
+  bool begin_allocation(std::uint64_t size, std::uint64_t percent);
+  void finish_allocation(std::uint64_t size);
+
+  /// Records that the kernel refused `size` bytes.
+  void record_failure(std::uint64_t size);
+
+  /// Returns the first shortage since clear_shortage.
+  std::optional<MemoryShortage> get_shortage() const;
+  void clear_shortage();
+
+ private:
+  void record_shortage(const MemoryShortage& shortage);
+
+  std::uint64_t limit_bytes_ = 0;
+  HeapOperations heap_;
+  std::atomic<std::int64_t> credit_bytes_ = 0;
+  std::atomic<std::uint64_t> pending_bytes_ = 0;  ///< Announced, and perhaps not yet visible to `heap_`.
+  std::mutex measurement_mutex_;
+  mutable std::mutex shortage_mutex_;  ///< Guards `shortage_`.
+  std::optional<MemoryShortage> shortage_;
+};
+
+/// The budget to which the program's allocator reports.
+MemoryBudget& get_process_budget();
+
+/// While it exists, the calling thread computes for a job: an allocation beyond the job's share of the limit
+/// throws std::bad_alloc. Allocations of other threads always proceed.
+class JobThreadScope {
+ public:
+  JobThreadScope();
+  JobThreadScope(const JobThreadScope&) = delete;
+  JobThreadScope& operator=(const JobThreadScope&) = delete;
+  ~JobThreadScope();
+};
+
+/// Whether the calling thread has a JobThreadScope and is not unwinding its stack.
+bool can_refuse_allocation();
+
+/// For a thread that allocates `size` bytes at the request of a peer. Throws std::bad_alloc if some thread
+/// has a JobThreadScope and the allocation would exceed kNodeMemoryPercent.
+void require_memory(std::uint64_t size);
+
+}  // namespace dfamin

@@ -1,0 +1,34 @@
+#include "engine/resources.h"
+
+#include <algorithm>
+
+namespace dfamin {
+
+ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_count,
+                                    std::uint64_t input_bytes) {
+  // Partition, fingerprints, block table, the keys of a round that touches every state, and allocator slack.
+  constexpr std::uint64_t kMemoryPerState = 400;
+  // An index entry, its share of the directory, and a subscription.
+  constexpr std::uint64_t kMemoryPerRun = 11;
+  // The log, the state map, the lineage, search depths and a jump.
+  constexpr std::uint64_t kStoragePerState = 56;
+  const std::uint64_t run_count =
+      std::min(2 * patch_count, std::uint64_t{shape.state_count} * shape.symbol_count);
+  return {.memory_bytes = input_bytes + kMemoryPerState * shape.state_count + kMemoryPerRun * run_count,
+          .storage_bytes = input_bytes + kStoragePerState * shape.state_count};
+}
+
+std::uint64_t estimate_search_memory(const Shape& shape) {
+  constexpr std::uint64_t kMemoryPerState = 64;
+  return shape.state_count * (kMemoryPerState + shape.symbol_count * sizeof(StateId));
+}
+
+void limit_batch_memory(std::uint64_t batch_bytes, RefineOptions& options) {
+  // A record exists in the outbox, encoded, on the wire and in the inbox, and may get a reply.
+  constexpr std::uint64_t kBytesPerRecord = 64;
+  options.batch_record_count =
+      std::min<std::uint64_t>(options.batch_record_count, batch_bytes / kBytesPerRecord);
+  options.verification_batch_bytes = batch_bytes;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,66 @@
+#include "base/memory_budget.h"
+
+#include <gmock/gmock.h>
+
+namespace dfamin {
+namespace {
+
+constexpr std::uint64_t kMebibyte = 1 << 20;
+
+/// A budget of 1000 MiB over a simulated heap.
+class MemoryBudgetTest : public testing::Test {
+ protected:
+  MemoryBudgetTest() {
+    live_bytes = free_bytes = measurement_count = 0;
+    budget_.set_limit(1000 * kMebibyte,
+                      {[] { return ++measurement_count, live_bytes + free_bytes; }, [] { free_bytes = 0; }});
+  }
+
+  bool allocate(std::uint64_t mebibytes, std::uint64_t percent = kJobMemoryPercent) {
+    const bool fits = budget_.begin_allocation(mebibytes * kMebibyte, percent);
+    if (fits) live_bytes += mebibytes * kMebibyte;
+    budget_.finish_allocation(mebibytes * kMebibyte);
+    return fits;
+  }
+
+  static inline std::uint64_t live_bytes;
+  static inline std::uint64_t free_bytes;
+  static inline std::uint64_t measurement_count;
+  MemoryBudget budget_;
+};
+
+TEST_F(MemoryBudgetTest, RefusesAtTheLimitAndMeasuresRarely) {
+  for (int index = 0; index < 85; ++index) ASSERT_TRUE(allocate(10));
+  EXPECT_LT(measurement_count, 10);
+  EXPECT_FALSE(budget_.get_shortage());
+  EXPECT_FALSE(allocate(10));
+  EXPECT_EQ(
+      describe_shortage(budget_.get_shortage().value_or(MemoryShortage{})),
+      "out of memory: 10.5 MB requested with 891 MB in use, and a job may fill 85% of memory_limit_mib 1000");
+  EXPECT_TRUE(allocate(10, kNodeMemoryPercent));
+}
+
+TEST_F(MemoryBudgetTest, PurgesRetainedMemoryOnlyWhenItIsInTheWay) {
+  free_bytes = 500 * kMebibyte;
+  EXPECT_TRUE(allocate(300));
+  EXPECT_EQ(free_bytes, 500 * kMebibyte);
+  EXPECT_TRUE(allocate(300));
+  EXPECT_EQ(free_bytes, 0);
+}
+
+TEST_F(MemoryBudgetTest, CountsAllocationsThatAreInProgress) {
+  EXPECT_TRUE(budget_.begin_allocation(500 * kMebibyte, kJobMemoryPercent));
+  EXPECT_FALSE(allocate(500));
+  budget_.finish_allocation(500 * kMebibyte);
+  EXPECT_TRUE(allocate(500));
+}
+
+TEST_F(MemoryBudgetTest, RecoversFromAnAbsurdRequest) {
+  EXPECT_FALSE(allocate(UINT64_MAX / kMebibyte));
+  budget_.clear_shortage();
+  EXPECT_TRUE(allocate(800));
+  EXPECT_FALSE(budget_.get_shortage());
+}
+
+}  // namespace
+}  // namespace dfamin

@@ -1,0 +1,90 @@
+"""Jobs on nodes with little memory."""
+
+import random
+import re
+import resource
+import shutil
+from pathlib import Path
+
+import pytest
+from local_cluster import LocalCluster, wait_until
+from small_automata import write_table
+
+MEBIBYTE = 1 << 20
+
+
+@pytest.fixture
+def start_small_cluster(tmp_path):
+    clusters = []
+
+    def start(node_count, memory_mib):
+        clusters.append(LocalCluster(tmp_path / "cluster", node_count))
+        clusters[0].start_nodes("--threads", 1, "--memory-mib", memory_mib)
+        return clusters[0]
+
+    yield start
+    clusters[0].stop_nodes()
+    shutil.rmtree(clusters[0].directory)
+
+
+def read_process_bytes(process_id, field):
+    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[1]) << 10
+
+
+def write_wide_tree(path, state_count, symbol_count):
+    """Each row compresses to a few bytes, but has all children of the root, the last state, as targets."""
+    generator = random.Random(5)
+    root = state_count - 1
+    rows = []
+    for state in range(state_count):
+        targets = list(range(root - symbol_count, root))
+        if symbol_count <= state < root:
+            targets[generator.randrange(symbol_count)] = state - symbol_count
+        rows.append((generator.randrange(3), *targets))
+    return write_table(path, rows, root)
+
+
+def test_small_nodes_stay_within_their_limit_and_number_blocks_alike(start_small_cluster, tmp_path):
+    limit_mib = 200
+    cluster = start_small_cluster(3, limit_mib)
+    random_input = tmp_path / "random.dfa"
+    cluster.run("generate", "random", "--states", 200_000, "-o", random_input)
+    for path in (write_wide_tree(tmp_path / "tree.dfa", 20_000, 2048), random_input):
+        expected = cluster.run_json("minimize", path, "-o", tmp_path / "minimal.dfa", "--threads", 2)
+        status = cluster.run_json("submit", path.stem, path, "--workers", 1, "--wait")
+        assert status["digest"] == expected["digest"]
+        assert status["numbering_digest"] == expected["numbering_digest"]
+        for node_id in range(3):
+            assert read_process_bytes(cluster.get_process_id(node_id), "VmHWM") <= limit_mib * MEBIBYTE
+
+
+def test_job_that_cannot_fit_fails_with_the_figures_and_the_queue_moves_on(start_small_cluster, tmp_path):
+    cluster = start_small_cluster(1, 8)  # Less than the program itself needs.
+    cluster.run("generate", "random", "--states", 2000, "-o", tmp_path / "input.dfa")
+    for name in ("first", "second"):
+        cluster.run("submit", name, tmp_path / "input.dfa")
+    for name in ("first", "second"):
+        message = cluster.run("wait", name, exit_code=1).stderr
+        assert re.search(r"needs more than the 7.13 MB .* in use.* memory_limit_mib 8", message)
+        assert cluster.run_json("status", name)["state"] == "failed"
+
+
+def test_node_runs_further_jobs_after_its_address_space_ran_out(start_small_cluster, small_input, tmp_path):
+    cluster = start_small_cluster(1, 4096)
+    cluster.run("generate", "random", "--states", 1_000_000, "-o", tmp_path / "large.dfa")
+    cluster.run("upload", "large", tmp_path / "large.dfa")
+    process_id = cluster.get_process_id(0)
+    limit_bytes = read_process_bytes(process_id, "VmSize") + 150 * MEBIBYTE
+    resource.prlimit(process_id, resource.RLIMIT_AS, (limit_bytes, limit_bytes))
+    cluster.run("submit", "large")
+    assert "the kernel refused" in wait_until(lambda: cluster.run_json("status", "large")["reason"])
+    cluster.run("submit", "small", small_input, "--wait")
+
+
+def test_verify_does_not_call_a_result_wrong_when_it_runs_out_of_memory(dfamin, tmp_path):
+    path = tmp_path / "input.dfa"
+    dfamin.run("generate", "random", "--states", 1_000_000, "-o", path)
+    limits = (250 * MEBIBYTE, 250 * MEBIBYTE)
+    with dfamin.start_process("verify", "--input", path, "--output", path, "--threads", 1,
+                              preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, limits)) as process:
+        assert process.wait() == 3
