@@ -13,6 +13,8 @@ function(dfamin_add_module)
   add_library(dfamin_${name} STATIC ${sources})
   target_include_directories(dfamin_${name} PUBLIC "${PROJECT_SOURCE_DIR}/src")
   target_link_libraries(dfamin_${name} PUBLIC ${ARGN})
+  # The shared library links modules too. Hidden symbols keep their calls as direct as in an executable.
+  set_target_properties(dfamin_${name} PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
 endfunction()
 
 # dfamin_add_test(NAME SOURCES ... LIBRARIES ...) defines the GoogleTest program NAME_test. CTest runs each of its

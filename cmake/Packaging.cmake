@@ -1,7 +1,15 @@
 # `cmake --install` and the Debian package (`cpack --config build/release/CPackConfig.cmake`).
+include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 install(TARGETS dfamin)
+
+set(config_directory "${CMAKE_INSTALL_LIBDIR}/cmake/dfamin")
+install(TARGETS dfamin_library EXPORT dfamin FILE_SET HEADERS INCLUDES DESTINATION "${CMAKE_INSTALL_INCLUDEDIR}")
+install(EXPORT dfamin NAMESPACE dfamin:: FILE dfaminConfig.cmake DESTINATION "${config_directory}")
+write_basic_package_version_file(dfaminConfigVersion.cmake COMPATIBILITY SameMajorVersion)
+install(FILES "${PROJECT_BINARY_DIR}/dfaminConfigVersion.cmake" DESTINATION "${config_directory}")
+
 install(FILES packaging/dfamin.service DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME dfamin.conf)
 install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME dfamin.conf)
@@ -18,6 +26,6 @@ set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, libcurl4 (>= 7.85), systemd")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm triggers)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND "${PROJECT_SOURCE_DIR}/packaging/debian/")
 include(CPack)

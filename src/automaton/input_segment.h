@@ -35,7 +35,7 @@ struct StoredInput {
   std::uint64_t checksum = 0;
 };
 
-/// Validates and stores `parts`. Requires that they passed validate_coverage.
+/// Validates and stores `parts`. Requires that they passed validate_parts.
 StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const ReadOptions& options);
 
 struct ValidSegment {

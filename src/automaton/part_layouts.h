@@ -1,4 +1,4 @@
-// The readers of the two part layouts, and their common errors. Private to this module.
+// The readers of the two part layouts, and their common errors.
 #pragma once
 
 #include "automaton/part_reader.h"

@@ -55,6 +55,10 @@ class PhaseTimer {
   nlohmann::ordered_json phase_seconds_ = nlohmann::ordered_json::object();
 };
 
+void log_retry(const VerificationError& error) {
+  spdlog::error("verification failed, retrying with the next seed: error={}", error.what());
+}
+
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
   const Input input = open_automaton(options.inputs, options.text);
@@ -71,7 +75,7 @@ void run_minimize(const MinimizeOptions& options) {
   const auto report_quotient = [&](const Checkpoint& checkpoint) { writer.start_writing(checkpoint); };
   const auto [result, attempt] =
       minimize_in_process(store, stored.automaton, stored.checksum, options.thread_count, options.refine,
-                          {report_progress, report_quotient, select_thread_arena});
+                          {report_progress, report_quotient, select_thread_arena, log_retry});
   timer.start_phase("write");
   writer.commit_files(result.digest);
   timer.start_phase(get_phase_name(Phase::kDone));

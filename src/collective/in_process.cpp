@@ -9,9 +9,11 @@
 
 namespace dfamin {
 
-void run_in_process(Rank rank_count, const std::function<void(Communicator&)>& run_rank) {
+void run_in_process(Rank rank_count, const std::function<void(Communicator&)>& run_rank,
+                    const std::stop_token& stop_token) {
   if (rank_count == 0) throw std::invalid_argument("rank_count is 0, expected at least 1");
   LocalRanks ranks(/*first_rank=*/0, rank_count, rank_count);
+  const std::stop_callback abort_on_stop(stop_token, [&] { ranks.barrier.abort("a stop was requested"); });
   std::once_flag failure_once;
   std::exception_ptr first_exception;
   const auto record_failure = [&] {

@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_refine dfamin_verify spdlog::spdlog)
+dfamin_add_module(dfamin_refine dfamin_verify)

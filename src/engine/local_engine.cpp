@@ -1,7 +1,5 @@
 #include "engine/local_engine.h"
 
-#include <spdlog/spdlog.h>
-
 #include "collective/in_process.h"
 #include "engine/engine.h"
 
@@ -41,19 +39,21 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
   const Placement placement(input.shape, rank_count);
   for (LocalResult result;; ++result.attempt, ++options.seed) {
     try {
-      run_in_process(rank_count, [&](Communicator& communicator) {
-        if (observer.prepare_thread) observer.prepare_thread(communicator.get_rank());
-        const Shard shard(communicator, store, placement, kInProcessProfile);
-        CallbackSink sink(shard.rank == 0 ? observer : LocalObserver{});
-        Checkpoint checkpoint =
-            run_engine(shard, {input, input_checksum}, options, sink, *create_shard_cache());
-        if (shard.rank == 0) result.checkpoint = std::move(checkpoint);
-      });
+      run_in_process(
+          rank_count,
+          [&](Communicator& communicator) {
+            if (observer.prepare_thread) observer.prepare_thread(communicator.get_rank());
+            const Shard shard(communicator, store, placement, kInProcessProfile);
+            CallbackSink sink(shard.rank == 0 ? observer : LocalObserver{});
+            Checkpoint checkpoint =
+                run_engine(shard, {input, input_checksum}, options, sink, *create_shard_cache());
+            if (shard.rank == 0) result.checkpoint = std::move(checkpoint);
+          },
+          observer.stop_token);
       return result;
     } catch (const VerificationError& error) {
       if (result.attempt == kMaxAttemptCount) throw;
-      spdlog::error("verification failed, retrying with the next seed: attempt={} error={}", result.attempt,
-                    error.what());
+      if (observer.report_retry) observer.report_retry(error);
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 
 #include "checkpoint/checkpoint.h"
 #include "refine/options.h"
@@ -19,6 +20,10 @@ struct LocalObserver {
   std::function<void(const Checkpoint&)> report_quotient;
   /// Called on the thread of each rank, before it computes.
   std::function<void(unsigned rank)> prepare_thread;
+  /// Called when a failed verification leads to another attempt.
+  std::function<void(const VerificationError&)> report_retry;
+  /// A stop request causes AbortedError.
+  std::stop_token stop_token;
 };
 
 /// Minimizes and verifies `input` on up to `thread_count` threads of this process. A failed verification

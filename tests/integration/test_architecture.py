@@ -21,7 +21,7 @@ def test_modules_include_only_their_documented_dependencies():
     assert set(allowed) == {path.name for path in SOURCE_DIRECTORY.iterdir()}
     for path in SOURCE_DIRECTORY.rglob("*.*"):
         module = path.relative_to(SOURCE_DIRECTORY).parts[0]
-        assert set(re.findall(r'#include "(\w+)/', path.read_text())) <= allowed[module], path
+        assert set(re.findall(r'#include "(\w+)/', path.read_text())) - {"dfamin"} <= allowed[module], path
 
 
 def test_verifier_is_independent_of_the_refinement():
@@ -30,3 +30,9 @@ def test_verifier_is_independent_of_the_refinement():
 
 def test_client_is_independent_of_the_node():
     assert read_allowed_dependencies()["client"].isdisjoint({"server", "job", "refine", "cluster"})
+
+
+def test_public_headers_include_only_each_other_and_the_standard_library():
+    includes = [name for path in PROJECT_DIRECTORY.glob("include/dfamin/*")
+                for name in re.findall(r"#include (.*)", path.read_text())]
+    assert includes and all(re.fullmatch(r'<\w+>|"dfamin/\w+\.h"', name) for name in includes)

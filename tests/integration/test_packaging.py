@@ -1,6 +1,7 @@
 """Both ways to install, into temporary directories."""
 
 import json
+import re
 
 from local_cluster import BINARY, run_program
 
@@ -13,6 +14,17 @@ def check_installation(prefix):
     result = run_program(binary, "minimize", "a.dfa", "-o", "b.dfa", "--json", cwd=prefix)
     assert json.loads(result)["minimal_state_count"] == json.loads(expected)["minimal_state_count"]
     assert "User=dfamin" in (prefix / "lib/systemd/system/dfamin.service").read_text()
+    check_library(prefix, json.loads(result))
+
+
+def check_library(prefix, expected):
+    """Builds the installed example against the installed library, and compares it with the command."""
+    run_program("cmake", "-S", "share/doc/dfamin/examples/library", "-B", "example", "-G", "Ninja",
+                f"-DCMAKE_PREFIX_PATH={prefix}", cwd=prefix)
+    run_program("cmake", "--build", "example", cwd=prefix)
+    output = run_program(prefix / "example/minimize_file", "a.dfa", "c.dfa", cwd=prefix)
+    assert output == f"minimal_state_count: {expected['minimal_state_count']}\ndigest: {expected['digest']}\n"
+    assert (prefix / "c.dfa").read_bytes() == (prefix / "b.dfa").read_bytes()
 
 
 def test_cmake_installs_a_working_binary(tmp_path):
@@ -27,3 +39,12 @@ def test_debian_package_has_a_working_binary_and_its_dependencies(tmp_path):
     assert "etcd-server" in dependencies and "libzstd1" in dependencies
     run_program("dpkg-deb", "--extract", package, "root", cwd=tmp_path)
     check_installation(tmp_path / "root/usr")
+
+
+def test_library_leaves_the_allocator_signals_and_logging_to_its_host():
+    library = BUILD_DIRECTORY / "src/library/libdfamin.so"
+    exports = run_program("nm", "--dynamic", "--demangle", "--defined-only", library).splitlines()
+    assert exports and all("dfamin::abi1::" in line for line in exports)
+    imports = run_program("nm", "--dynamic", "--demangle", "--undefined-only", library)
+    assert not re.findall(r"\b(?:mallctl|mallopt|signal|sigaction|setrlimit|spdlog)\b", imports)
+    assert "jemalloc" not in run_program("ldd", library)

@@ -1,0 +1,41 @@
+// Conversions between the public types and the internal ones.
+#pragma once
+
+#include "automaton/part.h"
+#include "dfamin/table.h"
+
+namespace dfamin {
+
+/// Returns the result of `function`, and converts its exceptions to the public ones.
+template <typename Function>
+auto convert_errors(const Function& function) {
+  try {
+    return function();
+  } catch (const InvalidInputError& error) {
+    throw InputError(error.what());
+  } catch (const AbortedError& error) {
+    throw CancelledError(error.what());
+  }
+}
+
+inline TableShape export_shape(const Shape& shape) {
+  return {shape.state_count, shape.symbol_count, shape.start_state};
+}
+
+/// Returns a part without rows, which messages call `name`. Throws InvalidInputError.
+Part make_part(const std::string& name, const TableShape& shape, StateRange range);
+
+/// As make_part, for all of `table`. Also checks the sizes of its arrays.
+Part make_table_part(const Table& table);
+
+/// Throws InvalidInputError unless `targets` are the valid targets of the states `range` of `part`.
+void validate_targets(const Part& part, StateRange range, std::span<const StateId> targets);
+
+/// Returns the valid rows of `table` in the chunk that begins at `first_state`. Throws InvalidInputError.
+DenseRows copy_chunk(const Part& part, const Table& table, StateId first_state);
+
+/// Returns a table whose rows copy_rows_to_table will set.
+Table allocate_table(const Shape& shape);
+void copy_rows_to_table(StateId first_state, const DenseRows& rows, Table& table);
+
+}  // namespace dfamin

@@ -1,0 +1,104 @@
+#include "dfamin/minimize.h"
+
+#include <variant>
+
+#include "automaton/digest.h"
+#include "automaton/input_segment.h"
+#include "automaton/part_writer.h"
+#include "automaton/row_codec.h"
+#include "automaton/stored_automaton.h"
+#include "base/machine.h"
+#include "base/memory_store.h"
+#include "base/ordered_pipeline.h"
+#include "engine/local_engine.h"
+#include "library/boundary.h"
+
+namespace dfamin {
+inline namespace abi1 {
+namespace {
+
+static_assert(kUnreachableState == kNoState);
+
+/// Starting a thread takes as long as copying a table of about this size.
+constexpr std::size_t kMinTransitionsPerThread = 1 << 18;
+
+void throw_if_stopped(const MinimizeSettings& settings) {
+  if (settings.stop_token.stop_requested()) throw AbortedError("a stop was requested");
+}
+
+/// Stores each chunk as a part of its own, so that the table is never copied whole.
+StoredInput store_table(SegmentStore& store, const Table& table, const MinimizeSettings& settings) {
+  const Part whole = make_table_part(table);
+  StoredInput input{{whole.shape}};
+  OrderedPipeline<std::monostate, StoredInput> pipeline(settings.thread_count, [&](const StoredInput& chunk) {
+    std::ranges::copy(chunk.automaton.rows, std::back_inserter(input.automaton.rows));
+    input.checksum += chunk.checksum;
+  });
+  for (std::uint64_t state = 0; state < whole.shape.state_count; state += 1U << get_chunk_bits(whole.shape)) {
+    throw_if_stopped(settings);
+    pipeline.submit_task([&, state](std::monostate& /*scratch*/) {
+      Part part = whole;
+      part.rows = std::make_shared<DenseRows>(copy_chunk(whole, table, state));
+      part.range = {static_cast<StateId>(state), static_cast<StateId>(part.rows->get_row_count())};
+      return store_parts(store, {&part, 1}, {});
+    });
+  }
+  pipeline.drain_results();
+  return input;
+}
+
+/// Returns the output of `checkpoint`, after comparing it with the digest of the verifier.
+Table load_table(SegmentStore& store, const Checkpoint& checkpoint, const MinimizeSettings& settings) {
+  const StoredAutomaton& output = checkpoint.quotient.output;
+  Table table = allocate_table(output.shape);
+  std::uint64_t digest = digest_shape(output.shape);
+  struct Scratch {
+    PackedRows packed;
+    DenseRows rows;
+  };
+  OrderedPipeline<Scratch, std::uint64_t> pipeline(settings.thread_count,
+                                                   [&](std::uint64_t share) { digest += share; });
+  visit_pieces(store, output.rows, [&](const Piece& piece) {
+    throw_if_stopped(settings);
+    pipeline.submit_task([&, piece](Scratch& scratch) {
+      decode_rows(piece.encoded.bytes, output.shape.symbol_count, scratch.packed);
+      unpack_rows(scratch.packed, scratch.rows);
+      copy_rows_to_table(piece.first_state, scratch.rows, table);
+      return digest_rows(piece.first_state, scratch.rows);
+    });
+  });
+  pipeline.drain_results();
+  require_digest("result", digest, checkpoint.digest);
+  return table;
+}
+
+MinimizeResult run_minimization(const Table& input, MinimizeSettings settings) {
+  if (settings.thread_count == 0) settings.thread_count = get_available_core_count();
+  settings.thread_count =
+      std::min<std::size_t>(settings.thread_count, 1 + input.targets.size() / kMinTransitionsPerThread);
+  MemoryStore store;
+  const StoredInput stored = store_table(store, input, settings);
+  const auto report_progress = [&](const Progress& progress) {
+    if (settings.report_progress)
+      settings.report_progress({get_phase_name(progress.phase), progress.round, progress.block_count});
+  };
+  const Checkpoint checkpoint =
+      minimize_in_process(store, stored.automaton, stored.checksum, settings.thread_count, {},
+                          {.report_progress = report_progress, .stop_token = settings.stop_token})
+          .checkpoint;
+  MinimizeResult result{load_table(store, checkpoint, settings), checkpoint.digest};
+  if (settings.needs_state_map) {
+    const Buffer<StateId> state_map = load_column<StateId>(store, checkpoint.quotient.state_map);
+    result.state_map.assign(state_map.begin(), state_map.end());
+  }
+  return result;
+}
+
+}  // namespace
+
+MinimizeResult minimize_table(const Table& input, const MinimizeSettings& settings) {
+  return convert_errors([&] { return run_minimization(input, settings); });
+}
+
+}  // namespace abi1
+}  // namespace dfamin

@@ -1,0 +1,169 @@
+#include "dfamin/parts.h"
+
+#include <fmt/core.h>
+
+#include "automaton/digest.h"
+#include "automaton/part_reader.h"
+#include "automaton/part_writer.h"
+#include "interchange/input_files.h"
+#include "interchange/output_path.h"
+#include "library/boundary.h"
+
+namespace dfamin {
+inline namespace abi1 {
+namespace {
+
+std::uint64_t get_shape_share(const Part& part) {
+  return part.range.first_state == 0 && part.range.row_count > 0 ? digest_shape(part.shape) : 0;
+}
+
+std::vector<Part> open_part_files(const std::vector<std::filesystem::path>& paths) {
+  const InputFiles files = find_input_files(std::vector<std::string>(paths.begin(), paths.end()));
+  if (files.format != InputFormat::kPart) {
+    throw InvalidInputError(
+        fmt::format("{}: file is text, expected a part; use dfamin convert", files.paths[0]));
+  }
+  return open_parts(files.paths);
+}
+
+Part open_part_file(const std::filesystem::path& path) {
+  const std::vector<Part> parts = open_part_files({path});
+  if (parts.size() > 1) {
+    throw InvalidInputError(
+        fmt::format("{}: directory has {} parts, expected one", path.string(), parts.size()));
+  }
+  return parts[0];
+}
+
+Part make_output_part(const std::string& path, const PartHeader& header) {
+  if (select_output_format(path, {})) {
+    throw InvalidInputError(fmt::format("{}: extension is that of text, expected .dfa or .edges", path));
+  }
+  return make_part(path, header.shape, {header.first_state, header.row_count});
+}
+
+}  // namespace
+
+class PartFileWriter::Implementation {
+ public:
+  Implementation(Part part, unsigned thread_count)
+      : part_(std::move(part)),
+        writer_(part_.path, part_.shape, part_.range, thread_count),
+        pending_{.symbol_count = part_.shape.symbol_count} {}
+
+  /// Takes `pointer`, so that a failed call leaves it null.
+  static std::unique_ptr<Implementation> take_open_writer(std::unique_ptr<Implementation>& pointer) {
+    if (!pointer) throw InvalidInputError("writer was committed, was moved or has failed");
+    return std::move(pointer);
+  }
+
+  void add_rows(std::span<const Label> labels, std::span<const StateId> targets) {
+    if (labels.size() > part_.range.row_count - row_count_) reject_row_count(row_count_ + labels.size());
+    validate_targets(part_, {part_.range.first_state + row_count_, static_cast<StateId>(labels.size())},
+                     targets);
+    row_count_ += labels.size();
+    const std::size_t chunk_size = std::size_t{1} << get_chunk_bits(part_.shape);
+    while (!labels.empty()) {
+      const std::size_t count = std::min(labels.size(), chunk_size - pending_.get_row_count());
+      pending_.labels.append(labels.first(count));
+      pending_.targets.append(targets.first(count * pending_.symbol_count));
+      labels = labels.subspan(count);
+      targets = targets.subspan(count * pending_.symbol_count);
+      if (pending_.get_row_count() == chunk_size) flush_rows();
+    }
+  }
+
+  std::uint64_t commit_file() {
+    if (row_count_ != part_.range.row_count) reject_row_count(row_count_);
+    flush_rows();
+    return writer_.commit_file() - digest_shape(part_.shape) + get_shape_share(part_);
+  }
+
+ private:
+  void flush_rows() {
+    const StateId row_count = pending_.get_row_count();
+    if (row_count == 0) return;
+    writer_.add_rows(row_count,
+                     [chunk = std::exchange(pending_, {.symbol_count = pending_.symbol_count})](
+                         StateId /*first_state*/, DenseRows& rows) mutable { rows = std::move(chunk); });
+  }
+
+  [[noreturn]] void reject_row_count(std::size_t row_count) const {
+    throw InvalidInputError(fmt::format("{}: part has {} rows, expected row_count {}", part_.path, row_count,
+                                        part_.range.row_count));
+  }
+
+  Part part_;
+  PartWriter writer_;
+  DenseRows pending_;
+  StateId row_count_ = 0;  ///< Includes `pending_`.
+};
+
+PartFileWriter::PartFileWriter(const std::filesystem::path& path, const PartHeader& header,
+                               unsigned thread_count)
+    : implementation_(convert_errors(
+          [&] { return std::make_unique<Implementation>(make_output_part(path, header), thread_count); })) {}
+
+PartFileWriter::PartFileWriter(PartFileWriter&&) noexcept = default;
+PartFileWriter& PartFileWriter::operator=(PartFileWriter&&) noexcept = default;
+PartFileWriter::~PartFileWriter() = default;
+
+void PartFileWriter::add_rows(std::span<const std::uint32_t> labels, std::span<const std::uint32_t> targets) {
+  convert_errors([&] {
+    std::unique_ptr writer = Implementation::take_open_writer(implementation_);
+    writer->add_rows(labels, targets);
+    implementation_ = std::move(writer);
+  });
+}
+
+std::uint64_t PartFileWriter::commit_file() {
+  return convert_errors([&] { return Implementation::take_open_writer(implementation_)->commit_file(); });
+}
+
+std::uint64_t write_table_file(const std::filesystem::path& path, const Table& table, unsigned thread_count) {
+  PartFileWriter writer(path, {table.shape, 0, table.shape.state_count}, thread_count);
+  writer.add_rows(table.labels, table.targets);
+  return writer.commit_file();
+}
+
+PartHeader read_part_header(const std::filesystem::path& path) {
+  const Part part = convert_errors([&] { return open_part_file(path); });
+  return {export_shape(part.shape), part.range.first_state, part.range.row_count};
+}
+
+std::uint64_t read_part_rows(const std::filesystem::path& path, const RowVisitor& visit,
+                             unsigned thread_count) {
+  const auto encode_piece = [](const DenseRows& rows, PackedRows& /*scratch*/, InputPiece& piece) {
+    piece.digest = digest_rows(piece.range.first_state, rows);
+    piece.encoded.append(std::as_bytes(std::span(rows.labels)));
+    piece.encoded.append(std::as_bytes(std::span(rows.targets)));
+  };
+  return convert_errors([&] {
+    const Part part = open_part_file(path);
+    std::uint64_t share = get_shape_share(part);
+    read_part(part, {std::max(thread_count, 1U)}, encode_piece, [&](InputPiece piece) {
+      share += piece.digest;
+      const auto words = std::move(piece.encoded).reinterpret_as<std::uint32_t>();
+      visit(piece.range.first_state, std::span(words).first(piece.range.row_count),
+            std::span(words).subspan(piece.range.row_count));
+    });
+    return share;
+  });
+}
+
+Table read_table_files(const std::vector<std::filesystem::path>& paths, unsigned thread_count) {
+  return convert_errors([&] {
+    const std::vector<Part> parts = open_part_files(paths);
+    validate_coverage(parts);
+    Table table = allocate_table(parts[0].shape);
+    const auto copy_piece = [&](const DenseRows& rows, PackedRows& /*scratch*/, const InputPiece& piece) {
+      copy_rows_to_table(piece.range.first_state, rows, table);
+    };
+    for (const Part& part : parts)
+      read_part(part, {std::max(thread_count, 1U)}, copy_piece, [](const InputPiece& /*piece*/) {});
+    return table;
+  });
+}
+
+}  // namespace abi1
+}  // namespace dfamin

@@ -1,0 +1,151 @@
+// Uses only the public headers and the shared library.
+#include <dfamin/minimize.h>
+#include <dfamin/parts.h>
+#include <gmock/gmock.h>
+
+#include <array>
+#include <future>
+#include <set>
+#include <thread>
+
+#include "tests/support/temporary_directory.h"
+
+namespace dfamin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+/// Accepts the multiples of 7 in base `symbol_count`, by their remainder modulo `state_count`, a multiple
+/// of 7.
+Table make_remainder_table(std::uint32_t state_count, std::uint32_t symbol_count = 10) {
+  Table table{{state_count, symbol_count, 0}};
+  for (std::uint32_t state = 0; state < state_count; ++state) {
+    table.labels.push_back(state % 7 == 0 ? 9 : 0);
+    for (std::uint32_t digit = 0; digit < symbol_count; ++digit)
+      table.targets.push_back((state * symbol_count + digit) % state_count);
+  }
+  return table;
+}
+
+/// Large enough for two computing threads.
+Table make_wide_table() { return make_remainder_table(4200, 256); }
+
+TEST(MinimizeTest, MergesStatesAndMapsUnreachableOnes) {
+  const Table input{{5, 2, 0}, {0, 0, 0, 1, 7}, {1, 2, 1, 3, 2, 3, 3, 3, 0, 0}};
+  const MinimizeResult result = minimize_table(input, {.needs_state_map = true});
+  EXPECT_EQ(result.table, (Table{{3, 2, 0}, {0, 0, 1}, {1, 1, 1, 2, 2, 2}}));
+  EXPECT_EQ(result.digest, compute_digest(result.table));
+  EXPECT_THAT(result.state_map, ElementsAre(0, 1, 1, 2, kUnreachableState));
+}
+
+TEST(MinimizeTest, RunsConcurrentlyAndReportsOnTheCallingThread) {
+  const Table input = make_wide_table();
+  std::future other =
+      std::async(std::launch::async, [&] { return minimize_table(input, {.thread_count = 1}); });
+  std::set<std::string_view> phases;
+  const auto report_progress = [&, caller = std::this_thread::get_id()](const MinimizeProgress& progress) {
+    EXPECT_EQ(std::this_thread::get_id(), caller);
+    EXPECT_LE(progress.block_count, 7);
+    phases.insert(progress.phase);
+  };
+  EXPECT_EQ(minimize_table(input, {.thread_count = 2, .report_progress = report_progress}).table,
+            make_remainder_table(7, 256));
+  EXPECT_EQ(other.get().table, make_remainder_table(7, 256));
+  EXPECT_THAT(phases, testing::IsSupersetOf({"load", "rounds", "verification"}));
+}
+
+TEST(MinimizeTest, StopsInThePhaseOfTheRequest) {
+  const Table input = make_wide_table();
+  for (const unsigned thread_count : {1, 2}) {
+    for (const std::string_view phase : {"load", "rounds", "verification"}) {
+      std::stop_source source;
+      std::string_view last_phase;
+      const auto report_progress = [&](const MinimizeProgress& progress) {
+        last_phase = progress.phase;
+        if (progress.phase == phase) std::jthread([&] { source.request_stop(); });
+      };
+      EXPECT_THROW(minimize_table(input, {thread_count, false, report_progress, source.get_token()}),
+                   CancelledError);
+      EXPECT_EQ(last_phase, phase);
+    }
+  }
+}
+
+TEST(MinimizeTest, PassesOnTheExceptionOfTheCallback) {
+  const auto report_progress = [](const MinimizeProgress& progress) {
+    if (progress.round == 1) throw std::domain_error("from the host");
+  };
+  EXPECT_THROW(minimize_table(make_wide_table(), {2, false, report_progress}), std::domain_error);
+}
+
+TEST(MinimizeTest, RejectsInvalidTables) {
+  const std::pair<Table, const char*> cases[] = {
+      {{}, "symbol_count is 0"},
+      {{{2, 1, 2}, {0, 0}, {0, 0}}, "start_state is 2"},
+      {{{2, 1, 0}, {0}, {0, 0}}, "labels has 1 elements"},
+      {{{2, 2, 0}, {0, 0}, {0, 0}}, "targets has 2 elements"},
+      {{{2, 1, 0}, {0, 0}, {0, 2}}, "state 1: target on symbol 0 is 2"}};
+  for (const auto& entry : cases) {
+    EXPECT_THAT([&] { minimize_table(entry.first); }, ThrowsMessage<InputError>(HasSubstr(entry.second)));
+  }
+}
+
+TEST(PartsTest, SharesOfAllFormatsAddUpToTheDigest) {
+  const TemporaryDirectory directory;
+  const Table table = make_remainder_table(7000);
+  const std::array<std::uint32_t, 6> boundaries = {0, 0, 1001, 3000, 6999, 7000};
+  const std::array names = {"empty.dfa", "e.dfa", "d.edges", "c.edges.zst", "b.dfa.zst"};
+  std::uint64_t digest = 0;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    const PartHeader header{table.shape, boundaries[index], boundaries[index + 1] - boundaries[index]};
+    const std::filesystem::path path = directory.get_path() / names[index];
+    PartFileWriter writer(path, header);
+    for (std::uint32_t state = header.first_state; state < boundaries[index + 1]; ++state) {
+      writer.add_row(table.labels[state], std::span(table.targets).subspan(state * 10, 10));
+    }
+    const std::uint64_t share = writer.commit_file();
+    digest += share;
+
+    std::uint32_t next_state = header.first_state;
+    const auto compare_rows = [&](std::uint32_t first_state, auto labels, auto targets) {
+      EXPECT_EQ(first_state, std::exchange(next_state, first_state + labels.size()));
+      EXPECT_THAT(labels, testing::ElementsAreArray(&table.labels[first_state], labels.size()));
+      EXPECT_THAT(targets, testing::ElementsAreArray(&table.targets[first_state * 10], labels.size() * 10));
+    };
+    EXPECT_EQ(read_part_header(path), header);
+    EXPECT_EQ(read_part_rows(path, compare_rows), share);
+    EXPECT_EQ(next_state, boundaries[index + 1]);
+  }
+  EXPECT_EQ(digest, compute_digest(table));
+  EXPECT_EQ(read_table_files({directory.get_path()}), table);
+  EXPECT_THAT([&] { read_table_files({directory.get_path() / "e.dfa"}); },
+              ThrowsMessage<InputError>(HasSubstr("are missing")));
+}
+
+TEST(PartsTest, WritesAndReadsOnSeveralThreads) {
+  const TemporaryDirectory directory;
+  const Table table = make_wide_table();
+  EXPECT_EQ(write_table_file(directory.get_path() / "a.dfa.zst", table, 3), compute_digest(table));
+  EXPECT_EQ(read_table_files({directory.get_path()}, 3), table);
+}
+
+TEST(PartsTest, MisuseLeavesNoFile) {
+  const TemporaryDirectory directory;
+  const PartHeader header{{3, 1, 0}, 1, 2};
+  const std::vector<std::uint32_t> zeros(3);
+  const auto create_writer = [&] { return PartFileWriter(directory.get_path() / "a.dfa", header); };
+  EXPECT_THROW(create_writer().commit_file(), InputError);
+  EXPECT_THROW(create_writer().add_rows(zeros, zeros), InputError);
+  EXPECT_THROW(create_writer().add_row(0, zeros), InputError);
+  PartFileWriter writer = create_writer();
+  EXPECT_THROW(writer.add_row(0, std::array{3U}), InputError);
+  EXPECT_THAT([&] { writer.add_row(0, std::array{0U}); }, ThrowsMessage<InputError>(HasSubstr("has failed")));
+  EXPECT_THROW(PartFileWriter(directory.get_path() / "a.dfa", {{3, 1, 0}, 2, 2}), InputError);
+  EXPECT_THROW(PartFileWriter(directory.get_path() / "a.csv", header), InputError);
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
+}
+
+}  // namespace
+}  // namespace dfamin
