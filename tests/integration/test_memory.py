@@ -17,9 +17,9 @@ MEBIBYTE = 1 << 20
 def start_small_cluster(tmp_path):
     clusters = []
 
-    def start(node_count, memory_mib):
+    def start(node_count, memory_mib, thread_count=1):
         clusters.append(LocalCluster(tmp_path / "cluster", node_count))
-        clusters[0].start_nodes("--threads", 1, "--memory-mib", memory_mib)
+        clusters[0].start_nodes("--threads", thread_count, "--memory-mib", memory_mib)
         return clusters[0]
 
     yield start
@@ -48,7 +48,7 @@ def test_small_nodes_stay_within_their_limit_and_number_blocks_alike(start_small
     limit_mib = 200
     cluster = start_small_cluster(3, limit_mib)
     random_input = tmp_path / "random.dfa"
-    cluster.run("generate", "random", "--states", 200_000, "-o", random_input)
+    cluster.run("generate", "random", "--states", 160_000, "-o", random_input)
     for path in (write_wide_tree(tmp_path / "tree.dfa", 20_000, 2048), random_input):
         expected = cluster.run_json("minimize", path, "-o", tmp_path / "minimal.dfa", "--threads", 2)
         status = cluster.run_json("submit", path.stem, path, "--workers", 1, "--wait")
@@ -59,14 +59,12 @@ def test_small_nodes_stay_within_their_limit_and_number_blocks_alike(start_small
 
 
 def test_job_that_cannot_fit_fails_with_the_figures_and_the_queue_moves_on(start_small_cluster, tmp_path):
-    cluster = start_small_cluster(1, 8)  # Less than the program itself needs.
-    cluster.run("generate", "random", "--states", 2000, "-o", tmp_path / "input.dfa")
-    for name in ("first", "second"):
-        cluster.run("submit", name, tmp_path / "input.dfa")
-    for name in ("first", "second"):
-        message = cluster.run("wait", name, exit_code=1).stderr
-        assert re.search(r"needs more than the 7.13 MB .* in use.* memory_limit_mib 8", message)
-        assert cluster.run_json("status", name)["state"] == "failed"
+    # The estimate is small, but the buffers of 64 ranks for rows of 4,096 symbols are not.
+    cluster = start_small_cluster(1, 100, thread_count=64)
+    cluster.run("submit", "wide", write_wide_tree(tmp_path / "wide.dfa", 5000, 4096))
+    cluster.run("submit", "next", write_table(tmp_path / "next.dfa", [(0, 1), (1, 0)]), "--wait")
+    message = cluster.run("wait", "wide", exit_code=1).stderr
+    assert re.search(r"failed.* needs more than the cluster's 22 MB .* in use.* memory_limit_mib 100", message)
 
 
 def test_node_runs_further_jobs_after_its_address_space_ran_out(start_small_cluster, small_input, tmp_path):

@@ -133,7 +133,7 @@ def test_cluster_status_reports_a_loss_beyond_the_tolerance(start_cluster, deep_
 def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, expected_result, small_input):
     cluster = start_cluster(3)
     status = start_deep_job(cluster, deep_input)
-    restart_with_setting(cluster, "memory_limit_mib", 12)
+    restart_with_setting(cluster, "memory_limit_mib", 87)  # Leaves about 10 MB a node for jobs.
     assert "of memory" in wait_for_status(cluster, "deep", lambda job: job["state"] == "stalled")["reason"]
 
     assert re.search(r"needs [\d.]+ \w+ of memory and [\d.]+ \w+ of disk",

@@ -113,7 +113,7 @@ TEST_F(FaultResponseTest, ShortageBringsMoreNodesAndSmallerBatchesUntilTheJobFai
   EXPECT_THAT(batch_mebibytes, ElementsAre(512, 128, 32, 8));
   EXPECT_EQ(job_.record.state, JobState::kFailed);
   EXPECT_EQ(job_.record.reason,
-            "job does not fit: it needs more than the 146 GB of memory of all 20 nodes; the cause");
+            "job does not fit: it needs more than the cluster's 145 GB of usable memory; the cause");
 }
 
 TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
@@ -122,7 +122,7 @@ TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
   inject_fault(FaultKind::kMemoryShortage);
   EXPECT_FALSE(job_.record.has_ended());
   EXPECT_FALSE(start_epoch());
-  EXPECT_THAT(describe_missing_memory(job_.record, view_), HasSubstr("needs more than 139 GB"));
+  EXPECT_THAT(describe_missing_memory(job_.record, view_), HasSubstr("needs more than 137 GB"));
   view_.nodes[7].alive = true;
   ASSERT_TRUE(start_epoch());
   EXPECT_EQ(job_.record.plan.participants.size(), 20);

@@ -39,8 +39,8 @@ void respond_to_shortage(JobRecord& record, const Fault& fault, const ClusterVie
   });
   if (!had_all_nodes) return;
   record.end_job(JobState::kFailed,
-                 fmt::format("job does not fit: it needs more than the {} of memory of all {} nodes; {}",
-                             format_bytes(record.memory.exhausted_bytes), workers.size(), fault.cause));
+                 fmt::format("job does not fit: it needs more than the cluster's {} of usable memory; {}",
+                             format_bytes(record.memory.exhausted_bytes), fault.cause));
 }
 
 /// Returns the seconds for which the job stalls.

@@ -13,6 +13,8 @@
 namespace dfamin {
 namespace {
 
+/// The code, stacks, connections and storage buffers of a node.
+constexpr std::uint64_t kNodeOverheadBytes = 64 << 20;
 /// A rank's batches get its share of the usable memory, divided by this.
 constexpr std::uint64_t kBatchMemoryDivisor = 8;
 constexpr std::uint64_t kMinBatchBytes = 256 << 10;
@@ -36,6 +38,10 @@ constexpr std::size_t kLargeClusterNodeCount = 128;
 
 std::uint64_t get_transition_count(const Shape& shape) {
   return std::uint64_t{shape.state_count} * shape.symbol_count;
+}
+
+std::uint64_t get_job_memory(const NodeInfo& node) {
+  return std::max(node.memory_limit_bytes / 100 * kJobMemoryPercent, kNodeOverheadBytes) - kNodeOverheadBytes;
 }
 
 /// 0 for a plain node, 1 for an etcd voter, 2 for the coordinator.
@@ -96,10 +102,9 @@ std::uint64_t choose_batch_bytes(const EpochPlan& plan, const ClusterView& view,
   std::uint64_t rank_bytes = UINT64_MAX;
   for (const Participant& participant : plan.participants)
     rank_bytes =
-        std::min(rank_bytes, view.nodes.at(participant.node).memory_limit_bytes / participant.rank_count);
+        std::min(rank_bytes, get_job_memory(view.nodes.at(participant.node)) / participant.rank_count);
   // Each reduction must take effect, also where the share exceeds what the engine would use.
-  std::uint64_t batch_bytes =
-      std::min(rank_bytes / 100 * kJobMemoryPercent / kBatchMemoryDivisor, kMaxBatchBytes);
+  std::uint64_t batch_bytes = std::min(rank_bytes / kBatchMemoryDivisor, kMaxBatchBytes);
   for (std::uint32_t index = 0; index < reduction_count; ++index) batch_bytes /= kShortageFactor;
   return std::max(batch_bytes, kMinBatchBytes);
 }
@@ -135,10 +140,10 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
   std::uint64_t thread_count = 0;
   for (const NodeId node_id : node_ids) {
     const NodeInfo& node = view.nodes.at(node_id);
-    bytes_per_thread = std::min(bytes_per_thread, node.memory_limit_bytes / node.thread_count);
+    bytes_per_thread = std::min(bytes_per_thread, get_job_memory(node) / node.thread_count);
     thread_count += count_computing_threads(view, node_id);
   }
-  return thread_count * bytes_per_thread / 100 * kJobMemoryPercent;
+  return thread_count * bytes_per_thread;
 }
 
 std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& view,
