@@ -4,10 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <asio/post.hpp>
+#include <boost/asio/post.hpp>
 
 #include "base/serialization.h"
-#include "net/socket_options.h"
 
 namespace dfamin {
 namespace {
@@ -31,7 +30,7 @@ struct Hello {
 };
 
 /// Throws unless `error` is success or a full or empty socket buffer.
-void check_socket_error(const asio::error_code& error) {
+void check_socket_error(const boost::system::error_code& error) {
   if (error == asio::error::eof) throw UnavailableError("connection closed by the peer");
   if (error && error != asio::error::would_block) throw std::system_error(error);
 }
@@ -67,7 +66,7 @@ void Connection::run_or_close_locked(const Action& action) {
 
 template <typename Action>
 auto Connection::make_completion(Action action) {
-  return [self = shared_from_this(), action](const asio::error_code& error, const auto&... results) {
+  return [self = shared_from_this(), action](const boost::system::error_code& error, const auto&... results) {
     if (error == asio::error::operation_aborted) return;
     const std::lock_guard lock(self->mutex_);
     if (error) self->close_locked(error.message());
@@ -138,7 +137,7 @@ void Connection::start_locked() {
 void Connection::connect_locked(const Endpoints::const_iterator& endpoint) {
   socket_.close();
   socket_.async_connect(*endpoint, [this, self = shared_from_this(),
-                                    next = std::next(endpoint)](const asio::error_code& error) {
+                                    next = std::next(endpoint)](const boost::system::error_code& error) {
     const std::lock_guard lock(mutex_);
     run_or_close_locked([&] {
       if (!error) return start_handshake_locked();
@@ -179,7 +178,7 @@ void Connection::write_batch_locked() {
   }
   if (ciphertext_.empty()) return;
 
-  asio::error_code error;
+  boost::system::error_code error;
   const std::size_t size = socket_.write_some(get_unsent_ciphertext_locked(), error);
   check_socket_error(error);
   context_.bytes_sent += size;
@@ -197,14 +196,14 @@ void Connection::write_batch_locked() {
 }
 
 void Connection::await_input_locked() {
-  socket_.async_wait(tcp::socket::wait_read, [self = shared_from_this()](const asio::error_code& /*error*/) {
-    self->handle_input();
-  });
+  socket_.async_wait(
+      tcp::socket::wait_read,
+      [self = shared_from_this()](const boost::system::error_code& /*error*/) { self->handle_input(); });
 }
 
 void Connection::read_batch_locked(std::vector<Frame>& frames) {
   thread_local Bytes input(kBatchSize);
-  asio::error_code error;
+  boost::system::error_code error;
   const std::size_t input_size = socket_.read_some(asio::buffer(input.data(), input.size()), error);
   check_socket_error(error);
   context_.bytes_received += input_size;
@@ -231,7 +230,7 @@ void Connection::close_locked(std::string_view reason) {
   if (previous_state == State::kClosed) return;
   spdlog::debug("connection closed: peer={} lane={} reason={}", peer_ ? std::to_string(*peer_) : "unknown",
                 static_cast<unsigned>(context_.lane), reason);
-  asio::error_code ignored_error;
+  boost::system::error_code ignored_error;
   // A pending TLS alert tells the peer why the handshake failed.
   if (previous_state == State::kHandshaking)
     socket_.write_some(get_unsent_ciphertext_locked(), ignored_error);

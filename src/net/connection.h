@@ -3,16 +3,17 @@
 // hello frame and any other frames.
 #pragma once
 
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
-#include <asio/steady_timer.hpp>
 #include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <memory>
 #include <mutex>
 #include <unordered_map>
 
 #include "base/clock.h"
 #include "net/frame.h"
+#include "net/socket_options.h"
 #include "net/tls_session.h"
 #include "net/transport.h"
 

@@ -119,7 +119,7 @@ void ConnectionPool::handle_closed(const std::shared_ptr<Connection>& connection
   if (Peer& entry = peers_[*peer]; entry.connection == connection) entry.connection.reset();
   if (lost_peers_.empty()) {
     report_timer_.expires_after(kDisconnectReportDelay);
-    report_timer_.async_wait([this](const asio::error_code& error) {
+    report_timer_.async_wait([this](const boost::system::error_code& error) {
       if (!error) report_lost_peers();
     });
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <asio/executor_work_guard.hpp>
+#include <boost/asio/executor_work_guard.hpp>
 #include <set>
 #include <thread>
 #include <unordered_map>

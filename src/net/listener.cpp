@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "net/socket_options.h"
-
 namespace dfamin {
 namespace {
 
@@ -16,7 +14,7 @@ tcp::acceptor open_acceptor(asio::io_context& io, const PeerAddress& address) {
     const auto endpoints =
         tcp::resolver(io).resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
     return {io, endpoints.begin()->endpoint()};
-  } catch (const std::system_error& error) {
+  } catch (const boost::system::system_error& error) {
     throw std::system_error(error.code(), fmt::format("cannot listen on {}:{}", address.host, address.port));
   }
 }
@@ -38,14 +36,14 @@ Listener::~Listener() {
 }
 
 void Listener::accept_next_socket() {
-  acceptor_.async_accept([this](const asio::error_code& error, tcp::socket socket) {
+  acceptor_.async_accept([this](const boost::system::error_code& error, tcp::socket socket) {
     if (!error) {
       dispatch_socket(std::move(socket));
       return accept_next_socket();
     }
     spdlog::warn("cannot accept a connection on port {}: {}", port_, error.message());
     retry_timer_.expires_after(kAcceptRetryDelay);
-    retry_timer_.async_wait([this](const asio::error_code& /*error*/) { accept_next_socket(); });
+    retry_timer_.async_wait([this](const boost::system::error_code& /*error*/) { accept_next_socket(); });
   });
 }
 

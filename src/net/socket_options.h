@@ -1,9 +1,11 @@
 #pragma once
 
-#include <asio/ip/tcp.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <chrono>
 
 namespace dfamin {
+
+namespace asio = boost::asio;
 
 /// Makes `socket` non-blocking, disables Nagle's algorithm, and makes it fail once sent data or a keepalive
 /// probe stays unacknowledged for `timeout`. Throws std::system_error.

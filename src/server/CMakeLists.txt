@@ -1,5 +1,4 @@
-find_package(Boost 1.81 REQUIRED)
-dfamin_add_module(dfamin_config Boost::headers)
+dfamin_add_module(dfamin_config)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS status.css)
 file(READ status.css style_sheet)

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include <asio/post.hpp>
+#include <boost/asio/post.hpp>
 
 #include "base/serialization.h"
 #include "storage/inventory.h"
@@ -38,7 +38,7 @@ FragmentServer::~FragmentServer() {
 }
 
 void FragmentServer::retain_groups(LiveGroups live_groups) {
-  asio::post(maintenance_pool_, [this, live_groups = std::move(live_groups)] {
+  boost::asio::post(maintenance_pool_, [this, live_groups = std::move(live_groups)] {
     try {
       disk_.retain_groups(live_groups);
     } catch (const std::exception& error) {
@@ -47,17 +47,18 @@ void FragmentServer::retain_groups(LiveGroups live_groups) {
   });
 }
 
-void FragmentServer::serve_method(MethodId method, asio::thread_pool& pool,
+void FragmentServer::serve_method(MethodId method, boost::asio::thread_pool& pool,
                                   std::function<Bytes(NodeId, ByteSpan)> compute_reply) {
   transport_.register_handler(method, [&pool, compute_reply = std::move(compute_reply)](
                                           NodeId source, Bytes request, Responder responder) {
-    asio::post(pool, [compute_reply, source, request = std::move(request), responder = std::move(responder)] {
-      try {
-        responder.send_reply(compute_reply(source, request));
-      } catch (const std::exception& error) {
-        responder.send_error(error.what());
-      }
-    });
+    boost::asio::post(
+        pool, [compute_reply, source, request = std::move(request), responder = std::move(responder)] {
+          try {
+            responder.send_reply(compute_reply(source, request));
+          } catch (const std::exception& error) {
+            responder.send_error(error.what());
+          }
+        });
   });
 }
 
@@ -89,7 +90,7 @@ void FragmentServer::enqueue_write(Bytes record, Responder responder) {
   }
   queued_bytes_ += record.size();
   queued_writes_.push_back({fragment->get_group(), std::move(record), std::move(responder)});
-  asio::post(write_pool_, [this] { commit_batch(); });
+  boost::asio::post(write_pool_, [this] { commit_batch(); });
 }
 
 void FragmentServer::commit_batch() {

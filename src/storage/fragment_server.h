@@ -1,7 +1,7 @@
 #pragma once
 
-#include <asio/thread_pool.hpp>
 #include <atomic>
+#include <boost/asio/thread_pool.hpp>
 #include <list>
 #include <mutex>
 
@@ -30,7 +30,7 @@ class FragmentServer {
     Responder responder;
   };
 
-  void serve_method(MethodId method, asio::thread_pool& pool,
+  void serve_method(MethodId method, boost::asio::thread_pool& pool,
                     std::function<Bytes(NodeId, ByteSpan)> compute_reply);
   Bytes read_fragments(ByteSpan request);
   void enqueue_write(Bytes record, Responder responder);
@@ -43,9 +43,9 @@ class FragmentServer {
   std::mutex mutex_;  ///< Guards the next two members.
   std::list<QueuedWrite> queued_writes_;
   std::uint64_t queued_bytes_ = 0;
-  asio::thread_pool write_pool_{1};
-  asio::thread_pool read_pool_{2};
-  asio::thread_pool maintenance_pool_{1};
+  boost::asio::thread_pool write_pool_{1};
+  boost::asio::thread_pool read_pool_{2};
+  boost::asio::thread_pool maintenance_pool_{1};
 };
 
 }  // namespace dfamin::storage

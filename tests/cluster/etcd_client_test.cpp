@@ -1,7 +1,7 @@
 #include "etcd/client/etcd_client.h"
 
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include "etcd/client/etcd_admin.h"
 #include "etcd/client/etcd_gateway.h"
@@ -11,6 +11,7 @@
 namespace dfamin {
 namespace {
 
+namespace asio = boost::asio;
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::ThrowsMessage;

@@ -1,15 +1,16 @@
 #include "etcd/client/etcd_gateway.h"
 
-#include <asio/ip/tcp.hpp>
-#include <asio/read_until.hpp>
-#include <asio/ssl.hpp>
-#include <asio/write.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
 
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {
 namespace {
 
+namespace asio = boost::asio;
 using namespace std::chrono_literals;
 using asio::ip::tcp;
 
@@ -29,7 +30,7 @@ class FakeMember {
     constexpr std::string_view kReply = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}";
     asio::ssl::stream<tcp::socket> stream(acceptor_.accept(), tls_);
     acceptor_.close();
-    asio::error_code error;
+    boost::system::error_code error;
     stream.handshake(asio::ssl::stream_base::server, error);
     for (std::string request; asio::read_until(stream, asio::dynamic_buffer(request), "{}", error) > 0;
          request.clear()) {

@@ -1,4 +1,5 @@
 #include "cluster/membership/mirror_relay.h"
+#include "net/rpc.h"
 #include "tests/cluster/test_cluster.h"
 #include "tests/support/test_network.h"
 
@@ -26,12 +27,12 @@ TEST(MirrorSnapshotTest, ChangesCarryWritesDeletionsAndRecreationsOnly) {
   const MirrorSnapshot skipped = advance_snapshot(known, {{long_key, 1}}, 5);
   const MirrorSnapshot latest = advance_snapshot(skipped, {{long_key, 1}, {"recreated", 6}, {"new", 7}}, 7);
 
-  const Bytes changes = latest.encode_changes(known.get_revision());
+  const Bytes changes = encode_message(latest.list_changes(known.get_revision()));
   EXPECT_LT(changes.size(), long_key.size());
-  const MirrorSnapshot received = known.apply_changes(changes).value();
+  const MirrorSnapshot received = known.apply_changes(decode_message<MirrorChanges>(changes)).value();
   EXPECT_EQ(list_keys(received), list_keys(latest));
   EXPECT_EQ(received.get_revision(), 7);
-  EXPECT_THROW(known.apply_changes(ByteSpan(changes).first(changes.size() - 1)), CorruptDataError);
+  EXPECT_THROW(decode_message<MirrorChanges>(ByteSpan(changes).first(changes.size() - 1)), CorruptDataError);
 }
 
 class MirrorRelayTest : public testing::Test {

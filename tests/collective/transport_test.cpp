@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
-#include <asio/read.hpp>
-#include <asio/ssl.hpp>
-#include <asio/write.hpp>
 #include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
 
 #include "base/serialization.h"
 #include "net/frame.h"
@@ -16,6 +16,7 @@
 namespace dfamin {
 namespace {
 
+namespace asio = boost::asio;
 using namespace std::chrono_literals;
 using asio::ip::tcp;
 using testing::HasSubstr;
@@ -243,7 +244,7 @@ TEST_F(TransportTest, RefusesPeerWithoutCertificate) {
   asio::ssl::stream<tcp::socket> stream(open_control_socket(), context);
   stream.handshake(asio::ssl::stream_base::client);
   char byte = 0;
-  asio::error_code error;
+  boost::system::error_code error;
   EXPECT_EQ(stream.read_some(asio::buffer(&byte, 1), error), 0);
   EXPECT_THAT(error.message(), HasSubstr("certificate required"));
 }
@@ -252,7 +253,7 @@ TEST_F(TransportTest, ClosesPlaintextConnection) {
   tcp::socket socket = open_control_socket();
   asio::write(socket, asio::buffer("plaintext request"));
   std::string response;
-  EXPECT_THROW(asio::read(socket, asio::dynamic_buffer(response)), std::system_error);
+  EXPECT_THROW(asio::read(socket, asio::dynamic_buffer(response)), boost::system::system_error);
   EXPECT_EQ(start_call(caller, kEchoMethod).get(), "");
 }
 

@@ -1,4 +1,5 @@
 #include "etcd/client/mirror_snapshot.h"
+#include "net/rpc.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {
@@ -18,7 +19,7 @@ MirrorSnapshot apply_operations(MirrorSnapshot snapshot, ByteSpan operations) {
 }
 
 void require_result(const MirrorSnapshot& known, ByteSpan changes, const MirrorSnapshot& expected) noexcept {
-  const std::optional<MirrorSnapshot> result = known.apply_changes(changes);
+  const std::optional<MirrorSnapshot> result = known.apply_changes(decode_message<MirrorChanges>(changes));
   require_property(result && result->get_entries() == expected.get_entries());
 }
 
@@ -28,12 +29,12 @@ void fuzz_input(ByteReader input) {
   const auto read_operations = [&] { return input.read_bytes(read_below(input, 32)); };
   const MirrorSnapshot known = apply_operations({}, read_operations());
   const MirrorSnapshot latest = apply_operations(known, read_operations());
-  Bytes changes = latest.encode_changes(known.get_revision());
+  Bytes changes = encode_message(latest.list_changes(known.get_revision()));
   require_result(known, changes, latest);
 
   // The digest covers the keys, but not the values.
   mutate_bytes(input, changes);
-  const std::optional<MirrorSnapshot> result = known.apply_changes(changes);
+  const std::optional<MirrorSnapshot> result = known.apply_changes(decode_message<MirrorChanges>(changes));
   if (!result || result->get_version().digest != latest.get_version().digest) return;
   const auto have_equal_keys = [](const auto& left, const auto& right) { return left.first == right.first; };
   require_property(std::ranges::equal(result->get_entries(), latest.get_entries(), have_equal_keys));

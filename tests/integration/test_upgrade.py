@@ -41,7 +41,8 @@ def restore_cluster(directory, release):
     for path in recorded.glob("cluster/node-*/*"):
         path.replace(directory / path.relative_to(recorded))
     token = tomllib.loads((cluster.directory / "node-0/node.toml").read_text())["client_token"]
-    cluster.config_file.write_text(cluster.config_file.read_text().replace(cluster.load_config()["token"], token))
+    client_config = cluster.config_file.read_text()
+    cluster.config_file.write_text(client_config.replace(cluster.load_config()["token"], token))
     with socket.socket(socket.AF_UNIX) as lock:
         wait_until(lambda: try_lock_addresses(lock, release))
         try:
@@ -97,7 +98,8 @@ def test_nodes_of_two_versions_do_not_work_together(tmp_path):
                 processes[node_id].terminate()
                 processes[node_id].wait()
             config_file = cluster.directory / f"node-{node_id}/node.toml"
-            processes[node_id] = stack.enter_context(subprocess.Popen([binary, "node", "--config", config_file]))
+            command = [binary, "node", "--config", config_file]
+            processes[node_id] = stack.enter_context(subprocess.Popen(command))
             stack.callback(processes[node_id].kill)
 
         def wait_for_states(*expected):

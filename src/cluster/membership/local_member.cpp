@@ -3,20 +3,17 @@
 #include <fmt/format.h>
 
 #include "base/machine.h"
-#include "cluster/membership/peer_calls.h"
 #include "cluster/membership/records.h"
 #include "etcd/supervisor/disk_seal.h"
+#include "net/rpc.h"
 
 namespace dfamin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RaftLogSummary, member_id, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownMember, address, member_id, is_learner)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterReport, node_id, incarnation, disk, is_running, has_leader,
-                                   has_joined, log, members, bootstrap_token, founding_incarnations)
 
 namespace {
 
+constexpr MethodId kGetVoterReportMethod = 201;
 constexpr unsigned kMaxEtcdThreadCount = 4;
 constexpr std::chrono::milliseconds kReportTimeout{1500};
 
@@ -97,9 +94,7 @@ LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Tr
       stored->at("bootstrap_token").get_to(report_.bootstrap_token);
     }
   }
-  transport.register_handler(kGetVoterReportMethod, [this](NodeId, const Bytes&, const Responder& responder) {
-    responder.send_reply(encode_json_message(get_report()));
-  });
+  serve_calls(transport, kGetVoterReportMethod, [this] { return get_report(); });
 }
 
 LocalMember::~LocalMember() { transport_.unregister_handler(kGetVoterReportMethod); }
@@ -118,7 +113,9 @@ std::vector<VoterReport> LocalMember::collect_peer_reports(const std::vector<Kno
     transport_.set_peer_address(member.address.id, member.address.get_peer_address());
     peers.push_back(member.address.id);
   }
-  return nlohmann::json(call_peers(transport_, peers, kGetVoterReportMethod, nullptr, kReportTimeout));
+  const auto replies = call_peers<VoterReport>(transport_, peers, kGetVoterReportMethod, {}, kReportTimeout);
+  const auto reports = std::views::values(replies);
+  return {reports.begin(), reports.end()};
 }
 
 void LocalMember::start_as_founder(const std::string& token,

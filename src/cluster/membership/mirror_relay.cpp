@@ -1,11 +1,13 @@
 #include "cluster/membership/mirror_relay.h"
 
-#include "cluster/membership/peer_calls.h"
+#include "net/rpc.h"
 
 namespace dfamin {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr MethodId kPollMirrorMethod = 202;
 
 // Together they are below the shortest failure timeout, so that the nodes of a silent relay have another one
 // before the coordinator starts an epoch without it.
@@ -17,24 +19,26 @@ struct PollRequest {
   std::chrono::milliseconds wait_time{};
 };
 
-/// The reply is one byte for `is_current`, and the changes if there are any.
-Bytes call_relay(Transport& transport, NodeId relay, const PollRequest& request,
-                 const std::stop_token& stop_token) {
-  ByteWriter writer;
-  writer.write_value(request);
-  std::future<Bytes> reply = transport.call_method(relay, Lane::kControl, kPollMirrorMethod,
-                                                   writer.take_bytes(), request.wait_time + kReplyTimeout);
+struct PollReply {
+  bool is_current = false;
+  std::optional<MirrorChanges> changes;
+};
+
+PollReply call_relay(Transport& transport, NodeId relay, const PollRequest& request,
+                     const std::stop_token& stop_token) {
+  std::future<Bytes> reply = transport.call_method(
+      relay, Lane::kControl, kPollMirrorMethod, encode_message(request), request.wait_time + kReplyTimeout);
   while (reply.wait_for(100ms) != std::future_status::ready) {
     if (stop_token.stop_requested()) throw UnavailableError("the node is shutting down");
   }
-  return reply.get();
+  return decode_message<PollReply>(reply.get());
 }
 
 }  // namespace
 
 MirrorRelay::MirrorRelay(Transport& transport) : transport_(transport) {
   transport_.register_handler(kPollMirrorMethod, [this](NodeId, const Bytes& bytes, Responder responder) {
-    const auto request = ByteReader(bytes).read_value<PollRequest>();
+    const auto request = decode_message<PollRequest>(bytes);
     Poll poll{request.known_version, Clock::now() + std::clamp(request.wait_time, 0ms, kPollWaitTime),
               std::move(responder)};
     const std::lock_guard lock(mutex_);
@@ -59,10 +63,9 @@ void MirrorRelay::expire_polls(bool is_current) {
 bool MirrorRelay::try_answer_poll(const Poll& poll) const {
   const bool has_changes = snapshot_->get_version().supersedes(poll.known_version);
   if (!has_changes && is_current_ && Clock::now() < poll.deadline) return false;
-  ByteWriter writer;
-  writer.write_value<std::uint8_t>(is_current_ ? 1 : 0);
-  if (has_changes) writer.write_bytes(snapshot_->encode_changes(poll.known_version.revision));
-  poll.responder.send_reply(writer.take_bytes());
+  PollReply reply{is_current_};
+  if (has_changes) reply.changes = snapshot_->list_changes(poll.known_version.revision);
+  poll.responder.send_reply(encode_message(reply));
   return true;
 }
 
@@ -70,11 +73,9 @@ RelayReply poll_relay(Transport& transport, NodeId relay, const MirrorSnapshot& 
                       const std::stop_token& stop_token) {
   for (const PollRequest& request :
        {PollRequest{known.get_version(), may_wait ? kPollWaitTime : 0ms}, PollRequest{}}) {
-    const Bytes bytes = call_relay(transport, relay, request, stop_token);
-    ByteReader reader(bytes);
-    const bool is_current = reader.read_value<std::uint8_t>() != 0;
-    if (reader.get_remaining().empty()) return {is_current};
-    if (auto snapshot = known.apply_changes(reader.get_remaining())) return {is_current, std::move(snapshot)};
+    const auto [is_current, changes] = call_relay(transport, relay, request, stop_token);
+    if (!changes) return {is_current};
+    if (auto snapshot = known.apply_changes(*changes)) return {is_current, std::move(snapshot)};
   }
   throw UnavailableError("the relay's snapshot does not match its digest");
 }

@@ -4,10 +4,10 @@
 
 #include <random>
 
-#include "cluster/membership/peer_calls.h"
 #include "cluster/membership/records.h"
 #include "config/node_files.h"
 #include "etcd/client/etcd_gateway.h"
+#include "net/rpc.h"
 
 namespace dfamin {
 
@@ -16,6 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HighWaterMark, cluster_id, revision)
 
 namespace {
 
+constexpr MethodId kExchangeVotersMethod = 200;
 constexpr std::chrono::seconds kExchangeTimeout{1};
 
 }  // namespace
@@ -27,11 +28,10 @@ VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
       etcd_({.credentials = config.credentials, .high_water_mark = saved_state_.high_water_mark}) {
   for (const NodeAddress& seed : config.seeds) transport.set_peer_address(seed.id, seed.get_peer_address());
   adopt_voters(saved_state_.voters);
-  transport.register_handler(kExchangeVotersMethod,
-                             [this](NodeId, const Bytes& request, const Responder& responder) {
-                               adopt_voters(decode_json_message(request));
-                               responder.send_reply(encode_json_message(get_voters()));
-                             });
+  serve_calls<VoterList>(transport, kExchangeVotersMethod, [this](VoterList voters) {
+    adopt_voters(std::move(voters));
+    return get_voters();
+  });
 }
 
 VoterDiscovery::~VoterDiscovery() { transport_.unregister_handler(kExchangeVotersMethod); }
@@ -52,8 +52,8 @@ void VoterDiscovery::observe_view(const ClusterView& view) {
 }
 
 void VoterDiscovery::exchange_voters(const std::vector<NodeId>& peers) {
-  for (const nlohmann::json& reply :
-       call_peers(transport_, peers, kExchangeVotersMethod, get_voters(), kExchangeTimeout))
+  for (const auto& [peer, reply] : call_peers<VoterList>(transport_, peers, kExchangeVotersMethod,
+                                                         encode_message(get_voters()), kExchangeTimeout))
     adopt_voters(reply);
 }
 

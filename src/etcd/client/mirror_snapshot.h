@@ -27,6 +27,12 @@ struct MirrorVersion {
   }
 };
 
+struct MirrorChanges {
+  Revision known_revision = 0;
+  MirrorVersion version;
+  std::vector<KeyValue> entries;  ///< A deletion has only its key.
+};
+
 /// The keys of a prefix at one revision. Immutable.
 class MirrorSnapshot {
  public:
@@ -39,12 +45,12 @@ class MirrorSnapshot {
   /// Returns the snapshot that follows this one. It remembers the recently deleted keys.
   MirrorSnapshot make_successor(Entries entries, Revision revision) const;
 
-  /// Encodes what a snapshot of `known_revision` lacks; for 0, everything.
-  Bytes encode_changes(Revision known_revision) const;
+  /// Returns what a snapshot of `known_revision` lacks; for 0, everything.
+  MirrorChanges list_changes(Revision known_revision) const;
 
-  /// Returns the snapshot that encoded `changes`, or nothing if they do not suffice to reproduce it. The
-  /// changes since revision 0 always do. Throws CorruptDataError.
-  std::optional<MirrorSnapshot> apply_changes(ByteSpan changes) const;
+  /// Returns the snapshot that listed `changes`, or nothing if they do not suffice to reproduce it. The
+  /// changes since revision 0 always do.
+  std::optional<MirrorSnapshot> apply_changes(const MirrorChanges& changes) const;
 
  private:
   struct Deletion {

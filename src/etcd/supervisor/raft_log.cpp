@@ -8,10 +8,10 @@
 #include <array>
 #include <fstream>
 #include <optional>
+#include <protozero/pbf_reader.hpp>
 #include <set>
 
 #include "base/file.h"
-#include "base/varint.h"
 
 namespace dfamin {
 namespace {
@@ -23,19 +23,19 @@ enum RecordType : std::uint8_t { kMetadata = 1, kEntry = 2, kChecksum = 4, kSnap
 /// The messages read here have integers in fields 1 to 3 and at most one byte string.
 struct Message {
   std::array<std::uint64_t, 4> integers{};  // By field number.
-  ByteSpan bytes;
+  protozero::data_view bytes;
 };
 
-Message parse_message(ByteSpan encoded) {
-  constexpr std::uint64_t kLengthDelimited = 2;
+Message parse_message(protozero::data_view encoded) {
   Message message;
-  for (ByteReader reader(encoded); !reader.get_remaining().empty();) {
-    const std::uint64_t tag = read_varint(reader);
-    const std::uint64_t value = read_varint(reader);
-    if (tag % 8 == kLengthDelimited) {
-      message.bytes = reader.read_bytes(value);
-    } else if (tag / 8 < message.integers.size()) {
-      message.integers[tag / 8] = value;
+  for (protozero::pbf_reader field(encoded.data(), encoded.size()); field.next();) {
+    if (field.wire_type() == protozero::pbf_wire_type::length_delimited) {
+      message.bytes = field.get_view();
+    } else if (field.wire_type() == protozero::pbf_wire_type::varint &&
+               field.tag() < message.integers.size()) {
+      message.integers[field.tag()] = field.get_uint64();
+    } else {
+      field.skip();
     }
   }
   return message;
@@ -55,10 +55,10 @@ std::optional<std::string> read_frame(std::istream& stream, std::uint64_t file_s
 }
 
 /// Returns false if the record is damaged.
-bool apply_record(ByteSpan encoded, std::uint32_t& checksum, RaftLogSummary& summary) try {
+bool apply_record(protozero::data_view encoded, std::uint32_t& checksum, RaftLogSummary& summary) try {
   const Message record = parse_message(encoded);
   const std::uint64_t type = record.integers[1];
-  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(record.bytes.data()));
+  auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(record.bytes.data()));
   checksum = type == kChecksum ? record.integers[2]
                                : ~crc32_iscsi(data, static_cast<int>(record.bytes.size()), ~checksum);
   if (checksum != record.integers[2]) return false;
@@ -70,7 +70,7 @@ bool apply_record(ByteSpan encoded, std::uint32_t& checksum, RaftLogSummary& sum
   if (type == kSnapshot && fields[1] > summary.position.index)
     summary.position = {.term = fields[2], .index = fields[1]};
   return true;
-} catch (const CorruptDataError&) {
+} catch (const protozero::exception&) {
   return false;
 }
 
@@ -97,7 +97,7 @@ RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
     const std::uint64_t file_size = fs::file_size(file);
     std::uint32_t checksum = 0;
     while (const std::optional<std::string> record = read_frame(stream, file_size)) {
-      if (!apply_record(view_as_bytes(*record), checksum, summary)) break;
+      if (!apply_record(*record, checksum, summary)) break;
     }
     if (summary.position.index != 0) break;
   }

@@ -73,7 +73,7 @@ void EpochMonitor::send_poll(NodeId node_id, const ReportRequest& request) {
       } else if (Clock::now() < refusal_deadline) {
         state->detector.record_refusal(node_id);
       }
-    } catch (const nlohmann::json::exception&) {
+    } catch (const CorruptDataError&) {
       state->detector.record_refusal(node_id);
     }
   };

@@ -1,10 +1,11 @@
-// The calls between nodes that this module makes. Messages are MessagePack.
+// The calls between nodes that this module makes.
 #pragma once
 
 #include <chrono>
 
 #include "base/clock.h"
 #include "job/worker/usage_meter.h"
+#include "net/rpc.h"
 
 namespace dfamin {
 
@@ -64,15 +65,5 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochError, message, is_transient, exceeds_me
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerReport, incarnation, mirror_revision, declines_work, stalled_peers,
                                    has_joined, error, usage, counters, round_trip_seconds, operation_count,
                                    wait_seconds, awaited_nodes, unsent_nodes)
-
-inline Bytes encode_message(const nlohmann::json& message) {
-  const std::vector<std::uint8_t> packed = nlohmann::json::to_msgpack(message);
-  return Bytes(std::as_bytes(std::span(packed)));
-}
-
-template <typename Message>
-Message decode_message(ByteSpan bytes) {
-  return nlohmann::json::from_msgpack(view_as_text(bytes)).get<Message>();
-}
 
 }  // namespace dfamin
