@@ -3,12 +3,20 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/hash.h"
+
 namespace dfamin::storage {
 namespace {
 
-// A random 10% of 400 nodes includes 7 given nodes with probability 6e-8, and 9 with probability 4e-10.
-constexpr unsigned kMaxReplicaCount = 9;
-constexpr unsigned kMaxReplicaQuorum = 7;
+/// A small segment has one data fragment per this many bytes, which saves messages.
+constexpr std::uint64_t kTargetFragmentSize = 8 << 10;
+/// In a small cluster, more copies cost little, and a write waits only for the fastest.
+constexpr unsigned kMinFragmentCount = 9;
+/// A job needs all stripes, so the risk from random losses grows with their number. The extra parity lowers
+/// the probability of a stall without a random 30% of 400 nodes from 8% to under 1%. See
+/// journal/adjacent-losses.md.
+constexpr std::size_t kMinStripeCountForExtraParity = 8;
+constexpr unsigned kExtraParityCount = 2;
 
 /// The slots of `stripe` by fragment index.
 std::vector<unsigned> order_slots(const Stripe& stripe, const Locator& locator) {
@@ -28,7 +36,24 @@ unsigned select_first_slot(std::uint64_t sequence_number, unsigned width) {
   return step / 2 + step % 2 * ((width + 1) / 2);
 }
 
-WritePlan plan_on_stripe(const Stripe& stripe, Locator locator, const WriteRequest& request) {
+/// Returns `count` - `subtrahend`, but at least 1.
+unsigned subtract_clamped(unsigned count, unsigned subtrahend) {
+  return std::max(count, subtrahend + 1) - subtrahend;
+}
+
+struct StripePlan : WritePlan {
+  unsigned full_data_count = 0;  ///< What the segment would have if all holders were usable.
+};
+
+StripePlan plan_on_stripe(const PlacementLog& placement, const WriteRequest& request,
+                          std::uint64_t stripe_number) {
+  const std::vector<Stripe>& stripes = placement.get_stripes(placement.get_version());
+  Locator locator{.segment_id = request.segment_id,
+                  .placement_version = placement.get_version(),
+                  .stripe_index = static_cast<std::uint32_t>(stripe_number % stripes.size()),
+                  .retention = request.retention};
+  const Stripe& stripe = stripes[locator.stripe_index];
+  locator.first_slot = select_first_slot(request.segment_id / stripes.size(), stripe.width);
   for (unsigned slot = 0; slot < stripe.width; ++slot) {
     if (request.is_usable(stripe.slots[slot].back())) locator.preferred_slots |= 1U << slot;
   }
@@ -38,17 +63,20 @@ WritePlan plan_on_stripe(const Stripe& stripe, Locator locator, const WriteReque
     tolerance = std::min<unsigned>((request.cluster_size - 1) / 2, stripe.width - 1);
   }
 
-  WritePlan plan;
-  if (request.size <= kMaxReplicatedSize) {
-    locator.data_count = 1;
-    locator.fragment_count = std::min(stripe.width, kMaxReplicaCount);
-    plan.quorum = std::min(tolerance + 1, kMaxReplicaQuorum);
-  } else {
-    const unsigned parity_count = compute_parity_count(stripe.width, tolerance);
-    locator.data_count = std::max(usable_count, parity_count + 1) - parity_count;
-    locator.fragment_count = std::min(stripe.width, locator.data_count + parity_count);
-    plan.quorum = locator.data_count + tolerance;
-  }
+  const unsigned min_parity_count = compute_parity_count(stripe.width, tolerance);
+  const unsigned parity_count =
+      min_parity_count + (stripes.size() >= kMinStripeCountForExtraParity ? kExtraParityCount : 0);
+  StripePlan plan;
+  plan.full_data_count =
+      std::clamp<std::uint64_t>((request.size + kTargetFragmentSize - 1) / kTargetFragmentSize, 1,
+                                subtract_clamped(stripe.width, parity_count));
+  const unsigned data_count =
+      std::min(plan.full_data_count, subtract_clamped(usable_count, min_parity_count));
+  locator.data_count = data_count;
+  locator.fragment_count =
+      std::min(stripe.width, std::clamp(usable_count, data_count + min_parity_count,
+                                        std::max(data_count + parity_count, kMinFragmentCount)));
+  plan.quorum = data_count + tolerance;
   // Any holder that recovers must be able to complete the quorum.
   if (usable_count < plan.quorum) locator.fragment_count = stripe.width;
 
@@ -72,10 +100,13 @@ std::vector<FragmentHolders> locate_fragments(const PlacementLog& placement, con
   if (locator.placement_version > placement.get_version()) return {};
   const Stripe& stripe = placement.get_stripes(locator.placement_version).at(locator.stripe_index);
   const std::vector<unsigned> slots = order_slots(stripe, locator);
+  // Release 0.1.0 wrote fewer copies of a small segment. Repair adds the others.
+  const unsigned fragment_count = std::max<unsigned>(
+      locator.fragment_count, locator.data_count + compute_parity_count(stripe.width, stripe.tolerance));
   std::vector<FragmentHolders> fragments;
   fragments.reserve(slots.size());
   for (std::uint32_t index = 0; index < slots.size(); ++index) {
-    if (index < locator.fragment_count || index >= stripe.width || stripe.has_shared_holders) {
+    if (index < fragment_count || index >= stripe.width || stripe.has_shared_holders) {
       fragments.push_back({index, stripe.slots[slots[index]]});
     }
   }
@@ -83,18 +114,20 @@ std::vector<FragmentHolders> locate_fragments(const PlacementLog& placement, con
 }
 
 WritePlan plan_write(const PlacementLog& placement, const WriteRequest& request) {
-  const std::vector<Stripe>& stripes = placement.get_stripes(placement.get_version());
-  Locator locator{.segment_id = request.segment_id,
-                  .placement_version = placement.get_version(),
-                  .retention = request.retention};
-  WritePlan plan;
-  for (std::size_t offset = 0; offset < stripes.size(); ++offset) {
-    locator.stripe_index = (request.segment_id + offset) % stripes.size();
-    const Stripe& stripe = stripes[locator.stripe_index];
-    locator.first_slot = select_first_slot(request.segment_id / stripes.size(), stripe.width);
-    plan = plan_on_stripe(stripe, locator, request);
-    if (plan.is_feasible()) break;
+  const std::size_t stripe_count = placement.get_stripes(placement.get_version()).size();
+  // Fewer data fragments mean larger ones. A degraded stripe passes on a matching share of its segments to
+  // random stripes, so that all holders receive equal bytes.
+  std::uint64_t stripe_number = request.segment_id;
+  for (std::size_t draw = 1; draw < stripe_count; ++draw) {
+    StripePlan plan = plan_on_stripe(placement, request, stripe_number);
+    stripe_number = mix_bits(stripe_number);
+    if (plan.is_feasible() &&
+        (stripe_number >> 32) % plan.full_data_count < get_locator(plan.segment).data_count)
+      return plan;
   }
+  WritePlan plan = plan_on_stripe(placement, request, stripe_number);
+  for (std::size_t offset = 1; offset < stripe_count && !plan.is_feasible(); ++offset)
+    plan = plan_on_stripe(placement, request, stripe_number % stripe_count + offset);
   return plan;
 }
 

@@ -13,8 +13,8 @@ namespace dfamin::storage {
 
 /// A message costs as much as this payload.
 inline constexpr std::uint64_t kMessageCostBytes = 20 << 10;
-/// Segments up to this size are replicated, which takes fewer messages than coding.
-inline constexpr std::uint64_t kMaxReplicatedSize = 32 << 10;
+/// The cost of a segment of up to this size is mostly that of its messages.
+inline constexpr std::uint64_t kMaxSmallSegmentSize = 32 << 10;
 
 /// The content of SegmentRef::locator. Fragments 0, 1, ... belong to the slots in `preferred_slots`, in
 /// cyclic order from `first_slot`, and then to the other slots in the same order.
@@ -64,8 +64,8 @@ struct WritePlan {
   bool is_feasible() const { return usable_count >= quorum; }
 };
 
-/// Each unusable holder costs one data fragment and no parity, so a degraded write tolerates as many further
-/// losses as a normal one while enough holders remain. Requires a non-empty `placement`.
+/// A small segment and a degraded write have fewer data fragments and the same parity, so all segments of a
+/// stripe tolerate as many further losses while enough holders remain. Requires a non-empty `placement`.
 WritePlan plan_write(const PlacementLog& placement, const WriteRequest& request);
 
 }  // namespace dfamin::storage

@@ -1,20 +1,20 @@
 #include "storage/placement_log.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
+#include "base/format_version.h"
 #include "base/serialization.h"
 
 namespace dfamin::storage {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
+/// Version 1 has no kSpreadByPosition event.
+constexpr FormatVersion kFormat{"placement log", 2, 1};
 
 void apply_event(const PlacementEvent& event, Topology& topology) {
   if (event.kind == PlacementEvent::Kind::kJoin) {
     topology[event.node] = event.domains;
-  } else {
+  } else if (event.kind == PlacementEvent::Kind::kLeave) {
     topology.erase(event.node);
   }
 }
@@ -24,25 +24,32 @@ void apply_event(const PlacementEvent& event, Topology& topology) {
 PlacementLog::PlacementLog(std::string_view encoded) {
   if (encoded.empty()) return;
   ByteReader reader(view_as_bytes(encoded));
-  if (const auto format_version = reader.read_value<std::uint32_t>(); format_version != kFormatVersion) {
-    throw CorruptDataError(
-        fmt::format("placement log has format version {}, expected {}", format_version, kFormatVersion));
-  }
+  kFormat.require_readable(reader.read_value<std::uint32_t>());
   events_ = reader.read_array<std::vector<PlacementEvent>>();
-  for (const PlacementEvent& event : events_) apply_event(event, topology_);
+  for (const PlacementEvent& event : events_) {
+    apply_event(event, topology_);
+    if (event.kind == PlacementEvent::Kind::kSpreadByPosition)
+      first_spread_version_ = std::min(first_spread_version_, event.version);
+  }
 }
 
 std::string PlacementLog::encode_extended(std::span<const PlacementEvent> events) const {
   std::vector<PlacementEvent> extended = events_;
   for (const PlacementEvent& event : events) extended.emplace_back(event).version = get_version() + 1;
   ByteWriter writer;
-  writer.write_value(kFormatVersion);
+  writer.write_value(kFormat.current);
   writer.write_array(extended);
   return std::string(view_as_text(writer.take_bytes()));
 }
 
+StripeLayout PlacementLog::get_layout(std::uint32_t version) const {
+  return version < first_spread_version_ ? StripeLayout::kByDomain : StripeLayout::kByDomainAndPosition;
+}
+
 bool PlacementLog::has_ever_joined(NodeId node) const {
-  return std::ranges::find(events_, node, &PlacementEvent::node) != events_.end();
+  return std::ranges::any_of(events_, [&](const PlacementEvent& event) {
+    return event.kind == PlacementEvent::Kind::kJoin && event.node == node;
+  });
 }
 
 const std::vector<Stripe>& PlacementLog::get_stripes(std::uint32_t version) const {
@@ -59,9 +66,9 @@ std::vector<Stripe> PlacementLog::replay_events(std::uint32_t version) const {
   for (std::uint32_t current = version; current <= get_version(); ++current) {
     for (; event != events_.end() && event->version <= current; ++event) apply_event(*event, topology);
     if (current == version) {
-      stripes = build_stripes(topology);
+      stripes = build_stripes(topology, get_layout(current));
     } else {
-      adapt_stripes(stripes, topology);
+      adapt_stripes(stripes, topology, get_layout(current));
     }
   }
   return stripes;

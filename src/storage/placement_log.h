@@ -12,7 +12,11 @@
 namespace dfamin::storage {
 
 struct PlacementEvent {
-  enum class Kind : std::uint32_t { kJoin, kLeave };
+  enum class Kind : std::uint32_t {
+    kJoin,
+    kLeave,
+    kSpreadByPosition,  ///< Names no node. From its version on, the layout is kByDomainAndPosition.
+  };
 
   std::uint32_t version = 0;  ///< From 1. The events of one membership change have the same version.
   Kind kind = Kind::kJoin;
@@ -25,7 +29,8 @@ struct PlacementEvent {
 /// forever. Immutable and thread-safe.
 class PlacementLog {
  public:
-  /// Parses a result of encode_extended, or the empty string as version 0. Throws CorruptDataError.
+  /// Parses a result of encode_extended, or the empty string as version 0. Throws CorruptDataError or
+  /// UnsupportedVersionError.
   explicit PlacementLog(std::string_view encoded = {});
 
   /// Returns the encoding of this log followed by `events` as the next version.
@@ -33,6 +38,7 @@ class PlacementLog {
 
   std::uint32_t get_version() const { return events_.empty() ? 0 : events_.back().version; }
   const Topology& get_topology() const { return topology_; }
+  StripeLayout get_layout(std::uint32_t version) const;
   bool has_ever_joined(NodeId node) const;
 
   /// The stripes of `version` with their current holders. Requires 1 <= `version` <= get_version().
@@ -43,7 +49,8 @@ class PlacementLog {
 
   std::vector<PlacementEvent> events_;
   Topology topology_;
-  mutable std::mutex mutex_;  ///< Guards `stripe_cache_`.
+  std::uint32_t first_spread_version_ = UINT32_MAX;  ///< Of the kSpreadByPosition event.
+  mutable std::mutex mutex_;                         ///< Guards `stripe_cache_`.
   mutable std::map<std::uint32_t, std::vector<Stripe>> stripe_cache_;
 };
 

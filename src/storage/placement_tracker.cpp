@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 
 constexpr Clock::duration kMinReloadInterval = 50ms;
 constexpr Clock::duration kMaxRetryInterval = 3s;
+/// Replaying the log is quadratic in its versions, so the nodes of a large cluster join in batches.
+constexpr Clock::duration kMinChangeInterval = 500ms;
 
 std::uint32_t hash_name(const std::string& name) { return XXH32(name.data(), name.size(), 0); }
 
@@ -80,6 +82,8 @@ void PlacementTracker::synchronize_log() {
   const std::vector<PlacementEvent> events = propose_events(*placement);
   if (events.empty() || (placement->get_version() > 0 && !is_log_writer())) return;
   lock.unlock();
+  if (placement->get_topology().size() > kMaxStripeWidth && Clock::now() < next_change_time_) return;
+  next_change_time_ = Clock::now() + kMinChangeInterval;
 
   const std::string extended = placement->encode_extended(events);
   if (!register_.compare_and_swap(snapshot.version, extended)) return;
@@ -125,6 +129,8 @@ std::vector<PlacementEvent> PlacementTracker::propose_events(const PlacementLog&
 
   std::vector<PlacementEvent> events;
   if (desired.empty()) return events;
+  if (placement.get_layout(placement.get_version()) == StripeLayout::kByDomain)
+    events.push_back({.kind = PlacementEvent::Kind::kSpreadByPosition});
   for (const auto& [node, domains] : desired) {
     if (!current.contains(node) || current.at(node) != domains) {
       events.push_back({.kind = PlacementEvent::Kind::kJoin, .node = node, .domains = domains});

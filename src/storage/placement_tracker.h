@@ -48,6 +48,7 @@ class PlacementTracker {
   const NodeId node_;
   const StorageOptions& options_;
   PlacementRegister& register_;
+  Clock::time_point next_change_time_{};  ///< Only `thread_` uses it.
 
   mutable std::mutex mutex_;  ///< Guards the members below.
   std::condition_variable_any reload_requested_;

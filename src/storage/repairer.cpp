@@ -46,13 +46,21 @@ void Repairer::report_status(StorageStatus& status) const {
   const bool is_repaired = view->is_settled && get_completed_triggers() == get_triggers(*view);
   status.missing_fragment_count = missing_count_;
   status.repaired_fragment_count = repaired_count_;
-  status.unrecoverable_fragment_count = unrecoverable_count_;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [job_id, count] : unrecoverable_counts_) {
+    if (unreadable_jobs_.contains(job_id)) status.unrecoverable_fragment_count += count;
+  }
   if (!is_repaired) return;
-  status.is_fully_redundant = has_scrubbed && !node_.writer.has_undelivered_fragments() &&
-                              std::ranges::all_of(topology, [&](const auto& node) {
-                                return view->healthy_nodes.contains(node.first);
-                              });
+  status.is_fully_redundant =
+      has_scrubbed && unreadable_jobs_.empty() && !node_.writer.has_undelivered_fragments() &&
+      std::ranges::all_of(topology,
+                          [&](const auto& node) { return view->healthy_nodes.contains(node.first); });
   status.drained_nodes = view->removed_nodes;
+}
+
+void Repairer::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {
+  const std::scoped_lock lock(mutex_);
+  unreadable_jobs_ = std::move(job_ids);
 }
 
 Repairer::Triggers Repairer::get_triggers(const PlacementView& view) const {
@@ -150,13 +158,19 @@ void Repairer::run_pass(const PlacementView& view) {
   for (const FragmentId& fragment : missing_fragments) {
     if (!node_.disk.lacks_fragment(fragment) || rebuild_fragment(fragment)) --missing_count_;
   }
-  unrecoverable_count_ = unrecoverable_fragments_.size();
+  count_unrecoverable_fragments();
   if (missing_count_ == 0) unchecked_peers_ = silent_peers;
   if (has_all_replies && missing_count_ == 0) set_completed_triggers(triggers);
   if (missing_count_ < missing_fragments.size()) {
-    spdlog::info("storage repair pass finished: repaired_count={} missing_count={} unrecoverable_count={}",
-                 repaired_count_.load(), missing_count_.load(), unrecoverable_count_.load());
+    spdlog::info("storage repair pass finished: repaired_count={} missing_count={}", repaired_count_.load(),
+                 missing_count_.load());
   }
+}
+
+void Repairer::count_unrecoverable_fragments() {
+  const std::scoped_lock lock(mutex_);
+  unrecoverable_counts_.clear();
+  for (const FragmentId& fragment : unrecoverable_fragments_) ++unrecoverable_counts_[fragment.job_id];
 }
 
 /// The peers of all versions can be the whole cluster, so another node's recovery adds only that node.
@@ -209,7 +223,7 @@ std::set<NodeId> Repairer::find_missing_fragments(const PlacementView& view,
 
 bool Repairer::rebuild_fragment(const FragmentId& fragment) {
   // The calls and the fsync of a small segment cost more than its bytes.
-  throttle_transfer(std::max(fragment.segment.size, kMaxReplicatedSize));
+  throttle_transfer(std::max(fragment.segment.size, kMaxSmallSegmentSize));
   Bytes record;
   try {
     record = make_record(fragment, node_.reader.recover_fragment(session_, fragment).bytes);

@@ -17,6 +17,8 @@ class Repairer {
 
   /// Sets the fields of `status` that describe redundancy and repair. Thread-safe.
   void report_status(StorageStatus& status) const;
+  /// Thread-safe.
+  void set_unreadable_jobs(std::set<std::uint64_t> job_ids);
 
  private:
   /// The inputs of a pass. A change of any of them calls for another pass.
@@ -43,6 +45,7 @@ class Repairer {
   void run_tick();
   void notify_lagging_nodes(const PlacementView& view);
   void run_pass(const PlacementView& view);
+  void count_unrecoverable_fragments();
   void add_unchecked_peers(const PlacementView& view, const Triggers& triggers);
   /// Returns the healthy peers that have not replied.
   std::set<NodeId> find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments);
@@ -56,11 +59,12 @@ class Repairer {
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<std::uint64_t> missing_count_ = 0;
   std::atomic<std::uint64_t> repaired_count_ = 0;
-  std::atomic<std::uint64_t> unrecoverable_count_ = 0;
   std::atomic<bool> has_scrubbed_ = false;  ///< The fragments that the process started with are verified.
 
-  mutable std::mutex mutex_;                    ///< Guards `completed_triggers_`.
+  mutable std::mutex mutex_;                    ///< Guards this group of members.
   std::optional<Triggers> completed_triggers_;  ///< Of the last pass, if it left nothing to rebuild.
+  std::map<std::uint64_t, std::uint64_t> unrecoverable_counts_;  ///< By job. Includes interrupted writes.
+  std::set<std::uint64_t> unreadable_jobs_;
 
   // Used only by `task_`.
   Clock::time_point next_notification_time_{};

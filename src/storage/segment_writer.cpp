@@ -78,13 +78,13 @@ std::future<SegmentRef> SegmentWriter::put_segment(std::shared_ptr<Session> sess
   Lock lock(mutex_);
   const auto has_capacity = [&] {
     return active_writes_.size() < kMaxActiveWriteCount &&
-           (active_bytes_ < kMaxActiveBytes || size <= kMaxReplicatedSize);
+           (active_bytes_ < kMaxActiveBytes || size <= kMaxSmallSegmentSize);
   };
   do {
     session->throw_if_aborted();
   } while (!capacity_available_.wait_for(lock, kPollInterval, has_capacity));
 
-  const std::uint64_t segment_id = next_segment_ids_[size <= kMaxReplicatedSize]++;
+  const std::uint64_t segment_id = next_segment_ids_[size <= kMaxSmallSegmentSize]++;
   const auto write = std::make_shared<Write>(
       Write{std::move(session), group, segment_id, std::make_shared<Bytes>(std::move(content))});
   std::future<SegmentRef> future = write->promise.get_future();
@@ -140,7 +140,7 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
 
   WritePlan plan = plan_attempt(*write, *view);
   // Without a feasible plan, every slot gets a full copy. One large write at a time bounds the memory.
-  if (!plan.is_feasible() && plan.segment.size > kMaxReplicatedSize && write != active_writes_.front())
+  if (!plan.is_feasible() && plan.segment.size > kMaxSmallSegmentSize && write != active_writes_.front())
     return;
   if (attempts.empty() || plan.is_feasible() || attempts.back().plan.is_feasible()) {
     const std::size_t fragment_count = plan.holders.size();

@@ -1,6 +1,7 @@
 #include "storage/storage_service.h"
 
 #include "storage/repairer.h"
+#include "storage/segment_probe.h"
 
 namespace dfamin {
 namespace {
@@ -19,6 +20,10 @@ class ClusterStore : public JobStore {
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
     node_.last_read_time = Clock::now();
     return node_.reader.read_ranges(*session_, job_id_, ranges);
+  }
+
+  Readability probe_segments(std::span<const SegmentRef> segments) override {
+    return storage::probe_segments(node_, *session_, job_id_, segments);
   }
 
   bool is_remote() const override { return true; }
@@ -56,6 +61,10 @@ std::shared_ptr<JobStore> StorageService::open_store(std::uint64_t job_id) {
 
 void StorageService::retain_groups(LiveGroups live_groups) {
   state_->server.retain_groups(std::move(live_groups));
+}
+
+void StorageService::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {
+  state_->repairer.set_unreadable_jobs(std::move(job_ids));
 }
 
 StorageStatus StorageService::get_status() const {

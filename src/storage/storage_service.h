@@ -76,22 +76,33 @@ struct StorageStatus {
   std::uint64_t used_bytes = 0;  ///< Fragments on this node. A segment takes about twice its size in total.
   std::uint64_t free_bytes = 0;  ///< Beyond `reserved_disk_bytes`.
   bool is_disk_full = false;
-  /// This node holds every fragment assigned to it, and none is assigned to an unhealthy or removed node.
+  /// This node holds every fragment assigned to it, none is assigned to an unhealthy or removed node, and no
+  /// job is unreadable.
   /// The cluster has full redundancy when every healthy node reports this.
   bool is_fully_redundant = false;
   /// The removed members that this node has nothing left to rebuild from. A node may be turned off when every
   /// healthy node that is not removed lists it.
   std::vector<NodeId> drained_nodes;
-  /// Fragments with too few reachable sources to rebuild: of interrupted writes, or beyond the tolerance.
+  /// Fragments of unreadable jobs that have too few reachable sources to rebuild.
   std::uint64_t unrecoverable_fragment_count = 0;
   std::uint64_t missing_fragment_count = 0;   ///< Known to await repair on this node.
   std::uint64_t repaired_fragment_count = 0;  ///< Since the process started.
   std::uint64_t corrupt_fragment_count = 0;   ///< Detected since the process started.
 };
 
+/// From best to worst.
+enum class Readability : std::uint8_t {
+  kReadable,
+  kUnreachable,  ///< It may be readable once the unhealthy nodes return.
+  kLost,
+};
+
 /// A view of one job's segments. Cheap to open; must not outlive its service.
 class JobStore : public SegmentStore {
  public:
+  /// Asks the holders which fragments they have, and returns the worst result of `segments`. Throws
+  /// UnavailableError if that depends on a healthy node that does not reply.
+  virtual Readability probe_segments(std::span<const SegmentRef> segments) = 0;
   /// Makes the pending and future operations of this view throw AbortedError. Does not block.
   virtual void abort_operations() = 0;
   /// The fragment bytes that this view sent to other nodes, and that other nodes sent to it.
@@ -118,6 +129,10 @@ class StorageService {
 
   /// Deletes this node's fragments of all other groups in the background. Call it on every node.
   void retain_groups(LiveGroups live_groups);
+
+  /// Names the jobs that need a segment which is not readable. Storage cannot find them itself: the remains
+  /// of an interrupted write look like a lost segment, and a segment may have no fragment left.
+  void set_unreadable_jobs(std::set<std::uint64_t> job_ids);
 
   StorageStatus get_status() const;
 

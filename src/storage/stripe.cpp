@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <optional>
+#include <span>
 #include <tuple>
 
 namespace dfamin::storage {
@@ -30,16 +32,25 @@ struct SlotCounts {
   Counts by_node;
   Counts by_zone;
   Counts by_host;
+
+  void add_holder(NodeId node, const FailureDomains& domains) {
+    ++by_node[node];
+    ++by_zone[domains.zone];
+    ++by_host[domains.host];
+  }
+
+  /// The most slots in a third of the stripe's zones, or of its hosts.
+  unsigned count_worst_domain_third() const {
+    return std::max(sum_largest_counts(by_zone, by_zone.size() / 3),
+                    sum_largest_counts(by_host, by_host.size() / 3));
+  }
 };
 
 SlotCounts count_slots(const Stripe& stripe, const Topology& topology) {
   SlotCounts counts;
   for (const std::vector<NodeId>& holders : stripe.slots) {
     const auto holder = topology.find(holders.back());
-    if (holder == topology.end()) continue;
-    ++counts.by_node[holder->first];
-    ++counts.by_zone[holder->second.zone];
-    ++counts.by_host[holder->second.host];
+    if (holder != topology.end()) counts.add_holder(holder->first, holder->second);
   }
   return counts;
 }
@@ -56,21 +67,78 @@ void interleave_nodes(std::vector<NodeId>& nodes, const Topology& topology,
   });
 }
 
-unsigned compute_tolerance(const Stripe& stripe, const Topology& topology) {
-  const unsigned minority = (stripe.width - 1) / 2;
-  if (stripe.width <= kMaxSmallClusterSize) return minority;
-  const SlotCounts counts = count_slots(stripe, topology);
-  return std::min(minority, std::max({(stripe.width + 2) / 3,
-                                      sum_largest_counts(counts.by_zone, counts.by_zone.size() / 3),
-                                      sum_largest_counts(counts.by_host, counts.by_host.size() / 3)}));
+/// The order of the nodes in the hosts file.
+class NodePositions {
+ public:
+  explicit NodePositions(const Topology& topology) : topology_(topology) {
+    Counts first_node_by_zone;
+    Counts first_node_by_host;
+    std::vector<std::tuple<NodeId, NodeId, NodeId>> keys;
+    for (const auto& [node, domains] : topology) {
+      keys.emplace_back(first_node_by_host.try_emplace(domains.host, node).first->second, node,
+                        first_node_by_zone.try_emplace(domains.zone, node).first->second);
+    }
+    std::ranges::sort(keys);
+    for (unsigned position = 0; position < keys.size(); ++position)
+      positions_[std::get<1>(keys[position])] = position;
+    std::ranges::stable_sort(keys, {}, [](const auto& key) { return std::get<2>(key); });
+    for (const auto& key : keys) nodes_by_zone_.push_back(std::get<1>(key));
+  }
+
+  /// Evenly spaced elements are spread over zones, hosts and positions.
+  const std::vector<NodeId>& get_nodes_by_zone() const { return nodes_by_zone_; }
+
+  /// The most `holders` in an adjacent third of the nodes, a third of their zones or a third of their hosts.
+  unsigned count_worst_third(const std::vector<NodeId>& holders) const {
+    std::vector<unsigned> positions;
+    SlotCounts counts;
+    for (const NodeId holder : holders) {
+      positions.push_back(positions_.at(holder));
+      counts.add_holder(holder, topology_.at(holder));
+    }
+    std::ranges::sort(positions);
+    const unsigned third_size = (positions_.size() + 2) / 3;
+    unsigned count = counts.count_worst_domain_third();
+    for (auto first = positions.begin(); first != positions.end(); ++first)
+      count =
+          std::max<unsigned>(count, std::lower_bound(first, positions.end(), *first + third_size) - first);
+    return count;
+  }
+
+ private:
+  const Topology& topology_;
+  Counts positions_;
+  std::vector<NodeId> nodes_by_zone_;
+};
+
+std::vector<NodeId> list_holders(const Stripe& stripe) {
+  std::vector<NodeId> holders(stripe.slots.size());
+  std::ranges::transform(stripe.slots, holders.begin(), [](const auto& slot) { return slot.back(); });
+  return holders;
+}
+
+/// `worst_third_count` slots may fail together.
+unsigned compute_tolerance(unsigned width, unsigned worst_third_count) {
+  const unsigned minority = (width - 1) / 2;
+  if (width <= kMaxSmallClusterSize) return minority;
+  return std::min(minority, std::max((width + 2) / 3, worst_third_count));
+}
+
+/// The slots that any segment of `stripe` can lose once it has all its fragments.
+unsigned count_spare_slots(const Stripe& stripe) {
+  const unsigned parity_count = compute_parity_count(stripe.width, stripe.tolerance);
+  return stripe.slots.size() - std::max(1U, stripe.width - parity_count);
 }
 
 class StripeAdapter {
  public:
-  StripeAdapter(const std::vector<Stripe>& stripes, const Topology& topology) : topology_(topology) {
+  StripeAdapter(const std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout)
+      : topology_(topology) {
     for (const Stripe& stripe : stripes) {
       for (const std::vector<NodeId>& holders : stripe.slots) ++total_slot_counts_[holders.back()];
     }
+    if (layout == StripeLayout::kByDomainAndPosition && topology.size() > kMaxSmallClusterSize)
+      positions_.emplace(topology);
   }
 
   void adapt_stripe(Stripe& stripe) {
@@ -82,6 +150,7 @@ class StripeAdapter {
       const NodeId holder = select_holder(stripe);
       assign_slot(stripe.slots.emplace_back(), holder);
     }
+    if (positions_) spread_slots(stripe);
     stripe.has_shared_holders = has_shared_holders(stripe);
   }
 
@@ -91,12 +160,10 @@ class StripeAdapter {
   }
 
   bool tolerates_minority(const Stripe& stripe) const {
-    const unsigned parity_count = compute_parity_count(stripe.width, stripe.tolerance);
-    const unsigned max_data_count = std::max(1U, stripe.width - parity_count);
     const auto lost_node_count = std::min<std::size_t>(topology_.size() / 2, (kMaxSmallClusterSize - 1) / 2);
     const unsigned lost_slot_count =
         sum_largest_counts(count_slots(stripe, topology_).by_node, lost_node_count);
-    return stripe.slots.size() - lost_slot_count >= max_data_count;
+    return lost_slot_count <= count_spare_slots(stripe);
   }
 
   /// Returns the node whose failure is least correlated with those of the stripe's holders.
@@ -118,6 +185,41 @@ class StripeAdapter {
     }
   }
 
+  void spread_slots(Stripe& stripe) {
+    const std::vector<NodeId> holders = list_holders(stripe);
+    const unsigned worst_third_count = positions_->count_worst_third(holders);
+    if (worst_third_count <= count_spare_slots(stripe)) return;
+    const std::vector<NodeId> spread_holders = spread_holders_evenly(holders);
+    if (positions_->count_worst_third(spread_holders) >= worst_third_count) return;
+    for (std::size_t slot = 0; slot < holders.size(); ++slot)
+      assign_slot(stripe.slots[slot], spread_holders[slot]);
+  }
+
+  /// Cuts the nodes into one interval per slot. An interval keeps one of its holders, or else its least
+  /// loaded node takes a slot that another interval has in excess.
+  std::vector<NodeId> spread_holders_evenly(std::vector<NodeId> holders) const {
+    const std::span nodes(positions_->get_nodes_by_zone());
+    std::vector<std::size_t> excess_slots(holders.size());
+    std::iota(excess_slots.begin(), excess_slots.end(), 0);
+    std::vector<NodeId> new_holders;
+    for (std::size_t index = 0; index < holders.size(); ++index) {
+      const std::size_t begin = index * nodes.size() / holders.size();
+      const std::size_t end = std::max(begin + 1, (index + 1) * nodes.size() / holders.size());
+      const auto interval = nodes.subspan(begin, end - begin);
+      const auto kept_slot = std::ranges::find_if(
+          excess_slots, [&](std::size_t slot) { return std::ranges::count(interval, holders[slot]) > 0; });
+      if (kept_slot != excess_slots.end()) {
+        excess_slots.erase(kept_slot);
+      } else {
+        new_holders.push_back(
+            std::ranges::min(interval, {}, [&](NodeId node) { return get_count(total_slot_counts_, node); }));
+      }
+    }
+    for (std::size_t index = 0; index < new_holders.size(); ++index)
+      holders[excess_slots[index]] = new_holders[index];
+    return holders;
+  }
+
   void assign_slot(std::vector<NodeId>& holders, NodeId node) {
     if (!holders.empty()) --total_slot_counts_[holders.back()];
     std::erase(holders, node);
@@ -127,6 +229,7 @@ class StripeAdapter {
 
   const Topology& topology_;
   Counts total_slot_counts_;
+  std::optional<NodePositions> positions_;  ///< Set if stripes must survive an adjacent third.
 };
 
 }  // namespace
@@ -135,11 +238,14 @@ unsigned compute_parity_count(unsigned width, unsigned tolerance) {
   return std::max(tolerance + 1, width / 2);
 }
 
-std::vector<Stripe> build_stripes(const Topology& topology) {
-  std::vector<NodeId> nodes;
-  for (const auto& node : topology) nodes.push_back(node.first);
-  std::ranges::stable_sort(
-      nodes, {}, [&](NodeId node) { return std::pair(topology.at(node).zone, topology.at(node).host); });
+std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout) {
+  const NodePositions positions(topology);
+  std::vector<NodeId> nodes = positions.get_nodes_by_zone();
+  if (layout == StripeLayout::kByDomain) {
+    std::ranges::sort(nodes, {}, [&](NodeId node) {
+      return std::tuple(topology.at(node).zone, topology.at(node).host, node);
+    });
+  }
 
   std::vector<Stripe> stripes((nodes.size() + kMaxStripeWidth - 1) / kMaxStripeWidth);
   for (std::size_t stripe_index = 0; stripe_index < stripes.size(); ++stripe_index) {
@@ -152,13 +258,16 @@ std::vector<Stripe> build_stripes(const Topology& topology) {
     Stripe& stripe = stripes[stripe_index];
     for (const NodeId holder : holders) stripe.slots.push_back({holder});
     stripe.width = holders.size();
-    stripe.tolerance = compute_tolerance(stripe, topology);
+    stripe.tolerance =
+        compute_tolerance(stripe.width, layout == StripeLayout::kByDomain
+                                            ? count_slots(stripe, topology).count_worst_domain_third()
+                                            : positions.count_worst_third(holders));
   }
   return stripes;
 }
 
-void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology) {
-  StripeAdapter adapter(stripes, topology);
+void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout) {
+  StripeAdapter adapter(stripes, topology, layout);
   for (Stripe& stripe : stripes) adapter.adapt_stripe(stripe);
 }
 

@@ -26,6 +26,15 @@ struct FailureDomains {
 
 using Topology = std::map<NodeId, FailureDomains>;
 
+/// How nodes are grouped into stripes.
+enum class StripeLayout : std::uint8_t {
+  /// Spread over zones and hosts. Only the placement versions of release 0.1.0 have it.
+  kByDomain,
+  /// Also spread over the hosts file, whose adjacent lines tend to share a rack. A host's position in that
+  /// file is that of its lowest node ID.
+  kByDomainAndPosition,
+};
+
 struct Stripe {
   /// For each slot, the nodes that have held it; the last is its current holder. A slot stores at most one
   /// fragment of a segment. Slots beyond `width` were added after a membership change, and only repair
@@ -42,11 +51,12 @@ struct Stripe {
 /// need not wait for its slowest holders.
 unsigned compute_parity_count(unsigned width, unsigned tolerance);
 
-/// Partitions the nodes into stripes of near-equal width, each spread evenly over zones and hosts. So is any
-/// run of consecutive slots.
-std::vector<Stripe> build_stripes(const Topology& topology);
+/// Partitions the nodes into stripes of near-equal width, each spread evenly. Any run of consecutive slots is
+/// spread over zones and hosts too.
+std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout);
 
-/// Adapts `stripes` to a changed, non-empty `topology`, moving as few slots as possible.
-void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology);
+/// Adapts `stripes` to a changed, non-empty `topology`, moving few slots. With kByDomainAndPosition, a stripe
+/// that would not survive the loss of a third of the cluster is spread again.
+void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout);
 
 }  // namespace dfamin::storage

@@ -5,23 +5,78 @@
 namespace dfamin {
 namespace {
 
-/// 60 nodes in 3 zones, 2 to a host.
-std::vector<VoterCandidate> make_candidates() {
-  std::vector<VoterCandidate> candidates;
-  for (NodeId node_id = 0; node_id < 60; ++node_id)
-    candidates.push_back({node_id, std::to_string(node_id / 2), std::to_string(node_id / 20)});
+/// Adjacent nodes share a host or a zone.
+std::vector<VoterCandidate> make_candidates(NodeId node_count = 60, NodeId host_size = 2,
+                                            NodeId zone_size = 20) {
+  std::vector<VoterCandidate> candidates(node_count);
+  for (NodeId node_id = 0; node_id < node_count; ++node_id) {
+    candidates[node_id] = {.node_id = node_id,
+                           .host = std::to_string(node_id / host_size),
+                           .zone = std::to_string(node_id / zone_size),
+                           .position = node_id};
+  }
   return candidates;
 }
 
+/// Makes the selected voters the incumbents, and expects that a second selection keeps them.
+std::set<NodeId> update_voters(std::vector<VoterCandidate>& candidates) {
+  std::set<NodeId> voters = select_voters(candidates);
+  for (VoterCandidate& candidate : candidates) candidate.is_incumbent = voters.contains(candidate.node_id);
+  EXPECT_EQ(select_voters(candidates), voters) << candidates.size();
+  return voters;
+}
+
+void expect_quorum_without_any_adjacent_third(const std::set<NodeId>& voters, NodeId node_count) {
+  ASSERT_EQ(voters.size(), kMaxVoterCount);
+  for (const NodeId first : voters) {
+    ASSERT_LE(std::distance(voters.find(first), voters.lower_bound(first + (node_count + 2) / 3)), 4)
+        << node_count << " nodes, from node " << first;
+  }
+}
+
+TEST(VoterSelectionTest, InitialVotersSurviveAnyAdjacentThird) {
+  for (NodeId node_count = 11; node_count <= 1000; node_count += node_count < 400 ? 1 : 100) {
+    for (const auto& [host_size, zone_size] :
+         {std::pair<NodeId, NodeId>{1, node_count}, {node_count, node_count}, {1, (node_count + 2) / 3}}) {
+      expect_quorum_without_any_adjacent_third(
+          select_voters(make_candidates(node_count, host_size, zone_size)), node_count);
+    }
+  }
+}
+
+TEST(VoterSelectionTest, VotersLeaveTheFirstLinesOfTheHostsFile) {
+  for (NodeId node_count = 13; node_count <= 1000; node_count += node_count < 400 ? 1 : 100) {
+    std::vector<VoterCandidate> candidates = make_candidates(node_count, 1, node_count);
+    for (NodeId node_id = 0; node_id < kMaxVoterCount; ++node_id) candidates[node_id].is_incumbent = true;
+    expect_quorum_without_any_adjacent_third(update_voters(candidates), node_count);
+  }
+}
+
+TEST(VoterSelectionTest, ReplacementsSurviveAnyAdjacentThirdOnceTheLostNodesReturn) {
+  for (const NodeId node_count : {31, 32, 33, 50, 100, 400}) {
+    std::vector<VoterCandidate> candidates = make_candidates(node_count, 1, node_count);
+    update_voters(candidates);
+    for (const NodeId lost_count : {1U, (node_count + 2) / 3}) {
+      for (NodeId first = 0; first + lost_count <= node_count; first += 1 + node_count / 50) {
+        const auto lost = std::span(candidates).subspan(first, lost_count);
+        for (VoterCandidate& candidate : lost) candidate.is_available = false;
+        for (const NodeId voter : update_voters(candidates)) ASSERT_TRUE(candidates[voter].is_available);
+        for (VoterCandidate& candidate : lost) candidate.is_available = true;
+        expect_quorum_without_any_adjacent_third(update_voters(candidates), node_count);
+      }
+    }
+  }
+}
+
 TEST(VoterSelectionTest, SpreadsOverZonesAndHosts) {
-  EXPECT_THAT(select_voters(make_candidates()), testing::ElementsAre(0, 2, 4, 20, 22, 24, 40, 42, 44));
+  EXPECT_THAT(select_voters(make_candidates()), testing::ElementsAre(0, 6, 13, 20, 26, 33, 40, 46, 53));
 }
 
 TEST(VoterSelectionTest, ReplacesOnlyTheUnavailableIncumbent) {
   std::vector<VoterCandidate> candidates = make_candidates();
-  for (const NodeId node_id : {5, 7, 9, 25, 27, 29, 45, 47, 49}) candidates[node_id].is_incumbent = true;
+  for (const NodeId node_id : {5, 7, 9, 25, 27, 39, 45, 47, 59}) candidates[node_id].is_incumbent = true;
   candidates[27].is_available = false;
-  EXPECT_THAT(select_voters(candidates), testing::ElementsAre(5, 7, 9, 20, 25, 29, 45, 47, 49));
+  EXPECT_THAT(select_voters(candidates), testing::ElementsAre(5, 7, 9, 25, 26, 39, 45, 47, 59));
 }
 
 TEST(VoterSelectionTest, RemovesALiveVoterOnlyIfAQuorumRemains) {

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/format_version.h"
 #include "storage/locator.h"
 #include "tests/storage/storage_cluster.h"
 
@@ -10,7 +11,7 @@ namespace {
 
 constexpr std::uint64_t kLargeSize = 4 << 20;
 
-/// Replicated and coded writes that start at every slot of every stripe.
+/// Small and large writes that start at every slot of every stripe.
 std::vector<WritePlan> plan_writes(const PlacementLog& placement, const std::set<NodeId>& down_nodes = {}) {
   const std::size_t node_count = placement.get_topology().size();
   std::vector<WritePlan> plans;
@@ -66,7 +67,7 @@ TEST(PlacementTest, LargeClusterWritesWithOneZoneDownAndToleratesAnother) {
 TEST(PlacementTest, StripeHasNoTwoNodesOfOneHost) {
   Topology topology;
   for (NodeId node = 0; node < 1000; ++node) topology[node] = {node / 8 % 3, node / 8};
-  for (const Stripe& stripe : build_stripes(topology)) {
+  for (const Stripe& stripe : build_stripes(topology, StripeLayout::kByDomainAndPosition)) {
     std::set<std::uint32_t> hosts;
     for (const std::vector<NodeId>& holders : stripe.slots) hosts.insert(topology[holders.back()].host);
     EXPECT_EQ(hosts.size(), stripe.width);
@@ -141,7 +142,7 @@ TEST(PlacementTest, RejectsMalformedLog) {
   const std::string encoded = PlacementLog().encode_extended(std::vector<PlacementEvent>(1));
   EXPECT_EQ(PlacementLog(encoded).get_version(), 1);
   EXPECT_THROW(PlacementLog(encoded.substr(0, encoded.size() - 1)), CorruptDataError);
-  EXPECT_THROW(PlacementLog("\x02" + encoded.substr(1)), CorruptDataError);
+  EXPECT_THROW(PlacementLog("\x03" + encoded.substr(1)), UnsupportedVersionError);
 }
 
 }  // namespace

@@ -196,14 +196,47 @@ TEST(GrowthTest, WriteWaitsUntilThePlacementIncludesNewNodes) {
   EXPECT_EQ(Bytes(cluster.open_store(1)->read_ranges(ranges)[0].bytes), content);
 }
 
-TEST_F(RepairTest, ReportsLossBeyondTheTolerance) {
+TEST_F(RepairTest, CountsUnrecoverableFragmentsOnlyOfUnreadableJobs) {
   start_cluster(5);
   for (const NodeId node : {1, 2, 3, 4}) cluster->stop_node(node);
   for (const NodeId node : {1, 2, 3, 4}) {
     fs::remove_all(cluster->get_directory(node));
     cluster->start_node(node);
   }
-  EXPECT_TRUE(wait_until([&] { return get_status(1).unrecoverable_fragment_count > 0; }));
+  // While no job needs these segments, they are the remains of interrupted writes.
+  wait_for_redundancy();
+  EXPECT_EQ(get_status(1).unrecoverable_fragment_count, 0);
+  cluster->get_service(1).set_unreadable_jobs({kTestJobId});
+  EXPECT_GT(get_status(1).unrecoverable_fragment_count, 0);
+  EXPECT_FALSE(get_status(1).is_fully_redundant);
+}
+
+TEST_F(RepairTest, ProbeDistinguishesUnreachableFromLostSegments) {
+  options.replacement_delay = 1h;
+  start_cluster(5);
+  const auto probe_segments = [&] { return cluster->open_store(0)->probe_segments(stored.segments); };
+  for (const NodeId node : {1, 2, 3}) cluster->stop_node(node);
+  EXPECT_EQ(probe_segments(), Readability::kReadable);
+  cluster->stop_node(4);
+  EXPECT_THROW(probe_segments(), UnavailableError);
+  for (const NodeId node : {1, 2, 3, 4}) cluster->set_healthy(node, false);
+  EXPECT_EQ(probe_segments(), Readability::kUnreachable);
+
+  cluster->stop_node(0);
+  for (NodeId node = 0; node < 5; ++node) {
+    fs::remove_all(cluster->get_directory(node));
+    cluster->set_healthy(node, true);
+  }
+  for (NodeId node = 0; node < 5; ++node) cluster->start_node(node);
+  wait_for_redundancy();
+  EXPECT_EQ(probe_segments(), Readability::kLost);
+}
+
+TEST_F(RepairTest, SmallAndLargeSegmentsSurviveTheSameLosses) {
+  start_cluster(20);
+  stored.write_segments(*cluster->open_store(0), std::vector<std::size_t>(20, 100));
+  wait_for_redundancy();
+  expect_readable_from(make_node_range(0, 10));
 }
 
 }  // namespace

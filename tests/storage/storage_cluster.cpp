@@ -20,7 +20,7 @@ Bytes make_random_bytes(std::size_t size, std::uint64_t seed) {
 }
 
 PlacementLog change_nodes(const PlacementLog& placement, const std::set<NodeId>& nodes, unsigned zone_count) {
-  std::vector<PlacementEvent> events;
+  std::vector<PlacementEvent> events = {{.kind = PlacementEvent::Kind::kSpreadByPosition}};
   for (const auto& node : placement.get_topology()) {
     events.push_back({.kind = PlacementEvent::Kind::kLeave, .node = node.first});
   }

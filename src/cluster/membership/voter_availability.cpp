@@ -37,11 +37,14 @@ std::vector<VoterCandidate> VoterAvailability::list_candidates(const ClusterView
   exclude_late_joiners(joining_nodes, get_join_timeout(view), now);
 
   std::vector<VoterCandidate> candidates;
+  NodeId removed_count = 0;
   for (const auto& [node_id, node] : view.nodes) {
+    removed_count += node.removed ? 1 : 0;
     if (node.removed || !(node.alive || incumbents.contains(node_id))) continue;
     const bool is_available = !lost_nodes.contains(node_id) &&
                               (voters.contains(node_id) || !exclusion_deadlines_.contains(node_id));
-    candidates.push_back({node_id, node.address.host, node.zone, incumbents.contains(node_id), is_available});
+    candidates.push_back({node_id, node.address.host, node.zone, incumbents.contains(node_id), is_available,
+                          node_id - removed_count});
   }
   return candidates;
 }

@@ -10,7 +10,8 @@
 
 namespace dfamin {
 
-/// Nine voters keep their quorum without any minority of up to ten nodes, and without one zone in three.
+/// Nine voters keep their quorum without any minority of up to ten nodes, one zone in three, or an adjacent
+/// third of the hosts file.
 inline constexpr std::size_t kMaxVoterCount = 9;
 
 struct VoterCandidate {
@@ -19,11 +20,13 @@ struct VoterCandidate {
   std::string zone;
   bool is_incumbent = false;
   bool is_available = true;
+  NodeId position = 0;  ///< In the hosts file: `node_id` minus the removed nodes before it.
 };
 
 /// Chooses up to kMaxVoterCount candidates. In order of importance it prefers available nodes, an even spread
-/// over zones, an even spread over hosts, incumbents, and low IDs.
-std::set<NodeId> select_voters(std::vector<VoterCandidate> candidates);
+/// over zones, an even spread over hosts, incumbents, an even spread over positions, and low IDs. Incumbents
+/// yield to that spread if the quorum otherwise depends on one adjacent third of the positions.
+std::set<NodeId> select_voters(const std::vector<VoterCandidate>& candidates);
 
 struct MemberState {
   NodeId node_id = 0;

@@ -93,14 +93,18 @@ void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout) {
   update_seeds(fetch_view(etcd_));
 }
 
-/// The voters, and other nodes that can name the voters' successors.
+/// The voters, and evenly spaced other nodes that can name the voters' successors.
 std::vector<NodeAddress> ClusterAdmin::choose_seeds(const ClusterView& view) const {
   std::vector<NodeAddress> seeds;
+  std::vector<NodeAddress> others;
   for (const auto& [node_id, config] : directory_.load_nodes()) {
     const NodeInfo node = view.nodes.contains(node_id) ? view.nodes.at(node_id) : NodeInfo{config.address};
-    if (!node.removed) seeds.insert(node.voter ? seeds.begin() : seeds.end(), node.address);
+    if (!node.removed) (node.voter ? seeds : others).push_back(node.address);
   }
-  seeds.resize(std::min(seeds.size(), kMaxSeedCount));
+  const std::size_t other_count =
+      std::min(others.size(), kMaxSeedCount - std::min(seeds.size(), kMaxSeedCount));
+  for (std::size_t index = 0; index < other_count; ++index)
+    seeds.push_back(others[index * others.size() / other_count]);
   return seeds;
 }
 

@@ -118,7 +118,8 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
   std::vector<VoterCandidate> candidates;
   for (NodeId node_id = 0; node_id < hosts.size(); ++node_id) {
     addresses.push_back(ports.assign_address(node_id, hosts[node_id]));
-    candidates.push_back({node_id, hosts[node_id].host, hosts[node_id].zone});
+    candidates.push_back(
+        {.node_id = node_id, .host = hosts[node_id].host, .zone = hosts[node_id].zone, .position = node_id});
   }
 
   NodeConfig config;
@@ -126,7 +127,7 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
   config.client_token = generate_token(kClientTokenBytes);
   config.failure_timeout =
       std::max(config.failure_timeout, std::chrono::seconds(hosts.size() / kNodesPerTimeoutSecond));
-  for (const NodeId voter : select_voters(std::move(candidates))) {
+  for (const NodeId voter : select_voters(candidates)) {
     config.initial_voters.push_back(voter);
     config.seeds.push_back(addresses[voter]);
   }
