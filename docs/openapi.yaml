@@ -22,6 +22,13 @@ paths:
       responses:
         "200": {description: The style sheet of the status page., content: {text/css: {}}}
         default: *error
+  /status.js:
+    get:
+      operationId: get_script
+      security: *read_access
+      responses:
+        "200": {description: The script that refreshes the status page., content: {text/javascript: {}}}
+        default: *error
   /metrics:
     get:
       operationId: get_metrics
@@ -262,7 +269,10 @@ components:
         job_id: {type: integer, description: Differs between jobs that had the same name.}
         revision: {type: integer, description: Increases with each change of the status.}
         state: {enum: [uploading, queued, running, stalled, complete, failed, cancelled]}
-        reason: {type: [string, "null"], description: Explains `stalled` and `failed`.}
+        reason: {type: [string, "null"], description: "Explains `stalled`, `failed` and `data_status`."}
+        data_status:
+          description: Set if part of the input, or of a complete job's result, cannot be read.
+          enum: [unreachable, lost, null]
         phase: {enum: [load, reachability, index, rounds, output, verification, done, null]}
         phase_seconds: {type: object, additionalProperties: {type: number}}
         phase_bytes_sent: {type: object, additionalProperties: {$ref: "#/components/schemas/PerNode"}}
@@ -306,9 +316,16 @@ components:
       required: [coordinator, connected, nodes]
       properties:
         coordinator: {type: [integer, "null"]}
-        connected: {type: boolean, description: If false the other fields may be out of date.}
+        connected: {type: boolean, description: "The node has a quorum. If not, no node is `healthy`."}
         version: {type: string, description: The program version that the cluster runs.}
-        fully_redundant: {type: boolean, description: No stored data awaits repair.}
+        fully_redundant: {type: boolean, description: No stored data awaits repair or is unreadable.}
+        problems: {type: array, items: {type: string}, description: "Each says what is wrong, and what to do."}
+        unreadable_jobs:
+          description: Null without a quorum.
+          type: [array, "null"]
+          items:
+            type: object
+            properties: {name: {type: string}, data_status: {enum: [unreachable, lost]}}
         nodes:
           type: array
           items:
@@ -316,7 +333,10 @@ components:
             required: [id, healthy]
             properties:
               id: {type: integer}
-              healthy: {type: boolean}
+              healthy: {type: boolean, description: The node holds its lease and is not removed.}
+              state:
+                description: A `silent` node did not reply within a second. A `down` node has lost its lease.
+                enum: [healthy, silent, down, no-quorum, standby, removed]
               version: {type: string, description: "Of the program, when the node last registered."}
               standby: {type: boolean, description: The node runs another version than the cluster.}
               removed: {type: boolean}

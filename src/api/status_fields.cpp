@@ -14,6 +14,11 @@ bool has_job_ended(const nlohmann::json& status) {
   return state == "complete" || state == "failed" || state == "cancelled";
 }
 
+std::string format_job_state(const nlohmann::json& status) {
+  const std::string data_status = format_field(status, "data_status");
+  return format_field(status, "state") + (data_status == "-" ? "" : ", data " + data_status);
+}
+
 int find_phase_index(const std::string& name) {
   int index = static_cast<int>(Phase::kDone);
   while (index >= 0 && get_phase_name(static_cast<Phase>(index)) != name) --index;

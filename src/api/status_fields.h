@@ -12,6 +12,9 @@ namespace dfamin {
 /// Whether the job is complete, failed or cancelled.
 bool has_job_ended(const nlohmann::json& status);
 
+/// The state, followed by the `data_status` if it is set: for example "complete, data lost".
+std::string format_job_state(const nlohmann::json& status);
+
 /// Returns the value of the Phase called `name`, or -1.
 int find_phase_index(const std::string& name);
 

@@ -111,34 +111,51 @@ void initialize_cluster(const ClusterArguments& arguments) {
              "Copy each node directory to its host, and run 'dfamin node --config node.toml' there.\n");
 }
 
+/// Prefers the answer of a node that has a quorum and is not on standby.
+json fetch_cluster_status(const ClientConfig& config) {
+  ApiClient client(config, {.timeout = 5s});
+  json status = client.get_cluster_status();
+  const auto is_standby = [](const json& node) { return node.value("standby", false); };
+  if (status.at("connected") && std::ranges::none_of(status.at("nodes"), is_standby)) return status;
+  try {
+    client.list_jobs();  // Moves on to such a node, which then also gets the next request.
+  } catch (const UnavailableError&) {
+    // The next answer says that there is none.
+  }
+  return client.get_cluster_status();
+}
+
+void print_cluster_table(const json& status) {
+  constexpr std::string_view kRowFormat = "{:>4}  {:<24} {:<12} {:<8} {:<9} {}\n";
+  fmt::print(kRowFormat, "ID", "HOST", "ZONE", "VERSION", "STATE", "ROLES");
+  std::uint64_t unrecoverable_count = 0;
+  for (const json& node : status.at("nodes")) {
+    fmt::print(kRowFormat, node.at("id").get<NodeId>(), node.value("host", ""), node.value("zone", ""),
+               node.value("version", kFirstVersion),
+               node.value("state", node.at("healthy") ? "healthy" : "down"),
+               fmt::format("{}{}", node.at("voter") ? "voter " : "",
+                           node.at("id") == status.at("coordinator") ? "coordinator" : ""));
+    unrecoverable_count += node.value("unrecoverable_fragment_count", std::uint64_t{0});
+  }
+  fmt::print("fully_redundant: {}\n", status.at("fully_redundant").get<bool>());
+  if (unrecoverable_count > 0) fmt::print("unrecoverable_fragment_count: {}\n", unrecoverable_count);
+  for (const std::string& problem : status.value("problems", std::vector<std::string>()))
+    fmt::print("{}\n", problem);
+}
+
 void print_cluster_status(const ClusterArguments& arguments) {
   if (arguments.directory.empty() && arguments.config_file.empty())
     throw InvalidInputError("--config, --directory or DFAMIN_CONFIG is required");
   const fs::path config_file = arguments.directory.empty()
                                    ? fs::path(arguments.config_file)
                                    : ClusterDirectory(arguments.directory).get_client_config_file();
-  const json status = ApiClient(load_client_config(config_file), {.timeout = 5s}).get_cluster_status();
-  if (arguments.print_json) return fmt::print("{}\n", status.dump(2));
-  constexpr std::string_view kRowFormat = "{:>4}  {:<24} {:<12} {:<8} {:<8} {}\n";
-  fmt::print(kRowFormat, "ID", "HOST", "ZONE", "VERSION", "STATE", "ROLES");
-  for (const json& node : status.at("nodes")) {
-    const char* liveness = node.at("healthy") ? "healthy" : "down";
-    if (node.value("standby", false)) liveness = "standby";
-    fmt::print(kRowFormat, node.at("id").get<NodeId>(), node.value("host", ""), node.value("zone", ""),
-               node.value("version", kFirstVersion), node.at("removed") ? "removed" : liveness,
-               fmt::format("{}{}", node.at("voter") ? "voter " : "",
-                           node.at("id") == status.at("coordinator") ? "coordinator" : ""));
+  const json status = fetch_cluster_status(load_client_config(config_file));
+  if (arguments.print_json) {
+    fmt::print("{}\n", status.dump(2));
+  } else {
+    print_cluster_table(status);
   }
-  if (!status.at("connected"))
-    fmt::print("The node that answered cannot reach an etcd quorum; this list may be stale.\n");
-  fmt::print("fully_redundant: {}\n", status.at("fully_redundant").get<bool>());
-  std::uint64_t unrecoverable_count = 0;
-  for (const json& node : status.at("nodes"))
-    unrecoverable_count += node.value("unrecoverable_fragment_count", std::uint64_t{0});
-  if (unrecoverable_count > 0) {
-    fmt::print("unrecoverable_fragment_count: {} (of interrupted writes, or of lost data)\n",
-               unrecoverable_count);
-  }
+  if (!status.at("connected")) throw UnavailableError("no node that answered has an etcd quorum");
 }
 
 void add_node(const ClusterArguments& arguments) {

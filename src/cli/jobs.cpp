@@ -26,13 +26,18 @@ void run_jobs(const ClientOptions& options) {
     return;
   }
   std::size_t name_width = std::string_view("NAME").size();
-  for (const json& job : jobs) name_width = std::max(name_width, format_field(job, "name").size());
-  const auto print_row = [&](std::string_view name, const auto&... cells) {
-    fmt::print("{:<{}}  {:<9}  {:<12}  {:>7}  {:>13}  {:>13}  {:>11}\n", name, name_width, cells...);
+  std::size_t state_width = std::string_view("uploading").size();
+  for (const json& job : jobs) {
+    name_width = std::max(name_width, format_field(job, "name").size());
+    state_width = std::max(state_width, format_job_state(job).size());
+  }
+  const auto print_row = [&](std::string_view name, std::string_view state, const auto&... cells) {
+    fmt::print("{:<{}}  {:<{}}  {:<12}  {:>7}  {:>13}  {:>13}  {:>11}\n", name, name_width, state,
+               state_width, cells...);
   };
   print_row("NAME", "STATE", "PHASE", "ROUND", "STATES", "BLOCKS", "ELAPSED");
   for (const json& job : jobs) {
-    print_row(format_field(job, "name"), format_field(job, "state"), format_field(job, "phase"),
+    print_row(format_field(job, "name"), format_job_state(job), format_field(job, "phase"),
               format_field(job, "round"), format_field(job, "state_count"), format_field(job, "block_count"),
               format_elapsed_time(job));
   }

@@ -86,7 +86,7 @@ void wait_for_job(const ClientOptions& options, JobId job_id, double timeout_sec
     throw UnavailableError(
         fmt::format("timeout after {} s: the cluster is unavailable: {}", timeout_seconds, outage));
   }
-  if (status.at("state") == "complete") return;
+  if (status.at("state") == "complete" && format_field(status, "data_status") != "lost") return;
   std::string message =
       fmt::format("job {} has the state {}", options.job_name, format_field(status, "state"));
   if (!status.at("reason").is_null()) message += ": " + format_field(status, "reason");

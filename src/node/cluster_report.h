@@ -6,7 +6,7 @@
 namespace dfamin {
 
 /// JobService::get_cluster_status has the contract.
-nlohmann::json describe_cluster(const Membership& membership, StatusPoller& poller);
+nlohmann::json describe_cluster(const NodeContext& context, StatusPoller& poller);
 
 /// Returns the removed nodes on which no stored data depends.
 std::vector<NodeId> find_drained_nodes(const Membership& membership, StatusPoller& poller);

@@ -5,6 +5,7 @@
 #include "job/scheduler/scheduler.h"
 #include "job/scheduler/status_poller.h"
 #include "job/worker/worker.h"
+#include "node/data_auditor.h"
 #include "node/peer_connector.h"
 #include "node/storage_binding.h"
 #include "server/api_server.h"
@@ -35,6 +36,7 @@ class Node {
   Worker worker_;
   Scheduler scheduler_;
   StatusPoller status_poller_;
+  DataAuditor data_auditor_{context_, status_poller_};
   Revision collected_revision_ = 0;  // Only `garbage_collection_` uses this member and the next.
   std::size_t collection_turn_ = 0;
   PeriodicTask garbage_collection_;

@@ -7,6 +7,7 @@
 #include "job/transfer/result_reader.h"
 #include "job/transfer/submission.h"
 #include "job/transfer/upload_service.h"
+#include "node/audit_record.h"
 #include "node/cluster_report.h"
 #include "node/node_metrics.h"
 
@@ -49,12 +50,12 @@ class NodeJobService : public JobService {
 
   nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) override {
     require_quorum();
-    return describe_job(seal_job(node_, status_poller_, name, options));
+    return report_job(seal_job(node_, status_poller_, name, options));
   }
 
   nlohmann::json get_status(const std::string& name) override {
     require_quorum();
-    return describe_job(read_job(node_.etcd, name));
+    return report_job(read_job(node_.etcd, name));
   }
 
   nlohmann::json wait_for_status(const std::string& name, std::int64_t revision,
@@ -76,7 +77,7 @@ class NodeJobService : public JobService {
     for (;;) {
       const Job job = read_job(node_.etcd, name);
       if (std::max(job.revision, job.progress_revision) > revision || Clock::now() >= deadline)
-        return describe_job(job);
+        return report_job(job);
       wait_for_change(job);
     }
   }
@@ -85,7 +86,7 @@ class NodeJobService : public JobService {
     require_quorum();
     auto statuses = nlohmann::json::array();
     for (const Job& job : read_all_jobs(node_.etcd)) {
-      nlohmann::json& status = statuses.emplace_back(describe_job(job));
+      nlohmann::json& status = statuses.emplace_back(report_job(job));
       status.erase("blocks_by_round");
       status.erase("workers");
     }
@@ -104,7 +105,7 @@ class NodeJobService : public JobService {
       if (outcome == UpdateOutcome::kApplied) spdlog::info("event=job_cancelled job={}", name);
       if (outcome == UpdateOutcome::kFenced) job = read_job(node_.etcd, name, job.id);
     }
-    return describe_job(job);
+    return report_job(job);
   }
 
   void delete_job(const std::string& name, JobId job_id) override {
@@ -121,14 +122,28 @@ class NodeJobService : public JobService {
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                        StateId first_state, StateId end_state) override {
     require_quorum();
+    // A read of lost data would fail only after its timeout, and clients would repeat it.
+    const auto snapshot = node_.mirror.get_snapshot();
+    if (const Job* job = snapshot->find_job(name);
+        job != nullptr && job->id == job_id &&
+        get_audit_record(node_.membership).get_readability(*job) == Readability::kLost)
+      throw JobRefusedError(fmt::format("job {}: {}", name, explain_readability(*job, Readability::kLost)));
     return results_.read_result(name, job_id, dataset, first_state, end_state);
   }
 
-  nlohmann::json get_cluster_status() override { return describe_cluster(node_.membership, status_poller_); }
+  nlohmann::json get_cluster_status() override { return describe_cluster(node_, status_poller_); }
   std::vector<MetricSample> collect_metrics() override { return collect_node_metrics(node_); }
   bool is_coordinator() const override { return node_.is_coordinator(); }
 
  private:
+  nlohmann::json report_job(const Job& job) const {
+    nlohmann::json status = describe_job(job);
+    const Readability readability = get_audit_record(node_.membership).get_readability(job);
+    status["data_status"] = describe_readability(readability);
+    if (readability != Readability::kReadable) status["reason"] = explain_readability(job, readability);
+    return status;
+  }
+
   /// Fails at once instead of after a timeout of etcd or storage, so that the client moves on to another
   /// node.
   void require_quorum() const {

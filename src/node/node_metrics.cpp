@@ -4,6 +4,7 @@
 
 #include "base/machine.h"
 #include "job/records/job_table.h"
+#include "node/audit_record.h"
 
 namespace dfamin {
 namespace {
@@ -35,34 +36,60 @@ void add_job_progress(const Job& job, std::vector<MetricSample>& samples) {
        make_sample("job_recoveries", "Recoveries of the running job.", job.record.recovery_count)});
 }
 
-}  // namespace
-
-std::vector<MetricSample> collect_node_metrics(const NodeContext& node) {
+/// Throws UnavailableError if the coordinator cannot read the progress.
+std::vector<MetricSample> collect_cluster_metrics(const NodeContext& node) {
+  const auto snapshot = node.mirror.get_snapshot();
+  const AuditRecord audit = get_audit_record(node.membership);
+  const auto is_unreadable = [&](const auto& job) {
+    return audit.get_readability(*job.second) != Readability::kReadable;
+  };
   const auto view = node.membership.get_view();
-  const TrafficCounters traffic = node.transport.get_total_traffic();
-  const StorageStatus storage = node.storage.get_status();
+  const auto is_down = [](const auto& entry) { return !entry.second.alive && !entry.second.removed; };
   std::vector<MetricSample> samples = {
-      make_sample("connected", "1 if this node holds its etcd lease.", node.membership.is_connected()),
-      make_sample("coordinator", "1 if this node is the coordinator.", node.is_coordinator()),
       make_sample("healthy_nodes", "Nodes of the cluster that can get work.",
                   view->get_healthy_node_ids().size()),
-      make_sample("resident_bytes", "Resident memory of this node.", get_resident_bytes()),
-      make_sample("sent_bytes_total", "Bytes sent to nodes.", traffic.bytes_sent),
-      make_sample("received_bytes_total", "Bytes received from nodes.", traffic.bytes_received),
-      make_sample("stored_bytes", "Bytes of the fragments on this node.", storage.used_bytes),
-      make_sample("free_disk_bytes", "Disk space available for fragments.", storage.free_bytes),
-      make_sample("fully_redundant", "1 if this node has nothing to repair.", storage.is_fully_redundant),
-      make_sample("missing_fragments", "Fragments that await repair.", storage.missing_fragment_count),
-      make_sample("unrecoverable_fragments", "Fragments with too few reachable sources.",
-                  storage.unrecoverable_fragment_count),
-      make_sample("repaired_fragments_total", "Fragments rebuilt.", storage.repaired_fragment_count),
-      make_sample("corrupt_fragments_total", "Corrupt fragments detected.", storage.corrupt_fragment_count),
-  };
-  const auto snapshot = node.mirror.get_snapshot();
+      make_sample("down_nodes", "Nodes of the cluster that are down and not removed.",
+                  std::ranges::count_if(view->nodes, is_down)),
+      make_sample("unreadable_jobs", "Jobs whose input or result is unreachable or lost.",
+                  std::ranges::count_if(snapshot->jobs, is_unreadable))};
   add_job_counts(*snapshot, samples);
   if (const Job* running = snapshot->find_job_with_epoch(); running != nullptr && node.is_coordinator()) {
     if (const std::optional<Job> job = find_job(node.etcd, running->name)) add_job_progress(*job, samples);
   }
+  return samples;
+}
+
+}  // namespace
+
+std::vector<MetricSample> collect_node_metrics(const NodeContext& node) {
+  std::vector<MetricSample> samples;
+  try {
+    // Without a quorum, the mirror only shows the past.
+    if (node.membership.is_connected()) samples = collect_cluster_metrics(node);
+  } catch (const UnavailableError& error) {
+    spdlog::debug("metrics of the cluster are omitted: {}", error.what());
+  }
+  const bool is_connected = !samples.empty();
+  const TrafficCounters traffic = node.transport.get_total_traffic();
+  const StorageStatus storage = node.storage.get_status();
+  samples.insert(
+      samples.end(),
+      {make_sample("connected", "1 if this node reaches an etcd quorum.", is_connected),
+       make_sample("coordinator", "1 if this node is the coordinator.",
+                   is_connected && node.is_coordinator()),
+       make_sample("resident_bytes", "Resident memory of this node.", get_resident_bytes()),
+       make_sample("sent_bytes_total", "Bytes sent to nodes.", traffic.bytes_sent),
+       make_sample("received_bytes_total", "Bytes received from nodes.", traffic.bytes_received),
+       make_sample("stored_bytes", "Bytes of the fragments on this node.", storage.used_bytes),
+       make_sample("free_disk_bytes", "Disk space available for fragments.", storage.free_bytes),
+       make_sample("fully_redundant", "1 if this node has nothing to repair and no job is unreadable.",
+                   is_connected && storage.is_fully_redundant),
+       make_sample("missing_fragments", "Fragments that await repair.", storage.missing_fragment_count),
+       make_sample("unrecoverable_fragments", "Fragments of unreadable jobs with too few reachable sources.",
+                   storage.unrecoverable_fragment_count),
+       make_sample("repaired_fragments_total", "Fragments rebuilt.", storage.repaired_fragment_count),
+       make_sample("corrupt_fragments_total", "Corrupt fragments detected.",
+                   storage.corrupt_fragment_count)});
   return samples;
 }
 

@@ -71,8 +71,8 @@ std::string format_response_header(const HttpResponse& response, bool keep_alive
   message.set(http::field::cache_control, "no-store");
   message.set("X-Content-Type-Options", "nosniff");
   message.set("Content-Security-Policy",
-              "default-src 'none'; style-src 'self'; base-uri 'none'; form-action 'none'; "
-              "frame-ancestors 'none'");
+              "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; "
+              "base-uri 'none'; form-action 'none'; frame-ancestors 'none'");
   for (const auto& [name, value] : response.headers) message.set(name, value);
   std::ostringstream text;
   text << message.base();

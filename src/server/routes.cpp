@@ -62,6 +62,10 @@ HttpResponse get_style_sheet(JobService& /*service*/, RouteRequest& /*request*/)
   return make_text_response("text/css; charset=utf-8", get_status_style_sheet());
 }
 
+HttpResponse get_script(JobService& /*service*/, RouteRequest& /*request*/) {
+  return make_text_response("text/javascript; charset=utf-8", get_status_script());
+}
+
 HttpResponse get_metrics(JobService& service, RouteRequest& /*request*/) {
   return make_text_response("text/plain; version=0.0.4; charset=utf-8",
                             format_metrics(service.collect_metrics()));
@@ -146,6 +150,7 @@ HttpResponse read_result(JobService& service, RouteRequest& request) {
 constexpr Route kRoutes[] = {
     {"GET", "/", get_status_page},
     {"GET", "/status.css", get_style_sheet},
+    {"GET", "/status.js", get_script},
     {"GET", "/metrics", get_metrics},
     {"GET", "/v1/cluster", get_cluster_status},
     {"GET", "/v1/jobs", list_jobs},

@@ -14,11 +14,16 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kRefreshSeconds = 5;
 constexpr std::size_t kMaxJobRowCount = 50;
 constexpr std::size_t kMaxNodeRowCount = 16;
 
 Markup render_state(const std::string& state) { return format_markup("<span class='{0}'>{0}</span>", state); }
+
+Markup render_job_state(const json& job) {
+  const bool is_readable = format_field(job, "data_status") == "-";
+  return format_markup("<span class='{}'>{}</span>", is_readable ? format_field(job, "state") : "failed",
+                       format_job_state(job));
+}
 
 template <typename... Cells>
 Markup render_row(const Cells&... cells) {
@@ -50,7 +55,7 @@ Markup render_job_list(const json& jobs) {
   for (std::size_t index = 0; index < std::min(jobs.size(), kMaxJobRowCount); ++index) {
     const json& job = jobs[index];
     rows += render_row(format_markup("<a href='/?job={0}'>{0}</a>", format_field(job, "name")),
-                       render_state(job.at("state")), format_field(job, "phase"), format_field(job, "round"),
+                       render_job_state(job), format_field(job, "phase"), format_field(job, "round"),
                        format_field(job, "state_count"), format_field(job, "block_count"),
                        format_field(job, "worker_count"), format_field(job, "submitted_at"),
                        format_elapsed_time(job));
@@ -75,6 +80,12 @@ Markup render_phase_times(const json& job) {
   return rows;
 }
 
+Markup render_reason(const json& job) {
+  if (job.at("reason").is_null()) return {};
+  return format_markup("<p class='{}'>{}</p>", job.at("state") == "stalled" ? "stalled" : "failed",
+                       format_field(job, "reason"));
+}
+
 Markup render_job_details(const json& job) {
   constexpr std::pair<const char*, const char*> kFields[] = {{"Input states", "state_count"},
                                                              {"Blocks", "block_count"},
@@ -86,39 +97,63 @@ Markup render_job_details(const json& job) {
   Markup rows = render_row("Phase", format_field(job, "phase"));
   rows += render_row("Elapsed", format_elapsed_time(job));
   for (const auto& [label, name] : kFields) rows += render_row(label, format_field(job, name));
-  const Markup reason =
-      job.at("reason").is_null()
-          ? Markup{}
-          : format_markup("<p class='{}'>{}</p>", format_field(job, "state"), format_field(job, "reason"));
   return format_markup(
       "<section id='job'><h2>{}: {}</h2>{}<div class='columns'><div><h3>Progress</h3><table>{}</table></div>"
       "<div class='plot'><h3>Blocks by round</h3>{}</div>"
       "<div><h3>Time per phase</h3><table>{}</table></div></div></section>",
-      format_field(job, "name"), render_state(job.at("state")), reason, rows,
+      format_field(job, "name"), render_job_state(job), render_reason(job), rows,
       render_block_plot(job.at("blocks_by_round").get<BlockHistory>()), render_phase_times(job));
+}
+
+/// `parts` are in ascending order.
+Markup render_upload(const json& job, const std::vector<PartRange>& parts) {
+  Markup progress{"<p>No part has arrived completely yet.</p>"};
+  if (!parts.empty()) {
+    const StateId state_count = parts.front().shape.state_count;
+    StateId row_count = 0;
+    StateId first_missing_state = 0;
+    for (const PartRange& part : parts) {
+      row_count += part.row_count;
+      if (part.first_state == first_missing_state) first_missing_state += part.row_count;
+    }
+    progress = format_markup(
+        "<progress value='{}' max='{}'></progress><p>{} of {} states have arrived. Complete parts: {}. "
+        "{}</p>",
+        row_count, state_count, format_count(row_count), format_count(state_count),
+        format_count(parts.size()),
+        row_count == state_count
+            ? "The job awaits its submission."
+            : fmt::format("The first missing state is {}.", format_count(first_missing_state)));
+  }
+  return format_markup("<section id='job'><h2>{}: {}</h2>{}{}</section>", format_field(job, "name"),
+                       render_job_state(job), render_reason(job), progress);
+}
+
+Markup render_selected_job(JobService& service, const json& jobs, const std::string& selected_name) {
+  const auto job = std::ranges::find_if(
+      jobs, [&](const json& entry) { return selected_name.empty() || entry.at("name") == selected_name; });
+  if (job == jobs.end()) {
+    return {selected_name.empty()
+                ? ""
+                : "<section id='job'><h2 class='failed'>No such job</h2><p>The job in the address "
+                  "was deleted, or never existed.</p></section>"};
+  }
+  if (job->at("state") == "uploading") return render_upload(*job, service.list_parts(job->at("name")));
+  return render_job_details(service.get_status(job->at("name")));
 }
 
 Markup render_jobs(JobService& service, const std::string& selected_name) {
   try {
     json jobs = service.list_jobs();
     sort_jobs(jobs);
-    Markup sections;
-    if (!jobs.empty()) {
-      const auto selected = std::find_if(jobs.begin(), jobs.end(),
-                                         [&](const json& job) { return job.at("name") == selected_name; });
-      sections +=
-          render_job_details(service.get_status((selected == jobs.end() ? jobs[0] : *selected).at("name")));
-    }
+    Markup sections = render_selected_job(service, jobs, selected_name);
     sections += render_job_list(jobs);
     return sections;
   } catch (const std::runtime_error& error) {
-    return format_markup("<h2>Jobs</h2><p class='failed'>Cannot read the jobs: {}</p>", error.what());
+    return format_markup(
+        "<section id='jobs'><h2>Jobs</h2><p class='failed'>Cannot read the jobs: {}</p></section>",
+        error.what());
   }
-}
-
-std::string get_node_health(const json& node) {
-  if (node.value("removed", false)) return "removed";
-  return node.at("healthy") ? "healthy" : "unhealthy";
 }
 
 double get_cpu_load(const json& node) {
@@ -131,7 +166,7 @@ Markup render_node_table(json::array_t nodes, const json& coordinator) {
   const Markup footer = render_omitted_count(nodes.size(), kMaxNodeRowCount, "dfamin cluster status");
   if (nodes.size() > kMaxNodeRowCount) {
     std::ranges::stable_sort(nodes, {}, [](const json& node) {
-      return std::pair(get_node_health(node) != "unhealthy", -get_cpu_load(node));
+      return std::pair(node.at("state") != "down" && node.at("state") != "silent", -get_cpu_load(node));
     });
     nodes.resize(kMaxNodeRowCount);
   }
@@ -140,7 +175,7 @@ Markup render_node_table(json::array_t nodes, const json& coordinator) {
     rows += render_row(
         fmt::format("{}{}{}", node.at("id").dump(), node.at("id") == coordinator ? ", coordinator" : "",
                     node.value("voter", false) ? ", voter" : ""),
-        format_field(node, "host"), format_field(node, "zone"), render_state(get_node_health(node)),
+        format_field(node, "host"), format_field(node, "zone"), render_state(format_field(node, "state")),
         format_field(node, "cpu_load") + " / " + format_field(node, "thread_count"),
         format_field(node, "resident_bytes") + " / " + format_field(node, "memory_limit_bytes"),
         format_field(node, "stored_bytes"),
@@ -155,42 +190,48 @@ Markup render_node_table(json::array_t nodes, const json& coordinator) {
 Markup render_nodes(const json& cluster) {
   Markup cells;
   for (const json& node : cluster.at("nodes")) {
-    cells += format_markup("<span class='{0}' title='{1}: {0}, {2} cores, {3}'>{4}</span>",
-                           get_node_health(node), format_field(node, "host"), format_field(node, "cpu_load"),
-                           format_field(node, "resident_bytes"), node.at("id").dump());
+    cells +=
+        format_markup("<span class='{0}' title='{1}: {0}, {2} cores, {3}'>{4}</span>",
+                      format_field(node, "state"), format_field(node, "host"), format_field(node, "cpu_load"),
+                      format_field(node, "resident_bytes"), node.at("id").dump());
   }
   return format_markup("<section id='nodes'><h2>Nodes</h2><p class='grid'>{}</p>{}</section>", cells,
                        render_node_table(cluster.at("nodes"), cluster.at("coordinator")));
 }
 
-std::string_view get_cluster_warning(const json& cluster) {
-  if (!cluster.value("connected", true))
-    return "This node has no quorum: its view of the nodes is out of date.";
-  return cluster.value("fully_redundant", true) ? ""
-                                                : "Stored data is not yet confirmed to be fully redundant.";
-}
-
 Markup render_summary(const json& cluster) {
   std::map<std::string, std::size_t> node_counts;
-  for (const json& node : cluster.at("nodes")) ++node_counts[get_node_health(node)];
+  for (const json& node : cluster.at("nodes")) ++node_counts[node.at("state")];
+  const std::size_t node_count = cluster.at("nodes").size() - node_counts["removed"];
+  const std::string health =
+      cluster.at("connected")
+          ? fmt::format("{} of {} nodes healthy, coordinator {}", node_counts["healthy"], node_count,
+                        format_field(cluster, "coordinator"))
+          : fmt::format("No quorum, {} of {} nodes reply", node_counts["no-quorum"], node_count);
+  Markup problems;
+  for (const json& problem : cluster.at("problems"))
+    problems += format_markup("<li>{}</li>", problem.get<std::string>());
+  if (problems.source.empty() && !cluster.at("fully_redundant"))
+    problems = {"<li class='stalled'>Stored data is not yet confirmed to be fully redundant.</li>"};
   return format_markup(
-      "<p class='muted'>{} of {} nodes healthy, coordinator {}, at {}</p>"
-      "<p class='stalled'>{}</p>",
-      node_counts["healthy"], node_counts["healthy"] + node_counts["unhealthy"],
-      format_field(cluster, "coordinator"), format_time(std::time(nullptr)), get_cluster_warning(cluster));
+      "<header id='summary'><p class='muted'>{}, at {}</p><ul class='failed'>{}</ul></header>", health,
+      format_time(std::time(nullptr)), problems);
 }
 
 }  // namespace
 
 std::string render_status_page(JobService& service, const std::string& selected_name) {
+  // First the jobs: if reading them times out, the status of the cluster is recent enough to say why.
+  const Markup jobs = render_jobs(service, selected_name);
   const json cluster = service.get_cluster_status();
   return format_markup(
              "<!doctype html><html lang='en'><head><meta charset='utf-8'><title>dfamin</title>"
              "<meta name='viewport' content='width=device-width, initial-scale=1'>"
-             "<meta http-equiv='refresh' content='{}'><link rel='stylesheet' href='/status.css'></head>"
-             "<body><h1>dfamin</h1>{}{}{}</body></html>",
-             kRefreshSeconds, render_summary(cluster), render_jobs(service, selected_name),
-             render_nodes(cluster))
+             "<link rel='stylesheet' href='/status.css'><script src='/status.js' defer></script>"
+             "<noscript><meta http-equiv='refresh' content='5'></noscript></head><body><h1>dfamin</h1>"
+             "<p id='stale' hidden>This page is out of date: its node does not answer. Try another node.</p>"
+             "<main>{}{}{}</main></body></html>",
+             render_summary(cluster), jobs, render_nodes(cluster))
       .source;
 }
 

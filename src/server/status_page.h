@@ -1,4 +1,4 @@
-// The read-only status page. It has no script, and reloads itself.
+// The read-only status page. Its script only refreshes it.
 #pragma once
 
 #include <string>
@@ -8,10 +8,11 @@
 
 namespace dfamin {
 
-/// Returns the HTML of all jobs and nodes, with the details of the job `selected_name` or, if there is no
-/// such job, of the running or the newest one. Without a quorum it shows the nodes and the cause.
+/// Returns the HTML of all jobs and nodes, with the details of the job `selected_name` or, if that is
+/// empty, of the running or the newest one. Without a quorum it shows the nodes and the cause.
 std::string render_status_page(JobService& service, const std::string& selected_name);
 
 std::string_view get_status_style_sheet();
+std::string_view get_status_script();
 
 }  // namespace dfamin

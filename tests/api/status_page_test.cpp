@@ -17,11 +17,15 @@ json make_cluster_status(int node_count, const std::string& host_prefix) {
   for (int id = 0; id < node_count; ++id) {
     const bool is_healthy = id + 1 < node_count;
     nodes.push_back({{"id", id},
-                     {"healthy", is_healthy},
+                     {"state", is_healthy ? "healthy" : "down"},
                      {"host", host_prefix + std::to_string(id)},
                      {"cpu_load", is_healthy ? id / 200.0 : 0.0}});
   }
-  return {{"coordinator", 0}, {"nodes", nodes}};
+  return {{"connected", true},
+          {"coordinator", 0},
+          {"fully_redundant", false},
+          {"problems", {host_prefix}},
+          {"nodes", nodes}};
 }
 
 TEST(StatusPageTest, EscapesAllText) {
@@ -44,7 +48,7 @@ TEST(StatusPageTest, EscapesAllText) {
   EXPECT_THAT(page, Not(HasSubstr("<b ")));
 }
 
-TEST(StatusPageTest, ListsUnhealthyAndBusiestNodesOfALargeClusterWithoutQuorum) {
+TEST(StatusPageTest, ListsUnhealthyAndBusiestNodesOfALargeClusterIfJobsAreUnavailable) {
   testing::NiceMock<MockJobService> service;
   ON_CALL(service, get_cluster_status).WillByDefault(Return(make_cluster_status(400, "host")));
   ON_CALL(service, list_jobs).WillByDefault(testing::Throw(UnavailableError("no quorum")));

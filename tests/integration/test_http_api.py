@@ -102,7 +102,7 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
         call(operation_id, first_state=0, end_state=1, **job)
         call(operation_id, status=400, first_state=0, end_state=2**32 - 1, **job)
     for operation_id in ["list_jobs", "get_cluster_status", "get_metrics", "get_status_page",
-                         "get_style_sheet"]:
+                         "get_style_sheet", "get_script"]:
         call(operation_id)
     assert call("cancel_job", **job)["state"] == "complete"
     call("delete_job", **job)

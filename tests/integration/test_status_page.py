@@ -1,39 +1,61 @@
 """The status page in headless Chromium."""
 
-import os
-import subprocess
-
-from local_cluster import TIMEOUT_SECONDS
-
-BROWSER_FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
-                 "--disable-background-networking", "--disable-component-update", "--no-proxy-server",
-                 "--ignore-certificate-errors",
-                 "--enable-logging=stderr", "--window-size=1280,1000"]
+from browser import open_page
+from local_cluster import wait_until
 
 
 def test_page_shows_jobs_and_nodes(cluster, complete_job, tmp_path):
-    host, port = cluster.get_address()
     name = complete_job["name"]
-    screenshot = tmp_path / "page.png"
-    browser = subprocess.run(
-        ["chromium", *BROWSER_FLAGS, *(["--no-sandbox"] if os.geteuid() == 0 else []), "--dump-dom",
-         f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {host}",
-         f"--user-data-dir={tmp_path / 'profile'}", f"--screenshot={screenshot}",
-         f"https://operator:{cluster.load_config()['token']}@{host}:{port}/?job={name}"],
-        capture_output=True, text=True, check=True, timeout=TIMEOUT_SECONDS)
+    with open_page(cluster, f"/?job={name}", tmp_path) as page:
+        source = page.evaluate_script("document.body.innerHTML")
+        assert page.take_screenshot().startswith(b"\x89PNG")
+        assert not [entry for entry in page.log_entries
+                    if entry["source"] == "security" and "favicon" not in entry["text"]]
 
-    page = browser.stdout
-    assert f'<h2>{name}: <span class="complete">complete</span></h2>' in page
-    assert f'<a href="/?job={name}">' in page
-    assert f"<td>{complete_job['digest']}</td>" in page
-    assert page.count("<progress") == len(complete_job["phase_seconds"])
-    assert len(page.split('points="')[1].split('"')[0].split()) == len(complete_job["blocks_by_round"]) > 1
-    assert "of 3 nodes healthy" in page
-    assert "CONSOLE" not in browser.stderr, "the page violates its content security policy"
-    assert screenshot.read_bytes().startswith(b"\x89PNG")
+    assert f'<h2>{name}: <span class="complete">complete</span></h2>' in source
+    assert f'<a href="/?job={name}">' in source
+    assert f"<td>{complete_job['digest']}</td>" in source
+    assert source.count("<progress") == len(complete_job["phase_seconds"])
+    assert len(source.split('points="')[1].split('"')[0].split()) == len(complete_job["blocks_by_round"]) > 1
+    assert "of 3 nodes healthy" in source
 
 
-def test_page_allows_no_script_and_reflects_no_query(cluster):
+def test_refresh_keeps_scroll_positions_and_selection_and_marks_a_stale_page(start_cluster, small_input,
+                                                                             tmp_path):
+    cluster = start_cluster(1)
+    digest = cluster.run_json("submit", "nightly-2031-04-05", small_input, "--wait")["digest"]
+    read_position = "[scrollY, document.getElementById('jobs').scrollLeft, getSelection()].join()"
+    with open_page(cluster, "/?job=nightly-2031-04-05", tmp_path) as page:
+        page.set_viewport(390, 400)
+        assert page.evaluate_script("document.documentElement.scrollWidth") <= 390
+        assert page.evaluate_script("document.querySelector('#jobs a').getClientRects().length") == 1
+        page.evaluate_script("scrollTo(0, 200); document.getElementById('jobs').scrollLeft = 50;"
+                             "getSelection().selectAllChildren(document.querySelector('#job tr:last-child "
+                             "td:last-child')); document.documentElement.style.overflowAnchor = 'none'")
+        cluster.run("upload", "second", small_input)
+        wait_until(lambda: "Jobs: 2" in page.get_text())
+        assert page.evaluate_script(read_position) == f"200,50,{digest}"
+        assert "out of date" not in page.get_text()
+
+        cluster.stop_nodes()
+        wait_until(lambda: "This page is out of date" in page.get_text())
+
+
+def test_page_shows_the_parts_of_an_uploading_job(cluster, job_name, tmp_path):
+    for index in (0, 2):
+        cluster.run("generate", "random", "--states", 400, "--part", f"{index}/4", "-o", tmp_path / "part.dfa")
+        cluster.run("upload", job_name, tmp_path / "part.dfa")
+    page = cluster.send_request("GET", f"/?job={job_name}").body.decode()
+    assert "200 of 400 states have arrived. Complete parts: 2. The first missing state is 100." in page
+
+
+def test_page_shows_no_other_job_for_an_unknown_name(cluster, complete_job):
+    page = cluster.send_request("GET", "/?job=missing").body.decode()
+    assert "No such job" in page and complete_job["digest"] not in page
+
+
+def test_page_allows_no_inline_script_and_reflects_no_query(cluster):
     response = cluster.send_request("GET", "/?job=<b>reflected")
-    assert response.headers["Content-Security-Policy"].startswith("default-src 'none'; style-src 'self';")
+    assert response.headers["Content-Security-Policy"].startswith(
+        "default-src 'none'; style-src 'self'; script-src 'self';")
     assert response.status == 200 and b"reflected" not in response.body

@@ -6,7 +6,8 @@
 namespace dfamin {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, used_bytes, free_bytes, is_disk_full, is_fully_redundant,
-                                   drained_nodes, unrecoverable_fragment_count, missing_fragment_count)
+                                   drained_nodes, unrecoverable_fragment_count, missing_fragment_count,
+                                   corrupt_fragment_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, storage, free_disk_share_bytes, resident_bytes, cpu_load)
 
 namespace {
