@@ -53,6 +53,18 @@ inline std::uint64_t sum_summaries(std::span<const Summary> summaries, std::size
   return sum;
 }
 
+/// One exchange without messages. Returns the `summary` of every rank.
+inline std::vector<Summary> exchange_summaries(Communicator& communicator, const Summary& summary) {
+  return communicator
+      .exchange_bytes(std::vector<Bytes>(communicator.get_rank_count()), 0, {.summary = summary})
+      .summaries;
+}
+
+/// One exchange.
+inline bool is_true_on_any_rank(Communicator& communicator, bool condition) {
+  return sum_summaries(exchange_summaries(communicator, {condition ? 1U : 0U}), 0) != 0;
+}
+
 /// Returns the records of all ranks, in rank order, on rank 0, and nothing on other ranks.
 template <Serializable Record>
 Buffer<Record> gather_records(Communicator& communicator, std::span<const Record> records) {

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
+#include <ranges>
 #include <span>
 
 #include "base/hash.h"
@@ -17,40 +17,6 @@ inline constexpr std::size_t kPrefetchDistance = 24;
 /// For loops of independent random accesses: the second-level cache keeps more misses in flight than the
 /// first. See journal/single-machine.md.
 inline void prefetch_to_l2(const void* address) { __builtin_prefetch(address, /*rw=*/0, /*locality=*/1); }
-
-/// The requests for a list of keys. A direct-mapped cache removes most repetitions, so that a hot key costs
-/// its owner about one request per rank.
-struct LookupPlan {
-  /// `locate(key)` returns the StateLocation of a key.
-  template <typename Locate>
-  LookupPlan(Rank rank_count, std::span<const StateId> keys, Locate locate)
-      : requests(rank_count), request_indexes(keys.size()) {
-    const unsigned cache_bits = std::clamp<unsigned>(std::bit_width(keys.size()), 1, 16);
-    Buffer<StateId> cached_keys(std::size_t{1} << cache_bits, kNoState);
-    Buffer<std::uint32_t> cached_indexes(cached_keys.size(), 0);
-    Buffer<StateId> requested_keys(keys.size());
-    std::uint32_t request_count = 0;
-    for (std::size_t index = 0; index < keys.size(); ++index) {
-      // Hits are unpredictable, so products replace the branch.
-      const std::uint32_t slot = hash_to_slot(keys[index], cache_bits);
-      const auto is_new =
-          static_cast<std::uint32_t>(std::exchange(cached_keys[slot], keys[index]) != keys[index]);
-      request_indexes[index] = cached_indexes[slot] += (request_count - cached_indexes[slot]) * is_new;
-      requested_keys[request_count] = keys[index];
-      request_count += is_new;
-    }
-    reply_locations.resize(request_count);
-    for (std::uint32_t request = 0; request < request_count; ++request) {
-      const StateLocation owner = locate(requested_keys[request]);
-      reply_locations[request] = {owner.rank, static_cast<LocalIndex>(requests[owner.rank].size())};
-      requests[owner.rank].push_back(owner.index);
-    }
-  }
-
-  Outbox<LocalIndex> requests;
-  Buffer<StateLocation> reply_locations;  ///< For each request, its owner and its index in the message.
-  Buffer<std::uint32_t> request_indexes;  ///< For each key, its index in `reply_locations`.
-};
 
 /// Sets `results[i]` to `*get_address(keys[i])`. `keys` may be `results` itself.
 template <typename Value, typename GetAddress>
@@ -84,6 +50,103 @@ void gather_values(std::span<const Value> values, std::span<const StateId> keys,
   gather_addresses(keys, get_address, results);
 }
 
+/// The requests for a list of keys. Each key is requested once, so a hot key costs its owner one request per
+/// rank. The requests ascend with their keys, which minimizes their encoded size and that of the replies.
+class LookupPlan {
+ public:
+  /// `locate(key)` returns the StateLocation of a key.
+  template <typename Locate>
+  LookupPlan(Rank rank_count, std::span<const StateId> keys, Locate locate) : LookupPlan(rank_count, keys) {
+    for (std::uint32_t request = 0; request < keys_.size(); ++request) {
+      const StateLocation owner = locate(keys_[request]);
+      local_indexes_[request] = owner.index;
+      if (runs_.empty() || runs_.back().owner != owner.rank) runs_.push_back({owner.rank, request, request});
+      ++runs_.back().end;
+    }
+  }
+
+  /// The key of each request, ascending.
+  std::span<const StateId> get_requested_keys() const { return keys_; }
+
+  /// For each of the original keys, the index of its request.
+  std::span<const std::uint32_t> get_request_indexes() const { return request_indexes_; }
+
+  /// `values` has an element for each of the original keys. Returns their minimum for each request.
+  Buffer<std::uint32_t> find_minimums(std::span<const std::uint32_t> values) const;
+
+  /// Calls `visit(owner, request)` for the index of each request, in ascending order.
+  template <typename Visit>
+  void for_each_request(Visit visit) const {
+    for (const Run run : runs_) {
+      for (std::uint32_t request = run.begin; request < run.end; ++request) visit(run.owner, request);
+    }
+  }
+
+  /// Returns `make_message(local_index, request)` for each request, by owner.
+  template <typename MakeMessage>
+  auto make_messages(MakeMessage make_message) const {
+    std::vector<std::size_t> counts(rank_count_);
+    for (const Run run : runs_) counts[run.owner] += run.end - run.begin;
+    Outbox<decltype(make_message(LocalIndex{}, 0))> outbox(counts.begin(), counts.end());
+    for (const Run run : std::views::reverse(runs_)) {
+      auto* message = &outbox[run.owner][counts[run.owner] -= run.end - run.begin];
+      for (std::uint32_t request = run.begin; request < run.end; ++request)
+        *message++ = make_message(local_indexes_[request], request);
+    }
+    return outbox;
+  }
+
+  /// Each of `replies` starts with one element per request to that owner. Returns those by request.
+  template <typename Reply>
+  Buffer<Reply> merge_replies(const Outbox<Reply>& replies) const {
+    Buffer<Reply> merged(keys_.size());
+    std::vector<std::size_t> counts(rank_count_);
+    for (const Run run : runs_) {
+      std::copy_n(&replies[run.owner][counts[run.owner]], run.end - run.begin, &merged[run.begin]);
+      counts[run.owner] += run.end - run.begin;
+    }
+    return merged;
+  }
+
+  /// Collective: two exchanges. Delivers `messages`, calls `answer(message, replies)` with each one that this
+  /// rank receives, and sets `results` to the reply for each of the original keys.
+  template <typename Request, typename Answer, typename Reply>
+  void fetch_replies(Communicator& communicator, Outbox<Request> messages, Answer answer,
+                     Buffer<Reply>& results) const {
+    messages = exchange_records(communicator, messages).messages;
+    Outbox<Reply> replies(rank_count_);
+    for (Rank rank = 0; rank < rank_count_; ++rank) answer(std::exchange(messages[rank], {}), replies[rank]);
+    const Buffer<Reply> merged = merge_replies(exchange_records(communicator, replies).messages);
+    gather_values<Reply>(merged, request_indexes_, std::identity{}, results);
+  }
+
+  /// Collective: two exchanges. Sets `results` to the owner's element of `values` for each original key.
+  template <typename Value>
+  void fetch_values(Communicator& communicator, std::span<const Value> values, Buffer<Value>& results) const {
+    const auto answer = [=](std::span<const StateId> indexes, Buffer<Value>& replies) {
+      gather_values(values, indexes, std::identity{}, replies);
+    };
+    fetch_replies(communicator, make_messages([](StateId index, std::uint32_t) { return index; }), answer,
+                  results);
+  }
+
+ private:
+  /// The requests [`begin`, `end`), which have one owner.
+  struct Run {
+    Rank owner;
+    std::uint32_t begin;
+    std::uint32_t end;
+  };
+
+  LookupPlan(Rank rank_count, std::span<const StateId> keys);
+
+  Rank rank_count_;
+  Buffer<std::uint32_t> request_indexes_;
+  Buffer<StateId> keys_;
+  Buffer<LocalIndex> local_indexes_;
+  Buffer<Run> runs_;
+};
+
 /// The lookup of look_up_values within Communicator::visit_shared_memory.
 template <typename Value, typename Locate>
 void gather_shared_values(std::span<const ByteSpan> memory, std::span<const StateId> keys, Locate locate,
@@ -107,19 +170,7 @@ Buffer<Value> look_up_values(Communicator& communicator, std::span<const Value> 
     });
     return results;
   }
-
-  const Rank rank_count = communicator.get_rank_count();
-  LookupPlan plan(rank_count, keys, locate);
-  const Delivery<LocalIndex> requests = exchange_records(communicator, plan.requests);
-  Outbox<Value> outbox(rank_count);
-  for (Rank rank = 0; rank < rank_count; ++rank) {
-    gather_values(values, get_integers(std::span(requests.messages[rank])), std::identity{}, outbox[rank]);
-  }
-  const Delivery<Value> replies = exchange_records(communicator, outbox);
-  Buffer<Value> requested_values(plan.reply_locations.size());
-  std::ranges::transform(std::exchange(plan.reply_locations, {}), requested_values.begin(),
-                         [&](StateLocation reply) { return replies.messages[reply.rank][reply.index]; });
-  gather_values<Value>(requested_values, plan.request_indexes, std::identity{}, results);
+  LookupPlan(communicator.get_rank_count(), keys, locate).fetch_values(communicator, values, results);
   return results;
 }
 

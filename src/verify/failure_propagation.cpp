@@ -95,14 +95,4 @@ void run_with_failure_propagation(const Shard& shard, const std::function<void(c
   throw VerificationError(std::string(view_as_text(first_message)));
 }
 
-std::vector<Summary> exchange_summaries(Communicator& communicator, const Summary& summary) {
-  return communicator
-      .exchange_bytes(std::vector<Bytes>(communicator.get_rank_count()), 0, {.summary = summary})
-      .summaries;
-}
-
-bool is_true_on_any_rank(Communicator& communicator, bool condition) {
-  return sum_summaries(exchange_summaries(communicator, {condition ? 1U : 0U}), 0) != 0;
-}
-
 }  // namespace dfamin::verify

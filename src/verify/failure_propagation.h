@@ -20,10 +20,4 @@ template <typename... Arguments>
 /// the message of the lowest such rank.
 void run_with_failure_propagation(const Shard& shard, const std::function<void(const Shard&)>& run_checks);
 
-/// Collective: one exchange. Returns the `summary` of every rank.
-std::vector<Summary> exchange_summaries(Communicator& communicator, const Summary& summary);
-
-/// Collective: one exchange.
-bool is_true_on_any_rank(Communicator& communicator, bool condition);
-
 }  // namespace dfamin::verify

@@ -1,1 +1,1 @@
-dfamin_add_test(shard SOURCES lookup_test.cpp placement_test.cpp LIBRARIES dfamin_shard)
+dfamin_add_test(shard SOURCES distributed_array_test.cpp lookup_test.cpp placement_test.cpp LIBRARIES dfamin_shard)

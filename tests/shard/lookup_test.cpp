@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <set>
 
 namespace dfamin {
 namespace {
@@ -19,6 +20,21 @@ TEST(LookupTest, GathersEveryKeyCountInPlace) {
     }
     gather_values<StateId>(values, keys, std::identity{}, keys);
     EXPECT_EQ(keys, expected);
+  }
+}
+
+TEST(LookupPlanTest, RequestsEachKeyOnceInAscendingOrder) {
+  for (const StateId max_key : {StateId{0}, StateId{1000}, StateId{1} << 20, kMaxStateCount}) {
+    for (const std::size_t key_count : {1, 40, 20'000}) {
+      Buffer<StateId> keys{max_key, max_key};
+      while (keys.size() < key_count)
+        keys.push_back(mix_bits(keys.size() / 2) % (std::uint64_t{max_key} + 1));
+      const LookupPlan plan(3, keys, [](StateId key) { return StateLocation{key % 3, LocalIndex(key / 3)}; });
+      const std::set<StateId> distinct_keys(keys.begin(), keys.end());
+      ASSERT_TRUE(std::ranges::equal(plan.get_requested_keys(), distinct_keys));
+      for (std::size_t index = 0; index < keys.size(); ++index)
+        ASSERT_EQ(plan.get_requested_keys()[plan.get_request_indexes()[index]], keys[index]);
+    }
   }
 }
 

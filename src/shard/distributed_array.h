@@ -1,0 +1,139 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "shard/lookup.h"
+
+namespace dfamin {
+
+/// Whether a DistributedArray is one array that all ranks access in place.
+inline bool shares_arrays(const Shard& shard) { return shard.rank_count == 1 || shard.profile.shares_memory; }
+
+/// Collective. Returns an uninitialized array: that of rank 0 on all ranks if shares_arrays(shard). It lives
+/// as long as any rank refers to it.
+template <typename Value>
+std::shared_ptr<Buffer<Value>> allocate_shared_array(const Shard& shard, std::size_t size) {
+  using Pointer = std::shared_ptr<Buffer<Value>>;
+  if (!shard.profile.shares_memory) return std::make_shared<Buffer<Value>>(size);
+  const Pointer own_array = shard.rank == 0 ? std::make_shared<Buffer<Value>>(size) : nullptr;
+  Pointer array;
+  shard.communicator.visit_shared_memory(
+      std::as_bytes(std::span(&own_array, 1)),
+      [&](std::span<const ByteSpan> memory) { array = *reinterpret_cast<const Pointer*>(memory[0].data()); });
+  return array;
+}
+
+/// An array with one element per state, which `Layout` assigns to the ranks in ranges.
+///
+/// If shares_arrays(shard), the ranks access one array in place, and the operations on any states neither
+/// communicate nor wait. Otherwise each rank holds its own elements, and those operations are collective.
+/// Code that calls them on all ranks, and synchronize_ranks wherever one rank writes what another reads, is
+/// correct in both cases.
+template <typename Value, typename Layout = Placement>
+class DistributedArray {
+ public:
+  /// Collective. The elements are uninitialized. This rank owns `local_count` of them.
+  DistributedArray(const Shard& shard, const Layout& layout, std::size_t local_count)
+      : shard_(shard),
+        layout_(layout),
+        values_(allocate_shared_array<Value>(shard,
+                                             is_shared() ? layout.get_shape().state_count : local_count)) {}
+
+  /// Collective. One element per input state.
+  explicit DistributedArray(const Shard& shard)
+      : DistributedArray(shard, shard.placement, shard.local_state_count) {}
+
+  bool is_shared() const { return shares_arrays(shard_); }
+
+  /// Returns the elements of a `range` that this rank owns.
+  std::span<Value> select_range(const Chunk& range) const {
+    return get_memory().subspan(is_shared() ? range.first_state : range.first_index, range.state_count);
+  }
+
+  /// For kernels: all elements by state if is_shared(), and otherwise the owned ones by LocalIndex.
+  std::span<Value> get_memory() const { return *values_; }
+
+  /// Collective. Orders the earlier accesses of all ranks before their later ones.
+  void synchronize_ranks() const {
+    if (is_shared()) exchange_summaries(shard_.communicator, {});
+  }
+
+  /// Sets `results` to the elements of any `states`. `states` may be `results` itself.
+  void read_values(std::span<const StateId> states, Buffer<Value>& results) const {
+    if (is_shared()) return gather_values<Value>(*values_, states, std::identity{}, results);
+    plan_lookup(states).template fetch_values<Value>(shard_.communicator, *values_, results);
+  }
+
+  /// Lowers the element of each of `states` to its element of `bounds`, unless it is lower already.
+  void lower_values(std::span<const StateId> states, std::span<const std::uint32_t> bounds) const {
+    const auto lower_value = [values = values_->data()](StateId index, std::uint32_t bound) {
+      // Needless stores would make the ranks contend for the cache line of a hot state.
+      const std::atomic_ref value(values[index]);
+      Value seen = value.load(std::memory_order_relaxed);
+      while (bound < seen && !value.compare_exchange_weak(seen, bound, std::memory_order_relaxed)) continue;
+    };
+    if (is_shared()) {
+      for (std::size_t index = 0; index < states.size(); ++index) lower_value(states[index], bounds[index]);
+      return;
+    }
+    Outbox<Query> outbox = make_queries(plan_lookup(states), bounds);
+    for (const Buffer<Query>& queries : exchange_records(shard_.communicator, outbox).messages) {
+      for (const Query query : queries) lower_value(query.index, query.argument);
+    }
+  }
+
+  /// Sets `replies[i]` to `answer(element, arguments[i])` for the element of `states[i]`. A repeated state
+  /// may get one call, with the minimum of its arguments. If `answer` modifies an element, all its accesses
+  /// to that field must be atomic.
+  template <typename Answer, typename Reply>
+  void query_values(std::span<const StateId> states, std::span<const std::uint32_t> arguments, Answer answer,
+                    Buffer<Reply>& replies) const {
+    if (is_shared()) {
+      const auto get_query = [=](std::size_t index) { return Query{states[index], arguments[index]}; };
+      return answer_queries(states.size(), get_query, answer, replies);
+    }
+    const auto answer_message = [&](std::span<const Query> queries, Buffer<Reply>& message) {
+      answer_queries(
+          queries.size(), [=](std::size_t index) { return queries[index]; }, answer, message);
+    };
+    const LookupPlan plan = plan_lookup(states);
+    plan.fetch_replies(shard_.communicator, make_queries(plan, arguments), answer_message, replies);
+  }
+
+  LookupPlan plan_lookup(std::span<const StateId> states) const {
+    return {shard_.rank_count, states, [this](StateId state) { return layout_.locate_state(state); }};
+  }
+
+ private:
+  struct Query {
+    StateId index;  ///< In get_memory().
+    std::uint32_t argument;
+  };
+
+  static Outbox<Query> make_queries(const LookupPlan& plan, std::span<const std::uint32_t> arguments) {
+    const Buffer<std::uint32_t> minimums = plan.find_minimums(arguments);
+    return plan.make_messages([&](StateId index, std::uint32_t request) {
+      return Query{index, minimums[request]};
+    });
+  }
+
+  template <typename GetQuery, typename Answer, typename Reply>
+  void answer_queries(std::size_t count, GetQuery get_query, Answer answer, Buffer<Reply>& replies) const {
+    constexpr std::size_t kDistance = 3 * kPrefetchDistance;
+    replies.resize(count);
+    Value* values = values_->data();
+    Reply* reply = replies.data();
+    for (std::size_t index = 0; index < count; ++index) {
+      if (index + kDistance < count) prefetch_to_l2(&values[get_query(index + kDistance).index]);
+      const Query query = get_query(index);
+      reply[index] = answer(values[query.index], query.argument);
+    }
+  }
+
+  const Shard& shard_;
+  const Layout& layout_;
+  std::shared_ptr<Buffer<Value>> values_;
+};
+
+}  // namespace dfamin

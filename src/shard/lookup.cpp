@@ -1,0 +1,74 @@
+#include "shard/lookup.h"
+
+#include <bit>
+
+namespace dfamin {
+namespace {
+
+constexpr unsigned kWordShift = 6;
+constexpr std::uint32_t kBitMask = (1U << kWordShift) - 1;
+
+/// Returns the distinct values of `keys[i] >> shift` in ascending order, and sets `indexes[i]` to the index
+/// of its value in the result.
+///
+/// The values are marked in a bitmap. If a bitmap up to `max_key` would be larger than `keys`, it has only
+/// the words that are not zero, which a recursive call lists. journal/verification.md compares this with
+/// sorting.
+Buffer<StateId> list_distinct_keys(std::span<const StateId> keys, StateId max_key, unsigned shift,
+                                   std::span<std::uint32_t> indexes) {
+  const std::size_t max_word = max_key >> shift >> kWordShift;
+  const bool is_sparse = max_word > keys.size();
+  Buffer<StateId> words;
+  if (is_sparse) words = list_distinct_keys(keys, max_key, shift + kWordShift, indexes);
+  const auto get_word = [=](std::size_t index) {
+    return is_sparse ? indexes[index] : keys[index] >> shift >> kWordShift;
+  };
+  const auto get_bit = [=](std::size_t index) {
+    return std::uint64_t{1} << (keys[index] >> shift & kBitMask);
+  };
+
+  struct Word {
+    std::uint64_t bits;
+    std::uint32_t first_index;
+  };
+  Buffer<Word> bitmap(is_sparse ? words.size() : max_word + 1, {});
+  for (std::size_t index = 0; index < keys.size(); ++index) bitmap[get_word(index)].bits |= get_bit(index);
+  std::uint32_t count = 0;
+  for (Word& word : bitmap) word.first_index = std::exchange(count, count + std::popcount(word.bits));
+  Buffer<StateId> values(count);
+  StateId* end = values.data();
+  for (std::uint32_t word = 0; word < bitmap.size(); ++word) {
+    for (std::uint64_t bits = bitmap[word].bits; bits != 0; bits &= bits - 1)
+      *end++ = (is_sparse ? words[word] : word) << kWordShift | std::countr_zero(bits);
+  }
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const Word word = bitmap[get_word(index)];
+    indexes[index] = word.first_index + std::popcount(word.bits & (get_bit(index) - 1));
+  }
+  return values;
+}
+
+StateId find_maximum(std::span<const StateId> keys) {
+  StateId maximum = 0;
+  for (const StateId key : keys) maximum = std::max(maximum, key);
+  return maximum;
+}
+
+}  // namespace
+
+LookupPlan::LookupPlan(Rank rank_count, std::span<const StateId> keys)
+    : rank_count_(rank_count),
+      request_indexes_(keys.size()),
+      keys_(list_distinct_keys(keys, find_maximum(keys), /*shift=*/0, request_indexes_)),
+      local_indexes_(keys_.size()) {}
+
+Buffer<std::uint32_t> LookupPlan::find_minimums(std::span<const std::uint32_t> values) const {
+  Buffer<std::uint32_t> minimums(keys_.size(), std::numeric_limits<std::uint32_t>::max());
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    std::uint32_t& minimum = minimums[request_indexes_[index]];
+    minimum = std::min(minimum, values[index]);
+  }
+  return minimums;
+}
+
+}  // namespace dfamin
