@@ -41,7 +41,8 @@ class Communicator {
 
   /// Sends `messages[r]`, which may be empty, to each rank r. Also a barrier. If `word_count` is not 0, each
   /// message is an array of records of that many 32-bit words, and crosses the network in the form of
-  /// encode_records. Callers bound their memory by exchanging in batches.
+  /// encode_records; a rank that neither sends nor reads a message may pass 0. Callers bound their memory by
+  /// exchanging in batches.
   virtual Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                              const ExchangeOptions& options) = 0;
 

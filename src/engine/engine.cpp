@@ -51,15 +51,13 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
     sink.commit_checkpoint(checkpoint);
   };
   if (!shard.profile.is_resumable) save_progress = nullptr;
-  VerifiedPieces pieces;
   VerificationTask task{checkpoint.input, checkpoint.input_checksum, checkpoint.quotient, saved_progress,
                         save_progress};
   task.batch_bytes = options.verification_batch_bytes;
-  if (shard.profile.indexes_result) task.verified_pieces = &pieces;
   const VerifiedResult result = verify_quotient(shard, task);
   checkpoint.digest = result.digest;
   checkpoint.reachable_state_count = result.reachable_state_count;
-  if (shard.profile.indexes_result) write_result_indexes(shard, pieces, checkpoint);
+  if (shard.profile.indexes_result) write_result_indexes(shard, result.pieces, checkpoint);
   checkpoint.progress.phase = Phase::kDone;
   return checkpoint;
 }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <vector>
-
-#include "verify/numbering.h"
+#include "shard/distributed_array.h"
+#include "verify/failure_propagation.h"
+#include "verify/kernels/output_layout.h"
 #include "verify/progress.h"
 
 namespace dfamin::verify {
@@ -11,12 +11,18 @@ namespace dfamin::verify {
 struct Context {
   const Shard& shard;
   const VerificationTask& task;
-  const Numbering& numbering;
-  std::vector<PieceLocation> output_pieces;  ///< The rows of this rank's output states.
-  SegmentStore& output_store;                ///< For reading `output_pieces`.
+  const OutputLayout& layout;
+  std::vector<LocalPiece>& output_pieces;  ///< The rows of this rank's output states.
   Progress& progress;
-  /// The ranks share each StateArray, and read it in place of exchanging requests and replies.
-  bool is_shared;
+};
+
+/// An uninitialized array with one element per output state.
+template <typename Value>
+struct OutputArray : DistributedArray<Value, OutputLayout> {
+  /// Collective.
+  explicit OutputArray(const Context& context)
+      : DistributedArray<Value, OutputLayout>(context.shard, context.layout,
+                                              context.layout.get_local_count()) {}
 };
 
 }  // namespace dfamin::verify

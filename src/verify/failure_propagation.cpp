@@ -3,18 +3,18 @@
 #include <algorithm>
 #include <string>
 
-#include "base/record_codec.h"
+#include "base/format_version.h"
 
 namespace dfamin::verify {
 namespace {
 
 class PeerFailure : public std::exception {};
 
-/// Starts every operation with an exchange whose `word_count` and route are always the same. A rank that has
+/// Starts every operation with an exchange whose route is always the same. A rank that has
 /// failed can therefore join the next operation without knowing which it is, and set the failure counter.
 class CheckedCommunicator : public Communicator {
  public:
-  CheckedCommunicator(Communicator& inner, bool compress) : inner_(inner), compress_(compress) {}
+  explicit CheckedCommunicator(Communicator& inner) : inner_(inner) {}
 
   Rank get_rank() const override { return inner_.get_rank(); }
   Rank get_rank_count() const override { return inner_.get_rank_count(); }
@@ -23,17 +23,11 @@ class CheckedCommunicator : public Communicator {
 
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {
-    const bool is_encoded = compress_ && word_count != 0;
-    if (is_encoded) {
-      transform_messages(messages, [&](ByteSpan records) { return encode_records(records, word_count); });
-    }
     Delivery<std::byte> delivery =
-        inner_.exchange_bytes(std::move(messages), 0, {.summary = options.summary});
+        inner_.exchange_bytes(std::move(messages), word_count, {.summary = options.summary});
     if (std::ranges::any_of(delivery.summaries, [](const Summary& summary) { return summary.back() != 0; })) {
       throw PeerFailure();
     }
-    if (is_encoded)
-      transform_messages(delivery.messages, [](ByteSpan bytes) { return decode_records(bytes); });
     return delivery;
   }
 
@@ -53,15 +47,7 @@ class CheckedCommunicator : public Communicator {
   }
 
  private:
-  void transform_messages(std::vector<Bytes>& messages,
-                          const std::function<Bytes(ByteSpan)>& transform) const {
-    for (Rank peer = 0; peer < messages.size(); ++peer) {
-      if (peer != get_rank() && !messages[peer].empty()) messages[peer] = transform(messages[peer]);
-    }
-  }
-
   Communicator& inner_;
-  bool compress_;
 };
 
 std::string announce_failure(Communicator& communicator, const std::exception& error) {
@@ -76,13 +62,16 @@ std::string announce_failure(Communicator& communicator, const std::exception& e
 void run_with_failure_propagation(const Shard& shard, const std::function<void(const Shard&)>& run_checks) {
   std::string message;
   try {
-    CheckedCommunicator communicator(shard.communicator, !shard.profile.shares_memory);
+    CheckedCommunicator communicator(shard.communicator);
     run_checks(Shard(communicator, shard.store, shard.placement, shard.profile));
     exchange_summaries(communicator, {});
     return;
   } catch (const VerificationError& error) {
     message = announce_failure(shard.communicator, error);
   } catch (const CorruptDataError& error) {
+    message = announce_failure(shard.communicator, error);
+  } catch (const UnsupportedVersionError& error) {
+    // This program wrote or read every segment of the attempt, so the version itself is wrong.
     message = announce_failure(shard.communicator, error);
   } catch (const PeerFailure&) {
     // The rank that failed supplies the message.

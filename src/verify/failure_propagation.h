@@ -16,7 +16,7 @@ template <typename... Arguments>
 }
 
 /// Collective. Calls `run_checks` with a shard whose communicator reserves the last counter of each Summary.
-/// If it throws VerificationError or CorruptDataError on any rank, every rank throws VerificationError with
+/// If it throws VerificationError or a decoding error on any rank, every rank throws VerificationError with
 /// the message of the lowest such rank.
 void run_with_failure_propagation(const Shard& shard, const std::function<void(const Shard&)>& run_checks);
 

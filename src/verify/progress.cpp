@@ -4,12 +4,10 @@
 
 #include <random>
 
-#include "verify/failure_propagation.h"
-
 namespace dfamin::verify {
 namespace {
 
-constexpr std::uint32_t kProgressVersion = 3;
+constexpr std::uint32_t kProgressVersion = 4;
 
 std::uint64_t fingerprint_task(const VerificationTask& task) {
   const Quotient& quotient = task.quotient;
@@ -57,6 +55,12 @@ bool Progress::is_save_due(double interval_fraction) const {
   return is_true_on_any_rank(
       shard_.communicator,
       shard_.rank == 0 && task_.save_progress && elapsed_time >= interval_fraction * task_.progress_interval);
+}
+
+Totals Progress::reduce_totals() const {
+  const auto sums = sum_over_ranks<Uint128, 3>(
+      shard_.communicator, {totals.input_checksum, totals.jump_equation_count, totals.signature_balance});
+  return {static_cast<std::uint64_t>(sums[0]), static_cast<std::uint64_t>(sums[1]), sums[2]};
 }
 
 void Progress::save_position(std::uint32_t sweep, StateId end_state) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <unordered_map>
 #include <vector>
 
 #include "base/hash.h"
@@ -9,20 +8,25 @@
 
 namespace dfamin::verify {
 
-/// Verification is a sequence of sweeps over rows: equivalence, one per jump, and signatures.
-inline constexpr std::uint32_t kEquivalenceSweep = 0;
+/// Verification is a sequence of sweeps over rows: the input, one per jump, and the signatures.
+inline constexpr std::uint32_t kInputSweep = 0;
 inline constexpr std::uint32_t kFirstJumpSweep = 1;
+
+/// Collective: one exchange. Returns the element-wise sum of the `terms` of all ranks.
+template <typename Word, std::size_t kCount>
+std::array<Word, kCount> sum_over_ranks(Communicator& communicator, const std::array<Word, kCount>& terms) {
+  Outbox<Word> outbox(communicator.get_rank_count(), Buffer<Word>(terms));
+  std::array<Word, kCount> sums{};
+  for (const Buffer<Word>& message : exchange_records(communicator, outbox).messages)
+    std::ranges::transform(sums, message, sums.begin(), std::plus{});
+  return sums;
+}
 
 /// Sums over the rows that have been checked.
 struct Totals {
   std::uint64_t input_checksum = 0;
-  std::uint64_t output_digest = 0;
+  std::uint64_t jump_equation_count = 0;
   Uint128 signature_balance = 0;  ///< The signature hashes of children, less those of their parents.
-
-  Totals operator+(const Totals& other) const {
-    return {input_checksum + other.input_checksum, output_digest + other.output_digest,
-            signature_balance + other.signature_balance};
-  }
 };
 
 /// The state of the checks that outlives an interruption. Its saved form is independent of the placement.
@@ -44,19 +48,17 @@ class Progress {
   void save_position(std::uint32_t sweep, StateId end_state);
 
   /// Collective. Returns the sum of `totals` over all ranks.
-  Totals reduce_totals() const { return all_reduce_value(shard_.communicator, totals); }
+  Totals reduce_totals() const;
 
   Totals totals;                         ///< This rank's share.
   Dataset unproved_states;               ///< Of ReachabilityCheck. Meaningful on rank 0.
   std::vector<SegmentRef> key_segments;  ///< Of DistinctKeys. Meaningful on rank 0.
-  /// The terms that this run added to `totals.output_digest`, by first output state. Not saved.
-  std::unordered_map<StateId, std::uint64_t> piece_digests;
 
  private:
   struct Header {
     std::uint64_t task_fingerprint = 0;  ///< Covers the format version too.
     std::uint64_t seed = 0;
-    std::uint32_t sweep = kEquivalenceSweep;
+    std::uint32_t sweep = kInputSweep;
     StateId end_state = 0;
   };
 

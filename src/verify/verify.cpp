@@ -1,57 +1,91 @@
+// The order of the checks. Each file of checks/ states one property, and kernels/ has the fast code.
 #include "verify/verify.h"
 
 #include "automaton/digest.h"
-#include "shard/shard_io.h"
-#include "verify/caching_store.h"
-#include "verify/equivalence.h"
-#include "verify/failure_propagation.h"
-#include "verify/minimality.h"
-#include "verify/state_array.h"
-#include "verify/verified_pieces.h"
+#include "verify/checks/equivalence.h"
+#include "verify/checks/input.h"
+#include "verify/checks/lineage.h"
+#include "verify/checks/minimality.h"
+#include "verify/checks/numbering.h"
+#include "verify/checks/reachability.h"
 
 namespace dfamin {
+namespace verify {
 namespace {
 
-/// Every sweep reads the output rows. This holds the compressed rows of a typical compiled automaton.
-constexpr std::size_t kOutputCacheBytesPerState = 32;
+/// Returns the output state of each local state, and lists the pieces that it read.
+Buffer<StateId> read_state_map(const Shard& shard, const Dataset& dataset, Buffer<VerifiedPiece>& verified) {
+  std::vector<LocalPiece> pieces = locate_input_pieces(shard, dataset);
+  PieceReader reader(shard, pieces);
+  Buffer<StateId> state_map;
+  state_map.reserve(shard.local_state_count);
+  for (const LocalPiece& piece : pieces) {
+    const Buffer<StateId> records = reader.read_records<StateId>();
+    verified.push_back({piece.location, digest_state_map(piece.location.first_state, records)});
+    state_map.append(records);
+  }
+  return state_map;
+}
+
+/// The properties of the input rows share one sweep, and one lookup of their targets.
+void check_input_rows(const Context& context, std::span<const StateId> state_map, OutputReader& output) {
+  Progress& progress = context.progress;
+  std::vector<LocalPiece> pieces = locate_input_pieces(context.shard, context.task.input.rows);
+  ReachabilityCheck reachability(context, state_map);
+  EquivalenceCheck equivalence(context, state_map, output);
+  const auto check_batch = [&](const RowBatch& batch) {
+    const std::span<const StateId> mapped_targets = reachability.visit_targets(batch);
+    for (const RowPiece& piece : batch.pieces) {
+      add_input_checksum(context, piece);
+      equivalence.check_piece(piece, piece.select_patches(mapped_targets));
+    }
+  };
+  const auto finish_range = [&](StateId end_state) {
+    equivalence.finish_range(end_state);
+    const bool is_last = end_state == kNoState;
+    if (is_last) reachability.check_all_proved();
+    // The last save stores no column, and spares a resumed run the whole setup of this sweep.
+    if (!progress.is_save_due(is_last ? 0.1 : 1)) return;
+    progress.unproved_states = is_last ? Dataset() : reachability.write_unproved_states();
+    progress.save_position(kInputSweep, end_state);
+  };
+  sweep_rows(context, {kInputSweep, std::move(pieces), context.shard.shape, check_batch, finish_range,
+                       [&](const RowPiece& piece) { return equivalence.estimate_bytes(piece); }});
+}
 
 VerifiedResult run_checks(const Shard& shard, const VerificationTask& task) {
   const StoredAutomaton& output = task.quotient.output;
-  verify::Progress progress(shard, task);
-  Buffer<StateId> state_map = read_column<StateId>(shard, task.quotient.state_map);
-  const verify::Numbering numbering(shard, output.shape, state_map);
-  verify::CachingStore output_store(shard.store, kOutputCacheBytesPerState * shard.local_state_count);
-  const verify::Context context{shard,
-                                task,
-                                numbering,
-                                numbering.locate_pieces(shard, output.rows),
-                                output_store,
-                                progress,
-                                verify::can_share_arrays(shard)};
+  Progress progress(shard, task);
+  VerifiedResult result;
+  Buffer<StateId> state_map = read_state_map(shard, task.quotient.state_map, result.pieces.state_map);
+  const OutputLayout layout = check_numbering(shard, output.shape, state_map);
+  std::vector<LocalPiece> output_pieces = layout.locate_pieces(shard, output.rows);
+  const Context context{shard, task, layout, output_pieces, progress};
 
-  verify::check_equivalence(context, state_map);
-  const verify::Totals totals = progress.reduce_totals();
-  if (totals.input_checksum != task.input_checksum) {
-    verify::fail_check("the stored input has checksum {:016x}, expected {:016x}", totals.input_checksum,
-                       task.input_checksum);
-  }
-  if (task.verified_pieces != nullptr) {
-    *task.verified_pieces = {verify::list_output_pieces(context, totals.output_digest),
-                             verify::list_state_map_pieces(context, state_map)};
-  }
-  const auto reachable_state_count = all_reduce_value<StateId>(
-      shard.communicator, state_map.size() - std::ranges::count(state_map, kNoState));
+  OutputReader output_reader(context);
+  if (progress.get_resume_state(kInputSweep) != kNoState) check_input_rows(context, state_map, output_reader);
+  check_input_checksum(context);
+  result.pieces.rows = output_reader.take_verified_pieces();
+  std::array<std::uint64_t, 2> sums{0, state_map.size() - std::ranges::count(state_map, kNoState)};
+  for (const VerifiedPiece& piece : result.pieces.rows) sums[0] += piece.digest;
+  sums = sum_over_ranks(shard.communicator, sums);
+  result.digest = digest_shape(output.shape) + sums[0];
+  result.reachable_state_count = sums[1];
+
+  const Splits splits = check_lineage(context);
+  const Buffer<JumpTerms> jump_terms = check_jumps(context, state_map, splits);
   state_map = {};
-  verify::check_minimality(context);
-  return {digest_shape(output.shape) + totals.output_digest, reachable_state_count};
+  check_minimality(context, splits, jump_terms);
+  return result;
 }
 
 }  // namespace
+}  // namespace verify
 
 VerifiedResult verify_quotient(const Shard& shard, const VerificationTask& task) {
   VerifiedResult result;
   verify::run_with_failure_propagation(
-      shard, [&](const Shard& checked_shard) { result = run_checks(checked_shard, task); });
+      shard, [&](const Shard& checked_shard) { result = verify::run_checks(checked_shard, task); });
   return result;
 }
 

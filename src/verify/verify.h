@@ -34,17 +34,17 @@ struct VerificationTask {
   std::function<void(Bytes)> save_progress;
   /// Progress is saved after the first batch that ends this long after the previous save.
   std::chrono::milliseconds progress_interval{3000};
-  /// Bounds the memory for one batch of rows on one rank, unless it is 0.
+  /// An upper bound on the memory for one batch of rows on one rank, or 0 for none.
   std::size_t batch_bytes = 0;
-  VerifiedPieces* verified_pieces = nullptr;  ///< Filled in, unless it is null on all ranks.
 };
 
 struct VerifiedResult {
-  std::uint64_t digest = 0;           ///< Of the output.
-  StateId reachable_state_count = 0;  ///< Of the input.
+  std::uint64_t digest = 0;           ///< Of the output. Equal on all ranks.
+  StateId reachable_state_count = 0;  ///< Of the input. Equal on all ranks.
+  VerifiedPieces pieces;
 };
 
-/// Collective. Returns the same on every rank. If any check fails, throws VerificationError on every rank.
+/// Collective. If any check fails, throws VerificationError on every rank.
 VerifiedResult verify_quotient(const Shard& shard, const VerificationTask& task);
 
 }  // namespace dfamin

@@ -13,7 +13,6 @@ dfamin_add_test(verify
     mutations.cpp
     naive_checker.cpp
     progress_test.cpp
-    request_plan_test.cpp
     row_edges_test.cpp
     signatures_test.cpp
   LIBRARIES dfamin_generate verify_test_proofs

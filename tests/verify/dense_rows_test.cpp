@@ -1,4 +1,4 @@
-// Rows of 16 or more patches take the paths through StateMapCache and OriginTable.
+// Rows of 16 or more patches take the vectorized paths.
 #include "tests/verify/stored_proof.h"
 
 namespace dfamin {
@@ -18,7 +18,6 @@ Automaton make_layered_automaton(StateId state_count) {
   return make_automaton(rows);
 }
 
-// Among 1,000 splits, several have the same code.
 TEST(DenseRowsTest, AcceptsOnlyCorrectLineageWithManySplits) {
   constexpr StateId kStateCount = 4000;
   std::vector<Lineage> lineage(kStateCount);
@@ -29,7 +28,6 @@ TEST(DenseRowsTest, AcceptsOnlyCorrectLineageWithManySplits) {
   expect_verdict(proof, "minimality is not proved");
 }
 
-// The output state of the copy is too far from those of its neighbors for a one-byte code.
 TEST(DenseRowsTest, ChecksEdgesToDistantMember) {
   constexpr StateId kCopy = 600;
   Automaton input = make_layered_automaton(800);

@@ -1,4 +1,4 @@
-#include "verify/mapped_rows.h"
+#include "verify/kernels/mapped_rows.h"
 
 #include <gmock/gmock.h>
 
@@ -24,16 +24,17 @@ class MappedRowsTest : public testing::Test {
  protected:
   /// Returns the output states of the expanded rows, and expects that those rows are correct.
   std::vector<StateId> expand_rows() {
-    OutputPiece piece{10, output};
+    OutputPiece piece{{.first_state = 10}, output};
     unpack_table(output, piece.table);
+    Buffer<std::uint32_t> expected;
+    unpack_table(input, expected);
     MappedRows mapped;
-    mapped.expand_rows({input, state_map, input.patch_targets}, piece);
-    std::vector<StateId> states(mapped.get_output_states().begin(), mapped.get_output_states().end());
-    DenseRows expected;
-    unpack_rows(input, expected);
-    for (std::size_t index = 0; index < states.size(); ++index) {
-      const std::size_t row = std::ranges::find(state_map, states[index]) - state_map.begin();
-      EXPECT_EQ(mapped.get_rows().copy_rows(index, 1), expected.copy_rows(row, 1));
+    std::vector<StateId> states;
+    for (const MemberRow& member : mapped.expand_rows({input, state_map, input.patch_targets}, piece)) {
+      const std::size_t row = std::ranges::find(state_map, member.output_state) - state_map.begin();
+      const std::size_t row_size = 1 + input.symbol_count;
+      EXPECT_TRUE(std::equal(member.words, member.words + row_size, &expected[row * row_size]));
+      states.push_back(member.output_state);
     }
     return states;
   }
@@ -66,10 +67,10 @@ TEST_F(MappedRowsTest, ExpandsRowAfterEachChangeOfItsPackedOutputRow) {
 }
 
 TEST_F(MappedRowsTest, ExpandsRowsWhoseReferenceMapsOutsideOfPiece) {
-  for (const StateId output_state : {StateId{9}, kNoState}) {
-    state_map[0] = output_state;
-    EXPECT_EQ(expand_rows(), (std::vector<StateId>{output_state, 12, 13}));
-  }
+  state_map[0] = 9;
+  EXPECT_EQ(expand_rows(), (std::vector<StateId>{9, 12, 13}));
+  state_map[0] = kNoState;
+  EXPECT_EQ(expand_rows(), (std::vector<StateId>{12, 13}));
 }
 
 }  // namespace

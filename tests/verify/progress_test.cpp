@@ -4,6 +4,7 @@ namespace dfamin {
 namespace {
 
 constexpr StateId kBaseCount = 12;
+constexpr std::size_t kSweepOffset = 16;  ///< In saved progress.
 
 /// Two copies of an automaton with enough symbols that the signature sweep saves its progress.
 Automaton make_doubled_automaton() {
@@ -73,19 +74,19 @@ TEST(ProgressTest, FindsUnreachableStateAcrossInterruption) {
 }
 
 TEST(ProgressTest, RejectsPositionThatSkipsSignatures) {
-  constexpr std::size_t kSweepOffset = 16;
   StoredProof stored(claim_minimal(make_automaton({{0, 1, 2}, {1, 1, 1}, {1, 2, 2}}), {{}, {0, 0}, {0, 0}}));
   Bytes save = record_progress(stored, 1, {}, "equal signatures").back();
   save[kSweepOffset] = std::byte{2};
-  record_progress(stored, 2, save, "3 parts have no signature");
+  record_progress(stored, 2, save, "3 sub-blocks have no signature");
 }
 
-TEST(ProgressTest, RejectsSavedDigestThatDiffersFromPieces) {
-  constexpr std::size_t kOutputDigestOffset = 32;
-  StoredProof stored(build_proof(make_doubled_automaton()));
-  Bytes save = record_progress(stored, 1, {}, kAccepted).back();
-  save[kOutputDigestOffset] ^= std::byte{1};
-  record_progress(stored, 2, save, "the digests of the output pieces add up to");
+TEST(ProgressTest, RejectsPositionThatSkipsJumpEquations) {
+  StoredProof stored(build_proof(make_doubled_automaton(), {{1, JumpRule::kDistance}}));
+  std::vector<Bytes> saves = record_progress(stored, 1, {}, kAccepted);
+  Bytes& save = saves.at(2 * kBaseCount - 1);  // The end of the input sweep.
+  record_progress(stored, 2, save, kAccepted);
+  save[kSweepOffset] = std::byte{1};
+  record_progress(stored, 2, save, "0 jump equations were checked");
 }
 
 TEST(ProgressTest, IgnoresProgressOfAnotherQuotient) {

@@ -1,4 +1,4 @@
-#include "verify/row_edges.h"
+#include "verify/kernels/row_edges.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,3 @@
-#include "verify/signatures.h"
-
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -8,7 +6,8 @@
 #include "base/memory_store.h"
 #include "collective/in_process.h"
 #include "tests/verify/naive_proof.h"
-#include "verify/distinct_keys.h"
+#include "verify/kernels/distinct_keys.h"
+#include "verify/kernels/target_hashes.h"
 
 namespace dfamin::verify {
 namespace {
@@ -57,10 +56,11 @@ TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllPaths) {
     const std::vector<AncestorNode> nodes = generate_tree(random, automaton.shape.state_count);
     PackedRows rows;
     pack_rows(automaton.rows, rows);
-    PieceParts parts{.offsets = {0}};
+    SubBlockList sub_blocks{.offsets = {0}};
     for (std::uint32_t row = 0; row < nodes.size(); ++row) {
-      for (std::uint32_t round = 0; round < kRoundCount; ++round) parts.list.push_back({row, round, 0, 0});
-      parts.offsets.push_back(parts.list.size());
+      for (std::uint32_t round = 0; round < kRoundCount; ++round)
+        sub_blocks.list.push_back({row, round, 0, 0});
+      sub_blocks.offsets.push_back(sub_blocks.list.size());
     }
 
     TargetHasher hasher(random(), rows.symbol_count);
@@ -68,17 +68,17 @@ TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllPaths) {
     BijectionChecker<decltype(TargetHashes::distinguishing)> distinguishing;
     const auto record_hashes = [&](std::size_t max_mean_edge_count) {
       std::map<std::size_t, TargetHashes> hashes;
-      const auto consume = [&](std::span<const HashedPart> hashed_parts) {
-        for (const HashedPart& part : hashed_parts)
-          EXPECT_TRUE(hashes.emplace(part.index, part.hashes).second);
+      const auto consume = [&](std::span<const HashedSubBlock> hashed_sub_blocks) {
+        for (const HashedSubBlock& sub_block : hashed_sub_blocks)
+          EXPECT_TRUE(hashes.emplace(sub_block.index, sub_block.hashes).second);
       };
-      hasher.hash_parts({rows, {nodes, rows.patch_targets}, parts}, consume, max_mean_edge_count);
-      ASSERT_EQ(hashes.size(), parts.list.size());
-      for (std::size_t part = 0; part < parts.list.size(); ++part) {
-        const std::span<const StateId> targets = automaton.rows.get_row(parts.list[part].row);
-        const Birth birth = get_birth(parts.list[part].round);
-        common.record_pair(find_blocks(nodes, targets, birth - 2), hashes[part].common);
-        distinguishing.record_pair(find_blocks(nodes, targets, birth - 1), hashes[part].distinguishing);
+      hasher.hash_sub_blocks({rows, {nodes, rows.patch_targets}, sub_blocks}, consume, max_mean_edge_count);
+      ASSERT_EQ(hashes.size(), sub_blocks.list.size());
+      for (std::size_t sub_block = 0; sub_block < sub_blocks.list.size(); ++sub_block) {
+        const std::span<const StateId> targets = automaton.rows.get_row(sub_blocks.list[sub_block].row);
+        const Birth birth = get_birth(sub_blocks.list[sub_block].round);
+        common.record_pair(find_blocks(nodes, targets, birth - 2), hashes[sub_block].common);
+        distinguishing.record_pair(find_blocks(nodes, targets, birth - 1), hashes[sub_block].distinguishing);
       }
     };
     record_hashes(kMaxSymbolCount);
@@ -95,35 +95,35 @@ TEST(BirthLimitsTest, NoRowQueriesATargetBelowItsLimit) {
   for (int iteration = 0; iteration < 60; ++iteration) {
     PackedRows rows;
     pack_rows(generate_automaton(random, 60).rows, rows);
-    PieceParts parts{.offsets = {0}};
+    SubBlockList sub_blocks{.offsets = {0}};
     for (std::uint32_t row = 0; row < rows.get_row_count(); ++row) {
-      parts.list.push_back({row, static_cast<std::uint32_t>(random() % kRoundCount), 0, 0});
-      parts.offsets.push_back(row + 1);
+      sub_blocks.list.push_back({row, static_cast<std::uint32_t>(random() % kRoundCount), 0, 0});
+      sub_blocks.offsets.push_back(row + 1);
     }
     std::vector<Birth> limits(rows.patch_targets.size());
-    find_birth_limits(rows, parts, limits);
+    find_birth_limits(rows, sub_blocks, limits);
     DenseRows limit_rows;
     unpack_rows(rows, limits, limit_rows);
-    for (std::size_t row = 0; row < parts.list.size(); ++row)
-      EXPECT_LE(std::ranges::max(limit_rows.get_row(row)), get_birth(parts.list[row].round) - 2);
+    for (std::size_t row = 0; row < sub_blocks.list.size(); ++row)
+      EXPECT_LE(std::ranges::max(limit_rows.get_row(row)), get_birth(sub_blocks.list[row].round) - 2);
   }
 }
 
-TEST(DistinctKeysTest, ComparesWholeKeysIfLowerHalvesCollide) {
+TEST(DistinctKeysTest, ComparesWholeKeysIfFingerprintsCollide) {
   MemoryStore store(/*is_remote=*/true);
   const Placement placement({1, 1, 0}, 3);
   run_in_process(3, [&](Communicator& communicator) {
     const Shard shard(communicator, store, placement);
     std::vector<SegmentRef> segments;
-    DistinctKeys keys(shard, segments);
+    DistinctKeys keys(shard, segments, /*capacity=*/0);
     keys.add_key({.lo = 7, .hi = shard.rank});
-    EXPECT_FALSE(keys.has_duplicate());
+    EXPECT_FALSE(keys.has_duplicate(/*total_count=*/3000));
     if (shard.rank == 2) keys.add_key({.lo = 7, .hi = 1});
-    EXPECT_TRUE(keys.has_duplicate());
+    EXPECT_TRUE(keys.has_duplicate(/*total_count=*/3000));
   });
 }
 
-TEST(DistinctKeysTest, FindsOneRepetitionInEachBucket) {
+TEST(DistinctKeysTest, FindsOneRepetitionAmongRandomKeys) {
   const Placement placement({1 << 15, 1, 0}, 3);
   for (const bool is_remote : {false, true}) {
     MemoryStore store(is_remote);
@@ -132,13 +132,13 @@ TEST(DistinctKeysTest, FindsOneRepetitionInEachBucket) {
       for (std::uint64_t prefix = 0; prefix < 32; ++prefix) {
         std::mt19937_64 random(shard.rank);
         std::vector<SegmentRef> segments;
-        DistinctKeys keys(shard, segments);
-        const DistinctKeys::Key repeated{.lo = prefix << 59, .hi = mix_bits(prefix)};
+        DistinctKeys keys(shard, segments, /*capacity=*/0);
+        const DistinctKeys::Key repeated{.lo = mix_bits(~prefix), .hi = mix_bits(prefix)};
         if (shard.rank == 0) keys.add_key(repeated);
         for (int index = 0; index < 1000; ++index) keys.add_key({random(), random()});
-        EXPECT_FALSE(keys.has_duplicate());
+        EXPECT_FALSE(keys.has_duplicate(/*total_count=*/3000));
         if (shard.rank == prefix % 3) keys.add_key(repeated);
-        EXPECT_TRUE(keys.has_duplicate());
+        EXPECT_TRUE(keys.has_duplicate(/*total_count=*/3000));
       }
     });
   }

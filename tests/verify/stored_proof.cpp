@@ -93,18 +93,17 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
   std::vector<std::string> verdicts(options.rank_count, kAccepted);
   run_in_process(options.rank_count, [&](Communicator& communicator) {
     const Shard shard(communicator, store, placement, {.shares_memory = !store.is_remote()});
-    VerifiedPieces pieces;
     const VerificationTask task{shard.rank == 0 ? input : input_header,
                                 input_checksum,
                                 shard.rank == 0 ? quotient : quotient_header,
                                 options.saved_progress,
                                 options.save_progress,
                                 std::chrono::milliseconds(0),
-                                options.batch_bytes,
-                                &pieces};
+                                options.batch_bytes};
     try {
-      EXPECT_EQ(verify_quotient(shard, task).digest, expected_digest);
-      for (const auto& [piece, digest] : pieces.state_map) {
+      const VerifiedResult result = verify_quotient(shard, task);
+      EXPECT_EQ(result.digest, expected_digest);
+      for (const auto& [piece, digest] : result.pieces.state_map) {
         const auto expected = std::span(expected_state_map).subspan(piece.first_state, piece.row_count);
         EXPECT_EQ(digest, digest_state_map(piece.first_state, expected));
       }

@@ -1,0 +1,21 @@
+// Input: the checksum of the stored rows equals the one that was computed from the user's files.
+#pragma once
+
+#include "automaton/digest.h"
+#include "verify/kernels/row_sweep.h"
+
+namespace dfamin::verify {
+
+inline void add_input_checksum(const Context& context, const RowPiece& piece) {
+  context.progress.totals.input_checksum += checksum_packed_rows(piece.range.first_state, piece.rows);
+}
+
+/// Collective. Every row has a term in the checksum, so this is also the coverage total of the input sweep.
+inline void check_input_checksum(const Context& context) {
+  const std::uint64_t checksum = context.progress.reduce_totals().input_checksum;
+  if (checksum != context.task.input_checksum)
+    fail_check("the stored input has checksum {:016x}, expected {:016x}", checksum,
+               context.task.input_checksum);
+}
+
+}  // namespace dfamin::verify

@@ -1,0 +1,44 @@
+#include "verify/checks/lineage.h"
+
+#include "verify/kernels/ancestry.h"
+
+namespace dfamin::verify {
+
+Splits check_lineage(const Context& context) {
+  const StateId state_count = context.layout.get_shape().state_count;
+  std::vector<LocalPiece> pieces = context.layout.locate_pieces(context.shard, context.task.quotient.lineage);
+  PieceReader reader(context.shard, pieces);
+  Buffer<Lineage> lineage;
+  lineage.reserve(context.layout.get_local_count());
+  std::uint32_t own_root_count = 0;
+  for (const LocalPiece& piece : pieces) {
+    const Buffer<Lineage> records = reader.read_records<Lineage>();
+    for (StateId row = 0; row < records.size(); ++row) {
+      const auto [parent, birth_round] = records[row];
+      if (parent == kNoState) {
+        ++own_root_count;
+      } else if (parent >= state_count || birth_round > kMaxRound) {
+        fail_check("output state {} has parent {} and birth_round {}, expected at most {} and {}",
+                   piece.location.first_state + row, parent, birth_round, state_count - 1, kMaxRound);
+      }
+    }
+    lineage.append(records);
+  }
+  const std::uint64_t root_count =
+      sum_summaries(exchange_summaries(context.shard.communicator, {own_root_count}), 0);
+  if (root_count != 1) fail_check("the lineage has {} roots, expected 1", root_count);
+
+  // Births descend along parents, so there is no cycle, and every path ends at the root.
+  Splits splits(context, std::move(lineage));
+  for (const Chunk& range : context.layout.get_ranges()) {
+    for (const SplitCount& split : splits.select_splits(range)) {
+      const Lineage& origin = splits.get_lineage()[split.parent];
+      if (split.round > origin.birth_round || origin.parent == kNoState) continue;
+      fail_check("in the lineage, a child of round {} is not younger than its parent, output state {}",
+                 split.round, range.first_state + (split.parent - range.first_index));
+    }
+  }
+  return splits;
+}
+
+}  // namespace dfamin::verify

@@ -1,0 +1,82 @@
+#include "verify/checks/reachability.h"
+
+#include "shard/shard_io.h"
+#include "verify/kernels/row_edges.h"
+
+namespace dfamin::verify {
+
+ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const StateId> state_map)
+    : shard_(context.shard),
+      state_map_(state_map),
+      has_depths_(is_true_on_any_rank(shard_.communicator,
+                                      shard_.rank == 0 && !context.task.quotient.search_depths.empty())),
+      targets_(shard_) {
+  if (has_depths_) depths_ = read_column<Depth>(shard_, context.task.quotient.search_depths);
+  Buffer<std::uint32_t> saved_flags;
+  if (context.progress.get_resume_state(kInputSweep) != 0)
+    saved_flags = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
+  for (const Chunk& chunk : shard_.chunks) {
+    const std::span<Target> targets = targets_.select_range(chunk);
+    for (StateId row = 0; row < targets.size(); ++row) {
+      const std::size_t index = chunk.first_index + row;
+      const bool is_start = chunk.first_state + row == shard_.shape.start_state;
+      const bool is_mapped = state_map[index] != kNoState;
+      const Depth depth = has_depths_ ? depths_[index] : static_cast<Depth>(!is_start);
+      if (is_mapped && (depth == 0) != is_start) {
+        fail_check("state {} has search depth {}, expected 0 for the start state and no other",
+                   chunk.first_state + row, depth);
+      }
+      targets[row] = {state_map[index],
+                      is_mapped && (saved_flags.empty() || saved_flags[index] != 0) ? depth : 0};
+    }
+  }
+}
+
+/// Sets each patch's element of `source_depths` to the lowest depth of the mapped rows that contain it.
+void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Depth> source_depths) const {
+  Buffer<Depth> row_depths(piece.range.state_count);
+  for (StateId row = 0; row < row_depths.size(); ++row) {
+    const StateId state = piece.range.first_state + row;
+    const std::size_t index = piece.range.first_index + row;
+    const Depth depth = has_depths_ ? depths_[index] : state == shard_.shape.start_state ? 0 : state + 1;
+    row_depths[row] = state_map_[index] == kNoState ? std::numeric_limits<Depth>::max() : depth;
+  }
+  find_patch_minimums(piece.rows, row_depths, source_depths);
+  if (!has_depths_)
+    std::ranges::transform(source_depths, piece.rows.patch_targets, source_depths.begin(), std::greater{});
+}
+
+std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch) {
+  source_depths_.resize(batch.patch_targets.size());
+  for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths_));
+  const auto visit_target = [](Target& target, Depth source_depth) {
+    const std::atomic_ref depth(target.unproved_depth);
+    if (source_depth < depth.load(std::memory_order_relaxed)) depth.store(0, std::memory_order_relaxed);
+    return target.output_state;
+  };
+  targets_.query_values(batch.patch_targets, source_depths_, visit_target, output_states_);
+  return output_states_;
+}
+
+void ReachabilityCheck::check_all_proved() const {
+  targets_.synchronize_ranks();
+  for (const Chunk& chunk : shard_.chunks) {
+    const std::span<const Target> targets = targets_.select_range(chunk);
+    const auto unproved =
+        std::ranges::find_if(targets, [](Target target) { return target.unproved_depth != 0; });
+    if (unproved == targets.end()) continue;
+    fail_check("state {} is mapped but not proved reachable: no mapped predecessor has a lower depth",
+               chunk.first_state + (unproved - targets.begin()));
+  }
+}
+
+Dataset ReachabilityCheck::write_unproved_states() const {
+  Buffer<std::uint32_t> flags(state_map_.size());
+  for (const Chunk& chunk : shard_.chunks) {
+    std::ranges::transform(targets_.select_range(chunk), &flags[chunk.first_index],
+                           [](Target target) { return target.unproved_depth != 0; });
+  }
+  return write_column<std::uint32_t>(shard_, flags, Retention::kScratch);
+}
+
+}  // namespace dfamin::verify

@@ -1,0 +1,46 @@
+// Reachability: each mapped state but the start has a mapped predecessor of lower search depth, or of lower
+// number if no depths are stored.
+#pragma once
+
+#include "verify/kernels/row_sweep.h"
+
+namespace dfamin::verify {
+
+/// The evidence travels with the requests that look up the state map, so this class answers those too.
+class ReachabilityCheck {
+ public:
+  /// Collective. Restores the saved progress. Targets can be visited after the next exchange.
+  ReachabilityCheck(const Context& context, std::span<const StateId> state_map);
+
+  /// Collective like the operations of DistributedArray. Records the edges of `batch`, and returns the output
+  /// state of each of its patch targets. The result is valid until the next call.
+  std::span<const StateId> visit_targets(const RowBatch& batch);
+
+  /// Collective, after all batches.
+  void check_all_proved() const;
+
+  /// Collective. Returns a value for Progress::unproved_states.
+  Dataset write_unproved_states() const;
+
+ private:
+  using Depth = std::uint32_t;
+
+  struct Target {
+    StateId output_state;
+    Depth unproved_depth;  ///< The depth while the state needs a predecessor, and then 0.
+  };
+
+  void find_source_depths(const RowPiece& piece, std::span<Depth> source_depths) const;
+
+  const Shard& shard_;
+  std::span<const StateId> state_map_;
+  /// Without stored depths, every target has depth 1, and a source has depth 0 if it precedes its target and
+  /// depth 1 if not. A request then carries one bit.
+  bool has_depths_;
+  Buffer<Depth> depths_;  ///< By local index, if `has_depths_`.
+  DistributedArray<Target> targets_;
+  Buffer<Depth> source_depths_;    ///< By patch of the batch.
+  Buffer<StateId> output_states_;  ///< By patch of the batch.
+};
+
+}  // namespace dfamin::verify

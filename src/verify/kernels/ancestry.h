@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+
+#include "verify/context.h"
+
+namespace dfamin::verify {
+
+/// The largest sub-block of a split keeps its block, so a block has at most half the states of its parent,
+/// plus one.
+inline constexpr std::uint32_t kMaxLineageDepth = std::numeric_limits<StateId>::digits + 1;
+
+/// A birth round plus 2, or 0 for the root. So "round r - 1" is above the root for every round r.
+using Birth = std::uint32_t;
+inline constexpr Birth kRootBirth = 0;
+inline constexpr std::uint32_t kMaxRound = std::numeric_limits<Birth>::max() - 2;
+constexpr Birth get_birth(std::uint32_t round) { return round + 2; }
+
+/// An output state in a copy of a subtree of the lineage.
+struct AncestorNode {
+  StateId block;  ///< The output state.
+  Birth birth;
+  std::uint32_t parent_index;  ///< The root is its own parent.
+};
+
+/// Some output states with their ancestors.
+struct AncestorForest {
+  std::span<const AncestorNode> nodes;
+  std::span<const std::uint32_t> node_indexes;  ///< One per requested state.
+};
+
+/// Brings the nodes `indexes` and their ancestors, `level_count` levels in all, into the cache. Level by
+/// level, the cache misses overlap. Overwrites `indexes`.
+void prefetch_ancestors(std::span<const AncestorNode> nodes, std::span<std::uint32_t> indexes,
+                        std::size_t level_count);
+
+/// Finds the ancestors of output states. Rejects a lineage in which it would have to follow more than
+/// kMaxLineageDepth parents.
+class Ancestry {
+ public:
+  /// Collective. Requires that `lineage`, of the local output states, has passed check_lineage.
+  Ancestry(const Context& context, std::span<const Lineage> lineage);
+
+  /// Collective like the operations of DistributedArray. `find_birth_limits` returns a limit for each of
+  /// `output_states`. A state's nearest ancestor whose birth is at most that limit may appear as a root. The
+  /// result is valid until the next call, while `output_states` is.
+  AncestorForest fetch_ancestors(std::span<const StateId> output_states,
+                                 const std::function<Buffer<Birth>()>& find_birth_limits);
+
+ private:
+  void fetch_level(const LookupPlan& plan, std::span<const Birth> limits, std::uint32_t distance);
+  void check_depths(const Chunk& range) const;
+
+  const Context& context_;
+  OutputArray<AncestorNode> nodes_;  ///< Each `parent_index` is a state.
+  std::optional<LookupPlan> plan_;   ///< Its requests are the first of `fetched_nodes_`.
+  Buffer<AncestorNode> fetched_nodes_;
+};
+
+}  // namespace dfamin::verify

@@ -1,0 +1,140 @@
+// The simple model: for each sub-block and each symbol, walk up from the target until an ancestor is old
+// enough.
+//
+// To do that for a vector of symbols at once, the nearest ancestors of the current row's targets are kept in
+// arrays that are indexed by symbol. Rows are visited in preorder of their references, so a step to the next
+// row replaces few targets. journal/verification.md has the measurements.
+#include "verify/kernels/target_hashes.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "verify/kernels/dense_hashes.cpp"
+#include <hwy/foreach_target.h>
+
+#include "automaton/unpack_row-inl.h"
+#include "verify/kernels/current_row-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dfamin::verify::HWY_NAMESPACE {
+
+/// Expands the rows of a piece in preorder, a window at a time. Of earlier windows it keeps only the rows
+/// that later ones refer to, so it touches a small fraction of the memory of unpack_rows.
+class RowWindows {
+ public:
+  RowWindows(const PackedRows& rows, std::span<const std::uint32_t> patch_values, std::size_t window_size)
+      : rows_(rows),
+        unpacker_(rows, patch_values.data()),
+        order_(list_rows_in_preorder(rows.references)),
+        window_size_(window_size),
+        last_uses_(order_.size()),
+        addresses_(order_.size()),
+        window_values_((window_size + 1) * rows.symbol_count + kRowPadding, kNoState),
+        kept_values_(order_.size() * rows.symbol_count + kRowPadding) {
+    for (std::size_t position = 0; position < order_.size(); ++position)
+      last_uses_[order_[position]] = last_uses_[rows.references[order_[position]]] = position;
+  }
+
+  std::span<const std::uint16_t> get_order() const { return order_; }
+
+  /// Returns the rows of the next window, or nothing at the end.
+  std::span<const std::uint16_t> expand_window() {
+    const std::size_t symbol_count = rows_.symbol_count;
+    std::copy_n(get_values(window_size_ - 1), symbol_count, window_values_.data());
+    const auto window = std::span(order_).subspan(end_, std::min(window_size_, order_.size() - end_));
+    end_ += window.size();
+    const row_ops::RowUnpacker unpacker = unpacker_;
+    std::uint32_t* values = window_values_.data();
+    for (const std::size_t row : window) {
+      addresses_[row] = values += symbol_count;
+      unpacker.unpack_row(row, addresses_[rows_.references[row]], values);
+    }
+    for (const std::size_t row : window) {
+      if (last_uses_[row] < end_) continue;
+      std::uint32_t* copy = &kept_values_[kept_count_++ * symbol_count];
+      row_ops::copy_values(std::exchange(addresses_[row], copy), symbol_count, copy);
+    }
+    return window;
+  }
+
+  /// Returns row `index` of the window. The previous row in preorder, or one of kNoState, precedes it in
+  /// memory.
+  const std::uint32_t* get_values(std::size_t index) const {
+    return &window_values_[(index + 1) * rows_.symbol_count];
+  }
+
+ private:
+  const PackedRows& rows_;
+  row_ops::RowUnpacker unpacker_;
+  Buffer<std::uint16_t> order_;
+  std::size_t window_size_;
+  std::size_t end_ = 0;
+  Buffer<std::uint16_t> last_uses_;  ///< By row, the last position in `order_` that needs its values.
+  Buffer<const std::uint32_t*> addresses_;
+  Buffer<std::uint32_t> window_values_;
+  Buffer<std::uint32_t> kept_values_;
+  std::size_t kept_count_ = 0;
+};
+
+template <bool kIsNarrow>
+HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, SymbolWeights& weights,
+                                           HashConsumer consume) {
+  const auto& [rows, targets, sub_blocks] = piece;
+  // The ancestors of a window should fit the first-level cache.
+  constexpr std::size_t kWindowPatchCount = 256;
+  const std::size_t window_size =
+      std::clamp<std::size_t>(kWindowPatchCount * rows.get_row_count() / rows.patch_targets.size(), 1, 32);
+  RowWindows windows(rows, targets.node_indexes, window_size);
+  CurrentRow<kIsNarrow> current(targets.nodes.data(), rows.symbol_count);
+  Buffer<std::uint32_t> patch_nodes(window_size * rows.symbol_count + kRowPadding);
+  Buffer<HashedSubBlock> hashed_sub_blocks;
+  for (auto window = windows.expand_window(); !window.empty(); window = windows.expand_window()) {
+    std::size_t sub_block_count = 0;
+    std::uint32_t* end = patch_nodes.data();
+    for (const std::size_t row : window) {
+      __builtin_prefetch(sub_blocks.list.data() + sub_blocks.offsets[row]);
+      sub_block_count += sub_blocks.offsets[row + 1] - sub_blocks.offsets[row];
+      const auto nodes = targets.node_indexes.subspan(rows.patch_offsets[row]);
+      const std::size_t count = rows.patch_offsets[row + 1] - rows.patch_offsets[row];
+      // Most rows take the copy of constant size, which has no unpredictable branch.
+      if (count <= kRowPadding && kRowPadding <= nodes.size()) {
+        std::memcpy(end, nodes.data(), kRowPadding * sizeof *end);
+      } else {
+        std::copy_n(nodes.data(), count, end);
+      }
+      end += count;
+    }
+    prefetch_ancestors(targets.nodes, {patch_nodes.data(), end}, kLevelCount);
+    hashed_sub_blocks.resize(sub_block_count);
+    HashedSubBlock* hashed = hashed_sub_blocks.data();
+    const std::uint32_t* values = windows.get_values(0);
+    for (const std::size_t row : window) {
+      current.set_targets(values, values - rows.symbol_count);
+      for (std::size_t index = sub_blocks.offsets[row]; index < sub_blocks.offsets[row + 1];
+           ++index, ++hashed) {
+        hashed->index = index;
+        current.hash_targets(sub_blocks.list[index].round, weights, hashed->hashes);
+      }
+      values += rows.symbol_count;
+    }
+    consume(hashed_sub_blocks);
+  }
+}
+
+void hash_rows(const SignaturePiece& piece, SymbolWeights& weights, HashConsumer consume) {
+  (piece.rows.symbol_count <= kSymbolsPerMask ? hash_windows<true> : hash_windows<false>)(piece, weights,
+                                                                                          consume);
+}
+
+}  // namespace dfamin::verify::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dfamin::verify {
+
+HWY_EXPORT(hash_rows);
+
+void TargetHasher::hash_dense_rows(const SignaturePiece& piece, HashConsumer consume) {
+  HWY_DYNAMIC_DISPATCH(hash_rows)(piece, weights_, consume);
+}
+
+}  // namespace dfamin::verify
+#endif

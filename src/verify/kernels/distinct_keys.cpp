@@ -1,0 +1,122 @@
+#include "verify/kernels/distinct_keys.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include "shard/lookup.h"
+
+namespace dfamin::verify {
+namespace {
+
+using Key = DistinctKeys::Key;
+
+constexpr std::size_t kKeysPerSegment = (8 << 20) / sizeof(Key);
+/// A key's *fingerprint* is its lowest bits: enough that 1.5% to 3% of the keys of a rank share theirs.
+constexpr unsigned kSpareFingerprintBits = 5;
+constexpr unsigned kMaxFingerprintBits = 30;
+constexpr unsigned kIndexBits = 64 - kMaxFingerprintBits;
+
+Rank choose_rank(Rank rank_count, Key key) { return Uint128{key.hi} * rank_count >> 64; }
+
+bool are_equal(Key left, Key right) { return left.lo == right.lo && left.hi == right.hi; }
+
+/// Returns the indexes, in each of `messages`, of the fingerprints that occur more than once in all of them.
+Outbox<std::uint32_t> find_repetitions(const Outbox<std::uint32_t>& messages, unsigned fingerprint_bits) {
+  struct Word {
+    std::uint32_t seen_once;
+    std::uint32_t seen_twice;
+  };
+  Buffer<Word> words((std::size_t{1} << fingerprint_bits) / 32, {});
+  const auto visit_fingerprints = [&](std::span<const std::uint32_t> message, auto visit) {
+    for (std::size_t index = 0; index < message.size(); ++index) {
+      prefetch_to_l2(&words[message[std::min(index + 3 * kPrefetchDistance, message.size() - 1)] / 32]);
+      visit(index, words[message[index] / 32], 1U << message[index] % 32);
+    }
+  };
+  for (const Buffer<std::uint32_t>& message : messages) {
+    visit_fingerprints(message, [](std::size_t /*index*/, Word& word, std::uint32_t bit) {
+      word = {word.seen_once | bit, word.seen_twice | (word.seen_once & bit)};
+    });
+  }
+  Outbox<std::uint32_t> indexes(messages.size());
+  for (Rank rank = 0; rank < messages.size(); ++rank) {
+    visit_fingerprints(messages[rank], [&](std::size_t index, Word word, std::uint32_t bit) {
+      if ((word.seen_twice & bit) != 0) indexes[rank].push_back(index);
+    });
+  }
+  return indexes;
+}
+
+}  // namespace
+
+DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t capacity)
+    : shard_(shard), segments_(segments) {
+  keys_.reserve(capacity);
+  Outbox<SegmentRange> outbox(shard.rank_count);
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const SegmentRef& segment = segments[index];
+    outbox[index % shard.rank_count].push_back({segment, 0, segment.size});
+  }
+  for (const SharedBytes& saved :
+       shard.store.read_ranges(exchange_records(shard.communicator, outbox).messages[0])) {
+    keys_.append(Bytes(saved.bytes).reinterpret_as<Key>());
+  }
+  saved_count_ = keys_.size();
+}
+
+void DistinctKeys::save_keys() {
+  std::vector<std::future<SegmentRef>> writes;
+  while (saved_count_ < keys_.size()) {
+    const auto keys = std::span(keys_).subspan(saved_count_, std::min(kKeysPerSegment, get_unsaved_count()));
+    writes.push_back(shard_.store.put_segment(Bytes(std::as_bytes(keys)), Retention::kScratch));
+    saved_count_ += keys.size();
+  }
+  Buffer<SegmentRef> segments;
+  for (std::future<SegmentRef>& write : writes) segments.push_back(write.get());
+  std::ranges::copy(gather_records<SegmentRef>(shard_.communicator, segments), std::back_inserter(segments_));
+}
+
+// Each key has a rank. The ranks first compare fingerprints, and then the whole keys that share theirs.
+bool DistinctKeys::has_duplicate(std::uint64_t total_count) const {
+  const Rank rank_count = shard_.rank_count;
+  const unsigned fingerprint_bits = std::min<unsigned>(
+      std::bit_width(total_count / rank_count) + kSpareFingerprintBits, kMaxFingerprintBits);
+  Outbox<std::uint64_t> entries(rank_count);  // A fingerprint above the index of its key.
+  for (Buffer<std::uint64_t>& rank_entries : entries) rank_entries.reserve(keys_.size() / rank_count * 9 / 8);
+  for (std::size_t index = 0; index < keys_.size(); ++index) {
+    const std::uint64_t fingerprint = keys_[index].lo & ((1U << fingerprint_bits) - 1);
+    entries[choose_rank(rank_count, keys_[index])].push_back(fingerprint << kIndexBits | index);
+  }
+  const auto get_key = [&](std::uint64_t entry) {
+    return keys_[entry & ((std::uint64_t{1} << kIndexBits) - 1)];
+  };
+  const auto have_equal_keys = [&](std::uint64_t left, std::uint64_t right) {
+    return (left ^ right) >> kIndexBits == 0 && are_equal(get_key(left), get_key(right));
+  };
+
+  const hwy::Sorter sort;
+  bool has_equal = false;
+  Outbox<std::uint32_t> messages;
+  for (Buffer<std::uint64_t>& rank_entries : entries) {
+    if (!shard_.profile.shares_memory) {
+      // Sorted fingerprints compress, and a frequent key is found before it floods its rank.
+      sort(rank_entries.data(), rank_entries.size(), hwy::SortAscending());
+      has_equal |= std::ranges::adjacent_find(rank_entries, have_equal_keys) != rank_entries.end();
+      if (has_equal) rank_entries.clear();
+    }
+    std::ranges::transform(rank_entries, messages.emplace_back(rank_entries.size()).begin(),
+                           [](std::uint64_t entry) { return entry >> kIndexBits; });
+  }
+  messages = find_repetitions(exchange_records(shard_.communicator, messages).messages, fingerprint_bits);
+  messages = exchange_records(shard_.communicator, messages).messages;
+
+  Outbox<Key> outbox(rank_count);
+  for (Rank rank = 0; rank < rank_count; ++rank) {
+    for (const std::uint32_t index : messages[rank]) outbox[rank].push_back(get_key(entries[rank][index]));
+  }
+  Buffer<Key> received = concatenate_messages(exchange_records(shard_.communicator, outbox).messages);
+  sort(received.data(), received.size(), hwy::SortAscending());
+  has_equal |= std::ranges::adjacent_find(received, are_equal) != received.end();
+  return is_true_on_any_rank(shard_.communicator, has_equal);
+}
+
+}  // namespace dfamin::verify

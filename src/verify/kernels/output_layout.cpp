@@ -1,0 +1,59 @@
+#include "verify/kernels/output_layout.h"
+
+#include "shard/shard_io.h"
+#include "verify/failure_propagation.h"
+
+namespace dfamin::verify {
+
+OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_map)
+    : shape_{.symbol_count = shard.shape.symbol_count} {
+  Buffer<StateId> own_ends;
+  for (const Chunk& chunk : shard.chunks) {
+    StateId end_state = 0;
+    for (const StateId output_state : state_map.subspan(chunk.first_index, chunk.state_count))
+      end_state = std::max<StateId>(end_state, output_state + 1);  // kNoState wraps to 0.
+    own_ends.push_back(end_state);
+  }
+  Outbox<StateId> ends(shard.rank_count, own_ends);
+  ends = exchange_records(shard.communicator, ends).messages;
+
+  std::vector<StateId> owned_counts(shard.rank_count);
+  StateId& state_count = shape_.state_count;
+  for (std::uint32_t chunk = 0; chunk < shard.placement.get_chunk_count(); ++chunk) {
+    const auto [rank, index] = shard.placement.locate_state(chunk << shard.chunk_bits);
+    const StateId new_count = std::max(state_count, ends[rank][index >> shard.chunk_bits]) - state_count;
+    const LocalIndex first_index(owned_counts[rank]);
+    if (rank == shard.rank) ranges_.push_back({state_count, new_count, first_index});
+    if (new_count > 0 && (runs_.empty() || runs_.back().location.rank != rank))
+      runs_.push_back({state_count, {rank, first_index}});
+    owned_counts[rank] += new_count;
+    state_count += new_count;
+  }
+  local_count_ = owned_counts[shard.rank];
+
+  bucket_bits_ = std::bit_width(state_count / runs_.size() / 8);
+  std::uint32_t run_count = 0;
+  for (std::uint64_t bucket = 0; bucket <= (std::uint64_t{state_count} >> bucket_bits_) + 1; ++bucket) {
+    while (run_count < runs_.size() && runs_[run_count].first_state < bucket << bucket_bits_) ++run_count;
+    bucket_runs_.push_back(run_count);
+  }
+}
+
+std::vector<LocalPiece> OutputLayout::locate_pieces(const Shard& shard, const Dataset& dataset) const {
+  const std::vector<PieceLocation> found = distribute_pieces(shard, dataset, [&](const PieceLocation& piece) {
+    return locate_state(std::min(piece.first_state, shape_.state_count - 1)).rank;
+  });
+  std::vector<LocalPiece> pieces;
+  auto piece = found.begin();
+  for (const Chunk& range : ranges_) {
+    if (range.state_count == 0) continue;
+    if (piece == found.end() || piece->first_state != range.first_state ||
+        piece->row_count != range.state_count)
+      fail_check("dataset has no piece of {} rows at output state {}", range.state_count, range.first_state);
+    pieces.push_back({*piece++, range.first_index});
+  }
+  if (piece != found.end()) fail_check("dataset has an extra piece at output state {}", piece->first_state);
+  return pieces;
+}
+
+}  // namespace dfamin::verify

@@ -1,0 +1,99 @@
+#include "verify/kernels/piece_reader.h"
+
+#include "automaton/row_codec.h"
+#include "base/record_codec.h"
+#include "shard/shard_io.h"
+#include "verify/failure_propagation.h"
+
+namespace dfamin::verify {
+namespace {
+
+constexpr std::size_t kReadAheadBytes = 32 << 20;
+
+/// Returns how many of `pieces` start in their first `byte_count` bytes.
+std::size_t count_leading_pieces(std::span<const LocalPiece> pieces, std::size_t byte_count) {
+  std::size_t count = 0;
+  for (std::size_t bytes = 0; count < pieces.size() && bytes < byte_count; ++count)
+    bytes += pieces[count].location.range.size;
+  return count;
+}
+
+std::size_t load_pieces(SegmentStore& store, std::span<LocalPiece> pieces) {
+  const auto is_missing = [](const LocalPiece& piece) { return piece.encoded.bytes.empty(); };
+  std::vector<SegmentRange> ranges;
+  for (const LocalPiece& piece : pieces) {
+    if (is_missing(piece)) ranges.push_back(piece.location.range);
+  }
+  std::vector<SharedBytes> contents = store.read_ranges(ranges);
+  auto content = contents.begin();
+  for (LocalPiece& piece : pieces) {
+    if (is_missing(piece)) piece.encoded = std::move(*content++);
+  }
+  return pieces.size();
+}
+
+}  // namespace
+
+std::vector<LocalPiece> locate_input_pieces(const Shard& shard, const Dataset& dataset) {
+  std::vector<LocalPiece> pieces;
+  for (const PieceLocation& piece : locate_owned_pieces(shard, dataset))
+    pieces.push_back({piece, shard.placement.locate_state(piece.first_state).index});
+  return pieces;
+}
+
+PieceReader::PieceReader(const Shard& shard, std::span<LocalPiece> pieces, std::size_t retained_bytes)
+    : shard_(shard), pieces_(pieces), retained_bytes_(retained_bytes) {
+  start_read_ahead(pieces);
+}
+
+StateId PieceReader::get_next_state(std::size_t byte_count) const {
+  const std::size_t count = count_leading_pieces(pieces_, byte_count);
+  return count == pieces_.size() ? kNoState : pieces_[count].location.first_state;
+}
+
+void PieceReader::start_read_ahead(std::span<LocalPiece> pieces) {
+  if (pieces.empty()) return;
+  next_read_ =
+      std::async(shard_.profile.compresses_segments ? std::launch::async : std::launch::deferred, load_pieces,
+                 std::ref(shard_.store), pieces.first(count_leading_pieces(pieces, kReadAheadBytes)));
+}
+
+SharedBytes PieceReader::read_piece() {
+  if (ready_count_ == 0) {
+    ready_count_ = next_read_.get();
+    start_read_ahead(pieces_.subspan(ready_count_));
+  }
+  SharedBytes& encoded = pieces_.front().encoded;
+  pieces_ = pieces_.subspan(1);
+  --ready_count_;
+  retained_bytes_ -= std::min(retained_bytes_, encoded.bytes.size());
+  return retained_bytes_ > 0 ? encoded : std::exchange(encoded, {});
+}
+
+Chunk PieceReader::read_rows(const Shape& shape, PackedRows& rows) {
+  const Chunk range = pieces_.front().get_range();
+  decode_rows(read_piece().bytes, shape.symbol_count, rows);
+  if (rows.get_row_count() != range.state_count) {
+    fail_check("piece at state {} has {} rows, expected {}", range.first_state, rows.get_row_count(),
+               range.state_count);
+  }
+  StateId max_target = 0;
+  for (const StateId target : rows.patch_targets) max_target = std::max(max_target, target);
+  if (max_target >= shape.state_count) {
+    fail_check("piece at state {} has target {}, expected less than state_count {}", range.first_state,
+               max_target, shape.state_count);
+  }
+  return range;
+}
+
+Bytes PieceReader::read_record_bytes(std::size_t record_size) {
+  const PieceLocation& piece = pieces_.front().location;
+  Bytes records = decode_records(read_piece().bytes);
+  if (records.size() != piece.row_count * record_size) {
+    fail_check("piece at state {} has {} bytes, expected {}", piece.first_state, records.size(),
+               piece.row_count * record_size);
+  }
+  return records;
+}
+
+}  // namespace dfamin::verify

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <future>
+
+#include "automaton/dataset.h"
+#include "automaton/packed_rows.h"
+#include "shard/shard.h"
+
+namespace dfamin::verify {
+
+/// A piece of a dataset, on the rank that owns its states.
+struct LocalPiece {
+  Chunk get_range() const { return {location.first_state, location.row_count, first_index}; }
+
+  PieceLocation location;
+  LocalIndex first_index{};
+  SharedBytes encoded;  ///< Empty unless the piece is in memory.
+};
+
+/// Collective. Returns this rank's pieces of a dataset that is indexed by input state.
+std::vector<LocalPiece> locate_input_pieces(const Shard& shard, const Dataset& dataset);
+
+/// Decodes pieces in order. Reads those that are not in memory several MiB ahead, on another thread if they
+/// cross a network. Each read requires that a piece remains. The destructor waits for a read in progress.
+class PieceReader {
+ public:
+  /// Leaves about the first `retained_bytes` that it reads in `pieces`, for later readers.
+  PieceReader(const Shard& shard, std::span<LocalPiece> pieces, std::size_t retained_bytes = 0);
+
+  /// Returns the first state of the piece that follows the next `byte_count` stored bytes, or kNoState.
+  StateId get_next_state(std::size_t byte_count = 0) const;
+
+  /// Returns the range of the piece. Checks its row count, and that all targets are below
+  /// `shape.state_count`.
+  Chunk read_rows(const Shape& shape, PackedRows& rows);
+
+  /// Checks the record count.
+  template <Serializable Record>
+  Buffer<Record> read_records() {
+    return read_record_bytes(sizeof(Record)).template reinterpret_as<Record>();
+  }
+
+ private:
+  void start_read_ahead(std::span<LocalPiece> pieces);
+  SharedBytes read_piece();
+  Bytes read_record_bytes(std::size_t record_size);
+
+  const Shard& shard_;
+  std::span<LocalPiece> pieces_;  ///< Those that remain.
+  std::size_t retained_bytes_;
+  std::size_t ready_count_ = 0;         ///< Of the leading `pieces_` that are in memory.
+  std::future<std::size_t> next_read_;  ///< Of the pieces after those. Returns their count.
+};
+
+}  // namespace dfamin::verify

@@ -1,0 +1,148 @@
+#include "verify/kernels/splits.h"
+
+#include <numeric>
+
+namespace dfamin::verify {
+namespace {
+
+/// A rank sends at most this many splits of one parent directly to the parent's owner.
+constexpr std::size_t kMaxDirectSplitCount = 16;
+
+/// A stable radix sort. With AVX2, it is faster than a vectorized quicksort.
+template <std::uint32_t SplitCount::*kField>
+void sort_by_field(Buffer<SplitCount>& splits, Buffer<SplitCount>& scratch) {
+  constexpr unsigned kMaxDigitBits = 11;
+  std::uint32_t all_bits = 0;
+  for (const SplitCount& split : splits) all_bits |= split.*kField;
+  const unsigned width = std::bit_width(all_bits);
+  scratch.resize(splits.size());
+  for (unsigned shift = 0, pass_count = (width + kMaxDigitBits - 1) / kMaxDigitBits; pass_count > 0;
+       --pass_count) {
+    const unsigned digit_bits = (width - shift) / pass_count;
+    const auto get_digit = [=](const SplitCount& split) {
+      return split.*kField >> shift & ((1U << digit_bits) - 1);
+    };
+    std::array<std::uint32_t, 1 << kMaxDigitBits> offsets{};
+    for (const SplitCount& split : splits) ++offsets[get_digit(split)];
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+    SplitCount* sorted = scratch.data();
+    for (const SplitCount& split : splits) {
+      SplitCount* destination = sorted + offsets[get_digit(split)]++;
+      *destination = split;
+      __builtin_prefetch(destination + 8, /*rw=*/1);
+    }
+    splits.swap(scratch);
+    shift += digit_bits;
+  }
+}
+
+/// Returns the sum of the counts of each split, in ascending order of SplitCount::get_key.
+Buffer<SplitCount> combine_counts(Buffer<SplitCount> splits) {
+  Buffer<SplitCount> scratch;
+  sort_by_field<&SplitCount::round>(splits, scratch);
+  sort_by_field<&SplitCount::parent>(splits, scratch);
+  std::size_t split_count = 0;
+  SplitCount previous{kNoState, 0, 0};
+  for (SplitCount split : splits) {
+    // A product replaces an unpredictable branch.
+    const auto is_repeated = static_cast<std::uint32_t>(split.get_key() == previous.get_key());
+    split.child_count += is_repeated * previous.child_count;
+    split_count += 1 - is_repeated;
+    splits[split_count - 1] = previous = split;
+  }
+  splits.resize(split_count);
+  return splits;
+}
+
+/// Returns counts that add up to the local children of each split. A direct-mapped cache combines most
+/// children of a large split.
+Buffer<SplitCount> count_local_children(std::span<const Lineage> lineage) {
+  constexpr unsigned kCacheBits = 11;
+  std::array<SplitCount, 1 << kCacheBits> cache{};
+  Buffer<SplitCount> counts(lineage.size());
+  SplitCount* end = counts.data();
+  for (const Lineage child : lineage) {
+    if (child.parent == kNoState) continue;
+    SplitCount split{child.parent, child.birth_round, 1};
+    SplitCount& entry = cache[hash_to_slot(std::bit_cast<std::uint64_t>(child), kCacheBits)];
+    const std::uint32_t kept_count =
+        static_cast<std::uint32_t>(entry.get_key() == split.get_key()) * entry.child_count;
+    const auto is_evicted = static_cast<int>(kept_count != entry.child_count);
+    split.child_count += kept_count;
+    *end = std::exchange(entry, split);
+    end += is_evicted;
+  }
+  end = std::ranges::copy_if(cache, end, std::identity{}, &SplitCount::child_count).out;
+  counts.resize(end - counts.data());
+  return counts;
+}
+
+/// Collective. Returns the splits of the local states, given this rank's `counts` of children. Those of a
+/// parent with children in many rounds are first combined on ranks chosen by hash, so that its owner receives
+/// each once and not once per rank.
+Buffer<SplitCount> send_to_parents(const Context& context, Buffer<SplitCount> counts) {
+  const Shard& shard = context.shard;
+  if (shard.rank_count == 1) return counts;
+  Outbox<SplitCount> direct(shard.rank_count);
+  Outbox<SplitCount> indirect(shard.rank_count);
+  for (Buffer<SplitCount>& message : direct) message.reserve(counts.size() / shard.rank_count * 9 / 8);
+  const auto send_directly = [&](SplitCount split) {
+    const StateLocation owner = context.layout.locate_state(split.parent);
+    direct[owner.rank].push_back({owner.index, split.round, split.child_count});
+  };
+  StateId previous_parent = kNoState;
+  std::size_t split_count = 0;
+  for (const SplitCount& split : std::exchange(counts, {})) {
+    split_count = std::exchange(previous_parent, split.parent) == split.parent ? split_count + 1 : 1;
+    if (split_count > kMaxDirectSplitCount) {
+      indirect[mix_bits(split.get_key()) % shard.rank_count].push_back(split);
+    } else {
+      send_directly(split);
+    }
+  }
+  std::ranges::for_each(
+      combine_counts(concatenate_messages(exchange_records(shard.communicator, indirect).messages)),
+      send_directly);
+  return combine_counts(concatenate_messages(exchange_records(shard.communicator, direct).messages));
+}
+
+}  // namespace
+
+Splits::Splits(const Context& context, Buffer<Lineage> lineage)
+    : lineage_(std::move(lineage)),
+      splits_(send_to_parents(context, combine_counts(count_local_children(lineage_)))) {}
+
+std::span<const SplitCount> Splits::select_splits(const Chunk& range) const {
+  return {std::ranges::lower_bound(splits_, range.first_index, {}, &SplitCount::parent),
+          std::ranges::lower_bound(splits_, range.first_index + range.state_count, {}, &SplitCount::parent)};
+}
+
+void Splits::list_sub_blocks(const Chunk& range, SubBlockList& sub_blocks) const {
+  const std::span<const SplitCount> splits = select_splits(range);
+  const std::span<const Lineage> lineage = std::span(lineage_).subspan(range.first_index, range.state_count);
+  const std::uint32_t root_row = std::ranges::find(lineage, kNoState, &Lineage::parent) - lineage.begin();
+  const auto count_births_before = [=](std::uint32_t row) {
+    return row - static_cast<std::uint32_t>(row > root_row);
+  };
+  sub_blocks.list.resize(count_births_before(lineage.size()) + splits.size());
+  sub_blocks.first_index = range.first_index + (splits.data() - splits_.data());
+
+  // A merge without unpredictable branches. At first, `offsets` counts only the splits.
+  sub_blocks.offsets.assign(lineage.size() + 1, 0);
+  for (std::uint32_t index = 0; index < splits.size(); ++index) {
+    const SplitCount split = splits[index];
+    const std::uint32_t row = split.parent - range.first_index;
+    sub_blocks.list[count_births_before(row + 1) + index] = {row, split.round, range.first_state + row,
+                                                             split.child_count};
+    sub_blocks.offsets[row + 1] = index + 1;
+  }
+  std::uint32_t split_count = 0;
+  for (std::uint32_t row = 0; row < lineage.size(); ++row) {
+    split_count = std::max(split_count, sub_blocks.offsets[row]);
+    const std::uint32_t offset = sub_blocks.offsets[row] = count_births_before(row) + split_count;
+    if (row != root_row) sub_blocks.list[offset] = {row, lineage[row].birth_round, lineage[row].parent, 0};
+  }
+  sub_blocks.offsets.back() = sub_blocks.list.size();
+}
+
+}  // namespace dfamin::verify

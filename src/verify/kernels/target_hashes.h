@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "verify/kernels/row_sweep.h"
+#include "verify/kernels/splits.h"
+#include "verify/kernels/symbol_weights.h"
+
+namespace dfamin::verify {
+
+struct SignaturePiece {
+  const PackedRows& rows;
+  AncestorForest targets;  ///< Has the patch targets of `rows`.
+  const SubBlockList& sub_blocks;
+};
+
+struct HashedSubBlock {
+  std::size_t index;  ///< In SubBlockList::list.
+  TargetHashes hashes;
+};
+
+/// Receives every sub-block once, a few at a time, in any order.
+using HashConsumer = absl::FunctionRef<void(std::span<const HashedSubBlock>)>;
+
+/// Sets each patch's element of `limits` to a birth such that TargetHasher, with the same arguments, needs
+/// no parent of a node with that birth or a lower one.
+void find_birth_limits(const PackedRows& rows, const SubBlockList& sub_blocks, std::span<Birth> limits);
+
+/// Computes TargetHashes. They depend on neither the coding of the rows nor the processor's vector width.
+class TargetHasher {
+ public:
+  /// A piece with more edges per row than this is faster to hash in its dense form.
+  static constexpr std::size_t kMaxMeanEdgeCount = 8;
+
+  TargetHasher(std::uint64_t seed, std::uint32_t symbol_count) : weights_(seed, symbol_count) {}
+
+  void hash_sub_blocks(const SignaturePiece& piece, HashConsumer consume,
+                       std::size_t max_mean_edge_count = kMaxMeanEdgeCount);
+
+ private:
+  void hash_edges(const SignaturePiece& piece, HashConsumer consume);
+  void hash_dense_rows(const SignaturePiece& piece, HashConsumer consume);
+
+  SymbolWeights weights_;
+  RowEdges edges_;
+};
+
+/// Computes the TargetHashes of all sub-blocks of a batch of output rows.
+class SignatureHasher {
+ public:
+  using Consumer =
+      absl::FunctionRef<void(const RowPiece&, const SubBlockList&, std::span<const HashedSubBlock>)>;
+
+  /// Collective.
+  SignatureHasher(const Context& context, const Splits& splits)
+      : splits_(splits),
+        ancestry_(context, splits.get_lineage()),
+        hasher_(context.progress.get_seed(), context.shard.shape.symbol_count) {}
+
+  /// Collective like the operations of DistributedArray.
+  void hash_batch(const RowBatch& batch, Consumer consume);
+
+ private:
+  const Splits& splits_;
+  Ancestry ancestry_;
+  TargetHasher hasher_;
+  SubBlockList sub_blocks_;
+};
+
+}  // namespace dfamin::verify
