@@ -34,7 +34,7 @@ struct NodeConfig {
   std::string cluster_name;                             ///< Random, and equal on all nodes of a cluster.
   std::string program_version = get_program_version();  ///< Not in the file.
   NodeAddress address;
-  std::string listen_host = "0.0.0.0";  ///< The numeric address that all four ports bind.
+  std::string listen_host = "0.0.0.0";  ///< Numeric, or kAllAddresses. For all four ports.
   std::string zone;                     ///< Empty if the cluster has no zones.
 
   /// Ranks to run. Loading replaces 0 by the available cores divided by `nodes_per_host`.

@@ -9,21 +9,11 @@ using asio::ip::tcp;
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay{500};
 
-tcp::acceptor open_acceptor(asio::io_context& io, const PeerAddress& address) {
-  try {
-    const auto endpoints =
-        tcp::resolver(io).resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
-    return {io, endpoints.begin()->endpoint()};
-  } catch (const boost::system::system_error& error) {
-    throw std::system_error(error.code(), fmt::format("cannot listen on {}:{}", address.host, address.port));
-  }
-}
-
 }  // namespace
 
 Listener::Listener(const TransportOptions& options, AcceptHandler on_accepted)
     : on_accepted_(std::move(on_accepted)),
-      acceptor_(open_acceptor(io_, options.listen_address)),
+      acceptor_(open_acceptor(io_.get_executor(), options.listen_address)),
       port_(acceptor_.local_endpoint().port()) {
   configure_acceptor(acceptor_, options.connection_timeout);
   accept_next_socket();

@@ -44,6 +44,9 @@ struct PeerAddress {
   bool operator==(const PeerAddress&) const = default;
 };
 
+/// As a listen address: all IPv4 addresses, and all IPv6 addresses if the kernel has IPv6.
+inline constexpr const char* kAllAddresses = "*";
+
 inline PeerAddress make_loopback_address(std::uint16_t port) { return {"127.0.0.1", port}; }
 
 /// PEM files. A peer is accepted only if the CA signed its certificate and the certificate's extended key

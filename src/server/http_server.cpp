@@ -14,6 +14,7 @@
 #include "api/protocol.h"
 #include "base/clock.h"
 #include "base/periodic_task.h"
+#include "net/socket_options.h"
 #include "server/connection_table.h"
 #include "server/limits.h"
 #include "server/worker_pool.h"
@@ -278,13 +279,12 @@ HttpServer::HttpServer(const ListenerOptions& options, Router router) : state_(s
   try {
     context.tls_context.use_certificate_chain(net::buffer(options.certificate_pem));
     context.tls_context.use_private_key(net::buffer(options.private_key_pem), net::ssl::context::pem);
-    state_->acceptor =
-        tcp::acceptor(context.event_loops.back(), {net::ip::make_address(options.address), options.port});
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot serve HTTPS on {}:{}: {}", options.address, options.port,
                                          error.code().message()));
   }
-  fcntl(state_->acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+  state_->acceptor =
+      open_acceptor(context.event_loops.back().get_executor(), {options.address, options.port});
   net::co_spawn(context.event_loops.back(), accept_connections(context, state_->acceptor), net::detached);
 }
 

@@ -55,6 +55,24 @@ class DiskTest : public ClusterTest {
   fs::path get_backup_directory() const { return get_directory().get_path() / "backup"; }
 };
 
+class SpaceAlarmTest : public DiskTest, public testing::WithParamInterface<NodeId> {};
+
+TEST_P(SpaceAlarmTest, IsClearedAfterItsMemberHasRebooted) {
+  const NodeId node_count = GetParam();
+  start_cluster(node_count);
+  EtcdClient member = connect_member(0);
+  const std::string member_id = std::to_string(fetch_member_status(member).member_id);
+  member.get_gateway().call_method("maintenance/alarm",
+                                   {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", member_id}});
+  stop_node(0);
+  simulate_reboot(0);
+  start_node(0);
+  put_with_retries(get_etcd(0), "job", "accepted");
+  expect_write_on(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, SpaceAlarmTest, testing::Values(1, 3));
+
 class DiskFaultTest : public DiskTest, public testing::WithParamInterface<DiskFault> {};
 
 TEST_P(DiskFaultTest, StallsAfterAFullShutdownUntilTheLastCopyReturns) {

@@ -125,6 +125,20 @@ TEST_F(EtcdClientTest, MirrorFollowsBurstsAndCompactions) {
   EXPECT_TRUE(wait_until([&] { return key_count == 1; }));
 }
 
+TEST(MaintenanceTest, LeadsOutOfEveryAlarmUnlessTheLiveDataFillsTheQuota) {
+  const auto choose = [](bool has_space_alarm, std::uint64_t database_bytes, std::uint64_t used_bytes) {
+    return choose_maintenance(
+        {.has_space_alarm = has_space_alarm, .database_bytes = database_bytes, .used_bytes = used_bytes},
+        1000);
+  };
+  EXPECT_EQ(choose(false, 100, 10), Maintenance::kNone);
+  EXPECT_EQ(choose(false, 400, 10), Maintenance::kDefragment);
+  EXPECT_EQ(choose(false, 600, 600), Maintenance::kCompact);
+  EXPECT_EQ(choose(true, 1000, 1000), Maintenance::kCompact);
+  EXPECT_EQ(choose(true, 1000, 700), Maintenance::kDefragment);
+  EXPECT_EQ(choose(true, 700, 700), Maintenance::kClearAlarms);
+}
+
 TEST_F(EtcdClientTest, MaintenanceFreesSpaceAndClearsTheAlarm) {
   constexpr std::uint64_t kQuotaBytes = 16 << 20;
   EtcdClient& etcd = get_etcd(0);

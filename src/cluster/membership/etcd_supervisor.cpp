@@ -203,6 +203,7 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   exit_count_ = 0;
   is_ready_ = true;
   record_member_list(list_members(local_etcd_));
+  if (status.has_space_alarm) return maintain_database(local_etcd_, status);  // confirm_quorum would fail.
   if (std::filesystem::remove(files_.recovery_marker)) sync_directory(context_.config.runtime_directory);
   if (self.disk != DiskState::kIntact) {
     confirm_quorum(local_etcd_);

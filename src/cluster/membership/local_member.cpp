@@ -38,7 +38,8 @@ std::string format_initial_cluster(const std::vector<EtcdMember>& members) {
 
 std::vector<std::string> make_etcd_arguments(const NodeConfig& config) {
   NodeAddress listen_address = config.address;
-  listen_address.host = config.listen_host;
+  listen_address.host =
+      config.listen_host == kAllAddresses ? "0.0.0.0" : config.listen_host;  // Go adds IPv6.
   std::vector<std::string> arguments{
       "--name=" + get_member_name(config.address.get_etcd_peer_url()),
       "--data-dir=" + NodeFiles(config).etcd_directory.string(),

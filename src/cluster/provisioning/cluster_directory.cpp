@@ -46,7 +46,8 @@ class PortAllocator {
 
 std::string choose_listen_host(const std::string& host) {
   if (is_loopback_host(host)) return host == "localhost" ? "127.0.0.1" : host;
-  return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+  if (host.find(':') != std::string::npos) return "::";
+  return host.find_first_not_of("0123456789.") == std::string::npos ? "0.0.0.0" : kAllAddresses;
 }
 
 void write_certified_key(const CertifiedKey& key, const fs::path& certificate_file,

@@ -73,20 +73,31 @@ bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::str
   return cluster.get_confirmed_prefix(prefix, own.revision).entries != own.entries;
 }
 
+Maintenance choose_maintenance(const MemberStatus& status, std::uint64_t quota_bytes) {
+  if (status.database_bytes > quota_bytes / 8 && status.used_bytes < status.database_bytes / 2)
+    return Maintenance::kDefragment;
+  if (status.has_space_alarm && status.database_bytes < quota_bytes / 10 * 9)
+    return Maintenance::kClearAlarms;
+  if (status.has_space_alarm && status.used_bytes < quota_bytes / 10 * 8) return Maintenance::kDefragment;
+  return status.database_bytes >= quota_bytes / 2 ? Maintenance::kCompact : Maintenance::kNone;
+}
+
 void maintain_database(EtcdClient& member, const MemberStatus& status, std::uint64_t quota_bytes) {
-  EtcdGateway& gateway = member.get_gateway();
-  if (status.database_bytes > quota_bytes / 8 && status.used_bytes < status.database_bytes / 2) {
+  const auto call_method = [&](const char* method, const json& request) {
+    return member.get_gateway().call_method(method, request, kMaintenance);
+  };
+  const Maintenance maintenance = choose_maintenance(status, quota_bytes);
+  if (maintenance == Maintenance::kDefragment) {
     spdlog::info("defragmenting etcd: database_bytes={} used_bytes={}", status.database_bytes,
                  status.used_bytes);
-    gateway.call_method("maintenance/defragment", json::object(), kMaintenance);
-  } else if (status.has_space_alarm && status.database_bytes < quota_bytes / 2) {
-    gateway.call_method(
-        "maintenance/alarm",
-        {{"action", "DEACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", std::to_string(status.member_id)}},
-        kMaintenance);
-  } else if (status.database_bytes >= quota_bytes / 2) {
-    gateway.call_method("kv/compaction", {{"revision", std::to_string(status.revision)}, {"physical", true}},
-                        kMaintenance);
+    call_method("maintenance/defragment", json::object());
+  } else if (maintenance == Maintenance::kCompact) {
+    call_method("kv/compaction", {{"revision", std::to_string(status.revision)}, {"physical", true}});
+  } else if (maintenance == Maintenance::kClearAlarms) {
+    for (json alarm : call_method("maintenance/alarm", {{"action", "GET"}}).value("alarms", json::array())) {
+      alarm["action"] = "DEACTIVATE";
+      if (alarm["alarm"] == "NOSPACE") call_method("maintenance/alarm", alarm);
+    }
   }
 }
 

@@ -40,8 +40,13 @@ MemberStatus fetch_member_status(EtcdClient& member, std::optional<std::chrono::
 /// Returns whether the entries of `member` under `prefix` differ from those of two others.
 bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::string& prefix);
 
-/// Defragments the database of `member` if it is large and mostly free, and clears the member's space alarm,
-/// which blocks all writes. Routine compaction is etcd's own job.
+enum class Maintenance : std::uint8_t { kNone, kCompact, kDefragment, kClearAlarms };
+
+/// A space alarm blocks all writes, and outlives the member that raised it. So any member with free space
+/// clears all of them; a member that is still full raises its own again. Routine compaction is etcd's own
+/// job.
+Maintenance choose_maintenance(const MemberStatus& status, std::uint64_t quota_bytes);
+
 void maintain_database(EtcdClient& member, const MemberStatus& status,
                        std::uint64_t quota_bytes = kEtcdQuotaBytes);
 
