@@ -17,6 +17,8 @@ class RecentStates {
     return std::exchange(states_[hash_to_slot(state, slot_bits_)], state) != state;
   }
 
+  bool contains_state(StateId state) const { return states_[hash_to_slot(state, slot_bits_)] == state; }
+
  private:
   static constexpr unsigned kMaxSlotBits = 16;
 

@@ -18,6 +18,12 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
 /// look random.
 void append_distinct_targets(std::span<const StateId> row, Buffer<StateId>& targets);
 
+// GCC drops a call of a function that only prefetches.
+[[gnu::always_inline]] inline void prefetch_targets(std::span<const StateId> targets) {
+  for (std::size_t offset = 0; offset < targets.size(); offset += 16) __builtin_prefetch(&targets[offset]);
+  __builtin_prefetch(&targets.back());
+}
+
 /// The targets, with few repetitions, of some states of this rank, for searches that ignore symbols.
 class ForwardEdges {
  public:

@@ -4,7 +4,8 @@ namespace dfamin {
 namespace {
 
 constexpr StateId kSmallBitmapStateCount = 1U << 26;
-constexpr Rank kBitsPerDepth = 32;
+/// Up to here the bitmap takes at most 32 bytes for each state of the rank.
+constexpr Rank kMaxExactRankCount = 256;
 
 /// The states `first_state + i` for every bit i of `bits`.
 struct StateGroup {
@@ -16,21 +17,26 @@ struct StateGroup {
 
 KnownStates::KnownStates(const Shard& shard)
     : shard_(shard),
-      is_exact_(shard.shape.state_count <= kSmallBitmapStateCount || shard.rank_count <= kBitsPerDepth),
+      is_exact_(shard.shape.state_count <= kSmallBitmapStateCount || shard.rank_count <= kMaxExactRankCount),
       bitmap_(is_exact_ ? shard.shape.state_count : 0),
       recent_states_(is_exact_ ? 1 : shard.shape.state_count) {}
+
+std::span<const StateId> KnownStates::select_unknown_states(std::span<const StateId> states,
+                                                            StateId excluded_state) {
+  StateId* end = new_states_.data();
+  for (const StateId state : states) {
+    *end = state;
+
+    end +=
+        static_cast<std::size_t>(!contains_state(state)) & static_cast<std::size_t>(state != excluded_state);
+  }
+  return {new_states_.data(), end};
+}
 
 std::span<const StateId> KnownStates::insert_states(std::span<const StateId> states) {
   // Neither pass has an unpredictable branch, and the first, which removes most states, writes no bits.
   StateId* end = new_states_.data();
-  if (is_exact_) {
-    for (const StateId state : states) {
-      *end = state;
-      end += static_cast<std::size_t>(!bitmap_.test_bit(state));
-    }
-    states = {new_states_.data(), std::exchange(end, new_states_.data())};
-  }
-  for (const StateId state : states) {
+  for (const StateId state : select_unknown_states(states, kNoState)) {
     *end = state;
     end += static_cast<std::size_t>(insert_state(state));
   }

@@ -7,12 +7,17 @@
 namespace dfamin {
 
 /// The states, of any rank, that this rank need not visit or send again. A bitmap of all states if that is
-/// small or no larger than the rank's depths, and otherwise a lossy cache.
+/// small, or the ranks are few, and otherwise a lossy cache.
 class KnownStates {
  public:
   explicit KnownStates(const Shard& shard);
 
   bool is_exact() const { return is_exact_; }
+
+  /// Returns true only if `state` was inserted before.
+  bool contains_state(StateId state) const {
+    return is_exact_ ? bitmap_.test_bit(state) : recent_states_.contains_state(state);
+  }
 
   /// Returns false only if `state` was inserted before.
   bool insert_state(StateId state) {
@@ -21,6 +26,9 @@ class KnownStates {
     bitmap_.set_bit(state);
     return is_new;
   }
+
+  /// Returns `states` without `excluded_state` and without those that are known, until the next call.
+  std::span<const StateId> select_unknown_states(std::span<const StateId> states, StateId excluded_state);
 
   /// Inserts `states`, and returns those for which insert_state returns true, until the next call.
   std::span<const StateId> insert_states(std::span<const StateId> states);

@@ -12,15 +12,13 @@ namespace {
   if (frontier.size() <= 2 * kRowPrefetchDistance) return;
   edges.prefetch_row(frontier[2 * kRowPrefetchDistance]);
   __builtin_prefetch(&state.depths[frontier[kRowPrefetchDistance]]);
-  const std::span<const StateId> row = edges.get_targets(frontier[kRowPrefetchDistance]);
-  for (std::size_t offset = 0; offset < row.size(); offset += 16) __builtin_prefetch(&row[offset]);
-  __builtin_prefetch(&row.back());
+  prefetch_targets(edges.get_targets(frontier[kRowPrefetchDistance]));
 }
 
 }  // namespace
 
-LocalSearch::LocalSearch(const RefineContext& context, SearchState& state)
-    : shard(context.shard), state(state), edges(context), known_states(shard) {}
+LocalSearch::LocalSearch(const Shard& shard, const ForwardEdges& edges, std::span<std::uint32_t> depths)
+    : shard(shard), state(depths), edges(edges), known_states(shard) {}
 
 void LocalSearch::expand_frontier(std::size_t target_limit) {
   while (!state.get_frontier().empty() && remote_targets.size() < target_limit) {

@@ -6,17 +6,23 @@
 
 namespace dfamin {
 
-/// The part of the reachability search that needs no communication.
+/// The part of the distributed search that needs no communication.
 struct LocalSearch {
-  LocalSearch(const RefineContext& context, SearchState& state);
+  LocalSearch(const Shard& shard, const ForwardEdges& edges, std::span<std::uint32_t> depths);
 
   /// Expands the frontier to closure over this rank's states, or until `remote_targets` has `target_limit`
   /// elements.
   void expand_frontier(std::size_t target_limit);
 
+  /// Returns the targets of a state, without itself and the known states. Valid until `known_states` is used
+  /// again.
+  std::span<const StateId> list_unknown_targets(LocalIndex index) {
+    return known_states.select_unknown_states(edges.get_targets(index), shard.get_state(index));
+  }
+
   const Shard& shard;
-  SearchState& state;
-  ForwardEdges edges;
+  SearchState state;
+  const ForwardEdges& edges;
   KnownStates known_states;        ///< Visited, or in the `remote_targets` of some rank.
   Buffer<StateId> remote_targets;  ///< Of expanded states. No collective operation has delivered them yet.
 

@@ -1,128 +1,175 @@
 #include "refine/reachability/path_search.h"
 
-#include "refine/jumps/paths.h"
 #include "refine/sort.h"
+#include "shard/lookup.h"
 
 namespace dfamin {
 namespace {
 
-std::uint32_t choose_symbol(const RefineContext& context, const SearchState& search, std::uint32_t attempt) {
+/// Paths are followed one state at a time for this long, so that short ones cost no pointer doubling.
+constexpr std::uint32_t kProbeLength = 32;
+
+constexpr std::size_t kSymbolAttemptCount = 6;
+
+/// Collective. Returns up to kSymbolAttemptCount symbols. Each is drawn from the transitions that lead from a
+/// sample of the frontier to an unvisited state.
+Buffer<std::uint32_t> draw_symbols(const RefineContext& context, const SearchState& search) {
   constexpr std::size_t kSampleSize = 8;
   const Shard& shard = context.shard;
-  const std::uint32_t symbol_count = shard.shape.symbol_count;
+  const std::span<const LocalIndex> frontier = search.get_frontier();
   Buffer<StateId> targets;
-  for (const LocalIndex index :
-       search.get_frontier().first(std::min(kSampleSize, search.get_frontier().size()))) {
+  for (const LocalIndex index : frontier.first(std::min(kSampleSize, frontier.size()))) {
     const Chunk& chunk = shard.chunks[index >> shard.chunk_bits];
     targets.append(context.input.unpack_chunk(chunk).get_row(index - chunk.first_index));
   }
   const Buffer<std::uint32_t> depths = look_up_states<std::uint32_t>(shard, search.depths, targets);
   Buffer<std::uint32_t> votes;
   for (std::size_t index = 0; index < depths.size(); ++index) {
-    if (depths[index] == kUnvisitedDepth) votes.push_back(index % symbol_count);
+    if (depths[index] == kUnvisitedDepth) votes.push_back(index % shard.shape.symbol_count);
   }
-  // The low bits break ties differently in each attempt.
-  Buffer<std::uint64_t> scores(symbol_count);
-  for (std::uint64_t symbol = 0; symbol < symbol_count; ++symbol)
-    scores[symbol] = mix_bits(symbol << 32 | attempt) >> 32;
-  for (const std::uint32_t symbol : gather_records<std::uint32_t>(shard.communicator, votes)) {
-    scores[symbol] += std::uint64_t{1} << 32;
+  votes = gather_records<std::uint32_t>(shard.communicator, votes);
+  Buffer<std::uint32_t> symbols;
+  while (!votes.empty() && symbols.size() < kSymbolAttemptCount) {
+    symbols.push_back(votes[mix_bits(pack_pair(symbols.size(), search.max_depth)) % votes.size()]);
+    votes.resize(std::remove(votes.begin(), votes.end(), symbols.back()) - votes.begin());
   }
-  const auto best = static_cast<std::uint32_t>(std::ranges::max_element(scores) - scores.begin());
-  return broadcast_records(shard.communicator, Buffer<std::uint32_t>{best})[0];
+  return broadcast_records(shard.communicator, std::move(symbols));
 }
 
-/// Returns an unvisited successor, or kNoState, for each state.
-Buffer<StateId> choose_successors(const RefineContext& context, const ForwardEdges& edges,
-                                  std::uint32_t attempt, const SearchState& search) {
-  if (attempt % 2 == 1) {
-    Buffer<std::uint32_t> costs(search.depths.size());
-    std::ranges::transform(search.depths, costs.begin(), [](std::uint32_t depth) {
-      return depth == kUnvisitedDepth ? ForwardEdges::kDegreeCost : ForwardEdges::kProhibitiveCost;
-    });
-    return edges.choose_successors(std::move(costs));
-  }
-  const std::uint32_t symbol = choose_symbol(context, search, attempt);
-  Buffer<StateId> successors(search.depths.size());
-  for (LocalIndex index{}; index < successors.size(); ++index)
-    successors[index] = edges.get_targets(index)[0];
-  for_each_row(
-      context, context.shard.chunks, [&](LocalIndex index) { return edges.get_targets(index).size() > 1; },
-      [&](LocalIndex index, std::span<const StateId> row) { successors[index] = row[symbol]; });
-  const Buffer<std::uint32_t> depths =
-      look_up_states<std::uint32_t>(context.shard, search.depths, successors);
-  for (LocalIndex index{}; index < successors.size(); ++index) {
-    if (depths[index] != kUnvisitedDepth) successors[index] = kNoState;
-  }
-  return successors;
-}
-
-struct Arrival {
-  LocalIndex index;
-  std::uint32_t depth;
+/// A path of `length` transitions to `next`, or none if that is kNoState.
+struct Link {
+  StateId next;
+  std::uint32_t length;
 };
 
-/// Follows the successor and the link of each of `sources`.
-void send_arrivals(const Shard& shard, std::span<const LocalIndex> sources,
-                   std::span<const StateId> successors, std::span<const Link> links,
-                   std::span<const std::uint32_t> depths, Outbox<Arrival>& outbox) {
-  const auto send_arrival = [&](StateId target, std::uint64_t depth) {
-    if (target == kNoState || depth >= kUnvisitedDepth) return;
-    const StateLocation owner = shard.placement.locate_state(target);
-    outbox[owner.rank].push_back({owner.index, static_cast<std::uint32_t>(depth)});
+/// Collective. Gives each state a pseudo-random priority, and links it to the first state of higher priority
+/// on its path. That takes about three lookups a state, where doubling to the end would take log2(length).
+/// Any state of a path can then be reached over O(log(length)^2) successors and links.
+Buffer<Link> link_to_higher_priorities(const Shard& shard, std::span<const StateId> successors) {
+  Buffer<Link> links(successors.size());
+  Buffer<LocalIndex> walkers(successors.size());
+  for (LocalIndex index{}; index < successors.size(); ++index) {
+    links[index] = {successors[index], 1};
+    walkers[index] = index;
+  }
+  const auto has_arrived = [&](LocalIndex index) {
+    const StateId state = shard.get_state(index);
+    StateId& next = links[index].next;
+    if (next == state) next = kNoState;
+    return next == kNoState || mix_bits(next) > mix_bits(state);
   };
-  for (std::size_t offset = 0; offset < sources.size(); ++offset) {
-    const LocalIndex later_index = sources[std::min(offset + kPrefetchDistance, sources.size() - 1)];
-    __builtin_prefetch(&successors[later_index]);
-    __builtin_prefetch(&links[later_index]);
-    const LocalIndex index = sources[offset];
-    const std::uint64_t depth = depths[index];
-    send_arrival(successors[index], depth + 1);
-    if (links[index].next != successors[index]) send_arrival(links[index].next, depth + links[index].length);
+  Buffer<StateId> next_states;
+  for (std::uint32_t step = 0;; ++step) {
+    walkers.resize(std::remove_if(walkers.begin(), walkers.end(), has_arrived) - walkers.begin());
+    // The test costs half as much as a step, so it is made before every other one.
+    if (step % 2 == 0 && all_reduce_value(shard.communicator, walkers.size()) == 0) return links;
+    next_states.resize(walkers.size());
+    std::ranges::transform(walkers, next_states.begin(), [&](LocalIndex index) { return links[index].next; });
+    const Buffer<Link> suffixes = look_up_states<Link>(shard, links, next_states);
+    for (std::size_t walker = 0; walker < walkers.size(); ++walker) {
+      Link& link = links[walkers[walker]];
+      link = {suffixes[walker].next, link.length + suffixes[walker].length};
+    }
   }
 }
 
-/// Gives each state its lowest depth so far, and returns those whose depth fell, in ascending order.
-Buffer<LocalIndex> apply_arrivals(std::span<const Buffer<Arrival>> messages, SearchState& search) {
-  Buffer<LocalIndex> changed_states;
-  for (const Buffer<Arrival>& arrivals : messages) {
+/// Carries depths along the paths. A state may be visited over a link before its predecessor. The final
+/// depths are shortest distances along the paths, so that predecessor ends with a lower one.
+class PathWalk {
+ public:
+  PathWalk(LocalSearch& search, std::span<const StateId> successors)
+      : shard_(search.shard),
+        state_(search.state),
+        successors_(successors),
+        sources_(state_.get_frontier()),
+        outbox_(shard_.rank_count) {}
+
+  /// Collective. Follows the successors and the `links`, if there are any, of the states whose depth fell in
+  /// the last call. Returns whether some rank had such a state.
+  bool advance_paths(std::span<const Link> links) {
+    for (const LocalIndex index : sources_) {
+      const std::uint64_t depth = state_.depths[index];
+      send_arrival(successors_[index], depth + 1);
+      if (!links.empty() && links[index].length > 1)
+        send_arrival(links[index].next, depth + links[index].length);
+    }
+    const Delivery<Arrival> delivery =
+        exchange_records(shard_.communicator, outbox_, {.summary = {sources_.empty() ? 0U : 1U}});
+    sources_.clear();
+    for (const Buffer<Arrival>& arrivals : delivery.messages) apply_arrivals(arrivals);
+    sort_distinct_keys(sources_);
+    return sum_summaries(delivery.summaries, 0) != 0;
+  }
+
+ private:
+  void send_arrival(StateId target, std::uint64_t depth) {
+    if (target == kNoState || depth >= kUnvisitedDepth) return;
+    const StateLocation owner = shard_.placement.locate_state(target);
+    outbox_[owner.rank].push_back({owner.index, static_cast<std::uint32_t>(depth)});
+  }
+
+  void apply_arrivals(std::span<const Arrival> arrivals) {
     for (std::size_t offset = 0; offset < arrivals.size(); ++offset) {
       __builtin_prefetch(
-          &search.depths[arrivals[std::min(offset + kPrefetchDistance, arrivals.size() - 1)].index]);
+          &state_.depths[arrivals[std::min(offset + kPrefetchDistance, arrivals.size() - 1)].index]);
       const auto [index, depth] = arrivals[offset];
-      if (depth >= search.depths[index]) continue;
-      search.visit_state(index, depth);
-      search.depths[index] = depth;
-      changed_states.push_back(index);
+      if (depth >= state_.depths[index]) continue;
+      state_.visit_state(index, depth);
+      state_.depths[index] = depth;
+      sources_.push_back(index);
     }
   }
-  sort_distinct_keys(changed_states);
-  return changed_states;
+
+  const Shard& shard_;
+  SearchState& state_;
+  std::span<const StateId> successors_;
+  Buffer<LocalIndex> sources_;
+  Outbox<Arrival> outbox_;
+};
+
+/// Collective. Visits the path of `successors` from each state of the frontier. Returns whether one was long.
+bool visit_paths(const RefineContext& context, LocalSearch& search, std::span<const StateId> successors) {
+  PathWalk walk(search, successors);
+  const std::uint32_t probe_length = context.options.jump_mode == JumpMode::kForced ? 2 : kProbeLength;
+  for (std::uint32_t length = 0; length < probe_length; ++length) {
+    if (!walk.advance_paths({})) return false;
+  }
+  const Buffer<Link> links = link_to_higher_priorities(context.shard, successors);
+  while (walk.advance_paths(links)) {
+  }
+  // Depths that fell afterwards must not count.
+  SearchState& state = search.state;
+  state.max_depth = 0;
+  for (const std::uint32_t depth : state.depths) {
+    state.max_depth = std::max(state.max_depth, depth == kUnvisitedDepth ? 0 : depth);
+  }
+  return true;
 }
 
 }  // namespace
 
-// A state may be visited over a link before its predecessor. The final depths are shortest distances along
-// the paths, so that predecessor ends with a lower one.
-void visit_long_paths(const RefineContext& context, const ForwardEdges& edges, std::uint32_t attempt,
-                      SearchState& search) {
-  const Shard& shard = context.shard;
-  const Buffer<StateId> successors = choose_successors(context, edges, attempt, search);
-  Buffer<Link> links(successors.size());
-  std::ranges::transform(successors, links.begin(), [](StateId successor) { return Link{successor, 1}; });
-  contract_paths(shard, links, 1);
-
-  Outbox<Arrival> outbox(shard.rank_count);
-  for (Buffer<LocalIndex> sources(search.get_frontier());;) {
-    send_arrivals(shard, sources, successors, links, search.depths, outbox);
-    const Delivery<Arrival> delivery =
-        exchange_records(shard.communicator, outbox, {.summary = {sources.empty() ? 0U : 1U}});
-    if (sum_summaries(delivery.summaries, 0) == 0) break;
-    sources = apply_arrivals(delivery.messages, search);
+void visit_long_paths(const RefineContext& context, LocalSearch& search) {
+  const Buffer<std::uint32_t> symbols = draw_symbols(context, search.state);
+  Bitmap is_expanded = search.state.is_visited;
+  for (const LocalIndex index : search.state.get_frontier()) is_expanded.clear_bit(index);
+  std::vector<Buffer<StateId>> columns(symbols.size(),
+                                       Buffer<StateId>(context.shard.local_state_count, kNoState));
+  const auto choose_successors = [&](LocalIndex index, std::span<const StateId> row) {
+    for (std::size_t column = 0; column < symbols.size(); ++column) {
+      StateId successor = row[symbols[column]];
+      if (search.known_states.contains_state(successor)) {
+        const std::span<const StateId> targets = search.list_unknown_targets(index);
+        successor = targets.empty() ? kNoState : targets[0];
+      }
+      columns[column][index] = successor;
+    }
+  };
+  for_each_row(
+      context, context.shard.chunks, [&](LocalIndex index) { return !is_expanded.test_bit(index); },
+      choose_successors);
+  for (const Buffer<StateId>& successors : columns) {
+    if (visit_paths(context, search, successors)) return;
   }
-  search.max_depth = 0;
-  for (const std::uint32_t depth : search.depths)
-    search.max_depth = std::max(search.max_depth, depth == kUnvisitedDepth ? 0 : depth);
 }
 
 }  // namespace dfamin

@@ -1,37 +1,58 @@
 #pragma once
 
 #include "refine/bitmap.h"
-#include "shard/placement.h"
+#include "refine/reachability/search_monitor.h"
 
 namespace dfamin {
 
-inline constexpr std::uint32_t kUnvisitedDepth = std::numeric_limits<std::uint32_t>::max();
+/// A message that visits a state.
+struct Arrival {
+  LocalIndex index;
+  std::uint32_t depth;
+};
 
-/// One rank's part of the search for reachable states. Each visited state but the start has a visited
-/// predecessor of lower depth, which lets the verifier check reachability in one pass. Depths need not be
-/// shortest, and are below the number of visited states.
+/// One rank's visited states, in a search whose ranks do not share memory.
 struct SearchState {
-  explicit SearchState(StateId state_count) : depths(state_count, kUnvisitedDepth), is_visited(state_count) {
-    queue.reserve(state_count);
+  /// Puts the states that `depths` has as visited into the frontier.
+  explicit SearchState(std::span<std::uint32_t> depths) : depths(depths), is_visited(depths.size()) {
+    queue.reserve(depths.size());
+    for (LocalIndex index{}; index < depths.size(); ++index) {
+      if (depths[index] != kUnvisitedDepth) visit_state(index, depths[index]);
+    }
   }
 
-  /// Has no effect on a visited state.
+  /// Adds a state to the frontier. Has no effect on a visited state.
   void visit_state(LocalIndex index, std::uint32_t depth) {
     if (is_visited.test_bit(index)) return;
-    is_visited.set_bit(index);
-    depths[index] = depth;
-    max_depth = std::max(max_depth, depth);
+    mark_visited(index, depth);
     queue.push_back(index);
   }
 
-  /// The visited states whose targets are not visited yet.
+  /// For a state that is not visited, and that this rank need not expand.
+  void mark_visited(LocalIndex index, std::uint32_t depth) {
+    is_visited.set_bit(index);
+    depths[index] = depth;
+    max_depth = std::max(max_depth, depth);
+    ++visited_count;
+  }
+
+  /// The visited states that are not expanded yet.
   std::span<const LocalIndex> get_frontier() const { return std::span(queue).subspan(expanded_count); }
 
-  Buffer<std::uint32_t> depths;
+  Buffer<LocalIndex> list_unvisited_states() const {
+    Buffer<LocalIndex> indexes;
+    for (LocalIndex index{}; index < depths.size(); ++index) {
+      if (!is_visited.test_bit(index)) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  std::span<std::uint32_t> depths;
   Bitmap is_visited;
-  Buffer<LocalIndex> queue;  ///< All visited states.
+  Buffer<LocalIndex> queue;
   std::size_t expanded_count = 0;
-  std::uint32_t max_depth = 0;
+  StateId visited_count = 0;
+  std::uint32_t max_depth = 0;  ///< Of the states that this rank has visited or expanded.
 };
 
 }  // namespace dfamin

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "refine/index/forward_edges.h"
+
+namespace dfamin {
+
+/// Collective. Extends `depths` (search_monitor.h) to all reachable states.
+///
+/// In a step each rank expands its frontier to closure over its own states, or until it has a batch of remote
+/// targets, and one exchange delivers those. That takes an exchange per level. While many levels seem to
+/// remain, the search tries *shortcuts* in turn: it follows long paths (path_search.h), and it moves clusters
+/// of states to single ranks (guest_graph.h). A shortcut only visits states early, so its heuristics cannot
+/// lose a state.
+void search_distributed(const RefineContext& context, const ForwardEdges& edges,
+                        std::span<std::uint32_t> depths);
+
+}  // namespace dfamin

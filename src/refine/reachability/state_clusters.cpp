@@ -1,0 +1,200 @@
+// Borůvka's algorithm for connected components, on a sample of the edges and with a size limit. In each
+// *phase*, every state samples a few edges, and a cluster joins a neighbour of higher pseudo-random priority.
+// The priorities prevent cycles, and keep the chains of joined clusters short.
+#include "refine/reachability/state_clusters.h"
+
+#include <numeric>
+
+#include "refine/sort.h"
+#include "shard/lookup.h"
+
+namespace dfamin {
+namespace {
+
+/// The weight of a state is the number of words that its host stores: its targets and this many more.
+constexpr std::uint32_t kWeightPerState = 6;
+/// A host holds this many batches, or its equal share if that is more.
+constexpr std::uint64_t kBatchesPerHost = 4;
+/// A cluster is *heavy* if it has this fraction of a host's capacity. It then joins another only if a large
+/// share of its edges connects them.
+constexpr std::uint64_t kClustersPerHost = 8;
+/// The phases that join heavy clusters sample about this many edges of the lightest one.
+constexpr std::uint64_t kHeavySampleSize = 64;
+constexpr std::uint32_t kMaxPhaseCount = 16;
+/// A phase in which no more light clusters join is their last one. Each join that is left costs the search a
+/// step.
+constexpr std::uint64_t kMaxRemainingJoinCount = 16;
+
+/// A value for a root, which is the state that names a cluster.
+struct RootMessage {
+  LocalIndex index;
+  std::uint32_t value;
+};
+
+std::uint32_t add_saturating(std::uint32_t left, std::uint32_t right) {
+  return std::min<std::uint64_t>(std::uint64_t{left} + right, std::numeric_limits<std::uint32_t>::max());
+}
+
+class Clustering {
+ public:
+  Clustering(const RefineContext& context, LocalSearch& search)
+      : shard_(context.shard),
+        search_(search),
+        members_(search.state.list_unvisited_states()),
+        roots_(shard_.local_state_count, kNoState),
+        weights_(shard_.local_state_count, 0),
+        outbox_(shard_.rank_count) {
+    std::uint64_t weight = 0;
+    for (const LocalIndex index : members_) {
+      roots_[index] = shard_.get_state(index);
+      weight += weights_[index] = get_own_weight(index);
+    }
+    total_weight_ = all_reduce_value(shard_.communicator, weight);
+    const std::uint64_t batch_size = context.options.batch_record_count;
+    capacity_ = std::max(kBatchesPerHost * batch_size, total_weight_ / shard_.rank_count + 1);
+    edges_per_state_ = std::max<std::size_t>(1, batch_size / 4 / (members_.size() + 1));
+  }
+
+  /// Collective.
+  void grow_clusters() {
+    if (total_weight_ <= capacity_) return;
+    const std::uint64_t heavy_weight = capacity_ / kClustersPerHost + 1;
+    std::uint32_t phase = 0;
+    do {
+      propose_joins(phase, members_, edges_per_state_);
+    } while (join_clusters(heavy_weight) > kMaxRemainingJoinCount && ++phase < kMaxPhaseCount);
+    do {
+      Buffer<LocalIndex> sample;
+      for (const LocalIndex index : members_) {
+        if (mix_bits(pack_pair(~phase, shard_.get_state(index))) % heavy_weight <
+            kHeavySampleSize * get_own_weight(index))
+          sample.push_back(index);
+      }
+      propose_joins(phase, sample, 1);
+    } while (join_clusters(std::numeric_limits<std::uint64_t>::max()) != 0 && ++phase < 2 * kMaxPhaseCount);
+  }
+
+  /// Collective. Fills one host after the other, so that none gets more than three times its capacity.
+  Buffer<Rank> assign_hosts() {
+    const auto fits_host = [&](LocalIndex index) {
+      return weights_[index] != 0 && weights_[index] <= 2 * capacity_;
+    };
+    std::uint64_t own_weight = 0;
+    for (const LocalIndex index : members_) own_weight += fits_host(index) ? weights_[index] : 0;
+    const Buffer<std::uint64_t> rank_weights =
+        all_gather_records<std::uint64_t>(shard_.communicator, {&own_weight, 1});
+    std::uint64_t offset = std::reduce(rank_weights.begin(), rank_weights.begin() + shard_.rank);
+    const std::uint64_t host_count = (total_weight_ + capacity_ - 1) / capacity_;
+    Buffer<Rank> hosts(shard_.local_state_count, kNoRank);
+    for (const LocalIndex index : members_) {
+      if (!fits_host(index)) continue;
+      hosts[index] = offset / capacity_ * shard_.rank_count / host_count;
+      offset += weights_[index];
+    }
+    copy_values_of_roots(members_, hosts);
+    return hosts;
+  }
+
+ private:
+  std::uint32_t get_own_weight(LocalIndex index) const {
+    return kWeightPerState + search_.edges.get_targets(index).size();
+  }
+
+  void send_to_root(StateId root, std::uint32_t value) {
+    const StateLocation owner = shard_.placement.locate_state(root);
+    outbox_[owner.rank].push_back({owner.index, value});
+  }
+
+  /// Collective. Gives each of `indexes` the element of `values` of its root. Returns how many changed on
+  /// this rank.
+  std::size_t copy_values_of_roots(std::span<const LocalIndex> indexes, std::span<std::uint32_t> values) {
+    Buffer<StateId> roots(indexes.size());
+    std::ranges::transform(indexes, roots.begin(), [&](LocalIndex index) { return roots_[index]; });
+    const Buffer<std::uint32_t> root_values = look_up_states<std::uint32_t>(shard_, values, roots);
+    std::size_t changed_count = 0;
+    for (std::size_t offset = 0; offset < indexes.size(); ++offset) {
+      changed_count += static_cast<std::size_t>(std::exchange(values[indexes[offset]], root_values[offset]) !=
+                                                root_values[offset]);
+    }
+    return changed_count;
+  }
+
+  /// Collective. For each sampled edge between two clusters, tells the one of lower priority about the other.
+  void propose_joins(std::uint32_t phase, std::span<const LocalIndex> sources, std::size_t edges_per_source) {
+    Buffer<StateId> source_roots;
+    Buffer<StateId> targets;
+    for (const LocalIndex index : sources) {
+      const std::span<const StateId> row = search_.edges.get_targets(index);
+      const std::size_t end_size = targets.size() + edges_per_source;
+      std::size_t edge = get_high(mix_bits(pack_pair(phase, index))) * row.size() >> 32;
+      for (std::size_t count = 0; count < row.size() && targets.size() < end_size; ++count) {
+        edge = edge + 1 == row.size() ? 0 : edge + 1;
+        if (search_.known_states.contains_state(row[edge])) continue;
+        source_roots.push_back(roots_[index]);
+        targets.push_back(row[edge]);
+      }
+    }
+    const Buffer<StateId> target_roots = look_up_states<StateId>(shard_, roots_, targets);
+
+    RecentStates told_roots(shard_.shape.state_count);
+
+    for (std::size_t edge = 0; edge < targets.size(); ++edge) {
+      if (target_roots[edge] == kNoState) {
+        search_.known_states.insert_state(targets[edge]);
+      } else if (target_roots[edge] != source_roots[edge]) {
+        const auto [lower, higher] =
+            std::ranges::minmax(source_roots[edge], target_roots[edge], {}, mix_bits);
+        if (told_roots.insert_state(lower)) send_to_root(lower, higher);
+      }
+    }
+  }
+
+  /// Collective. Clusters below `weight_limit` accept a proposal. Returns their number on all ranks together.
+  std::uint64_t join_clusters(std::uint64_t weight_limit) {
+    Buffer<LocalIndex> joined_roots;
+    for (const Buffer<RootMessage>& message : exchange_records(shard_.communicator, outbox_).messages) {
+      for (const auto [index, neighbour] : message) {
+        if (weights_[index] >= weight_limit || roots_[index] != shard_.get_state(index)) continue;
+        roots_[index] = neighbour;
+        joined_roots.push_back(index);
+      }
+    }
+    while (all_reduce_value(shard_.communicator, copy_values_of_roots(joined_roots, roots_)) != 0) {
+    }
+    Buffer<LocalIndex> other_members;
+    for (const LocalIndex index : members_) {
+      if (weights_[index] == 0) other_members.push_back(index);
+    }
+    copy_values_of_roots(other_members, roots_);
+
+    for (const LocalIndex index : joined_roots)
+      send_to_root(roots_[index], std::exchange(weights_[index], 0));
+    const Summary summary{static_cast<std::uint32_t>(joined_roots.size())};
+    const Delivery<RootMessage> delivery =
+        exchange_records(shard_.communicator, outbox_, {.summary = summary});
+    for (const Buffer<RootMessage>& message : delivery.messages) {
+      for (const auto [index, weight] : message) weights_[index] = add_saturating(weights_[index], weight);
+    }
+    return sum_summaries(delivery.summaries, 0);
+  }
+
+  const Shard& shard_;
+  LocalSearch& search_;
+  Buffer<LocalIndex> members_;     ///< The unvisited states.
+  Buffer<StateId> roots_;          ///< By LocalIndex. kNoState for a visited state.
+  Buffer<std::uint32_t> weights_;  ///< By LocalIndex: that of the cluster for a root, and otherwise 0.
+  std::uint64_t total_weight_ = 0;
+  std::uint64_t capacity_ = 0;       ///< Of a host.
+  std::size_t edges_per_state_ = 0;  ///< In the sample of a phase.
+  Outbox<RootMessage> outbox_;
+};
+
+}  // namespace
+
+Buffer<Rank> assign_cluster_hosts(const RefineContext& context, LocalSearch& search) {
+  Clustering clustering(context, search);
+  clustering.grow_clusters();
+  return clustering.assign_hosts();
+}
+
+}  // namespace dfamin

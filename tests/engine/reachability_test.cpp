@@ -1,0 +1,153 @@
+#include "refine/reachability/reachability.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "automaton/stored_automaton.h"
+#include "base/memory_store.h"
+#include "collective/in_process.h"
+#include "generate/generator.h"
+#include "tests/engine/faulty_communicator.h"
+#include "tests/engine/simulated_job.h"
+#include "tests/support/moore.h"
+
+namespace dfamin {
+namespace {
+
+constexpr Rank kRankCount = 8;
+constexpr StateId kDepth = 6000;
+/// A search by levels takes about kDepth operations.
+constexpr std::uint64_t kMaxOperationCount = 1200;
+
+class NullSink final : public ProgressSink {
+  void report_progress(const Progress& /*progress*/) override {}
+  bool poll_checkpoint_timer() override { return false; }
+  void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
+};
+
+/// Expects that each reachable state but the start has a reachable predecessor of lower depth.
+void expect_valid_depths(const Automaton& input, std::span<const std::uint32_t> depths,
+                         const std::vector<bool>& is_reachable) {
+  std::vector<bool> is_proved(depths.size());
+  is_proved[input.shape.start_state] = depths[input.shape.start_state] == 0;
+  for (StateId state = 0; state < depths.size(); ++state) {
+    if (!is_reachable[state]) continue;
+    EXPECT_LT(depths[state], depths.size());
+    for (const StateId target : input.rows.get_row(state)) {
+      if (depths[state] < depths[target]) is_proved[target] = true;
+    }
+  }
+  EXPECT_TRUE(is_proved == is_reachable);
+}
+
+/// Checks the result against a sequential search, and returns the number of collective operations.
+std::uint64_t check_search(const Automaton& input, Rank rank_count, bool shares_memory,
+                           const RefineOptions& options) {
+  MemoryStore store;
+  RandomEngine random(input.shape.state_count);
+  const Dataset dataset = store_in_random_pieces(store, input, random);
+  const Placement placement(input.shape, rank_count);
+  const std::vector<bool> expected = find_reachable_with_queue(input);
+  Dataset depths;
+  std::uint64_t operation_count = 0;
+  run_in_process(rank_count, [&](Communicator& inner) {
+    FaultyCommunicator communicator(inner, {.seed = inner.get_rank(), .has_shared_memory = shares_memory});
+    const Shard shard(communicator, store, placement, {.shares_memory = shares_memory});
+    InputRows rows;
+    rows.load_chunks(shard, shard.rank == 0 ? dataset : Dataset());
+    Checkpoint checkpoint;
+    NullSink sink;
+    const Bitmap is_reachable = find_reachable_states({shard, options, rows, checkpoint, sink});
+    StateId wrong_count = 0;
+    for (LocalIndex index{}; index < shard.local_state_count; ++index) {
+      wrong_count += is_reachable.test_bit(index) != expected[shard.get_state(index)];
+    }
+    EXPECT_EQ(wrong_count, 0);
+    if (shard.rank != 0) return;
+    depths = checkpoint.quotient.search_depths;
+    operation_count = communicator.get_operation_count();
+  });
+  if (!depths.empty()) expect_valid_depths(input, load_column<std::uint32_t>(store, depths), expected);
+  return operation_count;
+}
+
+/// Returns `width` columns of `depth` layers in a random numbering. `fill_row(layer, column, get_state, row)`
+/// writes a row.
+template <typename FillRow>
+Automaton make_columns(RandomEngine& random, StateId width, StateId depth, std::uint32_t symbol_count,
+                       FillRow fill_row) {
+  std::vector<StateId> states(std::size_t{width} * depth);
+  std::iota(states.begin(), states.end(), 0);
+  std::shuffle(states.begin(), states.end(), random);
+  const auto get_state = [&](StateId layer, StateId column) {
+    return states[layer * width + column % width];
+  };
+  Automaton automaton{
+      {width * depth, symbol_count, states[0]},
+      {symbol_count, Buffer<Label>(states.size(), 0), Buffer<StateId>(states.size() * symbol_count)}};
+  for (StateId index = 0; index < states.size(); ++index) {
+    fill_row(index / width, index % width, get_state, automaton.rows.get_row(states[index]));
+  }
+  return automaton;
+}
+
+/// One random symbol advances a column, and the others lead back in it. All columns end in one state.
+Automaton make_chains_with_back_edges(RandomEngine& random, StateId width, StateId depth) {
+  return make_columns(random, width, depth, 4, [&](StateId layer, StateId column, auto get_state, auto row) {
+    for (StateId& target : row) {
+      target = layer == 0 ? get_state(0, column + 1)
+                          : get_state(layer - random() % (1 + (layer >> random() % 12)), column);
+    }
+    row[random() % row.size()] = layer + 1 < depth ? get_state(layer + 1, column) : get_state(layer, 0);
+  });
+}
+
+/// Two symbols count up, two stay and one counts down. All select a random column.
+Automaton make_two_way_counter(RandomEngine& random, StateId width, StateId depth) {
+  return make_columns(random, width, depth, 5, [&](StateId layer, StateId, auto get_state, auto row) {
+    for (std::uint32_t symbol = 0; symbol < row.size(); ++symbol) {
+      row[symbol] = get_state((layer + depth + 1 - symbol / 2) % depth, random() % width);
+    }
+  });
+}
+
+TEST(ReachabilityTest, TakesFewOperationsOnDeepAutomata) {
+  RandomEngine random(1);
+  std::map<std::string, Automaton> inputs = {
+      {"chains", make_chains_with_back_edges(random, 12, kDepth)},
+      {"two-way counter", make_two_way_counter(random, 6, kDepth)},
+      {"fibonacci", make_generator({"fibonacci", 5 * kDepth, 1, 1, 1.0})->generate_automaton()},
+      {"literal", make_generator({"literal", 8 * kDepth, 4, 1, 1.03, kDepth})->generate_automaton()}};
+  for (const auto numbering : {StateNumbering::kInterleaved, StateNumbering::kHashed}) {
+    inputs["mixed " + std::to_string(static_cast<int>(numbering))] =
+        make_generator({"mixed", 16 * kDepth, 6, 1, 1.03, kDepth, numbering})->generate_automaton();
+  }
+  for (const auto& [name, input] : inputs) {
+    // No single rank may hold the whole automaton.
+    const RefineOptions options{.batch_record_count = input.shape.state_count / 2};
+    for (const bool shares_memory : {false, true}) {
+      EXPECT_LT(check_search(input, kRankCount, shares_memory, options), kMaxOperationCount)
+          << name << ", shares_memory " << shares_memory;
+    }
+  }
+}
+
+TEST(ReachabilityTest, AgreesWithASequentialSearchUnderForcedShortcuts) {
+  for (std::uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    RandomEngine random(seed);
+    const StateId width = 1 + random() % 8;
+    const StateId depth = 1 + random() % 80;
+    Automaton input = seed % 3 == 0   ? make_chains_with_back_edges(random, width, depth)
+                      : seed % 3 == 1 ? make_two_way_counter(random, width, depth)
+                                      : make_deep_automaton(random, depth + 10);
+    append_unreachable_states(random, random() % 3 * depth, input);
+    const RefineOptions options{.jump_mode = JumpMode::kForced,
+                                .batch_record_count = 1U << (2 + random() % 10)};
+    check_search(input, 1 + random() % kRankCount, /*shares_memory=*/random() % 4 == 0, options);
+  }
+}
+
+}  // namespace
+}  // namespace dfamin
