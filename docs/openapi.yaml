@@ -304,6 +304,7 @@ components:
         peak_memory_bytes: {$ref: "#/components/schemas/PerNode"}
         input_digest: *digest
         reachable_state_count: {type: [integer, "null"], description: "Of the input, once the job is complete."}
+        version: {type: [string, "null"], description: The release that verified the result.}
         input_bytes: {type: integer, description: "Compressed, before erasure coding."}
         created_at: {type: number}
         submitted_at: {type: [number, "null"]}

@@ -3,11 +3,15 @@
 
 The automaton accepts the decimal numbers that 7 divides. It tracks the remainder modulo 7,000 instead of
 modulo 7, so its 7,000 states minimize to 7.
+
+Prints the digest for `dfamin submit --expect-input-digest`. Requires the package python3-xxhash.
 """
 
 import argparse
 import struct
 from pathlib import Path
+
+from xxhash import xxh3_64_intdigest
 
 STATE_COUNT = 7000
 SYMBOL_COUNT = 10
@@ -25,11 +29,17 @@ def encode_row(state: int) -> bytes:
     return ROW.pack(label, *((state * 10 + digit) % STATE_COUNT for digit in range(SYMBOL_COUNT)))
 
 
-def write_part(path: Path, states: range) -> None:
+def write_part(path: Path, states: range) -> int:
+    """Returns the part's share of the digest. It comes from the rows in memory, not from the file."""
+    header = HEADER.pack(b"DFATABLE", 1, SYMBOL_COUNT, STATE_COUNT, START_STATE, states.start, len(states))
+    digest_share = xxh3_64_intdigest(header[12:32]) if 0 in states else 0
     with path.open("wb") as file:
-        file.write(HEADER.pack(b"DFATABLE", 1, SYMBOL_COUNT, STATE_COUNT, START_STATE, states.start,
-                               len(states)))
-        file.writelines(map(encode_row, states))
+        file.write(header)
+        for state in states:
+            row = encode_row(state)
+            file.write(row)
+            digest_share += xxh3_64_intdigest(row, seed=state)
+    return digest_share % 2**64
 
 
 def main() -> None:
@@ -37,9 +47,11 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     directory = parser.parse_args().directory
     directory.mkdir(parents=True, exist_ok=True)
+    digest = 0
     for index in range(PART_COUNT):
         states = range(STATE_COUNT * index // PART_COUNT, STATE_COUNT * (index + 1) // PART_COUNT)
-        write_part(directory / f"part-{index}.dfa", states)
+        digest += write_part(directory / f"part-{index}.dfa", states)
+    print(f"{digest % 2**64:016x}")
 
 
 if __name__ == "__main__":

@@ -9,9 +9,15 @@ namespace dfamin {
 namespace {
 
 void run_info(const InputOptions& options) {
-  const Input input = open_automaton(options.inputs, options.text);
+  const Input input = open_input(options.inputs, options.text);
   const Shape shape = input.parts[0].shape;
-  std::uint64_t digest = digest_shape(shape);
+  const StateRange range = input.parts[0].range;
+  // A directory stands for a whole automaton, even if only one of its parts is left.
+  const bool is_partial = input.parts.size() == 1 && range.row_count < shape.state_count &&
+                          !std::filesystem::is_directory(options.inputs[0]);
+  if (!is_partial) validate_coverage(input.parts);
+  std::uint64_t digest =
+      !is_partial || (range.first_state == 0 && range.row_count > 0) ? digest_shape(shape) : 0;
   const auto digest_piece = [](const DenseRows& rows, PackedRows& /*scratch*/, InputPiece& piece) {
     piece.digest = digest_rows(piece.range.first_state, rows);
   };
@@ -20,9 +26,9 @@ void run_info(const InputOptions& options) {
               [&](const InputPiece& piece) { digest += piece.digest; });
   }
   nlohmann::ordered_json report = describe_input(input);
-  report.update({{"start_state", shape.start_state},
-                 {"part_count", input.parts.size()},
-                 {"digest", format_digest(digest)}});
+  report.update({{"start_state", shape.start_state}, {"part_count", input.parts.size()}});
+  if (is_partial) report.update({{"first_state", range.first_state}, {"row_count", range.row_count}});
+  report[is_partial ? "digest_share" : "digest"] = format_digest(digest);
   print_report(report, options.is_json);
 }
 
@@ -30,7 +36,8 @@ void run_info(const InputOptions& options) {
 
 void add_info_command(CLI::App& app) {
   const auto options = std::make_shared<InputOptions>();
-  CLI::App* command = app.add_subcommand("info", "Validate an automaton, and report its size and digest");
+  CLI::App* command =
+      app.add_subcommand("info", "Validate an automaton or one part, and report its size and digest");
   add_input_options(*command, *options);
   command->callback([options] { run_info(*options); });
 }

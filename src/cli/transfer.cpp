@@ -5,6 +5,7 @@
 
 #include "automaton/digest.h"
 #include "base/clock.h"
+#include "base/file.h"
 #include "base/units.h"
 #include "cli/client_commands.h"
 #include "cli/local_commands.h"
@@ -100,10 +101,11 @@ void run_download(const TransferOptions& options) {
   const JobResult result = find_job_result(client, options.job_name);
   validate_state_map(options.paths, options.text, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
-  download_result(client, result,
-                  {options.paths.output, options.paths.state_map, options.part_selector, options.thread_count,
-                   options.text},
-                  make_observer(display, "download", range.row_count));
+  const DownloadOptions download{options.paths.output, options.paths.state_map, options.part_selector,
+                                 options.thread_count, options.text};
+  download_result(client, result, download, make_observer(display, "download", range.row_count));
+  if (!options.paths.report.empty())
+    write_file_atomically(options.paths.report, describe_download(result, download).dump(2) + "\n");
   display.finish_line();
   print_report({{"name", options.job_name},
                 {"first_state", range.first_state},
@@ -156,6 +158,10 @@ void add_download_command(CLI::App& app) {
   const auto [command, options] =
       add_transfer_command(app, "download", "Fetch the result of a complete job", run_download);
   add_output_options(command, options.paths);
+  command
+      .add_option("--report", options.paths.report,
+                  "Also write the digests, counts, times and checks as JSON")
+      ->type_name("FILE");
   command.add_option("--part", options.part_selector, "Fetch only range I, from 0, of N equal ranges")
       ->type_name("I/N");
 }

@@ -4,6 +4,7 @@
 
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
+#include "base/program_version.h"
 #include "base/record_codec.h"
 #include "interchange/automaton_writer.h"
 
@@ -85,7 +86,8 @@ JobResult find_job_result(ApiClient& client, const std::string& name) {
           .shape = {status.at("minimal_state_count"), status.at("symbol_count"),
                     status.at("minimal_start_state")},
           .input_state_count = status.at("state_count"),
-          .digest = parse_digest(status.at("digest").get<std::string>())};
+          .digest = parse_digest(status.at("digest").get<std::string>()),
+          .status = status};
 }
 
 void download_result(ApiClient& client, const JobResult& result, const DownloadOptions& options,
@@ -112,6 +114,28 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
   const bool is_whole = range.row_count == result.shape.state_count;
   part_writer.commit_file(is_whole ? result.digest : range_digest);
   if (map_writer) map_writer->commit_file();
+}
+
+nlohmann::ordered_json describe_download(const JobResult& result, const DownloadOptions& options) {
+  nlohmann::ordered_json report;
+  for (const char* name :
+       {"name", "job_id", "state_count", "symbol_count", "input_digest", "reachable_state_count",
+        "minimal_state_count", "digest", "numbering_digest", "version", "round", "attempt", "recovery_count",
+        "worker_count", "created_at", "submitted_at", "finished_at", "phase_seconds"}) {
+    report[name] = result.status.value(name, nlohmann::json());
+  }
+  // A job is complete only after the verifier's checks, which docs/verification.md lists.
+  std::vector<std::string> checks = {"stored_input", "numbering",  "equivalence",
+                                     "reachability", "minimality", "downloaded_rows"};
+  if (!options.state_map_path.empty()) checks.emplace_back("downloaded_state_map");
+  const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
+  const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+  report.update({{"first_state", range.first_state},
+                 {"row_count", range.row_count},
+                 {"client_version", get_program_version()},
+                 {"downloaded_at", now.count()},
+                 {"checks_passed", checks}});
+  return report;
 }
 
 }  // namespace dfamin

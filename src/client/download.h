@@ -15,6 +15,7 @@ struct JobResult {
   Shape shape;
   StateId input_state_count = 0;
   std::uint64_t digest = 0;
+  nlohmann::json status;
 };
 
 /// Throws JobRefusedError unless the job is complete.
@@ -33,5 +34,8 @@ struct DownloadOptions {
 /// that the verifier computed.
 void download_result(ApiClient& client, const JobResult& result, const DownloadOptions& options,
                      const TransferObserver& observe);
+
+/// Returns what is worth keeping about a finished download, after its job is deleted.
+nlohmann::ordered_json describe_download(const JobResult& result, const DownloadOptions& options);
 
 }  // namespace dfamin

@@ -75,6 +75,7 @@ void validate_output_paths(const OutputPaths& paths, const TextOptions& options,
   if (format != TextFormat::kDot && paths.output != kStandardStreamPath)
     files.push_back(get_symbol_table_path(paths.output));
   if (!paths.state_map.empty()) files.push_back(paths.state_map);
+  if (!paths.report.empty()) files.push_back(paths.report);
 
   const auto is_input = [&](const std::string& file) {
     return std::ranges::any_of(input_files,
@@ -92,6 +93,8 @@ void validate_output_paths(const OutputPaths& paths, const TextOptions& options,
     }
   }
   validate_state_map_extension(paths.state_map);
+  if (!paths.report.empty() && fs::path(paths.report).extension() != ".json")
+    throw InvalidInputError(fmt::format("{}: a report must have the extension .json", paths.report));
 }
 
 }  // namespace dfamin

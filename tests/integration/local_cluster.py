@@ -90,6 +90,11 @@ class LocalCluster(CommandRunner):
     def load_config(self):
         return tomllib.loads(self.config_file.read_text())
 
+    def write_client_config(self, path, address):
+        """Writes a configuration whose only endpoint is `address`."""
+        config = {**self.load_config(), "endpoints": ["https://{}:{}".format(*address)]}
+        path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
+
     def get_address(self, node_id=0):
         endpoint = urlsplit(self.load_config()["endpoints"][node_id])
         return endpoint.hostname, endpoint.port

@@ -1,13 +1,12 @@
 """The life cycle of jobs, through the commands."""
 
-import os
 import pty
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import BINARY, PROJECT_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
+from local_cluster import TIMEOUT_SECONDS, wait_until
 
 RESULT_FIELDS = ["digest", "numbering_digest", "minimal_state_count", "state_count", "round"]
 
@@ -118,13 +117,3 @@ def test_wait_draws_a_bar_only_on_a_terminal(cluster, complete_job):
     log = cluster.run("wait", complete_job["name"]).stderr
     assert f"complete: round {complete_job['round']:,}, {complete_job['block_count']:,} blocks" in log
     assert "\x1b" not in log and "#" not in log
-
-
-def test_examples(cluster, job_name, tmp_path):
-    examples = PROJECT_DIRECTORY / "examples"
-    parts, output = tmp_path / "all parts", tmp_path / "minimal rules.dfa"
-    environment = {**cluster.environment, "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
-    for command in [examples / "write_parts.py", parts], [examples / "nightly.sh", parts, output, job_name]:
-        run_program(*command, env=environment)
-    assert cluster.run_json("info", output)["state_count"] == 7
-    cluster.run("status", job_name, exit_code=2)

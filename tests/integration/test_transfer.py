@@ -213,7 +213,8 @@ def test_downloaded_parts_form_the_result(cluster, complete_job, tmp_path):
     assert state_map == (tmp_path / "whole.map").read_bytes()
 
 
-@pytest.mark.parametrize("option", [["--part", "2/2"], ["--state-map", "out"], ["--state-map", "absent/map"]])
+@pytest.mark.parametrize("option", [["--part", "2/2"], ["--state-map", "out"], ["--state-map", "absent/map"],
+                                    ["--report", "report.dfa"], ["--report", "absent/report.json"]])
 def test_download_with_a_bad_option_writes_nothing(cluster, complete_job, tmp_path, monkeypatch, option):
     monkeypatch.chdir(tmp_path)
     cluster.run("download", complete_job["name"], "-o", "out", *option, exit_code=2)

@@ -95,7 +95,8 @@ struct JobRecord {
   std::string interruption;          ///< Why the last epoch ended, until the next one starts.
   std::vector<Recovery> recoveries;  ///< The latest ones.
   std::uint32_t recovery_count = 0;
-  SegmentRef result;  ///< Holds the ResultManifest of a complete job.
+  SegmentRef result;           ///< Holds the ResultManifest of a complete job.
+  std::string result_version;  ///< Of the release that verified the result. Empty for 0.1.0.
   Shape minimal_shape;
   StateId reachable_state_count = 0;  ///< 0 if release 0.1.0 completed the job.
   std::uint64_t digest = 0;
@@ -173,8 +174,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial
                                                 requested_worker_count, jump_mode, queue_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specification, attempt,
                                                 rejection_count, plan, memory, interruption, recoveries,
-                                                recovery_count, result, minimal_shape, reachable_state_count,
-                                                digest, created_at, submitted_at, started_at, finished_at)
+                                                recovery_count, result, result_version, minimal_shape,
+                                                reachable_state_count, digest, created_at, submitted_at,
+                                                started_at, finished_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSummary, workers, bytes_sent, peak_memory_bytes, phase_bytes_sent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgressRecord, checkpoint, committed_round, checkpoint_epoch, current,

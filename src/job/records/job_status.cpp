@@ -55,6 +55,7 @@ nlohmann::json describe_job(const Job& job) {
       {"input_digest",
        include_if(record.specification.has_input_digest, format_digest(record.specification.input_digest))},
       {"reachable_state_count", include_if(record.reachable_state_count > 0, record.reachable_state_count)},
+      {"version", include_if(!record.result_version.empty(), record.result_version)},
       {"input_bytes", record.specification.input_bytes},
       {"created_at", record.created_at},
       {"submitted_at", include_if(record.submitted_at > 0, record.submitted_at)},

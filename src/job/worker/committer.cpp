@@ -1,5 +1,6 @@
 #include "job/worker/committer.h"
 
+#include "base/program_version.h"
 #include "job/records/manifests.h"
 
 namespace dfamin {
@@ -90,6 +91,7 @@ void Committer::complete_job(Checkpoint result, UsageSummary usage) {
   JobRecord record = epoch_record_;
   record.minimal_shape = result.quotient.output.shape;
   record.digest = result.digest;
+  record.result_version = get_program_version();
   record.reachable_state_count = result.reachable_state_count;
   record.end_job(JobState::kComplete);
 
