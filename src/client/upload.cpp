@@ -21,6 +21,11 @@ PartRange get_part_range(const Part& part) {
   return {part.shape, part.range.first_state, part.range.row_count};
 }
 
+/// The first thread that needs the session calls `open`.
+std::shared_future<UploadSession> make_session(std::function<UploadSession()> open) {
+  return std::async(std::launch::deferred, std::move(open));
+}
+
 class Uploader {
  public:
   Uploader(ApiClient& client, const std::string& name, const TransferObserver& observe,
@@ -70,16 +75,26 @@ class Uploader {
     }
     parts_.push_back({.range = range});
     if (range.first_state == 0) summary_.digest_share += digest_shape(range.shape);
-    const bool is_small =
-        is_small_part(range, first_segment.summary.range.row_count, first_segment.content.size());
-    return std::async(std::launch::deferred, [this, range, is_first, is_small]() -> UploadSession {
-      if (is_first) return first_session_;
-      if (is_small && !first_session_.is_stored) return {first_session_.job_id};
+    if (is_first) return make_session([this] { return first_session_; });
+    if (is_small_part(range, first_segment.summary.range.row_count, first_segment.content.size())) {
+      return make_session([this, is_stored = overlaps_stored_part(range)] {
+        return UploadSession{first_session_.job_id, is_stored, {}, first_session_.hash_key};
+      });
+    }
+    return make_session([this, range] {
       UploadSession session = client_.begin_upload(name_, range);
       if (session.job_id != first_session_.job_id)
         throw JobNotFoundError(fmt::format("job {} was deleted during the upload", name_));
       return session;
     });
+  }
+
+  /// If so, finish_parts either finds equal rows or fails, and needs no receipt for either.
+  bool overlaps_stored_part(const PartRange& range) {
+    if (!stored_parts_) stored_parts_ = client_.list_parts(name_);
+    const auto next =
+        std::ranges::upper_bound(*stored_parts_, range.first_state, {}, &PartRange::get_end_state);
+    return next != stored_parts_->end() && next->first_state < range.get_end_state();
   }
 
   /// Sends `segment` unless `session` shows that its rows are stored. Runs on the threads of `requests_`.
@@ -115,6 +130,7 @@ class Uploader {
   const std::string& name_;
   const TransferObserver& observe_;
   UploadSession first_session_;
+  std::optional<std::vector<PartRange>> stored_parts_;
   UploadSummary summary_;
   std::vector<FinishedPart> parts_;
   RequestPipeline<StoredSegment> requests_;
