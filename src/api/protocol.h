@@ -10,7 +10,8 @@
 namespace dfamin {
 
 /// A request with this header gets a `102 Processing` response after each kHeartbeatInterval of work. That
-/// lets the client tell a busy node from one that is paused or cut off.
+/// lets the client tell a busy node from one that is paused or cut off. While its body arrives, it gets
+/// `100 Continue` as often, because a client cannot see how much of it still waits in buffers.
 inline constexpr const char* kHeartbeatHeader = "Dfamin-Heartbeat";
 inline constexpr std::chrono::milliseconds kHeartbeatInterval{500};
 

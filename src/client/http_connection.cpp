@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <optional>
 
 #include "api/protocol.h"
 #include "base/clock.h"
@@ -15,7 +16,10 @@ using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 constexpr long kSocketBufferSize = 256 << 10;
 constexpr std::size_t kMaxResponseSize = 256 << 20;
 /// Ends a request to a node that sends heartbeats but whose handler is stuck.
-constexpr std::chrono::seconds kRequestTimeout{120};
+constexpr std::chrono::seconds kProgressTimeout{120};
+/// A body that is slow to transfer shares a congested link, on which one connection can pause for long. So it
+/// may be silent for as long as it has made progress, up to this.
+constexpr std::chrono::seconds kMaxCongestionPause{30};
 
 struct Transfer {
   std::chrono::milliseconds silence_timeout;
@@ -23,13 +27,21 @@ struct Transfer {
   ApiResponse response;
   curl_off_t transferred_bytes = 0;
   Clock::time_point last_activity = Clock::now();
+  Clock::time_point last_progress = last_activity;  ///< Of a body, in either direction.
+  std::optional<Clock::time_point> first_progress;
+
+  void record_progress() {
+    last_activity = last_progress = Clock::now();
+    if (!first_progress) first_progress = last_progress;
+  }
 };
 
 std::size_t receive_header(char* data, std::size_t /*element_size*/, std::size_t size, void* context) {
   auto& transfer = *static_cast<Transfer*>(context);
+  const std::string_view line(data, size);
   transfer.last_activity = Clock::now();
-  if (std::string_view(data, size).starts_with(kCoordinatorHeader))
-    transfer.response.is_from_coordinator = true;
+  if (line.starts_with("HTTP/1.1 100")) transfer.record_progress();
+  if (line.starts_with(kCoordinatorHeader)) transfer.response.is_from_coordinator = true;
   return size;
 }
 
@@ -46,10 +58,12 @@ int check_progress(void* context, curl_off_t /*download_size*/, curl_off_t recei
   auto& transfer = *static_cast<Transfer*>(context);
   if (transfer.transferred_bytes != received_bytes + sent_bytes) {
     transfer.transferred_bytes = received_bytes + sent_bytes;
-    transfer.last_activity = Clock::now();
+    transfer.record_progress();
   }
-  return transfer.stop_token.stop_requested() ||
-         Clock::now() - transfer.last_activity > transfer.silence_timeout;
+  const Clock::duration congestion_pause = std::min<Clock::duration>(
+      transfer.last_progress - transfer.first_progress.value_or(transfer.last_progress), kMaxCongestionPause);
+  return transfer.stop_token.stop_requested() || Clock::now() - transfer.last_progress > kProgressTimeout ||
+         Clock::now() - transfer.last_activity > transfer.silence_timeout + congestion_pause;
 }
 
 HeaderList make_header_list(std::initializer_list<std::string> lines) {
@@ -86,7 +100,6 @@ HttpConnection::HttpConnection(const ClientConfig& config, std::string endpoint)
   set_option(handle, CURLOPT_PROXY, "");
   set_option(handle, CURLOPT_PROTOCOLS_STR, "https");
   set_option(handle, CURLOPT_NOSIGNAL, 1L);
-  set_option(handle, CURLOPT_TIMEOUT, kRequestTimeout.count());
   set_option(handle, CURLOPT_BUFFERSIZE, kSocketBufferSize);
   set_option(handle, CURLOPT_UPLOAD_BUFFERSIZE, kSocketBufferSize);
   set_option(handle, CURLOPT_HEADERFUNCTION, receive_header);

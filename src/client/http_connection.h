@@ -42,7 +42,8 @@ class HttpConnection {
   HttpConnection(const ClientConfig& config, std::string endpoint);
 
   /// Returns the response, whatever its status, or throws UnavailableError. The request may take any time as
-  /// long as bytes or heartbeats are never `silence_timeout` apart. Connecting gets half of that.
+  /// long as its bodies make progress, and bytes or heartbeats are never `silence_timeout` apart. A slow
+  /// transfer may pause for longer. Connecting gets half of `silence_timeout`.
   ApiResponse send_request(const ApiRequest& request, std::chrono::milliseconds silence_timeout,
                            std::stop_token stop_token);
 
