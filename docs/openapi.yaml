@@ -147,6 +147,10 @@ paths:
         - {$ref: "#/components/parameters/OptionalJobId"}
         - {name: workers, in: query, description: Computing nodes; 0 is automatic., schema: *uint32}
         - {name: jumps, in: query, schema: {enum: [auto, "off", forced], default: auto}}
+        - name: priority
+          in: query
+          description: A job runs before those of lower priority, and interrupts them.
+          schema: {type: integer, format: int32, default: 0}
         - name: expect_input_digest
           in: query
           description: The request fails with 400 unless the input has this digest.
@@ -298,6 +302,8 @@ components:
           type: array
           items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
         numbering_digest: &digest {type: [string, "null"], pattern: "^[0-9a-f]{16}$"}
+        priority: {type: integer}
+        queue_position: {type: [integer, "null"], description: "Of a queued job; 1 runs next."}
         worker_count: {type: integer}
         workers: {type: array, items: {type: integer}, description: Node IDs.}
         bytes_sent: {$ref: "#/components/schemas/PerNode"}

@@ -36,7 +36,8 @@ class JobRefusedError : public std::runtime_error {
 struct SubmitOptions {
   std::uint32_t worker_count = 0;  ///< The number of computing nodes, or 0 to choose it automatically.
   JumpMode jump_mode = JumpMode::kAutomatic;
-  JobId job_id = 0;  ///< If not 0, the job must have this ID: the one that the client uploaded to.
+  std::int32_t priority = 0;  ///< A job interrupts one of lower priority.
+  JobId job_id = 0;           ///< If not 0, the job must have this ID: the one that the client uploaded to.
   std::optional<std::uint64_t> expected_input_digest;
 };
 
@@ -79,7 +80,8 @@ class JobService {
   virtual nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) = 0;
 
   /// Returns an object with these fields; digests are 16 hexadecimal digits and times are Unix seconds:
-  ///   name, job_id, revision, state, reason (or null), phase (or null), phase_seconds {phase: seconds},
+  ///   name, job_id, revision, state, reason (or null), priority, queue_position (or null),
+  ///   phase (or null), phase_seconds {phase: seconds},
   ///   phase_bytes_sent {phase: {mean, max}}, round, committed_round, attempt, recovery_count,
   ///   recoveries [{resumed_from_round, phase, cause, time}], state_count, symbol_count, block_count,
   ///   blocks_by_round [[round, block_count]], numbering_digest (or null), worker_count, workers [node ID],

@@ -55,10 +55,11 @@ void print_status(const nlohmann::json& status, bool is_json) {
     return;
   }
   for (const char* name :
-       {"name", "state", "reason", "phase", "round", "committed_round", "attempt", "recovery_count",
-        "worker_count", "state_count", "input_digest", "reachable_state_count", "block_count",
-        "minimal_state_count", "digest", "numbering_digest"}) {
-    if (!status.at(name).is_null()) fmt::print("{}: {}\n", name, format_field(status, name));
+       {"name", "state", "reason", "queue_position", "phase", "round", "committed_round", "attempt",
+        "recovery_count", "worker_count", "state_count", "input_digest", "reachable_state_count",
+        "block_count", "minimal_state_count", "digest", "numbering_digest"}) {
+    if (!status.value(name, nlohmann::json()).is_null())
+      fmt::print("{}: {}\n", name, format_field(status, name));
   }
   fmt::print("elapsed: {}\n", format_elapsed_time(status));
   for (const auto& [phase, seconds] : list_phase_times(status))

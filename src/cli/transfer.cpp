@@ -151,6 +151,10 @@ void add_submit_command(CLI::App& app) {
           "Refuse the job unless its input has this digest")
       ->type_name("HEX");
   command.add_flag("--wait", options.should_wait, "Show the job's progress until it ends");
+  command
+      .add_option("--priority", options.submission.priority,
+                  "A job runs before those of lower priority, and interrupts them")
+      ->capture_default_str();
   add_jumps_option(command, options.submission.jump_mode);
 }
 

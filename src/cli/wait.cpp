@@ -32,6 +32,9 @@ double estimate_fraction(const json& status) {
 
 std::string describe_progress(const json& status) {
   if (!status.at("reason").is_null()) return status.at("reason");
+  if (status.at("state") == "queued")
+    return fmt::format("position {}, {}", format_field(status, "queue_position"),
+                       format_elapsed_time(status));
   if (status.at("phase").is_null()) return format_elapsed_time(status);
   std::string text = fmt::format("round {}, {} blocks, ", format_field(status, "round"),
                                  format_field(status, "block_count"));

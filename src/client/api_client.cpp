@@ -61,8 +61,9 @@ std::vector<PartRange> ApiClient::list_parts(const std::string& name) {
 json ApiClient::submit_job(const std::string& name, const SubmitOptions& options) {
   const auto jump_mode =
       std::ranges::find(get_jump_modes(), options.jump_mode, [](const auto& mode) { return mode.second; });
-  std::string target = make_job_target(name, "/submit?job_id={}&workers={}&jumps={}", options.job_id,
-                                       options.worker_count, jump_mode->first);
+  std::string target =
+      make_job_target(name, "/submit?job_id={}&workers={}&jumps={}&priority={}", options.job_id,
+                      options.worker_count, jump_mode->first, options.priority);
   if (options.expected_input_digest)
     target += "&expect_input_digest=" + format_digest(*options.expected_input_digest);
   return request_json(*transport_, {"POST", target});

@@ -137,7 +137,7 @@ class NodeJobService : public JobService {
 
  private:
   nlohmann::json report_job(const Job& job) const {
-    nlohmann::json status = describe_job(job);
+    nlohmann::json status = describe_job(job, *node_.mirror.get_snapshot());
     const Readability readability = get_audit_record(node_.membership).get_readability(job);
     status["data_status"] = describe_readability(readability);
     if (readability != Readability::kReadable) status["reason"] = explain_readability(job, readability);

@@ -123,6 +123,7 @@ HttpResponse submit_job(JobService& service, RouteRequest& request) {
   }
   SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
                         .jump_mode = jump_mode->second,
+                        .priority = parse_parameter<std::int32_t>(request, "priority", 0),
                         .job_id = parse_parameter<JobId>(request, "job_id", 0)};
   if (const auto digest = request.query.find("expect_input_digest"); digest != request.query.end())
     options.expected_input_digest = parse_digest(digest->second);

@@ -64,7 +64,14 @@ def test_job_that_cannot_fit_fails_with_the_figures_and_the_queue_moves_on(start
     cluster.run("submit", "wide", write_wide_tree(tmp_path / "wide.dfa", 5000, 4096))
     cluster.run("submit", "next", write_table(tmp_path / "next.dfa", [(0, 1), (1, 0)]), "--wait")
     message = cluster.run("wait", "wide", exit_code=1).stderr
-    assert re.search(r"failed.* needs more than the cluster's 22 MB .* in use.* memory_limit_mib 100", message)
+    assert re.search(r"failed.* more than the cluster's 22 MB .* in use.* memory_limit_mib 100", message)
+
+
+def test_job_that_clearly_cannot_fit_is_refused_at_its_first_part(start_small_cluster, tmp_path):
+    cluster = start_small_cluster(1, 512)
+    cluster.run("generate", "random", "--states", 100_000_000, "--part", "0/100000", "-o", tmp_path / "0.dfa")
+    assert "does not fit" in cluster.run("upload", "huge", tmp_path / "0.dfa", exit_code=1).stderr
+    assert cluster.run_json("jobs") == []
 
 
 def test_node_runs_further_jobs_after_its_address_space_ran_out(start_small_cluster, small_input, tmp_path):

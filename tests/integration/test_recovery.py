@@ -130,6 +130,17 @@ def test_cluster_status_reports_a_loss_beyond_the_tolerance(start_cluster, deep_
     wait_until(lambda: "unrecoverable_fragment_count" in cluster.run("cluster", "status").stdout)
 
 
+def test_urgent_job_interrupts_another_which_resumes(start_cluster, deep_input, expected_result, small_input):
+    cluster = start_cluster(3)
+    status = start_deep_job(cluster, deep_input)
+    assert cluster.run_json("submit", "last", small_input, "--priority", -1)["queue_position"] == 1
+    urgent_status = cluster.run_json("submit", "urgent", small_input, "--priority", 1, "--wait")
+    status = assert_recovers(cluster, status, expected_result)
+    assert "interrupted by job urgent" in status["recoveries"][0]["cause"]
+    last_status = cluster.run_json("wait", "last")
+    assert urgent_status["finished_at"] < status["finished_at"] < last_status["finished_at"]
+
+
 def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, expected_result, small_input):
     cluster = start_cluster(3)
     status = start_deep_job(cluster, deep_input)

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "job/records/job_status.h"
 #include "tests/job/test_view.h"
 
 namespace dfamin {
@@ -84,6 +85,34 @@ TEST(QueueTest, RunsJobsInOrderOfSubmissionAndFailingOnesLast) {
   retries[10].retry_time = 6;
   EXPECT_EQ(get_id(select_next_job(snapshot, retries, 5)), 2);
   EXPECT_EQ(get_id(select_next_job(snapshot, retries, 3)), 0);
+}
+
+TEST(QueueTest, PriorityPrecedesTheOrderOfSubmission) {
+  std::vector<Job> jobs{make_job(1), make_job(2), make_job(3), make_job(4, JobState::kRunning)};
+  jobs[0].record.specification.priority = std::numeric_limits<std::int32_t>::min();
+  jobs[2].record.specification.priority = 1;
+  const JobSnapshot snapshot = make_snapshot(jobs);
+  EXPECT_EQ(get_id(select_next_job(snapshot, {}, 0)), 3);
+  auto positions = nlohmann::json::array();
+  for (const Job& job : jobs) positions.push_back(describe_job(job, snapshot).at("queue_position"));
+  EXPECT_EQ(positions.dump(), "[3,2,1,null]");
+}
+
+TEST(QueueTest, OnlyAJobOfHigherPriorityThatCanRunPreempts) {
+  const Job running_job = make_job(1, JobState::kRunning);
+  Job job = make_job(2);
+  const auto preempts = [&](double epoch_seconds, const std::set<NodeId>& eligible_nodes) {
+    return select_preempting_job(make_snapshot({running_job, job}), {}, running_job, epoch_seconds,
+                                 make_view(3), eligible_nodes, 0) != nullptr;
+  };
+  EXPECT_FALSE(preempts(100, {0}));
+  job.record.specification.priority = 1;
+  EXPECT_TRUE(preempts(0, {0}));
+  job.record.specification.memory_bytes = 10 * kGibibyte;
+  EXPECT_FALSE(preempts(0, {0}));
+  job.record.state = JobState::kStalled;
+  EXPECT_FALSE(preempts(59, {0, 1}));
+  EXPECT_TRUE(preempts(60, {0, 1}));
 }
 
 TEST_F(FaultResponseTest, TransientErrorsBackOffUntilTheJobCommits) {

@@ -80,6 +80,15 @@ TEST(AdmissionTest, KeepsSlackAndNamesTheFigures) {
   EXPECT_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte), UnavailableError);
 }
 
+TEST(AdmissionTest, RefusesAShapeOnlyIfNoNodesCanStillMakeItFit) {
+  ClusterView view = make_view(10);
+  for (NodeId node_id = 1; node_id < 10; ++node_id) view.nodes[node_id].alive = false;
+  EXPECT_NO_THROW(require_capacity_for_shape({100'000'000, 64}, view, 3));
+  EXPECT_THAT([&] { require_capacity_for_shape(kLargeJob.shape, view, 3); },
+              ThrowsMessage<JobRefusedError>(HasSubstr("at most 72.3 GB of memory on 10 nodes")));
+  EXPECT_NO_THROW(require_capacity_for_shape(kLargeJob.shape, view, 400));
+}
+
 TEST(ExclusionListTest, RestartsStopEndingTheExclusionOfAFlappingNode) {
   ClusterView view = make_view(3);
   ExclusionList exclusions;

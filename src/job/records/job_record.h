@@ -70,7 +70,13 @@ struct JobSpecification {
   std::uint64_t memory_bytes = 0;  ///< The estimate for all ranks together.
   std::uint32_t requested_worker_count = 0;
   JumpMode jump_mode = JumpMode::kAutomatic;
+  std::int32_t priority = 0;
   Revision queue_position = 0;
+
+  /// Jobs run in ascending order of this.
+  std::pair<std::int64_t, Revision> get_queue_key() const {
+    return {-std::int64_t{priority}, queue_position};
+  }
 };
 
 /// What the epochs of a job have shown about its need for memory. See respond_to_fault.
@@ -171,7 +177,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemoryHistory, reduction_count, exhausted_byt
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial_checkpoint, input_checksum,
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
-                                                requested_worker_count, jump_mode, queue_position)
+                                                requested_worker_count, jump_mode, priority, queue_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specification, attempt,
                                                 rejection_count, plan, memory, interruption, recoveries,
                                                 recovery_count, result, result_version, minimal_shape,

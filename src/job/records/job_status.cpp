@@ -18,9 +18,19 @@ std::map<std::string, double> collect_phase_seconds(const Job& job) {
   return seconds;
 }
 
+nlohmann::json find_queue_position(const Job& job, const JobSnapshot& snapshot) {
+  const auto is_ahead = [&](const auto& entry) {
+    const JobRecord& other = entry.second->record;
+    return other.state == JobState::kQueued &&
+           other.specification.get_queue_key() < job.record.specification.get_queue_key();
+  };
+  return include_if(job.record.state == JobState::kQueued,
+                    1 + std::ranges::count_if(snapshot.jobs, is_ahead));
+}
+
 }  // namespace
 
-nlohmann::json describe_job(const Job& job) {
+nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot) {
   const JobRecord& record = job.record;
   const ProgressRecord& progress = job.progress;
   // A job that stalled on errors retries in new epochs, and runs again once one of them commits.
@@ -35,6 +45,8 @@ nlohmann::json describe_job(const Job& job) {
       {"revision", std::max(job.revision, job.progress_revision)},
       {"state", get_state_name(has_resumed ? JobState::kRunning : record.state)},
       {"reason", include_if(!record.reason.empty() && !has_resumed, record.reason)},
+      {"priority", record.specification.priority},
+      {"queue_position", find_queue_position(job, snapshot)},
       {"phase", include_if(has_started, get_phase_name(progress.current.phase))},
       {"phase_seconds", collect_phase_seconds(job)},
       {"phase_bytes_sent", progress.usage.phase_bytes_sent},

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "job/records/job_record.h"
+#include "job/records/job_mirror.h"
 
 namespace dfamin {
 
-/// Returns the object that JobService::get_status describes.
-nlohmann::json describe_job(const Job& job);
+/// Returns the object that JobService::get_status describes. `snapshot` has the other jobs of the queue.
+nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot);
 
 }  // namespace dfamin

@@ -12,6 +12,9 @@ namespace {
 
 constexpr double kJoinPauseSeconds = 2;
 
+/// The retries of a stalled job leave a job of lower priority this long to make progress.
+constexpr double kMinEpochSecondsBeforeRetry = 60;
+
 constexpr double kMaxErrorRetrySeconds = 15;
 /// An error that is no outage and recurs this often at one checkpoint would recur for ever.
 constexpr int kMaxInternalErrorCount = 5;
@@ -72,14 +75,37 @@ StartupState advance_startup(StartupState state, const ClusterView& view, double
 
 const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now) {
   // A job that keeps stalling goes last, or two of them could take turns for ever.
-  std::map<std::tuple<double, Revision, JobId>, const Job*> runnable_jobs;
+  std::map<std::tuple<double, std::pair<std::int64_t, Revision>, JobId>, const Job*> runnable_jobs;
   for (const auto& [name, job] : snapshot.jobs) {
     const RetryState retry = retries.contains(job->id) ? retries.at(job->id) : RetryState{};
     if (!job->record.is_waiting() || retry.retry_time > now) continue;
-    runnable_jobs[{retry.error_count > 0 ? retry.retry_time : 0, job->record.specification.queue_position,
+    runnable_jobs[{retry.error_count > 0 ? retry.retry_time : 0, job->record.specification.get_queue_key(),
                    job->id}] = job.get();
   }
   return runnable_jobs.empty() ? nullptr : runnable_jobs.begin()->second;
+}
+
+const Job* select_preempting_job(const JobSnapshot& snapshot, const RetryStates& retries,
+                                 const Job& running_job, double epoch_seconds, const ClusterView& view,
+                                 const std::set<NodeId>& eligible_nodes, double now) {
+  JobSnapshot urgent_jobs;
+  for (const auto& [name, job] : snapshot.jobs) {
+    const JobRecord& record = job->record;
+    if (record.is_waiting() && record.specification.priority > running_job.record.specification.priority &&
+        (record.state == JobState::kQueued || epoch_seconds >= kMinEpochSecondsBeforeRetry) &&
+        plan_epoch(record, view, eligible_nodes)) {
+      urgent_jobs.jobs[name] = job;
+    }
+  }
+  return select_next_job(urgent_jobs, retries, now);
+}
+
+JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name) {
+  const std::string cause =
+      fmt::format("interrupted by job {}, which has a higher priority", preempting_job_name);
+  record.stall_job(cause, cause);
+  record.state = JobState::kQueued;
+  return record;
 }
 
 FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, const ClusterView& view,

@@ -28,6 +28,15 @@ using RetryStates = std::map<JobId, RetryState>;
 /// Returns the queued or stalled job that gets the next epoch, or null.
 const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now);
 
+/// Returns the job that should interrupt the epoch of `running_job`, which is `epoch_seconds` old, or null.
+/// It has a higher priority, and fits `eligible_nodes`.
+const Job* select_preempting_job(const JobSnapshot& snapshot, const RetryStates& retries,
+                                 const Job& running_job, double epoch_seconds, const ClusterView& view,
+                                 const std::set<NodeId>& eligible_nodes, double now);
+
+/// Returns `record` back in the queue. Its next epoch resumes from its checkpoint.
+JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name);
+
 struct FaultResponse {
   JobRecord record;  ///< If it still has an epoch, a new one replaces that at once.
   RetryState retry;

@@ -135,6 +135,26 @@ void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
   throw JobRefusedError(message);
 }
 
+void require_capacity_for_shape(const Shape& shape, const ClusterView& view, std::size_t min_node_count) {
+  if (view.nodes.empty()) return;
+  std::size_t node_count =
+      std::max<std::size_t>(min_node_count, view.nodes.rbegin()->first + 1) + view.pending_nodes.size();
+  std::uint64_t node_bytes = 0;
+  for (const auto& [node_id, node] : view.nodes) {
+    node_count -= node.removed ? 1 : 0;
+    node_bytes = std::max(node_bytes, get_job_memory(node));
+  }
+  const ResourceEstimate estimate = estimate_resources(shape, /*patch_count=*/0, /*input_bytes=*/0);
+  if (estimate.memory_bytes <= node_count * node_bytes) return;
+  throw JobRefusedError(
+      fmt::format("job does not fit: with {} states it needs {} of memory and {} of disk at least; the "
+                  "cluster has at most {} "
+                  "of memory on {} nodes",
+                  format_count(shape.state_count), format_bytes(estimate.memory_bytes),
+                  format_bytes(estimate.storage_bytes * kDiskBytesPerStoredPercent / 100),
+                  format_bytes(node_count * node_bytes), node_count));
+}
+
 std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId> node_ids) {
   std::uint64_t bytes_per_thread = UINT64_MAX;
   std::uint64_t thread_count = 0;

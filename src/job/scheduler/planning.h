@@ -16,6 +16,11 @@ namespace dfamin {
 void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
                       std::uint64_t free_disk_bytes);
 
+/// Throws JobRefusedError if no input of `shape` could fit, even if the nodes that are down or have not
+/// started were as large as the largest one. `min_node_count` counts the node IDs known to have been
+/// assigned.
+void require_capacity_for_shape(const Shape& shape, const ClusterView& view, std::size_t min_node_count);
+
 /// Returns the memory that a job can use on `node_ids`. All ranks get equal shares, so the node with the
 /// least memory per thread limits it.
 std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId> node_ids);

@@ -26,7 +26,17 @@ void Scheduler::schedule_jobs() {
   if (!startup_.has_started || !update_term(*view)) return;
   const auto snapshot = node_.mirror.get_snapshot();
   if (snapshot->revision < term_.required_mirror_revision) return;
-  if (const Job* job = snapshot->find_job_with_epoch()) return supervise_epoch(*job, *view);
+  if (const Job* job = snapshot->find_job_with_epoch()) {
+    if (!term_.monitor || term_.monitor->get_epoch() != job->revision) {
+      term_.monitor = std::make_unique<EpochMonitor>(node_.transport, *job);
+      term_.epoch_start_time = get_clock_seconds();
+    }
+    const double now = get_clock_seconds();
+    const Job* urgent_job =
+        select_preempting_job(*snapshot, term_.retries, *job, now - term_.epoch_start_time, *view,
+                              select_eligible_nodes(*view), now);
+    return urgent_job != nullptr ? preempt_job(*job, *urgent_job) : supervise_epoch(*job, *view);
+  }
   term_.monitor.reset();
   std::erase_if(term_.retries, [&](const auto& entry) {
     return std::ranges::none_of(snapshot->jobs,
@@ -52,9 +62,12 @@ bool Scheduler::update_term(const ClusterView& view) {
   return true;
 }
 
+void Scheduler::preempt_job(Job job, const Job& urgent_job) {
+  write_record(job, [&] { return requeue_job(job.record, urgent_job.name); });
+  if (!job.record.has_epoch()) start_epoch(urgent_job, urgent_job.record.interruption);
+}
+
 void Scheduler::supervise_epoch(const Job& mirrored_job, const ClusterView& view) {
-  if (!term_.monitor || term_.monitor->get_epoch() != mirrored_job.revision)
-    term_.monitor = std::make_unique<EpochMonitor>(node_.transport, mirrored_job);
   const std::optional<Fault> fault = term_.monitor->check_participants(view);
   if (!fault) return;
   term_.monitor.reset();

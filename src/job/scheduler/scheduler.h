@@ -8,9 +8,9 @@
 
 namespace dfamin {
 
-/// While this node is the coordinator, runs the accepted jobs one at a time in order of submission, and
-/// replaces an epoch that has a fault. A stalled job gives way to later ones. All state that correctness
-/// needs is in etcd, so a new coordinator simply adopts the running epoch.
+/// While this node is the coordinator, runs the accepted jobs one at a time by priority and in order of
+/// submission, and replaces an epoch that has a fault. A stalled job gives way to later ones. All state that
+/// correctness needs is in etcd, so a new coordinator simply adopts the running epoch.
 class Scheduler {
  public:
   Scheduler(const NodeContext& node, Worker& worker);
@@ -23,11 +23,13 @@ class Scheduler {
     ExclusionList exclusions;
     RetryStates retries;
     std::unique_ptr<EpochMonitor> monitor;
+    double epoch_start_time = 0;  ///< Of `monitor`.
   };
 
   void schedule_jobs();
   /// Returns whether this node is the coordinator and reaches etcd.
   bool update_term(const ClusterView& view);
+  void preempt_job(Job job, const Job& urgent_job);
   void supervise_epoch(const Job& mirrored_job, const ClusterView& view);
   /// Returns the excluded nodes.
   std::vector<NodeId> exclude_suspects(const Fault& fault, const EpochPlan& plan);

@@ -76,6 +76,7 @@ Job seal_job(const NodeContext& node, StatusPoller& poller, const std::string& n
     record.specification.has_input_digest = true;
     record.specification.requested_worker_count = options.worker_count;
     record.specification.jump_mode = options.jump_mode;
+    record.specification.priority = options.priority;
     record.specification.queue_position = job.read_revision;
     record.submitted_at = get_unix_time();
     if (update_job(node.etcd, job,
