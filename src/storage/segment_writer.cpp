@@ -198,7 +198,18 @@ void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lo
 
   const std::shared_ptr<const Bytes> content = write->content;
   lock.unlock();
-  std::vector<Bytes> records = encode_segment(write->group.job_id, plan.segment, *content);
+  std::vector<Bytes> records;
+  try {
+    records = encode_segment(write->group.job_id, plan.segment, *content);
+  } catch (const std::bad_alloc&) {
+    lock.lock();
+    if (write->content) fail_write(write, std::current_exception());
+    for (const unsigned index : indexes) {
+      handle_reply(write, attempt, index, {.error = "out of memory"});
+      holders_[plan.holders[index]].backoff_deadline = {};  // The fault is not theirs.
+    }
+    return;
+  }
   for (const unsigned index : indexes) {
     if (plan.holders[index] != node_) write->session->bytes_sent += records[index].size();
     calls_.call_method(plan.holders[index], kWriteFragment, std::move(records[index]),
