@@ -19,42 +19,39 @@ struct Lineage {
   std::uint32_t birth_round = 0;  ///< Ignored for the root, which is older than round 0.
 };
 
-enum class JumpRule : std::uint32_t { kDistance, kWitness };
+enum class JumpRule : std::uint32_t { kDistance, kPathHash };
 
-inline constexpr std::uint32_t kInfiniteLength = std::numeric_limits<std::uint32_t>::max();
+inline constexpr std::uint64_t kPathHashModulus = (std::uint64_t{1} << 61) - 1;
+/// A primitive root, so the equation of a cycle has one solution.
+inline constexpr std::uint64_t kPathHashMultiplier = 0x124BA4B3B91364E;
 
 /// The part of one state in the jump of round r.
 ///
-/// The *parameters* of a state are its `role` and, if it is not active, its `tag`. They must be equal among
-/// all states with the same block_{r-1}. A state that is not active has `length` 0. The *value* of an active
-/// state x is (`length`, `tag`), and must solve an equation whose solution is unique:
+/// The *parameters* of a state are `parameter`, `source_tag` and, if the state is fixed, `value`. They must
+/// be equal among all states with the same block_{r-1}. The `value` of any other state, an *active* one, must
+/// solve the equation of the jump's rule:
 ///
-///  - kDistance: the lexicographic minimum of (length(y) + 1, tag(y)) over the targets y of x that are
-///    terminal, or active with a finite length.
-///  - kWitness: with y the target of x on the symbol `role`, (length(y) + 1, tag(y) * kWitnessMultiplier +
-///    `block` of x) modulo 2^32, if y is terminal, or active with a finite length. `block` is a parameter
-///    too.
+///  - kDistance: a value is a length in its high half and a tag in its low half. Take the greatest value of
+///    the targets, and subtract 1 from its length. That is the value if the length then exceeds `parameter`.
+///    Otherwise the value has the length `parameter` and the tag `source_tag`, or is 0 if `source_tag` is 0.
+///  - kPathHash: the value is `parameter` + kPathHashMultiplier * (the value of the target on the jump's
+///    `symbol`), modulo kPathHashModulus.
 ///
-/// If there is no such y, or the length would be at least the jump's `cutoff`, the value is
-/// (kInfiniteLength, 0). Equivalent states therefore have equal values.
+/// Each equation has one solution, in which equivalent states have equal values.
 struct JumpRecord {
-  static constexpr std::uint32_t kExcluded = 0xFFFF;
-  static constexpr std::uint32_t kTerminal = 0xFFFE;
+  static constexpr std::uint32_t kFixed = std::numeric_limits<std::uint32_t>::max();
 
-  std::uint32_t role = kExcluded;  ///< kExcluded, kTerminal, or active: the witness symbol (0 for kDistance).
-  std::uint32_t block = 0;         ///< Nonzero only in active states of kWitness.
-  std::uint32_t length = 0;
-  std::uint32_t tag = 0;
+  std::uint32_t parameter = kFixed;
+  std::uint32_t source_tag = 0;
+  std::uint64_t value = 0;
 
-  bool is_active() const { return role < kTerminal; }
+  bool is_active() const { return parameter != kFixed; }
 };
-
-inline constexpr std::uint32_t kWitnessMultiplier = 0x9E3779B5;
 
 struct JumpCertificate {
   std::uint32_t round = 0;  ///< At least 1. A round has at most one jump.
   JumpRule rule = JumpRule::kDistance;
-  std::uint32_t cutoff = kInfiniteLength;
+  std::uint32_t symbol = 0;  ///< Of kPathHash.
   /// A JumpRecord per *input* state. An output state has the record of its smallest member.
   Dataset records;
 };

@@ -25,7 +25,6 @@ struct LogSegment {
 /// When the next jump is considered. A function of the input alone.
 struct JumpSchedule {
   std::uint32_t next_check_round = 0;
-  std::uint32_t last_jump_round = 0;
   std::array<std::uint32_t, 2> earliest_rounds{};  ///< Indexed by JumpRule.
 };
 

@@ -18,7 +18,7 @@ std::uint64_t fingerprint_task(const VerificationTask& task) {
     writer.write_array(*dataset);
   }
   for (const JumpCertificate& jump : quotient.jumps) {
-    writer.write_value(std::array{jump.round, static_cast<std::uint32_t>(jump.rule), jump.cutoff});
+    writer.write_value(std::array{jump.round, static_cast<std::uint32_t>(jump.rule), jump.symbol});
     writer.write_array(jump.records);
   }
   const Bytes bytes = writer.take_bytes();

@@ -4,22 +4,22 @@
 namespace dfamin {
 namespace {
 
-constexpr std::uint32_t kTerminal = JumpRecord::kTerminal;
-constexpr std::uint32_t kExcluded = JumpRecord::kExcluded;
+constexpr std::uint32_t kFixed = JumpRecord::kFixed;
+constexpr std::uint64_t kUnitLength = std::uint64_t{1} << 32;
 
 /// A chain that one jump in round 1 splits completely.
 Proof build_chain_proof(JumpRule rule) {
   Proof proof = claim_minimal(make_automaton({{0, 1}, {0, 2}, {0, 3}, {0, 4}, {1, 4}}),
                               {{}, {0, 1}, {0, 1}, {0, 1}, {0, 0}});
-  proof.jumps = {{.rule = rule, .records = {{0}, {0}, {0}, {0}, {kTerminal, 0, 0, 5}}}};
+  proof.jumps = {{.rule = rule, .records = {{0}, {0}, {0}, {0}, {kFixed, 0, 5 * kUnitLength + 7}}}};
   solve_jump(proof.output, proof.jumps[0]);
   return proof;
 }
 
-/// Claims that a jump in round 1 separates the equivalent states 1 and 2. State 0 is terminal.
+/// Claims that a jump in round 1 separates the equivalent states 1 and 2. State 0 is fixed.
 Proof claim_split(JumpRule rule, JumpRecord first, JumpRecord second) {
   Proof proof = claim_minimal(make_automaton({{0, 1, 2}, {1, 0, 1}, {1, 0, 2}}), {{}, {0, 0}, {1, 1}});
-  proof.jumps = {{.rule = rule, .records = {{kTerminal}, first, second}}};
+  proof.jumps = {{.rule = rule, .symbol = 1, .records = {{kFixed, 0, 3 * kUnitLength}, first, second}}};
   return proof;
 }
 
@@ -28,8 +28,7 @@ TEST(JumpTest, AcceptsRandomJumps) {
     std::mt19937 random(seed);
     std::vector<Jump> jumps;
     for (std::uint32_t round = 1 + seed % 2; round < 5; round += 1 + random() % 2) {
-      jumps.push_back(
-          {round, static_cast<JumpRule>(random() % 2), random() % 2 == 0 ? kInfiniteLength : seed % 5});
+      jumps.push_back({round, static_cast<JumpRule>(random() % 2)});
     }
     StoredProof stored(build_proof(generate_automaton(random, 80), jumps, seed), seed % 4 == 0);
     ASSERT_EQ(stored.get_verdict({.rank_count = 1 + seed % 7, .batch_bytes = seed % 3 * 1000}), kAccepted)
@@ -38,7 +37,7 @@ TEST(JumpTest, AcceptsRandomJumps) {
 }
 
 TEST(JumpTest, ValuesCountOnlyFromTheirRound) {
-  for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kWitness}) {
+  for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kPathHash}) {
     Proof proof = build_chain_proof(rule);
     expect_verdict(proof, kAccepted);
     proof.jumps[0].round = 2;
@@ -53,27 +52,40 @@ TEST(JumpTest, RejectsLineageThatIgnoresValues) {
 }
 
 TEST(JumpTest, RejectsEveryChangedValue) {
-  for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kWitness}) {
+  for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kPathHash}) {
     for (StateId state = 0; state < 5; ++state) {
-      for (const auto field : {&JumpRecord::length, &JumpRecord::tag, &JumpRecord::block}) {
+      for (const std::uint64_t difference : {std::uint64_t{1}, kUnitLength}) {
         Proof proof = build_chain_proof(rule);
-        ++(proof.jumps[0].records[state].*field);
+        proof.jumps[0].records[state].value += difference;
         expect_verdict(proof, "jump of round 1");
       }
     }
   }
 }
 
-TEST(JumpTest, AppliesCutoff) {
+TEST(JumpTest, StateAcceptsOnlyLengthsAboveItsParameter) {
   Proof proof = build_chain_proof(JumpRule::kDistance);
-  proof.jumps[0].cutoff = 5;
+  ASSERT_EQ(proof.jumps[0].records[0].value, kUnitLength + 7);
+  for (JumpRecord& record : std::span(proof.jumps[0].records).first(4)) record.parameter = 1;
+  expect_verdict(proof, "output state 0 has value 0x100000007, expected 0x0");
+  proof.jumps[0].records[0].value = 0;
   expect_verdict(proof, kAccepted);
-  proof.jumps[0].cutoff = 4;
-  expect_verdict(proof, "output state 0 has length 4 and tag 5, expected 4294967295 and 0");
+  for (JumpRecord& record : std::span(proof.jumps[0].records).first(4)) record.source_tag = 9;
+  expect_verdict(proof, "output state 0 has value 0x0, expected 0x100000009");
+}
+
+// Otherwise the equation of some cycle would have more than one solution.
+TEST(JumpTest, PathHashMultiplierIsPrimitiveRoot) {
+  std::uint64_t rest = kPathHashModulus - 1;
+  for (std::uint64_t prime = 2; rest > 1; ++prime) {
+    if (rest % prime != 0) continue;
+    EXPECT_NE(raise_to_power(kPathHashMultiplier, (kPathHashModulus - 1) / prime), 1) << "prime " << prime;
+    while (rest % prime == 0) rest /= prime;
+  }
 }
 
 TEST(JumpTest, RejectsMalformedJumps) {
-  const Proof correct = build_chain_proof(JumpRule::kWitness);
+  const Proof correct = build_chain_proof(JumpRule::kPathHash);
   Proof proof = correct;
   proof.jumps[0].round = 0;
   expect_verdict(proof, "a jump has round 0");
@@ -82,38 +94,44 @@ TEST(JumpTest, RejectsMalformedJumps) {
   proof = correct;
   proof.jumps[0].rule = static_cast<JumpRule>(2);
   expect_verdict(proof, "unknown rule 2");
-  for (const std::uint32_t role : {1U, kExcluded + 1}) {
-    proof = correct;
-    proof.jumps[0].records[0] = {role};
-    expect_verdict(proof, "malformed record");
-  }
+  proof = correct;
+  proof.jumps[0].symbol = 1;
+  expect_verdict(proof, "symbol 1, expected less than symbol_count 1");
 }
 
 TEST(JumpTest, ParametersNeverSeparateEquivalentStates) {
-  const std::vector<JumpRecord> parameters{
-      {kExcluded}, {kExcluded, 0, 0, 1}, {kTerminal}, {kTerminal, 0, 0, 1}, {0}, {0, 1}, {1}};
-  for (const JumpRecord& first : parameters) {
-    for (const JumpRecord& second : parameters) {
-      Proof proof = claim_split(JumpRule::kWitness, first, second);
-      solve_jump(proof.output, proof.jumps[0]);
-      for (const std::uint32_t birth_round : {1, 2}) {
-        proof.lineage[2].birth_round = birth_round;
-        EXPECT_THAT(StoredProof(proof).get_verdict({.rank_count = 2}), HasSubstr("minimality is not proved"));
+  const std::vector<JumpRecord> parameters{{kFixed}, {kFixed, 1}, {kFixed, 0, 1}, {0}, {0, 1},
+                                           {1},      {2},         {2, 1}};
+  for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kPathHash}) {
+    for (const JumpRecord& first : parameters) {
+      for (const JumpRecord& second : parameters) {
+        Proof proof = claim_split(rule, first, second);
+        solve_jump(proof.output, proof.jumps[0]);
+        for (const std::uint32_t birth_round : {1, 2}) {
+          proof.lineage[2].birth_round = birth_round;
+          EXPECT_THAT(StoredProof(proof).get_verdict({.rank_count = 2}),
+                      HasSubstr("minimality is not proved"));
+        }
       }
     }
   }
 }
 
 TEST(JumpTest, RejectsArbitraryValuesOnCycle) {
-  expect_verdict(
-      claim_split(JumpRule::kWitness, {1, 0, kInfiniteLength, 0}, {1, 0, kInfiniteLength, 1U << 30}),
-      "output state 2 has length");
-  expect_verdict(claim_split(JumpRule::kDistance, {0, 0, 1, 0}, {0, 0, 0, 0}), "output state 2 has length 0");
+  for (const JumpRule rule : {JumpRule::kDistance, JumpRule::kPathHash}) {
+    // The second difference vanishes modulo the prime, and the third is the greatest length.
+    for (const std::uint64_t difference : {std::uint64_t{1}, kPathHashModulus, -3 * kUnitLength}) {
+      Proof proof = claim_split(rule, {0}, {0});
+      solve_jump(proof.output, proof.jumps[0]);
+      proof.jumps[0].records[2].value += difference;
+      expect_verdict(proof, "output state 2 has value");
+    }
+  }
 }
 
 TEST(JumpTest, NoRandomCertificateProvesNonMinimalAutomaton) {
   constexpr StateId kStateCount = 4;
-  const std::vector<JumpRecord> parameters{{kExcluded}, {kTerminal}, {kTerminal, 0, 0, 1}, {0}, {0}};
+  const std::vector<JumpRecord> parameters{{kFixed}, {kFixed, 0, 3 * kUnitLength}, {2, 1}, {1}, {0}};
   std::mt19937 random(1);
   const auto draw_below = [&](std::uint32_t limit) -> std::uint32_t { return random() % limit; };
   int accepted_count = 0;
@@ -121,10 +139,8 @@ TEST(JumpTest, NoRandomCertificateProvesNonMinimalAutomaton) {
     // The labels and the parameters agree with round 0 of the lineage, so that the later rounds decide.
     std::vector<Lineage> lineage(1);
     std::vector<std::vector<StateId>> rows{{0, draw_below(kStateCount), 1}};
-    Jump jump{1 + draw_below(2),
-              static_cast<JumpRule>(draw_below(2)),
-              kInfiniteLength,
-              {parameters[draw_below(5)]}};
+    Jump jump{
+        1 + draw_below(2), static_cast<JumpRule>(draw_below(2)), draw_below(2), {parameters[draw_below(5)]}};
     for (StateId state = 1; state < kStateCount; ++state) {
       const StateId parent = draw_below(state);
       const std::uint32_t round = (parent == 0 ? 0 : lineage[parent].birth_round + 1) + draw_below(2);

@@ -29,7 +29,7 @@ class MutationTest : public testing::Test {
   Proof generate_proof(StateId max_state_count) {
     std::vector<Jump> jumps;
     for (std::uint32_t round = 1 + draw_below(6); round < 5; round += 1 + draw_below(3))
-      jumps.push_back({round, static_cast<JumpRule>(draw_below(2)), draw_below(12)});
+      jumps.push_back({round, static_cast<JumpRule>(draw_below(2))});
     return build_proof(generate_input(max_state_count), jumps, random_());
   }
 

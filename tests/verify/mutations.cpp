@@ -131,9 +131,11 @@ struct Mutator {
     if (proof.jumps.empty()) return;
     Jump& jump = draw_element(proof.jumps);
     JumpRecord& record = draw_element(jump.records);
-    change_value(*draw_element(std::array{&record.role, &record.block, &record.length, &record.tag,
-                                          &jump.round, &jump.cutoff}),
+    auto halves = std::bit_cast<std::array<std::uint32_t, 2>>(record.value);
+    change_value(*draw_element(std::array{&record.parameter, &record.source_tag, halves.data(), &halves[1],
+                                          &jump.round, &jump.symbol}),
                  4);
+    record.value = std::bit_cast<std::uint64_t>(halves);
   }
 
   /// Changes the parameters of one state, and keeps the equation solved.

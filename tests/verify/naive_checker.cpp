@@ -58,7 +58,7 @@ bool proves_reachability(const Proof& proof) {
 
 bool is_valid_lineage(const std::vector<Lineage>& lineage) {
   for (Lineage origin : lineage) {
-    std::uint32_t round_limit = kInfiniteLength - 1;
+    std::uint32_t round_limit = kNoState - 1;
     for (; origin.parent != kNoState; origin = lineage[origin.parent]) {
       if (origin.parent >= lineage.size() || origin.birth_round >= round_limit) return false;
       round_limit = origin.birth_round;
@@ -68,19 +68,13 @@ bool is_valid_lineage(const std::vector<Lineage>& lineage) {
 }
 
 Signature list_fields(const JumpRecord& record) {
-  return {record.role, record.block, record.length, record.tag};
+  return {record.parameter, record.source_tag, static_cast<std::uint32_t>(record.value >> 32),
+          static_cast<std::uint32_t>(record.value)};
 }
 
 bool is_valid_jump(const Proof& proof, const Jump& jump) {
-  const bool is_witness = jump.rule == JumpRule::kWitness;
   if (jump.round == 0 || std::ranges::count(proof.jumps, jump.round, &Jump::round) != 1) return false;
-  for (const JumpRecord& record : jump.records) {
-    if (record.block != 0 && !(is_witness && record.is_active())) return false;
-    if (record.is_active() ? record.role >= (is_witness ? proof.output.shape.symbol_count : 1)
-                           : record.role > JumpRecord::kExcluded || record.length != 0) {
-      return false;
-    }
-  }
+  if (jump.symbol >= proof.output.shape.symbol_count) return false;
   Jump solved = jump;
   solve_jump(proof.output, solved);
   return std::ranges::equal(jump.records, solved.records, {}, list_fields, list_fields);
@@ -105,7 +99,7 @@ Signature list_jump_parameters(const Proof& proof, StateId state, std::uint32_t 
   const auto jump = std::ranges::find(proof.jumps, round, &Jump::round);
   if (jump == proof.jumps.end()) return {};
   const JumpRecord& record = jump->records[state];
-  return list_fields(record.is_active() ? JumpRecord{record.role, record.block} : record);
+  return list_fields(record.is_active() ? JumpRecord{record.parameter, record.source_tag} : record);
 }
 
 bool has_valid_splits(const Proof& proof) {

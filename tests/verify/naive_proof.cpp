@@ -3,6 +3,7 @@
 #include <map>
 #include <numeric>
 
+#include "base/hash.h"
 #include "tests/support/moore.h"
 
 namespace dfamin {
@@ -12,30 +13,30 @@ using Signature = std::vector<std::uint32_t>;
 
 /// Unreachable states get depth 1.
 std::vector<std::uint32_t> find_search_depths(const Automaton& input) {
-  std::vector<std::uint32_t> depths(input.shape.state_count, kInfiniteLength);
+  std::vector<std::uint32_t> depths(input.shape.state_count, kNoState);
   std::vector<StateId> queue{input.shape.start_state};
   depths[queue[0]] = 0;
   for (std::size_t head = 0; head < queue.size(); ++head) {
     for (const StateId target : input.rows.get_row(queue[head])) {
-      if (depths[target] != kInfiniteLength) continue;
+      if (depths[target] != kNoState) continue;
       depths[target] = depths[queue[head]] + 1;
       queue.push_back(target);
     }
   }
-  std::ranges::replace(depths, kInfiniteLength, 1);
+  std::ranges::replace(depths, kNoState, 1);
   return depths;
 }
 
 void choose_parameters(const Automaton& output, const std::vector<StateId>& blocks, std::mt19937& random,
                        Jump& jump) {
+  jump.symbol = random() % output.shape.symbol_count;
   std::vector<JumpRecord> parameters(blocks.size());
   for (JumpRecord& record : parameters) {
+    const bool is_distance = jump.rule == JumpRule::kDistance;
     if (random() % 3 == 0) {
-      record.role = random() % 4 == 0 ? JumpRecord::kExcluded : JumpRecord::kTerminal;
-      record.tag = random() % 3;
+      record.value = std::uint64_t{random() % 12} << 32 | random() % 3;
     } else {
-      record.role = jump.rule == JumpRule::kWitness ? random() % output.shape.symbol_count : 0;
-      record.block = jump.rule == JumpRule::kWitness ? random() : 0;
+      record = {static_cast<std::uint32_t>(random() % (is_distance ? 8 : 1000)), random() % 4 == 0 ? 1U : 0U};
     }
   }
   for (const StateId block : blocks) jump.records.push_back(parameters[block]);
@@ -70,8 +71,8 @@ void build_lineage(Proof& proof, std::mt19937& random) {
     if (const auto jump = std::ranges::find(proof.jumps, round, &Jump::round); jump != proof.jumps.end()) {
       choose_parameters(output, blocks, random, *jump);
       for (StateId state = 0; state < blocks.size(); ++state) {
-        signatures[state].push_back(jump->records[state].length);
-        signatures[state].push_back(jump->records[state].tag);
+        signatures[state].push_back(jump->records[state].value >> 32);
+        signatures[state].push_back(jump->records[state].value);
       }
       --remaining_jump_count;
     }
@@ -79,7 +80,53 @@ void build_lineage(Proof& proof, std::mt19937& random) {
   }
 }
 
+/// Raises the values until they are stable.
+void solve_distances(const Automaton& output, std::vector<JumpRecord>& records) {
+  constexpr std::uint64_t kUnitLength = std::uint64_t{1} << 32;
+  for (JumpRecord& record : records) {
+    if (record.is_active())
+      record.value = record.source_tag == 0 ? 0 : record.parameter * kUnitLength + record.source_tag;
+  }
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (StateId state = 0; state < records.size(); ++state) {
+      JumpRecord& record = records[state];
+      for (const StateId target : output.rows.get_row(state)) {
+        const std::uint64_t value = std::max(records[target].value, kUnitLength) - kUnitLength;
+        if (value / kUnitLength <= record.parameter || value <= record.value) continue;
+        record.value = value;
+        has_changed = true;
+      }
+    }
+  }
+}
+
+/// Sums the series along the path from `state`. That of a cycle is geometric.
+std::uint64_t compute_path_hash(const Automaton& output, const Jump& jump, StateId state) {
+  std::map<StateId, std::pair<Uint128, Uint128>> visits;
+  Uint128 sum = 0;
+  Uint128 factor = 1;
+  for (; jump.records[state].is_active(); state = output.rows.get_row(state)[jump.symbol]) {
+    const auto [visit, is_new] = visits.try_emplace(state, sum, factor);
+    if (!is_new) {
+      // The value v of `state` solves old_sum + old_factor * v = sum + factor * v.
+      const auto [old_sum, old_factor] = visit->second;
+      const Uint128 inverse = raise_to_power(kPathHashModulus + old_factor - factor, kPathHashModulus - 2);
+      return (sum + factor * ((kPathHashModulus + sum - old_sum) * inverse % kPathHashModulus)) %
+             kPathHashModulus;
+    }
+    sum = (sum + factor * jump.records[state].parameter) % kPathHashModulus;
+    factor = factor * kPathHashMultiplier % kPathHashModulus;
+  }
+  return (sum + factor * jump.records[state].value) % kPathHashModulus;
+}
+
 }  // namespace
+
+std::uint64_t raise_to_power(std::uint64_t base, std::uint64_t exponent) {
+  if (exponent == 0) return 1;
+  const Uint128 root = raise_to_power(base, exponent / 2);
+  return root * root % kPathHashModulus * (exponent % 2 == 0 ? 1 : base) % kPathHashModulus;
+}
 
 Automaton make_automaton(const std::vector<std::vector<StateId>>& rows) {
   const std::uint32_t symbol_count = rows[0].size() - 1;
@@ -127,23 +174,9 @@ Proof claim_minimal(const Automaton& input, std::vector<Lineage> lineage) {
 }
 
 void solve_jump(const Automaton& output, Jump& jump) {
-  for (JumpRecord& record : jump.records) {
-    if (record.is_active()) record = {record.role, record.block, kInfiniteLength, 0};
-  }
-  for (std::uint32_t length = 1; length < jump.cutoff && length <= jump.records.size(); ++length) {
-    for (StateId state = 0; state < jump.records.size(); ++state) {
-      JumpRecord& record = jump.records[state];
-      if (record.length != kInfiniteLength) continue;
-      const bool is_witness = jump.rule == JumpRule::kWitness;
-      const std::span<const StateId> row = output.rows.get_row(state);
-      for (const StateId target : is_witness ? row.subspan(record.role, 1) : row) {
-        const JumpRecord next = jump.records[target];
-        if (next.role == JumpRecord::kExcluded || next.length != length - 1) continue;
-        const std::uint32_t tag = is_witness ? next.tag * kWitnessMultiplier + record.block : next.tag;
-        record.tag = record.length == length ? std::min(record.tag, tag) : tag;
-        record.length = length;
-      }
-    }
+  if (jump.rule == JumpRule::kDistance) return solve_distances(output, jump.records);
+  for (StateId state = 0; state < jump.records.size(); ++state) {
+    if (jump.records[state].is_active()) jump.records[state].value = compute_path_hash(output, jump, state);
   }
 }
 

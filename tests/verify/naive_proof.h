@@ -11,7 +11,7 @@ namespace dfamin {
 struct Jump {
   std::uint32_t round = 1;
   JumpRule rule = JumpRule::kDistance;
-  std::uint32_t cutoff = kInfiniteLength;
+  std::uint32_t symbol = 0;
   std::vector<JumpRecord> records;  ///< One per output state.
 };
 
@@ -37,6 +37,9 @@ Proof build_proof(const Automaton& input, std::vector<Jump> jumps = {}, std::uin
 
 /// Returns the claim that `input` is its own minimal automaton, with the given `lineage`.
 Proof claim_minimal(const Automaton& input, std::vector<Lineage> lineage);
+
+/// Modulo kPathHashModulus.
+std::uint64_t raise_to_power(std::uint64_t base, std::uint64_t exponent);
 
 /// Sets the values of the active records of `jump` to the solution of its equation.
 void solve_jump(const Automaton& output, Jump& jump);

@@ -41,7 +41,7 @@ void expect_verdict_after_resumption(const Proof& proof, const std::string& expe
 
 TEST(ProgressTest, ResumesWithAnotherRankCount) {
   expect_verdict_after_resumption(
-      build_proof(make_doubled_automaton(), {{1, JumpRule::kDistance}, {2, JumpRule::kWitness}}), kAccepted);
+      build_proof(make_doubled_automaton(), {{1, JumpRule::kDistance}, {2, JumpRule::kPathHash}}), kAccepted);
 }
 
 TEST(ProgressTest, RepeatsNoSavedBatch) {

@@ -79,7 +79,7 @@ StoredProof::StoredProof(const Proof& proof, bool is_remote)
     std::ranges::transform(proof.state_map, records.begin(), [&](StateId output_state) {
       return output_state >= jump.records.size() ? JumpRecord{} : jump.records[output_state];
     });
-    quotient.jumps.push_back({jump.round, jump.rule, jump.cutoff, store_column(store, chunk_ends, records)});
+    quotient.jumps.push_back({jump.round, jump.rule, jump.symbol, store_column(store, chunk_ends, records)});
   }
 }
 

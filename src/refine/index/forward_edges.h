@@ -24,21 +24,13 @@ void append_distinct_targets(std::span<const StateId> row, Buffer<StateId>& targ
   __builtin_prefetch(&targets.back());
 }
 
-/// The targets, with few repetitions, of some states of this rank, for searches that ignore symbols.
+/// The targets, with few repetitions, of the states of this rank, for searches that ignore symbols.
 class ForwardEdges {
  public:
-  /// A state whose cost is this is never chosen as a successor.
-  static constexpr std::uint32_t kProhibitiveCost = std::numeric_limits<std::uint32_t>::max();
-  /// A state whose cost is this costs that plus its in-degree.
-  static constexpr std::uint32_t kDegreeCost = 1U << 31;
-
-  /// The targets of a state, and so the result of choose_successors, depend only on the automaton.
-  ForwardEdges(const RefineContext& context, StateFilter is_selected);
-  /// Selects all states, and refers to the stored targets of `context.input` where it can. Their order and
+  /// Refers to the stored targets of `context.input` where it can. Their order and
   /// repetitions depend on how the rows were packed.
   explicit ForwardEdges(const RefineContext& context);
 
-  /// Empty for a state that is not selected.
   std::span<const StateId> get_targets(LocalIndex index) const {
     const Row& row = rows_[index];
     if (row.count == 1) return {&row.offset_or_target, 1};
@@ -47,23 +39,6 @@ class ForwardEdges {
 
   /// Prefetches what get_targets reads.
   void prefetch_row(LocalIndex index) const { __builtin_prefetch(&rows_[index]); }
-
-  /// Collective. Calls `visit(index, target, value)` for each edge, with the element of `values` that
-  /// belongs to its target.
-  template <Serializable Value, typename Visit>
-  void for_each_edge_value(std::span<const Value> values, Visit visit) const {
-    for_each_batch([&](LocalIndex first, LocalIndex end, std::span<const StateId> targets) {
-      const Buffer<Value> target_values = look_up_states(context_.shard, values, targets);
-      const Value* value = target_values.begin();
-      for (LocalIndex index = first; index < end; ++index) {
-        for (const StateId target : get_targets(index)) visit(index, target, *value++);
-      }
-    });
-  }
-
-  /// Collective. Returns the target of lowest cost of each state, other than itself, or kNoState. On a long
-  /// path, the next state usually has the lowest in-degree.
-  Buffer<StateId> choose_successors(Buffer<std::uint32_t> costs) const;
 
  private:
   enum Source : std::uint16_t { kCopied, kStored };
@@ -85,10 +60,6 @@ class ForwardEdges {
   void copy_missing_rows(LocalIndex first_index, const PackedRows& packed, DenseRows& unpacked,
                          Buffer<StateId>& targets);
   void finish_chunk(std::span<const StateId> copied_targets, const StateId* stored_targets);
-
-  /// Calls `visit(first, end, targets)` equally often on all ranks, for consecutive ranges of local states.
-  void for_each_batch(absl::FunctionRef<void(LocalIndex, LocalIndex, std::span<const StateId>)> visit) const;
-  void add_in_degrees(Buffer<std::uint32_t>& costs) const;
 
   const RefineContext& context_;
   std::vector<Buffer<StateId>> copied_targets_;             ///< By chunk.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include "refine/jumps/jump_scope.h"
+#include "refine/jumps/state_depths.h"
+#include "refine/rounds/fingerprints.h"
 #include "refine/rounds/rank_partition.h"
 #include "refine/rounds/round_log.h"
 
@@ -13,10 +16,25 @@ struct JumpRound {
   const Subscriptions& subscriptions;
 };
 
-/// Whether to call consider_jump in the current round. Equal on all ranks.
-bool is_jump_due(const RefineContext& context);
+/// Decides when to jump. Every input of the decision is a function of the automaton and the rounds so far, so
+/// that the numbering depends on no timing, topology or failure.
+class JumpPlanner {
+ public:
+  explicit JumpPlanner(const RefineContext& context) : context_(context) {}
 
-/// Collective. Adds the values of a jump to the fingerprints, if one is likely to save many rounds.
-void consider_jump(const RefineContext& context, const JumpRound& state, RoundLog& log);
+  /// Whether to call consider_jump in the current round. Equal on all ranks.
+  bool is_check_due() const;
+
+  /// Collective. If a jump is likely to save many rounds, adds its values to the fingerprints and its
+  /// certificate to the checkpoint.
+  void consider_jump(const JumpRound& round, RoundLog& log);
+
+ private:
+  bool is_forced() const { return context_.options.jump_mode == JumpMode::kForced; }
+  bool attempt_jump(const JumpScope& scope, JumpRule rule, const JumpRound& round, RoundLog& log);
+
+  const RefineContext& context_;
+  std::optional<StateDepths> depths_;
+};
 
 }  // namespace dfamin

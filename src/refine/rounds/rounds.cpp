@@ -44,6 +44,7 @@ class Refinement {
         splitter_(context.options.heavy_block_size, partition_.get_block_table().lists_holders()),
         exchange_round_(context, partition_, splitter_),
         tree_round_(context, partition_, splitter_),
+        jump_planner_(context),
         log_(context) {
     if (progress_.round > 0) {
       last_round_.pending.changes =
@@ -65,8 +66,8 @@ class Refinement {
     } else {
       propagator_.deliver_messages(std::move(last_round_.pending), plan);
     }
-    if (is_jump_due(context_))
-      consider_jump(context_, {partition_, *fingerprints_, indexes_, propagator_.index_edges()}, log_);
+    if (jump_planner_.is_check_due())
+      jump_planner_.consider_jump({partition_, *fingerprints_, indexes_, propagator_.index_edges()}, log_);
 
     // 2. Fingerprint.
     keys_.collect_keys(*fingerprints_, partition_.get_members(), partition_.get_layout());
@@ -122,6 +123,7 @@ class Refinement {
   Splitter splitter_;
   ExchangeRound exchange_round_;
   TreeRound tree_round_;
+  JumpPlanner jump_planner_;
   RoundLog log_;
   RoundResult last_round_;
 };

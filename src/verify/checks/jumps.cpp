@@ -8,30 +8,29 @@
 namespace dfamin::verify {
 namespace {
 
-struct JumpValue {
-  std::uint32_t length = kInfiniteLength;
-  std::uint32_t tag = 0;
+/// The right-hand side of the equation in automaton/certificate.h. `target_value` is the greatest value of
+/// the targets on which it depends.
+std::uint64_t evaluate_equation(JumpRule rule, const JumpRecord& record, std::uint64_t target_value) {
+  if (rule == JumpRule::kPathHash)
+    return (record.parameter + Uint128{kPathHashMultiplier} * target_value) % kPathHashModulus;
+  if (target_value >> 32 > std::uint64_t{record.parameter} + 1) return target_value - join_words(1, 0);
+  return record.source_tag == 0 ? 0 : join_words(record.parameter, record.source_tag);
+}
 
-  /// Orders values lexicographically.
-  std::uint64_t get_key() const { return join_words(length, tag); }
-};
-
-void check_jump_headers(std::span<const JumpCertificate> jumps) {
+void check_jump_headers(std::span<const JumpCertificate> jumps, std::uint32_t symbol_count) {
   for (const JumpCertificate& jump : jumps) {
     if (jump.round == 0 || std::ranges::count(jumps, jump.round, &JumpCertificate::round) != 1) {
       fail_check("a jump has round {}, expected a positive round without another jump", jump.round);
     }
-    if (jump.rule != JumpRule::kDistance && jump.rule != JumpRule::kWitness) {
+    if (jump.rule != JumpRule::kDistance && jump.rule != JumpRule::kPathHash) {
       fail_check("the jump of round {} has the unknown rule {}", jump.round,
                  static_cast<std::uint32_t>(jump.rule));
     }
+    if (jump.symbol >= symbol_count) {
+      fail_check("the jump of round {} has symbol {}, expected less than symbol_count {}", jump.round,
+                 jump.symbol, symbol_count);
+    }
   }
-}
-
-bool is_well_formed(const JumpRecord& record, JumpRule rule, std::uint32_t symbol_count) {
-  if (!record.is_active())
-    return record.role <= JumpRecord::kExcluded && record.block == 0 && record.length == 0;
-  return rule == JumpRule::kWitness ? record.role < symbol_count : record.role == 0 && record.block == 0;
 }
 
 /// Collective. Returns the records of the local output states, which are those of their representatives.
@@ -44,11 +43,7 @@ Buffer<JumpRecord> read_jump_records(const Context& context, std::span<const Sta
     StateId next_state = context.layout.get_ranges()[chunk.first_index >> shard.chunk_bits].first_state;
     for (StateId row = 0; row < chunk.state_count; ++row) {
       if (state_map[chunk.first_index + row] != next_state) continue;
-      const JumpRecord record = records[count++] = records[chunk.first_index + row];
-      if (!is_well_formed(record, jump.rule, shard.shape.symbol_count)) {
-        fail_check("jump of round {}: state {} has a malformed record with role {}, block {} and length {}",
-                   jump.round, chunk.first_state + row, record.role, record.block, record.length);
-      }
+      records[count++] = records[chunk.first_index + row];
       ++next_state;
     }
   }
@@ -62,11 +57,8 @@ class EquationCheck {
   EquationCheck(const Context& context, const JumpCertificate& jump, std::span<const JumpRecord> records)
       : context_(context), jump_(jump), records_(records), values_(context) {
     for (const Chunk& range : context.layout.get_ranges()) {
-      std::ranges::transform(
-          records.subspan(range.first_index, range.state_count), values_.select_range(range).begin(),
-          [](const JumpRecord& record) {
-            return record.role == JumpRecord::kExcluded ? JumpValue{} : JumpValue{record.length, record.tag};
-          });
+      std::ranges::transform(records.subspan(range.first_index, range.state_count),
+                             values_.select_range(range).begin(), &JumpRecord::value);
     }
   }
 
@@ -101,15 +93,15 @@ class EquationCheck {
     }
   }
 
-  bool depends_on_edge(const JumpRecord& record, const RowEdge& edge) const {
-    return jump_.rule == JumpRule::kDistance || edge.has_symbol(record.role);
+  bool depends_on_edge(const RowEdge& edge) const {
+    return jump_.rule == JumpRule::kDistance || edge.has_symbol(jump_.symbol);
   }
 
   void fetch_patch_values(const RowBatch& batch) {
     value_indexes_.assign(batch.patch_targets.size(), 0);
-    visit_active_rows(batch, [&](const RowPiece& piece, StateId row, const JumpRecord& record) {
+    visit_active_rows(batch, [&](const RowPiece& piece, StateId row, const JumpRecord&) {
       for (const RowEdge& edge : edges_.get_edges(row)) {
-        if (depends_on_edge(record, edge)) value_indexes_[piece.first_patch + edge.patch] = 1;
+        if (depends_on_edge(edge)) value_indexes_[piece.first_patch + edge.patch] = 1;
       }
     });
     Buffer<StateId> targets(value_indexes_.size());
@@ -122,21 +114,15 @@ class EquationCheck {
   }
 
   void check_row(const RowPiece& piece, StateId row, const JumpRecord& record) const {
-    std::uint64_t minimum = JumpValue{}.get_key();
+    std::uint64_t maximum = 0;
     for (const RowEdge& edge : edges_.get_edges(row)) {
-      if (depends_on_edge(record, edge))
-        minimum =
-            std::min(minimum, fetched_values_[value_indexes_[piece.first_patch + edge.patch]].get_key());
+      if (depends_on_edge(edge))
+        maximum = std::max(maximum, fetched_values_[value_indexes_[piece.first_patch + edge.patch]]);
     }
-    JumpValue expected;
-    if (const std::uint64_t length = (minimum >> 32) + 1; length < jump_.cutoff) {
-      expected = {static_cast<std::uint32_t>(length), static_cast<std::uint32_t>(minimum)};
-      if (jump_.rule == JumpRule::kWitness) expected.tag = expected.tag * kWitnessMultiplier + record.block;
-    }
-    if (record.length != expected.length || record.tag != expected.tag) {
-      fail_check("jump of round {}: output state {} has length {} and tag {}, expected {} and {}",
-                 jump_.round, piece.range.first_state + row, record.length, record.tag, expected.length,
-                 expected.tag);
+    if (const std::uint64_t expected = evaluate_equation(jump_.rule, record, maximum);
+        record.value != expected) {
+      fail_check("jump of round {}: output state {} has value {:#x}, expected {:#x}", jump_.round,
+                 piece.range.first_state + row, record.value, expected);
     }
     ++context_.progress.totals.jump_equation_count;
   }
@@ -144,8 +130,9 @@ class EquationCheck {
   const Context& context_;
   const JumpCertificate& jump_;
   std::span<const JumpRecord> records_;
-  OutputArray<JumpValue> values_;
-  Buffer<JumpValue> fetched_values_;  ///< Of the patch targets of the batch that an active state depends on.
+  OutputArray<std::uint64_t> values_;
+  Buffer<std::uint64_t>
+      fetched_values_;  ///< Of the patch targets of the batch that an active state depends on.
   Buffer<std::uint32_t> value_indexes_;  ///< For each such patch, its index in `fetched_values_`.
   RowEdges edges_;
   StateId listed_state_ = kNoState;  ///< The first state of the piece of `edges_`.
@@ -162,9 +149,10 @@ void add_jump_terms(const Context& context, std::uint32_t jump_round, std::span<
       if (sub_block.round < jump_round) continue;
       const JumpRecord& record = records[range.first_index + sub_block.row];
       JumpTerms& term = terms[sub_blocks.first_index + index];
-      std::uint64_t value = join_words(record.length, record.tag);
+      std::uint64_t value = record.value;
       if (sub_block.round == jump_round && record.is_active()) term.distinguishing = std::exchange(value, 0);
-      term.common = hash_to_64_bits(seed, term.common, join_words(record.role, record.block), value);
+      term.common =
+          hash_to_64_bits(seed, term.common, join_words(record.parameter, record.source_tag), value);
     }
   }
 }
@@ -175,7 +163,7 @@ Buffer<JumpTerms> check_jumps(const Context& context, std::span<const StateId> s
                               const Splits& splits) {
   const std::vector<JumpCertificate>& jumps = context.task.quotient.jumps;
   if (jumps.empty()) return {};
-  check_jump_headers(jumps);
+  check_jump_headers(jumps, context.shard.shape.symbol_count);
   Buffer<JumpTerms> terms(splits.get_sub_block_count(), JumpTerms{});
   std::uint64_t active_count = 0;
   for (std::uint32_t index = 0; index < jumps.size(); ++index) {

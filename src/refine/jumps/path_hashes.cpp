@@ -1,0 +1,67 @@
+#include "refine/jumps/path_hashes.h"
+
+#include "refine/index/forward_edges.h"
+#include "refine/jumps/pointer_jumping.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::uint64_t add_modulo(std::uint64_t left, std::uint64_t right) {
+  return left + right >= kPathHashModulus ? left + right - kPathHashModulus : left + right;
+}
+
+constexpr std::uint64_t multiply_modulo(std::uint64_t left, std::uint64_t right) {
+  const Uint128 product = Uint128{left} * right;
+  return add_modulo(product & kPathHashModulus, product >> std::bit_width(kPathHashModulus));
+}
+
+/// By Fermat's little theorem. Requires that `value` is not 0.
+std::uint64_t invert_modulo(std::uint64_t value) {
+  std::uint64_t inverse = 1;
+  for (std::uint64_t exponent = kPathHashModulus - 2; exponent != 0; exponent /= 2) {
+    if (exponent % 2 != 0) inverse = multiply_modulo(inverse, value);
+    value = multiply_modulo(value, value);
+  }
+  return inverse;
+}
+
+/// The value of a state is `sum` + `factor` * (the value of `next`).
+struct HashLink {
+  void append_path(const HashLink& suffix) {
+    sum = add_modulo(sum, multiply_modulo(factor, suffix.sum));
+    factor = suffix.next == kNoState ? 0 : multiply_modulo(factor, suffix.factor);
+    next = suffix.next;
+  }
+  void close_cycle() {
+    *this = {kNoState, 0, multiply_modulo(sum, invert_modulo(kPathHashModulus + 1 - factor))};
+  }
+
+  std::uint64_t next;  ///< A StateId, widened to avoid padding.
+  std::uint64_t factor;
+  std::uint64_t sum;
+};
+
+}  // namespace
+
+Buffer<JumpRecord> compute_path_hashes(const JumpScope& scope, std::span<const StateId> block_sizes,
+                                       std::uint32_t symbol) {
+  Buffer<HashLink> links(block_sizes.size());
+  std::ranges::transform(scope.partition, links.begin(), [](const Member& member) {
+    return HashLink{kNoState, 0, member.block};
+  });
+  for_each_row(
+      scope.context, scope.shard.chunks, [&](LocalIndex index) { return block_sizes[index] > 1; },
+      [&](LocalIndex index, std::span<const StateId> row) {
+        links[index] = {row[symbol], kPathHashMultiplier, links[index].sum};
+      });
+  follow_paths(scope.shard, links);
+
+  Buffer<JumpRecord> records(links.size());
+  for (LocalIndex index{}; index < records.size(); ++index) {
+    records[index] = {.value = links[index].sum};
+    if (block_sizes[index] > 1) records[index].parameter = scope.partition[index].block;
+  }
+  return records;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,143 @@
+#include "refine/jumps/probes.h"
+
+namespace dfamin {
+namespace {
+
+Buffer<LocalIndex> list_newest_members(const JumpScope& scope) {
+  Buffer<LocalIndex> members;
+  for (LocalIndex index{}; index < scope.partition.size(); ++index) {
+    if (scope.is_newest(scope.partition[index].block)) members.push_back(index);
+  }
+  return members;
+}
+
+/// Collective. Calls `visit(source, target_block, symbols)` for the transitions from a local state into the
+/// `targets` of any rank. Returns whether any rank had a target.
+template <typename Visit>
+bool visit_transitions(const JumpScope& scope, std::span<const LocalIndex> targets, Visit visit) {
+  Outbox<Change> outbox(scope.shard.rank_count);
+  for (const LocalIndex index : targets) {
+    for (const Rank rank : scope.subscriptions.get_subscribers(index))
+      outbox[rank].push_back({scope.partition[index].state, scope.partition[index].block});
+  }
+  const Delivery<Change> delivery =
+      exchange_records(scope.shard.communicator, outbox, {.summary = {targets.empty() ? 0U : 1U}});
+  for (const Buffer<Change>& message : delivery.messages) {
+    for (const Change target : message) {
+      scope.for_each_source(target.state, [&](LocalIndex source, const SymbolSet& symbols) {
+        visit(source, target.block, symbols);
+      });
+    }
+  }
+  return sum_summaries(delivery.summaries, 0) != 0;
+}
+
+/// Collective. Sorts `pairs`, sends each with the sum of its low halves to the rank `get_rank(high half)`,
+/// and returns the received ones, sorted and summed again.
+template <typename GetRank>
+Buffer<std::uint64_t> sum_by_key(const Shard& shard, Buffer<std::uint64_t> pairs, GetRank get_rank) {
+  const auto combine_pairs = [&] {
+    sort_keys(pairs);
+    std::size_t count = 0;
+    for (const std::uint64_t pair : pairs) {
+      if (count != 0 && get_high(pairs[count - 1]) == get_high(pair)) {
+        pairs[count - 1] += get_low(pair);
+      } else {
+        pairs[count++] = pair;
+      }
+    }
+    pairs.resize(count);
+  };
+  combine_pairs();
+  Outbox<std::uint64_t> outbox(shard.rank_count);
+  for (const std::uint64_t pair : pairs) outbox[get_rank(get_high(pair))].push_back(pair);
+  pairs = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
+  combine_pairs();
+  return pairs;
+}
+
+}  // namespace
+
+std::uint64_t count_slow_states(const JumpScope& scope, std::uint64_t min_round_count) {
+  Buffer<std::uint64_t> departures;
+  for (const LocalIndex index : list_newest_members(scope))
+    departures.push_back(pack_pair(scope.partition[index].parent_block, 1));
+  const auto locate_block = [&](std::uint32_t block) { return scope.layout.locate_block(BlockId(block)); };
+  std::uint64_t state_count = 0;
+  for (const std::uint64_t pair : sum_by_key(scope.shard, std::move(departures),
+                                             [&](std::uint32_t block) { return locate_block(block).rank; })) {
+    const StateId size = scope.block_sizes[locate_block(get_high(pair)).index];
+    if (size >= min_round_count * get_low(pair)) state_count += size;
+  }
+  return all_reduce_value(scope.shard.communicator, state_count);
+}
+
+std::uint64_t count_lost_blocks(const JumpScope& scope) {
+  // The high half of a summary is the greatest block of the state's targets, and the low half a hash of all.
+  Buffer<std::uint64_t> summaries(scope.partition.size(), 0);
+  visit_transitions(
+      scope, list_newest_members(scope), [&](LocalIndex source, BlockId block, const SymbolSet& symbols) {
+        if (!can_split(scope.partition[source].size_class)) return;
+        std::uint32_t hash = get_low(summaries[source]);
+        for_each_bit(symbols.mask, symbols.first_symbol,
+                     [&](std::size_t symbol) { hash += get_low(mix_bits(pack_pair(block, symbol))); });
+        summaries[source] = pack_pair(std::max<std::uint32_t>(get_high(summaries[source]), block), hash);
+      });
+
+  // Blocks of one member have one key each, so it makes no difference whether they are known to be such.
+  using Key = std::array<std::uint32_t, 3>;
+  const auto sort_distinct = [](Buffer<Key>& keys) {
+    std::ranges::sort(keys);
+    keys.resize(std::unique(keys.begin(), keys.end()) - keys.begin());
+  };
+  Buffer<Key> keys;
+  for (LocalIndex index{}; index < summaries.size(); ++index) {
+    if (summaries[index] != 0)
+      keys.push_back({scope.partition[index].block, get_high(summaries[index]), get_low(summaries[index])});
+  }
+  sort_distinct(keys);
+  Outbox<Key> outbox(scope.shard.rank_count);
+  for (const Key& key : keys) outbox[mix_bits(pack_pair(key[0], key[1])) % outbox.size()].push_back(key);
+  keys = concatenate_messages(exchange_records(scope.shard.communicator, outbox).messages);
+  sort_distinct(keys);
+  std::uint64_t lost_count = 0;
+  for (std::size_t index = 1; index < keys.size(); ++index)
+    lost_count += keys[index][0] == keys[index - 1][0] && keys[index][1] == keys[index - 1][1] ? 1 : 0;
+  return all_reduce_value(scope.shard.communicator, lost_count);
+}
+
+std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<const StateId> block_sizes,
+                                              StateId min_block_size, std::uint32_t path_length) {
+  const auto is_on_path = [&](LocalIndex index) {
+    return block_sizes[index] >= min_block_size && !scope.is_newest(scope.partition[index].block);
+  };
+  Buffer<LocalIndex> frontier = list_newest_members(scope);
+  Buffer<std::uint64_t> counts(scope.shard.shape.symbol_count);
+  for (std::uint32_t symbol = 0; symbol < counts.size(); ++symbol) counts[symbol] = pack_pair(symbol, 0);
+  visit_transitions(scope, frontier, [&](LocalIndex source, BlockId, const SymbolSet& symbols) {
+    if (is_on_path(source))
+      for_each_bit(symbols.mask, symbols.first_symbol, [&](std::size_t symbol) { ++counts[symbol]; });
+  });
+  // Ties go to another symbol in each round.
+  std::uint64_t best = 0;
+  const std::uint64_t salt = mix_bits(scope.first_newest_block);
+  for (const std::uint64_t pair : sum_by_key(scope.shard, std::move(counts), [&](std::uint32_t symbol) {
+         return symbol % scope.shard.rank_count;
+       })) {
+    best = std::max(best, pack_pair(get_low(pair), get_high(pair) ^ get_low(salt)));
+  }
+  const std::uint32_t symbol =
+      get_low(all_reduce_value(scope.shard.communicator, best, std::ranges::max)) ^ get_low(salt);
+
+  const auto extend_path = [&](LocalIndex source, BlockId, const SymbolSet& symbols) {
+    const std::uint64_t bit = symbol - symbols.first_symbol;
+    if (bit < kSymbolsPerMask && (symbols.mask >> bit & 1) != 0 && block_sizes[source] >= min_block_size)
+      frontier.push_back(source);
+  };
+  for (std::uint32_t level = 0; level <= path_length; ++level) {
+    if (!visit_transitions(scope, std::exchange(frontier, {}), extend_path)) return std::nullopt;
+  }
+  return symbol;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <queue>
+
+#include "refine/bitmap.h"
+#include "refine/context.h"
+#include "refine/sort.h"
+
+namespace dfamin {
+
+/// A value is pack_pair(length, tag), and loses one unit of length along an edge.
+inline constexpr std::uint64_t kUnitLength = pack_pair(1, 0);
+
+/// A message of a Relaxation.
+struct Offer {
+  std::uint64_t get_value() const { return pack_pair(length, tag); }
+
+  StateId state;
+  std::uint32_t is_direct;  ///< Whether the value is for `state` itself, or else for its predecessors.
+  std::uint32_t length;
+  std::uint32_t tag;
+};
+
+/// Raises the value of each state to the greatest that any path brings it: a label-correcting search for
+/// shortest paths. In a step, each rank runs Dijkstra's algorithm on its own states, and one exchange
+/// delivers the offers to the others.
+///
+/// The result is the least fixpoint, whatever the order of the work. So callers may raise values along any
+/// real path, by hints that depend on the topology or on timing.
+class Relaxation {
+ public:
+  Relaxation(const RefineContext& context, std::size_t state_count)
+      : context_(context),
+        values_(state_count, 0),
+        is_expanded_(state_count),
+        outbox_(context.shard.rank_count),
+        repetition_budget_(static_cast<std::int64_t>(kInitialRepetitionsPerState * state_count)) {}
+
+  std::uint64_t get_value(LocalIndex index) const { return values_[index]; }
+
+  void raise_value(LocalIndex index, std::uint64_t value) {
+    if (value <= values_[index]) return;
+    values_[index] = value;
+    // Expansions raise values in descending order, so they need no heap.
+    if (is_expanding_ && (queue_.empty() || value <= queue_.back().first)) {
+      queue_.emplace(value, index);
+    } else {
+      heap_.emplace(value, index);
+    }
+  }
+
+  void send_offer(Rank rank, StateId state, bool is_direct, std::uint64_t value) {
+    outbox_[rank].push_back({state, is_direct, get_high(value), get_low(value)});
+    ++offer_count_;
+  }
+
+  /// Collective. Calls `expand(index, value)` for raised states, and then `receive(offer)` for the offers to
+  /// this rank. Returns whether any work remains.
+  template <typename Expand, typename Receive>
+  bool run_step(Expand expand, Receive receive) {
+    const std::uint32_t first_length = get_high(get_next_entry().first);
+    repetition_budget_ += kRepetitionsPerStep;
+    offer_count_ = 0;
+    is_expanding_ = true;
+    for (Entry entry; entry = get_next_entry(), entry.first != 0;) {
+      const auto [value, index] = entry;
+      if (offer_count_ >= context_.options.batch_record_count) break;
+      if (repetition_budget_ <= 0 && get_high(value) < first_length) break;
+      if (!queue_.empty() && queue_.front() == entry) {
+        queue_.pop();
+      } else {
+        heap_.pop();
+      }
+      if (value != values_[index]) continue;
+      repetition_budget_ -= is_expanded_.test_bit(index) ? 1 : 0;
+      is_expanded_.set_bit(index);
+      expand(index, value);
+    }
+    is_expanding_ = false;
+
+    const bool is_busy = offer_count_ != 0 || get_next_entry().first != 0;
+    const Delivery<Offer> delivery =
+        exchange_records(context_.shard.communicator, outbox_,
+                         {.summary = {is_busy, first_length, static_cast<std::uint32_t>(offer_count_)},
+                          .is_sparse = is_sparse_});
+    for (const Buffer<Offer>& message : delivery.messages) std::ranges::for_each(message, receive);
+    max_length_ = 0;
+    for (const Summary& summary : delivery.summaries) max_length_ = std::max(max_length_, summary[1]);
+    is_sparse_ = sum_summaries(delivery.summaries, 2) <= kMaxSparseOfferCount;
+    return sum_summaries(delivery.summaries, 0) != 0;
+  }
+
+  /// The greatest length that any rank expanded in the last step.
+  std::uint32_t get_max_length() const { return max_length_; }
+
+ private:
+  using Entry = std::pair<std::uint64_t, LocalIndex>;
+
+  // A rank that runs ahead of the others may expand the same states in every step. Once that has used up this
+  // budget, it expands only the states of its greatest length, as a breadth-first search does.
+  static constexpr std::size_t kInitialRepetitionsPerState = 4;
+  static constexpr std::int64_t kRepetitionsPerStep = 256;
+  static constexpr std::uint64_t kMaxSparseOfferCount = 512;
+
+  /// Has the value 0 if no state is raised.
+  Entry get_next_entry() const {
+    return std::max(queue_.empty() ? Entry{} : queue_.front(), heap_.empty() ? Entry{} : heap_.top());
+  }
+
+  const RefineContext& context_;
+  IndexedBuffer<LocalIndex, std::uint64_t> values_;
+  std::queue<Entry> queue_;  ///< In descending order of value.
+  std::priority_queue<Entry> heap_;
+  Bitmap is_expanded_;
+  Outbox<Offer> outbox_;
+  std::size_t offer_count_ = 0;
+  std::int64_t repetition_budget_;
+  std::uint32_t max_length_ = 0;
+  bool is_expanding_ = false;
+  bool is_sparse_ = false;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,137 @@
+#include "refine/jumps/search_tree.h"
+
+#include "refine/jumps/pointer_jumping.h"
+#include "refine/recent_states.h"
+#include "shard/shard_io.h"
+
+namespace dfamin {
+namespace {
+
+struct DepthLink {
+  void append_path(const DepthLink& suffix) {
+    depth = std::min<std::uint64_t>(depth, std::uint64_t{length} + suffix.depth);
+    length += suffix.length;
+    next = suffix.next;
+  }
+  void close_cycle() { next = kNoState; }
+
+  StateId next;
+  std::uint32_t length;
+  std::uint32_t depth;
+};
+
+/// Proposes `source` as the parent of a state. The least offer wins.
+struct ParentOffer {
+  auto get_sort_key() const { return std::tuple(source_depth, child_count, source); }
+
+  LocalIndex index;
+  std::uint32_t source_depth;
+  /// Breaks ties, so that a chain that lags one level behind a parallel one keeps its own edges.
+  std::uint32_t child_count;
+  StateId source;
+};
+
+/// Collective. Builds the tree from the offers that `make_offers(chunks, outbox)` makes for the rows of each
+/// batch. That call may be collective.
+template <typename MakeOffers>
+SearchTree build_tree(const RefineContext& context, std::uint64_t chunks_per_batch, MakeOffers make_offers) {
+  const Shard& shard = context.shard;
+  Buffer<ParentOffer> best_offers(shard.local_state_count, {LocalIndex{}, kNoState, kNoState, kNoState});
+  Outbox<ParentOffer> outbox(shard.rank_count);
+  for (const std::span<const Chunk> chunks : plan_balanced_batches(shard, chunks_per_batch)) {
+    make_offers(chunks, outbox);
+    for (const Buffer<ParentOffer>& message : exchange_records(shard.communicator, outbox).messages) {
+      for (const ParentOffer& offer : message) {
+        ParentOffer& best = best_offers[offer.index];
+        if (offer.get_sort_key() < best.get_sort_key()) best = offer;
+      }
+    }
+  }
+  SearchTree tree{Buffer<StateId>(best_offers.size()), Buffer<std::uint32_t>(best_offers.size())};
+  for (std::size_t index = 0; index < best_offers.size(); ++index) {
+    tree.parents[index] = best_offers[index].source;
+    tree.depths[index] = tree.parents[index] == kNoState ? 0 : kNoState;
+  }
+  best_offers = {};
+  lower_depths(shard, tree.parents, tree.depths);
+  return tree;
+}
+
+/// Collective. Each state but the start has a predecessor with a lower key.
+Buffer<std::uint32_t> read_search_keys(const RefineContext& context) {
+  const Shard& shard = context.shard;
+  const Dataset& stored_depths = context.checkpoint.quotient.search_depths;
+  if (all_reduce_value(shard.communicator, stored_depths.size()) != 0)
+    return read_column<std::uint32_t>(shard, stored_depths);
+  Buffer<std::uint32_t> keys(shard.local_state_count);
+  for (LocalIndex index{}; index < keys.size(); ++index)
+    keys[index] = shard.get_state(index) == shard.shape.start_state ? 0 : shard.get_state(index) + 1;
+  return keys;
+}
+
+}  // namespace
+
+SearchTree build_numbering_tree(const RefineContext& context) {
+  const Shard& shard = context.shard;
+  RecentStates offered_states(shard.shape.state_count);
+  // The lowest source of a target has it in a patch, and is the first one that this rank visits.
+  const auto offer_patches = [&](StateId first_state, const PackedRows& rows, Outbox<ParentOffer>& outbox) {
+    for (StateId row = 0; row < rows.get_row_count(); ++row) {
+      for (std::uint32_t patch = rows.patch_offsets[row]; patch < rows.patch_offsets[row + 1]; ++patch) {
+        const StateId target = rows.patch_targets[patch];
+        if (target <= first_state + row || !offered_states.insert_state(target)) continue;
+        const StateLocation owner = shard.placement.locate_state(target);
+        outbox[owner.rank].push_back({owner.index, 0, 0, first_state + row});
+      }
+    }
+  };
+  return build_tree(context, context.input.estimate_chunk_count(context.options.batch_record_count),
+                    [&](std::span<const Chunk> chunks, Outbox<ParentOffer>& outbox) {
+                      for (const Chunk& chunk : chunks) {
+                        context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
+                          offer_patches(first_state, rows, outbox);
+                        });
+                      }
+                    });
+}
+
+SearchTree build_reachability_tree(const RefineContext& context, const ForwardEdges& edges) {
+  const Shard& shard = context.shard;
+  const Buffer<std::uint32_t> keys = read_search_keys(context);
+  const auto make_offers = [&](std::span<const Chunk> chunks, Outbox<ParentOffer>& outbox) {
+    Buffer<LocalIndex> sources;
+    Buffer<StateId> targets;
+    for (const Chunk& chunk : chunks) {
+      for (StateId row = 0; row < chunk.state_count; ++row) {
+        sources.push_back(chunk.first_index.add_offset(row));
+        targets.append(edges.get_targets(sources.back()));
+      }
+    }
+    const Buffer<std::uint32_t> target_keys = look_up_states<std::uint32_t>(shard, keys, targets);
+    std::size_t edge = 0;
+    for (const LocalIndex source : sources) {
+      const auto is_deeper = [&](std::uint32_t key) { return key > keys[source]; };
+      const std::size_t edge_count = edges.get_targets(source).size();
+      const auto child_count = static_cast<std::uint32_t>(
+          std::ranges::count_if(std::span(target_keys).subspan(edge, edge_count), is_deeper));
+      for (const std::size_t end = edge + edge_count; edge < end; ++edge) {
+        if (!is_deeper(target_keys[edge])) continue;
+        const StateLocation owner = shard.placement.locate_state(targets[edge]);
+        outbox[owner.rank].push_back({owner.index, keys[source], child_count, shard.get_state(source)});
+      }
+    }
+  };
+  return build_tree(context,
+                    context.options.batch_record_count / shard.shape.symbol_count >> shard.chunk_bits,
+                    make_offers);
+}
+
+void lower_depths(const Shard& shard, std::span<const StateId> parents, Buffer<std::uint32_t>& depths) {
+  Buffer<DepthLink> links(parents.size());
+  for (std::size_t index = 0; index < links.size(); ++index)
+    links[index] = {parents[index], 1, depths[index]};
+  follow_paths(shard, links);
+  std::ranges::transform(links, depths.begin(), &DepthLink::depth);
+}
+
+}  // namespace dfamin

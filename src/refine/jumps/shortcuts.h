@@ -1,0 +1,40 @@
+#pragma once
+
+#include "automaton/certificate.h"
+#include "refine/jumps/search_tree.h"
+
+namespace dfamin {
+
+/// Skip pointers toward the root of a search tree. A state whose depth is a multiple of 2^k points to its
+/// ancestors at the distances 4, 8, ..., 2^k. With them, a value reaches all ancestors of a state in a
+/// logarithmic number of steps. Building them takes one lookup per active state.
+class Shortcuts {
+ public:
+  /// Collective. Shortcuts pass only through the active states of `records`, which are by LocalIndex.
+  Shortcuts(const Shard& shard, const SearchTree& tree, std::span<const JumpRecord> records);
+
+  /// Calls `visit(ancestor, distance)` for the shortcuts of a state along which a value of `length` exceeds
+  /// the parameter of each state before the ancestor.
+  template <typename Visit>
+  void for_each_shortcut(LocalIndex index, std::uint32_t length, Visit visit) const {
+    std::uint64_t distance = kMinDistance;
+    for (std::size_t slot = offsets_[index]; slot < offsets_[index + 1]; ++slot, distance *= 2) {
+      if (shortcuts_[slot].ancestor == kNoState || length <= shortcuts_[slot].threshold) return;
+      visit(shortcuts_[slot].ancestor, distance);
+    }
+  }
+
+ private:
+  static constexpr int kMinLevel = 2;
+  static constexpr std::uint32_t kMinDistance = 1U << kMinLevel;
+
+  struct Shortcut {
+    StateId ancestor = kNoState;
+    std::uint32_t threshold = 0;  ///< The greatest length that does not get through.
+  };
+
+  Buffer<std::size_t> offsets_;
+  Buffer<Shortcut> shortcuts_;
+};
+
+}  // namespace dfamin

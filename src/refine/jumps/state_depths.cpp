@@ -1,0 +1,117 @@
+#include "refine/jumps/state_depths.h"
+
+#include "refine/jumps/relaxation.h"
+
+namespace dfamin {
+namespace {
+
+/// The search follows the tree after this many steps, and again after three times as many, and so on.
+constexpr std::uint64_t kFirstTreeStep = 16;
+
+/// Collective. Whether the transitions of a sample of the states offer almost no shortcut to `depths`.
+bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_t> depths) {
+  constexpr std::uint32_t kSampledChunkCount = 64;
+  constexpr std::uint32_t kSampledRowSpacing = 16;
+  constexpr std::uint64_t kToleratedLength = 8;
+  constexpr std::uint64_t kRowsPerToleratedShortcut = 1024;
+  const Shard& shard = context.shard;
+  const std::uint32_t stride = shard.placement.get_chunk_count() / kSampledChunkCount + 1;
+  std::vector<Chunk> sample = shard.chunks;
+  std::erase_if(sample,
+                [&](const Chunk& chunk) { return (chunk.first_state >> shard.chunk_bits) % stride != 0; });
+  Buffer<LocalIndex> sources;
+  Buffer<StateId> targets;
+  for_each_row(
+      context, sample,
+      [&](LocalIndex index) { return mix_bits(shard.get_state(index)) % kSampledRowSpacing == 0; },
+      [&](LocalIndex index, std::span<const StateId> row) {
+        sources.push_back(index);
+        targets.append(row);
+      });
+  const Buffer<std::uint32_t> target_depths = look_up_states(shard, depths, targets);
+  auto balance = static_cast<std::int64_t>(sources.size());
+  for (std::size_t edge = 0; edge < targets.size(); ++edge) {
+    if (target_depths[edge] > depths[sources[edge / shard.shape.symbol_count]] + kToleratedLength)
+      balance -= kRowsPerToleratedShortcut;
+  }
+  return all_reduce_value(shard.communicator, balance) >= 0;
+}
+
+/// A lossy record of the greatest value that this rank has offered to each remote state, for hot targets.
+class OfferCache {
+ public:
+  /// Returns false only if `state` has had an offer of at least `length`.
+  bool insert_offer(StateId state, std::uint32_t length) {
+    std::uint64_t& slot = slots_[hash_to_slot(state, kSlotBits)];
+    if (get_high(slot) == state && get_low(slot) >= length) return false;
+    slot = pack_pair(state, length);
+    return true;
+  }
+
+ private:
+  static constexpr unsigned kSlotBits = 16;
+
+  Buffer<std::uint64_t> slots_ = Buffer<std::uint64_t>(std::size_t{1} << kSlotBits, 0);
+};
+
+}  // namespace
+
+StateDepths::StateDepths(const RefineContext& context) : context_(context) {
+  const bool is_ordered =
+      all_reduce_value(context.shard.communicator, context.checkpoint.quotient.search_depths.size()) == 0;
+  if (is_ordered && context.shard.shape.start_state == 0) {
+    tree_ = build_numbering_tree(context);
+    depths_ = tree_->depths;
+    if (is_breadth_first(context, depths_)) return;
+  }
+  compute_exact_depths();
+}
+
+const SearchTree& StateDepths::get_tree() {
+  if (!tree_) {
+    std::optional<ForwardEdges> own_edges;
+    tree_ = build_reachability_tree(context_, edges_ ? *edges_ : own_edges.emplace(context_));
+  }
+  return *tree_;
+}
+
+// The length of a value is the complement of a depth, so that 0 is infinite.
+void StateDepths::compute_exact_depths() {
+  const Shard& shard = context_.shard;
+  const ForwardEdges& edges = edges_.emplace(context_);
+  Relaxation relaxation(context_, shard.local_state_count);
+  OfferCache cache;
+  const auto offer_value = [&](StateId state, std::uint64_t value) {
+    const StateLocation owner = shard.placement.locate_state(state);
+    if (owner.rank == shard.rank) {
+      relaxation.raise_value(owner.index, value);
+    } else if (cache.insert_offer(state, get_high(value))) {
+      relaxation.send_offer(owner.rank, state, /*is_direct=*/true, value);
+    }
+  };
+  const auto expand_state = [&](LocalIndex index, std::uint64_t value) {
+    for (const StateId target : edges.get_targets(index)) offer_value(target, value - kUnitLength);
+  };
+  const auto receive_offer = [&](const Offer& offer) { offer_value(offer.state, offer.get_value()); };
+  const auto copy_depths = [&] {
+    depths_.resize(shard.local_state_count);
+    for (LocalIndex index{}; index < depths_.size(); ++index)
+      depths_[index] = ~get_high(relaxation.get_value(index));
+  };
+
+  if (shard.placement.locate_state(shard.shape.start_state).rank == shard.rank)
+    offer_value(shard.shape.start_state, pack_pair(kNoState, 0));
+  std::uint64_t tree_step = context_.options.jump_mode == JumpMode::kForced ? 1 : kFirstTreeStep;
+  for (std::uint64_t step = 1; relaxation.run_step(expand_state, receive_offer); ++step) {
+    if (step != tree_step) continue;
+    tree_step *= 3;
+    copy_depths();
+    lower_depths(shard, get_tree().parents, depths_);
+    for (LocalIndex index{}; index < depths_.size(); ++index)
+      relaxation.raise_value(index, pack_pair(~depths_[index], 0));
+  }
+  copy_depths();
+  edges_.reset();
+}
+
+}  // namespace dfamin
