@@ -91,24 +91,6 @@ Part open_part(const std::string& path) {
   return part;
 }
 
-std::vector<std::string> list_part_files(const std::string& directory) {
-  std::vector<std::string> paths;
-  try {
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      const bool is_hidden = entry.path().filename().string().starts_with('.');
-      if (!is_hidden && find_part_format(entry.path())) paths.push_back(entry.path());
-    }
-  } catch (const fs::filesystem_error& error) {
-    throw InvalidInputError(fmt::format("cannot list {}: {}", directory, error.code().message()));
-  }
-  if (paths.empty()) {
-    throw InvalidInputError(
-        fmt::format("{}: directory has no .dfa, .edges, .dfa.zst or .edges.zst file", directory));
-  }
-  std::ranges::sort(paths);
-  return paths;
-}
-
 std::string format_shape(const Shape& shape) {
   return fmt::format("state_count {}, symbol_count {}, start_state {}", shape.state_count, shape.symbol_count,
                      shape.start_state);
@@ -158,13 +140,7 @@ Bytes encode_part_header(const Part& part) {
 std::vector<Part> open_parts(std::span<const std::string> inputs) {
   if (inputs.empty()) throw InvalidInputError("no input file is given");
   std::vector<Part> parts;
-  for (const std::string& input : inputs) {
-    std::error_code ignored;
-    for (const std::string& path :
-         fs::is_directory(input, ignored) ? list_part_files(input) : std::vector{input}) {
-      parts.push_back(open_part(path));
-    }
-  }
+  std::ranges::transform(inputs, std::back_inserter(parts), open_part);
   sort_parts(parts);
   validate_parts(parts);
   return parts;

@@ -45,8 +45,8 @@ StateRange select_part_range(std::string_view selector, StateId state_count);
 
 Bytes encode_part_header(const Part& part);
 
-/// Reads the headers of `inputs`, of which a directory stands for its part files, and applies
-/// validate_parts. The content of a file determines its format. Returns at least one part, in state order.
+/// Reads the headers of the files `inputs`, and applies validate_parts.
+/// The content of a file determines its format. Returns at least one part, in state order.
 std::vector<Part> open_parts(std::span<const std::string> inputs);
 
 /// Checks that each header is valid, that all have the same shape, and that no ranges overlap. Accesses no

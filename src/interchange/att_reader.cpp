@@ -35,9 +35,10 @@ class AttReader {
 
   AttAcceptor read_acceptor() {
     scan_file();
+    if (line_count_ == 0) spdlog::warn("{}: file is empty, which is the empty language", path_);
     start_state_ = select_start_state();
     has_numerals_ = std::ranges::all_of(tokens_, is_numeral, &Token::text);
-    const bool has_names = !has_numerals_ || !symbol_names_.empty() || starts_at_state_zero(options_.dialect);
+    const bool has_names = !has_numerals_ || has_table() || starts_at_state_zero(options_.dialect);
     allocate_rows(has_names ? resolve_names() : resolve_numbers());
     if (!uses_.empty()) uses_[start_state_].is_entered = true;
     AttParser parser(path_, options_);
@@ -48,6 +49,8 @@ class AttReader {
   }
 
  private:
+  bool has_table() const { return !options_.symbol_names.empty() || !options_.symbol_aliases.empty(); }
+
   void scan_file() {
     AttParser parser(path_, options_);
     while (const std::optional line = parser.parse_line()) {
@@ -84,7 +87,7 @@ class AttReader {
                   fmt::format("symbol {} is epsilon, expected a deterministic automaton",
                               is_epsilon_name(text) ? std::string(text) : quote_text(text)));
     }
-    if (!may_be_epsilon_name(text) || !symbol_names_.empty()) return;  // The table decides.
+    if (!may_be_epsilon_name(text) || has_table()) return;  // The table decides.
     if (!starts_at_state_zero(options_.dialect)) {
       reject_line(
           path_, line_number,
@@ -137,7 +140,7 @@ class AttReader {
 
   /// As resolve_numbers. Names without a table are numbered by length and then by bytes.
   std::uint32_t resolve_names() {
-    if (symbol_names_.empty()) {
+    if (!has_table()) {
       std::map<std::pair<std::size_t, std::string>, std::string> spellings;
       for (const Token& token : tokens_) {
         const std::string name = decode_symbol_name(token.text, options_.dialect);

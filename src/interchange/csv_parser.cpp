@@ -11,19 +11,20 @@
 namespace dfamin {
 
 struct CsvColumn {
-  std::uint32_t CsvRow::*field;
+  std::uint32_t CsvRow::*field;  ///< Null for free text, which is ignored.
   std::uint32_t maximum;
   std::array<std::string_view, 4> names;
 };
 
 namespace {
 
-constexpr std::array<CsvColumn, 5> kColumns = {{
+constexpr std::array<CsvColumn, 6> kColumns = {{
     {&CsvRow::state, kMaxStateCount - 1, {"state", "source", "src", "from"}},
     {&CsvRow::symbol, kMaxSymbolCount - 1, {"symbol"}},
     {&CsvRow::target, kMaxStateCount - 1, {"target", "destination", "dst", "to"}},
     {&CsvRow::label, std::numeric_limits<Label>::max(), {"label"}},
     {&CsvRow::start, 1, {"start"}},
+    {nullptr, 0, {"comment", "remarks", "notes", "description"}},
 }};
 
 constexpr std::string_view kPunctuation = ",\t;| \"#";
@@ -158,7 +159,8 @@ std::optional<CsvRow> CsvParser::parse_row() {
             reader_.get_line().find_first_not_of(",\t;| \"") == std::string_view::npos));
   const LineReader::Fields fields = split_fields();
   // A spreadsheet may omit the separator before an empty last cell.
-  const std::size_t min_field_count = columns_.size() - (columns_.back()->field == &CsvRow::start ? 1 : 0);
+  const bool may_end_early = columns_.back()->field == &CsvRow::start || columns_.back()->field == nullptr;
+  const std::size_t min_field_count = columns_.size() - (may_end_early ? 1 : 0);
   if (fields.size() < min_field_count ||
       !std::ranges::all_of(fields.subspan(std::min(fields.size(), columns_.size())), std::ranges::empty,
                            unquote_field)) {
@@ -169,7 +171,7 @@ std::optional<CsvRow> CsvParser::parse_row() {
   for (std::size_t index = 0; index < std::min(fields.size(), columns_.size()); ++index) {
     const std::string_view field = unquote_field(fields[index]);
     if (const CsvColumn* column = columns_[index]) {
-      row.*column->field = parse_value(field, *column);
+      if (column->field != nullptr) row.*column->field = parse_value(field, *column);
     } else if (!field.empty() && (index > 0 || !is_numeral(field))) {
       reader_.reject_line(
           fmt::format("column {} has the value {} but no name", index + 1, quote_text(field)));
@@ -185,7 +187,12 @@ std::uint32_t CsvParser::parse_value(std::string_view field, const CsvColumn& co
     if (text == "true") return 1;
     if (text == "false" || (text.empty() && column.field == &CsvRow::start)) return 0;
   }
-  return reader_.parse_number(remove_zero_fraction(field), column.names[0], column.maximum);
+  const std::string digits = remove_zero_fraction(field);
+  if (!is_numeral(digits) && !field.empty() && absl::ascii_isdigit(field[0])) {
+    reader_.reject_line(fmt::format("{} is {}, expected an integer without rounding or thousands separators",
+                                    column.names[0], quote_text(field)));
+  }
+  return reader_.parse_number(digits, column.names[0], column.maximum);
 }
 
 LineReader::Fields CsvParser::split_fields() {
@@ -197,7 +204,8 @@ void CsvParser::add_column(std::string_view name) {
     return columns_.push_back(nullptr);  // As pandas calls it.
   const CsvColumn* column = find_column(name);
   if (column == nullptr) reject_header(fmt::format("column name {} is unknown", quote_text(name)));
-  if (has_column(column->field)) reject_header(fmt::format("{} repeats an earlier column", quote_text(name)));
+  if (column->field != nullptr && has_column(column->field))
+    reject_header(fmt::format("{} repeats an earlier column", quote_text(name)));
   columns_.push_back(column);
 }
 

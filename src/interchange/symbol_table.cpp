@@ -99,6 +99,7 @@ TextOptions read_symbol_table(const std::string& path, AttDialect dialect) {
       is_lossy = true;
     }
   }
+  if (seen_names.empty()) throw InvalidInputError(fmt::format("{}: symbol table is empty", path));
   const bool is_sparse = !names.empty() && names.rbegin()->first > kMaxSymbolCount;
   for (auto& [number, name] : names) {
     while (!is_sparse && options.symbol_names.size() + 1 < number) {

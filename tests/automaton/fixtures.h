@@ -113,7 +113,10 @@ class PartFileTest : public testing::Test {
   /// Reads the file `name`, or all written parts, and checks the transition checksum.
   Automaton read_automaton(const std::string& name = "",
                            const ReadOptions& options = {.thread_count = 4}) const {
-    const std::vector<Part> parts = open_parts(std::vector{get_path(name)});
+    std::vector<std::string> paths;
+    for (const auto& entry : std::filesystem::directory_iterator(get_path())) paths.push_back(entry.path());
+    std::ranges::sort(paths);
+    const std::vector<Part> parts = open_parts(name.empty() ? paths : std::vector{get_path(name)});
     validate_coverage(parts);
     MemoryStore store;
     const StoredInput input = store_parts(store, parts, options);

@@ -106,7 +106,7 @@ TEST_F(InvalidPartTest, RejectsDamageToEndOfZstdStream) {
 }
 
 TEST_F(InvalidPartTest, RejectsPartsThatDoNotFormOneAutomaton) {
-  expect_error("", "directory has no");
+  expect_error("", "no input file");
   expect_error("absent.dfa", ": No such file");
   write_part("a.dfa", make_table(automaton, {0, 100}));
   expect_error("", "a.dfa: state 100: gap");

@@ -17,7 +17,6 @@ TEST_F(PartFileTest, ReadsPartsOfMixedFormatsInAnyOrder) {
     write_part("a.edges.zst", make_edge_list(expected, {2002, 998}, list_edges(expected, {2002, 998})));
     write_part("empty.dfa", make_table(expected, {3000, 0}));
     write_part("empty.edges", make_edge_list(expected, {7, 0}, {}));
-    write_part("notes.txt", {1, 2, 3});
     EXPECT_EQ(read_automaton(), expected);
   }
 }
@@ -63,7 +62,7 @@ TEST_F(PartFileTest, ReadsPartThatEndsAtStateLimit) {
   }
   write_part("a.edges", words);
   std::vector<InputSegment> segments;
-  read_input_segments(open_parts(std::vector{get_path()})[0], {}, /*compress=*/true,
+  read_input_segments(open_parts(std::vector{get_path("a.edges")})[0], {}, /*compress=*/true,
                       [&](InputSegment segment) { segments.push_back(std::move(segment)); });
   const DenseRows rows{1, Buffer<Label>(range.row_count, 9),
                        Buffer<StateId>(range.row_count, kMaxStateCount - 1)};

@@ -33,7 +33,7 @@ TEST(HostsFileTest, AcceptsSpreadsheetsAndSkipsTheirHeader) {
 
 TEST(HostsFileTest, NamesTheBadLine) {
   for (const char* line : {"b:0", "b:65536", "b:", ":80", "b zone extra", "b,IP:1.2.3.4", "[1::2::3]",
-                           "https://b", "hostname", "host port"}) {
+                           "https://b", "hostname", "host port", "host zone", "rack,host", ",z1"}) {
     EXPECT_THAT([&] { parse_hosts(std::string("a\n") + line); },
                 ThrowsMessage<InvalidInputError>(HasSubstr("line 2")))
         << line;

@@ -47,6 +47,13 @@ def test_directory_with_another_format_is_rejected(dfamin, data_directory, name,
     assert message in dfamin.run("info", data_directory, exit_code=2).stderr
 
 
+def test_directory_of_parts_skips_hidden_files_and_needs_a_part(dfamin, load_files, tmp_path):
+    directory = write_text(tmp_path / "parts/.incomplete.dfa", "DFA").parent
+    assert "directory has no" in dfamin.run("info", directory, exit_code=2).stderr
+    write_table(directory / "a.dfa", ROWS)
+    assert load_files(directory) == (ROWS, 0)
+
+
 def test_earlier_output_does_not_hide_the_text_in_its_directory(dfamin, data_directory):
     arguments = ["minimize", data_directory, "-o", data_directory / "minimal.dfa"]
     dfamin.run(*arguments)

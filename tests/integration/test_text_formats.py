@@ -33,6 +33,7 @@ CSV_VARIANTS = LINE_VARIANTS | {
     "column_order": map_fields(reversed),
     "padding": lambda text: text.replace("\n", ",,\n") + ",,,\n",
     "title": lambda text: "Export of 1 May,,\nstate machine from the nightly build\n\n" + text,
+    "remarks": lambda text: text.replace("\n", ',"checked, twice"\n').replace('"checked, twice"', "Notes", 1),
     "comment_header": lambda text: "# " + text,
     "index_column": lambda text: "Unnamed: 0," + text.replace("\n", "\n9,")[:-2],
     "floats": map_fields(lambda fields: [field + ".0" * field.isdigit() for field in fields]),
@@ -136,6 +137,13 @@ def test_hints_keep_start_state_and_epsilon(dfamin, tmp_path, text, dialect, sug
     options = ["--att-dialect", dialect] if dialect else []
     message = dfamin.run("info", write_text(tmp_path / "input.att", text), *options, exit_code=2).stderr
     assert re.findall(r"--att-dialect ([\w-]+)", message) == suggested_dialects
+
+
+@pytest.mark.parametrize("table, message", [("", "table is empty"), ("<eps> 0\n", "not in the symbol table")])
+def test_table_without_symbols_is_not_ignored(dfamin, tmp_path, table, message):
+    options = ["--symbol-table", write_text(tmp_path / "words.txt", table)]
+    path = write_text(tmp_path / "input.att", "0 0 a\n")
+    assert message in dfamin.run("info", path, *options, exit_code=2).stderr
 
 
 def test_table_for_numeric_file_is_explained(dfamin, tmp_path):

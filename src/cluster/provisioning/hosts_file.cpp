@@ -27,6 +27,12 @@ bool is_column_name(std::span<const std::string_view> names, std::string field) 
   return std::ranges::count(names, absl::AsciiStrToLower(field)) > 0;
 }
 
+bool is_header(const std::vector<std::string>& fields) {
+  return is_column_name(kHostColumnNames, fields[0]) || absl::AsciiStrToLower(fields[0]) == "zone" ||
+         (fields.size() > 1 && is_column_name(kZoneColumnNames, fields[0]) &&
+          is_column_name(kHostColumnNames, fields[1]));
+}
+
 }  // namespace
 
 HostEntry parse_host_entry(const std::string& text) {
@@ -52,17 +58,27 @@ HostEntry parse_host_entry(const std::string& text) {
 
 std::vector<HostEntry> read_hosts_file(const std::filesystem::path& file) {
   std::vector<HostEntry> entries;
+  bool has_header = false;
   for (LineReader reader(file); reader.read_line();) {
-    const std::string_view line = reader.get_line();
-    const std::vector<std::string> fields = absl::StrSplit(std::string(line.substr(0, line.find('#'))),
-                                                           absl::ByAnyChar(" \t,;\""), absl::SkipEmpty());
-    if (fields.empty()) continue;
-    if (is_column_name(kHostColumnNames, fields[0])) {
-      if (fields.size() == 2 && is_column_name(kZoneColumnNames, fields[1])) continue;
-      reader.reject_line(
-          fmt::format("{} looks like a header, expected HOST[:PORT] [ZONE]; remove it, or give a "
-                      "host of this name a port",
-                      quote_text(line)));
+    const std::string line(reader.get_line().substr(0, reader.get_line().find('#')));
+    const std::vector<std::string> fields =
+        absl::StrSplit(line, absl::ByAnyChar(" \t,;\""), absl::SkipEmpty());
+    if (fields.empty() || fields[0] == "sep=") continue;
+    if (is_header(fields)) {
+      if (fields.size() != 2 || !is_column_name(kZoneColumnNames, fields[1])) {
+        reader.reject_line(
+            fmt::format("{} is a header other than \"host zone\", expected HOST[:PORT] [ZONE]; a host of "
+                        "this name needs a port",
+                        quote_text(line)));
+      }
+      if (!has_header && !entries.empty())
+        reader.reject_line("header follows other text; start those lines with #");
+      has_header = true;
+      continue;
+    }
+    if (line.find_first_of(",;") == line.find_first_not_of(" \t\"") ||
+        (has_header && line.starts_with('\t'))) {
+      reader.reject_line("host column is empty");
     }
     try {
       entries.push_back(parse_host_entry(absl::StrJoin(fields, " ")));
