@@ -30,6 +30,28 @@ OpenFst starts on the first line, foma at state 0. Output that kept the canonica
 language in foma, without an error. So the default output exchanges two numbers, `verify` does not check the numbering
 of AT&T text, and a state map is refused where it could disagree with the file.
 
+## The dead state
+
+HFST cannot list the words of an automaton with a looping sink, and its lookup ran out of memory on one with flag
+diacritics. So results omit it. Three ways to number the rest were considered:
+
+| option | consequence |
+| --- | --- |
+| close the gap | the state map no longer fits the file |
+| leave a gap, and let the reader put its sink there | exact round trips, but a new digest for every existing file that skips a number |
+| leave a gap; only `verify` fills it | chosen: no input changes its meaning |
+
+`convert` is expected to be lossless, so it omits the sink only when the reader would restore it exactly. Omitting arcs can
+also change a language: foma's wildcard matches each symbol that no arc mentions, so such a symbol keeps one arc.
+
+## Names and extensions
+
+`ε` is epsilon for lttoolbox and a letter for foma and HFST. Refusing it everywhere would refuse every Greek lexicon, so it is
+refused unless the dialect or a symbol table says otherwise, and the dialect alone causes a warning.
+
+A list of allowed output extensions would be complete, but it would break `-o result.tmp`, which was documented. The list of
+refused extensions cannot be complete; it covers the automaton, table, document and archive formats that we know.
+
 ## The offline check
 
 The first version ran Hopcroft and Karp's union-find check and then minimized the input again. The present one derives
@@ -53,4 +75,6 @@ and minimizes only the output. Union-find runs only after a conflict, to find th
 - The reader dropped empty fields at the end of a line. foma writes a tab symbol literally, so the loop of `"<tab>"* a` became
   `0 0`, a final state of weight 0, and `minimize` returned another language without an error. An arc to any other state failed
   as a weight. Such a line is now refused. Reading it as `@_TAB_@` was the alternative, but that is HFST's spelling, not foma's.
+- I removed a byte order mark from every line, for concatenated files. The fuzzer showed that this renames a symbol that begins
+  with U+FEFF. It also found that the test for an exact round trip ignored the exchange of the start state with state 0.
 - foma 0.10.0 crashes on `define X ?* a \b;` after reading its own file, so the test uses `test equivalent`.

@@ -144,7 +144,12 @@ class AttReader {
       std::map<std::pair<std::size_t, std::string>, std::string> spellings;
       for (const Token& token : tokens_) {
         const std::string name = decode_symbol_name(token.text, options_.dialect);
-        spellings.try_emplace({name.size(), name}, token.text);
+        const auto [entry, is_new] = spellings.try_emplace({name.size(), name}, token.text);
+        if (!is_new && options_.dialect == AttDialect::kFoma) {
+          reject_line(path_, token.line_number,
+                      fmt::format("symbols {} and {} differ in foma, but not in a symbol table; rename one",
+                                  quote_text(entry->second), quote_text(token.text)));
+        }
       }
       for (const auto& [key, spelling] : spellings) symbol_names_.push_back(spelling);
     }

@@ -86,8 +86,8 @@ class AttWriter {
     if (!options_.must_keep_states) return true;
     // A reader finds the state count and the symbol count from the largest numbers, and adds a sink only if a
     // transition is missing.
-    const bool is_last = sink_ == shape_.state_count - 1;
-    const StateId highest_state = shape_.state_count - (is_last ? 2 : 1);
+    const bool is_last = get_number(sink_) == shape_.state_count - 1;
+    const StateId highest_state = get_number(shape_.state_count - (is_last ? 2 : 1));
     return (is_last || has_label_arcs) && std::ranges::count(rows.targets, sink_) > shape_.symbol_count &&
            (has_line(highest_state) || std::ranges::count(rows.targets, highest_state) > 0) &&
            (!options_.symbol_names.empty() || has_arc(shape_.symbol_count - 1));

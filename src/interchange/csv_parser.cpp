@@ -181,7 +181,8 @@ std::optional<CsvRow> CsvParser::parse_row() {
 }
 
 std::uint32_t CsvParser::parse_value(std::string_view field, const CsvColumn& column) const {
-  if (is_numeral(field)) return reader_.parse_number(field, column.names[0], column.maximum);
+  if (const std::optional value = parse_number<std::uint32_t>(field); value && *value <= column.maximum)
+    return *value;
   if (column.field == &CsvRow::start || column.field == &CsvRow::label) {
     const std::string text = absl::AsciiStrToLower(std::string(field));
     if (text == "true") return 1;

@@ -34,6 +34,7 @@ LineReader::LineReader(const std::string& path) : path_(path), stream_(path) {
   if (remaining_.find('\0') != std::string_view::npos) {
     dfamin::reject_line(path_, 1, "file is binary or UTF-16 without a byte order mark, expected UTF-8 text");
   }
+  if (remaining_.starts_with(kByteOrderMark)) remaining_.remove_prefix(kByteOrderMark.size());
 }
 
 bool LineReader::read_block() {
@@ -86,8 +87,6 @@ bool LineReader::read_line() {
              std::ranges::find_if(remaining_, [](char byte) { return byte == '\n' || byte == '\r'; })};
     if (line_.size() > kMaxLineBytes) reject_line(fmt::format("line is longer than {} bytes", kMaxLineBytes));
     remaining_.remove_prefix(line_.size());
-    // Concatenated files have several.
-    while (line_.starts_with(kByteOrderMark)) line_.remove_prefix(kByteOrderMark.size());
     if (remaining_.starts_with('\r')) remaining_.remove_prefix(1);
     if (remaining_.starts_with('\n')) remaining_.remove_prefix(1);
   } while (std::ranges::all_of(line_, [](char byte) { return byte == ' ' || byte == '\t'; }));

@@ -44,8 +44,7 @@ bool may_be_epsilon_name(std::string_view name) {
 }
 
 std::string decode_symbol_name(std::string_view name, AttDialect dialect) {
-  if (dialect == AttDialect::kFoma) return std::string(name);
-  const char* colon = starts_on_first_line(dialect) ? "@_COLON_@" : ":";
+  const char* colon = dialect == AttDialect::kHfst || dialect == AttDialect::kPortable ? ":" : "@_COLON_@";
   return absl::StrReplaceAll(std::string(name),
                              {{"@_SPACE_@", " "}, {"@_TAB_@", "\t"}, {"@_COLON_@", colon}});
 }
@@ -88,7 +87,7 @@ TextOptions read_symbol_table(const std::string& path, AttDialect dialect) {
     auto [name, number] = parse_table_entry(reader);
     if (name.starts_with(kLabelNamePrefix)) continue;
     // A table has the escapes that OpenFst needs, also for a dialect that has none.
-    if (dialect == AttDialect::kFoma) name = decode_symbol_name(name, AttDialect::kOpenFst);
+    if (dialect == AttDialect::kFoma) name = decode_symbol_name(name, dialect);
     // As in OpenFst, a name keeps its first number, and a number prints as its first name.
     if (!seen_names.insert(decode_symbol_name(name, dialect)).second) continue;
     if (number == 0 || is_epsilon_name(name)) {

@@ -13,7 +13,8 @@ bool is_epsilon_name(std::string_view name);
 /// Whether `name` is epsilon for some tools, and a letter or a word for others.
 bool may_be_epsilon_name(std::string_view name);
 
-/// Replaces the escapes that `dialect` has, so that the spellings of one symbol compare equal.
+/// Replaces the escapes of whitespace, and HFST's of a colon, so that the spellings of one symbol compare
+/// equal.
 std::string decode_symbol_name(std::string_view name, AttDialect dialect);
 
 /// Escapes the spaces that `dialect` would take for separators.

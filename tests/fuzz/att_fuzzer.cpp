@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "automaton/equivalence.h"
 #include "interchange/att.h"
 #include "interchange/symbol_table.h"
@@ -19,6 +21,8 @@ constexpr std::string_view kFragments[] = {"0 1 1 1\n",
                                            "<label:",
                                            "@_SPACE_@",
                                            "@0@",
+                                           "@_IDENTITY_SYMBOL_@",
+                                           "1 2 5000 5000\n",
                                            "--",
                                            "0.000",
                                            "\r\n",
@@ -40,6 +44,7 @@ void require_round_trip(const std::string& path, const AttAcceptor& acceptor, At
 }  // namespace
 
 void fuzz_input(ByteReader input) {
+  spdlog::set_level(spdlog::level::off);
   const auto flags = input.read_value<std::uint8_t>();
   TextOptions options{static_cast<AttDialect>(flags % 16 % 5)};
   if (const std::size_t table_size = flags / 16; table_size > 0) {

@@ -179,6 +179,12 @@ def test_conversion_to_att_keeps_dead_states_and_unused_symbols(dfamin, load_fil
     assert load_files(tmp_path / "text.att") == (rows, 0)
 
 
+def test_conversion_to_att_keeps_a_state_that_takes_the_number_of_the_start(dfamin, tmp_path):
+    path = write_table(tmp_path / "input.dfa", [(0, 2), (1, 1), (0, 2)], start_state=1)
+    dfamin.run("convert", path, "-o", tmp_path / "text.att")
+    assert dfamin.run_json("info", tmp_path / "text.att")["state_count"] == 3
+
+
 def test_result_omits_dead_state_and_keeps_other_numbers(dfamin, tmp_path):
     path = write_table(tmp_path / "input.dfa", [(0, 2, 1), (0, 1, 1), (1, 1, 1)])
     dfamin.run("minimize", path, "-o", tmp_path / "output.att")
