@@ -9,6 +9,9 @@
 
 namespace dfamin {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
+                                   etcd_peer_port)
+
 struct NodeFiles {
   explicit NodeFiles(const NodeConfig& config)
       : state(config.data_directory / "cluster/state.json"),
@@ -22,12 +25,11 @@ struct NodeFiles {
 
   std::filesystem::path state;  ///< See VoterDiscovery.
   std::filesystem::path etcd_directory;
-  std::filesystem::path members;        ///< The etcd members as this node's member last knew them.
-  std::filesystem::path seal;           ///< See disk_seal.h.
-  std::filesystem::path seal_identity;  ///< See disk_seal.h.
-  std::filesystem::path lock;           ///< Held by the node's process.
-  std::filesystem::path
-      joined_marker;  ///< The node has reached etcd once, so it never creates a new cluster.
+  std::filesystem::path members;          ///< The etcd members as this node's member last knew them.
+  std::filesystem::path seal;             ///< See disk_seal.h.
+  std::filesystem::path seal_identity;    ///< See disk_seal.h.
+  std::filesystem::path lock;             ///< Held by the node's process.
+  std::filesystem::path joined_marker;    ///< The node has reached etcd, so it never creates a cluster.
   std::filesystem::path recovery_marker;  ///< The operator has made this node the only voter.
 };
 

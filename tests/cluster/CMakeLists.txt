@@ -11,4 +11,4 @@ dfamin_add_test(cluster
   LIBRARIES dfamin_cluster
 )
 dfamin_add_test(cluster_disk SOURCES damaged_database_test.cpp
-    disk_loss_test.cpp start_gate_test.cpp LIBRARIES dfamin_cluster)
+    disk_loss_test.cpp member_action_test.cpp start_gate_test.cpp LIBRARIES dfamin_cluster)

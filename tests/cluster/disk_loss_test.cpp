@@ -62,8 +62,11 @@ TEST_P(SpaceAlarmTest, IsClearedAfterItsMemberHasRebooted) {
   start_cluster(node_count);
   EtcdClient member = connect_member(0);
   const std::string member_id = std::to_string(fetch_member_status(member).member_id);
-  member.get_gateway().call_method("maintenance/alarm",
-                                   {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", member_id}});
+  if (node_count > 1) stop_node(0);  // Or it might clear the alarm first.
+  connect_member(node_count - 1)
+      .get_gateway()
+      .call_method("maintenance/alarm",
+                   {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", member_id}});
   stop_node(0);
   simulate_reboot(0);
   start_node(0);

@@ -48,7 +48,7 @@ MUTATIONS = {
         (Edit("src/etcd/supervisor/disk_seal.cpp", r"DiskState::kRebooted", "DiskState::kIntact"),),
         "stale_quorum", frozenset({"job_retained", "completion"})),
     "slow_rejoin": Mutation(
-        (Edit("src/cluster/membership/etcd_supervisor.cpp", r"void EtcdSupervisor::join_cluster\(\) \{",
+        (Edit("src/etcd/supervisor/etcd_supervisor.cpp", r"void EtcdSupervisor::join_cluster\(\) \{",
               r"\g<0> std::this_thread::sleep_for(35s);"),),
         "reboot_overlap", frozenset({"timeout"})),
     "unanimous_start_gate": Mutation(

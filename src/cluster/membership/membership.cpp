@@ -4,13 +4,13 @@
 
 #include "base/clock.h"
 #include "cluster/membership/election.h"
-#include "cluster/membership/etcd_supervisor.h"
 #include "cluster/membership/metadata_mirror.h"
 #include "cluster/membership/records.h"
 #include "cluster/membership/upgrade.h"
 #include "cluster/membership/voter_discovery.h"
 #include "cluster/membership/voter_manager.h"
 #include "etcd/client/etcd_gateway.h"
+#include "etcd/supervisor/etcd_supervisor.h"
 
 namespace dfamin {
 namespace {
@@ -114,6 +114,16 @@ class Membership::Impl {
     if (supervisor_.is_ready() || now > rejoin_deadline_) registration_.renew_or_register();
   }
 
+  ClusterState get_cluster_state() const {
+    const auto view = views_.get_value();
+    const auto is_lost_voter = [&](const auto& entry) {
+      return entry.second.voter && !entry.second.alive && !view->desired_voters.contains(entry.first);
+    };
+    return {view->revision != 0, registration_.is_connected(),
+            view->desired_voters.contains(config_.address.id),
+            std::ranges::any_of(view->nodes, is_lost_voter)};
+  }
+
   void save_state() {
     if (registration_.is_connected()) discovery_.save_state();
   }
@@ -138,7 +148,13 @@ class Membership::Impl {
   const MembershipContext context_{config_, etcd_, views_, registration_};
   Election election_{context_};
   VoterManager voter_manager_{context_};
-  EtcdSupervisor supervisor_{context_, transport_};
+  EtcdSupervisor supervisor_{
+      {config_, etcd_, registration_.get_incarnation(), get_lease_prefix(config_.program_version),
+       [this] { return get_cluster_state(); },
+       [this](const std::string& url) {
+         return find_member_address(url, *views_.get_value(), config_.seeds);
+       }},
+      transport_};
 
   // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.
   PeriodicTask lease_task_ = start_task("lease", kLeaseCheckInterval, [this] { keep_registered(); });

@@ -1,9 +1,8 @@
 // The cluster module's etcd keys and their JSON values.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
 #include "cluster/membership/cluster_view.h"
+#include "config/node_files.h"
 #include "etcd/client/mirror_snapshot.h"
 
 namespace dfamin {
@@ -29,8 +28,6 @@ struct VoterRecord {
   bool operator==(const VoterRecord&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
-                                   etcd_peer_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeInfo, address, zone, thread_count, memory_limit_bytes,
                                                 incarnation, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterRecord, current, desired)

@@ -16,7 +16,7 @@ class VoterManager {
   void manage_voters();
 
  private:
-  void register_absent_founder(const NodeAddress& address);
+  void register_absent_bootstrap_member(const NodeAddress& address);
   bool is_learner_recent(std::uint64_t member_id, const ClusterView& view);
 
   const MembershipContext context_;

@@ -38,8 +38,8 @@ struct VoterReport {
   bool has_joined = false;  ///< The node has reached a working etcd cluster at some time.
   RaftLogSummary log;       ///< The position is current only if the member has no leader.
   std::vector<KnownMember> members;
-  std::string bootstrap_token;                       ///< Set if the member took part in creating the cluster.
-  std::vector<std::uint64_t> founding_incarnations;  ///< The processes for which the token was generated.
+  std::string bootstrap_token;  ///< Set if the member took part in creating the cluster.
+  std::vector<std::uint64_t> bootstrap_incarnations;  ///< The processes for which the token was generated.
 };
 
 /// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.

@@ -4,12 +4,6 @@
 #include "job/worker/worker_report.h"
 
 namespace dfamin {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, used_bytes, free_bytes, is_disk_full, is_fully_redundant,
-                                   drained_nodes, unrecoverable_fragment_count, missing_fragment_count,
-                                   corrupt_fragment_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, storage, free_disk_share_bytes, resident_bytes, cpu_load)
-
 namespace {
 
 using namespace std::chrono_literals;
@@ -22,10 +16,7 @@ constexpr auto kCacheTimePerNode = 10ms;
 
 StatusPoller::StatusPoller(const NodeContext& node)
     : node_(node), sampling_task_("sampling the load", kSampleInterval, [this] { sample_process(); }) {
-  node_.transport.register_handler(
-      kNodeStatusMethod, [this](NodeId /*source*/, const Bytes& /*request*/, const Responder& responder) {
-        responder.send_reply(encode_message(get_local_status()));
-      });
+  serve_calls(node_.transport, kNodeStatusMethod, [this] { return get_local_status(); });
 }
 
 StatusPoller::~StatusPoller() { node_.transport.unregister_handler(kNodeStatusMethod); }
@@ -38,19 +29,9 @@ NodeStatus StatusPoller::get_local_status() const {
 std::map<NodeId, NodeStatus> StatusPoller::fetch_statuses(const ClusterView& view) {
   const std::lock_guard lock(mutex_);
   if (Clock::now() < expiry_time_) return statuses_;
-  std::map<NodeId, std::future<Bytes>> replies;
-  for (const NodeId node_id : view.get_healthy_node_ids())
-    replies[node_id] =
-        node_.transport.call_method(node_id, Lane::kControl, kNodeStatusMethod, {}, kStatusTimeout);
-  statuses_.clear();
-  for (auto& [node_id, reply] : replies) {
-    try {
-      statuses_[node_id] = decode_message<NodeStatus>(reply.get());
-    } catch (const UnavailableError&) {
-      continue;
-    }
-  }
-  expiry_time_ = Clock::now() + kCacheTimePerNode * std::ssize(replies);
+  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  statuses_ = call_peers<NodeStatus>(node_.transport, node_ids, kNodeStatusMethod, {}, kStatusTimeout);
+  expiry_time_ = Clock::now() + kCacheTimePerNode * std::ssize(node_ids);
   return statuses_;
 }
 

@@ -12,8 +12,6 @@ struct WorkerUsage {
   std::uint64_t peak_memory_bytes = 0;  ///< Resident, of the whole node process.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerUsage, phase_bytes_sent, peak_memory_bytes)
-
 /// Requires at least one element. Leaves `workers` empty.
 UsageSummary summarize_usage(std::span<const WorkerUsage> usages);
 

@@ -10,10 +10,8 @@ Worker::Worker(const NodeContext& node, GroupRegistry& groups)
       task_("worker", std::chrono::seconds(1), [this] { follow_epoch(); }),
       subscription_(node.mirror.subscribe([this](const JobSnapshot&) { task_.request_run(); })) {
   register_survey_handlers(node_.transport);
-  node_.transport.register_handler(
-      kWorkerReportMethod, [this](NodeId /*source*/, const Bytes& request, const Responder& responder) {
-        responder.send_reply(encode_message(make_report(decode_message<ReportRequest>(request))));
-      });
+  serve_calls<ReportRequest>(node_.transport, kWorkerReportMethod,
+                             std::bind_front(&Worker::make_report, this));
 }
 
 Worker::~Worker() { node_.transport.unregister_handler(kWorkerReportMethod); }

@@ -58,12 +58,4 @@ struct WorkerReport {
   std::vector<NodeId> unsent_nodes;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReportRequest, epoch, usage)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActivityCounters, clock_seconds, cpu_seconds, paused_seconds,
-                                   traffic_bytes, collective_bytes_received)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochError, message, is_transient, exceeds_memory_limit)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerReport, incarnation, mirror_revision, declines_work, stalled_peers,
-                                   has_joined, error, usage, counters, round_trip_seconds, operation_count,
-                                   wait_seconds, awaited_nodes, unsent_nodes)
-
 }  // namespace dfamin

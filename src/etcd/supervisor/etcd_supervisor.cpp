@@ -1,8 +1,10 @@
-#include "cluster/membership/etcd_supervisor.h"
+#include "etcd/supervisor/etcd_supervisor.h"
 
-#include "cluster/membership/records.h"
+#include <spdlog/spdlog.h>
+
 #include "config/credentials.h"
 #include "etcd/client/etcd_gateway.h"
+#include "etcd/client/mirror_snapshot.h"
 
 namespace dfamin {
 namespace {
@@ -14,27 +16,19 @@ constexpr auto kCheckInterval = 500ms;
 constexpr auto kLocalTimeout = 1s;
 constexpr auto kScrubInterval = 60s;
 constexpr auto kScrubRetryInterval = 3s;
-/// After this many exits in a row, the member's directory counts as damaged.
-constexpr unsigned kMaxExitCount = 3;
 /// About 20 s. Checks are counted instead of time, because the whole machine may have been paused.
 constexpr unsigned kMaxUnansweredCount = 5;
 constexpr std::size_t kBootstrapTokenBytes = 16;
 
-bool has_lost_voter(const ClusterView& view) {
-  return std::ranges::any_of(view.nodes, [&](const auto& entry) {
-    return entry.second.voter && !entry.second.alive && !view.desired_voters.contains(entry.first);
-  });
-}
-
 }  // namespace
 
-EtcdSupervisor::EtcdSupervisor(const MembershipContext& context, Transport& transport)
+EtcdSupervisor::EtcdSupervisor(const SupervisorContext& context, Transport& transport)
     : context_(context),
       files_(context.config),
       local_etcd_({.endpoints = {context.config.address.get_etcd_client_url()},
                    .credentials = context.config.credentials,
                    .timeout = kLocalTimeout}),
-      member_(context.config, context.registration.get_incarnation(), transport),
+      member_(context.config, context.incarnation, transport),
       task_("etcd supervisor", kStartPollInterval, [this] {
         const std::lock_guard lock(mutex_);
         if (Clock::now() < next_check_time_) return;
@@ -63,65 +57,60 @@ void EtcdSupervisor::supervise_member() {
   if (self.is_running) return monitor_member(self);
   next_scrub_time_ = {};
   unanswered_count_.reset();
-  if (is_damaged_) {
-    leave_cluster();
-    is_damaged_ = false;
-  } else if (self.disk == DiskState::kEmpty) {
-    start_empty_member(self);
-  } else if (std::filesystem::exists(files_.recovery_marker)) {
-    spdlog::warn("restarting etcd with this node as the only voter, as the operator requested");
-    member_.restart_process(/*as_only_voter=*/true);
-  } else if (self.disk == DiskState::kIntact) {
-    is_ready_ = true;
-    restart_intact_member(self);
-  } else {
-    restart_uncertain_member(self);
-  }
+  start_member(observe_member(self));
 }
 
-void EtcdSupervisor::start_empty_member(const VoterReport& self) {
-  const auto view = context_.views.get_value();
-  if (bootstrap_cluster(self) || (view->revision != 0 && !view->desired_voters.contains(self.node_id))) {
-    is_ready_ = true;
-  } else if (has_lost_voter(*view)) {
-    log_wait_reason("the coordinator first removes the lost voters, for which a new member would wait");
-  } else if (view->revision != 0) {
-    join_cluster();
+MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
+  MemberObservation observation{.self = self,
+                                .exit_count = exit_count_,
+                                .is_damaged = is_damaged_,
+                                .is_recovery_requested = std::filesystem::exists(files_.recovery_marker)};
+  if (self.disk == DiskState::kEmpty) {
+    if (may_bootstrap_ && std::ranges::count(context_.config.initial_voters, self.node_id) > 0) {
+      observation.bootstrap_members = context_.config.initial_voters;
+      observation.peers = member_.collect_peer_reports(get_initial_members(context_.config));
+      may_bootstrap_ = !self.has_joined;
+      next_check_time_ = Clock::now();
+    }
+  } else if (self.disk != DiskState::kIntact) {
+    observation.peers = member_.collect_peer_reports(self.members);
+    const std::vector<KnownMember> members = find_newest_report(self, observation.peers).members;
+    if (members != self.members) observation.peers = member_.collect_peer_reports(members);
+  } else if (exit_count_ > 0 && context_.get_cluster_state().is_connected) {
+    try {
+      observation.confirmed_member_id = confirm_member_id();  // etcd exits when its member is removed.
+    } catch (const UnavailableError& error) {
+      spdlog::debug("the quorum needs this member: {}", error.what());
+    }
   }
+  observation.cluster = context_.get_cluster_state();
+  return observation;
 }
 
-/// The first initial voter generates the token, and the others adopt it. Returns whether the member has
-/// started.
-bool EtcdSupervisor::bootstrap_cluster(const VoterReport& self) {
-  const std::vector<NodeId>& voters = context_.config.initial_voters;
-  if (std::ranges::count(voters, self.node_id) == 0 || !may_be_founder_) return false;
-  const std::vector<VoterReport> peers = member_.collect_peer_reports(get_initial_members(context_.config));
-  const bool is_new = is_cluster_new(self, peers, voters.size());
-  std::vector<std::uint64_t> incarnations;
-  std::string token;
-  for (const VoterReport& peer : peers) {
-    incarnations.push_back(peer.incarnation);
-    // The others may have formed their quorum first. A founding process knows that its member has never
-    // voted.
-    const bool is_late_founder =
-        exit_count_ == 0 && std::ranges::count(peer.founding_incarnations, self.incarnation) > 0;
-    if (token.empty() && (is_new || is_late_founder)) token = peer.bootstrap_token;
+void EtcdSupervisor::start_member(const MemberObservation& observation) {
+  const auto [kind, reason, token] = choose_member_action(observation);
+  if (kind == MemberAction::kStayOut || kind == MemberAction::kBootstrap ||
+      observation.self.disk == DiskState::kIntact)
+    is_ready_ = true;
+  switch (kind) {
+    case MemberAction::kStayOut:
+      return;
+    case MemberAction::kWait:
+      return log_wait_reason(reason);
+    case MemberAction::kRestart:
+      return member_.restart_process();
+    case MemberAction::kRestartAlone:
+      spdlog::warn("restarting etcd with this node as the only voter, as the operator requested");
+      return member_.restart_process(/*as_only_voter=*/true);
+    case MemberAction::kLeave:
+      leave_cluster();
+      return spdlog::info("removed this node's etcd member: {}", reason);
+    case MemberAction::kJoin:
+      return join_cluster();
+    case MemberAction::kBootstrap:
+      if (!token.empty()) return member_.start_as_bootstrap_member(token, {});
+      return member_.start_as_bootstrap_member(generate_token(kBootstrapTokenBytes), observation.peers);
   }
-  if (!token.empty()) {
-    member_.start_as_founder(token, {});
-  } else if (is_new && self.node_id == voters.front()) {
-    member_.start_as_founder(generate_token(kBootstrapTokenBytes), incarnations);
-  } else {
-    may_be_founder_ = !self.has_joined;
-    next_check_time_ = Clock::now();
-    log_wait_reason(
-        self.has_joined
-            ? fmt::format("its directory is empty and {} exists, so it needs a quorum of the other voters",
-                          files_.joined_marker.string())
-            : fmt::format("creating the cluster needs all of the nodes {}", fmt::join(voters, ", ")));
-    return false;
-  }
-  return true;
 }
 
 void EtcdSupervisor::join_cluster() {
@@ -137,46 +126,19 @@ void EtcdSupervisor::join_cluster() {
 
 /// The directory is erased only after a quorum without this member has committed an entry.
 void EtcdSupervisor::leave_cluster() {
-  may_be_founder_ = false;
-  if (const auto member_id = find_own_member_id()) remove_member(context_.etcd, *member_id);
+  may_bootstrap_ = false;
+  if (const std::uint64_t member_id = confirm_member_id()) remove_member(context_.etcd, member_id);
   member_.erase_directory();
+  is_damaged_ = false;
   next_check_time_ = Clock::now();
 }
 
-std::optional<std::uint64_t> EtcdSupervisor::find_own_member_id() {
+std::uint64_t EtcdSupervisor::confirm_member_id() {
   confirm_quorum(context_.etcd);
   for (const EtcdMember& member : list_members(context_.etcd)) {
     if (member.peer_url == context_.config.address.get_etcd_peer_url()) return member.id;
   }
-  return std::nullopt;
-}
-
-void EtcdSupervisor::restart_intact_member(const VoterReport& self) {
-  try {
-    // etcd also exits when it learns that its member was removed.
-    if (exit_count_ > 0 && context_.registration.is_connected() &&
-        (exit_count_ >= kMaxExitCount || find_own_member_id() != self.log.member_id)) {
-      leave_cluster();
-      return;
-    }
-  } catch (const UnavailableError& error) {
-    spdlog::debug("the quorum needs this member: {}", error.what());
-  }
-  member_.restart_process();
-}
-
-void EtcdSupervisor::restart_uncertain_member(const VoterReport& self) {
-  std::vector<VoterReport> peers = member_.collect_peer_reports(self.members);
-  const std::vector<KnownMember> members = find_newest_report(self, peers).members;
-  if (members != self.members) peers = member_.collect_peer_reports(members);
-  if (context_.registration.is_connected() || std::ranges::any_of(peers, &VoterReport::has_leader)) {
-    leave_cluster();
-    spdlog::info("removed this node's etcd member, whose directory may have been out of date");
-  } else if (const auto obstacle = find_start_obstacle(self, peers)) {
-    log_wait_reason("its directory may be out of date, and " + *obstacle);
-  } else {
-    member_.restart_process();
-  }
+  return 0;
 }
 
 void EtcdSupervisor::monitor_member(const VoterReport& self) {
@@ -190,7 +152,8 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     stop_member_if_hung();
   }
   // A member that cannot campaign, such as a learner, never forgets its last leader.
-  member_.record_leader(status.leader_id != 0 && !status.is_learner && context_.registration.is_connected());
+  member_.record_leader(status.leader_id != 0 && !status.is_learner &&
+                        context_.get_cluster_state().is_connected);
   // A learner that has its log can vote, although it may serve no client for another 7 s.
   if (status.leader_id != 0) is_joining_ = status.is_learner;
   if (const RaftLogSummary log = member_.get_report().log; is_joining_ && log.position.index > 0) {
@@ -199,7 +162,7 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     is_ready_ = true;
   }
   if (status.leader_id == 0) return;
-  may_be_founder_ = false;
+  may_bootstrap_ = false;
   exit_count_ = 0;
   is_ready_ = true;
   record_member_list(list_members(local_etcd_));
@@ -241,11 +204,9 @@ void EtcdSupervisor::stop_member_if_hung() {
 }
 
 void EtcdSupervisor::record_member_list(const std::vector<EtcdMember>& etcd_members) {
-  const auto view = context_.views.get_value();
   std::vector<KnownMember> members;
   for (const EtcdMember& member : etcd_members) {
-    const std::optional<NodeAddress> address =
-        find_member_address(member.peer_url, *view, context_.config.seeds);
+    const std::optional<NodeAddress> address = context_.find_member_address(member.peer_url);
     if (!address) return;  // The view lags behind.
     members.push_back({*address, member.id, member.is_learner});
   }
@@ -255,8 +216,7 @@ void EtcdSupervisor::record_member_list(const std::vector<EtcdMember>& etcd_memb
 /// A new leader extends all leases, which would nearly double the time to notice that its predecessor is
 /// dead.
 void EtcdSupervisor::expire_if_unreachable(const KnownMember& former_leader) {
-  const auto alive = local_etcd_.get_key(
-      make_node_key(get_lease_prefix(context_.config.program_version), former_leader.address.id));
+  const auto alive = local_etcd_.get_key(context_.lease_prefix + std::to_string(former_leader.address.id));
   if (alive && member_.collect_peer_reports({former_leader}).empty())
     local_etcd_.revoke_lease(alive->lease, kLocalTimeout);
 }

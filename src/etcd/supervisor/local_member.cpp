@@ -1,9 +1,8 @@
-#include "cluster/membership/local_member.h"
+#include "etcd/supervisor/local_member.h"
 
 #include <fmt/format.h>
 
 #include "base/machine.h"
-#include "cluster/membership/records.h"
 #include "etcd/supervisor/disk_seal.h"
 #include "net/rpc.h"
 
@@ -119,12 +118,12 @@ std::vector<VoterReport> LocalMember::collect_peer_reports(const std::vector<Kno
   return {reports.begin(), reports.end()};
 }
 
-void LocalMember::start_as_founder(const std::string& token,
-                                   const std::vector<std::uint64_t>& founding_incarnations) {
+void LocalMember::start_as_bootstrap_member(const std::string& token,
+                                            const std::vector<VoterReport>& counted_peers) {
   create_directory();
   update_report([&](VoterReport& report) {
     report.bootstrap_token = token;
-    report.founding_incarnations = founding_incarnations;
+    for (const VoterReport& peer : counted_peers) report.bootstrap_incarnations.push_back(peer.incarnation);
   });
   record_members(get_initial_members(config_));
   std::vector<EtcdMember> members;

@@ -9,8 +9,8 @@
 
 namespace dfamin {
 
-/// A node's etcd member: its process, its directory, and the report that peers can ask for. EtcdSupervisor
-/// makes the decisions. Calls must not overlap. The process dies with the thread that started it.
+/// A node's etcd member: its process, its directory, and the report that peers can ask for.
+/// Calls must not overlap. The process dies with the thread that started it.
 class LocalMember {
  public:
   /// Throws InvalidInputError if the etcd binary is missing.
@@ -22,7 +22,7 @@ class LocalMember {
   std::vector<VoterReport> collect_peer_reports(const std::vector<KnownMember>& members);
 
   /// Starts with a new directory as one of the initial voters. `token` determines all IDs of the new cluster.
-  void start_as_founder(const std::string& token, const std::vector<std::uint64_t>& founding_incarnations);
+  void start_as_bootstrap_member(const std::string& token, const std::vector<VoterReport>& counted_peers);
   /// Starts with a new directory, after add_learner has returned `members`.
   void start_as_learner(const std::vector<EtcdMember>& members);
   /// Starts from the existing directory. `as_only_voter` drops all other members from the configuration.

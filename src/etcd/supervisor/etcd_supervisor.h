@@ -1,0 +1,62 @@
+#pragma once
+
+#include "base/clock.h"
+#include "base/periodic_task.h"
+#include "etcd/supervisor/local_member.h"
+#include "etcd/supervisor/member_action.h"
+
+namespace dfamin {
+
+struct SupervisorContext {
+  const NodeConfig& config;
+  EtcdClient& etcd;
+  std::uint64_t incarnation = 0;
+  std::string lease_prefix;  ///< With a node's ID, the key that its lease holds.
+  std::function<ClusterState()> get_cluster_state;
+  std::function<std::optional<NodeAddress>(const std::string& peer_url)> find_member_address;
+};
+
+/// Carries out choose_member_action while this node's etcd member is stopped, and monitors it while it runs.
+class EtcdSupervisor {
+ public:
+  EtcdSupervisor(const SupervisorContext& context, Transport& transport);
+  ~EtcdSupervisor();
+
+  /// Becomes true once the member can vote, or the node turns out not to be a voter. Thread-safe.
+  bool is_ready() const { return is_ready_; }
+
+ private:
+  void supervise_member();
+  MemberObservation observe_member(const VoterReport& self);
+  void start_member(const MemberObservation& observation);
+  void join_cluster();
+  void leave_cluster();
+  std::uint64_t confirm_member_id();
+  void monitor_member(const VoterReport& self);
+  void stop_member_if_hung();
+  void stop_member_if_damaged();
+  void record_member_list(const std::vector<EtcdMember>& etcd_members);
+  void log_wait_reason(const std::string& reason);
+  void expire_if_unreachable(const KnownMember& former_leader);
+
+  const SupervisorContext context_;
+  const NodeFiles files_;
+  EtcdClient local_etcd_;
+  std::atomic<bool> is_ready_ = false;
+
+  std::mutex mutex_;  // Guards the members below, against the destructor.
+  LocalMember member_;
+  Clock::time_point next_check_time_;
+  Clock::time_point next_scrub_time_;
+  int scrub_attempt_count_ = 0;
+  bool is_damaged_ = false;
+  bool may_bootstrap_ = true;
+  bool is_joining_ = false;
+  unsigned exit_count_ = 0;
+  std::optional<unsigned> unanswered_count_;  // Of consecutive checks; unset until one is answered.
+  std::uint64_t leader_id_ = 0;
+  std::string wait_reason_;
+  PeriodicTask task_;
+};
+
+}  // namespace dfamin
