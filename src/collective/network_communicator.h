@@ -55,7 +55,7 @@ struct GroupProgress {
 
 class EpochTable;
 
-/// This node's part of a group. Thread-safe. After a lost connection, messages are retransmitted and
+/// This node's ranks in a group. Thread-safe. After a lost connection, messages are retransmitted and
 /// deduplicated. Operations have no timeout: the owner watches get_progress and calls abort.
 class NetworkGroup {
  public:

@@ -60,7 +60,7 @@ void ReliableSender::send_queued_messages() {
     const auto [key, message] = std::move(queued_messages_.front());
     queued_messages_.pop_front();
     retained_messages_.emplace(key, message);
-    size_since_acknowledgment_request_ += sum_part_sizes(*message);
+    size_since_acknowledgment_request_ += sum_buffer_sizes(*message);
     // The first message to a peer may need a TLS handshake, so the window also limits concurrent handshakes.
     const bool is_first_message = contacted_peers_.insert(key.peer).second;
     const bool requests_acknowledgment =
@@ -77,7 +77,7 @@ void ReliableSender::send_queued_messages() {
 
 void ReliableSender::transmit_message(const MessageKey& key, const SharedMessage& message,
                                       bool requests_acknowledgment) {
-  bytes_sent_ += sum_part_sizes(*message);
+  bytes_sent_ += sum_buffer_sizes(*message);
   if (!requests_acknowledgment) {
     return transport_.send_shared_message(key.peer, Lane::kCollective, kCollectiveMethod, message);
   }

@@ -10,7 +10,7 @@ RoutedOperation::RoutedOperation(const RoutePlan& plan, std::uint64_t epoch, std
     : plan_(plan),
       node_count_(plan.next_hops.size()),
       header_{.epoch = epoch, .sequence = sequence, .pattern = plan.pattern},
-      parcels_(plan.sends.size()),
+      routed_payloads_(plan.sends.size()),
       source_states_(node_count_) {
   result_.payloads.resize(node_count_);
   result_.announcements.resize(node_count_);
@@ -89,28 +89,28 @@ Bytes RoutedOperation::encode_header(bool is_direct) const {
 }
 
 void RoutedOperation::submit_payload(MemberIndex destination, Payload payload, std::size_t direct_threshold) {
-  const std::size_t size = sum_part_sizes(payload);
+  const std::size_t size = sum_buffer_sizes(payload);
   if (size == 0) return;
   const bool is_direct = size >= direct_threshold;
-  Bytes& parcels = get_parcels_toward(destination);
-  append_varint(parcels, destination);
-  append_varint(parcels, plan_.self);
-  append_varint(parcels, is_direct ? 0 : size);
+  Bytes& routed_payloads = get_routed_payloads_toward(destination);
+  append_varint(routed_payloads, destination);
+  append_varint(routed_payloads, plan_.self);
+  append_varint(routed_payloads, is_direct ? 0 : size);
   if (is_direct) {
     payload.insert(payload.begin(), encode_header(/*is_direct=*/true));
-    direct_messages_.push_back({.peer = destination, .is_direct = true, .parts = std::move(payload)});
+    direct_messages_.push_back({.peer = destination, .is_direct = true, .buffers = std::move(payload)});
   } else {
-    for (const Bytes& part : payload) parcels.append(part);
+    for (const Bytes& buffer : payload) routed_payloads.append(buffer);
     result_.max_routed_size += size;
   }
 }
 
-Bytes& RoutedOperation::get_parcels_toward(MemberIndex destination) {
+Bytes& RoutedOperation::get_routed_payloads_toward(MemberIndex destination) {
   const std::uint32_t send_index = plan_.next_hops[destination];
   if (send_index == RoutePlan::kNoRoute || send_index < sent_count_) {
     throw CorruptDataError(fmt::format("no route from member {} to member {}", plan_.self, destination));
   }
-  return parcels_[send_index];
+  return routed_payloads_[send_index];
 }
 
 void RoutedOperation::receive_routed_body(ByteSpan body) {
@@ -120,22 +120,23 @@ void RoutedOperation::receive_routed_body(ByteSpan body) {
     result_.announcements[announcer] = read_sized_bytes(announcements);
   }
   while (!reader.get_remaining().empty()) {
-    const ByteSpan parcel = reader.get_remaining();
+    const ByteSpan routed_payload = reader.get_remaining();
     const MemberIndex destination = read_index(reader, node_count_);
     const MemberIndex source = read_index(reader, node_count_);
     const ByteSpan payload = read_sized_bytes(reader);
     if (destination == plan_.self) {
-      receive_parcel(source, payload);
+      receive_routed_payload(source, payload);
     } else {
-      get_parcels_toward(destination).append(parcel.first(parcel.size() - reader.get_remaining().size()));
+      get_routed_payloads_toward(destination)
+          .append(routed_payload.first(routed_payload.size() - reader.get_remaining().size()));
     }
   }
 }
 
-void RoutedOperation::receive_parcel(MemberIndex source, ByteSpan payload) {
+void RoutedOperation::receive_routed_payload(MemberIndex source, ByteSpan payload) {
   SourceState& state = source_states_[source];
   if (source == plan_.self || state.has_direct_notice)
-    throw CorruptDataError(fmt::format("unexpected parcel from member {}", source));
+    throw CorruptDataError(fmt::format("unexpected routed payload from member {}", source));
   if (payload.empty()) {
     state.has_direct_notice = true;
     if (result_.payloads[source].empty()) ++missing_direct_count_;
@@ -153,11 +154,11 @@ OutgoingMessage RoutedOperation::build_routed_message(std::size_t send_index) {
     append_varint(announcements, announcer);
     append_sized_bytes(announcements, result_.announcements[announcer]);
   }
-  OutgoingMessage message{.peer = send.peer, .parts = std::vector<Bytes>(3)};
-  message.parts[0] = encode_header(/*is_direct=*/false);
-  append_varint(message.parts[0], announcements.size());
-  message.parts[1] = std::move(announcements);
-  message.parts[2] = std::move(parcels_[send_index]);
+  OutgoingMessage message{.peer = send.peer, .buffers = std::vector<Bytes>(3)};
+  message.buffers[0] = encode_header(/*is_direct=*/false);
+  append_varint(message.buffers[0], announcements.size());
+  message.buffers[1] = std::move(announcements);
+  message.buffers[2] = std::move(routed_payloads_[send_index]);
   return message;
 }
 

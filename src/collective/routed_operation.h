@@ -1,8 +1,8 @@
 // One collective operation among nodes, as a state machine without I/O.
 //
 // Each node has a *payload* for any other node, and one *announcement* for all of them. A small payload hops
-// along the route plan as a *parcel*. A large payload goes in a direct message, and an empty parcel tells its
-// destination to wait for that. The nodes therefore need no agreement on sizes.
+// along the route plan as a *routed payload*. A large payload goes in a direct message, and an empty routed
+// one tells its destination to wait for that. The nodes therefore need no agreement on sizes.
 //
 // A message is a MessageHeader, then either a direct payload or:
 //   varint size, that many bytes of {varint node, varint size, announcement}
@@ -20,14 +20,14 @@ namespace dfamin {
 struct MessageHeader {
   std::uint64_t epoch = 0;
   std::uint64_t sequence = 0;
-  /// The most bytes that the sender, or a node that it has heard of, put into parcels.
+  /// The most bytes that the sender, or a node that it has heard of, has routed.
   std::uint32_t max_routed_size = 0;
   Pattern pattern = Pattern::kBruck;
   std::uint8_t is_direct = 0;
   std::uint16_t reserved = 0;
 };
 
-/// The concatenation of its parts.
+/// The concatenation of its buffers.
 using Payload = std::vector<Bytes>;
 
 struct OperationInput {
@@ -46,7 +46,7 @@ struct OperationResult {
 struct OutgoingMessage {
   MemberIndex peer = 0;
   bool is_direct = false;
-  std::vector<Bytes> parts;
+  std::vector<Bytes> buffers;
 };
 
 class RoutedOperation {
@@ -81,17 +81,17 @@ class RoutedOperation {
 
   Bytes encode_header(bool is_direct) const;
   void submit_payload(MemberIndex destination, Payload payload, std::size_t direct_threshold);
-  /// Returns the parcels of the unsent message that leads to `destination`.
-  Bytes& get_parcels_toward(MemberIndex destination);
+  /// Returns the routed payloads of the unsent message that leads to `destination`.
+  Bytes& get_routed_payloads_toward(MemberIndex destination);
   void receive_routed_body(ByteSpan body);
-  void receive_parcel(MemberIndex source, ByteSpan payload);
+  void receive_routed_payload(MemberIndex source, ByteSpan payload);
   OutgoingMessage build_routed_message(std::size_t send_index);
 
   const RoutePlan& plan_;
   std::uint32_t node_count_;
   MessageHeader header_;
   OperationResult result_;
-  std::vector<Bytes> parcels_;  ///< Indexed like the sends of the plan.
+  std::vector<Bytes> routed_payloads_;  ///< Indexed like the sends of the plan.
   std::vector<OutgoingMessage> direct_messages_;
   std::vector<SourceState> source_states_;  ///< Indexed by node.
   std::size_t received_prefix_ = 0;         ///< Of the sources of the plan.

@@ -61,7 +61,7 @@ void Router::advance_operation(const Update& update) {
 
     for (OutgoingMessage& message : messages) {
       sender_->send_message({sequence, nodes_[message.peer], message.is_direct},
-                            std::make_shared<std::vector<Bytes>>(std::move(message.parts)));
+                            std::make_shared<std::vector<Bytes>>(std::move(message.buffers)));
     }
     if (is_complete) on_complete(std::move(result));
   } catch (const std::exception& error) {

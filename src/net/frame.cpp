@@ -7,19 +7,19 @@
 namespace dfamin {
 
 SharedMessage make_shared_message(Bytes bytes) {
-  auto parts = std::make_shared<std::vector<Bytes>>();
-  parts->push_back(std::move(bytes));
-  return parts;
+  auto buffers = std::make_shared<std::vector<Bytes>>();
+  buffers->push_back(std::move(bytes));
+  return buffers;
 }
 
-std::size_t sum_part_sizes(std::span<const Bytes> parts) {
+std::size_t sum_buffer_sizes(std::span<const Bytes> buffers) {
   std::size_t size = 0;
-  for (const Bytes& part : parts) size += part.size();
+  for (const Bytes& buffer : buffers) size += buffer.size();
   return size;
 }
 
 void FrameEncoder::push_frame(FrameHeader header, SharedMessage body) {
-  header.size = sum_part_sizes(*body);
+  header.size = sum_buffer_sizes(*body);
   frames_.push_back({header, std::move(body)});
 }
 
@@ -34,16 +34,16 @@ std::size_t FrameEncoder::pop_bytes(std::span<std::byte> output) {
   std::size_t output_size = 0;
   while (!frames_.empty()) {
     const QueuedFrame& frame = frames_.front();
-    const ByteSpan part = part_index_ == 0 ? ByteSpan(std::as_bytes(std::span(&frame.header, 1)))
-                                           : ByteSpan((*frame.body)[part_index_ - 1]);
-    const std::size_t size = std::min(part.size() - part_offset_, output.size() - output_size);
-    std::copy_n(part.data() + part_offset_, size, output.data() + output_size);
+    const ByteSpan buffer = buffer_index_ == 0 ? ByteSpan(std::as_bytes(std::span(&frame.header, 1)))
+                                               : ByteSpan((*frame.body)[buffer_index_ - 1]);
+    const std::size_t size = std::min(buffer.size() - buffer_offset_, output.size() - output_size);
+    std::copy_n(buffer.data() + buffer_offset_, size, output.data() + output_size);
     output_size += size;
-    part_offset_ += size;
-    if (part_offset_ < part.size()) break;
-    part_offset_ = 0;
-    if (++part_index_ > frame.body->size()) {
-      part_index_ = 0;
+    buffer_offset_ += size;
+    if (buffer_offset_ < buffer.size()) break;
+    buffer_offset_ = 0;
+    if (++buffer_index_ > frame.body->size()) {
+      buffer_index_ = 0;
       frames_.pop_front();
     }
   }

@@ -38,7 +38,7 @@ constexpr std::size_t get_max_frame_size(Lane lane) {
 }
 
 SharedMessage make_shared_message(Bytes bytes);
-std::size_t sum_part_sizes(std::span<const Bytes> parts);
+std::size_t sum_buffer_sizes(std::span<const Bytes> buffers);
 
 /// Serializes queued frames in pieces of any size.
 class FrameEncoder {
@@ -61,8 +61,8 @@ class FrameEncoder {
   };
 
   std::deque<QueuedFrame> frames_;
-  std::size_t part_index_ = 0;  ///< Within the front frame, whose header is part 0.
-  std::size_t part_offset_ = 0;
+  std::size_t buffer_index_ = 0;  ///< Within the front frame, whose header is buffer 0.
+  std::size_t buffer_offset_ = 0;
 };
 
 /// Reassembles frames. The caller writes the stream straight into its final buffers.

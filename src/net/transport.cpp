@@ -12,7 +12,7 @@ namespace dfamin {
 namespace {
 
 void check_message_size(const SharedMessage& message, Lane lane) {
-  if (const std::size_t size = sum_part_sizes(*message); size > get_max_frame_size(lane)) {
+  if (const std::size_t size = sum_buffer_sizes(*message); size > get_max_frame_size(lane)) {
     throw std::length_error(
         fmt::format("message size is {}, expected at most {}", size, get_max_frame_size(lane)));
   }

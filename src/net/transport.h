@@ -102,7 +102,7 @@ class Responder {
   CallId call_id_;
 };
 
-/// A message that is the concatenation of its parts. The sender may retain it without a copy.
+/// A message that is the concatenation of its buffers. The sender may retain it without a copy.
 using SharedMessage = std::shared_ptr<const std::vector<Bytes>>;
 
 /// One per node process. Thread-safe, and no method waits for the network. Connections open on first use and

@@ -8,13 +8,13 @@
 #include "base/hash.h"
 #include "base/serialization.h"
 #include "storage/call_scope.h"
-#include "storage/read_part.h"
+#include "storage/range_read.h"
 
 namespace dfamin::storage {
 namespace {
 
 using namespace std::chrono_literals;
-using SourceState = ReadPart::SourceState;
+using SourceState = RangeRead::SourceState;
 
 constexpr std::uint64_t kMaxBytesInFlight = 16 << 20;
 /// When all nodes read from all others at once, more calls only queue, and each may need a handshake.
@@ -33,31 +33,31 @@ class ReadTask {
   std::vector<SharedBytes> read_ranges(std::span<const FragmentRange> ranges) {
     session_.throw_if_aborted();
     for (const FragmentRange& range : ranges)
-      parts_.emplace_back(range).refresh_sources(*view_->placement, node_);
-    remaining_count_ = parts_.size();
-    plan_all_parts();
+      reads_.emplace_back(range).refresh_sources(*view_->placement, node_);
+    remaining_count_ = reads_.size();
+    plan_all_reads();
     for (Clock::time_point poll_time = Clock::now(); remaining_count_ > 0;) {
       send_calls();
       for (Reply& reply : wait_for_replies()) handle_reply(reply);
-      if (has_deferred_parts_ && reconstruction_bytes_ < kMaxReconstructionBytes / 2) plan_all_parts();
+      if (has_deferred_reads_ && reconstruction_bytes_ < kMaxReconstructionBytes / 2) plan_all_reads();
       if (remaining_count_ > 0 && Clock::now() - poll_time >= kPollInterval) {
         poll_time = Clock::now();
         check_progress();
       }
     }
-    std::vector<SharedBytes> results(parts_.size());
-    std::ranges::transform(parts_, results.begin(), &Part::get_result);
+    std::vector<SharedBytes> results(reads_.size());
+    std::ranges::transform(reads_, results.begin(), &PlannedRead::get_result);
     return results;
   }
 
  private:
-  struct Part : ReadPart {
-    using ReadPart::ReadPart;
+  struct PlannedRead : RangeRead {
+    using RangeRead::RangeRead;
     bool is_blocked = false;  ///< Too many of its sources have failed.
     std::uint64_t reconstruction_bytes = 0;
   };
   struct Fetch {
-    Part* part = nullptr;
+    PlannedRead* read = nullptr;
     std::size_t source_index = 0;
   };
   struct Call {
@@ -94,41 +94,41 @@ class ReadTask {
     return context_.history.is_slow(holder.node) ? HolderHealth::kSlow : HolderHealth::kGood;
   }
 
-  void plan_all_parts() {
-    has_deferred_parts_ = false;
-    for (Part& part : parts_) {
-      if (!part.is_complete()) plan_part(part);
+  void plan_all_reads() {
+    has_deferred_reads_ = false;
+    for (PlannedRead& read : reads_) {
+      if (!read.is_complete()) plan_read(read);
     }
   }
 
-  void plan_part(Part& part) {
+  void plan_read(PlannedRead& read) {
     const std::vector<std::size_t> selected =
-        part.select_sources([&](NodeId node) { return get_holder(node).health; },
+        read.select_sources([&](NodeId node) { return get_holder(node).health; },
                             mode_ == ReadMode::kPersistent ? HolderHealth::kStalled : HolderHealth::kSlow);
-    part.is_blocked = selected.empty();
-    if (part.is_blocked) handle_blocked_part(part);
-    if (selected.size() > 1 && part.reconstruction_bytes == 0) {
+    read.is_blocked = selected.empty();
+    if (read.is_blocked) handle_blocked_read(read);
+    if (selected.size() > 1 && read.reconstruction_bytes == 0) {
       if (reconstruction_bytes_ >= kMaxReconstructionBytes) {
-        has_deferred_parts_ = true;
+        has_deferred_reads_ = true;
         return;
       }
-      part.reconstruction_bytes = selected.size() * part.get_range().size;
-      reconstruction_bytes_ += part.reconstruction_bytes;
+      read.reconstruction_bytes = selected.size() * read.get_range().size;
+      reconstruction_bytes_ += read.reconstruction_bytes;
     }
     for (const std::size_t index : selected) {
-      ReadPart::Source& source = part.get_source(index);
+      RangeRead::Source& source = read.get_source(index);
       if (source.state != SourceState::kUntried) continue;
       source.state = SourceState::kPending;
-      get_holder(source.node).queue.push_back({&part, index});
+      get_holder(source.node).queue.push_back({&read, index});
     }
   }
 
-  void handle_blocked_part(const Part& part) {
+  void handle_blocked_read(const PlannedRead& read) {
     if (mode_ == ReadMode::kSinglePass) {
-      if (last_error_) throw UnavailableError(describe_failure(part));
-      throw InsufficientFragmentsError(describe_failure(part));
+      if (last_error_) throw UnavailableError(describe_failure(read));
+      throw InsufficientFragmentsError(describe_failure(read));
     }
-    if (get_locator(part.get_range().fragment.segment).placement_version > view_->placement->get_version()) {
+    if (get_locator(read.get_range().fragment.segment).placement_version > view_->placement->get_version()) {
       context_.tracker.request_reload();
     }
   }
@@ -149,9 +149,9 @@ class ReadTask {
     ByteWriter request;
     for (; !holder.queue.empty() && call.size < kReadBatchSize; holder.queue.pop_front()) {
       const Fetch fetch = holder.queue.front();
-      if (fetch.part->is_complete()) continue;
-      FragmentRange range = fetch.part->get_range();
-      range.fragment.index = fetch.part->get_source(fetch.source_index).fragment_index;
+      if (fetch.read->is_complete()) continue;
+      FragmentRange range = fetch.read->get_range();
+      range.fragment.index = fetch.read->get_source(fetch.source_index).fragment_index;
       request.write_value(range);
       call.fetches.push_back(fetch);
       call.size += range.size;
@@ -200,40 +200,40 @@ class ReadTask {
       if (reply.result.error || reader.read_value<std::uint8_t>() == 0) {
         fail_fetch(fetch);
       } else {
-        complete_fetch(fetch, {content.owner, reader.read_bytes(fetch.part->get_range().size)});
+        complete_fetch(fetch, {content.owner, reader.read_bytes(fetch.read->get_range().size)});
       }
     }
   }
 
   void fail_fetch(const Fetch& fetch) {
-    if (fetch.part->is_complete()) return;
-    fetch.part->get_source(fetch.source_index).state = SourceState::kFailed;
-    plan_part(*fetch.part);
+    if (fetch.read->is_complete()) return;
+    fetch.read->get_source(fetch.source_index).state = SourceState::kFailed;
+    plan_read(*fetch.read);
   }
 
   void complete_fetch(const Fetch& fetch, SharedBytes bytes) {
-    if (fetch.part->is_complete()) return;
+    if (fetch.read->is_complete()) return;
     progress_time_ = Clock::now();
-    fetch.part->receive_bytes(fetch.source_index, std::move(bytes));
-    if (!fetch.part->is_complete()) return;
+    fetch.read->receive_bytes(fetch.source_index, std::move(bytes));
+    if (!fetch.read->is_complete()) return;
     --remaining_count_;
-    reconstruction_bytes_ -= fetch.part->reconstruction_bytes;
+    reconstruction_bytes_ -= fetch.read->reconstruction_bytes;
   }
 
   void check_progress() {
     session_.throw_if_aborted();
     if (Clock::now() - progress_time_ > context_.options.operation_timeout) {
-      throw UnavailableError(describe_failure(*std::ranges::find(parts_, false, &Part::is_complete)));
+      throw UnavailableError(describe_failure(*std::ranges::find(reads_, false, &PlannedRead::is_complete)));
     }
     view_ = context_.tracker.get_view();
     if (mode_ == ReadMode::kPersistent) mark_overdue_calls();
     update_health();
     if (Clock::now() - retry_time_ < kRetryInterval) return;
     retry_time_ = Clock::now();
-    for (Part& part : parts_) {
-      if (!part.is_blocked || part.is_complete()) continue;
-      part.refresh_sources(*view_->placement, node_);
-      plan_part(part);
+    for (PlannedRead& read : reads_) {
+      if (!read.is_blocked || read.is_complete()) continue;
+      read.refresh_sources(*view_->placement, node_);
+      plan_read(read);
     }
   }
 
@@ -243,7 +243,7 @@ class ReadTask {
       const HolderHealth health = assess_holder(holder);
       has_changed |= std::exchange(holder.health, health) != health;
     }
-    if (has_changed) plan_all_parts();
+    if (has_changed) plan_all_reads();
   }
 
   /// A holder is late if a call takes several times the mean latency. The read gives up on it once the wait
@@ -254,9 +254,9 @@ class ReadTask {
     std::vector<Holder*> late_holders;
     std::uint64_t hedge_bytes = 0;
     const auto add_cost = [&](const Fetch& fetch) {
-      const FragmentRange& range = fetch.part->get_range();
-      if (fetch.part->is_complete()) return;
-      const bool is_reconstructing = fetch.part->reconstruction_bytes > 0;
+      const FragmentRange& range = fetch.read->get_range();
+      if (fetch.read->is_complete()) return;
+      const bool is_reconstructing = fetch.read->reconstruction_bytes > 0;
       hedge_bytes += range.size * (is_reconstructing ? 1 : get_locator(range.fragment.segment).data_count);
     };
     for (auto& [key, holder] : holders_) {
@@ -264,7 +264,7 @@ class ReadTask {
       if (oldest == holder.calls.end() || oldest->start_time > late_time) continue;
       late_holders.push_back(&holder);
       hedge_bytes += kMessageCostBytes *
-                     get_locator(oldest->fetches.front().part->get_range().fragment.segment).data_count;
+                     get_locator(oldest->fetches.front().read->get_range().fragment.segment).data_count;
       std::ranges::for_each(holder.queue, add_cost);
       for (const Call& call : holder.calls) std::ranges::for_each(call.fetches, add_cost);
     }
@@ -279,8 +279,8 @@ class ReadTask {
     }
   }
 
-  std::string describe_failure(const Part& part) const {
-    const FragmentId& fragment = part.get_range().fragment;
+  std::string describe_failure(const PlannedRead& read) const {
+    const FragmentId& fragment = read.get_range().fragment;
     const Locator locator = get_locator(fragment.segment);
     return fmt::format("segment {:016x} of job {} has fewer than {} readable fragments: {}",
                        locator.segment_id, fragment.job_id, locator.data_count,
@@ -292,14 +292,14 @@ class ReadTask {
   const ReadMode mode_;
   const NodeId node_ = context_.transport.get_node_id();
   std::shared_ptr<const PlacementView> view_ = context_.tracker.get_view();
-  std::deque<Part> parts_;
+  std::deque<PlannedRead> reads_;
   std::map<std::uint64_t, Holder> holders_;
   std::map<std::uint64_t, Holder>::iterator next_holder_ = holders_.end();
   std::size_t remaining_count_ = 0;
   std::uint64_t bytes_in_flight_ = 0;
   std::size_t calls_in_flight_ = 0;
   std::uint64_t reconstruction_bytes_ = 0;
-  bool has_deferred_parts_ = false;
+  bool has_deferred_reads_ = false;
   Clock::time_point progress_time_ = Clock::now();
   Clock::time_point retry_time_ = Clock::now();
   std::optional<std::string> last_error_;

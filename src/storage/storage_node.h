@@ -8,7 +8,7 @@
 
 namespace dfamin::storage {
 
-/// The parts of a node's storage service, in order of dependency.
+/// The components of a node's storage service, in order of dependency.
 struct StorageNode {
   StorageNode(StorageOptions node_options, Transport& node_transport, PlacementRegister& placement_register)
       : options(std::move(node_options)),

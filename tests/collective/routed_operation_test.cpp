@@ -73,7 +73,7 @@ class Simulation {
   void collect_messages(MemberIndex node) {
     for (const OutgoingMessage& message : operations_[node].take_ready_messages()) {
       in_flight_.push_back({node, message.peer});
-      for (const Bytes& part : message.parts) in_flight_.back().message.append(part);
+      for (const Bytes& part : message.buffers) in_flight_.back().message.append(part);
     }
     if (operations_[node].has_received_all()) check_result(node, operations_[node].take_result());
   }

@@ -17,7 +17,7 @@ enum class HolderHealth : std::uint8_t {
 
 /// One range of one fragment, and the ways to get it: directly from a holder, or by reconstruction from the
 /// same range of `data_count` other fragments. Does no I/O.
-class ReadPart {
+class RangeRead {
  public:
   enum class SourceState : std::uint8_t { kUntried, kPending, kReceived, kFailed };
 
@@ -28,7 +28,7 @@ class ReadPart {
     SharedBytes bytes;
   };
 
-  explicit ReadPart(const FragmentRange& range) : range_(range) {}
+  explicit RangeRead(const FragmentRange& range) : range_(range) {}
 
   /// Adds the holders that `placement` names, and lets the failed sources be tried again. The order of
   /// preference starts with `reader` and differs between readers, which spreads the load of a hot segment.
@@ -39,11 +39,11 @@ class ReadPart {
   std::vector<std::size_t> select_sources(const std::function<HolderHealth(NodeId)>& get_health,
                                           HolderHealth worst_health) const;
 
-  /// Completes the part if the received sources suffice.
+  /// Completes the read if the received sources suffice.
   void receive_bytes(std::size_t source_index, SharedBytes bytes);
 
   const FragmentRange& get_range() const { return range_; }
-  /// Requires an incomplete part.
+  /// Requires an incomplete read.
   Source& get_source(std::size_t index) { return sources_[index]; }
   bool is_complete() const { return result_.owner != nullptr; }
   const SharedBytes& get_result() const { return result_; }

@@ -1,4 +1,4 @@
-#include "storage/read_part.h"
+#include "storage/range_read.h"
 
 #include <bitset>
 
@@ -7,7 +7,7 @@
 
 namespace dfamin::storage {
 
-void ReadPart::refresh_sources(const PlacementLog& placement, NodeId reader) {
+void RangeRead::refresh_sources(const PlacementLog& placement, NodeId reader) {
   const SegmentRef& segment = range_.fragment.segment;
   std::vector<FragmentHolders> fragments = locate_fragments(placement, segment);
   if (fragments.empty()) return;
@@ -34,8 +34,8 @@ void ReadPart::refresh_sources(const PlacementLog& placement, NodeId reader) {
   }
 }
 
-std::vector<std::size_t> ReadPart::select_sources(const std::function<HolderHealth(NodeId)>& get_health,
-                                                  HolderHealth worst_health) const {
+std::vector<std::size_t> RangeRead::select_sources(const std::function<HolderHealth(NodeId)>& get_health,
+                                                   HolderHealth worst_health) const {
   std::vector<std::size_t> selected;
   for (std::uint8_t health = 0; selected.empty() && HolderHealth{health} <= worst_health; ++health) {
     selected = find_sufficient_sources([&](const Source& source) {
@@ -45,7 +45,7 @@ std::vector<std::size_t> ReadPart::select_sources(const std::function<HolderHeal
   return selected;
 }
 
-void ReadPart::receive_bytes(std::size_t source_index, SharedBytes bytes) {
+void RangeRead::receive_bytes(std::size_t source_index, SharedBytes bytes) {
   sources_[source_index].state = SourceState::kReceived;
   sources_[source_index].bytes = std::move(bytes);
   const std::vector<std::size_t> received =
@@ -68,12 +68,12 @@ void ReadPart::receive_bytes(std::size_t source_index, SharedBytes bytes) {
   sources_ = std::vector<Source>();
 }
 
-bool ReadPart::is_direct(const Source& source) const {
+bool RangeRead::is_direct(const Source& source) const {
   return source.fragment_index == range_.fragment.index ||
          get_locator(range_.fragment.segment).data_count == 1;
 }
 
-std::vector<std::size_t> ReadPart::find_sufficient_sources(
+std::vector<std::size_t> RangeRead::find_sufficient_sources(
     const std::function<bool(const Source&)>& is_eligible) const {
   const std::size_t data_count = get_locator(range_.fragment.segment).data_count;
   std::vector<std::size_t> selected;
