@@ -37,9 +37,6 @@ inline std::uint64_t get_checksum_factor(StateId state) { return mix_bits(state)
 inline std::uint64_t weigh_transition(std::size_t symbol, StateId target) {
   return std::uint64_t{kChecksumWeights[1 + symbol]} * (target + 1);
 }
-inline std::uint64_t checksum_transition(StateId source, std::uint32_t symbol, StateId target) {
-  return get_checksum_factor(source) * weigh_transition(symbol, target);
-}
 
 /// Returns 16 lower-case hexadecimal digits.
 std::string format_digest(std::uint64_t digest);

@@ -48,7 +48,7 @@ void validate_records(const Part& part, std::span<const EdgeRecord> records) {
 
 struct Scratch {
   Bytes block;
-  Buffer<EdgeRecord> records;
+  Buffer<std::uint64_t> records;
   Buffer<StateId> table;
   DenseRows rows;
   PackedRows packed;
@@ -62,7 +62,7 @@ class RowAssembler {
         range_(range),
         chunk_bits_(get_chunk_bits(part.shape)),
         scratch_(scratch),
-        checksums_(get_chunk_index(range.get_end_state()) + 1) {
+        row_sums_(range.row_count) {
     scratch.table.assign(std::size_t{range.row_count} * part.shape.symbol_count, kNoState);
   }
 
@@ -71,15 +71,14 @@ class RowAssembler {
     // Local copies stay in registers, although the stores to `table` could alias the members.
     const Shape shape = part_.shape;
     const StateRange range = range_;
-    const unsigned chunk_bits = chunk_bits_;
+    std::uint64_t* row_sums = row_sums_.data();
     StateId* table = scratch_.table.data();
     for (const auto [source, symbol, target] : records) {
       const std::size_t row = source - range.first_state;
       if (row >= range.row_count || symbol >= shape.symbol_count || target >= shape.state_count) return false;
       const StateId previous = std::exchange(table[row * shape.symbol_count + symbol], target);
       if (previous == kNoState) [[likely]] {
-        checksums_[(source >> chunk_bits) - (range.first_state >> chunk_bits)] +=
-            checksum_transition(source, symbol, target);
+        row_sums[row] += weigh_transition(symbol, target);
       } else if (previous == target) {
         ++duplicate_count_;
       } else {
@@ -98,10 +97,10 @@ class RowAssembler {
       const StateId source = records[0].source;
       if (source - range_.first_state >= range_.row_count) break;
       StateId* targets = &scratch_.table[(source - range_.first_state) * symbol_count];
-      const std::optional checksum =
+      const std::optional row_sum =
           copy_ordered_row(records.first(symbol_count), part_.shape.state_count, targets);
-      if (!checksum) break;
-      checksums_[get_chunk_index(source)] += *checksum;
+      if (!row_sum) break;
+      row_sums_[source - range_.first_state] = *row_sum;
       record_count_ += symbol_count;
     }
     return records;
@@ -131,7 +130,10 @@ class RowAssembler {
       } else {
         std::copy_n(&scratch_.table[first_row * symbol_count], rows.targets.size(), rows.targets.data());
       }
-      pieces.push_back({range, checksums_[get_chunk_index(state)] + checksum_table(state, 0, file_labels)});
+      std::uint64_t checksum = checksum_table(state, 0, file_labels);
+      for (StateId row = 0; row < range.row_count; ++row)
+        checksum += get_checksum_factor(state + row) * row_sums_[first_row + row];
+      pieces.push_back({range, checksum});
       encode(rows, scratch_.packed, pieces.back());
       state = range.get_end_state();
     }
@@ -139,15 +141,11 @@ class RowAssembler {
   }
 
  private:
-  std::size_t get_chunk_index(StateId state) const {
-    return (state >> chunk_bits_) - (range_.first_state >> chunk_bits_);
-  }
-
   const Part& part_;
   StateRange range_;
   unsigned chunk_bits_;
   Scratch& scratch_;
-  std::vector<std::uint64_t> checksums_;  ///< One per chunk.
+  std::vector<std::uint64_t> row_sums_;  ///< Of weigh_transition over the records of each row.
   std::size_t record_count_ = 0;
   std::size_t duplicate_count_ = 0;
 };

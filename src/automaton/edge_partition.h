@@ -6,8 +6,9 @@
 
 namespace dfamin {
 
-/// Groups the edge records of a part into buckets, which are aligned ranges of whole chunks of sources.
-/// Records beyond `memory_bytes` are compressed into an unnamed temporary file.
+/// Groups the edge records of a part into buckets, which are aligned ranges of whole chunks of sources. A
+/// record is kept in the fewest bytes that hold its row in the bucket, its symbol and its target. Records
+/// beyond `memory_bytes` go to an unnamed temporary file.
 class EdgePartition {
  public:
   EdgePartition(const Part& part, std::size_t memory_bytes);
@@ -15,30 +16,36 @@ class EdgePartition {
   /// A bucket has 2^bucket_bits sources.
   unsigned get_bucket_bits() const { return bucket_bits_; }
 
-  /// Thread-safe. Requires that every source is in the part.
-  void add_records(std::span<const EdgeRecord> records, Buffer<EdgeRecord>& scratch);
+  /// Thread-safe. Requires valid records.
+  void add_records(std::span<const EdgeRecord> records, Buffer<std::uint64_t>& scratch);
 
   /// Passes the records of the bucket of `source` to `visit` in batches, and frees them. Different buckets
   /// may be drained concurrently, after all records are added.
   void drain_bucket(StateId source, const std::function<void(std::span<const EdgeRecord>)>& visit);
 
  private:
-  struct Extent {
-    std::uint64_t offset;
-    std::size_t size;
-  };
-
   struct Bucket {
     std::mutex mutex;  ///< Guards the other fields while records are added.
-    Buffer<EdgeRecord> records;
-    std::vector<Extent> spilled_extents;
+    Bytes records;     ///< Has the capacity for all of them and for the padding, or none.
+    std::vector<std::uint64_t> spill_offsets;  ///< Each of `bucket_capacity_` records.
+  };
+
+  /// The bits of a packed record, from the lowest: target, symbol, row.
+  struct RecordFormat {
+    unsigned symbol_shift;
+    unsigned row_shift;
+    std::size_t size;  ///< In bytes.
   };
 
   std::size_t get_bucket_index(StateId source) const { return (source >> bucket_bits_) - first_bucket_; }
+  void append_records(Bucket& bucket, std::span<const std::uint64_t> records);
   void spill_bucket(Bucket& bucket);
+  void unpack_records(ByteSpan packed, StateId first_source,
+                      const std::function<void(std::span<const EdgeRecord>)>& visit) const;
 
   unsigned bucket_bits_;
   StateId first_bucket_;
+  RecordFormat format_;
   std::vector<Bucket> buckets_;
   std::size_t bucket_capacity_;
 

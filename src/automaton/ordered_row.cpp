@@ -28,7 +28,7 @@ std::optional<std::uint64_t> copy_records(std::span<const EdgeRecord> records, S
     targets[symbol] = records[symbol].target;
     row_sum += weigh_transition(symbol, records[symbol].target);
   }
-  return get_checksum_factor(source) * row_sum;
+  return row_sum;
 }
 
 }  // namespace dfamin::HWY_NAMESPACE
