@@ -1,6 +1,7 @@
 #include <xxhash.h>
 #include <zstd.h>
 
+#include "automaton/edge_partition.h"
 #include "automaton/part_writer.h"
 #include "base/record_codec.h"
 #include "tests/automaton/fixtures.h"
@@ -69,6 +70,22 @@ TEST_F(PartFileTest, ReadsPartThatEndsAtStateLimit) {
   ASSERT_EQ(segments.size(), 1);
   EXPECT_EQ(segments[0].summary, (SegmentSummary{range, 2, 2, checksum_rows(range.first_state, rows)}));
   EXPECT_EQ(validate_input_segment(segments[0].content, shape, {}).summary, segments[0].summary);
+}
+
+TEST_F(PartFileTest, PartitionKeepsEveryBitOfTheWidestRecords) {
+  const Part part{.shape = {kMaxStateCount, kMaxSymbolCount}, .range = {0, kMaxStateCount}};
+  const std::vector<Edge> expected = {{kMaxStateCount - 1, kMaxSymbolCount - 1, kMaxStateCount - 1},
+                                      {kMaxStateCount - 2, 0, 1},
+                                      {0xFFF00000, 1, 0}};
+  EdgePartition partition(part, /*memory_bytes=*/1 << 16);
+  Buffer<std::uint64_t> scratch;
+  for (const auto [source, symbol, target] : expected)
+    partition.add_records(std::array{EdgeRecord{source, symbol, target}}, scratch);
+  std::vector<Edge> edges;
+  partition.drain_bucket(expected[0][0], [&](std::span<const EdgeRecord> records) {
+    for (const auto [source, symbol, target] : records) edges.push_back({source, symbol, target});
+  });
+  EXPECT_TRUE(std::ranges::is_permutation(edges, expected));
 }
 
 TEST_F(PartFileTest, ReadsLongWindowAfterSkippableFrame) {

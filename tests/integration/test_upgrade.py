@@ -11,7 +11,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 from local_cluster import BINARY, LocalCluster, run_program, wait_until
-from make_release_fixture import NODE_COUNT, RELEASE_DIRECTORY, hash_download
+from make_release_fixture import INPUTS, NODE_COUNT, RELEASE_DIRECTORY, hash_download
 
 PREVIOUS_BINARY = os.environ.get("DFAMIN_PREVIOUS_BINARY")
 
@@ -85,6 +85,31 @@ def test_jobs_of_a_release_continue(tmp_path, release):
         assert list_node_states(cluster, 0) == [(read_version(BINARY), True, False)] * NODE_COUNT
         table = cluster.run("cluster", "status", exit_code=None).stdout
         assert table.count(f" {read_version(BINARY)} ") == NODE_COUNT
+
+
+def test_input_without_a_recorded_hash_is_not_taken_for_another(tmp_path):
+    def generate_input(name, *options):
+        path = tmp_path / f"{name}.dfa"
+        cluster.run("generate", *INPUTS[name], *options, "-o", path)
+        return path
+
+    def change_last_target(path):
+        content = path.read_bytes()
+        path.write_bytes(content[:-4] + bytes([content[-4] == 0, 0, 0, 0]))
+        return path
+
+    with restore_cluster(tmp_path, "0.1.0") as cluster:
+        cluster.start_nodes()
+        cluster.run("submit", "queued", change_last_target(generate_input("queued")), exit_code=2)
+        assert "0.1.0" in cluster.run("submit", "complete", generate_input("complete"), exit_code=2).stderr
+        assert cluster.run_json("submit", "complete")["input_digest"] is None
+
+        other_part = change_last_target(generate_input("uploading", "--part", "0/2"))
+        assert "other rows" in cluster.run("upload", "uploading", other_part, exit_code=2).stderr
+        parts = [generate_input("uploading", "--part", "0/2"), tmp_path / "recorded/uploading/1.dfa.zst"]
+        assert cluster.run_json("upload", "uploading", parts[0])["sent_bytes"] == 0
+        status = cluster.run_json("submit", "uploading", *parts)
+        assert status["input_digest"] == cluster.run_json("info", *parts)["digest"]
 
 
 @pytest.mark.skipif(not PREVIOUS_BINARY, reason="DFAMIN_PREVIOUS_BINARY names no program of a release")
