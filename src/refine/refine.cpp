@@ -1,12 +1,24 @@
 #include "refine/refine.h"
 
 #include "refine/output/output_rows.h"
-#include "refine/output/state_map.h"
 #include "refine/reachability/reachability.h"
 #include "refine/rounds/rounds.h"
-#include "shard/shard_io.h"
 
 namespace dfamin {
+namespace {
+
+StateMap find_state_map(const RefineContext& context, ShardCache& cache) {
+  if (context.checkpoint.progress.phase == Phase::kOutput) {
+    context.report_phase(Phase::kOutput);
+    return StateMap(context);
+  }
+  const Partition partition = run_rounds(context, find_reachable_states(context), cache.indexes);
+  cache.indexes.clear();
+  context.report_phase(Phase::kOutput);
+  return {context, partition};
+}
+
+}  // namespace
 
 void compute_quotient(const Shard& shard, Checkpoint& checkpoint, const RefineOptions& options,
                       ProgressSink& sink, ShardCache& cache) {
@@ -15,17 +27,7 @@ void compute_quotient(const Shard& shard, Checkpoint& checkpoint, const RefineOp
   context.report_phase(Phase::kLoad);
   cache.input.load_chunks(shard, checkpoint.input.rows);
 
-  Buffer<StateId> state_map;
-  if (checkpoint.progress.phase < Phase::kOutput) {
-    const Partition partition = run_rounds(context, find_reachable_states(context), cache.indexes);
-    cache.indexes.clear();
-    context.report_phase(Phase::kOutput);
-    state_map = write_state_map(context, partition);
-  } else {
-    context.report_phase(Phase::kOutput);
-    state_map = read_column<StateId>(shard, checkpoint.quotient.state_map);
-  }
-  write_output_rows(context, state_map);
+  write_output_rows(context, find_state_map(context, cache));
   cache = {};
 }
 

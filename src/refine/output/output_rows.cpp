@@ -1,7 +1,6 @@
 #include "refine/output/output_rows.h"
 
 #include "automaton/row_codec.h"
-#include "refine/output/chunk_scan.h"
 #include "shard/lookup.h"
 #include "shard/shard_io.h"
 
@@ -12,19 +11,6 @@ struct OutputPiece {
   StateId first_state = 0;
   PackedRows rows;  ///< Without `patch_targets`.
 };
-
-/// Returns, for each owned chunk, the number of output states that have a member in a lower chunk.
-Buffer<StateId> find_first_output_states(const Shard& shard, std::span<const StateId> state_map) {
-  Buffer<StateId> end_states;
-  for (const Chunk& chunk : shard.chunks) {
-    StateId end_state = 0;
-    // kNoState + 1 wraps to 0.
-    for (const StateId state : state_map.subspan(chunk.first_index, chunk.state_count))
-      end_state = std::max(end_state, state + 1);
-    end_states.push_back(end_state);
-  }
-  return scan_chunks(shard, std::move(end_states), std::ranges::max).prefixes;
-}
 
 /// Returns the offsets in `chunk_map` at which the output states from `first_state` on first occur.
 Buffer<StateId> find_representatives(std::span<const StateId> chunk_map, StateId first_state) {
@@ -38,13 +24,15 @@ Buffer<StateId> find_representatives(std::span<const StateId> chunk_map, StateId
   return offsets;
 }
 
-/// Sets `packed` to the output rows of `chunk`, which start at `first_state`, with their input targets.
-/// Returns false if it has none.
-bool select_output_rows(InputRows& input, const Chunk& chunk, std::span<const StateId> state_map,
-                        StateId first_state, PackedRows& packed) {
-  const Buffer<StateId> selected =
-      find_representatives(state_map.subspan(chunk.first_index, chunk.state_count), first_state);
-  if (selected.empty()) return false;
+/// Sets `packed` to the output rows of `chunk`, with their input targets. Returns their first output state,
+/// or kNoState if it has none.
+StateId select_output_rows(const RefineContext& context, const Chunk& chunk, const StateMap& state_map,
+                           PackedRows& packed) {
+  InputRows& input = context.input;
+  const StateId first_state = state_map.first_output_states[chunk.first_index >> context.shard.chunk_bits];
+  const Buffer<StateId> selected = find_representatives(
+      std::span(state_map.output_states).subspan(chunk.first_index, chunk.state_count), first_state);
+  if (selected.empty()) return kNoState;
   packed.labels.clear();
   input.for_each_piece(chunk, [&](StateId, const PackedRows& piece) {
     if (piece.get_row_count() == chunk.state_count) select_rows(piece, selected, packed);
@@ -54,47 +42,46 @@ bool select_output_rows(InputRows& input, const Chunk& chunk, std::span<const St
     keep_rows(rows, selected);
     pack_rows(rows, packed);
   }
-  return true;
+  return first_state;
 }
 
 /// Stores all rows, a chunk at a time and without checkpoints. Requires that the ranks share memory.
-void write_with_shared_map(const RefineContext& context, std::span<const StateId> state_map,
-                           std::span<const StateId> first_output_states) {
+void write_with_shared_map(const RefineContext& context, StateMap& state_map) {
+  state_map.commit_writes(context);
   const Shard& shard = context.shard;
   const auto locate = [&placement = shard.placement](StateId state) { return placement.locate_state(state); };
   Dataset segments;
   const auto write_chunks = [&](std::span<const ByteSpan> state_maps) {
     PackedRows rows;
     for (const Chunk& chunk : shard.chunks) {
-      const StateId first_state = first_output_states[chunk.first_index >> shard.chunk_bits];
-      if (!select_output_rows(context.input, chunk, state_map, first_state, rows)) continue;
+      const StateId first_state = select_output_rows(context, chunk, state_map, rows);
+      if (first_state == kNoState) continue;
       gather_shared_values(state_maps, rows.patch_targets, locate, rows.patch_targets);
       Bytes segment = encode_row_segment(first_state, rows, shard.profile.compresses_segments);
       segments.push_back({shard.store.put_segment(std::move(segment), Retention::kResult).get(), first_state,
                           static_cast<StateId>(first_state + rows.get_row_count()), /*piece_count=*/1});
     }
   };
-  shard.communicator.visit_shared_memory(std::as_bytes(state_map), write_chunks);
+  shard.communicator.visit_shared_memory(std::as_bytes(std::span(state_map.output_states)), write_chunks);
   const Buffer<DatasetSegment> all_segments = gather_records<DatasetSegment>(shard.communicator, segments);
   context.checkpoint.quotient.output.rows.assign(all_segments.begin(), all_segments.end());
   context.checkpoint.output_chunk_count = shard.placement.get_chunk_count();
 }
 
-void write_batch(const RefineContext& context, std::span<const Chunk> chunks,
-                 std::span<const StateId> state_map, std::span<const StateId> first_output_states,
+void write_batch(const RefineContext& context, std::span<const Chunk> chunks, const StateMap& state_map,
                  DatasetWriter& writer) {
   const Shard& shard = context.shard;
   std::vector<OutputPiece> pieces;
   Buffer<StateId> targets;
   PackedRows selected;
   for (const Chunk& chunk : chunks) {
-    const StateId first_state = first_output_states[chunk.first_index >> shard.chunk_bits];
-    if (!select_output_rows(context.input, chunk, state_map, first_state, selected)) continue;
+    const StateId first_state = select_output_rows(context, chunk, state_map, selected);
+    if (first_state == kNoState) continue;
     targets.append(selected.patch_targets);
     selected.patch_targets.clear();
     pieces.push_back({first_state, selected});  // A copy has no spare capacity.
   }
-  targets = look_up_states(shard, state_map, targets);
+  targets = look_up_states<StateId>(shard, state_map.output_states, targets);
   const StateId* target = targets.begin();
   for (OutputPiece& piece : pieces) {
     PackedRows rows = std::move(piece.rows);
@@ -105,23 +92,25 @@ void write_batch(const RefineContext& context, std::span<const Chunk> chunks,
   }
 }
 
-void write_in_batches(const RefineContext& context, std::span<const StateId> state_map,
-                      std::span<const StateId> first_output_states) {
+void write_in_batches(const RefineContext& context, StateMap& state_map) {
   const Shard& shard = context.shard;
   Checkpoint& checkpoint = context.checkpoint;
   const std::vector<ChunkBatch> batches =
       plan_batches(shard, checkpoint.output_chunk_count,
                    context.input.estimate_chunk_count(context.options.batch_record_count));
 
-  // Two writers alternate, so that one batch becomes durable while the next is computed.
+  // Two writers alternate, so that the state map or a batch becomes durable while the next is computed.
   std::array<DatasetWriter, 2> writers{DatasetWriter(shard.store, Retention::kResult),
                                        DatasetWriter(shard.store, Retention::kResult)};
   for (std::size_t batch = 0; batch <= batches.size(); ++batch) {
     if (batch < batches.size()) {
-      write_batch(context, batches[batch].owned_chunks, state_map, first_output_states, writers[batch % 2]);
+      write_batch(context, batches[batch].owned_chunks, state_map, writers[batch % 2]);
       writers[batch % 2].flush_segment();
     }
-    if (batch == 0) continue;
+    if (batch == 0) {
+      state_map.commit_writes(context);
+      continue;
+    }
     collect_segments(shard, writers[(batch - 1) % 2], checkpoint.quotient.output.rows);
     checkpoint.output_chunk_count = batches[batch - 1].end_chunk;
     if (batch < batches.size()) context.commit_checkpoint();
@@ -130,12 +119,11 @@ void write_in_batches(const RefineContext& context, std::span<const StateId> sta
 
 }  // namespace
 
-void write_output_rows(const RefineContext& context, std::span<const StateId> state_map) {
-  const Buffer<StateId> first_output_states = find_first_output_states(context.shard, state_map);
+void write_output_rows(const RefineContext& context, StateMap state_map) {
   if (context.shard.profile.is_resumable || !context.shard.profile.shares_memory) {
-    write_in_batches(context, state_map, first_output_states);
+    write_in_batches(context, state_map);
   } else {
-    write_with_shared_map(context, state_map, first_output_states);
+    write_with_shared_map(context, state_map);
   }
   context.checkpoint.progress.phase = Phase::kVerification;
   context.commit_checkpoint();

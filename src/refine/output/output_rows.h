@@ -1,6 +1,6 @@
 #pragma once
 
-#include "refine/context.h"
+#include "refine/output/state_map.h"
 
 namespace dfamin {
 
@@ -8,6 +8,6 @@ namespace dfamin {
 ///
 /// Output states are numbered by their smallest member, so the representatives in one input chunk become
 /// consecutive output rows. Their owner stores them, and no row moves between ranks.
-void write_output_rows(const RefineContext& context, std::span<const StateId> state_map);
+void write_output_rows(const RefineContext& context, StateMap state_map);
 
 }  // namespace dfamin

@@ -4,73 +4,81 @@
 #include "refine/bitmap.h"
 #include "refine/block_layout.h"
 #include "refine/output/chunk_scan.h"
-#include "refine/recent_states.h"
 #include "shard/lookup.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
 namespace {
 
-/// A distributed array with one value per block: the minimum of those that any rank has proposed.
-class BlockMinima {
- public:
-  explicit BlockMinima(const Shard& shard)
-      : shard_(shard),
-        layout_(shard.shape.state_count, shard.rank_count),
-        values_(layout_.get_slot_count(shard.rank), kNoState),
-        outbox_(shard.rank_count) {}
-
-  void propose_value(BlockId block, StateId value) {
-    const StateLocation owner = layout_.locate_block(block);
-    outbox_[owner.rank].push_back({owner.index, value});
-  }
-
-  /// Collective.
-  Buffer<StateId> look_up_minima(std::span<const BlockId> blocks) {
-    for (const Buffer<Proposal>& message : exchange_records(shard_.communicator, outbox_).messages) {
-      for (const Proposal& proposal : message)
-        values_[proposal.slot] = std::min(values_[proposal.slot], proposal.value);
-    }
-    return look_up_values<StateId>(shard_.communicator, values_, get_integers(blocks),
-                                   [&](StateId block) { return layout_.locate_block(BlockId(block)); });
-  }
-
- private:
-  struct Proposal {
-    LocalIndex slot;
-    StateId value;
-  };
-
-  const Shard& shard_;
-  BlockLayout layout_;
-  Buffer<StateId> values_;
-  Outbox<Proposal> outbox_;
+/// An output state or a member of a block, for the owner of the block.
+struct BlockValue {
+  LocalIndex slot;
+  StateId value;
 };
 
 /// Returns the states that are the smallest member of their block.
-Bitmap find_representatives(const Shard& shard, const Partition& partition) {
+Bitmap find_representatives(const Shard& shard, const BlockLayout& layout, const Partition& partition) {
   Bitmap is_representative(partition.size());
-  BlockMinima smallest_members(shard);
-  RecentStates seen_blocks(shard.shape.state_count);
-  Buffer<LocalIndex> candidates;
-  Buffer<BlockId> blocks;
+  Buffer<StateId> blocks;
+  Buffer<std::uint32_t> members;
   for (LocalIndex index{}; index < partition.size(); ++index) {
     const Member& member = partition[index];
     if (member.block == kNoBlock) continue;
-    if (!can_split(member.size_class)) {
-      is_representative.set_bit(index);
-    } else if (seen_blocks.insert_state(member.block)) {
-      smallest_members.propose_value(member.block, shard.get_state(index));
-      candidates.push_back(index);
+    if (can_split(member.size_class)) {
       blocks.push_back(member.block);
+      members.push_back(index);
+    } else {
+      is_representative.set_bit(index);
     }
   }
-  const Buffer<StateId> minima = smallest_members.look_up_minima(blocks);
-  for (std::size_t candidate = 0; candidate < candidates.size(); ++candidate) {
-    if (minima[candidate] == shard.get_state(candidates[candidate]))
-      is_representative.set_bit(candidates[candidate]);
+  // Each rank proposes its smallest member of each block, and the owner of the block replies whether it won.
+  const LookupPlan plan(shard.rank_count, blocks,
+                        [&](StateId block) { return layout.locate_block(BlockId(block)); });
+  members = plan.find_minimums(members);
+  Outbox<BlockValue> proposals = plan.make_messages([&](LocalIndex slot, std::uint32_t request) {
+    return BlockValue{slot, shard.get_state(LocalIndex(members[request]))};
+  });
+  proposals = exchange_records(shard.communicator, proposals).messages;
+  Buffer<StateId> minimums(layout.get_slot_count(shard.rank), kNoState);
+  for (const Buffer<BlockValue>& message : proposals) {
+    for (const auto [slot, state] : message) minimums[slot] = std::min(minimums[slot], state);
+  }
+  Outbox<std::uint32_t> replies;
+  for (const Buffer<BlockValue>& message : proposals) {
+    std::ranges::transform(message, replies.emplace_back(message.size()).begin(),
+                           [&](BlockValue proposal) { return proposal.value == minimums[proposal.slot]; });
+  }
+  const Buffer<std::uint32_t> has_won =
+      plan.merge_replies(exchange_records(shard.communicator, replies).messages);
+  for (std::size_t request = 0; request < members.size(); ++request) {
+    if (has_won[request] != 0) is_representative.set_bit(members[request]);
   }
   return is_representative;
+}
+
+/// Collective. Returns, for each representative, the output state of its parent block, and for each other
+/// state that of its own block. `state_map` has the output states of the representatives only.
+Buffer<StateId> look_up_blocks(const Shard& shard, const BlockLayout& layout, const Partition& partition,
+                               std::span<const StateId> state_map) {
+  Outbox<BlockValue> outbox(shard.rank_count);
+  Buffer<StateId> blocks(partition.size());
+  for (LocalIndex index{}; index < partition.size(); ++index) {
+    const Member& member = partition[index];
+    const bool is_representative = state_map[index] != kNoState;
+    // The root and unreachable states need nothing, and look up the root.
+    const BlockId block = is_representative ? member.parent_block : member.block;
+    blocks[index] = block == kNoBlock ? kRootBlock : block;
+    // A leaf has no other member and no child, so no state looks it up.
+    if (!is_representative || member.size_class == SizeClass::kLeaf) continue;
+    const StateLocation owner = layout.locate_block(member.block);
+    outbox[owner.rank].push_back({owner.index, state_map[index]});
+  }
+  Buffer<StateId> output_states(layout.get_slot_count(shard.rank));
+  for (const Buffer<BlockValue>& message : exchange_records(shard.communicator, outbox).messages) {
+    for (const auto [slot, output_state] : message) output_states[slot] = output_state;
+  }
+  return look_up_values<StateId>(shard.communicator, output_states, blocks,
+                                 [&](StateId block) { return layout.locate_block(BlockId(block)); });
 }
 
 /// Finds the birth round of a block in constant expected time.
@@ -97,9 +105,13 @@ class BirthRounds {
 
 }  // namespace
 
-Buffer<StateId> write_state_map(const RefineContext& context, const Partition& partition) {
+StateMap::StateMap(const RefineContext& context, const Partition& partition)
+    : output_states(partition.size(), kNoState),
+      writers_(std::in_place, DatasetWriter(context.shard.store, Retention::kResult),
+               DatasetWriter(context.shard.store, Retention::kScratch)) {
   const Shard& shard = context.shard;
-  const Bitmap is_representative = find_representatives(shard, partition);
+  const BlockLayout layout(shard.shape.state_count, shard.rank_count);
+  const Bitmap is_representative = find_representatives(shard, layout, partition);
   const auto for_each_representative = [&](const Chunk& chunk, auto visit) {
     is_representative.for_each_set_bit(chunk.first_index, chunk.first_index + chunk.state_count,
                                        [&](std::size_t index) { visit(LocalIndex(index)); });
@@ -108,57 +120,63 @@ Buffer<StateId> write_state_map(const RefineContext& context, const Partition& p
   for (std::size_t chunk = 0; chunk < counts.size(); ++chunk) {
     for_each_representative(shard.chunks[chunk], [&](LocalIndex) { ++counts[chunk]; });
   }
-  const ChunkScan scan = scan_chunks(shard, std::move(counts), std::plus<>());
-
-  Buffer<StateId> state_map(partition.size(), kNoState);
-  BlockMinima output_states(shard);
+  ChunkScan scan = scan_chunks(shard, std::move(counts), std::plus<>());
+  first_output_states = std::move(scan.prefixes);
   for (std::size_t chunk = 0; chunk < shard.chunks.size(); ++chunk) {
-    StateId output_state = scan.prefixes[chunk];
-    for_each_representative(shard.chunks[chunk], [&](LocalIndex index) {
-      // A leaf has no other member and no child, so no state looks it up.
-      if (partition[index].size_class != SizeClass::kLeaf)
-        output_states.propose_value(partition[index].block, output_state);
-      state_map[index] = output_state++;
-    });
+    StateId output_state = first_output_states[chunk];
+    for_each_representative(shard.chunks[chunk],
+                            [&](LocalIndex index) { output_states[index] = output_state++; });
   }
-
-  // A representative looks up its parent block, and any other state its own. The root and unreachable
-  // states need nothing, and look up the root.
-  Buffer<BlockId> blocks(partition.size());
+  const Buffer<StateId> answers = look_up_blocks(shard, layout, partition, output_states);
   for (LocalIndex index{}; index < partition.size(); ++index) {
-    const BlockId block =
-        is_representative.test_bit(index) ? partition[index].parent_block : partition[index].block;
-    blocks[index] = block == kNoBlock ? kRootBlock : block;
+    if (output_states[index] == kNoState && partition[index].block != kNoBlock)
+      output_states[index] = answers[index];
   }
-  const Buffer<StateId> answers = output_states.look_up_minima(blocks);
-  for (LocalIndex index{}; index < partition.size(); ++index) {
-    if (state_map[index] == kNoState && partition[index].block != kNoBlock) state_map[index] = answers[index];
-  }
+  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+  const StateId start_state = exchange_summaries(
+      shard.communicator, {start.rank == shard.rank ? output_states[start.index] : 0})[start.rank][0];
+  context.checkpoint.quotient.output.shape = {scan.total, shard.shape.symbol_count, start_state};
 
+  auto& [map_writer, lineage_writer] = *writers_;
   const BirthRounds birth_rounds(context.checkpoint.block_counts);
-  DatasetWriter lineage_writer(shard.store, Retention::kScratch);
   Buffer<Lineage> lineages;
   for (std::size_t chunk = 0; chunk < shard.chunks.size(); ++chunk) {
+    const Chunk& range = shard.chunks[chunk];
+    map_writer.add_piece(
+        range.first_state, range.state_count,
+        encode_records(std::span(output_states).subspan(range.first_index, range.state_count)));
     lineages.clear();
-    for_each_representative(shard.chunks[chunk], [&](LocalIndex index) {
+    for_each_representative(range, [&](LocalIndex index) {
       const BlockId block = partition[index].block;
       lineages.push_back(block == 0 ? Lineage{} : Lineage{answers[index], birth_rounds.find_round(block)});
     });
     if (lineages.empty()) continue;
-    lineage_writer.add_piece(scan.prefixes[chunk], lineages.size(), encode_records(lineages));
+    lineage_writer.add_piece(first_output_states[chunk], lineages.size(), encode_records(lineages));
   }
+  map_writer.flush_segment();
   lineage_writer.flush_segment();
+}
 
-  Quotient& quotient = context.checkpoint.quotient;
-  quotient.state_map = write_column<StateId>(shard, state_map, Retention::kResult);
-  collect_segments(shard, lineage_writer, quotient.lineage);
-  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
-  const StateId start_state = all_reduce_value(
-      shard.communicator, start.rank == shard.rank ? state_map[start.index] : kNoState, std::ranges::min);
-  quotient.output.shape = {scan.total, shard.shape.symbol_count, start_state};
+StateMap::StateMap(const RefineContext& context)
+    : output_states(read_column<StateId>(context.shard, context.checkpoint.quotient.state_map)) {
+  Buffer<StateId> end_states;
+  for (const Chunk& chunk : context.shard.chunks) {
+    StateId end_state = 0;
+    // kNoState + 1 wraps to 0.
+    for (const StateId state : std::span(output_states).subspan(chunk.first_index, chunk.state_count))
+      end_state = std::max(end_state, state + 1);
+    end_states.push_back(end_state);
+  }
+  first_output_states = scan_chunks(context.shard, std::move(end_states), std::ranges::max).prefixes;
+}
+
+void StateMap::commit_writes(const RefineContext& context) {
+  if (!writers_) return;
+  collect_segments(context.shard, writers_->first, context.checkpoint.quotient.state_map);
+  collect_segments(context.shard, writers_->second, context.checkpoint.quotient.lineage);
+  writers_.reset();
   context.checkpoint.progress.phase = Phase::kOutput;
   context.commit_checkpoint();
-  return state_map;
 }
 
 }  // namespace dfamin
