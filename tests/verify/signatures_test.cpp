@@ -58,7 +58,9 @@ TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllPaths) {
     pack_rows(automaton.rows, rows);
     SubBlockList sub_blocks{.offsets = {0}};
     for (std::uint32_t row = 0; row < nodes.size(); ++row) {
-      for (std::uint32_t round = 0; round < kRoundCount; ++round)
+      // Most rows of odd iterations have only round 0, so their targets are not needed.
+      const std::uint32_t round_count = iteration % 2 == 1 && random() % 4 != 0 ? 1 : kRoundCount;
+      for (std::uint32_t round = 0; round < round_count; ++round)
         sub_blocks.list.push_back({row, round, 0, 0});
       sub_blocks.offsets.push_back(sub_blocks.list.size());
     }
@@ -97,11 +99,11 @@ TEST(BirthLimitsTest, NoRowQueriesATargetBelowItsLimit) {
     pack_rows(generate_automaton(random, 60).rows, rows);
     SubBlockList sub_blocks{.offsets = {0}};
     for (std::uint32_t row = 0; row < rows.get_row_count(); ++row) {
-      sub_blocks.list.push_back({row, static_cast<std::uint32_t>(random() % kRoundCount), 0, 0});
+      sub_blocks.list.push_back({row, static_cast<std::uint32_t>(1 + random() % kRoundCount), 0, 0});
       sub_blocks.offsets.push_back(row + 1);
     }
     std::vector<Birth> limits(rows.patch_targets.size());
-    find_birth_limits(rows, sub_blocks, limits);
+    spread_row_values(rows, find_birth_limits(rows, sub_blocks), limits);
     DenseRows limit_rows;
     unpack_rows(rows, limits, limit_rows);
     for (std::size_t row = 0; row < sub_blocks.list.size(); ++row)

@@ -83,13 +83,28 @@ void Ancestry::check_depths(const Chunk& range) const {
 AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
                                          const std::function<Buffer<Birth>()>& find_birth_limits) {
   if (nodes_.is_shared()) return {nodes_.get_memory(), output_states};
-  plan_.reset();
-  plan_ = nodes_.plan_lookup(output_states);
-  fetched_nodes_.clear();
-  fetched_nodes_.reserve(2 * plan_->get_requested_keys().size());  // Usually enough for all levels.
-  const Buffer<Birth> limits = plan_->find_minimums(find_birth_limits());
-  fetch_level(*plan_, limits, /*distance=*/0);
-  return {fetched_nodes_, plan_->get_request_indexes()};
+  fetched_indexes_ = {};
+  Buffer<Birth> limits = find_birth_limits();
+  Buffer<StateId> states(output_states.size());
+  Buffer<std::uint32_t> indexes(output_states.size());
+  std::uint32_t count = 0;
+  for (std::size_t index = 0; index < indexes.size(); ++index) {
+    states[count] = output_states[index];
+    limits[count] = limits[index];
+    indexes[index] = count;
+    count += static_cast<std::uint32_t>(limits[index] != kNoBirthLimit);
+  }
+  const LookupPlan plan = nodes_.plan_lookup(std::span(states).first(count));
+  states = {};
+  limits = plan.find_minimums(std::span(limits).first(count));
+  // Node 0 stands for the states without a limit that follow the last one with a limit.
+  fetched_nodes_.assign(1, {kNoState, kRootBirth, 0});
+  fetched_nodes_.reserve(2 * limits.size());  // Usually enough for all levels.
+  const std::span<const std::uint32_t> requests = plan.get_request_indexes();
+  for (std::uint32_t& index : indexes) index = index < count ? 1 + requests[index] : 0;
+  fetched_indexes_ = std::move(indexes);
+  fetch_level(plan, limits, /*distance=*/0);
+  return {fetched_nodes_, fetched_indexes_};
 }
 
 /// Collective: two exchanges per level. Appends a node for each request of `plan` to `fetched_nodes_`, and
@@ -105,7 +120,6 @@ void Ancestry::fetch_level(const LookupPlan& plan, std::span<const Birth> limits
   Delivery<OriginRequest> requests =
       exchange_records(communicator, outbox, {.summary = {limits.empty() ? 0U : 1U}});
   if (sum_summaries(requests.summaries, 0) == 0) return;
-  if (distance > kMaxLineageDepth) fail_check("the lineage has a depth above {}", kMaxLineageDepth);
   Outbox<std::uint32_t> replies;
   for (Buffer<OriginRequest>& message : requests.messages)
     replies.push_back(answer_requests(nodes_.get_memory(), std::exchange(message, {})));
@@ -121,6 +135,7 @@ void Ancestry::fetch_level(const LookupPlan& plan, std::span<const Birth> limits
     const std::uint32_t index = first_node + request;
     nodes[index] = {plan.get_requested_keys()[request], births[request], index};
     if (births[request] == kRootBirth) return;
+    if (distance == kMaxLineageDepth) fail_check("the lineage has a depth above {}", kMaxLineageDepth);
     const StateId parent = replies[owner][parent_offsets[owner]++];
     if (births[request] == limits[request] + 1) {
       // The parent is older than its child, so it is within the limit.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "verify/context.h"
 
 namespace dfamin::verify {
@@ -15,6 +13,8 @@ using Birth = std::uint32_t;
 inline constexpr Birth kRootBirth = 0;
 inline constexpr std::uint32_t kMaxRound = std::numeric_limits<Birth>::max() - 2;
 constexpr Birth get_birth(std::uint32_t round) { return round + 2; }
+/// The birth limit of a target that no signature reads.
+inline constexpr Birth kNoBirthLimit = get_birth(kMaxRound);
 
 /// An output state in a copy of a subtree of the lineage.
 struct AncestorNode {
@@ -42,8 +42,9 @@ class Ancestry {
   Ancestry(const Context& context, std::span<const Lineage> lineage);
 
   /// Collective like the operations of DistributedArray. `find_birth_limits` returns a limit for each of
-  /// `output_states`. A state's nearest ancestor whose birth is at most that limit may appear as a root. The
-  /// result is valid until the next call, while `output_states` is.
+  /// `output_states`. A state's nearest ancestor whose birth is at most that limit may appear as a root, and
+  /// with kNoBirthLimit any node may stand for the state. The result is valid until the next call, while
+  /// `output_states` is.
   AncestorForest fetch_ancestors(std::span<const StateId> output_states,
                                  const std::function<Buffer<Birth>()>& find_birth_limits);
 
@@ -53,7 +54,7 @@ class Ancestry {
 
   const Context& context_;
   OutputArray<AncestorNode> nodes_;  ///< Each `parent_index` is a state.
-  std::optional<LookupPlan> plan_;   ///< Its requests are the first of `fetched_nodes_`.
+  Buffer<std::uint32_t> fetched_indexes_;
   Buffer<AncestorNode> fetched_nodes_;
 };
 

@@ -16,30 +16,30 @@
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::verify::HWY_NAMESPACE {
 
-/// Expands the rows of a piece in preorder, a window at a time. Of earlier windows it keeps only the rows
-/// that later ones refer to, so it touches a small fraction of the memory of unpack_rows.
+/// Expands rows of a piece in `order`, which has each reference before its uses, a window at a time. Of
+/// earlier windows it keeps only the rows that later ones refer to, so it touches a small fraction of the
+/// memory of unpack_rows.
 class RowWindows {
  public:
-  RowWindows(const PackedRows& rows, std::span<const std::uint32_t> patch_values, std::size_t window_size)
+  RowWindows(const PackedRows& rows, std::span<const std::uint32_t> patch_values,
+             std::span<const std::uint16_t> order, std::size_t window_size)
       : rows_(rows),
         unpacker_(rows, patch_values.data()),
-        order_(list_rows_in_preorder(rows.references)),
+        order_(order),
         window_size_(window_size),
-        last_uses_(order_.size()),
-        addresses_(order_.size()),
+        last_uses_(rows.get_row_count()),
+        addresses_(rows.get_row_count()),
         window_values_((window_size + 1) * rows.symbol_count + kRowPadding, kNoState),
         kept_values_(order_.size() * rows.symbol_count + kRowPadding) {
     for (std::size_t position = 0; position < order_.size(); ++position)
       last_uses_[order_[position]] = last_uses_[rows.references[order_[position]]] = position;
   }
 
-  std::span<const std::uint16_t> get_order() const { return order_; }
-
   /// Returns the rows of the next window, or nothing at the end.
   std::span<const std::uint16_t> expand_window() {
     const std::size_t symbol_count = rows_.symbol_count;
     std::copy_n(get_values(window_size_ - 1), symbol_count, window_values_.data());
-    const auto window = std::span(order_).subspan(end_, std::min(window_size_, order_.size() - end_));
+    const auto window = order_.subspan(end_, std::min(window_size_, order_.size() - end_));
     end_ += window.size();
     const row_ops::RowUnpacker unpacker = unpacker_;
     std::uint32_t* values = window_values_.data();
@@ -55,7 +55,7 @@ class RowWindows {
     return window;
   }
 
-  /// Returns row `index` of the window. The previous row in preorder, or one of kNoState, precedes it in
+  /// Returns row `index` of the window. The previous row of `order`, or one of kNoState, precedes it in
   /// memory.
   const std::uint32_t* get_values(std::size_t index) const {
     return &window_values_[(index + 1) * rows_.symbol_count];
@@ -64,7 +64,7 @@ class RowWindows {
  private:
   const PackedRows& rows_;
   row_ops::RowUnpacker unpacker_;
-  Buffer<std::uint16_t> order_;
+  std::span<const std::uint16_t> order_;
   std::size_t window_size_;
   std::size_t end_ = 0;
   Buffer<std::uint16_t> last_uses_;  ///< By row, the last position in `order_` that needs its values.
@@ -82,7 +82,12 @@ HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, SymbolWe
   constexpr std::size_t kWindowPatchCount = 256;
   const std::size_t window_size =
       std::clamp<std::size_t>(kWindowPatchCount * rows.get_row_count() / rows.patch_targets.size(), 1, 32);
-  RowWindows windows(rows, targets.node_indexes, window_size);
+  Buffer<std::uint16_t> order = list_rows_in_preorder(rows.references);
+  const auto is_unused = [limits = find_birth_limits(rows, sub_blocks)](std::size_t row) {
+    return limits[row] == kNoBirthLimit;
+  };
+  order.resize(std::remove_if(order.begin(), order.end(), std::cref(is_unused)) - order.begin());
+  RowWindows windows(rows, targets.node_indexes, order, window_size);
   CurrentRow<kIsNarrow> current(targets.nodes.data(), rows.symbol_count);
   Buffer<std::uint32_t> patch_nodes(window_size * rows.symbol_count + kRowPadding);
   Buffer<HashedSubBlock> hashed_sub_blocks;
@@ -108,14 +113,14 @@ HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, SymbolWe
     const std::uint32_t* values = windows.get_values(0);
     for (const std::size_t row : window) {
       current.set_targets(values, values - rows.symbol_count);
-      for (std::size_t index = sub_blocks.offsets[row]; index < sub_blocks.offsets[row + 1];
-           ++index, ++hashed) {
+      for (std::size_t index = sub_blocks.offsets[row]; index < sub_blocks.offsets[row + 1]; ++index) {
+        if (sub_blocks.list[index].round == 0) continue;
         hashed->index = index;
-        current.hash_targets(sub_blocks.list[index].round, weights, hashed->hashes);
+        current.hash_targets(sub_blocks.list[index].round, weights, (hashed++)->hashes);
       }
       values += rows.symbol_count;
     }
-    consume(hashed_sub_blocks);
+    consume({hashed_sub_blocks.data(), hashed});
   }
 }
 

@@ -18,8 +18,16 @@ std::size_t count_leading_pieces(std::span<const LocalPiece> pieces, std::size_t
   return count;
 }
 
+std::size_t get_memory_size(const PackedRows& rows) {
+  const auto sum_sizes = [](const auto&... arrays) { return (std::span(arrays).size_bytes() + ...); };
+  return sum_sizes(rows.labels, rows.references, rows.patch_offsets, rows.patch_targets, rows.patch_symbols,
+                   rows.symbol_sets);
+}
+
 std::size_t load_pieces(SegmentStore& store, std::span<LocalPiece> pieces) {
-  const auto is_missing = [](const LocalPiece& piece) { return piece.encoded.bytes.empty(); };
+  const auto is_missing = [](const LocalPiece& piece) {
+    return piece.encoded.bytes.empty() && !piece.decoded;
+  };
   std::vector<SegmentRange> ranges;
   for (const LocalPiece& piece : pieces) {
     if (is_missing(piece)) ranges.push_back(piece.location.range);
@@ -63,16 +71,19 @@ SharedBytes PieceReader::read_piece() {
     ready_count_ = next_read_.get();
     start_read_ahead(pieces_.subspan(ready_count_));
   }
-  SharedBytes& encoded = pieces_.front().encoded;
-  pieces_ = pieces_.subspan(1);
   --ready_count_;
-  retained_bytes_ -= std::min(retained_bytes_, encoded.bytes.size());
-  return retained_bytes_ > 0 ? encoded : std::exchange(encoded, {});
+  return std::exchange(std::exchange(pieces_, pieces_.subspan(1)).front().encoded, {});
 }
 
 Chunk PieceReader::read_rows(const Shape& shape, PackedRows& rows) {
-  const Chunk range = pieces_.front().get_range();
-  decode_rows(read_piece().bytes, shape.symbol_count, rows);
+  LocalPiece& piece = pieces_.front();
+  const Chunk range = piece.get_range();
+  const SharedBytes encoded = read_piece();
+  if (piece.decoded) {
+    rows = *piece.decoded;
+    return range;
+  }
+  decode_rows(encoded.bytes, shape.symbol_count, rows);
   if (rows.get_row_count() != range.state_count) {
     fail_check("piece at state {} has {} rows, expected {}", range.first_state, rows.get_row_count(),
                range.state_count);
@@ -83,6 +94,8 @@ Chunk PieceReader::read_rows(const Shape& shape, PackedRows& rows) {
     fail_check("piece at state {} has target {}, expected less than state_count {}", range.first_state,
                max_target, shape.state_count);
   }
+  retained_bytes_ -= std::min(retained_bytes_, get_memory_size(rows));
+  if (retained_bytes_ > 0) piece.decoded = std::make_shared<PackedRows>(rows);
   return range;
 }
 

@@ -14,7 +14,8 @@ struct LocalPiece {
 
   PieceLocation location;
   LocalIndex first_index{};
-  SharedBytes encoded;  ///< Empty unless the piece is in memory.
+  SharedBytes encoded;                        ///< Empty unless the bytes are in memory.
+  std::shared_ptr<const PackedRows> decoded;  ///< If set, the checked result of decoding the piece.
 };
 
 /// Collective. Returns this rank's pieces of a dataset that is indexed by input state.
@@ -24,7 +25,7 @@ std::vector<LocalPiece> locate_input_pieces(const Shard& shard, const Dataset& d
 /// cross a network. Each read requires that a piece remains. The destructor waits for a read in progress.
 class PieceReader {
  public:
-  /// Leaves about the first `retained_bytes` that it reads in `pieces`, for later readers.
+  /// Leaves the first rows that it decodes in `pieces` for later readers, up to `retained_bytes`.
   PieceReader(const Shard& shard, std::span<LocalPiece> pieces, std::size_t retained_bytes = 0);
 
   /// Returns the first state of the piece that follows the next `byte_count` stored bytes, or kNoState.

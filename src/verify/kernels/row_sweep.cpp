@@ -6,17 +6,17 @@ namespace dfamin::verify {
 namespace {
 
 constexpr std::size_t kMinBatchBytes = 8 << 20;
-constexpr std::size_t kMaxBatchBytes = 320 << 20;
+constexpr std::size_t kMaxBatchBytes = 512 << 20;
 /// An estimate for a patch, its request and its reply.
 constexpr std::size_t kBytesPerPatch = 48;
-/// Every sweep reads the output rows. This holds the compressed rows of a typical compiled automaton.
-constexpr std::size_t kRetainedBytesPerState = 32;
+/// Every sweep reads the output rows. This holds those of a typical compiled automaton, decompressed.
+constexpr std::size_t kRetainedBytesPerState = 64;
 
 /// Large batches save exchanges and repeated requests.
 std::size_t choose_batch_bytes(const Context& context) {
   const Shard& shard = context.shard;
   const std::size_t transition_count = std::size_t{shard.local_state_count} * shard.shape.symbol_count;
-  const std::size_t batch_bytes = std::clamp(2 * transition_count, kMinBatchBytes, kMaxBatchBytes);
+  const std::size_t batch_bytes = std::clamp(4 * transition_count, kMinBatchBytes, kMaxBatchBytes);
   return context.task.batch_bytes == 0 ? batch_bytes : std::min(batch_bytes, context.task.batch_bytes);
 }
 
@@ -81,7 +81,9 @@ void sweep_rows(const Context& context, RowSweep sweep) {
 OutputReader::OutputReader(const Context& context)
     : context_(context),
       reader_(context.shard, context.output_pieces,
-              kRetainedBytesPerState * context.shard.local_state_count) {}
+              context.shard.profile.compresses_segments
+                  ? kRetainedBytesPerState * context.shard.local_state_count
+                  : 0) {}
 
 const OutputPiece& OutputReader::read_until(StateId end_state,
                                             absl::FunctionRef<void(const OutputPiece&)> visit) {

@@ -2,16 +2,16 @@
 
 namespace dfamin::verify {
 
-void find_birth_limits(const PackedRows& rows, const SubBlockList& sub_blocks, std::span<Birth> limits) {
-  // A patch is visible at most in its row and in the rows that refer to that, directly or not.
-  Buffer<Birth> row_limits(rows.get_row_count(), get_birth(kMaxRound));
-  for (std::size_t row = rows.get_row_count(); row-- > 0;) {
-    Birth& limit = row_limits[row];
-    if (sub_blocks.offsets[row] != sub_blocks.offsets[row + 1])
-      limit = std::min(limit, get_birth(sub_blocks.list[sub_blocks.offsets[row]].round) - 2);
-    row_limits[rows.references[row]] = std::min(row_limits[rows.references[row]], limit);
+Buffer<Birth> find_birth_limits(const PackedRows& rows, const SubBlockList& sub_blocks) {
+  Buffer<Birth> limits(rows.get_row_count(), kNoBirthLimit);
+  for (const SubBlock& sub_block : sub_blocks.list) {
+    const Birth limit = sub_block.round == 0 ? kNoBirthLimit : get_birth(sub_block.round) - 2;
+    limits[sub_block.row] = std::min(limits[sub_block.row], limit);
   }
-  spread_row_values(rows, row_limits, limits);
+  // A patch is visible at most in its row and in the rows that refer to that, directly or not.
+  for (std::size_t row = limits.size(); row-- > 0;)
+    limits[rows.references[row]] = std::min(limits[rows.references[row]], limits[row]);
+  return limits;
 }
 
 void TargetHasher::hash_edges(const SignaturePiece& piece, HashConsumer consume) {
@@ -26,16 +26,16 @@ void TargetHasher::hash_edges(const SignaturePiece& piece, HashConsumer consume)
     scratch.clear();
     scratch.append(targets.node_indexes.first(rows.patch_offsets[end]).subspan(rows.patch_offsets[first]));
     prefetch_ancestors(targets.nodes, scratch, kPrefetchLevelCount);
-    std::size_t index = sub_blocks.offsets[first];
-    hashed_sub_blocks.resize(sub_blocks.offsets[end] - index);
-    for (HashedSubBlock& hashed_sub_block : hashed_sub_blocks) {
+    hashed_sub_blocks.clear();
+    for (std::size_t index = sub_blocks.offsets[first]; index < sub_blocks.offsets[end]; ++index) {
       const SubBlock sub_block = sub_blocks.list[index];
+      if (sub_block.round == 0) continue;
       TargetHashes hashes{};
       for (const RowEdge& edge : edges_.get_edges(sub_block.row)) {
         weights_.add_terms({edge.mask, edge.first_symbol}, targets.nodes.data(),
                            targets.node_indexes[edge.patch], sub_block.round, hashes);
       }
-      hashed_sub_block = {index++, hashes};
+      hashed_sub_blocks.push_back({index, hashes});
     }
     consume(hashed_sub_blocks);
   }
@@ -43,6 +43,12 @@ void TargetHasher::hash_edges(const SignaturePiece& piece, HashConsumer consume)
 
 void TargetHasher::hash_sub_blocks(const SignaturePiece& piece, HashConsumer consume,
                                    std::size_t max_mean_edge_count) {
+  Buffer<HashedSubBlock> of_round_zero;
+  for (std::size_t index = 0; index < piece.sub_blocks.list.size(); ++index) {
+    if (piece.sub_blocks.list[index].round == 0) of_round_zero.push_back({index, {}});
+  }
+  consume(of_round_zero);
+  if (of_round_zero.size() == piece.sub_blocks.list.size()) return;
   if (edges_.list_edges(piece.rows, max_mean_edge_count)) {
     hash_edges(piece, consume);
   } else {
@@ -55,7 +61,7 @@ void SignatureHasher::hash_batch(const RowBatch& batch, Consumer consume) {
     Buffer<Birth> limits(batch.patch_targets.size());
     for (const RowPiece& piece : batch.pieces) {
       splits_.list_sub_blocks(piece.range, sub_blocks_);
-      find_birth_limits(piece.rows, sub_blocks_, piece.select_patches(limits));
+      spread_row_values(piece.rows, find_birth_limits(piece.rows, sub_blocks_), piece.select_patches(limits));
     }
     return limits;
   });

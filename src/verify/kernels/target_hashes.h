@@ -22,11 +22,12 @@ struct HashedSubBlock {
 /// Receives every sub-block once, a few at a time, in any order.
 using HashConsumer = absl::FunctionRef<void(std::span<const HashedSubBlock>)>;
 
-/// Sets each patch's element of `limits` to a birth such that TargetHasher, with the same arguments, needs
-/// no parent of a node with that birth or a lower one.
-void find_birth_limits(const PackedRows& rows, const SubBlockList& sub_blocks, std::span<Birth> limits);
+/// Returns a birth for each row, such that TargetHasher needs no parent of a target of its patches with that
+/// birth or a lower one. It is kNoBirthLimit if TargetHasher does not need those targets at all.
+Buffer<Birth> find_birth_limits(const PackedRows& rows, const SubBlockList& sub_blocks);
 
 /// Computes TargetHashes. They depend on neither the coding of the rows nor the processor's vector width.
+/// Before round 0 every target is in the root block, so the hashes of round 0 are zero and cost no work.
 class TargetHasher {
  public:
   /// A piece with more edges per row than this is faster to hash in its dense form.
@@ -38,6 +39,7 @@ class TargetHasher {
                        std::size_t max_mean_edge_count = kMaxMeanEdgeCount);
 
  private:
+  // Both omit the sub-blocks of round 0.
   void hash_edges(const SignaturePiece& piece, HashConsumer consume);
   void hash_dense_rows(const SignaturePiece& piece, HashConsumer consume);
 
