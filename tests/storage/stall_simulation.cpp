@@ -1,4 +1,5 @@
-// The probability that a job has an unreadable segment when a random 40 of 400 nodes are unreachable.
+// The probability that a job has an unreadable segment when a random LOST_COUNT of 400 nodes are unreachable.
+// Usage: stall_simulation [LOST_COUNT]
 #include <fmt/core.h>
 
 #include <bitset>
@@ -12,7 +13,6 @@ namespace dfamin::storage {
 namespace {
 
 constexpr unsigned kNodeCount = 400;
-constexpr unsigned kLostCount = 40;
 constexpr unsigned kSegmentCount = 12'800;
 constexpr unsigned kTrialCount = 200'000;
 
@@ -37,31 +37,31 @@ double compute_binomial(unsigned total, unsigned chosen) {
 }
 
 /// The sum of the hypergeometric tails of all holder sets.
-double compute_union_bound(const Layout& layout) {
+double compute_union_bound(const Layout& layout, unsigned lost_count) {
   double case_count = 0;
   for (const auto& [holders, fatal_count] : layout) {
-    for (unsigned count = fatal_count; count <= holders.size(); ++count) {
+    for (unsigned count = fatal_count; count <= std::min<std::size_t>(holders.size(), lost_count); ++count) {
       case_count += compute_binomial(holders.size(), count) *
-                    compute_binomial(kNodeCount - holders.size(), kLostCount - count);
+                    compute_binomial(kNodeCount - holders.size(), lost_count - count);
     }
   }
-  return std::min(1.0, case_count / compute_binomial(kNodeCount, kLostCount));
+  return std::min(1.0, case_count / compute_binomial(kNodeCount, lost_count));
 }
 
-void report_layout(std::string_view name, const Layout& layout) {
+void report_layout(std::string_view name, const Layout& layout, unsigned lost_count) {
   std::vector<std::pair<NodeSet, unsigned>> holder_sets;
   for (const auto& [holders, fatal_count] : layout)
     holder_sets.emplace_back(make_node_set(holders), fatal_count);
   std::mt19937 random(2);
   unsigned stall_count = 0;
   for (unsigned trial = 0; trial < kTrialCount; ++trial) {
-    const NodeSet lost_nodes = make_node_set(draw_nodes(random, kLostCount));
+    const NodeSet lost_nodes = make_node_set(draw_nodes(random, lost_count));
     stall_count += std::ranges::any_of(holder_sets, [&](const auto& holders) {
       return (holders.first & lost_nodes).count() >= holders.second;
     });
   }
   fmt::print("{:48} {:6} of {} trials, bound {:.1e}\n", name, stall_count, kTrialCount,
-             compute_union_bound(layout));
+             compute_union_bound(layout, lost_count));
 }
 
 Layout make_replica_layout(unsigned replica_count, bool is_random) {
@@ -88,19 +88,21 @@ Layout make_planned_layout(std::uint64_t size, bool has_only_quorum) {
   return layout;
 }
 
-void run_simulation() {
+void run_simulation(unsigned lost_count) {
   for (const unsigned count : {3, 5}) {
-    report_layout(fmt::format("{} replicas, random nodes", count), make_replica_layout(count, true));
-    report_layout(fmt::format("{} replicas, disjoint groups", count), make_replica_layout(count, false));
+    report_layout(fmt::format("{} replicas, random nodes", count), make_replica_layout(count, true),
+                  lost_count);
+    report_layout(fmt::format("{} replicas, disjoint groups", count), make_replica_layout(count, false),
+                  lost_count);
   }
   for (const std::uint64_t size : {4 << 20, 1 << 10}) {
-    report_layout(fmt::format("dfamin, {} bytes", size), make_planned_layout(size, false));
+    report_layout(fmt::format("dfamin, {} bytes", size), make_planned_layout(size, false), lost_count);
     report_layout(fmt::format("dfamin, {} bytes, only the quorum stored", size),
-                  make_planned_layout(size, true));
+                  make_planned_layout(size, true), lost_count);
   }
 }
 
 }  // namespace
 }  // namespace dfamin::storage
 
-int main() { dfamin::storage::run_simulation(); }
+int main(int argc, char** argv) { dfamin::storage::run_simulation(argc > 1 ? std::stoul(argv[1]) : 40); }
