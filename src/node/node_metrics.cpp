@@ -36,6 +36,21 @@ void add_job_progress(const Job& job, std::vector<MetricSample>& samples) {
        make_sample("job_recoveries", "Recoveries of the running job.", job.record.recovery_count)});
 }
 
+void add_unfinished_job(EtcdClient& etcd, const Job& mirrored, std::vector<MetricSample>& samples) {
+  const std::string labels = fmt::format("{{name=\"{}\"}}", mirrored.name);
+  samples.push_back(make_sample("job_age_seconds" + labels,
+                                "Time since the upload of an unfinished job began.",
+                                get_unix_time() - mirrored.record.created_at));
+  if (!mirrored.record.has_epoch() && mirrored.record.state != JobState::kStalled) return;
+  const std::optional<Job> job = find_job(etcd, mirrored.name);
+  if (!job) return;
+  samples.push_back(
+      make_sample("job_last_progress_timestamp_seconds" + labels,
+                  "When a running or stalled job last committed a checkpoint, or else started.",
+                  std::max({job->progress.committed_at, job->record.started_at, job->record.submitted_at})));
+  if (mirrored.record.has_epoch()) add_job_progress(*job, samples);
+}
+
 /// Throws UnavailableError if the coordinator cannot read the progress.
 std::vector<MetricSample> collect_cluster_metrics(const NodeContext& node) {
   const auto snapshot = node.mirror.get_snapshot();
@@ -53,8 +68,11 @@ std::vector<MetricSample> collect_cluster_metrics(const NodeContext& node) {
       make_sample("unreadable_jobs", "Jobs whose input or result is unreachable or lost.",
                   std::ranges::count_if(snapshot->jobs, is_unreadable))};
   add_job_counts(*snapshot, samples);
-  if (const Job* running = snapshot->find_job_with_epoch(); running != nullptr && node.is_coordinator()) {
-    if (const std::optional<Job> job = find_job(node.etcd, running->name)) add_job_progress(*job, samples);
+  samples.push_back(make_sample("last_success_timestamp_seconds", "When a job last completed, or 0.",
+                                snapshot->last_success_time));
+  if (!node.is_coordinator()) return samples;
+  for (const auto& [name, job] : snapshot->jobs) {
+    if (!job->record.has_ended()) add_unfinished_job(node.etcd, *job, samples);
   }
   return samples;
 }

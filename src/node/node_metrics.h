@@ -5,7 +5,7 @@
 
 namespace dfamin {
 
-/// Uses only local state, except that the coordinator also reads the progress of the running job.
+/// Uses only local state, except that the coordinator also reads the progress of running and stalled jobs.
 std::vector<MetricSample> collect_node_metrics(const NodeContext& node);
 
 }  // namespace dfamin

@@ -104,6 +104,11 @@ class LocalCluster(CommandRunner):
         host, port = self.get_address(node_id)
         return http.client.HTTPSConnection(host, port, context=context, timeout=TIMEOUT_SECONDS)
 
+    def read_metrics(self):
+        """Returns the samples of node 0 by name, labels included."""
+        lines = self.send_request("GET", "/metrics").body.decode().splitlines()
+        return {name: float(value) for name, value in (line.split() for line in lines if line[0] != "#")}
+
     def send_request(self, method, target, body=None, headers=(), node_id=0):
         """Returns `status`, `headers` and `body`. A header with the value None is left out."""
         headers = {"Authorization": f"Bearer {self.load_config()['token']}", **dict(headers)}

@@ -144,6 +144,7 @@ struct ProgressRecord {
   Revision checkpoint_epoch = 0;  ///< The epoch that committed `checkpoint`.
 
   // The remaining fields are for display only.
+  double committed_at = 0;  ///< When the engine last produced a checkpoint.
   Progress current;
   std::map<std::string, double> phase_seconds;
   std::vector<std::array<std::uint64_t, 2>> blocks_by_round;
@@ -185,8 +186,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specif
                                                 started_at, finished_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSummary, workers, bytes_sent, peak_memory_bytes, phase_bytes_sent)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgressRecord, checkpoint, committed_round, checkpoint_epoch, current,
-                                   phase_seconds, blocks_by_round, usage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProgressRecord, checkpoint, committed_round, checkpoint_epoch,
+                                                current, phase_seconds, blocks_by_round, usage, committed_at)
 
 /// Returns the JSON text of `fields` with a format version.
 std::string encode_record(nlohmann::json fields);

@@ -78,6 +78,7 @@ void Committer::commit_checkpoint(const Checkpoint& checkpoint) {
   auto copy = std::make_shared<const Checkpoint>(checkpoint);
   const std::lock_guard lock(mutex_);
   pending_.checkpoint = std::move(copy);
+  pending_.progress.committed_at = get_unix_time();
   task_.request_run();
 }
 

@@ -1,0 +1,59 @@
+"""The metrics of a real cluster, and the example rules that use them."""
+
+import re
+
+import pytest
+import yaml
+from local_cluster import PROJECT_DIRECTORY, run_program, wait_until
+
+RULES_FILE = PROJECT_DIRECTORY / "examples/alerts.yml"
+# Samples at intervals of one minute, for 30 hours.
+HEALTHY_SERIES = {
+    "dfamin_connected": "1x1800",
+    "dfamin_unreadable_jobs": "0x1800",
+    'dfamin_job_last_progress_timestamp_seconds{name="nightly"}': "0+60x1800",
+    'dfamin_job_age_seconds{name="nightly"}': "600x1800",
+    "dfamin_last_success_timestamp_seconds": "0x1000 60000x400 0x400",
+    "dfamin_down_nodes": "0x1795 1x5",
+    "dfamin_fully_redundant": "1x1790 0x10",
+}
+FAULTS = {
+    "DfaminNoQuorum": {"dfamin_connected": "1x1700 0x100"},
+    "DfaminJobUnreadable": {"dfamin_unreadable_jobs": "0x1700 1x100"},
+    "DfaminJobWithoutProgress": {'dfamin_job_last_progress_timestamp_seconds{name="nightly"}': "100000x1800"},
+    "DfaminJobLate": {'dfamin_job_age_seconds{name="nightly"}': "0+60x1800"},
+    "DfaminNoRecentSuccess": {"dfamin_last_success_timestamp_seconds": "60x1800"},
+    "DfaminNodesDown": {"dfamin_down_nodes": "0x1700 3x100"},
+    "DfaminNotRedundant": {"dfamin_fully_redundant": "1x1600 0x200"},
+}
+
+
+@pytest.mark.parametrize("alert", [None, *FAULTS])
+def test_each_fault_fires_only_its_alert(alert, tmp_path):
+    series = HEALTHY_SERIES | FAULTS.get(alert, {})
+    expected_samples = [{"labels": f'{{alertname="{alert}"}}', "value": 1}] if alert else []
+    test_file = tmp_path / "test.yml"
+    test_file.write_text(yaml.safe_dump({"rule_files": [str(RULES_FILE)], "tests": [{
+        "interval": "1m",
+        "input_series": [{"series": name, "values": values} for name, values in series.items()],
+        "promql_expr_test": [{"expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
+                              "eval_time": "30h", "exp_samples": expected_samples}]}]}))
+    run_program("promtool", "test", "rules", test_file)
+
+
+def test_cluster_exports_the_metrics_of_the_rules(start_cluster, small_input, tmp_path):
+    cluster = start_cluster(1)
+    assert cluster.read_metrics()["dfamin_last_success_timestamp_seconds"] == 0
+    finished_at = cluster.run_json("submit", "first", small_input, "--wait")["finished_at"]
+    cluster.run("generate", "layered", "--states", 1_000_000, "--depth", 500_000, "-o", tmp_path / "deep.dfa")
+    cluster.run("delete", "first")
+    submitted_at = cluster.run_json("submit", "deep", tmp_path / "deep.dfa", "--jumps", "off")["submitted_at"]
+
+    progress_name = 'dfamin_job_last_progress_timestamp_seconds{name="deep"}'
+    progress_time = wait_until(lambda: cluster.read_metrics().get(progress_name))
+    assert progress_time >= submitted_at
+    metrics = wait_until(lambda: (samples := cluster.read_metrics())[progress_name] > progress_time and samples)
+    assert metrics["dfamin_last_success_timestamp_seconds"] == finished_at
+    assert metrics['dfamin_job_age_seconds{name="deep"}'] > 0
+    assert set(re.findall(r"dfamin_\w+", RULES_FILE.read_text())) <= {name.split("{")[0] for name in metrics}
+    run_program("promtool", "check", "metrics", input=cluster.send_request("GET", "/metrics").body.decode())
