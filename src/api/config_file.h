@@ -51,6 +51,13 @@ class TomlReader {
     return values;
   }
 
+  /// Accepts a single value in place of an array.
+  template <typename T>
+  std::vector<T> read_values(const std::string& key) {
+    return table_.contains(key) && !table_[key].is_array() ? std::vector{read_value<T>(key)}
+                                                           : read_array<T>(key);
+  }
+
   void reject_unknown_keys() const {
     for (const auto& [key, node] : table_) {
       if (!read_keys_.contains(std::string(key.str()))) reject_key(key.str(), "is unknown");

@@ -73,6 +73,27 @@ void read_seeds(TomlReader& reader, NodeConfig& config) {
   }
 }
 
+std::vector<std::string> read_tokens(TomlReader& reader, const std::string& key) {
+  auto tokens = reader.read_values<std::string>(key);
+  if (std::ranges::any_of(tokens,
+                          [](const std::string& token) { return token.size() < kMinimumTokenLength; }))
+    reader.reject_key(key, fmt::format("is shorter than {} characters", kMinimumTokenLength));
+  return tokens;
+}
+
+AccessTokens read_access_tokens(TomlReader& reader) {
+  AccessTokens tokens{read_tokens(reader, "client_token"), read_tokens(reader, "read_only_token")};
+  if (tokens.client.empty()) reader.reject_key("client_token", "is missing");
+  if (std::ranges::find_first_of(tokens.read_only, tokens.client) != tokens.read_only.end())
+    reader.reject_key("read_only_token", "equals a client_token");
+  return tokens;
+}
+
+void insert_tokens(toml::table& table, const char* key, const std::vector<std::string>& tokens) {
+  if (tokens.size() == 1) table.insert(key, tokens.front());
+  if (tokens.size() > 1) table.insert(key, make_toml_array(tokens));
+}
+
 toml::array make_seed_array(const std::vector<NodeAddress>& seeds) {
   toml::array array;
   for (const NodeAddress& seed : seeds) array.push_back(make_address_table(seed));
@@ -99,15 +120,12 @@ std::vector<NodeAddress> NodeConfig::get_initial_voter_addresses() const {
 
 NodeConfig load_node_config(const fs::path& file) {
   TomlReader reader = parse_config_file(file);
-  NodeConfig config;
+  NodeConfig config{.file = fs::absolute(file)};
   config.cluster_name = reader.read_value<std::string>("cluster_name");
   config.address = read_address(reader);
   config.listen_host = reader.read_value("listen_host", config.listen_host);
   config.zone = reader.read_value("zone", config.zone);
-  config.client_token = reader.read_value<std::string>("client_token");
-  if (config.client_token.size() < kMinimumTokenLength) {
-    reader.reject_key("client_token", fmt::format("is shorter than {} characters", kMinimumTokenLength));
-  }
+  config.tokens = read_access_tokens(reader);
   config.failure_timeout = std::chrono::seconds(
       reader.read_count("failure_timeout_seconds", config.failure_timeout.count(), kMinimumLeaseSeconds));
   config.upload_expiry =
@@ -119,6 +137,11 @@ NodeConfig load_node_config(const fs::path& file) {
   read_seeds(reader, config);
   reader.reject_unknown_keys();
   return config;
+}
+
+AccessTokens load_access_tokens(const fs::path& file) {
+  TomlReader reader = parse_config_file(file);
+  return read_access_tokens(reader);
 }
 
 void save_node_config(const NodeConfig& config, const fs::path& file) {
@@ -135,7 +158,8 @@ void save_node_config(const NodeConfig& config, const fs::path& file) {
   table.insert("ca_file", config.credentials.ca_file.string());
   table.insert("certificate_file", config.credentials.certificate_file.string());
   table.insert("key_file", config.credentials.key_file.string());
-  table.insert("client_token", config.client_token);
+  insert_tokens(table, "client_token", config.tokens.client);
+  insert_tokens(table, "read_only_token", config.tokens.read_only);
   table.insert("failure_timeout_seconds", config.failure_timeout.count());
   table.insert("upload_expiry_seconds", config.upload_expiry.count());
   table.insert("repair_delay_seconds", config.repair_delay.count());

@@ -30,7 +30,16 @@ struct NodeAddress {
   bool operator==(const NodeAddress&) const = default;
 };
 
+/// See is_authorized in credentials.h. A list has several tokens during a rotation, the newest first.
+struct AccessTokens {
+  std::vector<std::string> client;  ///< Not empty.
+  std::vector<std::string> read_only;
+
+  bool operator==(const AccessTokens&) const = default;
+};
+
 struct NodeConfig {
+  std::filesystem::path file;                           ///< Set by load_node_config.
   std::string cluster_name;                             ///< Random, and equal on all nodes of a cluster.
   std::string program_version = get_program_version();  ///< Not in the file.
   NodeAddress address;
@@ -51,7 +60,7 @@ struct NodeConfig {
 
   /// For the peer transport, etcd and the HTTPS server.
   TransportCredentials credentials{"credentials/ca.pem", "credentials/node.pem", "credentials/node.key"};
-  std::string client_token;  ///< See is_authorized in credentials.h.
+  AccessTokens tokens;
 
   /// A node that is silent for this long becomes unhealthy.
   std::chrono::seconds failure_timeout{4};
@@ -69,6 +78,8 @@ struct NodeConfig {
 };
 
 NodeConfig load_node_config(const std::filesystem::path& file);
+/// Reads only the tokens, which may change while a node runs. Throws InvalidInputError.
+AccessTokens load_access_tokens(const std::filesystem::path& file);
 
 /// Writes `file` atomically, with mode 0600.
 void save_node_config(const NodeConfig& config, const std::filesystem::path& file);

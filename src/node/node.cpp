@@ -33,9 +33,11 @@ Node::Node(NodeConfig config)
       garbage_collection_("garbage collection", 1s, [this] { collect_garbage(); }),
       maintenance_("maintenance", 2s, [this] { run_coordinator_maintenance(); }),
       job_service_(create_job_service(context_, status_poller_)),
+      token_reload_("reloading the tokens", 1s,
+                    [this] { access_.set_tokens(load_access_tokens(config_.file)); }),
       api_server_({config_.listen_host, config_.address.api_port,
                    read_file(config_.credentials.certificate_file), read_file(config_.credentials.key_file)},
-                  config_.client_token, *job_service_) {
+                  access_, *job_service_) {
   spdlog::info("event=node_started node={} version={} api_url={} thread_count={} memory_limit_bytes={}",
                config_.address.id, config_.program_version, config_.address.get_api_url(),
                config_.thread_count, config_.memory_limit_bytes);

@@ -43,6 +43,8 @@ class Node {
   std::set<NodeId> drained_nodes_;  ///< Only `maintenance_` uses it.
   PeriodicTask maintenance_;
   const std::unique_ptr<JobService> job_service_;
+  AccessControl access_{config_.tokens};
+  PeriodicTask token_reload_;
   ApiServer api_server_;
 };
 

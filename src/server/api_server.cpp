@@ -1,25 +1,14 @@
 #include "server/api_server.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "api/job_name.h"
 #include "api/protocol.h"
-#include "config/credentials.h"
 #include "server/routes.h"
 
 namespace dfamin {
 namespace {
-
-void authenticate_request(const RequestHeader& header, std::string_view token) {
-  if (!is_authorized(header.authorization, token)) {
-    throw HttpError(http_status::kUnauthorized, "the request does not have the token of this cluster");
-  }
-  if (header.method != "GET" && !absl::StartsWithIgnoreCase(header.authorization, "Bearer ")) {
-    throw HttpError(http_status::kForbidden, "basic authentication is read-only; send a bearer token");
-  }
-}
 
 /// Returns the job name in `path`, if it has one, and replaces it by "{name}".
 std::string extract_job_name(std::string& path) {
@@ -43,21 +32,25 @@ const Route& find_route(std::string_view method, std::string_view path) {
 
 }  // namespace
 
-ApiServer::ApiServer(const ListenerOptions& options, std::string token, JobService& service)
-    : token_(std::move(token)),
+ApiServer::ApiServer(const ListenerOptions& options, AccessControl& access, JobService& service)
+    : access_(access),
       service_(service),
       http_server_(options, [this](const RequestHeader& header) { return route_request(header); }) {}
 
 RequestHandler ApiServer::route_request(const RequestHeader& header) const {
-  authenticate_request(header, token_);
+  access_.authorize_request(header);
   std::pair<std::string, std::string> target = absl::StrSplit(header.target, absl::MaxSplits('?', 1));
   auto& [path, query] = target;
+  const std::string job_path = path;
   RouteRequest request{.job_name = extract_job_name(path)};
   for (const absl::string_view parameter : absl::StrSplit(query, '&', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> assignment = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
     request.query.insert(assignment);
   }
   const Route& route = find_route(header.method, path);
+  // The segments of an upload are too many, and change nothing until their part is finished.
+  if (route.method != "GET" && route.request_class != RequestClass::kTransfer)
+    spdlog::info("event=request client={} method={} path={}", header.client_address, route.method, job_path);
   return {route.request_class, route.max_body_size, [this, &route, request](Bytes body) mutable {
             request.body = std::move(body);
             HttpResponse response = route.handle_request(service_, request);

@@ -25,6 +25,7 @@ struct RequestHeader {
   std::string method;
   std::string target;  ///< The path and the query.
   std::string authorization;
+  std::string client_address;  ///< Numeric, without the port.
 };
 
 struct HttpResponse {

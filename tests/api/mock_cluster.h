@@ -46,6 +46,7 @@ class MockCluster {
  private:
   ClientConfig config_;
   std::deque<testing::NiceMock<MockJobService>> services_;
+  AccessControl access_{{}};
   std::deque<ApiServer> servers_;
 };
 

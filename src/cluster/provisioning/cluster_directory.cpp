@@ -125,7 +125,7 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
 
   NodeConfig config;
   config.cluster_name = generate_token(kClusterNameBytes);
-  config.client_token = generate_token(kClientTokenBytes);
+  config.tokens = {{generate_token(kClientTokenBytes)}, {generate_token(kClientTokenBytes)}};
   config.failure_timeout =
       std::max(config.failure_timeout, std::chrono::seconds(hosts.size() / kNodesPerTimeoutSecond));
   for (const NodeId voter : select_voters(candidates)) {
@@ -145,6 +145,7 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
     config.nodes_per_host = std::ranges::count(hosts, address.host, &HostEntry::host);
     write_node(config, settings);
   }
+  write_file_atomically(path_ / "read-only.token", config.tokens.read_only.front() + "\n", kPrivateFileMode);
   write_client_config();
 }
 
@@ -156,7 +157,7 @@ NodeAddress ClusterDirectory::create_node(NodeId node_id, const HostEntry& host,
   config.cluster_name = existing.cluster_name;
   config.zone = host.zone;
   config.etcd_binary = existing.etcd_binary;
-  config.client_token = existing.client_token;
+  config.tokens = existing.tokens;
   config.failure_timeout = existing.failure_timeout;
   config.upload_expiry = existing.upload_expiry;
   config.seeds = seeds;
@@ -203,7 +204,7 @@ void ClusterDirectory::write_client_config() const {
   ClientConfig client{.ca_certificate = read_file(get_operator_credentials().ca_file)};
   for (const auto& [node_id, node] : load_nodes()) {
     client.endpoints.push_back(node.address.get_api_url());
-    client.token = node.client_token;
+    client.token = node.tokens.client.front();
   }
   save_client_config(client, get_client_config_file());
 }

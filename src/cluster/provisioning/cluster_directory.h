@@ -16,8 +16,8 @@ struct NodeSettings {
   std::filesystem::path data_root;
 };
 
-/// The operator's directory: client.toml, the CA and the operator's certificate in authority/, and a
-/// self-contained directory node-I for each node.
+/// The operator's directory: client.toml, read-only.token, the CA and the operator's certificate in
+/// authority/, and a self-contained directory node-I for each node.
 class ClusterDirectory {
  public:
   explicit ClusterDirectory(const std::filesystem::path& path);

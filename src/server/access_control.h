@@ -1,0 +1,34 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/clock.h"
+#include "config/node_config.h"
+#include "server/http_server.h"
+
+namespace dfamin {
+
+/// Decides which requests a node serves. Thread-safe.
+class AccessControl {
+ public:
+  explicit AccessControl(AccessTokens tokens) : tokens_(std::move(tokens)) {}
+
+  /// Applies to the next request of every connection.
+  void set_tokens(AccessTokens tokens);
+
+  /// Throws HttpError unless the request has a token: as a bearer token or, for GET only, as the password of
+  /// basic authentication. A browser attaches the latter to cross-site requests too, so it may change
+  /// nothing.
+  void authorize_request(const RequestHeader& header);
+
+ private:
+  /// Requires that `mutex_` is held.
+  void log_refusal(const RequestHeader& header, std::string_view reason);
+
+  std::mutex mutex_;  ///< Guards the members below.
+  AccessTokens tokens_;
+  Clock::time_point next_log_time_{};
+  std::uint64_t refusal_count_ = 0;
+};
+
+}  // namespace dfamin
