@@ -84,11 +84,12 @@ void wait_for_job(const ClientOptions& options, JobId job_id, double timeout_sec
   } catch (const AbortedError& error) {
     outage = error.what();
   }
-  if (!status.is_null()) print_status(status, options.is_json);
+  // After an outage, `status` is out of date.
   if (!outage.empty()) {
     throw UnavailableError(
         fmt::format("timeout after {} s: the cluster is unavailable: {}", timeout_seconds, outage));
   }
+  print_status(status, options.is_json);
   if (status.at("state") == "complete" && format_field(status, "data_status") != "lost") return;
   std::string message =
       fmt::format("job {} has the state {}", options.job_name, format_field(status, "state"));

@@ -60,7 +60,7 @@ std::string explain_readability(const Job& job, Readability readability) {
   return fmt::format("part of the {} is {}", job.record.state == JobState::kComplete ? "result" : "input",
                      readability == Readability::kLost
                          ? "lost, because too many disks failed; delete the job and submit it again"
-                         : "on nodes that are down; it is readable again when they return");
+                         : "unreadable without nodes that are down; start them");
 }
 
 }  // namespace dfamin

@@ -69,7 +69,7 @@ void add_node_problem(json& problems, const json& nodes, std::string_view subjec
   std::vector<std::string> names;
   for (const json& node : nodes) {
     if (predicate(node))
-      names.push_back(fmt::format("{} ({})", node.at("id").dump(), node.value("host", "")));
+      names.push_back(fmt::format("node {} ({})", node.at("id").dump(), node.value("host", "")));
   }
   if (!names.empty())
     problems.push_back(fmt::format("{}: {}. {}", subject, join_names(std::move(names)), remedy));
@@ -79,10 +79,10 @@ json list_quorum_problems(const json& nodes) {
   const auto is_voter = [](const json& node) { return node.at("voter").get<bool>(); };
   const auto is_silent = [](const json& node) { return node.at("state") == "silent"; };
   const std::size_t voter_count = std::ranges::count_if(nodes, is_voter);
-  json problems = json::array(
-      {fmt::format("No quorum: this node cannot reach a majority of the voters{}. Unless they run elsewhere, "
-                   "jobs are stalled.",
-                   voter_count > 0 ? fmt::format(" ({} of {})", voter_count / 2 + 1, voter_count) : "")});
+  json problems = json::array({fmt::format(
+      "No quorum: this node cannot reach a majority of the voters{}. Unless they run elsewhere, "
+      "jobs are stalled.",
+      voter_count > 0 ? fmt::format(" (at least {} of {})", voter_count / 2 + 1, voter_count) : "")});
   add_node_problem(
       problems, nodes, "Silent voters",
       "Start or reconnect them, and the jobs resume by themselves. If they cannot return, follow "

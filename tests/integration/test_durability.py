@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 
 import pytest
 from local_cluster import wait_until
@@ -18,11 +19,6 @@ def wait_for_redundancy(cluster):
 def kill_nodes(cluster, node_ids):
     for node_id in node_ids:
         cluster.signal_node(node_id, signal.SIGKILL)
-
-
-def read_metrics(cluster):
-    lines = cluster.send_request("GET", "/metrics").body.decode().splitlines()
-    return {name: float(value) for name, value in (line.split() for line in lines if line[0] != "#")}
 
 
 def download_digest(cluster, name, directory):
@@ -77,7 +73,7 @@ def test_lost_jobs_are_named_until_they_are_deleted(start_cluster, small_input, 
     assert b">complete</span>" not in cluster.send_request("GET", "/?job=finished").body
     for command in (("wait", "finished"), ("download", "finished", "-o", tmp_path / "result.dfa")):
         assert "part of the result is lost" in cluster.run(*command, exit_code=1).stderr
-    metrics = read_metrics(cluster)
+    metrics = cluster.read_metrics()
     assert (metrics["dfamin_unreadable_jobs"], metrics["dfamin_fully_redundant"]) == (2, 0)
 
     for name in ("finished", "uploaded"):
@@ -92,7 +88,7 @@ def test_result_is_unreachable_until_its_nodes_return(start_cluster, small_input
     kill_nodes(cluster, [node["id"] for node in nodes[:8]])  # Five of the nine voters remain.
     wait_until(lambda: (get_cluster_status(cluster)["unreadable_jobs"]
                         == [{"name": "finished", "data_status": "unreachable"}]))
-    assert "on nodes that are down" in cluster.run_json("status", "finished")["reason"]
+    assert "without nodes that are down" in cluster.run_json("status", "finished")["reason"]
 
     cluster.start_nodes()
     assert cluster.run_json("status", "finished")["data_status"] is None
@@ -103,17 +99,28 @@ def test_node_without_a_quorum_reports_no_health(start_cluster, small_input):
     cluster = start_cluster(5)
     cluster.run("submit", "finished", small_input, "--wait")
     wait_for_redundancy(cluster)
-    assert read_metrics(cluster)['dfamin_jobs{state="complete"}'] == 1
+    assert cluster.read_metrics()['dfamin_jobs{state="complete"}'] == 1
     kill_nodes(cluster, [2, 3, 4])
-    wait_until(lambda: not read_metrics(cluster)["dfamin_connected"])
+    wait_until(lambda: not cluster.read_metrics()["dfamin_connected"])
     wait_until(lambda: not get_cluster_status(cluster)["connected"])
 
     status = cluster.run_json("cluster", "status", exit_code=1)
     assert [node["state"] for node in status["nodes"]] == 2 * ["no-quorum"] + 3 * ["silent"]
     assert status["coordinator"] is None and not any(node["healthy"] for node in status["nodes"])
-    assert "Silent voters: 2 (" in cluster.run("cluster", "status", exit_code=1).stdout
-    metrics = read_metrics(cluster)
+    assert "Silent voters: node 2 (" in cluster.run("cluster", "status", exit_code=1).stdout
+    metrics = cluster.read_metrics()
     assert metrics["dfamin_fully_redundant"] == 0
     assert not [name for name in metrics if name.startswith(("dfamin_job", "dfamin_healthy_nodes"))]
     page = cluster.send_request("GET", "/").body.decode()
-    assert "No quorum, 2 of 5 nodes reply" in page and "Silent voters: 2 (" in page and "healthy" not in page
+    assert "No quorum, 2 of 5 nodes reply" in page and "Silent voters: node 2 (" in page and "healthy" not in page
+
+
+def test_wait_prints_no_status_from_before_an_outage(start_cluster, small_input):
+    cluster = start_cluster(1)
+    cluster.run("upload", "uploaded", small_input)
+    with cluster.start_process("wait", "uploaded", "--timeout", 5, stdout=subprocess.PIPE,
+                               stderr=subprocess.PIPE) as process:
+        assert any("uploading" in line for line in process.stderr)
+        kill_nodes(cluster, [0])
+        output, errors = process.communicate()
+    assert (process.returncode, output) == (1, "") and "the cluster is unavailable" in errors
