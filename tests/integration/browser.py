@@ -61,7 +61,8 @@ def open_page(cluster, target, profile_directory):
     """Yields the loaded page `target` of node 0."""
     host, port = cluster.get_address()
     command = ["sh", "-c", 'exec chromium "$@" 3<&0 4>&1 >&2', "sh", *BROWSER_FLAGS,
-               f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {host}", f"--user-data-dir={profile_directory}"]
+               f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {host}",
+               f"--user-data-dir={profile_directory}"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as process:
         try:
             page = Page(process)

@@ -18,7 +18,8 @@ def read_log(cluster):
 def set_client_tokens(cluster, value):
     for config_file in cluster.directory.glob("node-*/node.toml"):
         new_file = config_file.with_suffix(".new")
-        new_file.write_text(re.sub(r"(?m)^client_token = .*", f"client_token = {value!r}", config_file.read_text()))
+        text = config_file.read_text()
+        new_file.write_text(re.sub(r"(?m)^client_token = .*", f"client_token = {value!r}", text))
         new_file.replace(config_file)
 
 
@@ -42,7 +43,8 @@ def test_rotation_fails_no_running_client(start_cluster, small_input):
                                for node_id in range(cluster.node_count)))
 
     cluster.run("upload", "nightly", small_input)
-    with cluster.start_process("wait", "nightly", stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as old_client:
+    with cluster.start_process("wait", "nightly", stdout=subprocess.DEVNULL,
+                               stderr=subprocess.PIPE) as old_client:
         assert old_client.stderr.readline()  # It has read its configuration.
         set_client_tokens(cluster, [new_token, old_token])
         wait_for_status(new_token, 200)

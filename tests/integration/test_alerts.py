@@ -52,7 +52,8 @@ def test_cluster_exports_the_metrics_of_the_rules(start_cluster, small_input, tm
     progress_name = 'dfamin_job_last_progress_timestamp_seconds{name="deep"}'
     progress_time = wait_until(lambda: cluster.read_metrics().get(progress_name))
     assert progress_time >= submitted_at
-    metrics = wait_until(lambda: (samples := cluster.read_metrics())[progress_name] > progress_time and samples)
+    wait_until(lambda: cluster.read_metrics()[progress_name] > progress_time)
+    metrics = cluster.read_metrics()
     assert metrics["dfamin_last_success_timestamp_seconds"] == finished_at
     assert metrics['dfamin_job_age_seconds{name="deep"}'] > 0
     assert set(re.findall(r"dfamin_\w+", RULES_FILE.read_text())) <= {name.split("{")[0] for name in metrics}

@@ -112,7 +112,8 @@ def test_node_without_a_quorum_reports_no_health(start_cluster, small_input):
     assert metrics["dfamin_fully_redundant"] == 0
     assert not [name for name in metrics if name.startswith(("dfamin_job", "dfamin_healthy_nodes"))]
     page = cluster.send_request("GET", "/").body.decode()
-    assert "No quorum, 2 of 5 nodes reply" in page and "Silent voters: node 2 (" in page and "healthy" not in page
+    assert "No quorum, 2 of 5 nodes reply" in page and "Silent voters: node 2 (" in page
+    assert "healthy" not in page
 
 
 def test_wait_prints_no_status_from_before_an_outage(start_cluster, small_input):

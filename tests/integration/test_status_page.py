@@ -43,8 +43,9 @@ def test_refresh_keeps_scroll_positions_and_selection_and_marks_a_stale_page(sta
 
 def test_page_shows_the_parts_of_an_uploading_job(cluster, job_name, tmp_path):
     for index in (0, 2):
-        cluster.run("generate", "random", "--states", 400, "--part", f"{index}/4", "-o", tmp_path / "part.dfa")
-        cluster.run("upload", job_name, tmp_path / "part.dfa")
+        part = tmp_path / f"{index}.dfa"
+        cluster.run("generate", "random", "--states", 400, "--part", f"{index}/4", "-o", part)
+        cluster.run("upload", job_name, part)
     page = cluster.send_request("GET", f"/?job={job_name}").body.decode()
     assert "200 of 400 states have arrived. Complete parts: 2. The first missing state is 100." in page
 
