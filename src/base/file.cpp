@@ -82,9 +82,10 @@ std::string get_descriptor_path(const File& file) {
 File copy_standard_input() {
   File file = create_scratch_file(fs::temp_directory_path());
   Bytes block(kCopyBlockBytes);
-  for (std::uint64_t offset = 0; const std::size_t size = std::fread(block.data(), 1, block.size(), stdin);
-       offset += size) {
+  std::uint64_t offset = 0;
+  while (const std::size_t size = std::fread(block.data(), 1, block.size(), stdin)) {
     file.write_at(offset, {block.data(), size});
+    offset += size;
   }
   if (std::ferror(stdin) != 0) throw_file_error("read", "standard input");
   return file;
