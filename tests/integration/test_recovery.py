@@ -69,6 +69,14 @@ def test_job_resumes_after_a_node_is_killed(start_cluster, deep_input, expected_
     assert node_id not in assert_recovers(cluster, status, expected_result)["workers"]
 
 
+def test_killed_coordinator_is_replaced_before_its_lease_expires(start_cluster, deep_input, expected_result):
+    cluster = start_cluster(3)
+    restart_with_setting(cluster, "failure_timeout_seconds", 3600)
+    status = start_deep_job(cluster, deep_input)
+    cluster.signal_node(choose_node(cluster, status, "coordinator"), signal.SIGKILL)
+    assert_recovers(cluster, status, expected_result)
+
+
 def test_job_resumes_after_all_nodes_are_killed(start_cluster, deep_input, expected_result):
     cluster = start_cluster(3)
     status = start_deep_job(cluster, deep_input)

@@ -72,6 +72,30 @@ class FaultDetectorTest : public testing::Test {
                           kStepSeconds};
 };
 
+/// Returns the first fault within 5 s of 400 nodes whose staggered polls `is_silent` ones never answer.
+std::optional<Fault> simulate_silence(const std::function<bool(NodeId)>& is_silent) {
+  constexpr NodeId kStepsPerPoll = 8;
+  const ClusterView view = make_view(400);
+  FaultDetector detector(0, plan_on_healthy_nodes({.requested_worker_count = 400}, view),
+                         kStepsPerPoll * kStepSeconds);
+  for (NodeId step = 0; step < 20; ++step) {
+    for (NodeId node_id = step % kStepsPerPoll; node_id < 400; node_id += kStepsPerPoll) {
+      detector.record_poll(node_id);
+      if (!is_silent(node_id)) detector.record_report(node_id, {});
+    }
+    if (auto fault = detector.detect_fault(kStepSeconds, view)) return fault;
+  }
+  return std::nullopt;
+}
+
+TEST(PartitionTest, LargeSilentMinorityIsOneFaultBeforeItsLeasesExpire) {
+  const Fault fault = simulate_silence([](NodeId node_id) { return node_id % 10 < 3; }).value_or(Fault{});
+  EXPECT_EQ(fault.kind, FaultKind::kPartitioned);
+  EXPECT_EQ(fault.suspects.size(), 120);
+  EXPECT_FALSE(simulate_silence([](NodeId node_id) { return node_id < 19; }));
+  EXPECT_FALSE(simulate_silence([](NodeId node_id) { return node_id < 200; }));
+}
+
 TEST_F(FaultDetectorTest, LostLeaseCountsOnlyWithSilence) {
   revoke_all_leases();
   EXPECT_FALSE(simulate_epoch(600, compute_normally, compute_normally));

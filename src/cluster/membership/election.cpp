@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "cluster/membership/eviction.h"
 #include "cluster/membership/records.h"
 
 namespace dfamin {
@@ -31,7 +32,7 @@ void Election::advance_election() {
   // A node that was paused during an upgrade may win an election with its stale view.
   if (must_resign || (view->coordinator && view->is_healthy(node_id) &&
                       view->nodes.at(view->coordinator->node_id).standby)) {
-    context_.etcd.commit_transaction({{view->coordinator->get_fence()}, {make_delete(kCoordinatorKey)}});
+    end_term(context_.etcd, *view->coordinator);
   }
   if (view->coordinator || !view->is_healthy(node_id) || lease == 0 || view->revision < known_term_) {
     vacancy_start_time_.reset();

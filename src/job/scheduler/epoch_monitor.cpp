@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/clock.h"
 
@@ -40,7 +41,8 @@ EpochMonitor::EpochMonitor(Transport& transport, const Job& job)
       poll_interval_seconds_(choose_poll_interval(job.record.plan)),
       state_(std::make_shared<State>(job, poll_interval_seconds_)) {
   double due_time = check_time_;
-  for (const Participant& participant : job.record.plan.participants) {
+  // The last participant comes first: it is the previous coordinator, if this one has adopted the epoch.
+  for (const Participant& participant : std::views::reverse(job.record.plan.participants)) {
     due_time += poll_interval_seconds_ / static_cast<double>(job.record.plan.participants.size());
     state_->due_times[participant.node] = due_time;
   }

@@ -18,7 +18,8 @@ constexpr int kRecurringFaultCount = 3;
 void ExclusionList::exclude_node(NodeId node_id, std::uint64_t incarnation, FaultKind kind, double now) {
   Exclusion& exclusion = exclusions_[node_id];
   const int earlier_count = now > exclusion.end_time + kMaxExclusionSeconds ? 0 : exclusion.fault_count;
-  const bool is_short = kind == FaultKind::kLost || kind == FaultKind::kTransientError;
+  const bool is_short =
+      kind == FaultKind::kLost || kind == FaultKind::kPartitioned || kind == FaultKind::kTransientError;
   const double seconds = std::ldexp(is_short ? kShortExclusionSeconds : kLongExclusionSeconds, earlier_count);
   exclusion = {kind, incarnation, earlier_count + 1, now + std::min(seconds, kMaxExclusionSeconds)};
 }

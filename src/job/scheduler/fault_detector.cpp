@@ -18,6 +18,11 @@ constexpr double kDeadlockTimeoutSeconds = 40;
 /// One reset connection does not prove that the process has ended.
 constexpr int kMaxRefusalCount = 2;
 
+/// One node can be silent for this long by chance, but not many at once while most others answer.
+constexpr double kPartitionSeconds = 3;
+constexpr std::size_t kMinPartitionedCount = 8;
+constexpr std::size_t kMaxNodesPerPartitionedNode = 20;
+
 constexpr double kMinOutageSeconds = 1;
 constexpr double kMaxOutageSeconds = 10;
 constexpr double kToleratedOutageFraction = 0.1;
@@ -84,7 +89,7 @@ void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
   }
   member.report = std::move(report);
   member.report_time = now_;
-  const double silence_seconds = now_ - member.unanswered_since.value_or(now_);
+  const double silence_seconds = get_silence(member);
   if (silence_seconds > kMinOutageSeconds) member.outage_seconds += silence_seconds;
   member.unanswered_since.reset();
   member.refusal_count = 0;
@@ -95,6 +100,7 @@ void FaultDetector::record_refusal(NodeId node_id) { ++members_.at(node_id).refu
 std::optional<Fault> FaultDetector::detect_fault(double elapsed_seconds, const ClusterView& view) {
   elapsed_seconds = std::min(elapsed_seconds, kMaxStepSeconds);
   now_ += elapsed_seconds;
+  if (auto fault = detect_partition()) return fault;
   if (auto fault = detect_silence(view)) return fault;
   if (auto fault = detect_error()) return fault;
   if (auto fault = detect_broken_link()) return fault;
@@ -131,9 +137,6 @@ std::optional<Fault> FaultDetector::detect_member_fault(
 }
 
 std::optional<Fault> FaultDetector::detect_silence(const ClusterView& view) const {
-  const auto get_silence = [&](const Member& member) {
-    return now_ - member.unanswered_since.value_or(now_);
-  };
   const auto has_stopped = [](NodeId /*node_id*/, const Member& member) {
     return member.refusal_count >= kMaxRefusalCount || member.report.incarnation != member.incarnation;
   };
@@ -153,6 +156,18 @@ std::optional<Fault> FaultDetector::detect_silence(const ClusterView& view) cons
           detect_member_fault(FaultKind::kUnreachable, "did not answer the coordinator", is_unreachable))
     return fault;
   return detect_member_fault(FaultKind::kCutOff, "did not receive the epoch from etcd", has_missed_epoch);
+}
+
+std::optional<Fault> FaultDetector::detect_partition() const {
+  const std::size_t silent_count = std::ranges::count_if(
+      members_, [&](const auto& entry) { return get_silence(entry.second) > kPartitionSeconds; });
+  if (silent_count < std::max(kMinPartitionedCount, members_.size() / kMaxNodesPerPartitionedNode))
+    return std::nullopt;
+  // The polls are staggered, so the other nodes of the partition have been silent for a shorter time.
+  std::optional<Fault> fault = detect_member_fault(
+      FaultKind::kPartitioned, "stopped answering together",
+      [&](NodeId /*node_id*/, const Member& member) { return get_silence(member) > kMinOutageSeconds; });
+  return fault && 2 * fault->suspects.size() < members_.size() ? fault : std::nullopt;
 }
 
 std::optional<Fault> FaultDetector::detect_error() const {

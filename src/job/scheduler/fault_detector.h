@@ -13,6 +13,7 @@ namespace dfamin {
 enum class FaultKind : std::uint8_t {
   kLost,            ///< The process has ended, or is silent and has lost its lease.
   kUnreachable,     ///< The node holds its lease but does not answer the coordinator.
+  kPartitioned,     ///< Many nodes, but a minority, fell silent together.
   kCutOff,          ///< The node lacks a link to another participant or to etcd.
   kSlow,            ///< The node is slow or flaps. The epoch could finish, but much later.
   kTransientError,  ///< See EpochError.
@@ -64,10 +65,12 @@ class FaultDetector {
     double slow_seconds = 0;    ///< Grows while the node looks slow, and shrinks otherwise.
   };
 
+  double get_silence(const Member& member) const { return now_ - member.unanswered_since.value_or(now_); }
   double compute_median(const std::function<double(const Member&)>& get_value) const;
   std::optional<Fault> detect_member_fault(FaultKind kind, std::string_view symptom,
                                            const std::function<bool(NodeId, const Member&)>& is_faulty) const;
   std::optional<Fault> detect_silence(const ClusterView& view) const;
+  std::optional<Fault> detect_partition() const;
   std::optional<Fault> detect_error() const;
   std::optional<Fault> detect_broken_link() const;
   std::optional<Fault> detect_deadlock() const;

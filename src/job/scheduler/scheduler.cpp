@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/eviction.h"
 #include "job/records/job_table.h"
 #include "job/scheduler/link_survey.h"
 #include "job/scheduler/planning.h"
@@ -23,6 +24,8 @@ Scheduler::Scheduler(const NodeContext& node, Worker& worker)
 void Scheduler::schedule_jobs() {
   const auto view = node_.membership.get_view();
   startup_ = advance_startup(startup_, *view, get_clock_seconds());
+  if (node_.mirror.get_snapshot()->find_job_with_epoch() != nullptr)
+    coordinator_watch_.check_coordinator(*view);
   if (!startup_.has_started || !update_term(*view)) return;
   const auto snapshot = node_.mirror.get_snapshot();
   if (snapshot->revision < term_.required_mirror_revision) return;
@@ -70,8 +73,11 @@ void Scheduler::preempt_job(Job job, const Job& urgent_job) {
 void Scheduler::supervise_epoch(const Job& mirrored_job, const ClusterView& view) {
   const std::optional<Fault> fault = term_.monitor->check_participants(view);
   if (!fault) return;
-  term_.monitor.reset();
   std::optional<Job> job = find_job(node_.etcd, mirrored_job.name);
+  // Storage would wait for these nodes until their leases expire.
+  if (fault->kind == FaultKind::kPartitioned) mark_nodes_down(node_.etcd, view, fault->suspects);
+  term_.monitor
+      .reset();  // Not earlier: the fault may have hit etcd too, and would have to be detected again.
   if (!job || job->revision != mirrored_job.revision) return;
 
   const std::vector<NodeId> excluded = exclude_suspects(*fault, job->record.plan);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/periodic_task.h"
+#include "job/scheduler/coordinator_watch.h"
 #include "job/scheduler/decisions.h"
 #include "job/scheduler/epoch_monitor.h"
 #include "job/scheduler/exclusion_list.h"
@@ -48,6 +49,7 @@ class Scheduler {
   // Only `task_` uses these.
   Term term_;
   StartupState startup_;
+  CoordinatorWatch coordinator_watch_{node_};
 
   PeriodicTask task_;
   Subscription subscription_;
