@@ -41,6 +41,7 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
                       ShardCache& cache) {
   share_checkpoint(shard, checkpoint);
   if (options.seed != kFirstSeed) options.input_hash = hash_input(shard, checkpoint.input.rows);
+  const bool loads_input = checkpoint.progress.phase < Phase::kVerification;
   compute_quotient(shard, checkpoint, shard.profile.shares_memory ? adapt_to_shared_memory(options) : options,
                    sink, cache);
 
@@ -54,6 +55,7 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
   VerificationTask task{checkpoint.input, checkpoint.input_checksum, checkpoint.quotient, saved_progress,
                         save_progress};
   task.batch_bytes = options.verification_batch_bytes;
+  if (loads_input) task.take_loaded_input = [&] { return std::exchange(cache, {}).input.take_pieces(); };
   const VerifiedResult result = verify_quotient(shard, task);
   checkpoint.digest = result.digest;
   checkpoint.reachable_state_count = result.reachable_state_count;

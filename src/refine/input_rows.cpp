@@ -32,7 +32,9 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
                 [&](const PieceLocation& piece) { return pieces_.contains(get_chunk_start(piece)); });
   std::vector<SharedBytes> contents = read_pieces(shard.store, missing);
   for (std::size_t index = 0; index < missing.size(); ++index) {
-    pieces_[get_chunk_start(missing[index])].push_back(std::move(contents[index]));
+    const PieceLocation& piece = missing[index];
+    pieces_[get_chunk_start(piece)].push_back(
+        {piece.first_state, piece.row_count, std::move(contents[index])});
   }
 
   // Each rank samples one chunk. The lower bound limits the harm of a sample that is not typical.
@@ -44,6 +46,13 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
   const std::uint64_t lower_bound = std::uint64_t{symbol_count_ / 16 + 1} << shard.chunk_bits;
   patches_per_chunk_ =
       std::max(all_reduce_value(shard.communicator, patch_count) / shard.rank_count, lower_bound);
+}
+
+std::vector<Piece> InputRows::take_pieces() {
+  std::vector<Piece> pieces;
+  for (auto& entry : std::exchange(pieces_, {})) std::ranges::move(entry.second, std::back_inserter(pieces));
+  std::ranges::sort(pieces, {}, &Piece::first_state);
+  return pieces;
 }
 
 const DenseRows& InputRows::unpack_chunk(const Chunk& chunk) {

@@ -39,10 +39,15 @@ class InputRows {
   }
 
   /// Returns the encoded rows at the start of `chunk`, which are valid until load_chunks.
-  ByteSpan get_first_piece(const Chunk& chunk) const { return pieces_.at(chunk.first_state)[0].bytes; }
+  ByteSpan get_first_piece(const Chunk& chunk) const {
+    return pieces_.at(chunk.first_state)[0].encoded.bytes;
+  }
 
   /// The result is valid until the next call.
   const DenseRows& unpack_chunk(const Chunk& chunk);
+
+  /// Returns all pieces in ascending order, and leaves none.
+  std::vector<Piece> take_pieces();
 
   /// An estimate. Equal on all ranks.
   std::uint64_t get_patches_per_chunk() const { return patches_per_chunk_; }
@@ -55,17 +60,15 @@ class InputRows {
  private:
   template <typename Decode, typename Visit>
   void visit_decoded_pieces(const Chunk& chunk, Decode decode, Visit& visit) {
-    StateId first_state = chunk.first_state;
-    for (const SharedBytes& piece : pieces_.at(chunk.first_state)) {
-      decode(piece.bytes, symbol_count_, packed_piece_);
-      visit(first_state, std::as_const(packed_piece_));
-      first_state += packed_piece_.get_row_count();
+    for (const Piece& piece : pieces_.at(chunk.first_state)) {
+      decode(piece.encoded.bytes, symbol_count_, packed_piece_);
+      visit(piece.first_state, std::as_const(packed_piece_));
     }
   }
 
   std::uint32_t symbol_count_ = 0;
   std::uint64_t patches_per_chunk_ = 1;
-  absl::flat_hash_map<StateId, std::vector<SharedBytes>> pieces_;  ///< By the first state of their chunk.
+  absl::flat_hash_map<StateId, std::vector<Piece>> pieces_;  ///< By the first state of their chunk.
   PackedRows packed_piece_;
   DenseRows dense_piece_;
   DenseRows dense_chunk_;

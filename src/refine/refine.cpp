@@ -28,7 +28,6 @@ void compute_quotient(const Shard& shard, Checkpoint& checkpoint, const RefineOp
   cache.input.load_chunks(shard, checkpoint.input.rows);
 
   write_output_rows(context, find_state_map(context, cache));
-  cache = {};
 }
 
 }  // namespace dfamin

@@ -30,11 +30,7 @@ std::vector<PieceLocation> distribute_pieces(const Shard& shard, const Dataset& 
   return pieces;
 }
 
-std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset) {
-  std::vector<PieceLocation> pieces = distribute_pieces(shard, dataset, [&](const PieceLocation& piece) {
-    // The last owner rejects a piece beyond the last state, after the collective part.
-    return shard.placement.locate_state(std::min(piece.first_state, shard.shape.state_count - 1)).rank;
-  });
+void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> pieces) {
   auto piece = pieces.begin();
   for (const Chunk& chunk : shard.chunks) {
     const StateId end_state = chunk.first_state + chunk.state_count;
@@ -47,6 +43,14 @@ std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset
   if (piece != pieces.end()) {
     throw CorruptDataError(fmt::format("dataset has an extra piece at state {}", piece->first_state));
   }
+}
+
+std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset) {
+  std::vector<PieceLocation> pieces = distribute_pieces(shard, dataset, [&](const PieceLocation& piece) {
+    // The last owner rejects a piece beyond the last state, after the collective part.
+    return shard.placement.locate_state(std::min(piece.first_state, shard.shape.state_count - 1)).rank;
+  });
+  require_chunk_coverage(shard, pieces);
   return pieces;
 }
 

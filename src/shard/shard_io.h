@@ -15,6 +15,9 @@ namespace dfamin {
 std::vector<PieceLocation> distribute_pieces(const Shard& shard, const Dataset& dataset,
                                              const std::function<Rank(const PieceLocation&)>& get_rank);
 
+/// Throws CorruptDataError unless the ascending `pieces` cover this rank's chunks exactly. Not collective.
+void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> pieces);
+
 /// Returns the pieces of this rank's chunks in a dataset that is indexed by input state. Throws
 /// CorruptDataError unless they cover those chunks exactly.
 std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset);

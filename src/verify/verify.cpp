@@ -30,7 +30,9 @@ Buffer<StateId> read_state_map(const Shard& shard, const Dataset& dataset, Buffe
 /// The properties of the input rows share one sweep, and one lookup of their targets.
 void check_input_rows(const Context& context, std::span<const StateId> state_map, OutputReader& output) {
   Progress& progress = context.progress;
-  std::vector<LocalPiece> pieces = locate_input_pieces(context.shard, context.task.input.rows);
+  std::vector<LocalPiece> pieces = context.task.take_loaded_input
+                                       ? adopt_input_pieces(context.shard, context.task.take_loaded_input())
+                                       : locate_input_pieces(context.shard, context.task.input.rows);
   ReachabilityCheck reachability(context, state_map);
   EquivalenceCheck equivalence(context, state_map, output);
   const auto check_batch = [&](const RowBatch& batch) {

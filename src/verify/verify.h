@@ -36,6 +36,9 @@ struct VerificationTask {
   std::chrono::milliseconds progress_interval{3000};
   /// An upper bound on the memory for one batch of rows on one rank, or 0 for none.
   std::size_t batch_bytes = 0;
+  /// Returns this rank's pieces of `input` in ascending order, which spares reading them again. They are
+  /// checked like stored ones. Called at most once. Empty on all ranks or on none.
+  std::function<std::vector<Piece>()> take_loaded_input;
 };
 
 struct VerifiedResult {

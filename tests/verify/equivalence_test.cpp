@@ -80,6 +80,20 @@ TEST(EquivalenceTest, RejectsWrongInputChecksum) {
   EXPECT_THAT(stored.get_verdict({.rank_count = 2}), HasSubstr("the stored input has checksum"));
 }
 
+TEST(EquivalenceTest, ChecksLoadedInputInPlaceOfStoredOne) {
+  // States 1 and 2 are equivalent, so exchanging their rows keeps the state map a homomorphism.
+  StoredProof stored(build_proof(make_automaton({{0, 1, 2}, {1, 1, 1}, {1, 2, 2}})), /*is_remote=*/true);
+  const auto get_verdict = [&](Rank rank_count, void (*edit)(std::vector<Piece>&)) {
+    return stored.get_verdict({.rank_count = rank_count, .edit_loaded_input = edit});
+  };
+  EXPECT_EQ(get_verdict(2, [](std::vector<Piece>&) {}), kAccepted);
+  EXPECT_THAT(get_verdict(2, [](std::vector<Piece>& pieces) { pieces.pop_back(); }),
+              HasSubstr("no valid piece"));
+  EXPECT_THAT(
+      get_verdict(1, [](std::vector<Piece>& pieces) { std::swap(pieces[1].encoded, pieces[2].encoded); }),
+      HasSubstr("the stored input has checksum"));
+}
+
 TEST(NumberingTest, RejectsPermutedOutputStates) {
   Proof proof = build_proof(make_automaton({{0, 1}, {1, 2}, {2, 0}}));
   proof.state_map = {0, 2, 1};

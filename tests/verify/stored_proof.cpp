@@ -93,13 +93,21 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
   std::vector<std::string> verdicts(options.rank_count, kAccepted);
   run_in_process(options.rank_count, [&](Communicator& communicator) {
     const Shard shard(communicator, store, placement, {.shares_memory = !store.is_remote()});
-    const VerificationTask task{shard.rank == 0 ? input : input_header,
-                                input_checksum,
-                                shard.rank == 0 ? quotient : quotient_header,
-                                options.saved_progress,
-                                options.save_progress,
-                                std::chrono::milliseconds(0),
-                                options.batch_bytes};
+    VerificationTask task{shard.rank == 0 && !options.edit_loaded_input ? input : input_header,
+                          input_checksum,
+                          shard.rank == 0 ? quotient : quotient_header,
+                          options.saved_progress,
+                          options.save_progress,
+                          std::chrono::milliseconds(0),
+                          options.batch_bytes};
+    std::vector<Piece> loaded;
+    if (options.edit_loaded_input) {
+      visit_pieces(store, input.rows, [&](const Piece& piece) {
+        if (placement.locate_state(piece.first_state).rank == shard.rank) loaded.push_back(piece);
+      });
+      options.edit_loaded_input(loaded);
+      task.take_loaded_input = [&] { return loaded; };
+    }
     try {
       const VerifiedResult result = verify_quotient(shard, task);
       EXPECT_EQ(result.digest, expected_digest);

@@ -20,6 +20,8 @@ struct RunOptions {
   std::size_t batch_bytes = 0;
   ByteSpan saved_progress;
   std::function<void(Bytes)> save_progress;  ///< Called as often as possible.
+  /// If set, each rank passes its input pieces in memory, after this has edited them, and no input dataset.
+  std::function<void(std::vector<Piece>&)> edit_loaded_input;
 };
 
 /// A Proof in a SegmentStore. The input has two pieces per chunk.

@@ -49,6 +49,19 @@ std::vector<LocalPiece> locate_input_pieces(const Shard& shard, const Dataset& d
   return pieces;
 }
 
+std::vector<LocalPiece> adopt_input_pieces(const Shard& shard, std::vector<Piece> loaded) {
+  std::vector<PieceLocation> locations;
+  for (const Piece& piece : loaded)
+    locations.push_back({piece.first_state, piece.row_count, {.size = piece.encoded.bytes.size()}});
+  require_chunk_coverage(shard, locations);
+  std::vector<LocalPiece> pieces;
+  for (Piece& piece : loaded) {
+    pieces.push_back({locations[pieces.size()], shard.placement.locate_state(piece.first_state).index,
+                      std::move(piece.encoded)});
+  }
+  return pieces;
+}
+
 PieceReader::PieceReader(const Shard& shard, std::span<LocalPiece> pieces, std::size_t retained_bytes)
     : shard_(shard), pieces_(pieces), retained_bytes_(retained_bytes) {
   start_read_ahead(pieces);

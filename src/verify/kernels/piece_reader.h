@@ -21,6 +21,9 @@ struct LocalPiece {
 /// Collective. Returns this rank's pieces of a dataset that is indexed by input state.
 std::vector<LocalPiece> locate_input_pieces(const Shard& shard, const Dataset& dataset);
 
+/// The same for pieces that are in memory already. Not collective.
+std::vector<LocalPiece> adopt_input_pieces(const Shard& shard, std::vector<Piece> loaded);
+
 /// Decodes pieces in order. Reads those that are not in memory several MiB ahead, on another thread if they
 /// cross a network. Each read requires that a piece remains. The destructor waits for a read in progress.
 class PieceReader {
