@@ -251,12 +251,17 @@ components:
     FinishedPart:
       type: object
       additionalProperties: false
-      required: [range, checksum, hash, receipts]
+      required: [range, checksum, hash, receipts, members]
       properties:
         range: {$ref: "#/components/schemas/Part"}
         checksum: *uint64
         hash: *uint128
         receipts: *receipts
+        members:
+          description: Empty, or the adjacent small parts that were sent as this one.
+          type: array
+          maxItems: 256
+          items: {type: object, required: [row_count, hash], properties: {row_count: *uint32, hash: *uint128}}
     PerNode:
       description: A quantity over the computing nodes.
       type: object

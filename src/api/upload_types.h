@@ -48,18 +48,22 @@ struct UploadSession {
   RowHashKey hash_key{};                 ///< Of all hashes of this job.
 };
 
+/// Adjacent small parts travel and are recorded as one part. They remain its members, so that each can be
+/// repeated and compared by itself.
+struct PartMember {
+  StateId row_count = 0;
+  RowHash hash;
+};
+
+inline constexpr std::size_t kMaxMemberCount = 256;
+
 struct FinishedPart {
   PartRange range;
   std::uint64_t checksum = 0;            ///< The transition checksum of the whole part.
   std::vector<SegmentReceipt> receipts;  ///< Cover `range` exactly, in any order.
   RowHash hash;                          ///< Of the whole part.
+  std::vector<PartMember> members;       ///< Empty, or covering `range` in order.
 };
-
-/// Whether `part` is one segment that is cheaper to send again than to resume. Its receipt is not saved, so
-/// a client that knows the job's ID skips step 1.
-inline bool is_small_part(const PartRange& part, StateId segment_row_count, std::size_t segment_size) {
-  return segment_row_count == part.row_count && segment_size <= 256 << 10;
-}
 
 inline void to_json(nlohmann::json& json, const RowHash& hash) { json = hash.words; }
 inline void from_json(const nlohmann::json& json, RowHash& hash) { json.get_to(hash.words); }
@@ -68,6 +72,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, state_count, symbol_count, start_state
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRange, shape, first_state, row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, digest, hash, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts, hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts, hash, members)
 
 }  // namespace dfamin

@@ -13,50 +13,54 @@ namespace {
 
 /// Enough to hide the round trips and disk syncs of a segment behind the transfer of the others.
 constexpr unsigned kUploadConnectionCount = 6;
-/// With this many parts, those round trips outweigh the transfer.
-constexpr std::size_t kManyPartsCount = 64;
-constexpr unsigned kManyPartsConnectionCount = 16;
+/// A part of this compressed size costs less than the requests for it, so it joins its neighbors.
+constexpr std::size_t kMaxSmallPartBytes = 256 << 10;
 
 PartRange get_part_range(const Part& part) {
   return {part.shape, part.range.first_state, part.range.row_count};
 }
 
-/// The first thread that needs the session calls `open`.
-std::shared_future<UploadSession> make_session(std::function<UploadSession()> open) {
-  return std::async(std::launch::deferred, std::move(open));
+SegmentReceipt make_tokenless_receipt(const ValidSegment& segment) {
+  const StateRange range = segment.summary.range;
+  return {range.first_state, range.get_end_state(), segment.digest, segment.hash};
 }
 
 class Uploader {
  public:
-  Uploader(ApiClient& client, const std::string& name, const TransferObserver& observe,
-           unsigned connection_count)
+  Uploader(ApiClient& client, const std::string& name, const TransferObserver& observe)
       : client_(client),
         name_(name),
         observe_(observe),
-        requests_(client, connection_count,
+        requests_(client, kUploadConnectionCount,
                   [this](StoredSegment segment) { add_receipt(std::move(segment)); }) {}
 
   void upload_part(const Part& part, unsigned thread_count) {
     const PartRange range = get_part_range(part);
-    std::shared_future<UploadSession> session;
     read_input_segments(part, {.thread_count = thread_count}, /*compress=*/true, [&](InputSegment segment) {
+      if (!parts_.empty() && segment.summary.range == part.range &&
+          segment.content.size() <= kMaxSmallPartBytes)
+        return add_small_part(range, segment);
       // Not before the first valid segment, so that most invalid files do not even create the job.
-      if (!session.valid()) session = begin_part(range, segment);
-      parts_.back().checksum += segment.summary.checksum;
-      requests_.submit_task([this, range, session, part_index = parts_.size() - 1,
-                             segment = std::move(segment)](std::monostate&) mutable {
-        // The content is freed now, not when the result is consumed.
-        return store_segment(part_index, range, session.get(), std::exchange(segment, {}));
-      });
+      if (segment.summary.range.first_state == range.first_state) {
+        flush_group();
+        begin_part({.range = range});
+      }
+      submit_segment(std::move(segment));
     });
   }
 
   UploadSummary finish_upload(std::optional<std::uint64_t> expected_digest_share) {
+    flush_group();
     requests_.drain_results();
+    if (!parts_.empty() && parts_[0].range.first_state == 0)
+      summary_.digest_share += digest_shape(parts_[0].range.shape);
     if (expected_digest_share) require_input_digest(summary_.digest_share, *expected_digest_share);
     if (!parts_.empty()) client_.finish_parts(name_, summary_.job_id, parts_);
     return summary_;
   }
+
+  /// Whether another client has finished parts since the small ones were grouped.
+  bool are_groups_outdated() const { return stored_parts_ && client_.list_parts(name_) != *stored_parts_; }
 
  private:
   struct StoredSegment {
@@ -66,27 +70,57 @@ class Uploader {
     SegmentReceipt receipt;  ///< Without a token if the whole part is stored.
   };
 
-  /// The first part creates the job. Later ones begin on the thread of their first segment, if at all.
-  std::shared_future<UploadSession> begin_part(const PartRange& range, const InputSegment& first_segment) {
-    const bool is_first = parts_.empty();
-    if (is_first) {
-      first_session_ = client_.begin_upload(name_, range);
-      summary_.job_id = first_session_.job_id;
-    }
-    parts_.push_back({.range = range});
-    if (range.first_state == 0) summary_.digest_share += digest_shape(range.shape);
-    if (is_first) return make_session([this] { return first_session_; });
-    if (is_small_part(range, first_segment.summary.range.row_count, first_segment.content.size())) {
-      return make_session([this, is_stored = overlaps_stored_part(range)] {
-        return UploadSession{first_session_.job_id, is_stored, {}, first_session_.hash_key};
-      });
-    }
-    return make_session([this, range] {
+  /// The first part creates the job. A later one begins on the thread that sends its first segment.
+  void begin_part(FinishedPart part) {
+    session_ = std::async(std::launch::deferred, [this, range = part.range, job_id = summary_.job_id] {
       UploadSession session = client_.begin_upload(name_, range);
-      if (session.job_id != first_session_.job_id)
+      if (job_id != 0 && session.job_id != job_id)
         throw JobNotFoundError(fmt::format("job {} was deleted during the upload", name_));
       return session;
     });
+    if (parts_.empty()) {
+      summary_.job_id = session_.get().job_id;
+      hash_key_ = session_.get().hash_key;
+    }
+    parts_.push_back(std::move(part));
+  }
+
+  /// `segment` belongs to the last part that was begun.
+  void submit_segment(InputSegment segment) {
+    parts_.back().checksum += segment.summary.checksum;
+    requests_.submit_task([this, range = parts_.back().range, session = session_,
+                           part_index = parts_.size() - 1,
+                           segment = std::move(segment)](std::monostate&) mutable {
+      // The content is freed now, not when the result is consumed.
+      return store_segment(part_index, range, session.get(), std::exchange(segment, {}));
+    });
+  }
+
+  void add_small_part(const PartRange& range, const InputSegment& segment) {
+    const ValidSegment valid = validate_input_segment(segment.content, range.shape, hash_key_);
+    const bool is_stored = overlaps_stored_part(range);
+    if (is_stored || range.first_state != group_.range.get_end_state() || group_builder_.is_full() ||
+        group_.members.size() == kMaxMemberCount)
+      flush_group();
+    if (is_stored) {
+      parts_.push_back({.range = range});
+      return add_receipt({parts_.size() - 1, segment.content.size(), false, make_tokenless_receipt(valid)});
+    }
+    if (group_.members.empty()) group_.range = {range.shape, range.first_state};
+    group_.range.row_count += range.row_count;
+    group_.checksum += segment.summary.checksum;
+    group_.members.push_back({range.row_count, valid.hash});
+    for (const Piece& piece : parse_segment({.bytes = segment.content}))
+      group_builder_.add_piece(piece.first_state, piece.row_count, piece.encoded.bytes);
+  }
+
+  /// Uploads the collected small parts as one part of one segment.
+  void flush_group() {
+    if (group_.members.empty()) return;
+    const SegmentSummary summary{.range = {group_.range.first_state, group_.range.row_count},
+                                 .checksum = std::exchange(group_.checksum, 0)};
+    begin_part(std::exchange(group_, {}));
+    submit_segment({summary, group_builder_.take_segment()});
   }
 
   /// If so, finish_parts either finds equal rows or fails, and needs no receipt for either.
@@ -104,9 +138,7 @@ class Uploader {
     const std::size_t size = segment.content.size();
     if (session.is_stored || !session.receipts.empty()) {
       const ValidSegment valid = validate_input_segment(segment.content, part.shape, session.hash_key);
-      if (session.is_stored)
-        return {
-            part_index, size, false, {range.first_state, range.get_end_state(), valid.digest, valid.hash}};
+      if (session.is_stored) return {part_index, size, false, make_tokenless_receipt(valid)};
       for (const SegmentReceipt& receipt : session.receipts) {
         if (receipt.first_state == range.first_state && receipt.end_state == range.get_end_state() &&
             receipt.hash == valid.hash)
@@ -129,7 +161,10 @@ class Uploader {
   ApiClient& client_;
   const std::string& name_;
   const TransferObserver& observe_;
-  UploadSession first_session_;
+  RowHashKey hash_key_{};
+  std::shared_future<UploadSession> session_;  ///< Of the last part that was begun.
+  FinishedPart group_;                         ///< The small parts that are not sent yet.
+  SegmentBuilder group_builder_;
   std::optional<std::vector<PartRange>> stored_parts_;
   UploadSummary summary_;
   std::vector<FinishedPart> parts_;
@@ -163,10 +198,16 @@ std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string
 
 UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
                            const UploadOptions& options, const TransferObserver& observe) {
-  Uploader uploader(client, name, observe,
-                    parts.size() < kManyPartsCount ? kUploadConnectionCount : kManyPartsConnectionCount);
-  for (const Part& part : parts) uploader.upload_part(part, options.thread_count);
-  return uploader.finish_upload(covers_all_states(parts) ? options.expected_input_digest : std::nullopt);
+  for (;;) {
+    Uploader uploader(client, name, observe);
+    try {
+      for (const Part& part : parts) uploader.upload_part(part, options.thread_count);
+      return uploader.finish_upload(covers_all_states(parts) ? options.expected_input_digest : std::nullopt);
+    } catch (const JobConflictError&) {
+      // The other client may have finished some members of a group, with the same rows.
+      if (!uploader.are_groups_outdated()) throw;
+    }
+  }
 }
 
 }  // namespace dfamin

@@ -42,7 +42,8 @@ class NodeJobService : public JobService {
 
   std::vector<PartRange> list_parts(const std::string& name) override {
     require_quorum();
-    const std::vector<PartRecord> records = read_part_records(node_.etcd, name, Consistency::kLinearizable);
+    const std::vector<PartRecord> records =
+        split_into_members(read_part_records(node_.etcd, name, Consistency::kLinearizable));
     std::vector<PartRange> ranges(records.size());
     std::ranges::transform(records, ranges.begin(), &PartRecord::range);
     return ranges;

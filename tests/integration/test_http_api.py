@@ -91,8 +91,9 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
     job = {"name": job_name, "job_id": call("begin_upload", name=job_name, body=part)["job_id"]}
     call("store_segment", status=400, body=b"not a segment", checksum=0, first_state=0,
          row_count=part["row_count"], **part["shape"], **job)
-    call("finish_parts", status=409, body=[{"range": part, "checksum": 0, "hash": [0, 0], "receipts": []}],
-         **job)
+    finished = {"range": part, "checksum": 0, "hash": [0, 0], "receipts": []}
+    for status, members in [(409, []), (400, [{"row_count": 1, "hash": [0, 0]}])]:
+        call("finish_parts", status=status, body=[{**finished, "members": members}], **job)
     assert call("get_status", name=job_name)["state"] == "uploading"
     call("read_rows", status=422, first_state=0, end_state=1, **job)
     status = call("submit_job", workers=2, jumps="off", **job)

@@ -187,10 +187,17 @@ def test_stale_part_is_refused_by_the_expected_digest(cluster, job_name, tmp_pat
 
 
 def test_many_small_parts_upload_repeatedly(cluster, job_name, tmp_path):
-    part_count = 1200  # More than two etcd transactions hold.
+    part_count = 1200
     paths = write_parts(tmp_path, [encode_table([state // 2], state_count=part_count, first_state=state)
                                    for state in range(part_count)])
-    cluster.run("upload", job_name, *paths[500:520])
+    # These have no neighbor, and need several etcd transactions. Later uploads form groups that overlap.
+    cluster.run("upload", job_name, *paths[1000::2])
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda first: cluster.run("upload", job_name, *paths[first:first + 400]),
+                      range(100, 500, 100)))
+    listed = json.loads(cluster.send_request("GET", f"/v1/jobs/{job_name}/parts").body)
+    assert [part["first_state"] for part in listed] == [*range(100, 800), *range(1000, part_count, 2)]
+    assert cluster.run_json("upload", job_name, *paths[150:750])["sent_bytes"] == 0
     for _ in range(2):
         status = cluster.run_json("submit", job_name, tmp_path, "--wait")
     assert status["input_digest"] == cluster.run_json("info", tmp_path)["digest"]

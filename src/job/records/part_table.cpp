@@ -23,6 +23,19 @@ std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
   return parts;
 }
 
+std::vector<PartRecord> split_into_members(std::span<const PartRecord> records) {
+  std::vector<PartRecord> parts;
+  for (const PartRecord& record : records) {
+    if (record.members.empty()) parts.push_back(record);
+    StateId state = record.range.first_state;
+    for (const auto& [row_count, hash] : record.members) {
+      parts.push_back({.range = {record.range.shape, state, row_count}, .is_hashed = true, .hash = hash});
+      state += row_count;
+    }
+  }
+  return parts;
+}
+
 Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> parts) {
   Dataset segments;
   std::vector<SegmentRange> manifests;

@@ -16,17 +16,21 @@ struct PartRecord {
   bool is_hashed = false;    ///< Release 0.1.0 recorded neither `digest` nor `hash`: see hash_stored_parts.
   std::uint64_t digest = 0;  ///< digest_rows of the stored rows.
   RowHash hash;
+  std::vector<PartMember> members;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetSegment, segment, first_state, end_state, piece_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
-                                                is_hashed, digest, hash)
+                                                is_hashed, digest, hash, members)
 
 /// In ascending order.
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name, Consistency consistency);
 
 /// Returns all parts of `job`. Throws InvalidInputError if they leave a gap, or JobNotFoundError.
 std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job);
+
+/// Returns the parts as the user wrote them: a record with members is replaced by their ranges and hashes.
+std::vector<PartRecord> split_into_members(std::span<const PartRecord> records);
 
 /// Returns the segments of `parts` in ascending order.
 Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> parts);

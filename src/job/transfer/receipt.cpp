@@ -44,7 +44,7 @@ SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const S
 }
 
 PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
-  PartRecord stored{.range = part.range, .is_hashed = true};
+  PartRecord stored{.range = part.range, .is_hashed = true, .members = part.members};
   for (const SegmentReceipt& receipt : part.receipts) {
     const StoredSegment segment = decode_receipt(receipt, job_id, part.range.shape);
     stored.segments.push_back(segment.extent);

@@ -14,7 +14,8 @@ namespace {
 
 constexpr std::size_t kMaxPartCount = 65'536;
 constexpr std::size_t kMaxCachedKeyCount = 256;
-constexpr std::size_t kPartsPerTransaction = (kMaxTransactionOperations - 1) / 2;
+/// A record with all its members takes about 20 KB.
+constexpr std::size_t kPartsPerTransaction = kMaxTransactionBytes / (100 * kMaxMemberCount);
 
 [[noreturn]] void reject_different_input(const Job& job, std::string_view difference) {
   throw JobConflictError(fmt::format(
@@ -44,36 +45,54 @@ bool covers_sealed_input(const Job& job, std::span<const FinishedPart> parts) {
   return row_count == shape.state_count && parts[0].range.shape == shape;
 }
 
-/// Throws JobConflictError unless `parts` have the rows of `stored`. Both cover the same states.
-void require_equal_rows(const Job& job, std::span<const PartRecord> stored,
-                        std::span<const FinishedPart> parts) {
-  RowHash stored_hash;
+void validate_members(const FinishedPart& part) {
+  std::uint64_t row_count = 0;
   RowHash hash;
+  for (const PartMember& member : part.members) {
+    row_count += member.row_count;
+    hash += member.hash;
+  }
+  if (part.members.empty() ||
+      (part.members.size() <= kMaxMemberCount && row_count == part.range.row_count && hash == part.hash &&
+       std::ranges::count(part.members, 0, &PartMember::row_count) == 0))
+    return;
+  throw InvalidInputError(
+      fmt::format("part at state {}: expected at most {} non-empty members that add up to it",
+                  part.range.first_state, kMaxMemberCount));
+}
+
+/// Throws JobConflictError unless the rows of `stored` have `hash`.
+void require_hash(const NodeContext& node, const Job& job, std::span<PartRecord> stored,
+                  const RowHash& hash) {
+  hash_stored_parts(node, job, stored);
+  RowHash stored_hash;
   for (const PartRecord& record : stored) stored_hash += record.hash;
-  for (const FinishedPart& part : parts) hash += part.hash;
   if (hash == stored_hash) return;
   reject_different_input(job, fmt::format("states {} to {} have other rows", stored.front().range.first_state,
                                           stored.back().range.get_end_state() - 1));
 }
 
-/// Returns the non-empty `parts` that are not stored. Throws if one differs from its stored version.
+/// Returns the non-empty `parts` that are not stored. Throws if one differs from its stored version, or if
+/// only some of its members are stored.
 std::vector<FinishedPart> select_new_parts(const NodeContext& node, const Job& job,
                                            const NeighboringParts& stored,
                                            std::span<const FinishedPart> parts) {
+  std::vector<PartRecord> stored_members = split_into_members(stored.records);
+  const auto is_stored = [&](const PartRecord& member) {
+    const auto found = std::ranges::partition_point(stored_members, [&](const PartRecord& other) {
+      return other.range.get_end_state() < member.range.get_end_state();
+    });
+    if (found == stored_members.end() || found->range != member.range) return false;
+    require_hash(node, job, {found, 1}, member.hash);
+    return true;
+  };
   std::vector<FinishedPart> new_parts;
   std::vector<Part> descriptions;
   for (const FinishedPart& part : parts) {
-    const auto found = std::ranges::partition_point(stored.records, [&](const PartRecord& other) {
-      return other.range.get_end_state() < part.range.get_end_state();
-    });
-    if (found == stored.records.end() || found->range != part.range) {
-      descriptions.push_back(describe_part(part.range, "new"));
-      if (part.range.row_count > 0) new_parts.push_back(part);
-    } else {
-      PartRecord record = *found;
-      hash_stored_parts(node, job, {&record, 1});
-      require_equal_rows(job, {&record, 1}, {&part, 1});
-    }
+    const PartRecord record{.range = part.range, .hash = part.hash, .members = part.members};
+    if (std::ranges::all_of(split_into_members({&record, 1}), is_stored)) continue;
+    descriptions.push_back(describe_part(part.range, "new"));
+    if (part.range.row_count > 0) new_parts.push_back(part);
   }
   require_compatible_parts(job, stored, descriptions);
   return new_parts;
@@ -123,8 +142,8 @@ UploadSession UploadService::open_session(const std::string& name, const PartRan
       {{compare_create_revision(keys.record, 0)},
        {make_put(keys.record, encode_record(JobRecord{.created_at = get_unix_time()})),
         keys.make_activity_update()},
-       {make_get(keys.record), make_get(keys.get_part_key(part.get_end_state())),
-        make_get_prefix(keys.get_receipt_prefix(part.first_state)), keys.make_activity_update()}});
+       {make_get(keys.record), make_get_prefix(keys.get_receipt_prefix(part.first_state)),
+        keys.make_activity_update()}});
   if (result.succeeded) {
     spdlog::info("event=job_created job={} job_id={}", name, result.revision);
     return {static_cast<JobId>(result.revision)};
@@ -132,20 +151,15 @@ UploadSession UploadService::open_session(const std::string& name, const PartRan
 
   const Job job = decode_job(result.entries[0].at(0));
   require_not_abandoned(job);
-  if (!result.entries[1].empty() &&
-      decode_record(result.entries[1][0].value).get<PartRecord>().range == part) {
-    return {job.id, /*is_stored=*/true};
-  }
   if (job.record.state != JobState::kUploading && job.record.specification.shape == part.shape) {
     return {job.id, /*is_stored=*/true};
   }
-  NeighboringParts other_parts =
+  const NeighboringParts other_parts =
       read_neighboring_parts(node_.etcd, name, part.first_state, part.get_end_state());
-  // Another client may have finished the same part since the transaction.
-  other_parts.total_count -=
-      std::erase_if(other_parts.records, [&](const PartRecord& record) { return record.range == part; });
+  if (std::ranges::count(split_into_members(other_parts.records), part, &PartRecord::range) > 0)
+    return {job.id, /*is_stored=*/true};
   require_compatible_parts(job, other_parts, {&description, 1});
-  return {job.id, /*is_stored=*/false, receipt_log_.collect_receipts(job.id, part, result.entries[2])};
+  return {job.id, /*is_stored=*/false, receipt_log_.collect_receipts(job.id, part, result.entries[1])};
 }
 
 SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_id, const PartRange& part,
@@ -158,7 +172,6 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
     require_not_abandoned(job);
     job_id = job.id;
   }
-  const std::size_t size = segment.size();
   const auto [summary, digest, hash] = validate_segment(segment, part, checksum, get_hash_key(name, job_id));
   const SegmentRef stored =
       node_.storage.open_store(job_id)->put_segment(std::move(segment), Retention::kInput).get();
@@ -169,8 +182,7 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
                      digest,
                      hash},
                     job_id, part.shape);
-  if (!is_small_part(part, summary.range.row_count, size))
-    receipt_log_.add_receipt(name, job_id, part, receipt);
+  receipt_log_.add_receipt(name, job_id, part, receipt);
   return receipt;
 }
 
@@ -178,6 +190,7 @@ void UploadService::finish_parts(const std::string& name, JobId job_id, std::spa
   std::vector<Part> descriptions;
   for (const FinishedPart& part : parts) descriptions.push_back(describe_part(part.range, "new"));
   validate_parts(descriptions);
+  std::ranges::for_each(parts, validate_members);
   for (std::vector<FinishedPart> pending(parts.begin(), parts.end()); !pending.empty();) {
     const StateId first_state =
         std::ranges::min(pending | std::views::transform(&FinishedPart::range), {}, &PartRange::first_state)
@@ -193,8 +206,9 @@ void UploadService::finish_parts(const std::string& name, JobId job_id, std::spa
     if (is_sealed && covers_sealed_input(job, pending)) {
       // The two may be divided differently.
       std::vector<PartRecord> records = read_covering_parts(node_.etcd, job);
-      hash_stored_parts(node_, job, records);
-      return require_equal_rows(job, records, pending);
+      RowHash hash;
+      for (const FinishedPart& part : pending) hash += part.hash;
+      return require_hash(node_, job, records, hash);
     }
     pending = select_new_parts(node_, job, stored, pending);
     // If it was sealed after `stored` was read, the next iteration finds parts that leave no gap.
