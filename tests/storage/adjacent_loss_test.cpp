@@ -26,22 +26,22 @@ struct HostsFile {
   }
 };
 
-PlacementLog extend_log(const PlacementLog& placement, Kind kind, const std::set<NodeId>& nodes,
-                        const HostsFile& hosts = {}) {
+std::string encode_change(const PlacementLog& placement, Kind kind, const std::set<NodeId>& nodes,
+                          const HostsFile& hosts = {}) {
   std::vector<PlacementEvent> events;
   events.reserve(nodes.size());
   for (const NodeId node : nodes)
     events.push_back({.kind = kind, .node = node, .domains = hosts.get_domains(node)});
-  return PlacementLog(placement.encode_extended(events));
+  return placement.encode_extended(events);
 }
 
 /// The log of release 0.1.0.
 PlacementLog create_old_log(NodeId node_count, const HostsFile& hosts = {}) {
-  return extend_log(PlacementLog(), Kind::kJoin, make_node_range(0, node_count), hosts);
+  return PlacementLog(encode_change(PlacementLog(), Kind::kJoin, make_node_range(0, node_count), hosts));
 }
 
 PlacementLog upgrade_log(const PlacementLog& placement) {
-  return extend_log(placement, Kind::kSpreadByPosition, {0});
+  return PlacementLog(encode_change(placement, Kind::kSpreadByPosition, {0}));
 }
 
 std::vector<NodeId> list_node_counts() {
@@ -140,7 +140,8 @@ TEST(AdjacentLossTest, EarlierSegmentsSurviveAnyThirdAfterMembershipChanges) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 100; ++trial) {
     NodeId end_node = 1 + random() % 100;
-    std::unique_ptr<PlacementLog> placement(new PlacementLog(upgrade_log(create_old_log(end_node))));
+    auto placement =
+        std::make_unique<PlacementLog>(encode_change(create_old_log(end_node), Kind::kSpreadByPosition, {0}));
     std::vector<WritePlan> plans;
     for (int change = 0; change < 6; ++change) {
       std::ranges::copy(plan_writes(*placement), std::back_inserter(plans));
@@ -148,8 +149,8 @@ TEST(AdjacentLossTest, EarlierSegmentsSurviveAnyThirdAfterMembershipChanges) {
       const NodeId begin = is_growth ? end_node : random() % end_node;
       const NodeId end = begin + 1 + random() % (is_growth ? 150 : placement->get_topology().size() / 3);
       if (is_growth) end_node = end;
-      placement.reset(new PlacementLog(
-          extend_log(*placement, is_growth ? Kind::kJoin : Kind::kLeave, make_node_range(begin, end))));
+      placement = std::make_unique<PlacementLog>(
+          encode_change(*placement, is_growth ? Kind::kJoin : Kind::kLeave, make_node_range(begin, end)));
       if (placement->get_topology().size() < 31) continue;
       for (const WritePlan& plan : plans) ASSERT_TRUE(survives_any_third(*placement, plan.segment)) << trial;
     }
