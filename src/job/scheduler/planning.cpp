@@ -21,8 +21,8 @@ constexpr std::uint64_t kMinBatchBytes = 256 << 10;
 constexpr std::uint64_t kMaxBatchBytes = 512 << 20;
 /// After a shortage, a job gets this multiple of the memory if possible, and batches smaller by this factor.
 constexpr std::uint64_t kShortageFactor = 4;
-/// Erasure coding doubles the bytes, and a tenth of the disks may be unreachable.
-constexpr std::uint64_t kDiskBytesPerStoredPercent = 240;
+/// Erasure coding multiplies the bytes by up to 2.25, and a tenth of the disks may be unreachable.
+constexpr std::uint64_t kDiskBytesPerStoredPercent = 250;
 
 /// Up to about four seconds of computing, one node wins because its rounds cross no network.
 constexpr std::uint64_t kSingleNodeTransitionsPerThread = 1 << 27;
