@@ -1,0 +1,221 @@
+// golden/NAME.VERSION holds one sample in one version of a stored format. The file of a released version
+// never changes. After raising a version, run this test with DFAMIN_WRITE_GOLDEN_FILES=1 to add the missing
+// file.
+#include <gmock/gmock.h>
+
+#include "automaton/stored_automaton.h"
+#include "base/file.h"
+#include "base/format_version.h"
+#include "base/memory_store.h"
+#include "base/record_codec.h"
+#include "cluster/membership/records.h"
+#include "job/records/checkpoint_store.h"
+#include "job/records/manifests.h"
+#include "job/records/part_table.h"
+#include "storage/fragment_record.h"
+#include "tests/support/temporary_directory.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+const SegmentRef kSegment{{1, 2, 3}, 4};
+const Dataset kDataset{{kSegment, 5, 6, 7}, {{{8, 9, 10}, 11}, 6, 12, 13}};
+constexpr Shape kShape{300, 5, 7};
+
+template <typename Values>
+Bytes copy_bytes(const Values& values) {
+  return Bytes(std::as_bytes(std::span(values)));
+}
+
+/// Returns the golden file of the current `version`, whose encoding of the sample is `encoded`.
+Bytes read_current_file(const std::string& name, std::uint32_t version, ByteSpan encoded) {
+  const fs::path path = fs::path(GOLDEN_DIRECTORY) / fmt::format("{}.{}", name, version);
+  if (!fs::exists(path) && std::getenv("DFAMIN_WRITE_GOLDEN_FILES") != nullptr)
+    write_file_atomically(path, std::string(view_as_text(encoded)));
+  return copy_bytes(read_file(path));
+}
+
+void expect_unchanged(const std::string& name, std::uint32_t version, const Bytes& encoded) {
+  EXPECT_TRUE(read_current_file(name, version, encoded) == encoded)
+      << name << " changed without a new version";
+}
+
+std::vector<Bytes> read_all_versions(const std::string& name) {
+  std::vector<Bytes> contents;
+  for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(GOLDEN_DIRECTORY), {})) {
+    if (path.stem() == name) contents.push_back(copy_bytes(read_file(path)));
+  }
+  EXPECT_FALSE(contents.empty()) << name;
+  return contents;
+}
+
+std::uint32_t read_version(ByteSpan encoded) { return ByteReader(encoded).read_value<std::uint32_t>(); }
+
+Bytes raise_version(Bytes encoded) {
+  encoded[0] = static_cast<std::byte>(read_version(encoded) + 1);
+  return encoded;
+}
+
+class GoldenTest : public testing::Test {
+ protected:
+  SegmentRef store_bytes(Bytes content) {
+    return store.put_segment(std::move(content), Retention::kInput).get();
+  }
+  Bytes load_bytes(const SegmentRef& segment) {
+    return Bytes(store.read_ranges(std::array{SegmentRange{segment, 0, segment.size}})[0].bytes);
+  }
+
+  /// A golden manifest includes its slice table. Returns a segment with the next version of the manifest.
+  SegmentRef check_manifest(const std::string& name, const SegmentRef& segment) {
+    const Bytes content = read_slices(store, segment);
+    expect_unchanged(name, read_version(content), load_bytes(segment));
+    EXPECT_THROW(read_slices(store, store_bytes(raise_version(load_bytes(segment)))),
+                 UnsupportedVersionError);
+    return SliceWriter(store, Retention::kInput).write_slices(raise_version(content));
+  }
+
+  MemoryStore store{/*is_remote=*/true};
+};
+
+TEST_F(GoldenTest, InputManifest) {
+  const SegmentRef newer =
+      check_manifest("input-manifest", write_input_manifest(store, {{kShape, kDataset}, 42}));
+  EXPECT_THROW(read_input_manifest(store, newer), UnsupportedVersionError);
+  for (const Bytes& golden : read_all_versions("input-manifest")) {
+    const InputManifest manifest = read_input_manifest(store, store_bytes(golden));
+    EXPECT_EQ(manifest.automaton.shape, kShape);
+    EXPECT_TRUE(copy_bytes(manifest.automaton.rows) == copy_bytes(kDataset));
+    EXPECT_EQ(manifest.checksum, 42);
+  }
+}
+
+TEST_F(GoldenTest, ResultManifest) {
+  const SegmentRef newer =
+      check_manifest("result-manifest", write_result_manifest(store, {42, kDataset, {kDataset[1]}}));
+  EXPECT_THROW(read_result_manifest(store, newer), UnsupportedVersionError);
+  for (const Bytes& golden : read_all_versions("result-manifest")) {
+    const ResultManifest manifest = read_result_manifest(store, store_bytes(golden));
+    EXPECT_EQ(manifest.digest, 42);
+    EXPECT_TRUE(copy_bytes(manifest.row_index) == copy_bytes(kDataset));
+    EXPECT_TRUE(copy_bytes(manifest.state_map_index) == copy_bytes(Dataset{kDataset[1]}));
+  }
+}
+
+// Only the current version of a checkpoint is readable.
+TEST_F(GoldenTest, Checkpoint) {
+  Checkpoint checkpoint{
+      .input = {kShape, kDataset}, .input_checksum = 42, .progress = {Phase::kRounds, 2, 9}};
+  checkpoint.log.resize(1);
+  checkpoint.quotient.jumps.resize(1);
+  const Bytes encoded = encode_checkpoint(checkpoint);
+  expect_unchanged("checkpoint", read_version(encoded), encoded);
+  EXPECT_THROW(decode_checkpoint(raise_version(encoded)), UnsupportedVersionError);
+}
+
+// The encoders of pieces may improve within a version, so their bytes are not compared.
+TEST_F(GoldenTest, SegmentOfRows) {
+  Automaton automaton{kShape, {kShape.symbol_count}};
+  for (StateId state = 0; state < kShape.state_count; ++state) {
+    automaton.rows.labels.push_back(state % 3);
+    for (StateId symbol = 0; symbol < kShape.symbol_count; ++symbol)
+      automaton.rows.targets.push_back(symbol == state % 5 ? state * 7 % kShape.state_count : state / 100);
+  }
+  StoredAutomaton stored = store_automaton(store, automaton);
+  const Bytes encoded = load_bytes(stored.rows.at(0).segment);
+  read_current_file("row-segment", read_version(encoded), encoded);
+  EXPECT_THROW(parse_segment(share_bytes(raise_version(encoded))), UnsupportedVersionError);
+  for (const Bytes& golden : read_all_versions("row-segment")) {
+    stored.rows[0].segment = store_bytes(golden);
+    EXPECT_TRUE(load_automaton(store, stored) == automaton);
+  }
+}
+
+TEST_F(GoldenTest, SegmentOfAColumn) {
+  Buffer<StateId> column;
+  for (StateId state = 0; state < kShape.state_count; ++state) column.push_back(state * state / 100);
+  SegmentBuilder builder;
+  builder.add_piece(0, column.size(), encode_records(column));
+  DatasetSegment extent = builder.get_extent();
+  const Bytes encoded = builder.take_segment();
+  read_current_file("column-segment", read_version(encoded), encoded);
+  for (const Bytes& golden : read_all_versions("column-segment")) {
+    extent.segment = store_bytes(golden);
+    EXPECT_TRUE(load_column<StateId>(store, {extent}) == column);
+  }
+}
+
+// Covers the locator, the checksums and the erasure code.
+TEST_F(GoldenTest, Fragments) {
+  const Bytes content = copy_bytes(kDataset);
+  const storage::Locator locator{1, 2, 3, 0b11111, 4, 3, 5, Retention::kResult};
+  const SegmentRef segment{std::bit_cast<decltype(SegmentRef::locator)>(locator), content.size()};
+  Bytes pack;
+  for (const Bytes& record : storage::encode_segment(42, segment, content)) pack.append(record);
+  expect_unchanged("fragments", view_as_text(pack)[7] - '0', pack);
+  for (const Bytes& golden : read_all_versions("fragments"))
+    EXPECT_EQ(storage::parse_record_header(golden).value().segment, segment);
+}
+
+// The stripes are derived from the log, and locate the stored fragments.
+TEST_F(GoldenTest, PlacementLog) {
+  using Kind = storage::PlacementEvent::Kind;
+  std::vector<storage::PlacementEvent> joins;
+  for (NodeId node = 0; node < 70; ++node) joins.push_back({.node = node, .domains = {node % 3, node / 2}});
+  std::string encoded = storage::PlacementLog().encode_extended(joins);
+  for (const storage::PlacementEvent& event :
+       {storage::PlacementEvent{0, Kind::kLeave, 5}, {0, Kind::kSpreadByPosition}})
+    encoded = storage::PlacementLog(encoded).encode_extended({&event, 1});
+  expect_unchanged("placement-log", read_version(view_as_bytes(encoded)), copy_bytes(encoded));
+  for (const Bytes& golden : read_all_versions("placement-log")) {
+    const storage::PlacementLog log(view_as_text(golden));
+    std::string stripes;
+    for (std::uint32_t version = 1; version <= log.get_version(); ++version) {
+      for (const storage::Stripe& stripe : log.get_stripes(version))
+        stripes += json(stripe.slots).dump() + "\n";
+    }
+    expect_unchanged("stripes", read_version(golden), copy_bytes(stripes));
+  }
+}
+
+/// Within a version, a JSON record may gain fields that have defaults. It never loses one.
+template <typename Record>
+void check_json_record(const std::string& name, const Record& sample) {
+  const std::string encoded = encode_record(sample);
+  json newer = json::parse(encoded);
+  read_current_file(name, newer["version"], view_as_bytes(encoded));
+  newer["version"] = newer["version"].get<int>() + 1;
+  EXPECT_THROW(decode_record(newer.dump()), UnsupportedVersionError);
+  for (const Bytes& golden : read_all_versions(name)) {
+    json fields = decode_record(std::string(view_as_text(golden)));
+    fields.erase("version");
+    for (const json& change : json::diff(fields, fields.get<Record>()))
+      EXPECT_EQ(change["op"], "add") << name << change;
+  }
+}
+
+TEST_F(GoldenTest, JobRecords) {
+  JobRecord job{.state = JobState::kComplete, .specification = {kShape, kSegment, 42}, .result = kSegment};
+  job.plan.participants.push_back({1, 2, 3, 4});
+  job.add_recovery({5, "rounds", "node 1 stopped", 6.5});
+  check_json_record("job-record", job);
+  check_json_record("progress-record",
+                    ProgressRecord{.checkpoint = kSegment, .current = {Phase::kOutput, 2}});
+  check_json_record("part-record", PartRecord{.range = {kShape, 1, 2}, .checksum = 42, .manifest = kSegment});
+}
+
+TEST_F(GoldenTest, StateFile) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "state.json";
+  write_state_file(path, {{"address", NodeAddress{1, "host", 2, 3, 4, 5}}});
+  json state = read_state_file(path).value();
+  expect_unchanged("state-file", state["version"], copy_bytes(read_file(path)));
+  state["version"] = state["version"].get<int>() + 1;
+  write_file_atomically(path, state.dump());
+  EXPECT_THROW(read_state_file(path), UnsupportedVersionError);
+}
+
+}  // namespace
+}  // namespace dfamin
