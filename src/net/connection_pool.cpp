@@ -53,9 +53,8 @@ std::shared_ptr<Connection> ConnectionPool::get_connection(NodeId peer) {
 void ConnectionPool::accept_socket(asio::ip::tcp::socket socket) {
   const std::lock_guard lock(mutex_);
   if (is_shut_down_) return;
-  const asio::ip::tcp protocol = socket.local_endpoint().protocol();
   const auto connection =
-      std::make_shared<Connection>(context_, asio::ip::tcp::socket(io_, protocol, socket.release()));
+      std::make_shared<Connection>(context_, move_socket(std::move(socket), io_.get_executor()));
   connections_.insert(connection);
   connection->start_io();
 }

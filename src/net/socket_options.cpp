@@ -1,10 +1,7 @@
 #include "net/socket_options.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <netinet/tcp.h>
-
-#include <boost/asio/ip/v6_only.hpp>
 
 namespace dfamin {
 namespace {
@@ -44,25 +41,14 @@ void select_loss_based_congestion_control(asio::ip::tcp::socket& socket) {
   }
 }
 
-asio::ip::tcp::acceptor open_acceptor(const asio::any_io_executor& executor, const PeerAddress& address) try {
-  asio::ip::tcp::endpoint endpoint(
-      asio::ip::make_address(address.host == kAllAddresses ? "::" : address.host), address.port);
-  asio::ip::tcp::acceptor acceptor(executor);
-  boost::system::error_code error;
-  acceptor.open(endpoint.protocol(), error);
-  if (error && address.host == kAllAddresses) return open_acceptor(executor, {"0.0.0.0", address.port});
-  if (error) throw boost::system::system_error(error);
-  set_close_on_exec(acceptor.native_handle());
-  if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
-  acceptor.set_option(asio::socket_base::reuse_address(true));
-  acceptor.bind(endpoint);
-  acceptor.listen();
-  return acceptor;
-} catch (const boost::system::system_error& error) {
-  throw std::system_error(error.code(), fmt::format("cannot listen on {}:{}", address.host, address.port));
+asio::ip::tcp::socket move_socket(asio::ip::tcp::socket socket, const asio::any_io_executor& executor) {
+  set_close_on_exec(socket.native_handle());
+  const asio::ip::tcp protocol = socket.local_endpoint().protocol();
+  return {executor, protocol, socket.release()};
 }
 
 void configure_acceptor(asio::ip::tcp::acceptor& acceptor, std::chrono::milliseconds timeout) {
+  set_close_on_exec(acceptor.native_handle());
   set_option(acceptor.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT,
              std::chrono::ceil<std::chrono::seconds>(timeout).count());
 }

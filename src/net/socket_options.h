@@ -3,8 +3,6 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <chrono>
 
-#include "net/transport.h"
-
 namespace dfamin {
 
 namespace asio = boost::asio;
@@ -13,8 +11,8 @@ namespace asio = boost::asio;
 /// probe stays unacknowledged for `timeout`. Throws std::system_error.
 void configure_connected_socket(asio::ip::tcp::socket& socket, std::chrono::milliseconds timeout);
 
-/// Listens on `address`, whose host is numeric or kAllAddresses. Throws std::system_error.
-asio::ip::tcp::acceptor open_acceptor(const asio::any_io_executor& executor, const PeerAddress& address);
+/// Passes an accepted socket to the threads of `executor`.
+asio::ip::tcp::socket move_socket(asio::ip::tcp::socket socket, const asio::any_io_executor& executor);
 
 /// Makes `acceptor` report a connection only when its first byte has arrived or `timeout` has passed.
 void configure_acceptor(asio::ip::tcp::acceptor& acceptor, std::chrono::milliseconds timeout);

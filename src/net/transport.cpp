@@ -49,7 +49,8 @@ class Transport::Impl {
       pools_.emplace_back(static_cast<Lane>(lane), options_, tls_,
                           std::bind_front(&Impl::dispatch_request, this));
     }
-    listener_.emplace(options_, std::bind_front(&Impl::accept_socket, this));
+    listener_.emplace(options_.listen_address, options_.connection_timeout,
+                      std::bind_front(&Impl::accept_socket, this));
     listen_port_ = listener_->get_port();
   }
 
@@ -71,10 +72,13 @@ class Transport::Impl {
   }
 
  private:
-  void accept_socket(Lane lane, asio::ip::tcp::socket socket) {
+  void accept_socket(asio::ip::tcp::socket socket) {
+    std::uint8_t lane = 0;
+    socket.non_blocking(true);
+    socket.read_some(asio::buffer(&lane, 1));
     std::size_t connection_count = 0;
     for (const ConnectionPool& pool : pools_) connection_count += pool.get_connection_count();
-    if (connection_count < options_.max_connection_count) get_pool(lane).accept_socket(std::move(socket));
+    if (connection_count < options_.max_connection_count) pools_.at(lane).accept_socket(std::move(socket));
   }
 
   void dispatch_request(NodeId source, MethodId method, Bytes request, const Responder& responder) {

@@ -1,6 +1,5 @@
 #include "server/http_server.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -14,7 +13,7 @@
 #include "api/protocol.h"
 #include "base/clock.h"
 #include "base/periodic_task.h"
-#include "net/socket_options.h"
+#include "net/listener.h"
 #include "server/connection_table.h"
 #include "server/limits.h"
 #include "server/worker_pool.h"
@@ -22,28 +21,25 @@
 namespace dfamin {
 namespace {
 
-namespace net = boost::asio;
 namespace http = boost::beast::http;
-using net::awaitable;
-using net::use_awaitable;
-using net::ip::tcp;
+using asio::awaitable;
+using asio::use_awaitable;
+using asio::ip::tcp;
 using HeaderParser = http::request_parser<http::empty_body>;
 
 constexpr std::size_t kEventLoopCount = 4;
 constexpr std::chrono::seconds kLingerTimeout{2};
 constexpr std::chrono::milliseconds kSweepInterval{500};
-constexpr std::chrono::milliseconds kAcceptRetryInterval{50};
 
 /// Has one thread, so the operations of a connection never run concurrently.
-struct EventLoop : net::thread_pool {
-  EventLoop() : net::thread_pool(1) {}
+struct EventLoop : asio::thread_pool {
+  EventLoop() : asio::thread_pool(1) {}
 };
 
 struct ServerContext {
   Router router;
-  net::ssl::context tls_context{net::ssl::context::tlsv13_server};
+  asio::ssl::context tls_context{asio::ssl::context::tlsv13_server};
   ConnectionTable connections;
-  /// The last one accepts: it is destroyed first, with the socket that it has prepared for another loop.
   std::array<EventLoop, kEventLoopCount> event_loops;
   /// Indexed by RequestClass.
   std::array<WorkerPool, 3> worker_pools{WorkerPool(kMaxControlThreadCount),
@@ -93,7 +89,7 @@ class Connection {
   awaitable<void> serve_requests() {
     if (!context_.connections.add_connection(descriptor_)) co_return;
     stream_.next_layer().set_option(tcp::no_delay(true));
-    co_await stream_.async_handshake(net::ssl::stream_base::server, use_awaitable);
+    co_await stream_.async_handshake(asio::ssl::stream_base::server, use_awaitable);
     HttpResponse refusal;
     try {
       for (bool keep_alive = true; keep_alive;) keep_alive = co_await serve_request();
@@ -132,7 +128,7 @@ class Connection {
     parser.header_limit(kMaxHeaderSize);
     parser.body_limit(std::numeric_limits<std::uint64_t>::max());  // admit_request applies the route's limit.
     boost::system::error_code error;
-    co_await http::async_read_header(stream_, buffer_, parser, net::redirect_error(use_awaitable, error));
+    co_await http::async_read_header(stream_, buffer_, parser, asio::redirect_error(use_awaitable, error));
     if (!error) co_return;
     if (error == http::error::header_limit || error == http::error::buffer_overflow) {
       throw HttpError(http_status::kHeaderTooLarge,
@@ -167,12 +163,12 @@ class Connection {
 
   awaitable<Bytes> read_body(std::size_t size) {
     Bytes body(size);
-    std::size_t offset = net::buffer_copy(net::buffer(body.data(), size), buffer_.data());
+    std::size_t offset = asio::buffer_copy(asio::buffer(body.data(), size), buffer_.data());
     buffer_.consume(offset);
     while (offset < size) {
       set_state(ConnectionState::kBusy, kBodySliceTimeout);
-      const auto slice = net::buffer(body.data() + offset, std::min(size - offset, kBodySliceSize));
-      offset += co_await net::async_read(stream_, slice, use_awaitable);
+      const auto slice = asio::buffer(body.data() + offset, std::min(size - offset, kBodySliceSize));
+      offset += co_await asio::async_read(stream_, slice, use_awaitable);
     }
     co_return body;
   }
@@ -180,15 +176,15 @@ class Connection {
   awaitable<void> write_bytes(ByteSpan bytes) {
     while (!bytes.empty()) {
       set_state(ConnectionState::kBusy, kBodySliceTimeout);
-      const auto slice = net::buffer(bytes.data(), std::min(bytes.size(), kBodySliceSize));
-      bytes = bytes.subspan(co_await net::async_write(stream_, slice, use_awaitable));
+      const auto slice = asio::buffer(bytes.data(), std::min(bytes.size(), kBodySliceSize));
+      bytes = bytes.subspan(co_await asio::async_write(stream_, slice, use_awaitable));
     }
   }
 
   awaitable<HttpResponse> run_handler(RequestHandler handler, Bytes body, bool send_heartbeats) {
     // The worker refers to these variables, so this coroutine does not end before `is_done`.
     const auto executor = stream_.get_executor();
-    net::steady_timer timer(executor);
+    asio::steady_timer timer(executor);
     HttpResponse response;
     bool is_done = false;
     context_.worker_pools.at(static_cast<std::size_t>(handler.request_class)).submit_task([&, executor] {
@@ -197,20 +193,20 @@ class Connection {
       } catch (const std::exception& error) {
         response = make_error_response(error);
       }
-      net::post(executor, [&] {
+      asio::post(executor, [&] {
         is_done = true;
         timer.cancel();
       });
     });
     constexpr std::string_view kHeartbeat = "HTTP/1.1 102 Processing\r\n\r\n";
     boost::system::error_code ignored;
-    auto ignore_error = net::redirect_error(use_awaitable, ignored);
+    auto ignore_error = asio::redirect_error(use_awaitable, ignored);
     while (!is_done) {
       set_state(ConnectionState::kBusy, kBodySliceTimeout);
       timer.expires_after(kHeartbeatInterval);
       co_await timer.async_wait(ignore_error);
       if (!is_done && send_heartbeats)
-        co_await net::async_write(stream_, net::buffer(kHeartbeat), ignore_error);
+        co_await asio::async_write(stream_, asio::buffer(kHeartbeat), ignore_error);
     }
     co_return response;
   }
@@ -220,7 +216,7 @@ class Connection {
   awaitable<void> refuse_request(const HttpResponse& response) {
     set_state(ConnectionState::kUnauthenticated, kLingerTimeout);
     const std::string text = format_response_header(response, false).append(view_as_text(response.body));
-    co_await net::async_write(stream_, net::buffer(text), use_awaitable);
+    co_await asio::async_write(stream_, asio::buffer(text), use_awaitable);
     tcp::socket& socket = stream_.next_layer();
     socket.shutdown(tcp::socket::shutdown_send);
     buffer_.clear();
@@ -238,7 +234,7 @@ class Connection {
 
   ServerContext& context_;
   const int descriptor_;
-  net::ssl::stream<tcp::socket> stream_;
+  asio::ssl::stream<tcp::socket> stream_;
   boost::beast::flat_buffer buffer_{kMaxHeaderSize};
 };
 
@@ -247,29 +243,11 @@ awaitable<void> serve_connection(ServerContext& context, tcp::socket socket) {
   co_await connection.serve_requests();
 }
 
-awaitable<void> accept_connections(ServerContext& context, tcp::acceptor& acceptor) {
-  net::steady_timer timer(acceptor.get_executor());
-  for (std::size_t index = 0;; ++index) {
-    const auto executor = context.event_loops.at(index % kEventLoopCount).get_executor();
-    tcp::socket socket(executor);
-    boost::system::error_code error;
-    co_await acceptor.async_accept(socket, net::redirect_error(use_awaitable, error));
-    if (error) {
-      spdlog::warn("cannot accept an HTTP connection: {}", error.message());
-      timer.expires_after(kAcceptRetryInterval);
-      co_await timer.async_wait(use_awaitable);
-      continue;
-    }
-    fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    net::co_spawn(executor, serve_connection(context, std::move(socket)), net::detached);
-  }
-}
-
 }  // namespace
 
 struct HttpServer::State {
   ServerContext context;
-  tcp::acceptor acceptor{context.event_loops.back()};
+  std::optional<Listener> listener;
   PeriodicTask sweeper{"HTTP timeouts", kSweepInterval,
                        [this] { context.connections.close_expired_connections(); }};
 };
@@ -278,18 +256,23 @@ HttpServer::HttpServer(const ListenerOptions& options, Router router) : state_(s
   ServerContext& context = state_->context;
   context.router = std::move(router);
   try {
-    context.tls_context.use_certificate_chain(net::buffer(options.certificate_pem));
-    context.tls_context.use_private_key(net::buffer(options.private_key_pem), net::ssl::context::pem);
+    context.tls_context.use_certificate_chain(asio::buffer(options.certificate_pem));
+    context.tls_context.use_private_key(asio::buffer(options.private_key_pem), asio::ssl::context::pem);
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot serve HTTPS on {}:{}: {}", options.address, options.port,
                                          error.code().message()));
   }
-  state_->acceptor =
-      open_acceptor(context.event_loops.back().get_executor(), {options.address, options.port});
-  net::co_spawn(context.event_loops.back(), accept_connections(context, state_->acceptor), net::detached);
+  state_->listener.emplace(
+      PeerAddress{options.address, options.port}, std::chrono::milliseconds(0),
+      [&context, index = std::size_t{0}](tcp::socket socket) mutable {
+        const auto executor = context.event_loops.at(index++ % kEventLoopCount).get_executor();
+        asio::co_spawn(executor, serve_connection(context, move_socket(std::move(socket), executor)),
+                       asio::detached);
+      });
 }
 
 HttpServer::~HttpServer() {
+  state_->listener.reset();
   // The coroutines stay suspended, and are destroyed with their loops, after the workers have ended.
   for (EventLoop& loop : state_->context.event_loops) {
     loop.stop();
@@ -297,6 +280,6 @@ HttpServer::~HttpServer() {
   }
 }
 
-std::uint16_t HttpServer::get_port() const { return state_->acceptor.local_endpoint().port(); }
+std::uint16_t HttpServer::get_port() const { return state_->listener->get_port(); }
 
 }  // namespace dfamin
