@@ -67,8 +67,11 @@ class CountingRank final : public Communicator, public ProgressSink {
 std::string get_step_name(const Checkpoint& result, Phase phase, std::uint32_t round) {
   if (phase == Phase::kVerification) return "verification";
   if (phase != Phase::kRounds) return "other";
-  return std::ranges::count(result.quotient.jumps, round, &JumpCertificate::round) != 0 ? "jump_rounds"
-                                                                                        : "plain_rounds";
+  const std::uint32_t hash_round_count = result.quotient.traces.pass_count * kHashRoundsPerPass;
+  if (round < hash_round_count) return "hash_rounds";
+  return std::ranges::count(result.quotient.jumps, round - hash_round_count, &JumpCertificate::round) != 0
+             ? "jump_rounds"
+             : "plain_rounds";
 }
 
 nlohmann::json measure_job(const std::vector<std::string>& paths, Rank rank_count, JumpMode jump_mode) {
@@ -98,7 +101,7 @@ nlohmann::json measure_job(const std::vector<std::string>& paths, Rank rank_coun
     }
   }
   return {{"digest", fmt::format("{:016x}", result.digest)},
-          {"round_count", result.progress.round},
+          {"round_count", result.get_reported_progress().round},
           {"jump_count", result.quotient.jumps.size()},
           {"operation_counts", operation_counts},
           {"bytes_per_state", bytes_per_state},

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "automaton/dataset.h"
+#include "automaton/trace.h"
 
 namespace dfamin {
 
@@ -69,6 +70,7 @@ struct Quotient {
   /// predecessor of lower depth. Empty if the state numbers, with the start lowest, have that property.
   Dataset search_depths;
   std::vector<JumpCertificate> jumps;
+  TraceCertificate traces;  ///< Round 0 splits by them too.
 };
 
 }  // namespace dfamin

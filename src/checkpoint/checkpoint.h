@@ -33,6 +33,13 @@ struct Checkpoint {
   /// The lowest block that was born in `round` or later. Requires `round` <= `progress.round`.
   StateId get_first_block(std::uint32_t round) const { return round == 0 ? 1 : block_counts[round - 1]; }
 
+  /// `progress` as users see it: its `round` also counts the hash rounds, which precede round 0.
+  Progress get_reported_progress() const {
+    Progress reported = progress;
+    reported.round += quotient.traces.pass_count * kHashRoundsPerPass;
+    return reported;
+  }
+
   StoredAutomaton input;
   std::uint64_t input_checksum = 0;  ///< The transition checksum, computed from the user's files.
 

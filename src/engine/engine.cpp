@@ -29,6 +29,7 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
       .output_chunk_count = checkpoint.output_chunk_count,
       .verification_progress = checkpoint.verification_progress};
   for (JumpCertificate& jump : shared.quotient.jumps) jump.records.clear();
+  shared.quotient.traces = {checkpoint.quotient.traces.seed, checkpoint.quotient.traces.pass_count};
   const Bytes encoded = shard.communicator.broadcast_bytes(encode_checkpoint(shared));
   if (shard.rank != 0) checkpoint = decode_checkpoint(encoded);
 }
@@ -45,7 +46,7 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
   compute_quotient(shard, checkpoint, shard.profile.shares_memory ? adapt_to_shared_memory(options) : options,
                    sink, cache);
 
-  sink.report_progress(checkpoint.progress);
+  sink.report_progress(checkpoint.get_reported_progress());
   const Bytes saved_progress = checkpoint.verification_progress;
   std::function<void(Bytes)> save_progress = [&](Bytes progress) {
     checkpoint.verification_progress = std::move(progress);

@@ -38,6 +38,16 @@ class InputRows {
     visit_decoded_pieces(chunk, decode_row_heads, visit);
   }
 
+  /// Calls `visit(index, label)` for each state of `shard`.
+  void for_each_label(const Shard& shard, auto visit) {
+    for (const Chunk& chunk : shard.chunks) {
+      LocalIndex index = chunk.first_index;
+      for_each_piece_head(chunk, [&](StateId, const PackedRows& rows) {
+        for (const Label label : rows.labels) visit(std::exchange(index, index.add_offset(1)), label);
+      });
+    }
+  }
+
   /// Returns the encoded rows at the start of `chunk`, which are valid until load_chunks.
   ByteSpan get_first_piece(const Chunk& chunk) const {
     return pieces_.at(chunk.first_state)[0].encoded.bytes;

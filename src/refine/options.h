@@ -9,12 +9,15 @@ namespace dfamin {
 
 inline constexpr std::uint32_t kFirstSeed = 1;
 
-/// No option changes the result. Only `seed` and `jump_mode` change the block numbering; the limits exist so
-/// that tests reach every path with small automata.
+/// No option changes the result. Only `seed`, `jump_mode` and `min_hashed_state_count` change the block
+/// numbering; the limits exist so that tests reach every path with small automata.
 struct RefineOptions {
   std::uint32_t seed = kFirstSeed;             ///< Of draw_weight: the number of the attempt.
   std::array<unsigned char, 32> input_hash{};  ///< run_engine sets it, unless `seed` is kFirstSeed.
   JumpMode jump_mode = JumpMode::kAutomatic;
+  /// Smaller inputs get no hash rounds: they run on few machines, where those gain little
+  /// (journal/hash-rounds.md).
+  std::uint32_t min_hashed_state_count = 1U << 23;
   /// A rank sends about this many records in one exchange, at most.
   std::uint32_t batch_record_count = 6U << 20;
   std::uint64_t verification_batch_bytes = 0;  ///< See VerificationTask::batch_bytes.

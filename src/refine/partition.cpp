@@ -71,7 +71,9 @@ Buffer<TouchedState> MemberIndex::find_remainders(std::span<const Member> member
 
 void MemberIndex::sort_entries(std::span<const Member> members) {
   if (entries_.empty()) {
-    entries_.reserve(std::ranges::count_if(members, can_split, &Member::size_class) + members.size() / 4 + 1);
+    entries_.reserve(
+        std::ranges::count_if(members, [](const Member& member) { return can_split(member.size_class); }) +
+        members.size() / 4 + 1);
     entries_.push_back(pack_pair(0, kNoState));  // An end marker, so that the list is not empty.
     for (Position position{}; position < members.size(); ++position) {
       if (can_split(members[position].size_class))

@@ -66,13 +66,17 @@ void collect_segments(const Shard& shard, DatasetWriter& writer, Dataset& datase
   dataset.insert(dataset.end(), segments.begin(), segments.end());
 }
 
+/// A column whose records are not whole words is stored as it is.
+static bool is_encoded(std::size_t record_size) { return record_size % sizeof(std::uint32_t) == 0; }
+
 Bytes read_column_bytes(const Shard& shard, const Dataset& dataset, std::size_t record_size) {
   const std::vector<PieceLocation> pieces = locate_owned_pieces(shard, dataset);
   const std::vector<SharedBytes> encoded = read_pieces(shard.store, pieces);
   Bytes column;
   column.reserve(shard.local_state_count * record_size);
   for (std::size_t index = 0; index < pieces.size(); ++index) {
-    const Bytes records = decode_records(encoded[index].bytes);
+    const Bytes records =
+        is_encoded(record_size) ? decode_records(encoded[index].bytes) : Bytes(encoded[index].bytes);
     if (records.size() != pieces[index].row_count * record_size) {
       throw CorruptDataError(fmt::format("column piece at state {} has {} bytes, expected {} records of {}",
                                          pieces[index].first_state, records.size(), pieces[index].row_count,
@@ -83,14 +87,20 @@ Bytes read_column_bytes(const Shard& shard, const Dataset& dataset, std::size_t 
   return column;
 }
 
+void append_column(const Shard& shard, ByteSpan records, std::size_t record_size, DatasetWriter& writer) {
+  for (const Chunk& chunk : shard.chunks) {
+    const ByteSpan piece = records.subspan(chunk.first_index * record_size, chunk.state_count * record_size);
+    writer.add_piece(
+        chunk.first_state, chunk.state_count,
+        is_encoded(record_size) ? encode_records(piece, record_size / sizeof(std::uint32_t)) : piece);
+  }
+  writer.flush_segment();
+}
+
 Dataset write_column_bytes(const Shard& shard, ByteSpan records, std::size_t record_size,
                            Retention retention) {
   DatasetWriter writer(shard.store, retention);
-  for (const Chunk& chunk : shard.chunks) {
-    const ByteSpan piece = records.subspan(chunk.first_index * record_size, chunk.state_count * record_size);
-    writer.add_piece(chunk.first_state, chunk.state_count,
-                     encode_records(piece, record_size / sizeof(std::uint32_t)));
-  }
+  append_column(shard, records, record_size, writer);
   Dataset dataset;
   collect_segments(shard, writer, dataset);
   return dataset;

@@ -28,6 +28,9 @@ std::vector<SharedBytes> read_pieces(SegmentStore& store, std::span<const PieceL
 /// Waits for every rank's `writer`, and appends the new segments to `dataset`.
 void collect_segments(const Shard& shard, DatasetWriter& writer, Dataset& dataset);
 
+/// Starts to store one record per local state. collect_segments finishes that. Not collective.
+void append_column(const Shard& shard, ByteSpan records, std::size_t record_size, DatasetWriter& writer);
+
 Bytes read_column_bytes(const Shard& shard, const Dataset& dataset, std::size_t record_size);
 Dataset write_column_bytes(const Shard& shard, ByteSpan records, std::size_t record_size,
                            Retention retention);

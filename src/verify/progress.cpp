@@ -7,7 +7,7 @@
 namespace dfamin::verify {
 namespace {
 
-constexpr std::uint32_t kProgressVersion = 4;
+constexpr std::uint32_t kProgressVersion = 5;
 
 std::uint64_t fingerprint_task(const VerificationTask& task) {
   const Quotient& quotient = task.quotient;
@@ -21,6 +21,8 @@ std::uint64_t fingerprint_task(const VerificationTask& task) {
     writer.write_value(std::array{jump.round, static_cast<std::uint32_t>(jump.rule), jump.symbol});
     writer.write_array(jump.records);
   }
+  writer.write_value(std::array<std::uint64_t, 2>{quotient.traces.seed, quotient.traces.pass_count});
+  for (const Dataset& pass : quotient.traces.passes) writer.write_array(pass);
   const Bytes bytes = writer.take_bytes();
   return XXH3_64bits(bytes.data(), bytes.size());
 }
@@ -58,9 +60,10 @@ bool Progress::is_save_due(double interval_fraction) const {
 }
 
 Totals Progress::reduce_totals() const {
-  const auto sums = sum_over_ranks<Uint128, 3>(
-      shard_.communicator, {totals.input_checksum, totals.jump_equation_count, totals.signature_balance});
-  return {static_cast<std::uint64_t>(sums[0]), static_cast<std::uint64_t>(sums[1]), sums[2]};
+  const auto sums = sum_over_ranks<Uint128, 4>(
+      shard_.communicator,
+      {totals.input_checksum, totals.jump_equation_count, totals.signature_balance, totals.trace_count});
+  return {static_cast<std::uint64_t>(sums[0]), static_cast<std::uint64_t>(sums[1]), sums[2], sums[3]};
 }
 
 void Progress::save_position(std::uint32_t sweep, StateId end_state) {

@@ -8,9 +8,10 @@
 
 namespace dfamin::verify {
 
-/// Verification is a sequence of sweeps over rows: the input, one per jump, and the signatures.
+/// Verification is a sequence of sweeps over rows: the input, the traces, one per jump, and the signatures.
 inline constexpr std::uint32_t kInputSweep = 0;
-inline constexpr std::uint32_t kFirstJumpSweep = 1;
+inline constexpr std::uint32_t kTraceSweep = 1;
+inline constexpr std::uint32_t kFirstJumpSweep = 2;
 
 /// Collective: one exchange. Returns the element-wise sum of the `terms` of all ranks.
 template <typename Word, std::size_t kCount>
@@ -27,6 +28,7 @@ struct Totals {
   std::uint64_t input_checksum = 0;
   std::uint64_t jump_equation_count = 0;
   Uint128 signature_balance = 0;  ///< The signature hashes of children, less those of their parents.
+  Uint128 trace_count = 0;
 };
 
 /// The state of the checks that outlives an interruption. Its saved form is independent of the placement.

@@ -8,6 +8,7 @@
 #include "verify/checks/minimality.h"
 #include "verify/checks/numbering.h"
 #include "verify/checks/reachability.h"
+#include "verify/checks/traces.h"
 
 namespace dfamin {
 namespace verify {
@@ -74,10 +75,11 @@ VerifiedResult run_checks(const Shard& shard, const VerificationTask& task) {
   result.digest = digest_shape(output.shape) + sums[0];
   result.reachable_state_count = sums[1];
 
+  const Buffer<std::uint64_t> trace_hashes = check_traces(context, state_map);
   const Splits splits = check_lineage(context);
   const Buffer<JumpTerms> jump_terms = check_jumps(context, state_map, splits);
   state_map = {};
-  check_minimality(context, splits, jump_terms);
+  check_minimality(context, splits, trace_hashes, jump_terms);
   return result;
 }
 

@@ -100,6 +100,32 @@ TEST(EngineProperty, ResumesGatherRoundsWithTheSameNumbering) {
   });
 }
 
+TEST(EngineProperty, ResumesHashRoundsWithTheSameNumbering) {
+  std::set<std::uint32_t> pass_counts;
+  for_each_seed(kCaseCount / 8, [&](RandomEngine& random) {
+    const Automaton input =
+        random() % 2 == 0 ? make_shallow_automaton(random, 1000) : make_deep_automaton(random, 100);
+    const JumpMode jump_mode = random() % 2 == 0 ? JumpMode::kOff : JumpMode::kForced;
+    SimulatedJob single(input, 1, random());
+    single.run_epoch({.jump_mode = jump_mode, .min_hashed_state_count = 0});
+    pass_counts.insert(single.get_checkpoint().quotient.traces.pass_count);
+
+    SimulatedJob job(input, choose_rank_count(random), random());
+    for (std::uint64_t limit = 8;; limit += 1 + limit / 4) {
+      RefineOptions options = choose_options(random, jump_mode);
+      options.min_hashed_state_count = 0;
+      if (job.run_epoch(options, limit)) break;
+      job.change_membership();
+    }
+    expect_minimal_output(job, minimize_with_moore(input));
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
+              single.get_checkpoint().progress.numbering_digest);
+    EXPECT_EQ(job.get_checkpoint().quotient.traces.pass_count,
+              single.get_checkpoint().quotient.traces.pass_count);
+  });
+  EXPECT_GT(*pass_counts.rbegin(), 2);
+}
+
 TEST(EngineProperty, MinimizesDeepAutomataWithoutJumps) {
   for_each_seed(kCaseCount / 4, [](RandomEngine& random) {
     check_automaton(make_deep_automaton(random, 50), JumpMode::kOff, random);

@@ -15,5 +15,6 @@ dfamin_add_test(verify
     progress_test.cpp
     row_edges_test.cpp
     signatures_test.cpp
+    trace_test.cpp
   LIBRARIES dfamin_generate verify_test_proofs
 )

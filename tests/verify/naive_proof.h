@@ -23,6 +23,7 @@ struct Proof {
   std::vector<std::uint32_t> search_depths;
   std::vector<Lineage> lineage;
   std::vector<Jump> jumps;
+  std::vector<std::vector<TraceWord>> trace_passes;  ///< By input state, for the seed 0.
 };
 
 /// Each row is a label followed by the targets. The start state is 0.

@@ -1,3 +1,5 @@
+#include "verify/progress.h"
+
 #include "tests/verify/stored_proof.h"
 
 namespace dfamin {
@@ -85,7 +87,7 @@ TEST(ProgressTest, RejectsPositionThatSkipsJumpEquations) {
   std::vector<Bytes> saves = record_progress(stored, 1, {}, kAccepted);
   Bytes& save = saves.at(2 * kBaseCount - 1);  // The end of the input sweep.
   record_progress(stored, 2, save, kAccepted);
-  save[kSweepOffset] = std::byte{1};
+  save[kSweepOffset] = std::byte{verify::kFirstJumpSweep};
   record_progress(stored, 2, save, "0 jump equations were checked");
 }
 

@@ -74,6 +74,11 @@ StoredProof::StoredProof(const Proof& proof, bool is_remote)
   quotient = {store_rows(store, output_ends, proof.output), store_column(store, chunk_ends, proof.state_map),
               store_column(store, output_ends, proof.lineage),
               store_column(store, chunk_ends, proof.search_depths)};
+  for (const std::span<const TraceWord> words : proof.trace_passes) {
+    quotient.traces.passes[quotient.traces.pass_count++] = store_pieces(
+        store, chunk_ends, words.size(),
+        [&](StateId first, StateId count) { return Bytes(std::as_bytes(words.subspan(first, count))); });
+  }
   for (const Jump& jump : proof.jumps) {
     std::vector<JumpRecord> records(proof.state_map.size());
     std::ranges::transform(proof.state_map, records.begin(), [&](StateId output_state) {
@@ -87,7 +92,9 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
   const Placement placement(input.shape, options.rank_count);
   // Only rank 0 has the datasets.
   const StoredAutomaton input_header{input.shape};
-  Quotient quotient_header{.output = {quotient.output.shape}, .jumps = quotient.jumps};
+  Quotient quotient_header{.output = {quotient.output.shape},
+                           .jumps = quotient.jumps,
+                           .traces = {quotient.traces.seed, quotient.traces.pass_count}};
   for (JumpCertificate& jump : quotient_header.jumps) jump.records.clear();
 
   std::vector<std::string> verdicts(options.rank_count, kAccepted);

@@ -88,6 +88,7 @@ void Committer::report_usage(UsageSummary usage) {
 }
 
 void Committer::complete_job(Checkpoint result, UsageSummary usage) {
+  result.progress = result.get_reported_progress();
   report_progress(result.progress);
   JobRecord record = epoch_record_;
   record.minimal_shape = result.quotient.output.shape;
@@ -193,7 +194,7 @@ void Committer::write_records(PendingWrite write) {
     progress = {.phase_seconds = progress.phase_seconds};
   } else if (stored_checkpoint_) {
     progress.checkpoint = stored_segment_;
-    progress.committed_round = stored_checkpoint_->progress.round;
+    progress.committed_round = stored_checkpoint_->get_reported_progress().round;
     progress.checkpoint_epoch = job_.revision;
     if (write.final_record && write.final_record->state == JobState::kComplete)
       write.final_record->result = stored_segment_;

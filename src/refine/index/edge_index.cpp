@@ -231,18 +231,27 @@ void EdgeIndex::find_entries(std::span<const Change> changes, std::span<const En
   }
 }
 
-void EdgeIndex::list_targets(StateId first_target, StateId end_target, Buffer<StateId>& targets) const {
-  StateId previous = kNoState;
+void EdgeIndex::list_targets(StateId first_target, StateId end_target, Buffer<std::uint64_t>& targets) const {
+  const EntryFormat format = format_;
   for (StateId index = first_target >> target_bits_; index <= (end_target - 1) >> target_bits_; ++index) {
+    const auto get_target = [base = index << target_bits_, format](Entry entry) -> StateId {
+      return base | entry >> format.target_shift;
+    };
     const Buffer<Entry>& entries = partitions_[index].entries;
+    const std::span range(std::ranges::lower_bound(entries, first_target, {}, get_target),
+                          std::ranges::lower_bound(entries, end_target, {}, get_target));
     std::size_t count = targets.size();
-    targets.resize(count + entries.size());
-    for (const Entry entry : entries) {
-      const StateId target = index << target_bits_ | static_cast<StateId>(entry >> (64 - target_bits_));
-      targets[count] = target;
-      count +=
-          static_cast<std::size_t>(target != previous && target - first_target < end_target - first_target);
-      previous = target;
+    targets.resize(count + range.size());
+    std::uint64_t* const output = targets.data();
+    StateId previous = kNoState;
+    std::uint64_t degree = 0;
+    for (const Entry entry : range) {
+      const bool is_new = get_target(entry) != std::exchange(previous, get_target(entry));
+      count += static_cast<std::size_t>(is_new);
+      degree =
+          select_value<std::uint64_t>(is_new, 0, degree) +
+          EntryFormat::get_length(entry) * std::popcount(symbol_sets_[format.get_symbol_set(entry)].mask);
+      output[count - 1] = pack_pair(previous, std::min<std::uint64_t>(degree, UINT32_MAX));
     }
     targets.resize(count);
   }

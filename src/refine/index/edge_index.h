@@ -30,6 +30,9 @@ class EdgeIndex {
       return (entry ^ Entry{target} << target_shift) < Entry{1} << target_shift;
     }
 
+    /// Requires that both are in one partition.
+    bool has_same_target(Entry left, Entry right) const { return (left ^ right) >> target_shift == 0; }
+
     /// No entry of `target` is greater.
     Entry get_last_entry(StateId target) const { return ((Entry{target} + 1) << target_shift) - 1; }
 
@@ -77,8 +80,14 @@ class EdgeIndex {
     }
   }
 
-  /// Appends the distinct targets in [first_target, end_target) to `targets`, in ascending order.
-  void list_targets(StateId first_target, StateId end_target, Buffer<StateId>& targets) const;
+  /// Appends `pack_pair(target, in_degree)` for each distinct target in [first_target, end_target), in
+  /// ascending order. The in-degree counts the transitions of this index, up to 2^32 - 1.
+  void list_targets(StateId first_target, StateId end_target, Buffer<std::uint64_t>& targets) const;
+
+  /// Calls `visit` with the entries of each partition. Together they ascend by target.
+  void for_each_partition(auto visit) const {
+    for (const Partition& partition : partitions_) visit(std::span<const Entry>(partition.entries));
+  }
 
  private:
   static constexpr unsigned kLengthBits = 7;

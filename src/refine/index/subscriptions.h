@@ -1,5 +1,6 @@
 #pragma once
 
+#include "refine/context.h"
 #include "refine/index/edge_index.h"
 
 namespace dfamin {
@@ -20,6 +21,9 @@ class Subscriptions {
     return {list.is_inline() ? list.ranks.data() : &long_lists_[list.get_offset()], list.count};
   }
 
+  /// The transitions into a state, also those from unreachable states, up to 2^32 - 1.
+  std::uint32_t get_in_degree(LocalIndex index) const { return in_degrees_[index]; }
+
   /// Prefetches what get_subscribers reads. Requires several ranks.
   void prefetch_list(LocalIndex index) const { __builtin_prefetch(&lists_[index]); }
 
@@ -34,10 +38,20 @@ class Subscriptions {
     std::array<CompactRank, 3> ranks;  ///< Or, if they do not fit, their offset in `long_lists_`.
   };
 
-  void append_states(StateId state_count, std::span<const Buffer<LocalIndex>> requests);
+  struct Request {
+    LocalIndex index;
+    std::uint32_t in_degree;
+  };
+
+  void add_in_degrees(std::span<const Buffer<Request>> requests);
+  void append_states(StateId state_count, std::span<const Buffer<Request>> requests);
 
   Buffer<List> lists_;  ///< By local index. A single rank has one list for all states.
   Buffer<CompactRank> long_lists_;
+  IndexedBuffer<LocalIndex, std::uint32_t> in_degrees_;
 };
+
+/// Collective. Also builds the entries of `indexes`.
+Subscriptions build_subscriptions(const RefineContext& context, std::span<EdgeIndex> indexes);
 
 }  // namespace dfamin

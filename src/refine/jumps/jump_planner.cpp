@@ -10,6 +10,8 @@ namespace {
 
 /// The rounds before the first check, and between two checks. A jump costs about as much as twice this many.
 constexpr std::uint32_t kCheckInterval = 16;
+/// Hash rounds have done the work of the first interval, and two plain rounds supply the terminals.
+constexpr std::uint32_t kFirstCheckAfterHashing = 3;
 /// Before this round, a first jump needs the evidence of is_far_from_end.
 constexpr std::uint32_t kUnconditionalRound = 64;
 constexpr std::uint64_t kSlowShare = 8;
@@ -75,9 +77,11 @@ std::array<JumpRule, 2> order_rules(const JumpScope& scope) {
 
 bool JumpPlanner::is_check_due() const {
   const Checkpoint& checkpoint = context_.checkpoint;
+  const std::uint32_t first_round =
+      checkpoint.quotient.traces.pass_count == 0 ? kCheckInterval : kFirstCheckAfterHashing;
   return context_.options.jump_mode != JumpMode::kOff &&
          checkpoint.progress.round >=
-             std::max(checkpoint.jump_schedule.next_check_round, is_forced() ? 1 : kCheckInterval);
+             std::max(checkpoint.jump_schedule.next_check_round, is_forced() ? 1 : first_round);
 }
 
 void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {

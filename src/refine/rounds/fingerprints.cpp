@@ -10,7 +10,7 @@
 namespace dfamin {
 namespace {
 
-constexpr std::uint32_t kValueWeightCount = 2;
+constexpr std::uint32_t kValueWeightCount = 3;
 /// With one mark per this many positions, scanning all positions costs less than visiting the marks.
 constexpr std::size_t kMaxDenseMarkSpacing = 8;
 
@@ -56,9 +56,9 @@ void Fingerprints::add_row(Position position, std::span<const BlockId> new_block
                std::inner_product(new_blocks.begin(), new_blocks.end(), symbol_weights_.begin(), Uint128{0}));
 }
 
-void Fingerprints::add_value(Position position, std::uint64_t value) {
+void Fingerprints::add_value(Position position, std::uint64_t value, Label label) {
   const auto weights = std::span(symbol_weights_).last(kValueWeightCount);
-  add_to_state(position, weights[0] * get_low(value) + weights[1] * get_high(value));
+  add_to_state(position, weights[0] * label + weights[1] * get_high(value) + weights[2] * get_low(value));
 }
 
 void Fingerprints::add_changes(std::span<const Change> changes) {

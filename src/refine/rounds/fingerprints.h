@@ -43,8 +43,8 @@ class Fingerprints {
   /// Adds the changes of all targets of one state: for each symbol the target's new block, or 0.
   void add_row(Position position, std::span<const BlockId> new_blocks);
 
-  /// Adds a label or a jump value to the fingerprint of one state. A `value` of 0 has no effect.
-  void add_value(Position position, std::uint64_t value);
+  /// Adds a jump value, or a trace hash and a label, to the fingerprint of one state. Zeros have no effect.
+  void add_value(Position position, std::uint64_t value, Label label = 0);
 
   /// Calls `visit` with the tracked states whose fingerprint is not 0, in batches and in ascending order, and
   /// resets all fingerprints. States with similar rows, which often have equal fingerprints, are adjacent.
@@ -69,7 +69,7 @@ class Fingerprints {
   void drain_all_positions(Visitor visit);
 
   std::span<const EdgeIndex> indexes_;
-  Buffer<Uint128> symbol_weights_;  ///< Followed by those for the two halves of a value.
+  Buffer<Uint128> symbol_weights_;  ///< Followed by those for the two halves of a value, and a label.
   Buffer<Uint128> set_weights_;     ///< For the symbol sets of each index.
   Buffer<Uint128> differences_;     ///< The fingerprint of each position minus that of the one before.
   const SplittableStates& tracked_states_;

@@ -15,7 +15,7 @@ struct Key {
   std::uint32_t order;  ///< BlockLayout::get_order of the block.
   /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.
   std::array<std::uint32_t, 3> fingerprint;
-  StateId count;
+  StateId count;  ///< The sum of their weights.
 
   bool is_heavy() const { return fingerprint[2] != 0; }
   /// Compares the block and the fingerprint, without a branch.

@@ -16,6 +16,8 @@ std::size_t combine_adjacent_states(std::span<const StateFingerprint> states, st
                                     const BlockLayout& layout, Key* keys, std::span<TouchedState> touched) {
   for (const StateFingerprint& state : states) prefetch_to_l2(&members[state.position]);
   std::array<std::uint32_t, kBatchSize + 1> run_starts;
+  std::array<StateId, kBatchSize + 1> weight_sums;  // Before each run.
+  StateId weight_sum = 0;
   std::uint32_t count = 0;
   std::uint64_t previous_high = 0;
   std::uint64_t previous_rest = pack_pair(kNoBlock, 0);
@@ -23,12 +25,14 @@ std::size_t combine_adjacent_states(std::span<const StateFingerprint> states, st
     const StateFingerprint& state = states[index];
     const std::uint64_t rest = pack_pair(members[state.position].block, state.low);
     run_starts[count] = index;
+    weight_sums[count] = weight_sum;
+    weight_sum += members[state.position].weight;
     count += static_cast<std::uint32_t>(((state.high ^ previous_high) | (rest ^ previous_rest)) != 0);
     touched[index] = {state.position, count - 1};
     previous_high = state.high;
     previous_rest = rest;
   }
-  run_starts[count] = states.size();
+  weight_sums[count] = weight_sum;
 
   for (std::uint32_t run = 0; run < count; ++run) {
     const StateFingerprint& state = states[run_starts[run]];
@@ -36,7 +40,7 @@ std::size_t combine_adjacent_states(std::span<const StateFingerprint> states, st
     const auto is_heavy = static_cast<std::uint32_t>(member.size_class == SizeClass::kHeavy);
     keys[run] = {layout.get_order(member.block),
                  {get_high(state.high), get_low(state.high), (state.low >> kDroppedBitCount | 1) * is_heavy},
-                 run_starts[run + 1] - run_starts[run]};
+                 weight_sums[run + 1] - weight_sums[run]};
   }
   return count;
 }

@@ -13,10 +13,20 @@ constexpr std::size_t kGroupSize = 64;
 
 }  // namespace
 
+Propagator::Propagator(const RefineContext& context, std::span<EdgeIndex> indexes,
+                       std::optional<Subscriptions> subscriptions, RankPartition& partition,
+                       Fingerprints& fingerprints)
+    : context_(context),
+      indexes_(indexes),
+      partition_(partition),
+      fingerprints_(fingerprints),
+      subscriptions_(std::move(subscriptions)) {
+  if (subscriptions_) fingerprints_.attach_indexes(indexes_);
+}
+
 const Subscriptions& Propagator::index_edges() {
   if (!subscriptions_) {
-    for (EdgeIndex& edges : indexes_) edges.build_entries(context_.shard, context_.input);
-    subscriptions_.emplace(context_.shard, indexes_, context_.options.batch_record_count);
+    subscriptions_ = build_subscriptions(context_, indexes_);
     fingerprints_.attach_indexes(indexes_);
   }
   return *subscriptions_;

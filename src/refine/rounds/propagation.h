@@ -8,10 +8,10 @@ namespace dfamin {
 
 class Propagator {
  public:
-  /// The arguments outlive this object.
-  Propagator(const RefineContext& context, std::span<EdgeIndex> indexes, RankPartition& partition,
-             Fingerprints& fingerprints)
-      : context_(context), indexes_(indexes), partition_(partition), fingerprints_(fingerprints) {}
+  /// Without `subscriptions`, the edges are indexed on demand. The other arguments outlive this object.
+  Propagator(const RefineContext& context, std::span<EdgeIndex> indexes,
+             std::optional<Subscriptions> subscriptions, RankPartition& partition,
+             Fingerprints& fingerprints);
 
   /// Collective. Builds the entries of the edge indexes and the subscriptions, unless they exist.
   const Subscriptions& index_edges();

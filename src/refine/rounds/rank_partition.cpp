@@ -80,7 +80,7 @@ void RankPartition::count_blocks(StateId heavy_block_size) {
   StateId root_count = 0;
   for (Position position{}; position < members_.size(); ++position) {
     const BlockId block = members_[position].block;
-    root_count += block == 0 ? 1 : 0;
+    root_count += block == 0 ? members_[position].weight : 0;
     if (block != 0 && block != kNoBlock) pairs.push_back(pack_pair(block, position));
   }
   sort_keys(pairs);
@@ -93,8 +93,10 @@ void RankPartition::count_blocks(StateId heavy_block_size) {
   };
   if (root_count != 0) announce_block(kRootBlock, root_count);
   for (std::size_t first = 0, end = 0; first < pairs.size(); first = end) {
-    while (end < pairs.size() && get_high(pairs[end]) == get_high(pairs[first])) ++end;
-    announce_block(BlockId(get_high(pairs[first])), end - first);
+    StateId size = 0;
+    for (; end < pairs.size() && get_high(pairs[end]) == get_high(pairs[first]); ++end)
+      size += members_[Position(get_low(pairs[end]))].weight;
+    announce_block(BlockId(get_high(pairs[first])), size);
   }
   block_table_.add_unsorted_blocks(exchange_records(shard_.communicator, member_counts).messages);
   const Buffer<StateId> sizes =

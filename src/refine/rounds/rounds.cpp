@@ -1,5 +1,7 @@
 #include "refine/rounds/rounds.h"
 
+#include "refine/hashing/hash_rounds.h"
+#include "refine/index/row_sample.h"
 #include "refine/jumps/jump_planner.h"
 #include "refine/rounds/exchange_round.h"
 #include "refine/rounds/propagation.h"
@@ -31,8 +33,9 @@ void sort_changes(std::span<Change> changes, unsigned chunk_bits) {
 class Refinement {
  public:
   /// Collective.
-  Refinement(const RefineContext& context, std::span<EdgeIndex> indexes, Partition partition,
-             StateId reachable_count)
+  Refinement(const RefineContext& context, std::span<EdgeIndex> indexes,
+             std::optional<Subscriptions> subscriptions, Partition partition, StateId reachable_count,
+             IndexedBuffer<LocalIndex, std::uint64_t> trace_hashes)
       : context_(context),
         progress_(context.checkpoint.progress),
         indexes_(indexes),
@@ -40,12 +43,13 @@ class Refinement {
         partition_(context.shard, indexes, std::move(partition), progress_.block_count,
                    context.options.heavy_block_size),
         fingerprints_(std::in_place, context.shard, context.options, partition_.get_splittable_states()),
-        propagator_(context, indexes, partition_, *fingerprints_),
+        propagator_(context, indexes, std::move(subscriptions), partition_, *fingerprints_),
         splitter_(context.options.heavy_block_size, partition_.get_block_table().lists_holders()),
         exchange_round_(context, partition_, splitter_),
         tree_round_(context, partition_, splitter_),
         jump_planner_(context),
-        log_(context) {
+        log_(context),
+        trace_hashes_(std::move(trace_hashes)) {
     if (progress_.round > 0) {
       last_round_.pending.changes =
           partition_.list_changes(BlockId(context.checkpoint.get_first_block(progress_.round - 1)));
@@ -62,7 +66,7 @@ class Refinement {
 
     // 1. Propagate.
     if (progress_.round == 0) {
-      add_labels();
+      add_labels_and_traces();
     } else {
       propagator_.deliver_messages(std::move(last_round_.pending), plan);
     }
@@ -89,16 +93,14 @@ class Refinement {
   }
 
  private:
-  /// States with label 0 stay untouched, and so form the remainder of the root block.
-  void add_labels() {
-    for (const Chunk& chunk : context_.shard.chunks) {
-      context_.input.for_each_piece_head(chunk, [&](StateId first_state, const PackedRows& rows) {
-        for (StateId row = 0; row < rows.get_row_count(); ++row) {
-          if (rows.labels[row] != 0)
-            fingerprints_->add_value(partition_.get_position(first_state + row), rows.labels[row]);
-        }
-      });
-    }
+  /// States with label 0 and no trace stay untouched, and so form the remainder of the root block.
+  void add_labels_and_traces() {
+    const IndexedBuffer<LocalIndex, std::uint64_t> hashes = std::move(trace_hashes_);
+    context_.input.for_each_label(context_.shard, [&](LocalIndex index, Label label) {
+      const std::uint64_t hash = hashes.empty() ? 0 : hashes[index];
+      if (label != 0 || hash != 0)
+        fingerprints_->add_value(partition_.get_position(context_.shard.get_state(index)), hash, label);
+    });
   }
 
   void record_round(const Piggyback& piggyback) {
@@ -126,6 +128,7 @@ class Refinement {
   JumpPlanner jump_planner_;
   RoundLog log_;
   RoundResult last_round_;
+  IndexedBuffer<LocalIndex, std::uint64_t> trace_hashes_;  ///< Until round 0.
 };
 
 /// Puts all reachable states of `shard` in the root block.
@@ -138,6 +141,20 @@ Partition create_partition(const Shard& shard, const Bitmap& is_reachable) {
     partition[index].size_class = SizeClass::kLight;
   }
   return partition;
+}
+
+/// A state with the mean in-degree has weight 1, and so can be recognized as alone in its block.
+void assign_weights(const Shape& shape, const Subscriptions& subscriptions, Partition& partition) {
+  constexpr std::uint64_t kMeanDegreesPerWeight = 4;
+  // All weights together must fit a StateId.
+  const std::uint64_t degree_per_weight =
+      shape.symbol_count * std::max<std::uint64_t>(kMeanDegreesPerWeight,
+                                                   shape.state_count / (kNoState - shape.state_count) + 1) +
+      1;
+  for (LocalIndex index{}; index < partition.size(); ++index) {
+    const std::uint32_t in_degree = subscriptions.get_in_degree(index);
+    if (in_degree >= degree_per_weight) partition[index].weight = 1 + in_degree / degree_per_weight;
+  }
 }
 
 bool is_stable(const Checkpoint& checkpoint, StateId reachable_count) {
@@ -159,7 +176,18 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   if (is_stable(context.checkpoint, reachable_count)) return partition;
 
   update_edge_indexes(shard, context.input, indexes);
-  Refinement refinement(context, indexes, std::move(partition), reachable_count);
+  // The rounds of an input with random targets may never need an index, and its in-degrees differ little.
+  std::optional<Subscriptions> subscriptions;
+  IndexedBuffer<LocalIndex, std::uint64_t> trace_hashes;
+  if (has_shared_targets(context)) {
+    subscriptions = build_subscriptions(context, indexes);
+    assign_weights(shard.shape, *subscriptions, partition);
+    if (context.checkpoint.progress.round == 0 &&
+        shard.shape.state_count >= context.options.min_hashed_state_count)
+      trace_hashes = run_hash_rounds(context, indexes, *subscriptions);
+  }
+  Refinement refinement(context, indexes, std::move(subscriptions), std::move(partition), reachable_count,
+                        std::move(trace_hashes));
   context.report_phase(Phase::kRounds);
   while (!is_stable(context.checkpoint, reachable_count)) refinement.run_round();
   return refinement.finish_rounds();

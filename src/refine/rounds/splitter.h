@@ -1,10 +1,13 @@
 // Turns keys into numbered subblocks. Has no communication: exchange rounds and tree rounds both use it, and
 // so give the same numbers.
 //
-// The subblocks of a block are its untouched remainder, then one subblock per distinct fingerprint in
-// ascending order. The first largest subblock keeps the block's number, so a state is renumbered at most
-// log2(state_count)
-// + kRemainderBias times. The other subblocks are numbered consecutively, in the order of BlockLayout.
+// The subblocks of a block are its untouched remainder, then one per distinct fingerprint in ascending order.
+// The first largest one retains the block's number, so a state is renumbered at most 32 + kRemainderBias
+// times. The others are numbered consecutively, in the order of BlockLayout.
+//
+// A size is the sum of the members' weights. Almost all states have weight 1. One with very many predecessors
+// has more, because renumbering it would touch them all. Size 1 therefore implies a single member, but a hot
+// state that is alone has a greater size.
 #pragma once
 
 #include <absl/functional/function_ref.h>

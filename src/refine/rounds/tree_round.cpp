@@ -163,11 +163,14 @@ TreeRound::Outcome TreeRound::decide_round(const Requests& requests) {
   for (const RemainderMove& move : outcome.remainder_moves) outcome.new_sizes[move.offset] = move.size;
   Buffer<std::uint64_t> pairs;
   for (Rank source = 0; source < assignments.size(); ++source) {
+    for (std::size_t index = 0; index < assignments[source].size(); ++index) {
+      if (const StateId offset_plus_one = assignments[source][index].offset_plus_one)
+        outcome.new_sizes[offset_plus_one - 1] += requests.keys[source][index].count;
+    }
     for (const KeyedState& keyed : requests.states[source]) {
       const Assignment assignment = assignments[source][keyed.key_index];
       if (assignment.offset_plus_one != 0) {
         pairs.push_back(pack_pair(partition_.get_next_block() + assignment.offset_plus_one - 1, keyed.state));
-        ++outcome.new_sizes[assignment.offset_plus_one - 1];
       } else if (!can_split(assignment.size_class)) {
         outcome.singletons.push_back(keyed.state);
       }
@@ -223,11 +226,13 @@ void TreeRound::enter_blocks(const Outcome& outcome) {
     if (is_owned(shrunk.block)) partition_.get_block_table().get_size(shrunk.block) = shrunk.size;
   }
   Buffer<BlockMemberCount> member_counts;
+  Buffer<StateId> sizes = outcome.new_sizes;  // Only the sum of a block's counts matters.
   for (const Change& change : outcome.changes) {
-    if (outcome.new_sizes[change.block - partition_.get_next_block()] == 1 || !is_owned(change.block))
-      continue;
-    partition_.get_block_table().announce_members(
-        change.block, shard_.placement.locate_state(change.state).rank, 1, member_counts);
+    const StateId offset = change.block - partition_.get_next_block();
+    if (outcome.new_sizes[offset] == 1 || !is_owned(change.block)) continue;
+    partition_.get_block_table().announce_members(change.block,
+                                                  shard_.placement.locate_state(change.state).rank,
+                                                  std::exchange(sizes[offset], 0), member_counts);
   }
   partition_.get_block_table().add_unsorted_blocks({&member_counts, 1});
 }

@@ -12,7 +12,9 @@ namespace {
 /// collides, so other values can be added to it.
 struct Signature {
   const SubBlock& sub_block;
-  std::uint64_t initial_value;  ///< signature_{-1}, by which round 0 splits.
+  /// With `trace_hash`, signature_{-1}, by which round 0 splits.
+  Label label;
+  std::uint64_t trace_hash;
   const TargetHashes& targets;
   JumpTerms jump;
 
@@ -20,17 +22,18 @@ struct Signature {
   /// so the sum over all sub-blocks is 0 if each child agrees with its parent.
   Uint128 get_balance_term(std::uint64_t seed) const {
     const Uint128 hash =
-        hash_to_64_bits(seed, join_words(sub_block.parent, sub_block.round), targets.common[0],
-                        targets.common[1] + jump.common + (sub_block.round == 0 ? 0 : initial_value));
+        hash_to_64_bits(seed, join_words(sub_block.parent, sub_block.round),
+                        targets.common[0] + (sub_block.round == 0 ? 0 : trace_hash),
+                        targets.common[1] + jump.common + (sub_block.round == 0 ? 0 : label));
     return hash * (static_cast<std::int64_t>(sub_block.child_count == 0) - sub_block.child_count);
   }
 
   /// The split, and what its signature of round r - 1 adds. Round 0 has no jump.
   DistinctKeys::Key get_key(std::uint64_t seed) const {
     const auto& [first, second, third] = targets.distinguishing;
-    const XXH128_hash_t key =
-        hash_to_128_bits(seed, join_words(sub_block.parent, sub_block.round), first, second,
-                         third + (sub_block.round == 0 ? initial_value : jump.distinguishing));
+    const XXH128_hash_t key = hash_to_128_bits(seed, join_words(sub_block.parent, sub_block.round), first,
+                                               second + (sub_block.round == 0 ? trace_hash : 0),
+                                               third + (sub_block.round == 0 ? label : jump.distinguishing));
     return {key.low64, key.high64};
   }
 };
@@ -46,8 +49,8 @@ bool is_save_economical(const Context& context, std::size_t patch_count, std::si
 }
 
 /// Collective. Adds each signature to Totals::signature_balance and to `keys`.
-void add_signatures(const Context& context, const Splits& splits, std::span<const JumpTerms> jump_terms,
-                    DistinctKeys& keys) {
+void add_signatures(const Context& context, const Splits& splits, std::span<const std::uint64_t> trace_hashes,
+                    std::span<const JumpTerms> jump_terms, DistinctKeys& keys) {
   Progress& progress = context.progress;
   const std::uint64_t seed = progress.get_seed();
   const std::uint32_t sweep = kFirstJumpSweep + context.task.quotient.jumps.size();
@@ -59,7 +62,8 @@ void add_signatures(const Context& context, const Splits& splits, std::span<cons
     for (const auto& [index, hashes] : hashed_sub_blocks) {
       const SubBlock& sub_block = sub_blocks.list[index];
       const Signature signature{
-          sub_block, piece.rows.labels[sub_block.row], hashes,
+          sub_block, piece.rows.labels[sub_block.row],
+          trace_hashes.empty() ? 0 : piece.select_rows(trace_hashes)[sub_block.row], hashes,
           jump_terms.empty() ? JumpTerms{} : jump_terms[sub_blocks.first_index + index]};
       balance += signature.get_balance_term(seed);
       keys.add_key(signature.get_key(seed));
@@ -84,9 +88,10 @@ void add_signatures(const Context& context, const Splits& splits, std::span<cons
 
 }  // namespace
 
-void check_minimality(const Context& context, const Splits& splits, std::span<const JumpTerms> jump_terms) {
+void check_minimality(const Context& context, const Splits& splits,
+                      std::span<const std::uint64_t> trace_hashes, std::span<const JumpTerms> jump_terms) {
   DistinctKeys keys(context.shard, context.progress.key_segments, splits.get_sub_block_count());
-  add_signatures(context, splits, jump_terms, keys);
+  add_signatures(context, splits, trace_hashes, jump_terms, keys);
 
   // The coverage total: both tests of the signatures would pass if a faulty saved position skipped the sweep.
   const auto [key_count, index_count, balance] = sum_over_ranks<Uint128, 3>(

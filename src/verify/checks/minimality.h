@@ -7,6 +7,7 @@
 namespace dfamin::verify {
 
 /// Collective. `splits` and `jump_terms` are the results of check_lineage and check_jumps.
-void check_minimality(const Context& context, const Splits& splits, std::span<const JumpTerms> jump_terms);
+void check_minimality(const Context& context, const Splits& splits,
+                      std::span<const std::uint64_t> trace_hashes, std::span<const JumpTerms> jump_terms);
 
 }  // namespace dfamin::verify

@@ -1,0 +1,25 @@
+#include "refine/index/row_sample.h"
+
+#include "refine/sort.h"
+
+namespace dfamin {
+
+bool has_shared_targets(const RefineContext& context) {
+  constexpr std::uint32_t kSampledChunkCount = 8;
+  constexpr StateId kRowsPerChunk = 256;
+  constexpr std::int64_t kMaxTargetsPerRow = 16;
+  const Shard& shard = context.shard;
+  const std::uint32_t stride = shard.placement.get_chunk_count() / kSampledChunkCount + 1;
+  std::int64_t surplus = 0;
+  for (const Chunk& chunk : shard.chunks) {
+    if ((chunk.first_state >> shard.chunk_bits) % stride != stride / 2) continue;
+    const StateId row_count = std::min(chunk.state_count, kRowsPerChunk);
+    Buffer<StateId> targets(
+        std::span(context.input.unpack_chunk(chunk).targets).first(row_count * shard.shape.symbol_count));
+    sort_distinct_keys(targets);
+    surplus += std::ssize(targets) - kMaxTargetsPerRow * row_count;
+  }
+  return all_reduce_value(shard.communicator, surplus) <= 0;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,95 @@
+#include "verify/checks/traces.h"
+
+#include <numeric>
+
+#include "shard/shard_io.h"
+#include "verify/kernels/digit_sums.h"
+#include "verify/kernels/row_sweep.h"
+
+namespace dfamin::verify {
+namespace {
+
+/// Collective. An output state has the trace of its representative.
+void read_traces(const Context& context, std::span<const StateId> state_map,
+                 const OutputArray<Trace>& traces) {
+  const TraceCertificate& certificate = context.task.quotient.traces;
+  std::vector<Buffer<TraceWord>> passes;
+  for (std::uint32_t pass = 0; pass < certificate.pass_count; ++pass)
+    passes.push_back(read_column<TraceWord>(context.shard, certificate.passes[pass]));
+  for (const Chunk& chunk : context.shard.chunks) {
+    const Chunk& range = context.layout.get_ranges()[chunk.first_index >> context.shard.chunk_bits];
+    StateId count = 0;
+    for (std::size_t index = chunk.first_index; index < chunk.first_index + chunk.state_count; ++index) {
+      if (state_map[index] != range.first_state + count) continue;
+      Trace& trace = traces.select_range(range)[count++] = {};
+      std::ranges::transform(passes, trace.begin(),
+                             [&](const Buffer<TraceWord>& words) { return words[index]; });
+    }
+  }
+  traces.synchronize_ranks();
+}
+
+void check_trace(const TraceCertificate& certificate, StateId state, Label label, const Trace& trace,
+                 const DigitSums& sums) {
+  std::uint32_t history = start_history(certificate.seed, label);
+  DigitSum last_sum = 0;
+  for (std::uint32_t pass = 0; pass < certificate.pass_count; ++pass) {
+    TraceWord expected = 0;
+    for (std::uint32_t round = 0; round < kHashRoundsPerPass; ++round) {
+      expected = expected << kDigitBits | compute_digit(history, std::exchange(last_sum, sums[round][pass]));
+      history = extend_history(history, get_digit(trace[pass], round));
+    }
+    if (trace[pass] != expected)
+      fail_check("output state {} has the trace word {:#x} in pass {}, expected {:#x}", state, trace[pass],
+                 pass, expected);
+  }
+}
+
+}  // namespace
+
+Buffer<std::uint64_t> check_traces(const Context& context, std::span<const StateId> state_map) {
+  const TraceCertificate& certificate = context.task.quotient.traces;
+  if (certificate.pass_count == 0) return {};
+  if (certificate.pass_count > kMaxHashPassCount)
+    fail_check("the traces have pass_count {}, expected at most {}", certificate.pass_count,
+               kMaxHashPassCount);
+  const OutputArray<Trace> traces(context);
+  read_traces(context, state_map, traces);
+
+  Progress& progress = context.progress;
+  DigitSummer summer(certificate.seed, context.shard.shape.symbol_count);
+  Buffer<Trace> target_traces;
+  const auto check_batch = [&](const RowBatch& batch) {
+    traces.read_values(batch.patch_targets, target_traces);
+    for (const RowPiece& piece : batch.pieces) {
+      const std::span<const DigitSums> sums =
+          summer.sum_digits(piece.rows, piece.select_patches(target_traces));
+      const std::span<const Trace> own_traces = traces.select_range(piece.range);
+      for (StateId row = 0; row < own_traces.size(); ++row)
+        check_trace(certificate, piece.range.first_state + row, piece.rows.labels[row], own_traces[row],
+                    sums[row]);
+      progress.totals.trace_count += own_traces.size();
+    }
+  };
+  const auto finish_range = [&](StateId end_state) {
+    if (progress.is_save_due()) progress.save_position(kTraceSweep, end_state);
+  };
+  sweep_rows(context,
+             {kTraceSweep, context.output_pieces, context.layout.get_shape(), check_batch, finish_range});
+
+  // The coverage total: a faulty saved position could skip rows.
+  if (const std::uint64_t count = progress.reduce_totals().trace_count;
+      count != context.layout.get_shape().state_count)
+    fail_check("{} traces were checked, expected {}", count, context.layout.get_shape().state_count);
+
+  Buffer<std::uint64_t> hashes;
+  hashes.reserve(context.layout.get_local_count());
+  for (const Chunk& range : context.layout.get_ranges()) {
+    for (const Trace& trace : traces.select_range(range))
+      hashes.push_back(std::accumulate(trace.begin(), trace.begin() + certificate.pass_count,
+                                       std::uint64_t{0}, extend_trace_hash));
+  }
+  return hashes;
+}
+
+}  // namespace dfamin::verify

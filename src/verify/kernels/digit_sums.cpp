@@ -1,0 +1,58 @@
+#include "verify/kernels/digit_sums.h"
+
+#include <numeric>
+
+namespace dfamin::verify {
+namespace {
+
+using Lanes [[gnu::vector_size(sizeof(Trace))]] = TraceWord;
+
+/// Moves symbols of total weight `weight` from a target with `old_trace` to one with `new_trace`.
+void replace_target(DigitSums& sums, DigitSum weight, const Trace& old_trace, const Trace& new_trace) {
+  auto old_words = std::bit_cast<Lanes>(old_trace);
+  auto new_words = std::bit_cast<Lanes>(new_trace);
+#pragma GCC unroll 8
+  for (std::uint32_t round = kHashRoundsPerPass; round-- > 0;
+       old_words >>= kDigitBits, new_words >>= kDigitBits) {
+    const Lanes term = ((new_words & kDigitMask) - (old_words & kDigitMask)) * weight;
+    sums[round] = std::bit_cast<Trace>(std::bit_cast<Lanes>(sums[round]) + term);
+  }
+}
+
+}  // namespace
+
+DigitSummer::DigitSummer(std::uint64_t seed, std::uint32_t symbol_count) {
+  for (std::uint32_t symbol = 0; symbol < symbol_count; ++symbol)
+    weights_.push_back(get_digit_weight(seed, symbol));
+}
+
+// The sums are linear, so a row starts from those of its reference, and replaces the targets that it patches.
+std::span<const DigitSums> DigitSummer::sum_digits(const PackedRows& rows,
+                                                   std::span<const Trace> patch_traces) {
+  list_symbol_sets(rows, sets_);
+  patch_indexes_.resize(patch_traces.size());
+  std::iota(patch_indexes_.begin(), patch_indexes_.end(), 0);
+  unpack_rows(rows, patch_indexes_, row_patches_);
+  sums_.resize(rows.get_row_count());
+  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+    const std::size_t reference = rows.references[row];
+    const std::span<const StateId> old_patches = row_patches_.get_row(reference);
+    DigitSums sums = reference == row ? DigitSums{} : sums_[reference];
+    for (std::uint32_t patch = rows.patch_offsets[row]; patch < rows.patch_offsets[row + 1]; ++patch) {
+      const SymbolSet& set = sets_[rows.patch_symbols[patch]];
+      for (SymbolMask mask = set.mask; mask != 0;) {
+        const auto get_symbol = [&] { return set.first_symbol + std::countr_zero(mask); };
+        const StateId old_patch = old_patches[get_symbol()];
+        DigitSum weight = 0;
+        for (; mask != 0 && old_patches[get_symbol()] == old_patch; mask &= mask - 1)
+          weight += weights_[get_symbol()];
+        replace_target(sums, weight, reference == row ? Trace{} : patch_traces[old_patch],
+                       patch_traces[patch]);
+      }
+    }
+    sums_[row] = sums;
+  }
+  return sums_;
+}
+
+}  // namespace dfamin::verify

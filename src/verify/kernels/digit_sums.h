@@ -1,0 +1,31 @@
+#pragma once
+
+#include "automaton/packed_rows.h"
+#include "automaton/trace.h"
+
+namespace dfamin::verify {
+
+/// By pass. The words after the last pass are 0.
+using Trace = std::array<TraceWord, kMaxHashPassCount>;
+
+/// The DigitSum of a row over its targets' digits of every round. By round within the pass, then by pass, so
+/// that one vector instruction serves all passes.
+using DigitSums = std::array<std::array<DigitSum, kMaxHashPassCount>, kHashRoundsPerPass>;
+
+class DigitSummer {
+ public:
+  DigitSummer(std::uint64_t seed, std::uint32_t symbol_count);
+
+  /// `patch_traces` has the trace of each patch's target. The result is by row, and valid until the next
+  /// call.
+  std::span<const DigitSums> sum_digits(const PackedRows& rows, std::span<const Trace> patch_traces);
+
+ private:
+  Buffer<DigitSum> weights_;  ///< By symbol.
+  Buffer<SymbolSet> sets_;
+  Buffer<StateId> patch_indexes_;
+  DenseRows row_patches_;  ///< The patch that each transition comes from.
+  Buffer<DigitSums> sums_;
+};
+
+}  // namespace dfamin::verify
