@@ -55,6 +55,8 @@ void read_paths(TomlReader& reader, NodeConfig& config) {
   }
   config.etcd_binary = reader.read_value("etcd_binary", config.etcd_binary.string());
   if (config.etcd_binary.has_parent_path()) config.etcd_binary = reader.read_path("etcd_binary", {});
+  if (!reader.read_value("trace_directory", std::string()).empty())
+    config.trace_directory = reader.read_path("trace_directory", {});
   config.credentials = {reader.read_path("ca_file", config.credentials.ca_file),
                         reader.read_path("certificate_file", config.credentials.certificate_file),
                         reader.read_path("key_file", config.credentials.key_file)};
@@ -155,6 +157,7 @@ void save_node_config(const NodeConfig& config, const fs::path& file) {
   table.insert("data_directory", config.data_directory.string());
   table.insert("runtime_directory", config.runtime_directory.string());
   table.insert("etcd_binary", config.etcd_binary.string());
+  if (!config.trace_directory.empty()) table.insert("trace_directory", config.trace_directory.string());
   table.insert("ca_file", config.credentials.ca_file.string());
   table.insert("certificate_file", config.credentials.certificate_file.string());
   table.insert("key_file", config.credentials.key_file.string());

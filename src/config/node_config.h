@@ -57,6 +57,9 @@ struct NodeConfig {
   /// Holds the process lock and the evidence that `data_directory` was not emptied or replaced by a copy.
   std::filesystem::path runtime_directory = "run";
   std::filesystem::path etcd_binary = "etcd";  ///< A bare name is looked up in PATH.
+  /// If not empty, receives a trace of each job's collective operations, which shows where the job waits. Off
+  /// by default, because nothing deletes the files. Set it to examine a slow job. See journal/waiting.md.
+  std::filesystem::path trace_directory;
 
   /// For the peer transport, etcd and the HTTPS server.
   TransportCredentials credentials{"credentials/ca.pem", "credentials/node.pem", "credentials/node.key"};

@@ -36,9 +36,11 @@ class EpochRun::RankSink : public ProgressSink {
   RankSink(EpochRun& run, Rank local_index, Committer* committer)
       : run_(run), local_index_(local_index), committer_(committer) {}
 
+  const Progress& get_progress() const { return progress_; }
+
   void report_progress(const Progress& progress) override {
-    if (local_index_ == 0 && std::exchange(phase_, progress.phase) != progress.phase) {
-      run_.attempt_.usage_meter.begin_phase(phase_, run_.get_bytes_sent());
+    if (std::exchange(progress_, progress).phase != progress.phase && local_index_ == 0) {
+      run_.attempt_.usage_meter.begin_phase(progress.phase, run_.get_bytes_sent());
     }
     if (committer_ != nullptr) committer_->report_progress(progress);
   }
@@ -53,7 +55,7 @@ class EpochRun::RankSink : public ProgressSink {
   EpochRun& run_;
   Rank local_index_;
   Committer* committer_;
-  Phase phase_ = Phase::kLoad;
+  Progress progress_;
 };
 
 EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, AttemptState& attempt)
@@ -108,6 +110,11 @@ void EpochRun::start_ranks(GroupRegistry& groups) {
   const Rank rank_count = group_->get_local_rank_count();
   spdlog::info("event=epoch_joined job={} epoch={} local_rank_count={}", job_.name, job_.revision,
                rank_count);
+  if (const std::filesystem::path& directory = node_.config.trace_directory; !directory.empty()) {
+    trace_.emplace(
+        directory / fmt::format("{}.{}.{}.trace.csv", job_.name, job_.revision, node_.config.address.id),
+        *group_);
+  }
   attempt_.caches.resize(rank_count);
   for (Rank index = 0; index < rank_count; ++index) {
     if (!attempt_.caches[index]) attempt_.caches[index] = create_shard_cache();
@@ -122,8 +129,10 @@ void EpochRun::run_rank(Rank local_index) {
   if (!checkpoint) return;
   lower_thread_priority();  // After the committer's thread has started, which would inherit it.
 
-  const Shard shard(communicator, *store_, placement_, get_cluster_profile(communicator));
   RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
+  std::optional<TracingCommunicator> tracer;
+  if (trace_) tracer.emplace(communicator, *trace_, sink.get_progress());
+  const Shard shard(tracer ? *tracer : communicator, *store_, placement_, get_cluster_profile(communicator));
   RefineOptions options{.seed = job_.record.rejection_count + 1,
                         .jump_mode = job_.record.specification.jump_mode};
   if (job_.record.plan.batch_bytes != 0) limit_batch_memory(job_.record.plan.batch_bytes, options);

@@ -5,6 +5,7 @@
 #include "collective/network_communicator.h"
 #include "engine/engine.h"
 #include "job/node_context.h"
+#include "job/worker/collective_trace.h"
 #include "job/worker/committer.h"
 #include "job/worker/health_probe.h"
 
@@ -50,6 +51,7 @@ class EpochRun {
   const Placement placement_;
   const std::shared_ptr<JobStore> store_;
   std::unique_ptr<NetworkGroup> group_;  ///< Null if the start failed.
+  std::optional<CollectiveTrace> trace_;
   HealthProbe health_probe_;
 
   std::mutex mutex_;  ///< Guards `error_` and the pointer `committer_`, which only rank 0 sets.

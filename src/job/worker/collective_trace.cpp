@@ -1,0 +1,97 @@
+#include "job/worker/collective_trace.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ctime>
+
+namespace dfamin {
+namespace {
+
+using std::chrono::microseconds;
+
+microseconds read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + microseconds(time.tv_nsec / 1000);
+}
+
+CollectiveTrace::Timestamp read_timestamp() {
+  return {read_clock(CLOCK_REALTIME), read_clock(CLOCK_THREAD_CPUTIME_ID)};
+}
+
+}  // namespace
+
+CollectiveTrace::CollectiveTrace(const std::filesystem::path& file, const NetworkGroup& group)
+    : group_(group), written_process_cpu_time_(read_clock(CLOCK_PROCESS_CPUTIME_ID)) {
+  std::error_code ignored;
+  std::filesystem::create_directories(file.parent_path(), ignored);
+  file_.open(file);
+  if (!file_) spdlog::warn("event=trace_not_writable file=\"{}\"", file.string());
+  file_ << "end_us,phase,round,kind,bytes,max_compute_us,compute_us,compute_cpu_us,call_us,call_cpu_us,"
+           "network_us,process_cpu_us\n";
+}
+
+void CollectiveTrace::record_call(const Call& call) {
+  const std::lock_guard lock(mutex_);
+  Operation& operation = pending_operations_[call.operation_index];
+  const microseconds compute_time = call.entry.wall - call.previous_return.wall;
+  operation.last_entry = std::max(operation.last_entry, call.entry.wall);
+  operation.max_compute_time = std::max(operation.max_compute_time, compute_time);
+  operation.total_compute_time += compute_time;
+  operation.total_compute_cpu_time += call.entry.cpu - call.previous_return.cpu;
+  operation.total_call_cpu_time += call.exit.cpu - call.entry.cpu;
+  if (++operation.call_count < group_.get_local_rank_count()) return;
+  write_operation(call, operation);
+  pending_operations_.erase(call.operation_index);
+}
+
+void CollectiveTrace::flush_file() {
+  const std::lock_guard lock(mutex_);
+  file_.flush();
+}
+
+// The calling rank has not entered the next operation, so the group's counters do not include that one.
+void CollectiveTrace::write_operation(const Call& last_call, const Operation& operation) {
+  const GroupProgress progress = group_.get_progress();
+  const microseconds process_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
+  const auto compute_mean = [&](microseconds total) { return total.count() / operation.call_count; };
+  file_ << fmt::format(
+      "{},{},{},{},{},{},{},{},{},{},{},{}\n", last_call.exit.wall.count(),
+      get_phase_name(last_call.progress.phase), last_call.progress.round, last_call.kind,
+      progress.bytes_sent - written_progress_.bytes_sent, operation.max_compute_time.count(),
+      compute_mean(operation.total_compute_time), compute_mean(operation.total_compute_cpu_time),
+      (last_call.exit.wall - operation.last_entry).count(), compute_mean(operation.total_call_cpu_time),
+      duration_cast<microseconds>(progress.total_wait_time - written_progress_.total_wait_time).count(),
+      (process_cpu_time - written_process_cpu_time_).count());
+  written_progress_ = progress;
+  written_process_cpu_time_ = process_cpu_time;
+}
+
+TracingCommunicator::TracingCommunicator(Communicator& communicator, CollectiveTrace& trace,
+                                         const Progress& progress)
+    : communicator_(communicator), trace_(trace), progress_(progress), previous_return_(read_timestamp()) {}
+
+auto TracingCommunicator::trace_call(std::string_view kind, const auto& call) {
+  const CollectiveTrace::Timestamp entry = read_timestamp();
+  auto result = call();
+  const CollectiveTrace::Timestamp exit = read_timestamp();
+  trace_.record_call(
+      {operation_count_++, kind, progress_, std::exchange(previous_return_, exit), entry, exit});
+  return result;
+}
+
+Delivery<std::byte> TracingCommunicator::exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
+                                                        const ExchangeOptions& options) {
+  return trace_call(options.is_sparse ? "sparse" : "exchange",
+                    [&] { return communicator_.exchange_bytes(std::move(messages), word_count, options); });
+}
+
+std::vector<Bytes> TracingCommunicator::gather_bytes(Bytes message) {
+  return trace_call("gather", [&] { return communicator_.gather_bytes(std::move(message)); });
+}
+
+Bytes TracingCommunicator::broadcast_bytes(Bytes message) {
+  return trace_call("broadcast", [&] { return communicator_.broadcast_bytes(std::move(message)); });
+}
+
+}  // namespace dfamin
