@@ -6,6 +6,7 @@
 #include "automaton/input_segment.h"
 #include "base/clock.h"
 #include "base/memory_store.h"
+#include "cli/allocator.h"
 #include "collective/in_process.h"
 #include "engine/local_engine.h"
 #include "verify/verify.h"
@@ -57,6 +58,7 @@ int run_command(int argc, char** argv) {
 }  // namespace dfamin
 
 int main(int argc, char** argv) try {
+  dfamin::configure_allocator();
   return dfamin::run_command(argc, argv);
 } catch (const std::exception& error) {
   fmt::print(stderr, "verification-benchmark: {}\n", error.what());

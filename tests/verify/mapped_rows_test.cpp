@@ -24,7 +24,8 @@ class MappedRowsTest : public testing::Test {
  protected:
   /// Returns the output states of the expanded rows, and expects that those rows are correct.
   std::vector<StateId> expand_rows() {
-    OutputPiece piece{{.first_state = 10}, output};
+    OutputPiece piece{{10, static_cast<StateId>(output.get_row_count())},
+                      std::make_shared<PackedRows>(output)};
     unpack_table(output, piece.table);
     Buffer<std::uint32_t> expected;
     unpack_table(input, expected);

@@ -14,7 +14,9 @@ std::vector<StateId> list_targets(const PackedRows& rows, std::span<const RowEdg
   std::vector<StateId> targets;
   for (const RowEdge& edge : edges) {
     EXPECT_NE(edge.mask, 0);
-    if (edge.has_symbol(symbol)) targets.push_back(rows.patch_targets[edge.patch]);
+    const std::uint32_t bit = symbol - edge.first_symbol;
+    if (bit < kSymbolsPerMask && (edge.mask >> bit & 1) != 0)
+      targets.push_back(rows.patch_targets[edge.patch]);
   }
   return targets;
 }

@@ -2,8 +2,7 @@
 
 #include "shard/shard_io.h"
 #include "verify/kernels/keyed_hash.h"
-#include "verify/kernels/row_edges.h"
-#include "verify/kernels/row_sweep.h"
+#include "verify/kernels/target_values.h"
 
 namespace dfamin::verify {
 namespace {
@@ -51,92 +50,49 @@ Buffer<JumpRecord> read_jump_records(const Context& context, std::span<const Sta
   return records;
 }
 
-/// Checks the equation of one jump. Reads only pieces with an active state, and fetches only their targets.
-class EquationCheck {
- public:
-  EquationCheck(const Context& context, const JumpCertificate& jump, std::span<const JumpRecord> records)
-      : context_(context), jump_(jump), records_(records), values_(context) {
-    for (const Chunk& range : context.layout.get_ranges()) {
-      std::ranges::transform(records.subspan(range.first_index, range.state_count),
-                             values_.select_range(range).begin(), &JumpRecord::value);
-    }
+/// Collective. Checks the equation of each active state. Reads only the pieces that have one.
+void check_equations(const Context& context, const JumpCertificate& jump, std::span<const JumpRecord> records,
+                     std::uint32_t sweep) {
+  const OutputArray<std::uint64_t> values(context);
+  for (const Chunk& range : context.layout.get_ranges()) {
+    std::ranges::transform(records.subspan(range.first_index, range.state_count),
+                           values.select_range(range).begin(), &JumpRecord::value);
   }
+  std::vector<LocalPiece> pieces = context.output_pieces;
+  std::erase_if(pieces, [&](const LocalPiece& piece) {
+    return std::ranges::none_of(records.subspan(piece.first_index, piece.location.row_count),
+                                &JumpRecord::is_active);
+  });
 
-  void check_all_rows(std::uint32_t sweep) {
-    std::vector<LocalPiece> pieces = context_.output_pieces;
-    std::erase_if(pieces, [&](const LocalPiece& piece) {
-      return std::ranges::none_of(records_.subspan(piece.first_index, piece.location.row_count),
-                                  &JumpRecord::is_active);
-    });
-    Progress& progress = context_.progress;
-    const auto check_batch = [&](const RowBatch& batch) {
-      fetch_patch_values(batch);
-      visit_active_rows(batch, std::bind_front(&EquationCheck::check_row, this));
-    };
-    const auto finish_range = [&](StateId end_state) {
-      if (progress.is_save_due()) progress.save_position(sweep, end_state);
-    };
-    sweep_rows(context_, {sweep, std::move(pieces), context_.layout.get_shape(), check_batch, finish_range});
-  }
-
- private:
-  /// Calls `visit(piece, row, record)` for each active state, while `edges_` has the edges of its piece.
-  template <typename Visit>
-  void visit_active_rows(const RowBatch& batch, Visit visit) {
+  Progress& progress = context.progress;
+  const auto check_batch = [&](const RowBatch& batch) {
+    Buffer<std::uint32_t> is_active;
     for (const RowPiece& piece : batch.pieces) {
-      if (std::exchange(listed_state_, piece.range.first_state) != piece.range.first_state)
-        edges_.list_edges(piece.rows);
-      const std::span<const JumpRecord> records = piece.select_rows(records_);
-      for (StateId row = 0; row < records.size(); ++row) {
-        if (records[row].is_active()) visit(piece, row, records[row]);
+      for (const JumpRecord& record : piece.select_rows(records))
+        is_active.push_back(record.is_active() ? 1 : 0);
+    }
+    const Buffer<std::uint64_t> target_values =
+        jump.rule == JumpRule::kPathHash ? fetch_symbol_values(values, batch, is_active, jump.symbol)
+                                         : fetch_greatest_values(values, batch, is_active);
+    const std::uint64_t* target_value = target_values.data();
+    for (const RowPiece& piece : batch.pieces) {
+      for (StateId row = 0; row < piece.range.state_count; ++row, ++target_value) {
+        const JumpRecord& record = piece.select_rows(records)[row];
+        if (!record.is_active()) continue;
+        const std::uint64_t expected = evaluate_equation(jump.rule, record, *target_value);
+        if (record.value != expected) {
+          fail_check("jump of round {}: output state {} has value {:#x}, expected {:#x}", jump.round,
+                     piece.range.first_state + row, record.value, expected);
+        }
+        ++progress.totals.jump_equation_count;
       }
     }
-  }
-
-  bool depends_on_edge(const RowEdge& edge) const {
-    return jump_.rule == JumpRule::kDistance || edge.has_symbol(jump_.symbol);
-  }
-
-  void fetch_patch_values(const RowBatch& batch) {
-    value_indexes_.assign(batch.patch_targets.size(), 0);
-    visit_active_rows(batch, [&](const RowPiece& piece, StateId row, const JumpRecord&) {
-      for (const RowEdge& edge : edges_.get_edges(row)) {
-        if (depends_on_edge(edge)) value_indexes_[piece.first_patch + edge.patch] = 1;
-      }
-    });
-    Buffer<StateId> targets(value_indexes_.size());
-    std::uint32_t count = 0;
-    for (std::size_t patch = 0; patch < targets.size(); ++patch) {
-      targets[count] = batch.patch_targets[patch];
-      count += std::exchange(value_indexes_[patch], count);
-    }
-    values_.read_values(std::span(targets).first(count), fetched_values_);
-  }
-
-  void check_row(const RowPiece& piece, StateId row, const JumpRecord& record) const {
-    std::uint64_t maximum = 0;
-    for (const RowEdge& edge : edges_.get_edges(row)) {
-      if (depends_on_edge(edge))
-        maximum = std::max(maximum, fetched_values_[value_indexes_[piece.first_patch + edge.patch]]);
-    }
-    if (const std::uint64_t expected = evaluate_equation(jump_.rule, record, maximum);
-        record.value != expected) {
-      fail_check("jump of round {}: output state {} has value {:#x}, expected {:#x}", jump_.round,
-                 piece.range.first_state + row, record.value, expected);
-    }
-    ++context_.progress.totals.jump_equation_count;
-  }
-
-  const Context& context_;
-  const JumpCertificate& jump_;
-  std::span<const JumpRecord> records_;
-  OutputArray<std::uint64_t> values_;
-  Buffer<std::uint64_t>
-      fetched_values_;  ///< Of the patch targets of the batch that an active state depends on.
-  Buffer<std::uint32_t> value_indexes_;  ///< For each such patch, its index in `fetched_values_`.
-  RowEdges edges_;
-  StateId listed_state_ = kNoState;  ///< The first state of the piece of `edges_`.
-};
+  };
+  const auto finish_range = [&](StateId end_state) {
+    if (progress.is_save_due()) progress.save_position(sweep, end_state);
+  };
+  sweep_rows(context, {sweep, std::move(pieces), context.layout.get_shape(), check_batch, finish_range});
+}
 
 void add_jump_terms(const Context& context, std::uint32_t jump_round, std::span<const JumpRecord> records,
                     const Splits& splits, std::span<JumpTerms> terms) {
@@ -169,7 +125,7 @@ Buffer<JumpTerms> check_jumps(const Context& context, std::span<const StateId> s
   for (std::uint32_t index = 0; index < jumps.size(); ++index) {
     const Buffer<JumpRecord> records = read_jump_records(context, state_map, jumps[index]);
     active_count += std::ranges::count_if(records, &JumpRecord::is_active);
-    EquationCheck(context, jumps[index], records).check_all_rows(kFirstJumpSweep + index);
+    check_equations(context, jumps[index], records, kFirstJumpSweep + index);
     add_jump_terms(context, jumps[index].round, records, splits, terms);
   }
   // The coverage total: a faulty saved position could skip equations.

@@ -1,5 +1,7 @@
 #include "verify/kernels/mapped_rows.h"
 
+#include <numeric>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "verify/kernels/mapped_rows.cpp"
 #include <hwy/foreach_target.h>
@@ -46,7 +48,7 @@ std::uint64_t compare_sets(SymbolSet left, SymbolSet right) {
 /// with those in label, reference and patch count.
 std::size_t find_run_end(const MappedPiece& input, const OutputPiece& output, std::size_t row) {
   const PackedRows& left = input.rows;
-  const PackedRows& right = output.packed;
+  const PackedRows& right = *output.packed;
   std::size_t output_row = input.output_states[row] - output.range.first_state;
   while (row < left.get_row_count() && output_row < right.get_row_count() &&
          input.output_states[row] == output.range.first_state + output_row &&
@@ -69,15 +71,15 @@ bool MappedRows::have_equal_patches(const MappedPiece& input, const OutputPiece&
   const std::size_t first_patch = input.rows.patch_offsets[first_row];
   const std::size_t count = input.rows.patch_offsets[end_row] - first_patch;
   const std::size_t first_output_patch =
-      output.packed.patch_offsets[input.output_states[first_row] - output.range.first_state];
+      output.packed->patch_offsets[input.output_states[first_row] - output.range.first_state];
   const StateId* targets = input.patch_targets.data() + first_patch;
-  if (!std::equal(targets, targets + count, output.packed.patch_targets.data() + first_output_patch))
+  if (!std::equal(targets, targets + count, output.packed->patch_targets.data() + first_output_patch))
     return false;
   // Literal rows have their patches in symbol order.
   if (count == (end_row - first_row) * input.rows.symbol_count) return true;
 
   const std::uint16_t* symbols = input.rows.patch_symbols.data() + first_patch;
-  const std::uint16_t* output_symbols = output.packed.patch_symbols.data() + first_output_patch;
+  const std::uint16_t* output_symbols = output.packed->patch_symbols.data() + first_output_patch;
   // This loop is vectorized, and decides unless the pieces have different indexes for a symbol set.
   const std::uint16_t last_common_symbol = last_common_symbol_;
   std::uint16_t index_mismatch = 0;
@@ -93,8 +95,12 @@ bool MappedRows::have_equal_patches(const MappedPiece& input, const OutputPiece&
 }
 
 void MappedRows::select_expanded_rows(const MappedPiece& input, const OutputPiece& output) {
+  if (output.range.state_count == 0) {
+    expanded_rows_.resize(input.rows.get_row_count());
+    return std::iota(expanded_rows_.begin(), expanded_rows_.end(), 0);
+  }
   list_symbol_sets(input.rows, input_sets_);
-  list_symbol_sets(output.packed, output_sets_);
+  list_symbol_sets(*output.packed, output_sets_);
   const auto are_equal = [](SymbolSet left, SymbolSet right) { return compare_sets(left, right) == 0; };
   last_common_symbol_ =
       std::ranges::mismatch(input_sets_, output_sets_, are_equal).in1 - input_sets_.begin() - 1;

@@ -15,11 +15,11 @@ struct MappedPiece {
 /// The rows of the output states whose representatives are in one chunk. May be empty.
 struct OutputPiece {
   Chunk range;
-  PackedRows packed;
-  Buffer<std::uint32_t> table;  ///< The result of unpack_table.
+  std::shared_ptr<const PackedRows> packed;  ///< Meaningless if `range` is empty.
+  Buffer<std::uint32_t> table;               ///< The result of unpack_table.
 
   const std::uint32_t* get_row(StateId state) const {
-    return &table[(state - range.first_state) * (std::size_t{1} + packed.symbol_count)];
+    return &table[(state - range.first_state) * (std::size_t{1} + packed->symbol_count)];
   }
 };
 

@@ -88,14 +88,13 @@ SharedBytes PieceReader::read_piece() {
   return std::exchange(std::exchange(pieces_, pieces_.subspan(1)).front().encoded, {});
 }
 
-Chunk PieceReader::read_rows(const Shape& shape, PackedRows& rows) {
+DecodedPiece PieceReader::read_rows(const Shape& shape) {
   LocalPiece& piece = pieces_.front();
   const Chunk range = piece.get_range();
   const SharedBytes encoded = read_piece();
-  if (piece.decoded) {
-    rows = *piece.decoded;
-    return range;
-  }
+  if (piece.decoded) return {range, piece.decoded};
+  const auto decoded = std::make_shared<PackedRows>();
+  PackedRows& rows = *decoded;
   decode_rows(encoded.bytes, shape.symbol_count, rows);
   if (rows.get_row_count() != range.state_count) {
     fail_check("piece at state {} has {} rows, expected {}", range.first_state, rows.get_row_count(),
@@ -108,8 +107,8 @@ Chunk PieceReader::read_rows(const Shape& shape, PackedRows& rows) {
                max_target, shape.state_count);
   }
   retained_bytes_ -= std::min(retained_bytes_, get_memory_size(rows));
-  if (retained_bytes_ > 0) piece.decoded = std::make_shared<PackedRows>(rows);
-  return range;
+  if (retained_bytes_ > 0) piece.decoded = decoded;
+  return {range, decoded};
 }
 
 Bytes PieceReader::read_record_bytes(std::size_t record_size) {

@@ -18,6 +18,11 @@ struct LocalPiece {
   std::shared_ptr<const PackedRows> decoded;  ///< If set, the checked result of decoding the piece.
 };
 
+struct DecodedPiece {
+  Chunk range;
+  std::shared_ptr<const PackedRows> rows;
+};
+
 /// Collective. Returns this rank's pieces of a dataset that is indexed by input state.
 std::vector<LocalPiece> locate_input_pieces(const Shard& shard, const Dataset& dataset);
 
@@ -34,9 +39,8 @@ class PieceReader {
   /// Returns the first state of the piece that follows the next `byte_count` stored bytes, or kNoState.
   StateId get_next_state(std::size_t byte_count = 0) const;
 
-  /// Returns the range of the piece. Checks its row count, and that all targets are below
-  /// `shape.state_count`.
-  Chunk read_rows(const Shape& shape, PackedRows& rows);
+  /// Checks the row count, and that all targets are below `shape.state_count`.
+  DecodedPiece read_rows(const Shape& shape);
 
   /// Checks the record count.
   template <Serializable Record>

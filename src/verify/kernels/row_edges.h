@@ -10,10 +10,6 @@ struct RowEdge {
   SymbolMask mask;  ///< Not empty.
   std::uint32_t first_symbol;
   std::uint32_t patch;
-
-  bool has_symbol(std::uint32_t symbol) const {
-    return symbol - first_symbol < kSymbolsPerMask && (mask >> (symbol - first_symbol) & 1) != 0;
-  }
 };
 
 /// The edges of each row of a piece. Those of one row partition the symbols.

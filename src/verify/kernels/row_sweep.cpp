@@ -27,34 +27,34 @@ StateId agree_on_range(const Context& context, StateId end_state) {
 
 StateId check_range_by_piece(const Context& context, const RowSweep& sweep, PieceReader& reader) {
   const StateId end_state = agree_on_range(context, reader.get_next_state(choose_batch_bytes(context)));
-  for (RowPiece piece; reader.get_next_state() < end_state;) {
-    piece.range = reader.read_rows(sweep.shape, piece.rows);
-    sweep.check_batch({{&piece, 1}, piece.rows.patch_targets});
+  while (reader.get_next_state() < end_state) {
+    const auto [range, rows] = reader.read_rows(sweep.shape);
+    sweep.check_batch({std::array{RowPiece{range, *rows}}, rows->patch_targets});
   }
   return end_state;
 }
 
 /// `pieces` are decoded but not checked, before and after the call.
 StateId check_range_in_batch(const Context& context, const RowSweep& sweep, PieceReader& reader,
-                             std::vector<RowPiece>& pieces) {
+                             std::vector<DecodedPiece>& pieces) {
   const std::size_t batch_bytes = choose_batch_bytes(context);
   for (std::size_t index = 0, bytes = 0; bytes < batch_bytes; ++index) {
     if (index == pieces.size()) {
       if (reader.get_next_state() == kNoState) break;
-      RowPiece& piece = pieces.emplace_back();
-      piece.range = reader.read_rows(sweep.shape, piece.rows);
+      pieces.push_back(reader.read_rows(sweep.shape));
     }
-    const RowPiece& piece = pieces[index];
+    const RowPiece piece{pieces[index].range, *pieces[index].rows};
     bytes += (piece.rows.patch_targets.size() + piece.range.state_count) * kBytesPerPatch +
              sweep.get_extra_bytes(piece);
   }
   const StateId end_state = agree_on_range(context, reader.get_next_state());
-  const std::span batch(pieces.begin(), std::ranges::partition_point(pieces, [&](const RowPiece& piece) {
-                          return piece.range.first_state < end_state;
-                        }));
+  std::vector<RowPiece> batch;
   std::size_t patch_count = 0;
-  for (RowPiece& piece : batch)
-    piece.first_patch = std::exchange(patch_count, patch_count + piece.rows.patch_targets.size());
+  for (const auto& [range, rows] : pieces) {
+    if (range.first_state >= end_state) break;
+    batch.push_back({range, *rows, patch_count});
+    patch_count += rows->patch_targets.size();
+  }
   Buffer<StateId> patch_targets;
   patch_targets.reserve(patch_count);
   for (const RowPiece& piece : batch) patch_targets.append(piece.rows.patch_targets);
@@ -70,7 +70,7 @@ void sweep_rows(const Context& context, RowSweep sweep) {
   const auto is_checked = [&](const LocalPiece& piece) { return piece.location.first_state < position; };
   PieceReader reader(context.shard,
                      {std::ranges::partition_point(sweep.pieces, is_checked), sweep.pieces.end()});
-  std::vector<RowPiece> decoded_pieces;
+  std::vector<DecodedPiece> decoded_pieces;
   while (position != kNoState) {
     position = shares_arrays(context.shard) ? check_range_by_piece(context, sweep, reader)
                                             : check_range_in_batch(context, sweep, reader, decoded_pieces);
@@ -90,13 +90,12 @@ const OutputPiece& OutputReader::read_until(StateId end_state,
   const std::vector<Chunk>& chunks = context_.shard.chunks;
   for (; next_chunk_ < chunks.size() && chunks[next_chunk_].first_state < end_state; ++next_chunk_) {
     piece_.range = context_.layout.get_ranges()[next_chunk_];
-    piece_.packed.labels.clear();
     if (piece_.range.state_count == 0) continue;
-    reader_.read_rows(context_.layout.get_shape(), piece_.packed);
-    unpack_table(piece_.packed, piece_.table);
+    piece_.packed = reader_.read_rows(context_.layout.get_shape()).rows;
+    unpack_table(*piece_.packed, piece_.table);
     verified_pieces_.push_back(
         {context_.output_pieces[verified_pieces_.size()].location,
-         digest_table(piece_.range.first_state, piece_.packed.symbol_count, piece_.table)});
+         digest_table(piece_.range.first_state, piece_.packed->symbol_count, piece_.table)});
     visit(piece_);
   }
   return piece_;

@@ -22,7 +22,7 @@ struct RowPiece {
   }
 
   Chunk range;
-  PackedRows rows;
+  const PackedRows& rows;
   std::size_t first_patch = 0;  ///< The index of its first patch in the batch.
 };
 

@@ -1,0 +1,60 @@
+// A target that no selected row needs is replaced by state 0, which is requested once.
+#include "verify/kernels/target_values.h"
+
+#include <numeric>
+
+#include "verify/kernels/row_edges.h"
+
+namespace dfamin::verify {
+
+Buffer<std::uint64_t> fetch_symbol_values(const OutputArray<std::uint64_t>& values, const RowBatch& batch,
+                                          std::span<const std::uint32_t> is_selected, std::uint32_t symbol) {
+  Buffer<StateId> targets;
+  DenseRows rows;
+  for (const RowPiece& piece : batch.pieces) {
+    unpack_rows(piece.rows, rows);
+    for (std::size_t row = 0; row < rows.get_row_count(); ++row)
+      targets.push_back(is_selected[targets.size()] != 0 ? rows.get_row(row)[symbol] : 0);
+  }
+  Buffer<std::uint64_t> results;
+  values.read_values(targets, results);
+  return results;
+}
+
+Buffer<std::uint64_t> fetch_greatest_values(const OutputArray<std::uint64_t>& values, const RowBatch& batch,
+                                            std::span<const std::uint32_t> is_selected) {
+  Buffer<StateId> targets(batch.patch_targets.size());
+  std::size_t first_row = 0;
+  for (const RowPiece& piece : batch.pieces) {
+    // A patch is visible at most in its row and in the rows that refer to that, directly or not.
+    Buffer<std::uint32_t> is_visible(is_selected.subspan(first_row, piece.range.state_count));
+    for (std::size_t row = is_visible.size(); row-- > 0;)
+      is_visible[piece.rows.references[row]] |= is_visible[row];
+    const std::span<StateId> piece_targets = piece.select_patches(targets);
+    spread_row_values(piece.rows, is_visible, piece_targets);
+    std::ranges::transform(piece_targets, piece.rows.patch_targets, piece_targets.begin(),
+                           [](std::uint32_t flag, StateId target) { return flag != 0 ? target : 0; });
+    first_row += is_visible.size();
+  }
+  Buffer<std::uint64_t> patch_values;
+  values.read_values(targets, patch_values);
+
+  Buffer<std::uint64_t> results;
+  DenseRows patches;  // The patch that each transition comes from.
+  for (const RowPiece& piece : batch.pieces) {
+    const std::span<StateId> indexes = piece.select_patches(targets);
+    std::iota(indexes.begin(), indexes.end(), piece.first_patch);
+    unpack_rows(piece.rows, indexes, patches);
+    for (std::size_t row = 0; row < patches.get_row_count(); ++row) {
+      const auto row_patches =
+          patches.get_row(row).first(is_selected[results.size()] != 0 ? patches.symbol_count : 0);
+      results.push_back(std::transform_reduce(
+          row_patches.begin(), row_patches.end(), std::uint64_t{0},
+          [](std::uint64_t left, std::uint64_t right) { return std::max(left, right); },
+          [&](std::uint32_t patch) { return patch_values[patch]; }));
+    }
+  }
+  return results;
+}
+
+}  // namespace dfamin::verify
