@@ -185,9 +185,12 @@ std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string
   // The node compares a whole input with that of a sealed job, however each is divided.
   for (const PartRange& uploaded :
        covers_all_states(parts) ? std::vector<PartRange>() : client.list_parts(name)) {
-    const auto candidates = std::ranges::equal_range(parts, uploaded.first_state, {},
-                                                     [](const Part& part) { return part.range.first_state; });
-    if (std::ranges::count(candidates, uploaded, get_part_range) > 0) continue;
+    const auto next = std::ranges::partition_point(
+        parts, [&](const Part& part) { return part.range.first_state < uploaded.first_state; });
+    // Empty parts may precede it.
+    const auto found =
+        std::find_if(next, parts.end(), [](const Part& part) { return part.range.row_count > 0; });
+    if (found != parts.end() && get_part_range(*found) == uploaded) continue;
     merged.push_back({.path = fmt::format("an earlier upload to job {}", name),
                       .shape = uploaded.shape,
                       .range = {uploaded.first_state, uploaded.row_count}});

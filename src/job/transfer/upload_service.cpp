@@ -1,7 +1,5 @@
 #include "job/transfer/upload_service.h"
 
-#include <ranges>
-
 #include "automaton/input_segment.h"
 #include "job/records/job_table.h"
 #include "job/records/part_table.h"
@@ -192,12 +190,12 @@ void UploadService::finish_parts(const std::string& name, JobId job_id, std::spa
   validate_parts(descriptions);
   std::ranges::for_each(parts, validate_members);
   for (std::vector<FinishedPart> pending(parts.begin(), parts.end()); !pending.empty();) {
-    const StateId first_state =
-        std::ranges::min(pending | std::views::transform(&FinishedPart::range), {}, &PartRange::first_state)
-            .first_state;
-    const StateId end_state =
-        std::ranges::max(pending | std::views::transform(&FinishedPart::range), {}, &PartRange::get_end_state)
-            .get_end_state();
+    StateId first_state = kNoState;
+    StateId end_state = 0;
+    for (const FinishedPart& part : pending) {
+      first_state = std::min(first_state, part.range.first_state);
+      end_state = std::max(end_state, part.range.get_end_state());
+    }
     // The job is read last, which proves that the parts are its own.
     const NeighboringParts stored = read_neighboring_parts(node_.etcd, name, first_state, end_state);
     const Job job = read_job(node_.etcd, name, job_id);
