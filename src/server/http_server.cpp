@@ -1,6 +1,7 @@
 #include "server/http_server.h"
 
 #include <fmt/core.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -28,6 +29,9 @@ using asio::ip::tcp;
 using HeaderParser = http::request_parser<http::empty_body>;
 
 constexpr std::size_t kEventLoopCount = 4;
+constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+/// Without this limit a write can wait for megabytes to drain, which on a slow link looks like no progress.
+constexpr int kMaxUnsentBytes = 256 << 10;
 constexpr std::chrono::seconds kLingerTimeout{2};
 constexpr std::chrono::milliseconds kSweepInterval{500};
 
@@ -89,6 +93,7 @@ class Connection {
   awaitable<void> serve_requests() {
     if (!context_.connections.add_connection(descriptor_)) co_return;
     stream_.next_layer().set_option(tcp::no_delay(true));
+    setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof kMaxUnsentBytes);
     co_await stream_.async_handshake(asio::ssl::stream_base::server, use_awaitable);
     HttpResponse refusal;
     try {
@@ -109,14 +114,13 @@ class Connection {
     co_await read_header(parser);
     const auto& request = parser.get();
     RequestHandler handler = admit_request(parser);
-    if (boost::beast::iequals(request[http::field::expect], "100-continue")) {
-      co_await write_bytes(view_as_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
-    }
-    Bytes body = co_await read_body(parser.content_length().value_or(0));
+    if (boost::beast::iequals(request[http::field::expect], "100-continue"))
+      co_await write_bytes(view_as_bytes(kContinue));
+    const bool send_heartbeats = request.count(kHeartbeatHeader) > 0;
+    Bytes body = co_await read_body(parser.content_length().value_or(0), send_heartbeats);
     // A node that was paused finds requests that their clients have since sent to other nodes.
     if (has_client_left()) co_return false;
-    const HttpResponse response =
-        co_await run_handler(std::move(handler), std::move(body), request.count(kHeartbeatHeader) > 0);
+    const HttpResponse response = co_await run_handler(std::move(handler), std::move(body), send_heartbeats);
     const std::string header = format_response_header(response, request.keep_alive());
     co_await write_bytes(view_as_bytes(header));
     co_await write_bytes(response.body);
@@ -152,7 +156,7 @@ class Connection {
           http_status::kContentTooLarge,
           fmt::format("the request body has {} bytes, expected at most {}", size, handler.max_body_size));
     }
-    set_state(ConnectionState::kBusy, kBodySliceTimeout);
+    set_state(ConnectionState::kBusy, kBodyProgressTimeout);
     const bool is_large = handler.request_class == RequestClass::kTransfer || size > kMaxSmallBodySize;
     if (is_large &&
         !context_.connections.reserve_memory(descriptor_, std::max(size, kMinTransferReservation))) {
@@ -161,23 +165,27 @@ class Connection {
     return handler;
   }
 
-  awaitable<Bytes> read_body(std::size_t size) {
+  awaitable<Bytes> read_body(std::size_t size, bool send_heartbeats) {
     Bytes body(size);
     std::size_t offset = asio::buffer_copy(asio::buffer(body.data(), size), buffer_.data());
     buffer_.consume(offset);
-    while (offset < size) {
-      set_state(ConnectionState::kBusy, kBodySliceTimeout);
-      const auto slice = asio::buffer(body.data() + offset, std::min(size - offset, kBodySliceSize));
-      offset += co_await asio::async_read(stream_, slice, use_awaitable);
+    for (auto heartbeat_time = Clock::now() + kHeartbeatInterval; offset < size;) {
+      if (send_heartbeats && Clock::now() >= heartbeat_time) {
+        co_await write_bytes(view_as_bytes(kContinue));
+        heartbeat_time = Clock::now() + kHeartbeatInterval;
+      }
+      set_state(ConnectionState::kBusy, kBodyProgressTimeout);
+      offset +=
+          co_await stream_.async_read_some(asio::buffer(body.data() + offset, size - offset), use_awaitable);
     }
     co_return body;
   }
 
   awaitable<void> write_bytes(ByteSpan bytes) {
     while (!bytes.empty()) {
-      set_state(ConnectionState::kBusy, kBodySliceTimeout);
-      const auto slice = asio::buffer(bytes.data(), std::min(bytes.size(), kBodySliceSize));
-      bytes = bytes.subspan(co_await asio::async_write(stream_, slice, use_awaitable));
+      set_state(ConnectionState::kBusy, kBodyProgressTimeout);
+      bytes = bytes.subspan(
+          co_await stream_.async_write_some(asio::buffer(bytes.data(), bytes.size()), use_awaitable));
     }
   }
 
@@ -202,7 +210,7 @@ class Connection {
     boost::system::error_code ignored;
     auto ignore_error = asio::redirect_error(use_awaitable, ignored);
     while (!is_done) {
-      set_state(ConnectionState::kBusy, kBodySliceTimeout);
+      set_state(ConnectionState::kBusy, kBodyProgressTimeout);
       timer.expires_after(kHeartbeatInterval);
       co_await timer.async_wait(ignore_error);
       if (!is_done && send_heartbeats)

@@ -25,9 +25,8 @@ inline constexpr std::size_t kMinTransferReservation = 4 << 20;
 inline constexpr std::chrono::seconds kHandshakeTimeout{10};
 /// From a response to the end of the next request header.
 inline constexpr std::chrono::seconds kIdleTimeout{60};
-/// For each kBodySliceSize bytes of a request or response body.
-inline constexpr std::chrono::seconds kBodySliceTimeout{20};
-inline constexpr std::size_t kBodySliceSize = 256 << 10;
+/// For the next TLS record of a request or response body.
+inline constexpr std::chrono::seconds kBodyProgressTimeout{30};
 
 inline constexpr std::chrono::milliseconds kMaxLongPollTimeout{5000};
 
