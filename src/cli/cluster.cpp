@@ -115,6 +115,19 @@ void initialize_cluster(const ClusterArguments& arguments) {
 json fetch_cluster_status(const ClientConfig& config) {
   ApiClient client(config, {.timeout = 5s});
   json status = client.get_cluster_status();
+  // A node of the first release knows no versions, and takes upgraded nodes for down.
+  constexpr std::size_t kMaxProbeCount = 10;
+  const std::size_t probe_count = std::min(kMaxProbeCount, config.endpoints.size());
+  for (std::size_t index = 0; index < probe_count && !status.contains("version"); ++index) {
+    ClientConfig single = config;
+    single.endpoints = {config.endpoints[index * config.endpoints.size() / probe_count]};
+    try {
+      json other = ApiClient(single, {.timeout = 0ms}).get_cluster_status();
+      if (other.contains("version") && other.at("connected")) return other;
+    } catch (const UnavailableError&) {
+      continue;
+    }
+  }
   const auto is_standby = [](const json& node) { return node.value("standby", false); };
   if (status.at("connected") && std::ranges::none_of(status.at("nodes"), is_standby)) return status;
   try {
@@ -122,7 +135,8 @@ json fetch_cluster_status(const ClientConfig& config) {
   } catch (const UnavailableError&) {
     // The next answer says that there is none.
   }
-  return client.get_cluster_status();
+  json other = client.get_cluster_status();
+  return other.contains("version") || !status.at("connected") ? other : status;
 }
 
 void print_cluster_table(const json& status) {
@@ -131,7 +145,7 @@ void print_cluster_table(const json& status) {
   std::uint64_t unrecoverable_count = 0;
   for (const json& node : status.at("nodes")) {
     fmt::print(kRowFormat, node.at("id").get<NodeId>(), node.value("host", ""), node.value("zone", ""),
-               node.value("version", kFirstVersion),
+               node.value("version", node.at("healthy") ? kFirstVersion : "?"),
                node.value("state", node.at("healthy") ? "healthy" : "down"),
                fmt::format("{}{}", node.at("voter") ? "voter " : "",
                            node.at("id") == status.at("coordinator") ? "coordinator" : ""));

@@ -116,7 +116,7 @@ def test_input_without_a_recorded_hash_is_not_taken_for_another(tmp_path):
 def test_nodes_of_two_versions_do_not_work_together(tmp_path):
     old_version, new_version = read_version(PREVIOUS_BINARY), read_version(BINARY)
     with restore_cluster(tmp_path, old_version) as cluster, ExitStack() as stack:
-        processes = {}
+        processes: dict[int, subprocess.Popen] = {}
 
         def restart_node(node_id, binary):
             if node_id in processes:
@@ -136,6 +136,9 @@ def test_nodes_of_two_versions_do_not_work_together(tmp_path):
         old, standby, new = (old_version, True, False), (new_version, False, True), (new_version, True, False)
         restart_node(0, BINARY)
         wait_for_states(standby, old, old)
+        for _ in range(5):  # The first answer comes from a random node.
+            table = cluster.run("cluster", "status", exit_code=None).stdout
+            assert [row.split()[2] for row in table.splitlines()[1:4]] == [new_version, *[old_version] * 2]
         assert cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
         restart_node(1, BINARY)
         wait_for_states(standby, standby, old)

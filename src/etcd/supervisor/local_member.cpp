@@ -113,9 +113,10 @@ std::vector<VoterReport> LocalMember::collect_peer_reports(const std::vector<Kno
     transport_.set_peer_address(member.address.id, member.address.get_peer_address());
     peers.push_back(member.address.id);
   }
-  const auto replies = call_peers<VoterReport>(transport_, peers, kGetVoterReportMethod, {}, kReportTimeout);
-  const auto reports = std::views::values(replies);
-  return {reports.begin(), reports.end()};
+  std::vector<VoterReport> reports;
+  for (auto& reply : call_peers<VoterReport>(transport_, peers, kGetVoterReportMethod, {}, kReportTimeout))
+    reports.push_back(std::move(reply.second));
+  return reports;
 }
 
 void LocalMember::start_as_bootstrap_member(const std::string& token,
