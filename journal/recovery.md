@@ -91,3 +91,17 @@ but all workers would drop their shards; it was not built.
 Each figure is a single run on 5 nodes, unless stated, of one thread each. They ran in network namespaces on one
 overloaded 32-core machine, on a chain of a million states with `--jumps off`. A large job also needs the time
 to load the lost shards and replay its log.
+
+## Not waiting for leases
+On 400 nodes a lease lasts 8 s, which was most of the cost of a killed coordinator. The figures are seconds from the fault until
+rounds run again, on 40 local nodes with that lease and a small job, in single runs at a load average of 50 to 160.
+
+| fault | before | after | change |
+| --- | ---: | ---: | --- |
+| coordinator killed | 8.2 | 1.9 | Three nodes ping it, and end its term after three refusals. Its successor polls it first. |
+| 30% paused | 10.9 | 4.6 | Many silent workers are one fault after 3 s, and are marked down, so that storage avoids them too. |
+| 30% paused, with the coordinator | 7.7 | 8.8 | none; the difference is the time left on the leases |
+
+A silent coordinator still costs its lease. Deposing it for silence would let one broken link depose a healthy coordinator, and its
+successor would need another 3 s to find the other silent nodes. None of this shortens loading the lost shards, and after losing 30% of
+the nodes the rest of the job takes 43% longer.

@@ -6,15 +6,14 @@ namespace dfamin {
 
 ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_count,
                                     std::uint64_t input_bytes) {
-  // Partition, fingerprints, block table, the keys of a round that touches every state, and allocator slack.
-  constexpr std::uint64_t kMemoryPerState = 400;
-  // An index entry, its share of the directory, and a subscription.
-  constexpr std::uint64_t kMemoryPerRun = 11;
+  // Both are fitted to measured peaks; see journal/memory-limit.md.
+  // The partition, fingerprints, the block table, and the keys of a round that touches every state or a jump.
+  constexpr std::uint64_t kMemoryPerState = 270;
+  // An entry of the edge index, its share of the directory, and a subscription.
+  constexpr std::uint64_t kMemoryPerPatch = 11;
   // The log, the state map, the lineage, search depths and a jump.
   constexpr std::uint64_t kStoragePerState = 56;
-  const std::uint64_t run_count =
-      std::min(2 * patch_count, std::uint64_t{shape.state_count} * shape.symbol_count);
-  return {.memory_bytes = input_bytes + kMemoryPerState * shape.state_count + kMemoryPerRun * run_count,
+  return {.memory_bytes = input_bytes + kMemoryPerState * shape.state_count + kMemoryPerPatch * patch_count,
           .storage_bytes = input_bytes + kStoragePerState * shape.state_count};
 }
 

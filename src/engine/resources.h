@@ -6,7 +6,7 @@
 
 namespace dfamin {
 
-/// Upper estimates for all ranks together, before erasure coding.
+/// For all ranks together, before erasure coding.
 struct ResourceEstimate {
   std::uint64_t memory_bytes = 0;
   std::uint64_t storage_bytes = 0;  ///< In addition to the input.

@@ -80,6 +80,23 @@ TEST(AdmissionTest, KeepsSlackAndNamesTheFigures) {
   EXPECT_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte), UnavailableError);
 }
 
+TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
+  for (const NodeId node_count : {16, 400}) {
+    const Shape shape{5'000'000 * node_count, 64};
+    const std::uint64_t transition_count = std::uint64_t{shape.state_count} * shape.symbol_count;
+    const ResourceEstimate estimate =
+        estimate_resources(shape, /*patch_count=*/transition_count, transition_count * sizeof(StateId));
+    EXPECT_NO_THROW(require_capacity(estimate, make_view(node_count), node_count * 10 * kGibibyte));
+  }
+}
+
+TEST(PlanningTest, WideRowsGetTheNodesThatTheirSearchMayNeed) {
+  ClusterView view = make_view(3);
+  for (auto& [node_id, node] : view.nodes) node.memory_limit_bytes = kGibibyte / 2;
+  EXPECT_EQ(plan_on_healthy_nodes({.shape = {40'000, 64}}, view).participants.size(), 1);
+  EXPECT_EQ(plan_on_healthy_nodes({.shape = {40'000, 4096}}, view).participants.size(), 2);
+}
+
 TEST(AdmissionTest, RefusesAShapeOnlyIfNoNodesCanStillMakeItFit) {
   ClusterView view = make_view(10);
   for (NodeId node_id = 1; node_id < 10; ++node_id) view.nodes[node_id].alive = false;

@@ -1,0 +1,70 @@
+# Enforcing the memory limit
+
+## The problem
+`memory_limit_mib` only fed an estimate. For a trie of 40,000 states and 4,096 symbols the estimate was 30 MiB and the peak
+689 MiB. Where nodes were killed at their limit and restarted, one such job was retried for ever. The cause of that peak is the
+search for reachable states, which expands rows that compress to a few bytes; jumps and batches exceeded the limit on other inputs.
+No estimate covers code that keeps changing, so the limit belongs in the allocator.
+
+## Options
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| RLIMIT_AS or RLIMIT_DATA | They fail whichever thread comes next, also the one that renews the lease, and count address space. |
+| a thread that watches the resident size | It is too late for one large allocation, and cannot stop a rank in the middle of a phase. |
+| a counter in each allocation and each free | It misses what the allocator retains, which is all freed memory of the last minute. |
+| a budget parameter in each data structure | Every new structure could forget it. |
+| **a credit, renewed by measuring** | |
+
+A thread reports its allocations in sums of 64 KiB, so `operator new` costs one thread-local addition and one comparison more.
+Each report takes from a shared credit of at most 128 MiB. When that is spent, the budget measures the larger of jemalloc's
+`stats.resident` and the kernel's resident size: the first has untouched pages, the second stacks and the rest of huge pages.
+Freed memory is purged only when it is in the way, which keeps the gain of retaining it (`scaling.md`).
+
+Only ranks and the receipt of frames are refused. The other threads serve leases, storage and the API, and have not been
+written to survive an exception at any allocation. A rank's large allocations are refused at 85% and its small ones at 92%, so
+the exception almost always comes from bulk data.
+
+Peak resident MiB of the largest node, in single runs:
+
+| input | nodes x limit | 0.1.0 | now |
+| --- | --- | ---: | --- |
+| trie, 40,000 x 4,096 | 3 x 512 | 689 | 281, complete |
+| trie, 1.5 million x 256 | 3 x 512 | over the limit | 439, `failed` with the figures after 3 s |
+| chain, 1 million states of depth 5,000 | 3 x 512 | over the limit | 337, complete |
+| `random`, 400,000 states, 4 threads | 1 x 600 | 917 | 232, complete |
+
+The large trie would fit if the search expanded rows on demand. Its threads read each other's rows in place, so that was not built.
+
+## No job after `bad_alloc`
+Under RLIMIT_AS, later jobs failed with "Resource temporarily unavailable". It was no leak: jemalloc never unmaps, so its heap
+filled the address space, and no thread could get a stack. An extent hook now leaves 128 MiB unmapped.
+
+## Fail or stall
+Failing frees the input, so it must never follow from a fault. A job fails only after the smallest batches did not fit on every
+node of the cluster. A refusal by the kernel, or a killed node, may be one bad machine, and only stalls the job. The count of losses
+is in the job record, because a job that gets nodes killed gets coordinators killed too.
+
+## The estimate
+It was 400 bytes a state and 22 a patch, up to 11 a transition. With the limit enforced, a high estimate only refuses jobs that would
+have run, so it now aims at the mean: 270 bytes a state, 11 a patch, and the compressed input. The figures are MB on two nodes of two
+threads and 8 GiB together; measured is the peak of jemalloc's `stats.active`, sampled every 4 ms, in single runs.
+
+| input | states | old estimate | new estimate | measured |
+| --- | ---: | ---: | ---: | ---: |
+| `ids` | 4 million | 2,189 | 1,409 | 1,290 |
+| intrusion detection, independent generator | 4 million | 1,925 | 1,267 | 1,124 |
+| 30% of the transitions into a sink | 2 million | 2,503 | 1,816 | 1,805 |
+| the same | 10 million | 12,685 | 9,250 | 9,066 |
+| `random` | 2 million | 2,548 | 2,288 | 1,159 |
+| `counter`, one thread a node | 2 million | | 585 | 465 |
+| chains | 2 million | | 1,099 | 1,927 |
+| mixed Emerging Threats rules, 256 symbols | 550,000 | 944 | 625 | 556 |
+| Snort rules with bounded repeats, 256 symbols | 317,000 | 1,012 | 674 | 520 |
+
+The estimate for 10 million is computed from the patches per state of the smaller input. Chains exceed theirs because batches grow
+with the available memory: a million states ran within 3 x 337 MiB.
+
+The search can need 4 bytes a transition, but an input in breadth-first order skips it, and admission cannot know that. So that figure
+chooses the number of nodes, and refuses nothing.
