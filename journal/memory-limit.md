@@ -22,6 +22,8 @@ Each report takes from a shared credit of at most 128 MiB. When that is spent, t
 `stats.resident` and the kernel's resident size: the first has untouched pages, the second stacks and the rest of huge pages.
 Freed memory is purged only when it is in the way, which keeps the gain of retaining it (`scaling.md`).
 
+In a profile of 3 million `ids` states on two nodes, the accounting had 0.04% of the samples, and all of jemalloc 1.2%.
+
 Only ranks and the receipt of frames are refused. The other threads serve leases, storage and the API, and have not been
 written to survive an exception at any allocation. A rank's large allocations are refused at 85% and its small ones at 92%, so
 the exception almost always comes from bulk data.
@@ -44,7 +46,8 @@ filled the address space, and no thread could get a stack. An extent hook now le
 ## Fail or stall
 Failing frees the input, so it must never follow from a fault. A job fails only after the smallest batches did not fit on every
 node of the cluster. A refusal by the kernel, or a killed node, may be one bad machine, and only stalls the job. The count of losses
-is in the job record, because a job that gets nodes killed gets coordinators killed too.
+is in the job record, because a job that gets nodes killed gets coordinators killed too. Our first version kept the pause itself
+in the coordinator, and each successor skipped it.
 
 ## The estimate
 It was 400 bytes a state and 22 a patch, up to 11 a transition. With the limit enforced, a high estimate only refuses jobs that would

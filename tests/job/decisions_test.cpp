@@ -167,6 +167,16 @@ TEST_F(FaultResponseTest, JobThatKeepsLosingNodesPausesEverLongerButNeverFails) 
   EXPECT_THAT(repeat_fault(FaultKind::kLost, 1), ElementsAre(0));
 }
 
+TEST_F(FaultResponseTest, NewCoordinatorContinuesThePauseAfterLosses) {
+  repeat_fault(FaultKind::kLost, 4);
+  inject_fault(FaultKind::kLost);
+  const JobSnapshot snapshot = make_snapshot({job_});
+  const RetryStates retries = update_retry_states(snapshot, {{/*deleted job*/ 9, {}}}, 100);
+  EXPECT_EQ(retries.size(), 1);
+  EXPECT_EQ(get_id(select_next_job(snapshot, update_retry_states(snapshot, retries, 115), 115)), 0);
+  EXPECT_EQ(get_id(select_next_job(snapshot, update_retry_states(snapshot, retries, 116), 116)), 1);
+}
+
 TEST_F(FaultResponseTest, RecoveryNamesTheCommittedRound) {
   job_.progress.committed_round = 17;
   const JobRecord record = begin_epoch(job_, job_.record.plan, {}, "node 3 stopped", /*unix_time=*/9);

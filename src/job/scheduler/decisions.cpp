@@ -25,6 +25,14 @@ constexpr std::uint32_t kMaxBatchReductionCount = 3;
 constexpr std::uint32_t kToleratedLossCount = 3;
 constexpr double kLossRetryFactor = 4;
 constexpr double kMaxLossRetrySeconds = 3600;
+/// A job may have got the previous coordinator killed too. But an operator may have restarted the nodes with
+/// a lower limit, and should not wait for long.
+constexpr double kMaxInheritedRetrySeconds = 300;
+
+double get_loss_retry_seconds(const MemoryHistory& history) {
+  if (history.loss_count <= kToleratedLossCount) return 0;
+  return std::min(std::pow(kLossRetryFactor, history.loss_count - kToleratedLossCount), kMaxLossRetrySeconds);
+}
 
 void ask_for_more_memory(JobRecord& record, const ClusterView& view) {
   record.memory.exhausted_bytes = get_usable_memory(view, record.plan.get_node_ids());
@@ -49,10 +57,9 @@ void respond_to_shortage(JobRecord& record, const Fault& fault, const ClusterVie
 /// Returns the seconds for which the job stalls.
 double respond_to_loss(JobRecord& record, const Fault& fault, const ClusterView& view) {
   const std::uint32_t loss_count = ++record.memory.loss_count;
-  if (loss_count <= kToleratedLossCount) return 0;
+  const double seconds = get_loss_retry_seconds(record.memory);
+  if (seconds == 0) return 0;
   ask_for_more_memory(record, view);
-  const double seconds =
-      std::min(std::pow(kLossRetryFactor, loss_count - kToleratedLossCount), kMaxLossRetrySeconds);
   record.stall_job(
       fmt::format("lost nodes {} times without progress, and pauses for {}; if they were killed for "
                   "lack of memory, lower their memory_limit_mib: {}",
@@ -71,6 +78,18 @@ StartupState advance_startup(StartupState state, const ClusterView& view, double
       view.nodes, [](const auto& entry) { return entry.second.alive || entry.second.removed; });
   return {std::max(state.peak_healthy_node_count, healthy_count), state.last_join_time,
           healthy_count > 0 && (is_complete || now > state.last_join_time + kJoinPauseSeconds)};
+}
+
+RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now) {
+  RetryStates states;
+  for (const auto& [name, job] : snapshot.jobs) {
+    const double seconds =
+        job->record.state == JobState::kStalled ? get_loss_retry_seconds(job->record.memory) : 0;
+    states[job->id] = retries.contains(job->id)
+                          ? retries.at(job->id)
+                          : RetryState{.retry_time = now + std::min(seconds, kMaxInheritedRetrySeconds)};
+  }
+  return states;
 }
 
 const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now) {

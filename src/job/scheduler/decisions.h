@@ -25,6 +25,10 @@ struct RetryState {
 };
 using RetryStates = std::map<JobId, RetryState>;
 
+/// Returns a state for each job of `snapshot`: that in `retries`, or else the one with which a new
+/// coordinator starts.
+RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now);
+
 /// Returns the queued or stalled job that gets the next epoch, or null.
 const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now);
 

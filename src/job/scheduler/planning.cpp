@@ -146,13 +146,13 @@ void require_capacity_for_shape(const Shape& shape, const ClusterView& view, std
   }
   const ResourceEstimate estimate = estimate_resources(shape, /*patch_count=*/0, /*input_bytes=*/0);
   if (estimate.memory_bytes <= node_count * node_bytes) return;
+  const std::uint64_t disk_bytes = estimate.storage_bytes * kDiskBytesPerStoredPercent / 100;
   throw JobRefusedError(
       fmt::format("job does not fit: with {} states it needs {} of memory and {} of disk at least; the "
                   "cluster has at most {} "
                   "of memory on {} nodes",
                   format_count(shape.state_count), format_bytes(estimate.memory_bytes),
-                  format_bytes(estimate.storage_bytes * kDiskBytesPerStoredPercent / 100),
-                  format_bytes(node_count * node_bytes), node_count));
+                  format_bytes(disk_bytes), format_bytes(node_count * node_bytes), node_count));
 }
 
 std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId> node_ids) {

@@ -29,6 +29,7 @@ void Scheduler::schedule_jobs() {
   if (!startup_.has_started || !update_term(*view)) return;
   const auto snapshot = node_.mirror.get_snapshot();
   if (snapshot->revision < term_.required_mirror_revision) return;
+  term_.retries = update_retry_states(*snapshot, term_.retries, get_clock_seconds());
   if (const Job* job = snapshot->find_job_with_epoch()) {
     if (!term_.monitor || term_.monitor->get_epoch() != job->revision) {
       term_.monitor = std::make_unique<EpochMonitor>(node_.transport, *job);
@@ -41,10 +42,6 @@ void Scheduler::schedule_jobs() {
     return urgent_job != nullptr ? preempt_job(*job, *urgent_job) : supervise_epoch(*job, *view);
   }
   term_.monitor.reset();
-  std::erase_if(term_.retries, [&](const auto& entry) {
-    return std::ranges::none_of(snapshot->jobs,
-                                [&](const auto& job) { return job.second->id == entry.first; });
-  });
   if (const Job* job = select_next_job(*snapshot, term_.retries, get_clock_seconds()))
     start_epoch(*job, job->record.interruption);
 }
