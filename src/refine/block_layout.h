@@ -14,7 +14,7 @@ namespace dfamin {
 /// order is therefore its local rank plus a prefix sum over the ranks, whatever their count.
 class BlockLayout {
  public:
-  BlockLayout(StateId state_count, Rank rank_count) : rank_count_(rank_count) {
+  BlockLayout(StateId state_count, const RankShares& shares) : shares_(shares) {
     constexpr unsigned kMaxGroupBits = 6;
     constexpr unsigned kMaxBucketBits = 18;
     const unsigned block_bits = std::bit_width(state_count);
@@ -22,8 +22,8 @@ class BlockLayout {
     bucket_bits_ = std::min(kMaxBucketBits, (block_bits - group_bits_) * 3 / 4);
     layer_bits_ = block_bits - group_bits_ - bucket_bits_;
     layer_count_ = ((state_count - 1) >> (group_bits_ + bucket_bits_)) + 1;
-    for (std::uint64_t rank = 0; rank <= rank_count; ++rank) {
-      first_buckets_.push_back(((rank << bucket_bits_) + rank_count - 1) / rank_count);
+    for (Rank rank = 0; rank <= shares.get_rank_count(); ++rank) {
+      first_buckets_.push_back(shares.get_first_value(rank, bucket_bits_));
     }
   }
 
@@ -67,10 +67,10 @@ class BlockLayout {
     return keep_bits((block >> group_bits_) * kMultiplier, bucket_bits_);
   }
   std::uint32_t get_layer(BlockId block) const { return block >> (group_bits_ + bucket_bits_); }
-  Rank get_bucket_owner(std::uint64_t bucket) const { return bucket * rank_count_ >> bucket_bits_; }
+  Rank get_bucket_owner(std::uint64_t bucket) const { return shares_.find_owner(bucket, bucket_bits_); }
   std::uint32_t get_bucket_count(Rank rank) const { return first_buckets_[rank + 1] - first_buckets_[rank]; }
 
-  Rank rank_count_;
+  RankShares shares_;
   unsigned group_bits_ = 0;
   unsigned bucket_bits_ = 0;
   unsigned layer_bits_ = 0;  ///< A layer has one group in each bucket.

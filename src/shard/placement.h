@@ -7,7 +7,7 @@
 
 #include "automaton/types.h"
 #include "base/typed_index.h"
-#include "collective/communicator.h"
+#include "shard/rank_shares.h"
 
 namespace dfamin {
 
@@ -26,11 +26,13 @@ struct StateLocation {
 ///
 /// Short runs of chunks are dealt to shards in cycles, and a job starts with one shard per rank. When a rank
 /// is lost its shard becomes vacant, and the chunks of vacant shards are spread over all others by hashing.
-/// So a survivor keeps every chunk that it had, and the lost work spreads over all survivors.
+/// So a survivor keeps every chunk that it had, and the lost work spreads over all survivors. A shard
+/// of less than full weight skips some of the cycles.
 class Placement {
  public:
   /// `shard_ranks[s]` is the rank of shard s, or kNoRank if it is vacant. Each rank occurs exactly once.
-  Placement(const Shape& shape, std::span<const Rank> shard_ranks);
+  /// `shard_weights` includes the vacant shards. If it is empty, all weights are full.
+  Placement(const Shape& shape, std::span<const Rank> shard_ranks, std::vector<Weight> shard_weights = {});
   /// Assigns shard r to rank r.
   Placement(const Shape& shape, Rank rank_count);
 
@@ -39,6 +41,9 @@ class Placement {
   std::uint32_t get_chunk_count() const { return static_cast<std::uint32_t>(chunk_locations_.size()); }
   /// The largest number of chunks that one rank owns.
   std::uint32_t get_max_owned_count() const { return max_owned_count_; }
+
+  /// For the work that is assigned by a hash instead of by state.
+  const RankShares& get_shares() const { return shares_; }
 
   StateLocation locate_state(StateId state) const {
     const StateLocation chunk = chunk_locations_[state >> chunk_bits_];
@@ -49,6 +54,7 @@ class Placement {
   Shape shape_;
   unsigned chunk_bits_;
   std::uint32_t max_owned_count_ = 0;
+  RankShares shares_;
   std::vector<StateLocation> chunk_locations_;  ///< The location of the first state of each chunk.
 };
 

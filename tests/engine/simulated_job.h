@@ -41,6 +41,7 @@ class SimulatedJob final : private ProgressSink {
   MemoryStore store_;
   Checkpoint checkpoint_;
   std::vector<std::shared_ptr<ShardCache>> caches_;  ///< By shard. Null for a vacant one.
+  std::vector<Weight> shard_weights_;
   bool has_shared_memory_ = false;
   std::uint64_t operation_count_ = 0;
   std::atomic<std::uint64_t> received_datagram_count_ = 0;

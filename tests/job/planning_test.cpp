@@ -2,6 +2,7 @@
 
 #include "api/job_service.h"
 #include "job/scheduler/exclusion_list.h"
+#include "job/scheduler/weighting.h"
 #include "shard/placement.h"
 #include "tests/job/test_view.h"
 
@@ -55,6 +56,30 @@ TEST(PlanningTest, SurvivorsKeepTheirShardsAndARestartedNodeGetsNone) {
               ElementsAre(0, 1, kNoRank, kNoRank, 2, 3));
   ++view.nodes[first_plan.participants[0].node].incarnation;
   EXPECT_THAT(plan_on_healthy_nodes(job, view, first_plan).get_shard_ranks(), ElementsAre(0, 1, 2, 3, 4, 5));
+}
+
+TEST(PlanningTest, OnlyClearlySlowNodesGetLessWeightAndKeepItAfterALoss) {
+  ClusterView view = make_view(6);
+  const JobSpecification job{.shape = {1'000'000, 64}, .requested_worker_count = 6};
+  EpochPlan plan = plan_on_healthy_nodes(job, view);
+  const std::vector<NodeId> nodes = plan.get_node_ids();
+  assign_weights(plan, {{nodes[0], 90}, {nodes[1], 100}, {nodes[2], 100}, {nodes[3], 300}});
+  EXPECT_TRUE(plan.shard_weights.empty());
+  assign_weights(plan, {{nodes[0], 100}, {nodes[1], 50}, {nodes[2], 0}, {nodes[3], 100}, {nodes[4], 300}});
+  EXPECT_THAT(plan.shard_weights, ElementsAre(16, 16, 7, 7, 1, 1, 16, 16, 16, 16, 16, 16));
+  view.nodes[nodes[0]].alive = false;
+  EXPECT_EQ(plan_on_healthy_nodes(job, view, plan).shard_weights, plan.shard_weights);
+}
+
+TEST(PlanningTest, WeightsGiveWayToMemory) {
+  const ClusterView view = make_view(2);
+  JobSpecification job{.shape = {1'000'000, 64}, .requested_worker_count = 2};
+  EpochPlan plan = plan_on_healthy_nodes(job, view);
+  plan.shard_weights = {16, 16, 8, 8};
+  job.memory_bytes = get_usable_memory(view, plan.get_node_ids()) / 100 * 74;
+  EXPECT_EQ(plan_on_healthy_nodes(job, view, plan).shard_weights, plan.shard_weights);
+  job.memory_bytes = job.memory_bytes / 74 * 76;
+  EXPECT_TRUE(plan_on_healthy_nodes(job, view, plan).shard_weights.empty());
 }
 
 TEST(PlanningTest, RecordOfAThousandNodesStaysSmallAfterManyRecoveries) {

@@ -9,9 +9,15 @@
 namespace dfamin {
 namespace {
 
+RankShares make_unequal_shares(Rank rank_count) {
+  std::vector<Weight> weights;
+  for (Rank rank = 0; rank < rank_count; ++rank) weights.push_back(1 + rank * 7 % kFullWeight);
+  return RankShares(weights);
+}
+
 TEST(BlockLayout, IsABijectionUpToTheStateLimit) {
   for (const Rank rank_count : {1, 3, 800, 2000}) {
-    const BlockLayout layout(kMaxStateCount, rank_count);
+    const BlockLayout layout(kMaxStateCount, make_unequal_shares(rank_count));
     std::set<std::pair<Rank, LocalIndex>> locations;
     for (BlockId block(kMaxStateCount - 1); block > 1'000'003;
          block = BlockId(block - (block % 2 == 0 ? 1 : 1'000'003))) {
@@ -67,8 +73,8 @@ TEST(Splitter, SeparatesHeavyKeysThatAgreeInTheirFirst64Bits) {
 TEST(NumberSubblocks, MovesASmallerRemainderOfABlockAbove2To31) {
   StateId size = 4'000'000'000;
   const Buffer<Tally> tallies{{0, 2, 10, 6}, {0, 1, 2'500'000'000, 2'500'000'000}};
-  const Numbering numbering =
-      number_subblocks(tallies, BlockLayout(kMaxStateCount, 2), [&](BlockId) -> StateId& { return size; });
+  const Numbering numbering = number_subblocks(tallies, BlockLayout(kMaxStateCount, make_unequal_shares(2)),
+                                               [&](BlockId) -> StateId& { return size; });
   EXPECT_EQ(size, 2'500'000'000);
   EXPECT_EQ(numbering.new_block_count, 3);
   EXPECT_EQ(numbering.renumbered_count, 1'500'000'000);
@@ -82,7 +88,8 @@ TEST(NumberSubblocks, MovesARemainderOnlyIfASubblockExceedsItByMoreThanTheBias) 
   for (const StateId excess : {kRemainderBias, kRemainderBias + 1}) {
     StateId size = 20 + excess;
     const Buffer<Tally> tallies{{0, 1, 10 + excess, 10 + excess}};
-    number_subblocks(tallies, BlockLayout(100, 1), [&](BlockId) -> StateId& { return size; });
+    number_subblocks(tallies, BlockLayout(100, make_unequal_shares(1)),
+                     [&](BlockId) -> StateId& { return size; });
     EXPECT_EQ(size, excess == kRemainderBias ? 10 : 10 + excess);
   }
 }

@@ -38,5 +38,31 @@ TEST(Placement, KeepsTheChunksOfSurvivorsAndSpreadsTheOthers) {
   EXPECT_LT(std::ranges::max(adopted_counts), 1.05 * std::ranges::min(adopted_counts));
 }
 
+TEST(Placement, DividesChunksAndHashesByWeightAlsoAfterALoss) {
+  const std::vector<Weight> weights{16, 7, 16, 1, 12};
+  const Placement before(kLargestShape, std::vector<Rank>{0, 1, 2, 3, 4}, weights);
+  const std::vector<Rank> shard_ranks{0, 1, kNoRank, 2, 3};
+  const Placement after(kLargestShape, shard_ranks, weights);
+  std::vector<double> counts_before(5);
+  std::vector<double> counts_after(4);
+  for (std::uint32_t chunk = 0; chunk < before.get_chunk_count(); ++chunk) {
+    const Rank shard = before.locate_state(chunk << before.get_chunk_bits()).rank;
+    const Rank rank = after.locate_state(chunk << before.get_chunk_bits()).rank;
+    ASSERT_TRUE(shard == 2 || rank == shard_ranks[shard]);
+    ++counts_before[shard];
+    ++counts_after[rank];
+  }
+  for (const Rank shard : {0, 1, 3, 4}) {
+    const Rank rank = shard_ranks[shard];
+    EXPECT_NEAR(counts_before[shard] / before.get_chunk_count(), weights[shard] / 52.0, 0.001);
+    EXPECT_NEAR(counts_after[rank] / before.get_chunk_count(), weights[shard] / 36.0, 0.005);
+    const std::uint64_t first_value = after.get_shares().get_first_value(rank, 32);
+    const std::uint64_t end_value = after.get_shares().get_first_value(rank + 1, 32);
+    EXPECT_NEAR(end_value - first_value, 0x1p32 * weights[shard] / 36, 1);
+    EXPECT_EQ(after.get_shares().find_owner(first_value, 32), rank);
+    EXPECT_EQ(after.get_shares().find_owner(end_value - 1, 32), rank);
+  }
+}
+
 }  // namespace
 }  // namespace dfamin

@@ -10,8 +10,8 @@
 #include "api/jump_mode.h"
 #include "api/upload_types.h"
 #include "checkpoint/checkpoint.h"
-#include "collective/communicator.h"
 #include "etcd/client/etcd_client.h"
+#include "shard/rank_shares.h"
 
 namespace dfamin {
 
@@ -45,7 +45,8 @@ struct Participant {
 struct EpochPlan {
   std::vector<Participant> participants;  ///< Empty if the job is not computing.
   Rank shard_count = 0;                   ///< Includes the vacant shards of lost participants.
-  std::uint64_t batch_bytes = 0;  ///< A rank's memory for one batch of records, or 0 for the defaults.
+  std::uint64_t batch_bytes = 0;      ///< A rank's memory for one batch of records, or 0 for the defaults.
+  std::vector<Weight> shard_weights;  ///< Empty if all are full.
 
   std::vector<NodeId> get_node_ids() const;
   /// Returns the argument of Placement.
@@ -172,7 +173,8 @@ void from_json(const nlohmann::json& json, Participant& participant);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, phase, round, block_count, numbering_digest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochPlan, participants, shard_count, batch_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochPlan, participants, shard_count, batch_bytes,
+                                                shard_weights)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemoryHistory, reduction_count, exhausted_bytes, required_bytes,
                                    loss_count, loss_checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)

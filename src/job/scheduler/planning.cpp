@@ -183,8 +183,23 @@ std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& 
     if (workers.empty()) return std::nullopt;
     plan = assign_shards(record.specification, view, workers);
   }
+  drop_unaffordable_weights(plan, record, view);
   plan.batch_bytes = choose_batch_bytes(plan, view, record.memory.reduction_count);
   return plan;
+}
+
+void drop_unaffordable_weights(EpochPlan& plan, const JobRecord& record, const ClusterView& view) {
+  if (plan.shard_weights.empty()) return;
+  std::uint64_t total_weight = 0;
+  std::uint64_t rank_count = 0;
+  for (const Participant& participant : plan.participants) {
+    total_weight += std::uint64_t{plan.shard_weights[participant.first_shard]} * participant.rank_count;
+    rank_count += participant.rank_count;
+  }
+  const std::uint64_t rank_bytes = get_usable_memory(view, plan.get_node_ids()) / rank_count;
+  if (record.memory.exhausted_bytes > 0 ||
+      rank_bytes * total_weight / kFullWeight < record.get_required_memory())
+    plan.shard_weights.clear();
 }
 
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {

@@ -33,6 +33,9 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
 std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& view,
                                     const std::set<NodeId>& candidates);
 
+/// Clears `plan.shard_weights` if the fast nodes may lack the memory for their larger shares.
+void drop_unaffordable_weights(EpochPlan& plan, const JobRecord& record, const ClusterView& view);
+
 /// Returns the number of nodes that the job would use in a large enough cluster with unlimited memory.
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node);
 

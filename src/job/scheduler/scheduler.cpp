@@ -5,7 +5,7 @@
 #include "cluster/membership/eviction.h"
 #include "job/records/job_table.h"
 #include "job/scheduler/link_survey.h"
-#include "job/scheduler/planning.h"
+#include "job/scheduler/weighting.h"
 
 namespace dfamin {
 namespace {
@@ -108,13 +108,18 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
                                         select_eligible_nodes(*node_.membership.get_view()).size()) {
     term_.exclusions.clear_exclusions(get_clock_seconds());
   }
-  const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job);
+  std::optional<EpochPlan> plan = plan_on_reachable_nodes(job);
   const auto view = node_.membership.get_view();
   RetryState& retry = term_.retries[job.id];
   if (term_.exclusions.is_majority_unreachable(*view, get_clock_seconds())) {
     spdlog::warn("event=coordinator_resigned cause=\"most nodes do not answer\"");
     worker_.decline_work(kResignationDuration);
     return node_.membership.resign_coordinator(kResignationDuration);
+  }
+  // In a recovery the nodes are still busy, and the survivors keep their weights.
+  if (plan && !job.record.has_epoch()) {
+    assign_weights(*plan, measure_speeds(node_.transport, *plan, job.record.specification.shape));
+    drop_unaffordable_weights(*plan, job.record, *view);
   }
   if (plan)
     return write_record(job, [&] { return begin_epoch(job, *plan, retry, interruption, get_unix_time()); });

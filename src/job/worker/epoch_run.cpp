@@ -1,21 +1,12 @@
 #include "job/worker/epoch_run.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include "base/memory_budget.h"
 #include "engine/resources.h"
 #include "job/records/manifests.h"
+#include "job/worker/speed_probe.h"
 
 namespace dfamin {
 namespace {
-
-/// Leases, etcd and the transport get the processor first, so that a busy node is not taken for a dead one.
-constexpr int kRankNiceIncrement = 5;
-
-void lower_thread_priority() {
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kRankNiceIncrement);
-}
 
 /// Collective. Returns the summary on rank 0. One rank of each node passes its `usage`.
 UsageSummary gather_usage(Communicator& communicator, const std::optional<WorkerUsage>& usage) {
@@ -62,7 +53,8 @@ EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, Atte
     : node_(node),
       job_(std::move(job)),
       attempt_(attempt),
-      placement_(job_.record.specification.shape, job_.record.plan.get_shard_ranks()),
+      placement_(job_.record.specification.shape, job_.record.plan.get_shard_ranks(),
+                 job_.record.plan.shard_weights),
       store_(node.storage.open_store(job_.id)),
       health_probe_(node.transport, job_.record.plan.get_node_ids(),
                     node.membership.get_view()->get_healthy_node_ids()) {

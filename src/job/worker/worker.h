@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/worker/epoch_run.h"
+#include "job/worker/speed_probe.h"
 
 namespace dfamin {
 
@@ -20,6 +21,7 @@ class Worker {
 
   NodeContext node_;
   GroupRegistry& groups_;
+  SpeedProbe speed_probe_{node_.transport, node_.config.thread_count};
   std::atomic<Clock::time_point> decline_deadline_{};
   std::optional<AttemptState> attempt_;  ///< Only `task_` and `run_` use it.
   mutable std::mutex mutex_;             ///< Guards the pointer `run_`, which only `task_` changes.

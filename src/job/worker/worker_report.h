@@ -13,6 +13,10 @@ inline constexpr MethodId kPingMethod = 300;          ///< Empty request and rep
 inline constexpr MethodId kWorkerReportMethod = 301;  ///< ReportRequest to WorkerReport.
 inline constexpr MethodId kNodeStatusMethod = 302;    ///< Empty request to NodeStatus.
 inline constexpr MethodId kSurveyMethod = 303;        ///< Node IDs to the unreachable ones among them.
+inline constexpr MethodId kSpeedMethod = 304;  ///< A duration in milliseconds to a speed. See SpeedProbe.
+
+/// The default period of a cgroup's processor quota. Speeds are measured over multiples of it.
+inline constexpr std::chrono::milliseconds kQuotaPeriod{100};
 
 /// Of the monotonic clock.
 inline double get_clock_seconds() {

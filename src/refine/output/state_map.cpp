@@ -110,7 +110,7 @@ StateMap::StateMap(const RefineContext& context, const Partition& partition)
       writers_(std::in_place, DatasetWriter(context.shard.store, Retention::kResult),
                DatasetWriter(context.shard.store, Retention::kScratch)) {
   const Shard& shard = context.shard;
-  const BlockLayout layout(shard.shape.state_count, shard.rank_count);
+  const BlockLayout layout(shard.shape.state_count, shard.placement.get_shares());
   const Bitmap is_representative = find_representatives(shard, layout, partition);
   const auto for_each_representative = [&](const Chunk& chunk, auto visit) {
     is_representative.for_each_set_bit(chunk.first_index, chunk.first_index + chunk.state_count,

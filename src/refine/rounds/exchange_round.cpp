@@ -65,7 +65,7 @@ Outbox<Key> ExchangeRound::route_keys(std::span<const Key> keys) {
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const Rank owner = partition_.get_layout().get_order_owner(keys[index].order);
     const Rank receiver = is_spread_ && keys[index].is_heavy()
-                              ? get_high(std::uint64_t{keys[index].fingerprint[0]} * rank_count)
+                              ? shard_.placement.get_shares().find_owner(keys[index].fingerprint[0], 32)
                               : owner;
     key_routes_[index] = {static_cast<CompactRank>(owner), static_cast<CompactRank>(receiver),
                           key_counts_[receiver]++};

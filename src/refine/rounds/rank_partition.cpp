@@ -7,7 +7,7 @@ namespace dfamin {
 RankPartition::RankPartition(const Shard& shard, std::span<const EdgeIndex> indexes, Partition partition,
                              StateId block_count, StateId heavy_block_size)
     : shard_(shard),
-      layout_(shard.shape.state_count, shard.rank_count),
+      layout_(shard.shape.state_count, shard.placement.get_shares()),
       block_table_(shard, layout_),
       positions_(shard.local_state_count),
       splittable_states_(shard.chunks.size() << shard.chunk_bits),

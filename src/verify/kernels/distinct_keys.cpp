@@ -15,7 +15,9 @@ constexpr unsigned kSpareFingerprintBits = 5;
 constexpr unsigned kMaxFingerprintBits = 30;
 constexpr unsigned kIndexBits = 64 - kMaxFingerprintBits;
 
-Rank choose_rank(Rank rank_count, Key key) { return Uint128{key.hi} * rank_count >> 64; }
+Rank choose_rank(const Shard& shard, Key key) {
+  return shard.placement.get_shares().find_owner(key.hi >> 32, 32);
+}
 
 bool are_equal(Key left, Key right) { return left.lo == right.lo && left.hi == right.hi; }
 
@@ -84,7 +86,7 @@ bool DistinctKeys::has_duplicate(std::uint64_t total_count) const {
   for (Buffer<std::uint64_t>& rank_entries : entries) rank_entries.reserve(keys_.size() / rank_count * 9 / 8);
   for (std::size_t index = 0; index < keys_.size(); ++index) {
     const std::uint64_t fingerprint = keys_[index].lo & ((1U << fingerprint_bits) - 1);
-    entries[choose_rank(rank_count, keys_[index])].push_back(fingerprint << kIndexBits | index);
+    entries[choose_rank(shard_, keys_[index])].push_back(fingerprint << kIndexBits | index);
   }
   const auto get_key = [&](std::uint64_t entry) {
     return keys_[entry & ((std::uint64_t{1} << kIndexBits) - 1)];

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "collective/communicator.h"
+
+namespace dfamin {
+
+/// The speed of a rank, from 1 to kFullWeight. Its share of the work is proportional to it.
+using Weight = std::uint8_t;
+inline constexpr Weight kFullWeight = 16;
+
+/// Divides the numbers of `bit_count` bits, at most 32, into one range per rank, in proportion to the ranks'
+/// weights. The ranges ascend with the rank.
+class RankShares {
+ public:
+  RankShares() = default;
+  explicit RankShares(std::span<const Weight> weights) {
+    for (const Weight weight : weights) {
+      slot_ranks_.insert(slot_ranks_.end(), weight, static_cast<std::uint16_t>(get_rank_count()));
+      first_slots_.push_back(slot_ranks_.size());
+    }
+  }
+
+  Rank get_rank_count() const { return first_slots_.size() - 1; }
+  Rank find_owner(std::uint64_t value, unsigned bit_count) const {
+    return slot_ranks_[value * slot_ranks_.size() >> bit_count];
+  }
+  /// For `rank` equal to the rank count, returns 2^`bit_count`.
+  std::uint64_t get_first_value(Rank rank, unsigned bit_count) const {
+    return ((first_slots_[rank] << bit_count) + slot_ranks_.size() - 1) / slot_ranks_.size();
+  }
+
+ private:
+  std::vector<std::uint16_t> slot_ranks_;  ///< Each rank, repeated as often as its weight.
+  std::vector<std::uint64_t> first_slots_{0};
+};
+
+}  // namespace dfamin
