@@ -42,7 +42,7 @@ def time_job(cluster: testbed.Testbed, workload: workloads.Workload, job: str,
     """Returns the seconds from the first commit to completion, and the longest time without a new commit."""
     name, scope, role = case.split(":")
     cluster.wait_until_redundant()
-    cluster.operator.run_command("submit", job, *workload.buffers, "--workers", NODE_COUNT)
+    cluster.operator.run_command("submit", job, *workload.parts, "--workers", NODE_COUNT)
     status = testbed.poll_until(lambda: (output := cluster.operator.run_command("status", job).output)
                                 and output["committed_round"] and output, "a round is committed")
     node_ids = targets.select_nodes(cluster, list(cluster.machines), scope, role, status["workers"][0])

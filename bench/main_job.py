@@ -53,10 +53,10 @@ def time_job(binary: Path, directory: Path, workload: Workload, job: str, jump_m
     """Runs, checks and deletes one job, prints its details, and returns its time in seconds."""
     config = ("--config", directory / "cluster/client.toml")
     start_time = time.perf_counter()
-    with ThreadPoolExecutor(len(workload.buffers)) as uploaders:
-        list(uploaders.map(lambda part: run_json(binary, "upload", job, part, *config), workload.buffers))
+    with ThreadPoolExecutor(len(workload.parts)) as uploaders:
+        list(uploaders.map(lambda part: run_json(binary, "upload", job, part, *config), workload.parts))
     upload_seconds = time.perf_counter() - start_time
-    status = run_json(binary, "submit", job, "--workers", len(workload.buffers), "--jumps", jump_mode,
+    status = run_json(binary, "submit", job, "--workers", len(workload.parts), "--jumps", jump_mode,
                       "--wait", *config)
     seconds = time.perf_counter() - start_time
 
