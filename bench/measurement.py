@@ -13,7 +13,7 @@ from typing import Any
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
 DEFAULT_BINARY = Path(os.environ.get("DFAMIN_BINARY", PROJECT_DIRECTORY / "build/release/dfamin"))
-FAMILIES = ("ids", "sink", "random", "counter", "literal", "layered", "cycle")
+FAMILIES = ("ids", "sink", "random", "counter", "literal", "layered", "cycle", "mixed")
 
 
 @dataclass(frozen=True)

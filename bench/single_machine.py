@@ -18,13 +18,35 @@ from measurement import (DEFAULT_BINARY, FAMILIES, Measurement, format_spread, m
                          run_json)
 
 
+# Small, highly redundant and not breadth-first inputs, as arguments of `dfamin generate`.
+VARIED_INPUTS = (
+    "ids --states 100000",
+    "ids --states 300000 --numbering hashed",
+    "ids --states 1000000 --numbering depth-first",
+    "ids --states 1000000 --numbering interleaved --reduction 4",
+    "ids --states 2000000 --reduction 100",
+    "mixed --states 100000 --depth 5000 --numbering breadth-first",
+    "mixed --states 1000000 --depth 50000",
+    "mixed --states 1000000 --depth 1000 --numbering hashed --reduction 10",
+    "sink --states 200000",
+    "random --states 500000 --reduction 1000",
+    "counter --states 500000 --reduction 20",
+    "literal --states 300000",
+    "layered --states 300000 --reduction 3",
+    "fibonacci --states 3500000 --symbols 1 --reduction 1",
+)
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--peer", required=True, type=shlex.split, metavar="COMMAND")
     parser.add_argument("--files", nargs="*", type=Path, default=[], help=".dfa files to minimize")
     parser.add_argument("--families", nargs="*", choices=FAMILIES, default=FAMILIES, help="default: all")
     parser.add_argument("--states", type=int, default=4_000_000, help="of each family; default: %(default)s")
-    parser.add_argument("--seed", type=int, default=1, help="of each family; default: %(default)s")
+    parser.add_argument("--varied", action="store_true",
+                        help="add small, highly redundant and not breadth-first inputs")
+    parser.add_argument("--seed", type=int, default=1, help="of each generated input; default: %(default)s")
+    parser.add_argument("--phases", action="store_true", help="add the phases of each median run, in ms")
     parser.add_argument("--threads", nargs="+", type=int, default=[1], help="default: 1")
     parser.add_argument("--repeats", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
@@ -32,14 +54,14 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def provide_inputs(options: argparse.Namespace, directory: Path) -> Iterator[Path]:
-    """Yields the given files, and then the families, of which only one exists at a time."""
-    yield from options.files
-    for family in options.families:
-        path = directory / f"{family}.dfa"
-        run_json(options.binary, "generate", family, "--states", options.states, "--seed", options.seed,
-                 "-o", path)
-        yield path
+def provide_inputs(options: argparse.Namespace, directory: Path) -> Iterator[tuple[str, Path]]:
+    """Yields the name and path of the given files, and then of the generated ones, one at a time."""
+    yield from ((path.stem, path) for path in options.files)
+    inputs = [f"{family} --states {options.states}" for family in options.families]
+    path = directory / "input.dfa"
+    for arguments in [*inputs, *(VARIED_INPUTS if options.varied else [])]:
+        run_json(options.binary, "generate", *arguments.split(), "--seed", options.seed, "-o", path)
+        yield f"`{arguments}`", path
         path.unlink()
 
 
@@ -47,7 +69,7 @@ def measure_input(options: argparse.Namespace, path: Path, output_path: Path) ->
     """Returns the runs of the peer, and then those of each thread count."""
     commands = [[word.replace("{input}", str(path)).replace("{output}", str(output_path))
                  for word in options.peer]]
-    commands += [[options.binary, "minimize", path, "-o", output_path, "--threads", thread_count]
+    commands += [[options.binary, "minimize", path, "-o", output_path, "--threads", thread_count, "--json"]
                  for thread_count in options.threads]
     runs: list[list[Measurement]] = [[] for _ in commands]
     digests = []
@@ -69,6 +91,12 @@ def format_runs(runs: Sequence[Measurement], transition_count: int) -> list[str]
     return [format_spread([run.seconds for run in runs]), f"{peak_bytes / transition_count:.1f}"]
 
 
+def format_phases(runs: Sequence[Measurement]) -> str:
+    median_run = sorted(runs, key=lambda run: run.seconds)[len(runs) // 2]
+    phase_seconds = median_run.parse_report()["phase_seconds"]
+    return ", ".join(f"{phase} {1000 * seconds:.0f}" for phase, seconds in phase_seconds.items())
+
+
 def print_row(cells: Sequence[str]) -> None:
     print(f"| {' | '.join(cells)} |", flush=True)
 
@@ -78,19 +106,21 @@ def main() -> None:
     header = ["input", "peer, s", "B/transition"]
     for thread_count in options.threads:
         header += [f"--threads {thread_count}, s", "B/transition", "speedup"]
+        header += ["phases, ms"] if options.phases else []
     print_row(header)
     print_row(["---"] * len(header))
 
     speedups: list[list[float]] = [[] for _ in options.threads]
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
-        for path in provide_inputs(options, Path(directory)):
+        for name, path in provide_inputs(options, Path(directory)):
             shape = run_json(options.binary, "info", path)  # This also brings the file into the page cache.
             transition_count = shape["state_count"] * shape["symbol_count"]
             peer_runs, *own_runs = measure_input(options, path, Path(directory) / "output.dfa")
-            cells = [path.stem, *format_runs(peer_runs, transition_count)]
+            cells = [name, *format_runs(peer_runs, transition_count)]
             for runs, column in zip(own_runs, speedups):
                 column.append(get_median_seconds(peer_runs) / get_median_seconds(runs))
                 cells += [*format_runs(runs, transition_count), f"{column[-1]:.2f}"]
+                cells += [format_phases(runs)] if options.phases else []
             print_row(cells)
     for thread_count, column in zip(options.threads, speedups):
         if column:
