@@ -28,7 +28,6 @@ class CountingRank final : public Communicator, public ProgressSink {
 
   Rank get_rank() const override { return inner_.get_rank(); }
   Rank get_rank_count() const override { return inner_.get_rank_count(); }
-  DatagramPort& get_datagram_port() override { return inner_.get_datagram_port(); }
   bool has_shared_memory() const override { return false; }
   void visit_shared_memory(ByteSpan /*memory*/, SharedMemoryVisitor /*visit*/) override {
     throw std::logic_error("visit_shared_memory requires has_shared_memory()");

@@ -10,9 +10,10 @@
 #include <vector>
 
 #include "base/buffer.h"
-#include "collective/datagram_port.h"
 
 namespace dfamin {
+
+using Rank = std::uint32_t;
 
 /// Counters that an exchange delivers from every rank to every rank. Zero and small values cost least.
 using Summary = std::array<std::uint32_t, 4>;
@@ -59,8 +60,6 @@ class Communicator {
   /// neither returns nor throws until that call has ended on every rank. `visit` must not call a collective
   /// operation.
   virtual void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) = 0;
-
-  virtual DatagramPort& get_datagram_port() = 0;
 };
 
 }  // namespace dfamin

@@ -48,16 +48,6 @@ void EpochTable::dispatch_message(NodeId source, Bytes message) {
   }
 }
 
-void EpochTable::dispatch_datagram(ByteSpan message) {
-  ByteReader reader(message);
-  std::unique_lock lock(mutex_);
-  const auto running = routers_.find(reader.read_value<EpochId>());
-  if (running == routers_.end()) return;
-  const std::shared_ptr<Router> router = running->second;
-  lock.unlock();
-  router->receive_datagram(reader.get_remaining());
-}
-
 void EpochTable::retransmit_messages(NodeId peer) {
   std::unique_lock lock(mutex_);
   const auto routers = routers_;

@@ -21,8 +21,6 @@ class EpochTable {
   void discard_epoch(EpochId epoch);
 
   void dispatch_message(NodeId source, Bytes message);
-  /// Drops `message` unless its epoch is running.
-  void dispatch_datagram(ByteSpan message);
   void retransmit_messages(NodeId peer);
 
  private:

@@ -52,8 +52,7 @@ void LocalCommunicator::visit_shared_memory(ByteSpan memory, SharedMemoryVisitor
   if (!has_shared_memory()) throw std::logic_error("visit_shared_memory requires has_shared_memory()");
   RankBarrier& barrier = ranks_.barrier;
   const auto pass_barrier = [&] {
-    barrier.wait_for_release(barrier.record_arrival([&] { barrier.release_ranks(); }), local_index_,
-                             /*interrupt_flag=*/nullptr);
+    barrier.wait_for_release(barrier.record_arrival([&] { barrier.release_ranks(); }));
   };
   barrier.throw_if_aborted();
   ranks_.shared_memory[local_index_] = memory;
@@ -78,24 +77,6 @@ void LocalCommunicator::visit_shared_memory(ByteSpan memory, SharedMemoryVisitor
 
 void LocalCommunicator::complete_operation(std::span<RankSlot> /*slots*/) { ranks_.barrier.release_ranks(); }
 
-void LocalCommunicator::route_datagram(Rank destination, SessionNumber session, Bytes datagram) {
-  ranks_.deliver_datagram(destination, session, std::move(datagram));
-}
-
-void LocalCommunicator::open_session(Handler handler) {
-  ++session_;
-  datagram_handler_ = std::move(handler);
-}
-
-void LocalCommunicator::send_datagram(Rank destination, Bytes datagram) {
-  if (destination >= get_rank_count()) {
-    throw std::invalid_argument(
-        fmt::format("destination is {}, expected less than rank_count {}", destination, get_rank_count()));
-  }
-  ranks_.barrier.throw_if_aborted();
-  route_datagram(destination, session_, std::move(datagram));
-}
-
 RankSlot& LocalCommunicator::get_own_slot() {
   ranks_.barrier.throw_if_aborted();
   return ranks_.slots[slot_set_][local_index_];
@@ -103,12 +84,7 @@ RankSlot& LocalCommunicator::get_own_slot() {
 
 std::span<RankSlot> LocalCommunicator::synchronize_ranks() {
   const std::span<RankSlot> slots = ranks_.slots[slot_set_];
-  const std::uint32_t arrival_state = ranks_.barrier.record_arrival([&] { complete_operation(slots); });
-  Mailbox& mailbox = ranks_.mailboxes[local_index_];
-  const std::atomic<bool>* has_datagrams = datagram_handler_ ? &mailbox.get_nonempty_flag() : nullptr;
-  do {
-    if (has_datagrams != nullptr && *has_datagrams) datagram_handler_(mailbox.take_datagrams(session_));
-  } while (!ranks_.barrier.wait_for_release(arrival_state, local_index_, has_datagrams));
+  ranks_.barrier.wait_for_release(ranks_.barrier.record_arrival([&] { complete_operation(slots); }));
   slot_set_ ^= 1U;
   return slots;
 }

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "collective/communicator.h"
-#include "collective/mailbox.h"
 #include "collective/rank_barrier.h"
 
 namespace dfamin {
@@ -26,7 +25,6 @@ struct LocalRanks {
       : barrier(local_rank_count),
         first_rank(first_rank),
         rank_count(rank_count),
-        mailboxes(local_rank_count),
         shared_memory(local_rank_count) {
     slots.fill(std::vector<RankSlot>(local_rank_count));
   }
@@ -34,25 +32,18 @@ struct LocalRanks {
   Rank get_local_rank_count() const { return slots[0].size(); }
   bool contains_rank(Rank rank) const { return rank - first_rank < get_local_rank_count(); }
 
-  /// Thread-safe.
-  void deliver_datagram(Rank destination, SessionNumber session, Bytes datagram) {
-    mailboxes.at(destination - first_rank).push_datagram(session, std::move(datagram));
-    barrier.wake_rank(destination - first_rank);
-  }
-
   RankBarrier barrier;
   Rank first_rank;
   Rank rank_count;  ///< On all nodes.
   /// Operations alternate between the two sets, so a rank may publish while others read the previous set.
   std::array<std::vector<RankSlot>, 2> slots;
-  std::vector<Mailbox> mailboxes;
   std::vector<ByteSpan> shared_memory;  ///< The arguments of visit_shared_memory.
   std::shared_mutex visitor_mutex;      ///< Shared by the ranks that are reading `shared_memory`.
 };
 
 /// Delivers messages among the ranks of one node. A subclass adds other nodes by overriding
 /// complete_operation and by filling in the results' entries for remote ranks.
-class alignas(kCacheLineSize) LocalCommunicator : public Communicator, private DatagramPort {
+class alignas(kCacheLineSize) LocalCommunicator : public Communicator {
  public:
   LocalCommunicator(LocalRanks& ranks, Rank local_index) : ranks_(ranks), local_index_(local_index) {}
 
@@ -64,21 +55,14 @@ class alignas(kCacheLineSize) LocalCommunicator : public Communicator, private D
   Bytes broadcast_bytes(Bytes message) override;
   bool has_shared_memory() const final { return ranks_.get_local_rank_count() == ranks_.rank_count; }
   void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) final;
-  DatagramPort& get_datagram_port() final { return *this; }
 
  protected:
   Rank get_local_index() const { return local_index_; }
 
   /// Runs on the last rank to arrive, with exclusive access to `slots` until the barrier is released.
   virtual void complete_operation(std::span<RankSlot> slots);
-  virtual void route_datagram(Rank destination, SessionNumber session, Bytes datagram);
 
  private:
-  bool is_faster_than_collectives() const override { return false; }
-  void open_session(Handler handler) final;
-  void close_session() noexcept final { datagram_handler_ = nullptr; }
-  void send_datagram(Rank destination, Bytes datagram) final;
-
   /// Throws after an abort, when another rank may still be reading the slot.
   RankSlot& get_own_slot();
   /// Passes the barrier and returns the slots of all local ranks.
@@ -87,8 +71,6 @@ class alignas(kCacheLineSize) LocalCommunicator : public Communicator, private D
   LocalRanks& ranks_;
   Rank local_index_;
   unsigned slot_set_ = 0;
-  SessionNumber session_ = 0;
-  Handler datagram_handler_;  ///< Empty between sessions.
 };
 
 }  // namespace dfamin

@@ -64,12 +64,6 @@ class NetworkCommunicator final : public LocalCommunicator {
     node_.start_exchange(slots, operation_ == Operation::kSparseExchange);
   }
 
-  bool is_faster_than_collectives() const override { return node_.get_member_count() > 1; }
-
-  void route_datagram(Rank destination, SessionNumber session, Bytes datagram) override {
-    node_.send_datagram(destination, session, std::move(datagram));
-  }
-
   void encode_remote_messages(std::vector<Bytes>& messages, std::uint32_t word_count) {
     for (Rank destination = 0; destination < messages.size(); ++destination) {
       if (messages[destination].empty() || node_.get_local_ranks().contains_rank(destination)) continue;
@@ -119,17 +113,12 @@ GroupRegistry::GroupRegistry(Transport& transport)
                                 epochs_->dispatch_message(source, std::move(message));
                                 responder.send_reply({});
                               });
-  transport_.register_handler(
-      kDatagramMethod, [this](NodeId /*source*/, const Bytes& message, const Responder& /*responder*/) {
-        epochs_->dispatch_datagram(message);
-      });
   transport_.set_disconnect_handler(Lane::kCollective,
                                     [this](NodeId peer) { epochs_->retransmit_messages(peer); });
 }
 
 GroupRegistry::~GroupRegistry() {
   transport_.set_disconnect_handler(Lane::kCollective, nullptr);
-  transport_.unregister_handler(kDatagramMethod);
   transport_.unregister_handler(kCollectiveMethod);
 }
 

@@ -39,17 +39,6 @@ Bytes copy_slice(ByteSpan message, std::size_t index, std::size_t slice_count) {
   return Bytes(message.subspan(begin, message.size() * (index + 1) / slice_count - begin));
 }
 
-struct DatagramAddress {
-  Rank destination;
-  SessionNumber session;
-};
-
-void receive_datagram(const std::shared_ptr<LocalRanks>& ranks, ByteSpan message) {
-  ByteReader reader(message);
-  const auto address = reader.read_value<DatagramAddress>();
-  ranks->deliver_datagram(address.destination, address.session, Bytes(reader.get_remaining()));
-}
-
 }  // namespace
 
 NodeAggregator::NodeAggregator(Transport& transport, EpochId epoch, const std::vector<GroupMember>& members,
@@ -62,8 +51,7 @@ NodeAggregator::NodeAggregator(Transport& transport, EpochId epoch, const std::v
           std::make_shared<LocalRanks>(first_ranks_[self_], members[self_].rank_count, first_ranks_.back())),
       router_(std::make_shared<Router>(
           transport, epoch, list_nodes(members), options,
-          [ranks = local_ranks_](const std::string& reason) { ranks->barrier.abort(reason); },
-          std::bind_front(receive_datagram, local_ranks_))),
+          [ranks = local_ranks_](const std::string& reason) { ranks->barrier.abort(reason); })),
       results_(members[self_].rank_count) {}
 
 void NodeAggregator::start_exchange(std::span<RankSlot> slots, bool is_sparse) {
@@ -116,15 +104,6 @@ void NodeAggregator::start_broadcast(ByteSpan message) {
         if (slice.empty()) return self->publish_result(std::move(result));
         self->start_final_operation(Pattern::kBruck, {.announcement = std::move(slice)});
       });
-}
-
-void NodeAggregator::send_datagram(Rank destination, SessionNumber session, Bytes datagram) {
-  const MemberIndex member = std::ranges::upper_bound(first_ranks_, destination) - first_ranks_.begin() - 1;
-  if (member == self_) return local_ranks_->deliver_datagram(destination, session, std::move(datagram));
-  ByteWriter writer;
-  writer.write_value(DatagramAddress{destination, session});
-  writer.write_bytes(datagram);
-  router_->send_datagram(member, writer.take_bytes());
 }
 
 void NodeAggregator::abort(const std::string& reason) {

@@ -36,8 +36,6 @@ class NodeAggregator : public std::enable_shared_from_this<NodeAggregator> {
     return std::move(results_[local_index]);
   }
 
-  void send_datagram(Rank destination, SessionNumber session, Bytes datagram);
-
   void abort(const std::string& reason);
 
  private:

@@ -30,13 +30,8 @@ class RankBarrier {
     return state;
   }
 
-  /// Blocks until the release, or returns false once `interrupt_flag`, which may be null, is set. Throws
-  /// AbortedError.
-  bool wait_for_release(std::uint32_t arrival_state, Rank local_index,
-                        const std::atomic<bool>* interrupt_flag);
-
-  /// Call this after setting the `interrupt_flag` of a rank.
-  void wake_rank(Rank local_index) { wake_sleepers(get_wake_mask(local_index)); }
+  /// Blocks until the release. Throws AbortedError.
+  void wait_for_release(std::uint32_t arrival_state);
 
   void release_ranks();
 
@@ -52,16 +47,14 @@ class RankBarrier {
   void throw_if_aborted(std::uint32_t state) const {
     if ((state & kAbortedFlag) != 0) throw AbortedError(abort_reason_);
   }
-  static std::uint32_t get_wake_mask(Rank local_index) { return 1U << (local_index % 32); }
-  void wake_sleepers(std::uint32_t wake_mask);
+  void wake_sleepers();
 
   alignas(kCacheLineSize) std::atomic<Rank> arrival_count_{0};
   const Rank rank_count_;
   std::once_flag abort_once_;
   std::string abort_reason_;  ///< Written once, before kAbortedFlag is set.
 
-  alignas(kCacheLineSize) std::atomic<std::uint32_t> state_{0};  ///< Generation and flag.
-  std::atomic<std::uint32_t> wake_count_{0};                     ///< The futex word.
+  alignas(kCacheLineSize) std::atomic<std::uint32_t> state_{0};  ///< Generation and flag. The futex word.
   std::atomic<Rank> sleeper_count_{0};
 };
 

@@ -25,7 +25,7 @@ std::unordered_map<NodeId, MemberIndex> index_members(const std::vector<NodeId>&
 }  // namespace
 
 Router::Router(Transport& transport, EpochId epoch, std::vector<NodeId> nodes, const RoutingOptions& options,
-               FailureCallback on_failure, DatagramCallback on_datagram)
+               FailureCallback on_failure)
     : transport_(transport),
       epoch_(epoch),
       nodes_(std::move(nodes)),
@@ -33,7 +33,6 @@ Router::Router(Transport& transport, EpochId epoch, std::vector<NodeId> nodes, c
       self_(member_indexes_.at(transport.get_node_id())),
       options_(options),
       on_failure_(std::move(on_failure)),
-      on_datagram_(std::move(on_datagram)),
       sender_(std::make_shared<ReliableSender>(transport)),
       radix_(options.radix.value_or(choose_radix(nodes_.size(), 0))) {
   if (radix_ < 2) throw std::invalid_argument(fmt::format("radix is {}, expected at least 2", radix_));
@@ -103,14 +102,6 @@ void Router::receive_message(NodeId source, std::uint64_t sequence, Bytes messag
   });
 }
 
-void Router::send_datagram(MemberIndex member, ByteSpan datagram) {
-  ByteWriter writer;
-  writer.write_value(epoch_);
-  writer.write_bytes(datagram);
-  datagram_bytes_sent_ += sizeof epoch_ + datagram.size();
-  transport_.send_message(nodes_[member], Lane::kCollective, kDatagramMethod, writer.take_bytes());
-}
-
 void Router::abort() {
   CompletionCallback abandoned_callback;  // Destroyed after the lock is released.
   const std::lock_guard lock(mutex_);
@@ -123,7 +114,7 @@ void Router::abort() {
 GroupProgress Router::get_progress() const {
   const std::lock_guard lock(mutex_);
   GroupProgress progress{.operation_count = sequence_,
-                         .bytes_sent = sender_->get_bytes_sent() + datagram_bytes_sent_,
+                         .bytes_sent = sender_->get_bytes_sent(),
                          .total_wait_time = total_wait_time_,
                          .unsent_nodes = sender_->list_queued_peers()};
   if (!operation_) return progress;

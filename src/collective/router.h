@@ -13,8 +13,6 @@
 
 namespace dfamin {
 
-inline constexpr MethodId kDatagramMethod = 2;
-
 /// Runs this node's side of a group's operations, one at a time. Thread-safe. The thread that delivers a
 /// message also forwards whatever depends on it, so a hop costs no thread switch. Callbacks run with no lock
 /// held.
@@ -22,11 +20,10 @@ class Router {
  public:
   using CompletionCallback = std::function<void(OperationResult result)>;
   using FailureCallback = std::function<void(const std::string& reason)>;
-  using DatagramCallback = std::function<void(ByteSpan datagram)>;
 
   /// `nodes` lists the members. It includes this node. Throws std::invalid_argument if it has duplicates.
   Router(Transport& transport, EpochId epoch, std::vector<NodeId> nodes, const RoutingOptions& options,
-         FailureCallback on_failure, DatagramCallback on_datagram);
+         FailureCallback on_failure);
 
   /// Opens the connections of the routes in the background. Those of direct messages open on first use.
   void connect_peers();
@@ -36,10 +33,6 @@ class Router {
 
   void receive_message(NodeId source, std::uint64_t sequence, Bytes message);
   void retransmit_messages(NodeId peer) { sender_->retransmit_messages(peer); }
-
-  /// Sends `datagram` at most once, outside of any operation.
-  void send_datagram(MemberIndex member, ByteSpan datagram);
-  void receive_datagram(ByteSpan datagram) const { on_datagram_(datagram); }
 
   /// Abandons the current operation, drops unsent messages, and ignores all later operations and messages.
   void abort();
@@ -69,9 +62,7 @@ class Router {
   const MemberIndex self_;
   const RoutingOptions options_;
   const FailureCallback on_failure_;
-  const DatagramCallback on_datagram_;
   const std::shared_ptr<ReliableSender> sender_;
-  std::atomic<std::uint64_t> datagram_bytes_sent_{0};
 
   mutable std::mutex mutex_;  ///< Guards all members below.
   bool is_closed_ = false;

@@ -19,7 +19,6 @@ class CheckedCommunicator : public Communicator {
   Rank get_rank() const override { return inner_.get_rank(); }
   Rank get_rank_count() const override { return inner_.get_rank_count(); }
   bool has_shared_memory() const override { return inner_.has_shared_memory(); }
-  DatagramPort& get_datagram_port() override { return inner_.get_datagram_port(); }
 
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {

@@ -6,7 +6,6 @@
 
 #include "collective/collectives.h"
 #include "collective/in_process.h"
-#include "collective/mailbox.h"
 #include "tests/collective/workload.h"
 #include "tests/support/test_groups.h"
 
@@ -79,28 +78,6 @@ TEST_P(CommunicatorTest, ExchangeIsBarrier) {
   });
 }
 
-TEST_P(CommunicatorTest, DeliversDatagramsOnlyWithinTheirSession) {
-  run_ranks([](Communicator& communicator) {
-    const Rank rank_count = communicator.get_rank_count();
-    const Rank next_rank = (communicator.get_rank() + 1) % rank_count;
-    DatagramPort& port = communicator.get_datagram_port();
-    for (std::size_t session = 1; session <= 5; ++session) {
-      bool has_received = false;
-      port.open_session([&](std::span<const Bytes> datagrams) {
-        for (const Bytes& datagram : datagrams)
-          EXPECT_EQ(datagram, Bytes(session, std::byte(communicator.get_rank())));
-        has_received |= !datagrams.empty();
-      });
-      const auto send_datagram = [&] { port.send_datagram(next_rank, Bytes(session, std::byte(next_rank))); };
-      do {
-        send_datagram();
-      } while (all_reduce_value<Rank>(communicator, has_received ? 1 : 0) != rank_count);
-      send_datagram();
-      port.close_session();
-    }
-  });
-}
-
 std::vector<Topology> list_topologies() {
   const std::vector<Rank> seven_nodes = {2, 1, 3, 1, 1, 4, 2};
   return {
@@ -151,14 +128,6 @@ TEST(InProcessTest, KeepsSharedMemoryAliveWhenVisitorThrows) {
     communicator.visit_shared_memory(own_memory, read_memory);
   };
   EXPECT_THROW(run_in_process(kRankCount, run_rank), InvalidInputError);
-}
-
-TEST(MailboxTest, DropsDatagramsBeyondItsLimits) {
-  Mailbox mailbox;
-  for (std::size_t index = 0; index <= Mailbox::kMaxDatagramCount; ++index) mailbox.push_datagram(1, {});
-  EXPECT_EQ(mailbox.take_datagrams(1).size(), Mailbox::kMaxDatagramCount);
-  for (int index = 0; index < 3; ++index) mailbox.push_datagram(1, Bytes(Mailbox::kMaxTotalSize / 2));
-  EXPECT_EQ(mailbox.take_datagrams(1).size(), 2);
 }
 
 TEST(InProcessTest, RejectsWrongMessageCount) {

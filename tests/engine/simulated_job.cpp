@@ -65,10 +65,8 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
       const Rank rank = inner.get_rank();
       FaultyCommunicator communicator(inner, {.seed = seed + rank,
                                               .operation_limit = rank == crashing_rank ? operation_limit : 0,
-                                              .has_fast_datagrams = seed % 2 == 0,
-                                              .has_shared_memory = has_shared_memory_,
-                                              .datagram_fault_percent = static_cast<unsigned>(seed % 3 * 20),
-                                              .received_datagram_count = &received_datagram_count_});
+
+                                              .has_shared_memory = has_shared_memory_});
       Checkpoint result =
           run_engine(Shard(communicator, store_, placement, profile), rank == 0 ? checkpoint_ : Checkpoint{},
                      options, *this, *caches_[rank_shards[rank]]);

@@ -1,8 +1,6 @@
 // Runs the engine on threads, with seeded crashes in the middle of any collective operation.
 #pragma once
 
-#include <atomic>
-
 #include "base/memory_store.h"
 #include "engine/engine.h"
 #include "tests/engine/test_automata.h"
@@ -28,7 +26,6 @@ class SimulatedJob final : private ProgressSink {
   std::uint64_t get_operation_count() const { return operation_count_; }
   /// Whether the ranks of the last epoch could read each other's arrays.
   bool has_shared_memory() const { return has_shared_memory_; }
-  std::uint64_t get_received_datagram_count() const { return received_datagram_count_; }
   Automaton load_output();
   std::vector<StateId> load_state_map();
 
@@ -44,7 +41,6 @@ class SimulatedJob final : private ProgressSink {
   std::vector<Weight> shard_weights_;
   bool has_shared_memory_ = false;
   std::uint64_t operation_count_ = 0;
-  std::atomic<std::uint64_t> received_datagram_count_ = 0;
 };
 
 }  // namespace dfamin

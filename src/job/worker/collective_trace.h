@@ -74,7 +74,6 @@ class TracingCommunicator final : public Communicator {
   void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
     communicator_.visit_shared_memory(memory, visit);
   }
-  DatagramPort& get_datagram_port() override { return communicator_.get_datagram_port(); }
 
  private:
   auto trace_call(std::string_view kind, const auto& call);
