@@ -7,26 +7,42 @@
 #include "base/record_codec.h"
 
 namespace dfamin {
+namespace {
 
-std::vector<PieceLocation> distribute_pieces(const Shard& shard, const Dataset& dataset,
-                                             const std::function<Rank(const PieceLocation&)>& get_rank) {
-  Outbox<DatasetSegment> assignments(shard.rank_count);
-  if (shard.rank == 0) {
-    for (std::size_t index = 0; index < dataset.size(); ++index) {
-      assignments[index * shard.rank_count / dataset.size()].push_back(dataset[index]);
-    }
-  }
-  const Delivery<DatasetSegment> assigned = exchange_records(shard.communicator, assignments);
+template <typename Item>
+struct DatasetItem {
+  std::uint64_t dataset;
+  Item item;
+};
 
-  Outbox<PieceLocation> outbox(shard.rank_count);
-  for (const PieceLocation& piece : read_piece_locations(shard.store, assigned.messages[0])) {
-    outbox.at(get_rank(piece)).push_back(piece);
+/// A column whose records are not whole words is stored as it is.
+bool is_encoded(std::size_t record_size) { return record_size % sizeof(std::uint32_t) == 0; }
+
+}  // namespace
+
+std::vector<std::vector<PieceLocation>> distribute_pieces(
+    const Shard& shard, std::span<const Dataset* const> datasets,
+    const std::function<Rank(std::size_t, StateId)>& get_rank) {
+  Outbox<DatasetItem<DatasetSegment>> assignments(shard.rank_count);
+  for (std::size_t dataset = 0; dataset < datasets.size() && shard.rank == 0; ++dataset) {
+    const Dataset& segments = *datasets[dataset];
+    for (std::size_t index = 0; index < segments.size(); ++index)
+      assignments[index * shard.rank_count / segments.size()].push_back({dataset, segments[index]});
   }
-  std::vector<PieceLocation> pieces;
-  for (const Buffer<PieceLocation>& message : exchange_records(shard.communicator, outbox).messages) {
-    pieces.insert(pieces.end(), message.begin(), message.end());
+  std::vector<Dataset> assigned(datasets.size());
+  assignments = exchange_records(shard.communicator, assignments).messages;
+  for (const auto& [dataset, segment] : assignments[0]) assigned[dataset].push_back(segment);
+
+  Outbox<DatasetItem<PieceLocation>> outbox(shard.rank_count);
+  for (std::size_t dataset = 0; dataset < datasets.size(); ++dataset) {
+    for (const PieceLocation& piece : read_piece_locations(shard.store, assigned[dataset]))
+      outbox.at(get_rank(dataset, piece.first_state)).push_back({dataset, piece});
   }
-  std::ranges::sort(pieces, {}, &PieceLocation::first_state);
+  std::vector<std::vector<PieceLocation>> pieces(datasets.size());
+  for (const auto& message : exchange_records(shard.communicator, outbox).messages) {
+    for (const auto& [dataset, piece] : message) pieces[dataset].push_back(piece);
+  }
+  for (std::vector<PieceLocation>& list : pieces) std::ranges::sort(list, {}, &PieceLocation::first_state);
   return pieces;
 }
 
@@ -46,10 +62,11 @@ void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> p
 }
 
 std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset) {
-  std::vector<PieceLocation> pieces = distribute_pieces(shard, dataset, [&](const PieceLocation& piece) {
+  const auto get_rank = [&](std::size_t /*dataset*/, StateId state) {
     // The last owner rejects a piece beyond the last state, after the collective part.
-    return shard.placement.locate_state(std::min(piece.first_state, shard.shape.state_count - 1)).rank;
-  });
+    return shard.placement.locate_state(std::min(state, shard.shape.state_count - 1)).rank;
+  };
+  std::vector<PieceLocation> pieces = std::move(distribute_pieces(shard, std::array{&dataset}, get_rank)[0]);
   require_chunk_coverage(shard, pieces);
   return pieces;
 }
@@ -66,24 +83,22 @@ void collect_segments(const Shard& shard, DatasetWriter& writer, Dataset& datase
   dataset.insert(dataset.end(), segments.begin(), segments.end());
 }
 
-/// A column whose records are not whole words is stored as it is.
-static bool is_encoded(std::size_t record_size) { return record_size % sizeof(std::uint32_t) == 0; }
+Bytes decode_column_piece(const PieceLocation& piece, ByteSpan encoded, std::size_t record_size) {
+  Bytes records = is_encoded(record_size) ? decode_records(encoded) : Bytes(encoded);
+  if (records.size() != piece.row_count * record_size) {
+    throw CorruptDataError(fmt::format("column piece at state {} has {} bytes, expected {} records of {}",
+                                       piece.first_state, records.size(), piece.row_count, record_size));
+  }
+  return records;
+}
 
 Bytes read_column_bytes(const Shard& shard, const Dataset& dataset, std::size_t record_size) {
   const std::vector<PieceLocation> pieces = locate_owned_pieces(shard, dataset);
   const std::vector<SharedBytes> encoded = read_pieces(shard.store, pieces);
   Bytes column;
   column.reserve(shard.local_state_count * record_size);
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    const Bytes records =
-        is_encoded(record_size) ? decode_records(encoded[index].bytes) : Bytes(encoded[index].bytes);
-    if (records.size() != pieces[index].row_count * record_size) {
-      throw CorruptDataError(fmt::format("column piece at state {} has {} bytes, expected {} records of {}",
-                                         pieces[index].first_state, records.size(), pieces[index].row_count,
-                                         record_size));
-    }
-    column.append(records);
-  }
+  for (std::size_t index = 0; index < pieces.size(); ++index)
+    column.append(decode_column_piece(pieces[index], encoded[index].bytes, record_size));
   return column;
 }
 

@@ -10,10 +10,11 @@
 
 namespace dfamin {
 
-/// Sends the location of each piece of `dataset` to the rank `get_rank(piece)`. Returns this rank's pieces
-/// in ascending order. Each directory is read by one rank.
-std::vector<PieceLocation> distribute_pieces(const Shard& shard, const Dataset& dataset,
-                                             const std::function<Rank(const PieceLocation&)>& get_rank);
+/// Sends the location of each piece of `datasets[i]` to the rank `get_rank(i, first_state)`. Returns this
+/// rank's pieces of each dataset in ascending order. Each directory is read by one rank.
+std::vector<std::vector<PieceLocation>> distribute_pieces(
+    const Shard& shard, std::span<const Dataset* const> datasets,
+    const std::function<Rank(std::size_t, StateId)>& get_rank);
 
 /// Throws CorruptDataError unless the ascending `pieces` cover this rank's chunks exactly. Not collective.
 void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> pieces);
@@ -30,6 +31,9 @@ void collect_segments(const Shard& shard, DatasetWriter& writer, Dataset& datase
 
 /// Starts to store one record per local state. collect_segments finishes that. Not collective.
 void append_column(const Shard& shard, ByteSpan records, std::size_t record_size, DatasetWriter& writer);
+
+/// Returns the records of a `piece` of a column. Throws CorruptDataError. Not collective.
+Bytes decode_column_piece(const PieceLocation& piece, ByteSpan encoded, std::size_t record_size);
 
 Bytes read_column_bytes(const Shard& shard, const Dataset& dataset, std::size_t record_size);
 Dataset write_column_bytes(const Shard& shard, ByteSpan records, std::size_t record_size,

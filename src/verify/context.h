@@ -2,7 +2,7 @@
 
 #include "shard/distributed_array.h"
 #include "verify/failure_propagation.h"
-#include "verify/kernels/output_layout.h"
+#include "verify/kernels/quotient_reader.h"
 #include "verify/progress.h"
 
 namespace dfamin::verify {
@@ -12,6 +12,7 @@ struct Context {
   const Shard& shard;
   const VerificationTask& task;
   const OutputLayout& layout;
+  QuotientReader& reader;
   std::vector<LocalPiece>& output_pieces;  ///< The rows of this rank's output states.
   Progress& progress;
 };

@@ -16,7 +16,7 @@ namespace {
 
 /// Returns the output state of each local state, and lists the pieces that it read.
 Buffer<StateId> read_state_map(const Shard& shard, const Dataset& dataset, Buffer<VerifiedPiece>& verified) {
-  std::vector<LocalPiece> pieces = locate_input_pieces(shard, dataset);
+  std::vector<LocalPiece> pieces = match_input_pieces(shard, locate_owned_pieces(shard, dataset));
   PieceReader reader(shard, pieces);
   Buffer<StateId> state_map;
   state_map.reserve(shard.local_state_count);
@@ -31,9 +31,11 @@ Buffer<StateId> read_state_map(const Shard& shard, const Dataset& dataset, Buffe
 /// The properties of the input rows share one sweep, and one lookup of their targets.
 void check_input_rows(const Context& context, std::span<const StateId> state_map, OutputReader& output) {
   Progress& progress = context.progress;
-  std::vector<LocalPiece> pieces = context.task.take_loaded_input
-                                       ? adopt_input_pieces(context.shard, context.task.take_loaded_input())
-                                       : locate_input_pieces(context.shard, context.task.input.rows);
+  const Shard& shard = context.shard;
+  const VerificationTask& task = context.task;
+  std::vector<LocalPiece> pieces =
+      task.take_loaded_input ? adopt_input_pieces(shard, task.take_loaded_input())
+                             : match_input_pieces(shard, locate_owned_pieces(shard, task.input.rows));
   ReachabilityCheck reachability(context, state_map);
   EquivalenceCheck equivalence(context, state_map, output);
   const auto check_batch = [&](const RowBatch& batch) {
@@ -45,6 +47,8 @@ void check_input_rows(const Context& context, std::span<const StateId> state_map
   };
   const auto finish_range = [&](StateId end_state) {
     equivalence.finish_range(end_state);
+    // Not earlier, because the first range waits for its output rows.
+    context.reader.start_reads();
     const bool is_last = end_state == kNoState;
     if (is_last) reachability.check_all_proved();
     // The last save stores no column, and spares a resumed run the whole setup of this sweep.
@@ -52,7 +56,7 @@ void check_input_rows(const Context& context, std::span<const StateId> state_map
     progress.unproved_states = is_last ? Dataset() : reachability.write_unproved_states();
     progress.save_position(kInputSweep, end_state);
   };
-  sweep_rows(context, {kInputSweep, std::move(pieces), context.shard.shape, check_batch, finish_range,
+  sweep_rows(context, {kInputSweep, std::move(pieces), shard.shape, check_batch, finish_range,
                        [&](const RowPiece& piece) { return equivalence.estimate_bytes(piece); }});
 }
 
@@ -62,8 +66,8 @@ VerifiedResult run_checks(const Shard& shard, const VerificationTask& task) {
   VerifiedResult result;
   Buffer<StateId> state_map = read_state_map(shard, task.quotient.state_map, result.pieces.state_map);
   const OutputLayout layout = check_numbering(shard, output.shape, state_map);
-  std::vector<LocalPiece> output_pieces = layout.locate_pieces(shard, output.rows);
-  const Context context{shard, task, layout, output_pieces, progress};
+  QuotientReader reader(shard, layout, task.quotient, state_map);
+  const Context context{shard, task, layout, reader, reader.get_output_pieces(), progress};
 
   OutputReader output_reader(context);
   if (progress.get_resume_state(kInputSweep) != kNoState) check_input_rows(context, state_map, output_reader);
@@ -74,11 +78,11 @@ VerifiedResult run_checks(const Shard& shard, const VerificationTask& task) {
   sums = sum_over_ranks(shard.communicator, sums);
   result.digest = digest_shape(output.shape) + sums[0];
   result.reachable_state_count = sums[1];
-
-  const Buffer<std::uint64_t> trace_hashes = check_traces(context, state_map);
-  const Splits splits = check_lineage(context);
-  const Buffer<JumpTerms> jump_terms = check_jumps(context, state_map, splits);
   state_map = {};
+
+  const Buffer<std::uint64_t> trace_hashes = check_traces(context);
+  const Splits splits = check_lineage(context);
+  const Buffer<JumpTerms> jump_terms = check_jumps(context, splits);
   check_minimality(context, splits, trace_hashes, jump_terms);
   return result;
 }

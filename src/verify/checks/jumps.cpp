@@ -1,6 +1,5 @@
 #include "verify/checks/jumps.h"
 
-#include "shard/shard_io.h"
 #include "verify/kernels/keyed_hash.h"
 #include "verify/kernels/target_values.h"
 
@@ -30,24 +29,6 @@ void check_jump_headers(std::span<const JumpCertificate> jumps, std::uint32_t sy
                  jump.symbol, symbol_count);
     }
   }
-}
-
-/// Collective. Returns the records of the local output states, which are those of their representatives.
-Buffer<JumpRecord> read_jump_records(const Context& context, std::span<const StateId> state_map,
-                                     const JumpCertificate& jump) {
-  const Shard& shard = context.shard;
-  Buffer<JumpRecord> records = read_column<JumpRecord>(shard, jump.records);
-  std::size_t count = 0;
-  for (const Chunk& chunk : shard.chunks) {
-    StateId next_state = context.layout.get_ranges()[chunk.first_index >> shard.chunk_bits].first_state;
-    for (StateId row = 0; row < chunk.state_count; ++row) {
-      if (state_map[chunk.first_index + row] != next_state) continue;
-      records[count++] = records[chunk.first_index + row];
-      ++next_state;
-    }
-  }
-  records.resize(count);
-  return records;
 }
 
 /// Collective. Checks the equation of each active state. Reads only the pieces that have one.
@@ -115,15 +96,14 @@ void add_jump_terms(const Context& context, std::uint32_t jump_round, std::span<
 
 }  // namespace
 
-Buffer<JumpTerms> check_jumps(const Context& context, std::span<const StateId> state_map,
-                              const Splits& splits) {
+Buffer<JumpTerms> check_jumps(const Context& context, const Splits& splits) {
   const std::vector<JumpCertificate>& jumps = context.task.quotient.jumps;
   if (jumps.empty()) return {};
   check_jump_headers(jumps, context.shard.shape.symbol_count);
   Buffer<JumpTerms> terms(splits.get_sub_block_count(), JumpTerms{});
   std::uint64_t active_count = 0;
   for (std::uint32_t index = 0; index < jumps.size(); ++index) {
-    const Buffer<JumpRecord> records = read_jump_records(context, state_map, jumps[index]);
+    const auto records = context.reader.read_records<JumpRecord>(jumps[index].records);
     active_count += std::ranges::count_if(records, &JumpRecord::is_active);
     check_equations(context, jumps[index], records, kFirstJumpSweep + index);
     add_jump_terms(context, jumps[index].round, records, splits, terms);

@@ -14,9 +14,7 @@ struct JumpTerms {
   std::uint64_t distinguishing = 0;
 };
 
-/// Collective. Returns the terms of
-/// each sub-block of `splits`, or nothing if there are no jumps.
-Buffer<JumpTerms> check_jumps(const Context& context, std::span<const StateId> state_map,
-                              const Splits& splits);
+/// Collective. Returns the terms of each sub-block of `splits`, or nothing if there are no jumps.
+Buffer<JumpTerms> check_jumps(const Context& context, const Splits& splits);
 
 }  // namespace dfamin::verify

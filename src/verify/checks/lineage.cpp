@@ -6,23 +6,18 @@ namespace dfamin::verify {
 
 Splits check_lineage(const Context& context) {
   const StateId state_count = context.layout.get_shape().state_count;
-  std::vector<LocalPiece> pieces = context.layout.locate_pieces(context.shard, context.task.quotient.lineage);
-  PieceReader reader(context.shard, pieces);
-  Buffer<Lineage> lineage;
-  lineage.reserve(context.layout.get_local_count());
+  Buffer<Lineage> lineage = context.reader.read_records<Lineage>(context.task.quotient.lineage);
   std::uint32_t own_root_count = 0;
-  for (const LocalPiece& piece : pieces) {
-    const Buffer<Lineage> records = reader.read_records<Lineage>();
-    for (StateId row = 0; row < records.size(); ++row) {
-      const auto [parent, birth_round] = records[row];
+  for (const Chunk& range : context.layout.get_ranges()) {
+    for (StateId row = 0; row < range.state_count; ++row) {
+      const auto [parent, birth_round] = lineage[range.first_index + row];
       if (parent == kNoState) {
         ++own_root_count;
       } else if (parent >= state_count || birth_round > kMaxRound) {
         fail_check("output state {} has parent {} and birth_round {}, expected at most {} and {}",
-                   piece.location.first_state + row, parent, birth_round, state_count - 1, kMaxRound);
+                   range.first_state + row, parent, birth_round, state_count - 1, kMaxRound);
       }
     }
-    lineage.append(records);
   }
   const std::uint64_t root_count =
       sum_summaries(exchange_summaries(context.shard.communicator, {own_root_count}), 0);

@@ -2,28 +2,25 @@
 
 #include <numeric>
 
-#include "shard/shard_io.h"
 #include "verify/kernels/digit_sums.h"
 #include "verify/kernels/row_sweep.h"
 
 namespace dfamin::verify {
 namespace {
 
-/// Collective. An output state has the trace of its representative.
-void read_traces(const Context& context, std::span<const StateId> state_map,
-                 const OutputArray<Trace>& traces) {
+/// Collective.
+void read_traces(const Context& context, const OutputArray<Trace>& traces) {
   const TraceCertificate& certificate = context.task.quotient.traces;
   std::vector<Buffer<TraceWord>> passes;
   for (std::uint32_t pass = 0; pass < certificate.pass_count; ++pass)
-    passes.push_back(read_column<TraceWord>(context.shard, certificate.passes[pass]));
-  for (const Chunk& chunk : context.shard.chunks) {
-    const Chunk& range = context.layout.get_ranges()[chunk.first_index >> context.shard.chunk_bits];
-    StateId count = 0;
-    for (std::size_t index = chunk.first_index; index < chunk.first_index + chunk.state_count; ++index) {
-      if (state_map[index] != range.first_state + count) continue;
-      Trace& trace = traces.select_range(range)[count++] = {};
+    passes.push_back(context.reader.read_records<TraceWord>(certificate.passes[pass]));
+  for (const Chunk& range : context.layout.get_ranges()) {
+    std::size_t index = range.first_index;
+    for (Trace& trace : traces.select_range(range)) {
+      trace = {};
       std::ranges::transform(passes, trace.begin(),
                              [&](const Buffer<TraceWord>& words) { return words[index]; });
+      ++index;
     }
   }
   traces.synchronize_ranks();
@@ -47,14 +44,14 @@ void check_trace(const TraceCertificate& certificate, StateId state, Label label
 
 }  // namespace
 
-Buffer<std::uint64_t> check_traces(const Context& context, std::span<const StateId> state_map) {
+Buffer<std::uint64_t> check_traces(const Context& context) {
   const TraceCertificate& certificate = context.task.quotient.traces;
   if (certificate.pass_count == 0) return {};
   if (certificate.pass_count > kMaxHashPassCount)
     fail_check("the traces have pass_count {}, expected at most {}", certificate.pass_count,
                kMaxHashPassCount);
   const OutputArray<Trace> traces(context);
-  read_traces(context, state_map, traces);
+  read_traces(context, traces);
 
   Progress& progress = context.progress;
   DigitSummer summer(certificate.seed, context.shard.shape.symbol_count);

@@ -1,8 +1,5 @@
 #include "verify/kernels/output_layout.h"
 
-#include "shard/shard_io.h"
-#include "verify/failure_propagation.h"
-
 namespace dfamin::verify {
 
 OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_map)
@@ -37,23 +34,6 @@ OutputLayout::OutputLayout(const Shard& shard, std::span<const StateId> state_ma
     while (run_count < runs_.size() && runs_[run_count].first_state < bucket << bucket_bits_) ++run_count;
     bucket_runs_.push_back(run_count);
   }
-}
-
-std::vector<LocalPiece> OutputLayout::locate_pieces(const Shard& shard, const Dataset& dataset) const {
-  const std::vector<PieceLocation> found = distribute_pieces(shard, dataset, [&](const PieceLocation& piece) {
-    return locate_state(std::min(piece.first_state, shape_.state_count - 1)).rank;
-  });
-  std::vector<LocalPiece> pieces;
-  auto piece = found.begin();
-  for (const Chunk& range : ranges_) {
-    if (range.state_count == 0) continue;
-    if (piece == found.end() || piece->first_state != range.first_state ||
-        piece->row_count != range.state_count)
-      fail_check("dataset has no piece of {} rows at output state {}", range.state_count, range.first_state);
-    pieces.push_back({*piece++, range.first_index});
-  }
-  if (piece != found.end()) fail_check("dataset has an extra piece at output state {}", piece->first_state);
-  return pieces;
 }
 
 }  // namespace dfamin::verify

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "verify/kernels/piece_reader.h"
+#include "shard/shard.h"
 
 namespace dfamin::verify {
 
@@ -26,10 +26,6 @@ class OutputLayout {
                                               output_state, {}, &Run::first_state)[-1];
     return {run.location.rank, LocalIndex(run.location.index + (output_state - run.first_state))};
   }
-
-  /// Collective. Returns this rank's pieces of a dataset that is indexed by output state, and checks that
-  /// there is exactly one for each non-empty range.
-  std::vector<LocalPiece> locate_pieces(const Shard& shard, const Dataset& dataset) const;
 
  private:
   /// Consecutive states with one owner.

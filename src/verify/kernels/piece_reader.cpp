@@ -1,8 +1,6 @@
 #include "verify/kernels/piece_reader.h"
 
 #include "automaton/row_codec.h"
-#include "base/record_codec.h"
-#include "shard/shard_io.h"
 #include "verify/failure_propagation.h"
 
 namespace dfamin::verify {
@@ -42,9 +40,10 @@ std::size_t load_pieces(SegmentStore& store, std::span<LocalPiece> pieces) {
 
 }  // namespace
 
-std::vector<LocalPiece> locate_input_pieces(const Shard& shard, const Dataset& dataset) {
+std::vector<LocalPiece> match_input_pieces(const Shard& shard, std::span<const PieceLocation> found) {
+  require_chunk_coverage(shard, found);
   std::vector<LocalPiece> pieces;
-  for (const PieceLocation& piece : locate_owned_pieces(shard, dataset))
+  for (const PieceLocation& piece : found)
     pieces.push_back({piece, shard.placement.locate_state(piece.first_state).index});
   return pieces;
 }
@@ -53,12 +52,9 @@ std::vector<LocalPiece> adopt_input_pieces(const Shard& shard, std::vector<Piece
   std::vector<PieceLocation> locations;
   for (const Piece& piece : loaded)
     locations.push_back({piece.first_state, piece.row_count, {.size = piece.encoded.bytes.size()}});
-  require_chunk_coverage(shard, locations);
-  std::vector<LocalPiece> pieces;
-  for (Piece& piece : loaded) {
-    pieces.push_back({locations[pieces.size()], shard.placement.locate_state(piece.first_state).index,
-                      std::move(piece.encoded)});
-  }
+  std::vector<LocalPiece> pieces = match_input_pieces(shard, locations);
+  for (std::size_t index = 0; index < pieces.size(); ++index)
+    pieces[index].encoded = std::move(loaded[index].encoded);
   return pieces;
 }
 
@@ -109,16 +105,6 @@ DecodedPiece PieceReader::read_rows(const Shape& shape) {
   retained_bytes_ -= std::min(retained_bytes_, get_memory_size(rows));
   if (retained_bytes_ > 0) piece.decoded = decoded;
   return {range, decoded};
-}
-
-Bytes PieceReader::read_record_bytes(std::size_t record_size) {
-  const PieceLocation& piece = pieces_.front().location;
-  Bytes records = decode_records(read_piece().bytes);
-  if (records.size() != piece.row_count * record_size) {
-    fail_check("piece at state {} has {} bytes, expected {}", piece.first_state, records.size(),
-               piece.row_count * record_size);
-  }
-  return records;
 }
 
 }  // namespace dfamin::verify

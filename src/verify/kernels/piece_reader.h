@@ -2,9 +2,8 @@
 
 #include <future>
 
-#include "automaton/dataset.h"
 #include "automaton/packed_rows.h"
-#include "shard/shard.h"
+#include "shard/shard_io.h"
 
 namespace dfamin::verify {
 
@@ -23,10 +22,10 @@ struct DecodedPiece {
   std::shared_ptr<const PackedRows> rows;
 };
 
-/// Collective. Returns this rank's pieces of a dataset that is indexed by input state.
-std::vector<LocalPiece> locate_input_pieces(const Shard& shard, const Dataset& dataset);
+/// Checks that `found`, of a dataset that is indexed by input state, cover this rank's chunks exactly.
+std::vector<LocalPiece> match_input_pieces(const Shard& shard, std::span<const PieceLocation> found);
 
-/// The same for pieces that are in memory already. Not collective.
+/// The same for pieces that are in memory already.
 std::vector<LocalPiece> adopt_input_pieces(const Shard& shard, std::vector<Piece> loaded);
 
 /// Decodes pieces in order. Reads those that are not in memory several MiB ahead, on another thread if they
@@ -45,13 +44,13 @@ class PieceReader {
   /// Checks the record count.
   template <Serializable Record>
   Buffer<Record> read_records() {
-    return read_record_bytes(sizeof(Record)).template reinterpret_as<Record>();
+    const PieceLocation& piece = pieces_.front().location;
+    return decode_column_piece(piece, read_piece().bytes, sizeof(Record)).template reinterpret_as<Record>();
   }
 
  private:
   void start_read_ahead(std::span<LocalPiece> pieces);
   SharedBytes read_piece();
-  Bytes read_record_bytes(std::size_t record_size);
 
   const Shard& shard_;
   std::span<LocalPiece> pieces_;  ///< Those that remain.
