@@ -83,28 +83,18 @@ void Ancestry::check_depths(const Chunk& range) const {
 AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
                                          const std::function<Buffer<Birth>()>& find_birth_limits) {
   if (nodes_.is_shared()) return {nodes_.get_memory(), output_states};
-  fetched_indexes_ = {};
+  plan_.reset();
   Buffer<Birth> limits = find_birth_limits();
   Buffer<StateId> states(output_states.size());
-  Buffer<std::uint32_t> indexes(output_states.size());
-  std::uint32_t count = 0;
-  for (std::size_t index = 0; index < indexes.size(); ++index) {
-    states[count] = output_states[index];
-    limits[count] = limits[index];
-    indexes[index] = count;
-    count += static_cast<std::uint32_t>(limits[index] != kNoBirthLimit);
-  }
-  const LookupPlan plan = nodes_.plan_lookup(std::span(states).first(count));
-  states = {};
-  limits = plan.find_minimums(std::span(limits).first(count));
-  // Node 0 stands for the states without a limit that follow the last one with a limit.
-  fetched_nodes_.assign(1, {kNoState, kRootBirth, 0});
+  // State 0 stands for all states without a limit.
+  std::ranges::transform(output_states, limits, states.begin(),
+                         [](StateId state, Birth limit) { return limit == kNoBirthLimit ? 0 : state; });
+  plan_ = nodes_.plan_lookup(std::exchange(states, {}));
+  limits = plan_->find_minimums(limits);
+  fetched_nodes_.clear();
   fetched_nodes_.reserve(2 * limits.size());  // Usually enough for all levels.
-  const std::span<const std::uint32_t> requests = plan.get_request_indexes();
-  for (std::uint32_t& index : indexes) index = index < count ? 1 + requests[index] : 0;
-  fetched_indexes_ = std::move(indexes);
-  fetch_level(plan, limits, /*distance=*/0);
-  return {fetched_nodes_, fetched_indexes_};
+  fetch_level(*plan_, limits, /*distance=*/0);
+  return {fetched_nodes_, plan_->get_request_indexes()};
 }
 
 /// Collective: two exchanges per level. Appends a node for each request of `plan` to `fetched_nodes_`, and

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "verify/context.h"
 
 namespace dfamin::verify {
@@ -54,7 +56,7 @@ class Ancestry {
 
   const Context& context_;
   OutputArray<AncestorNode> nodes_;  ///< Each `parent_index` is a state.
-  Buffer<std::uint32_t> fetched_indexes_;
+  std::optional<LookupPlan> plan_;   ///< Its requests are the first of `fetched_nodes_`.
   Buffer<AncestorNode> fetched_nodes_;
 };
 

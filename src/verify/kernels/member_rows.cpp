@@ -117,18 +117,25 @@ void MemberTable::add_members(std::span<const MemberRow> members) {
   add_to_slots(added_rows_, added_slots_);
 }
 
+std::span<std::uint32_t> MemberTable::get_remote_row(std::uint32_t index) {
+  constexpr std::size_t kRowsPerGroup = 256;
+  if (index / kRowsPerGroup == remote_rows_.size()) remote_rows_.emplace_back(kRowsPerGroup * row_size_);
+  return {&remote_rows_[index / kRowsPerGroup][index % kRowsPerGroup * row_size_], row_size_};
+}
+
 void MemberTable::add_remote_member(Rank owner, MemberRow member) {
   const auto [entry, is_new] = remote_indexes_.try_emplace(member.output_state, remote_indexes_.size());
-  if (!is_new) return compare_rows_(member, {&remote_rows_[entry->second * row_size_], row_size_});
+  const std::span<std::uint32_t> row = get_remote_row(entry->second);
+  if (!is_new) return compare_rows_(member, row);
   unsent_members_[owner].push_back({member.output_state, entry->second});
-  remote_rows_.append({member.words, row_size_});
+  std::copy_n(member.words, row_size_, row.begin());
 }
 
 void MemberTable::write_members(std::span<const UnsentMember> members, ByteWriter& writer) {
   Buffer<StateId> output_states;
   dense_rows_.resize_rows(0, row_size_ - 1);
   for (const UnsentMember& member : members) {
-    const std::span row(&remote_rows_[member.index * row_size_], row_size_);
+    const std::span<const std::uint32_t> row = get_remote_row(member.index);
     output_states.push_back(member.output_state);
     dense_rows_.labels.push_back(row[0]);
     dense_rows_.targets.append(row.subspan(1));
@@ -160,10 +167,7 @@ void MemberTable::exchange_members() {
       write_members(members.subspan(first, std::min(kMaxPackedRowCount, members.size() - first)), writer);
     messages.push_back(writer.take_bytes());
   }
-  if (remote_indexes_.size() > shard.local_state_count / kStatesPerRetainedMember) {
-    remote_indexes_.clear();
-    remote_rows_.clear();
-  }
+  if (remote_indexes_.size() > shard.local_state_count / kStatesPerRetainedMember) remote_indexes_.clear();
   for (const Bytes& message : shard.communicator.exchange_bytes(std::move(messages), 0, {}).messages) {
     for (ByteReader reader(message); !reader.get_remaining().empty();) read_members(reader);
   }

@@ -35,6 +35,7 @@ class MemberTable {
     std::uint32_t index;  ///< In `remote_rows_`.
   };
 
+  std::span<std::uint32_t> get_remote_row(std::uint32_t index);
   void add_to_slots(std::span<const MemberRow> rows, std::span<const StateId> slots);
   void add_remote_member(Rank owner, MemberRow member);
   void write_members(std::span<const UnsentMember> members, ByteWriter& writer);
@@ -46,7 +47,8 @@ class MemberTable {
   OutputArray<StateId> slots_;                                  ///< kNoState if the state has none.
   std::shared_ptr<Buffer<std::uint32_t>> table_;                ///< For each slot, its status and a row.
   absl::flat_hash_map<StateId, std::uint32_t> remote_indexes_;  ///< By output state.
-  Buffer<std::uint32_t> remote_rows_;
+  /// In groups of one size, because a growing array would be copied and touch twice the memory.
+  std::vector<Buffer<std::uint32_t>> remote_rows_;
   Outbox<UnsentMember> unsent_members_;
   // Scratch memory.
   Buffer<MemberRow> added_rows_;
