@@ -1,25 +1,13 @@
 #include "job/worker/epoch_run.h"
 
 #include "base/memory_budget.h"
+#include "collective/collectives.h"
 #include "engine/resources.h"
 #include "job/records/manifests.h"
 #include "job/worker/speed_probe.h"
 
 namespace dfamin {
-namespace {
-
-/// Collective. Returns the summary on rank 0. One rank of each node passes its `usage`.
-UsageSummary gather_usage(Communicator& communicator, const std::optional<WorkerUsage>& usage) {
-  ByteWriter writer;
-  if (usage) writer.write_value(*usage);
-  std::vector<WorkerUsage> usages;
-  for (const Bytes& message : communicator.gather_bytes(writer.take_bytes())) {
-    if (!message.empty()) usages.push_back(ByteReader(message).read_value<WorkerUsage>());
-  }
-  return usages.empty() ? UsageSummary{} : summarize_usage(usages);
-}
-
-}  // namespace
+namespace {}  // namespace
 
 class EpochRun::RankSink : public ProgressSink {
  public:
@@ -132,10 +120,10 @@ void EpochRun::run_rank(Rank local_index) {
     const JobThreadScope memory_scope;
     Checkpoint result =
         run_engine(shard, std::move(*checkpoint), options, sink, *attempt_.caches[local_index]);
-    UsageSummary usage = gather_usage(
-        communicator,
-        local_index == 0 ? std::optional(attempt_.usage_meter.get_usage(get_bytes_sent())) : std::nullopt);
-    if (is_root) committer_->complete_job(std::move(result), std::move(usage));
+    Buffer<WorkerUsage> usages;
+    if (local_index == 0) usages.push_back(attempt_.usage_meter.get_usage(get_bytes_sent()));
+    usages = gather_records<WorkerUsage>(communicator, usages);
+    if (is_root) committer_->complete_job(std::move(result), summarize_usage(usages));
   } catch (const VerificationError& error) {
     if (is_root) committer_->reject_result(error);
   } catch (const std::bad_alloc&) {
