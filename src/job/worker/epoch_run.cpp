@@ -7,7 +7,6 @@
 #include "job/worker/speed_probe.h"
 
 namespace dfamin {
-namespace {}  // namespace
 
 class EpochRun::RankSink : public ProgressSink {
  public:
