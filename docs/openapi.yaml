@@ -301,6 +301,7 @@ components:
               time: {type: number}
         state_count: {type: integer, description: Of the input.}
         symbol_count: {type: integer}
+        reached_state_count: {type: [integer, "null"], description: "So far, during the phase reachability."}
         block_count: {type: integer}
         blocks_by_round:
           description: Samples of [round, block_count].

@@ -15,11 +15,12 @@ void visit_fields(auto& checkpoint, auto visit) {
   const auto visit_each = [&](auto&... fields) { (visit(fields), ...); };
   auto& quotient = checkpoint.quotient;
   auto& progress = checkpoint.progress;
-  visit_each(checkpoint.input.shape, checkpoint.input.rows, checkpoint.input_checksum, progress,
-             checkpoint.log, checkpoint.log_indexes, checkpoint.block_counts, checkpoint.jump_schedule,
-             quotient.output.shape, quotient.output.rows, quotient.state_map, quotient.lineage,
-             quotient.search_depths, checkpoint.output_chunk_count, checkpoint.verification_progress,
-             checkpoint.digest, checkpoint.row_index, checkpoint.state_map_index);
+  visit_each(checkpoint.input.shape, checkpoint.input.rows, checkpoint.input_checksum, progress.phase,
+             progress.round, progress.block_count, progress.numbering_digest, checkpoint.log,
+             checkpoint.log_indexes, checkpoint.block_counts, checkpoint.jump_schedule, quotient.output.shape,
+             quotient.output.rows, quotient.state_map, quotient.lineage, quotient.search_depths,
+             checkpoint.output_chunk_count, checkpoint.verification_progress, checkpoint.digest,
+             checkpoint.row_index, checkpoint.state_map_index);
   visit_each(quotient.traces.seed, quotient.traces.pass_count);
   std::apply(visit_each, quotient.traces.passes);
 }

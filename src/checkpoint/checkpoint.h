@@ -14,6 +14,8 @@ struct Progress {
   std::uint32_t round = 0;  ///< The number of finished rounds.
   std::uint64_t block_count = 1;
   std::uint64_t numbering_digest = 0;
+  /// The states that Phase::kReachability has reached so far. For display, and not part of a checkpoint.
+  std::uint64_t reached_state_count = 0;
 };
 
 /// The (state, block) changes of some ranks in some rounds.

@@ -10,8 +10,8 @@ class ProgressSink {
  public:
   virtual ~ProgressSink() = default;
 
-  /// Called at the start of each phase and after each round. A resumed job passes through kLoad and kIndex
-  /// again, with the `round` of its checkpoint.
+  /// Called at the start of each phase, after each round and during the search for reachable states. A
+  /// resumed job passes through kLoad and kIndex again, with the `round` of its checkpoint.
   virtual void report_progress(const Progress& progress) = 0;
 
   /// Polled once per round or search level: whether the work since the last checkpoint should be saved now.

@@ -41,7 +41,11 @@ class PhaseTimer {
     start_phase(progress.phase == Phase::kDone ? phase_ : get_phase_name(progress.phase));
     if (Clock::now() < last_log_time_ + kLogInterval) return;
     last_log_time_ = Clock::now();
-    spdlog::info("phase={} round={} block_count={}", phase_, progress.round, progress.block_count);
+    if (progress.phase == Phase::kReachability) {
+      spdlog::info("phase={} reached_state_count={}", phase_, progress.reached_state_count);
+    } else {
+      spdlog::info("phase={} round={} block_count={}", phase_, progress.round, progress.block_count);
+    }
   }
 
   const nlohmann::ordered_json& get_phase_seconds() const { return phase_seconds_; }

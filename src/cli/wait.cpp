@@ -26,6 +26,9 @@ double estimate_fraction(const json& status) {
   double finished_phase_count = phase_index;
   if (phase_index == static_cast<int>(Phase::kRounds)) {
     finished_phase_count += status.at("block_count").get<double>() / status.at("state_count").get<double>();
+  } else if (const json reached_count = status.value("reached_state_count", json());
+             !reached_count.is_null()) {
+    finished_phase_count += reached_count.get<double>() / status.at("state_count").get<double>();
   }
   return finished_phase_count / static_cast<int>(Phase::kDone);
 }
@@ -36,6 +39,10 @@ std::string describe_progress(const json& status) {
     return fmt::format("position {}, {}", format_field(status, "queue_position"),
                        format_elapsed_time(status));
   if (status.at("phase").is_null()) return format_elapsed_time(status);
+  if (!status.value("reached_state_count", json()).is_null()) {
+    return fmt::format("{} of {} states reached, {}", format_field(status, "reached_state_count"),
+                       format_field(status, "state_count"), format_elapsed_time(status));
+  }
   std::string text = fmt::format("round {}, {} blocks, ", format_field(status, "round"),
                                  format_field(status, "block_count"));
   if (const double seconds = status.at("phase_seconds").value("rounds", 0.0); seconds > 0) {

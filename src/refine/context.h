@@ -14,6 +14,12 @@ struct RefineContext {
     sink.report_progress(progress);
   }
 
+  void report_reached_states(StateId state_count) const {
+    Progress progress = checkpoint.progress;
+    progress.reached_state_count = state_count;
+    sink.report_progress(progress);
+  }
+
   void commit_checkpoint() const {
     if (shard.rank == 0) sink.commit_checkpoint(checkpoint);
   }

@@ -20,10 +20,12 @@ constexpr StateId kDepth = 6000;
 /// A search by levels takes about kDepth operations.
 constexpr std::uint64_t kMaxOperationCount = 1200;
 
-class NullSink final : public ProgressSink {
-  void report_progress(const Progress& /*progress*/) override {}
+struct ReachedCountSink final : ProgressSink {
+  void report_progress(const Progress& progress) override { reached_count = progress.reached_state_count; }
   bool poll_checkpoint_timer() override { return false; }
   void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
+
+  std::uint64_t reached_count = 0;
 };
 
 /// Expects that each reachable state but the start has a reachable predecessor of lower depth.
@@ -57,13 +59,14 @@ std::uint64_t check_search(const Automaton& input, Rank rank_count, bool shares_
     InputRows rows;
     rows.load_chunks(shard, shard.rank == 0 ? dataset : Dataset());
     Checkpoint checkpoint;
-    NullSink sink;
+    ReachedCountSink sink;
     const Bitmap is_reachable = find_reachable_states({shard, options, rows, checkpoint, sink});
     StateId wrong_count = 0;
     for (LocalIndex index{}; index < shard.local_state_count; ++index) {
       wrong_count += is_reachable.test_bit(index) != expected[shard.get_state(index)];
     }
     EXPECT_EQ(wrong_count, 0);
+    EXPECT_EQ(sink.reached_count, std::ranges::count(expected, true));
     if (shard.rank != 0) return;
     depths = checkpoint.quotient.search_depths;
     operation_count = communicator.get_operation_count();

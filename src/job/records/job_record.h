@@ -172,7 +172,8 @@ void to_json(nlohmann::json& json, const Participant& participant);
 void from_json(const nlohmann::json& json, Participant& participant);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, phase, round, block_count, numbering_digest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Progress, phase, round, block_count, numbering_digest,
+                                                reached_state_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochPlan, participants, shard_count, batch_bytes,
                                                 shard_weights)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemoryHistory, reduction_count, exhausted_bytes, required_bytes,

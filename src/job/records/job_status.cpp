@@ -57,6 +57,8 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot) {
       {"recoveries", record.recoveries},
       {"state_count", record.specification.shape.state_count},
       {"symbol_count", record.specification.shape.symbol_count},
+      {"reached_state_count",
+       include_if(progress.current.phase == Phase::kReachability, progress.current.reached_state_count)},
       {"block_count", progress.current.block_count},
       {"blocks_by_round", progress.blocks_by_round},
       {"numbering_digest", include_if(has_started, format_digest(progress.current.numbering_digest))},

@@ -23,6 +23,7 @@ Summary SearchMonitor::make_summary(StateId visited_count, bool has_work) {
 
 bool SearchMonitor::finish_step(std::span<const Summary> summaries) {
   visited_count_ += sum_summaries(summaries, kNewCount);
+  context_.report_reached_states(visited_count_);
   std::uint32_t flags = 0;
   for (const Summary& summary : summaries) flags |= summary[kFlags];
   if ((flags & kHasWork) == 0 || get_unvisited_count() == 0) return false;
