@@ -136,6 +136,22 @@ TEST(ReachabilityTest, TakesFewOperationsOnDeepAutomata) {
   }
 }
 
+// Such rows are stored as differences from other rows. Only the few patched targets reach the upper states.
+TEST(ReachabilityTest, FollowsThePatchesOfRowsWithManyDistinctTargets) {
+  constexpr std::uint32_t kSymbolCount = 200;
+  RandomEngine random(3);
+  std::vector<StateId> layers(kSymbolCount);
+  std::iota(layers.begin(), layers.end(), 0);
+  const Automaton input =
+      make_columns(random, 1, 8192, kSymbolCount, [&](StateId, StateId, auto get_state, auto row) {
+        std::ranges::transform(layers, row.begin(), [&](StateId layer) { return get_state(layer, 0); });
+        for (unsigned count = random() % 4 == 0 ? 0 : random() % 16 == 0 ? 30 : 1; count != 0; --count)
+          row[random() % kSymbolCount] = get_state(random() % 8192, 0);
+      });
+  for (const bool shares_memory : {false, true})
+    check_search(input, 3, shares_memory, {.jump_mode = JumpMode::kForced});
+}
+
 TEST(ReachabilityTest, AgreesWithASequentialSearchUnderForcedShortcuts) {
   for (std::uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);

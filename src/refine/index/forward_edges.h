@@ -31,20 +31,26 @@ class ForwardEdges {
   /// repetitions depend on how the rows were packed.
   explicit ForwardEdges(const RefineContext& context);
 
+  /// The result is valid until the calling thread's next call.
   std::span<const StateId> get_targets(LocalIndex index) const {
     const Row& row = rows_[index];
     if (row.count == 1) return {&row.offset_or_target, 1};
-    return {chunk_bases_[index >> context_.shard.chunk_bits][row.source] + row.offset_or_target, row.count};
+    const auto& bases = chunk_bases_[index >> context_.shard.chunk_bits];
+    if (row.source == kDerived) [[unlikely]]
+      return derive_row(bases[kCopied], row);
+    return {bases[row.source] + row.offset_or_target, row.count};
   }
 
   /// Prefetches what get_targets reads.
   void prefetch_row(LocalIndex index) const { __builtin_prefetch(&rows_[index]); }
 
  private:
-  enum Source : std::uint16_t { kCopied, kStored };
+  /// A *derived* row is stored among the copied targets as the offset and size of a full row, and pairs of a
+  /// symbol and a target that differ from it. So a wide alphabet does not multiply the memory.
+  enum Source : std::uint16_t { kCopied, kStored, kDerived };
 
   struct Row {
-    std::uint16_t count = 0;
+    std::uint16_t count = 0;  ///< Of words.
     Source source = kCopied;
     /// Into the targets of the chunk. A single target is stored here, so a step along a path is one cache
     /// miss.
@@ -55,6 +61,10 @@ class ForwardEdges {
     return {static_cast<std::uint16_t>(targets.size()), source, targets.size() == 1 ? targets[0] : offset};
   }
   static Row copy_row(std::span<const StateId> row, Buffer<StateId>& targets);
+  /// Returns `row` relative to the full row at `base_offset`, or as a full row that then becomes
+  /// `base_offset`.
+  static Row add_wide_row(std::span<const StateId> row, std::uint32_t& base_offset, Buffer<StateId>& targets);
+  static std::span<const StateId> derive_row(const StateId* copied_targets, Row row);
   /// Returns the number of rows that `stored_targets` defines without a reference.
   StateId add_stored_rows(LocalIndex first_index, const PackedRows& packed, const StateId* stored_targets);
   void copy_missing_rows(LocalIndex first_index, const PackedRows& packed, DenseRows& unpacked,
