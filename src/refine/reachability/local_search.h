@@ -6,7 +6,7 @@
 
 namespace dfamin {
 
-/// The part of the distributed search that needs no communication.
+/// The part of the search by levels that needs no communication.
 struct LocalSearch {
   LocalSearch(const Shard& shard, const ForwardEdges& edges, std::span<std::uint32_t> depths);
 

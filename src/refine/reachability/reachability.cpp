@@ -1,9 +1,8 @@
 #include "refine/reachability/reachability.h"
 
-#include "refine/reachability/distributed_search.h"
+#include "refine/reachability/level_search.h"
 #include "refine/reachability/order_proof.h"
 #include "refine/reachability/search_monitor.h"
-#include "refine/reachability/shared_search.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
@@ -21,16 +20,6 @@ Buffer<std::uint32_t> list_proved_depths(const Shard& shard, StateId end_state) 
   return depths;
 }
 
-/// Collective. Whether almost all states have one target. Only pointer doubling visits those in parallel.
-bool is_mostly_paths(const Shard& shard, const ForwardEdges& edges) {
-  constexpr StateId kMinStatesPerBranch = 1024;
-  StateId branch_count = 0;
-  for (LocalIndex index{}; index < shard.local_state_count; ++index) {
-    branch_count += static_cast<StateId>(edges.get_targets(index).size() > 1);
-  }
-  return all_reduce_value(shard.communicator, branch_count) <= shard.shape.state_count / kMinStatesPerBranch;
-}
-
 /// Returns nothing if the order of the states proves all of them reachable.
 std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, bool is_finished) {
   const Shard& shard = context.shard;
@@ -43,10 +32,7 @@ std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, b
     if (end_state != shard.shape.state_count) depths = list_proved_depths(shard, end_state);
   }
   if (depths && !is_finished) {
-    const ForwardEdges edges(context);
-    const bool is_shared =
-        shard.profile.shares_memory && (shard.rank_count == 1 || !is_mostly_paths(shard, edges));
-    (is_shared ? search_shared_memory : search_distributed)(context, edges, *depths);
+    search_by_levels(context, *depths);
     stored_depths = write_column<std::uint32_t>(shard, *depths, Retention::kScratch);
   }
   return depths;

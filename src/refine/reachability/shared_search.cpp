@@ -110,8 +110,7 @@ class SharedSearch {
 
   /// Moves the front of the queue to `outbox_`, in equal parts.
   void deal_out_states() {
-    const std::size_t count =
-        shard_.rank_count == 1 ? 0 : std::min<std::size_t>(queue_.size() - head_, 2 * step_size_);
+    const std::size_t count = std::min<std::size_t>(queue_.size() - head_, 2 * step_size_);
     for (Rank part = 0; part < shard_.rank_count; ++part) {
       // A single state is in the last part, and stays on this rank.
       const std::size_t size = (count + part) / shard_.rank_count;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "refine/index/forward_edges.h"
+#include "refine/context.h"
 
 namespace dfamin {
 
@@ -10,8 +10,7 @@ namespace dfamin {
 /// targets, and one exchange delivers those. That takes an exchange per level. While many levels seem to
 /// remain, the search tries *shortcuts* in turn: it follows long paths (path_search.h), and it moves clusters
 /// of states to single ranks (guest_graph.h). A shortcut only visits states early, so its heuristics cannot
-/// lose a state.
-void search_distributed(const RefineContext& context, const ForwardEdges& edges,
-                        std::span<std::uint32_t> depths);
+/// lose a state. Ranks that share memory need not move states (shared_search.h).
+void search_by_levels(const RefineContext& context, std::span<std::uint32_t> depths);
 
 }  // namespace dfamin

@@ -1,9 +1,10 @@
-#include "refine/reachability/distributed_search.h"
+#include "refine/reachability/level_search.h"
 
 #include <optional>
 
 #include "refine/reachability/guest_graph.h"
 #include "refine/reachability/path_search.h"
+#include "refine/reachability/shared_search.h"
 #include "refine/reachability/state_clusters.h"
 
 namespace dfamin {
@@ -16,6 +17,8 @@ constexpr std::uint64_t kShortcutInterval = 32;
 /// A shortcut is taken if more steps than this remain at the recent rate. That is below its cost, because the
 /// rate of a rule set keeps falling.
 constexpr std::uint64_t kMinRemainingStepCount = 64;
+/// The same if the ranks share memory, where a step is cheap and a shared bitmap is contended.
+constexpr std::uint64_t kMinSharedStepCount = 1024;
 /// For this many unvisited states on a rank, the bytes of the shortcuts cost as much time as one more step.
 constexpr StateId kStatesPerStep = 1024;
 /// Paths take far fewer bytes than clusters, but often leave work for those. So they are skipped if a rank's
@@ -30,9 +33,19 @@ constexpr std::uint64_t kMaxSparseTargetCount = 4096;
 
 enum StepCounter { kSentCount = SearchMonitor::kFirstFreeCounter, kMaxDepth };
 
-class DistributedSearch {
+/// Collective. Whether almost all states have one target. Only pointer doubling visits those in parallel.
+bool is_mostly_paths(const Shard& shard, const ForwardEdges& edges) {
+  constexpr StateId kMinStatesPerBranch = 1024;
+  StateId branch_count = 0;
+  for (LocalIndex index{}; index < shard.local_state_count; ++index) {
+    branch_count += static_cast<StateId>(edges.get_targets(index).size() > 1);
+  }
+  return all_reduce_value(shard.communicator, branch_count) <= shard.shape.state_count / kMinStatesPerBranch;
+}
+
+class LevelSearch {
  public:
-  DistributedSearch(const RefineContext& context, const ForwardEdges& edges, std::span<std::uint32_t> depths)
+  LevelSearch(const RefineContext& context, const ForwardEdges& edges, std::span<std::uint32_t> depths)
       : context_(context),
         shard_(context.shard),
         is_forced_(context.options.jump_mode == JumpMode::kForced),
@@ -44,6 +57,9 @@ class DistributedSearch {
     if (!run_steps(is_forced_ ? 0 : kInitialStepCount)) return;
     const std::uint64_t short_interval = is_forced_ ? 1 : kShortcutInterval;
     for (std::uint64_t interval = short_interval; run_steps_until_slow(interval);) {
+      if (shard_.profile.shares_memory && !is_mostly_paths(shard_, search_.edges)) {
+        return search_shared_memory(context_, search_.edges, search_.state.depths);
+      }
       const StateId old_count = monitor_.get_unvisited_count();
       const StateId rank_share = old_count / shard_.rank_count;
       // Both shortcuts work better if they know the visited states, which are cheap to send while they are
@@ -71,7 +87,9 @@ class DistributedSearch {
       const StateId old_count = monitor_.get_unvisited_count();
       if (!run_steps(interval)) return false;
       const StateId count = monitor_.get_unvisited_count();
-      const std::uint64_t step_count = kMinRemainingStepCount + count / shard_.rank_count / kStatesPerStep;
+      const std::uint64_t step_count =
+          shard_.profile.shares_memory ? kMinSharedStepCount
+                                       : kMinRemainingStepCount + count / shard_.rank_count / kStatesPerStep;
       if (is_forced_ || count > (old_count - count) * step_count / interval) return true;
     }
   }
@@ -89,7 +107,8 @@ class DistributedSearch {
   std::uint32_t get_sharing_threshold() const {
     constexpr StateId kStatesPerTarget = 32;
     constexpr std::uint32_t kMinThreshold = 16;
-    if (!search_.known_states.is_exact()) return std::numeric_limits<std::uint32_t>::max();
+    if (!search_.known_states.is_exact() || shard_.rank_count == 1)
+      return std::numeric_limits<std::uint32_t>::max();
     return shard_.shape.state_count / kStatesPerTarget + kMinThreshold;
   }
 
@@ -137,9 +156,9 @@ class DistributedSearch {
 
 }  // namespace
 
-void search_distributed(const RefineContext& context, const ForwardEdges& edges,
-                        std::span<std::uint32_t> depths) {
-  DistributedSearch(context, edges, depths).visit_reachable_states();
+void search_by_levels(const RefineContext& context, std::span<std::uint32_t> depths) {
+  const ForwardEdges edges(context);
+  LevelSearch(context, edges, depths).visit_reachable_states();
 }
 
 }  // namespace dfamin
