@@ -6,10 +6,9 @@
 namespace dfamin {
 namespace {
 
-/// The solver estimates its remaining steps after each interval of this many.
-constexpr std::uint64_t kEstimateInterval = 8;
-/// Building shortcuts and following them takes about this many exchanges.
-constexpr std::uint64_t kShortcutStepCount = 48;
+/// The solver builds shortcuts if it has taken this many steps, and still expands values of this length.
+constexpr std::uint64_t kShortcutStep = 6;
+constexpr std::uint32_t kMinShortcutLength = 32;
 
 struct BlockDepth {
   std::uint32_t depth = kNoState;  ///< kNoState if the block is alone and no source.
@@ -75,66 +74,72 @@ Buffer<JumpRecord> choose_parameters(const JumpScope& scope, const StateDepths& 
 }
 
 /// Sends the values backward along the transitions.
+///
+/// The *slack* of a value is the depth of its state minus its length. It grows along a transition that leads
+/// no deeper, and such a value rarely is the final one. The argument of an offer is 0 if its value is for the
+/// state itself, and 1 plus the slack if it is for the predecessors.
 class DistanceSolver {
  public:
-  DistanceSolver(const JumpScope& scope, std::span<JumpRecord> records)
-      : scope_(scope), records_(records), relaxation_(scope.context, records.size()) {}
+  DistanceSolver(const JumpScope& scope, StateDepths& depths, std::span<JumpRecord> records)
+      : scope_(scope), depths_(depths), records_(records), relaxation_(scope.context, records.size()) {}
 
   /// Collective.
-  void solve_values(StateDepths& depths) {
+  void solve_values() {
     for (LocalIndex index{}; index < records_.size(); ++index)
       relaxation_.raise_value(index, records_[index].value);
     const bool is_forced = scope_.context.options.jump_mode == JumpMode::kForced;
-    std::uint64_t old_length = 0;
-    for (std::uint64_t step = 0; relaxation_.run_step(std::bind_front(&DistanceSolver::expand_state, this),
+    for (std::uint64_t step = 1; relaxation_.run_step(std::bind_front(&DistanceSolver::expand_state, this),
                                                       std::bind_front(&DistanceSolver::receive_offer, this));
          ++step) {
-      if (shortcuts_ || step % kEstimateInterval != 0) continue;
-      const std::uint64_t length = relaxation_.get_max_length();
-      const std::uint64_t progress = std::max(std::exchange(old_length, length), length) - length;
-      if (is_forced || (step != 0 && length * kEstimateInterval > progress * kShortcutStepCount))
-        shortcuts_.emplace(scope_.shard, depths.get_tree(), records_);
+      if (!shortcuts_ && (is_forced || (step >= kShortcutStep && relaxation_.get_max_length() >= kMinShortcutLength)))
+        shortcuts_.emplace(scope_.shard, depths_.get_tree(), records_);
     }
     for (LocalIndex index{}; index < records_.size(); ++index)
       records_[index].value = relaxation_.get_value(index);
   }
 
  private:
-  void offer_value(LocalIndex index, std::uint64_t value) {
-    if (get_high(value) > records_[index].parameter) relaxation_.raise_value(index, value);
+  std::uint32_t get_slack(LocalIndex index, std::uint64_t value) const {
+    return std::max(depths_.get_depth(index), get_high(value)) - get_high(value);
   }
 
-  void offer_to_predecessors(StateId state, std::uint64_t value) {
-    scope_.for_each_source(state, [&](LocalIndex source, const SymbolSet&) { offer_value(source, value); });
+  void offer_to_predecessors(StateId state, std::uint64_t value, std::uint32_t slack) {
+    scope_.for_each_source(state, [&](LocalIndex source, const SymbolSet&) {
+      if (value <= relaxation_.get_value(source) || get_high(value) <= records_[source].parameter) return;
+      if (get_slack(source, value) <= slack) {
+        relaxation_.raise_value(source, value);
+      } else {
+        relaxation_.raise_value_lazily(source, value);
+      }
+    });
   }
 
   void expand_state(LocalIndex index, std::uint64_t value) {
     if (get_high(value) <= 1) return;
     const Shard& shard = scope_.shard;
     const StateId state = shard.get_state(index);
+    const std::uint32_t slack = get_slack(index, value);
     for (const Rank rank : scope_.subscriptions.get_subscribers(index)) {
       if (rank == shard.rank) {
-        offer_to_predecessors(state, value - kUnitLength);
+        offer_to_predecessors(state, value - kUnitLength, slack);
       } else {
-        relaxation_.send_offer(rank, state, /*is_direct=*/false, value - kUnitLength);
+        relaxation_.send_offer(rank, state, value - kUnitLength, 1 + slack);
       }
     }
     if (!shortcuts_) return;
     shortcuts_->for_each_shortcut(index, get_high(value), [&](StateId ancestor, std::uint64_t distance) {
-      relaxation_.send_offer(shard.placement.locate_state(ancestor).rank, ancestor, /*is_direct=*/true,
-                             value - distance * kUnitLength);
+      relaxation_.send_offer(shard.placement.locate_state(ancestor).rank, ancestor, value - distance * kUnitLength);
     });
   }
 
   void receive_offer(const Offer& offer) {
-    if (offer.is_direct != 0) {
-      offer_value(scope_.shard.placement.locate_state(offer.state).index, offer.get_value());
-    } else {
-      offer_to_predecessors(offer.state, offer.get_value());
-    }
+    if (offer.argument != 0) return offer_to_predecessors(offer.state, offer.get_value(), offer.argument - 1);
+    const LocalIndex index = scope_.shard.placement.locate_state(offer.state).index;
+    if (offer.length > records_[index].parameter) relaxation_.raise_value(index, offer.get_value());
   }
 
   const JumpScope& scope_;
+  StateDepths& depths_;
   std::span<JumpRecord> records_;
   Relaxation relaxation_;
   std::optional<Shortcuts> shortcuts_;
@@ -144,7 +149,7 @@ class DistanceSolver {
 
 Buffer<JumpRecord> compute_distances(const JumpScope& scope, StateDepths& depths, bool accepts_own_depth) {
   Buffer<JumpRecord> records = choose_parameters(scope, depths, accepts_own_depth);
-  DistanceSolver(scope, records).solve_values(depths);
+  DistanceSolver(scope, depths, records).solve_values();
   return records;
 }
 

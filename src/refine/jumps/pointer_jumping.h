@@ -1,8 +1,8 @@
 // Evaluates all paths of a graph in which each state has at most one successor.
 //
-// Plain pointer jumping costs log2(length) remote lookups per state. This version costs about four, and far
-// fewer if most successors are local. Each state has a pseudo-random priority, and first advances only until
-// it points to a state of higher priority. The links then form a forest of logarithmic depth.
+// Plain pointer jumping costs log2(length) remote lookups per state. Here most states stop early, at a state
+// that goes on for them, and get its result in the end. That costs about five lookups, and far fewer if most
+// successors are local.
 #pragma once
 
 #include <numeric>
@@ -79,8 +79,20 @@ void extend_links(const Shard& shard, Buffer<Link>& links, Continues continues) 
   }
 }
 
-/// Collective. Extends each of `links`, which are by LocalIndex, to the end of its path. The state of highest
-/// priority on a cycle is the one that closes it.
+/// Collective. Extends each of `links`, which are by LocalIndex, to the end of its path. Requires that there is
+/// no cycle. Takes about log2(length) + 3 steps, in which only a pseudo-random sample of the states goes far.
+template <PathLink Link>
+void follow_acyclic_paths(const Shard& shard, Buffer<Link>& links) {
+  constexpr std::uint64_t kSampleSpacing = 8;
+  follow_local_paths(shard, links);
+  extend_links(shard, links, [](StateId state, StateId next) {
+    return mix_bits(state) % kSampleSpacing == 0 || mix_bits(next) % kSampleSpacing != 0;
+  });
+  extend_links(shard, links, [](StateId, StateId) { return true; });
+}
+
+/// Collective. Like follow_acyclic_paths, for any graph and in twice the steps. A state first advances until it
+/// points to one of higher pseudo-random priority, so the highest one of a cycle closes it.
 template <PathLink Link>
 void follow_paths(const Shard& shard, Buffer<Link>& links) {
   follow_local_paths(shard, links);

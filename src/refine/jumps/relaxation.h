@@ -16,7 +16,7 @@ struct Offer {
   std::uint64_t get_value() const { return pack_pair(length, tag); }
 
   StateId state;
-  std::uint32_t is_direct;  ///< Whether the value is for `state` itself, or else for its predecessors.
+  std::uint32_t argument;  ///< For the receiver to interpret.
   std::uint32_t length;
   std::uint32_t tag;
 };
@@ -33,6 +33,7 @@ class Relaxation {
       : context_(context),
         values_(state_count, 0),
         is_expanded_(state_count),
+        is_deferred_(state_count),
         outbox_(context.shard.rank_count),
         repetition_budget_(static_cast<std::int64_t>(kInitialRepetitionsPerState * state_count)) {}
 
@@ -41,6 +42,7 @@ class Relaxation {
   void raise_value(LocalIndex index, std::uint64_t value) {
     if (value <= values_[index]) return;
     values_[index] = value;
+    is_deferred_.clear_bit(index);
     // Expansions raise values in descending order, so they need no heap.
     if (is_expanding_ && (queue_.empty() || value <= queue_.back().first)) {
       queue_.emplace(value, index);
@@ -49,8 +51,17 @@ class Relaxation {
     }
   }
 
-  void send_offer(Rank rank, StateId state, bool is_direct, std::uint64_t value) {
-    outbox_[rank].push_back({state, is_direct, get_high(value), get_low(value)});
+  /// Like raise_value, but the state is not expanded before all other work is done. For a value that a better
+  /// one will probably replace.
+  void raise_value_lazily(LocalIndex index, std::uint64_t value) {
+    if (!is_deferring_) return raise_value(index, value);
+    if (value <= values_[index]) return;
+    values_[index] = value;
+    is_deferred_.set_bit(index);
+  }
+
+  void send_offer(Rank rank, StateId state, std::uint64_t value, std::uint32_t argument = 0) {
+    outbox_[rank].push_back({state, argument, get_high(value), get_low(value)});
     ++offer_count_;
   }
 
@@ -87,7 +98,12 @@ class Relaxation {
     max_length_ = 0;
     for (const Summary& summary : delivery.summaries) max_length_ = std::max(max_length_, summary[1]);
     is_sparse_ = sum_summaries(delivery.summaries, 2) <= kMaxSparseOfferCount;
-    return sum_summaries(delivery.summaries, 0) != 0;
+    if (sum_summaries(delivery.summaries, 0) != 0) return true;
+    if (!std::exchange(is_deferring_, false)) return false;
+    for (LocalIndex index{}; index < values_.size(); ++index) {
+      if (is_deferred_.test_bit(index)) heap_.emplace(values_[index], index);
+    }
+    return true;
   }
 
   /// The greatest length that any rank expanded in the last step.
@@ -112,11 +128,13 @@ class Relaxation {
   std::queue<Entry> queue_;  ///< In descending order of value.
   std::priority_queue<Entry> heap_;
   Bitmap is_expanded_;
+  Bitmap is_deferred_;
   Outbox<Offer> outbox_;
   std::size_t offer_count_ = 0;
   std::int64_t repetition_budget_;
   std::uint32_t max_length_ = 0;
   bool is_expanding_ = false;
+  bool is_deferring_ = true;
   bool is_sparse_ = false;
 };
 

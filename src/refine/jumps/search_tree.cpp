@@ -9,7 +9,7 @@ namespace {
 
 struct DepthLink {
   void append_path(const DepthLink& suffix) {
-    depth = std::min<std::uint64_t>(depth, std::uint64_t{length} + suffix.depth);
+    bound = std::min<std::uint64_t>(bound, std::uint64_t{length} + suffix.bound);
     length += suffix.length;
     next = suffix.next;
   }
@@ -17,7 +17,7 @@ struct DepthLink {
 
   StateId next;
   std::uint32_t length;
-  std::uint32_t depth;
+  std::uint32_t bound;
 };
 
 /// Proposes `source` as the parent of a state. The least offer wins.
@@ -47,13 +47,8 @@ SearchTree build_tree(const RefineContext& context, std::uint64_t chunks_per_bat
       }
     }
   }
-  SearchTree tree{Buffer<StateId>(best_offers.size()), Buffer<std::uint32_t>(best_offers.size())};
-  for (std::size_t index = 0; index < best_offers.size(); ++index) {
-    tree.parents[index] = best_offers[index].source;
-    tree.depths[index] = tree.parents[index] == kNoState ? 0 : kNoState;
-  }
-  best_offers = {};
-  lower_depths(shard, tree.parents, tree.depths);
+  SearchTree tree{Buffer<StateId>(best_offers.size())};
+  std::ranges::transform(best_offers, tree.parents.begin(), &ParentOffer::source);
   return tree;
 }
 
@@ -126,12 +121,15 @@ SearchTree build_reachability_tree(const RefineContext& context, const ForwardEd
                     make_offers);
 }
 
-void lower_depths(const Shard& shard, std::span<const StateId> parents, Buffer<std::uint32_t>& depths) {
+void SearchTree::lower_bounds(const Shard& shard, std::span<std::uint32_t> bounds) {
   Buffer<DepthLink> links(parents.size());
   for (std::size_t index = 0; index < links.size(); ++index)
-    links[index] = {parents[index], 1, depths[index]};
-  follow_paths(shard, links);
-  std::ranges::transform(links, depths.begin(), &DepthLink::depth);
+    links[index] = {parents[index], parents[index] == kNoState ? 0U : 1U, bounds.empty() ? 0 : bounds[index]};
+  follow_acyclic_paths(shard, links);
+  if (!bounds.empty()) std::ranges::transform(links, bounds.begin(), &DepthLink::bound);
+  depths.resize(links.size());
+  std::ranges::transform(links, depths.begin(), &DepthLink::length);
+  has_depths = true;
 }
 
 }  // namespace dfamin

@@ -5,8 +5,9 @@
 namespace dfamin {
 namespace {
 
-/// The search follows the tree after this many steps, and again after three times as many, and so on.
-constexpr std::uint64_t kFirstTreeStep = 16;
+/// Following the tree costs about this many steps. The search does so after as many, after twice as many, and
+/// so on.
+constexpr std::uint64_t kFirstTreeStep = 64;
 
 /// Collective. Whether the transitions of a sample of the states offer almost no shortcut to `depths`.
 bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_t> depths) {
@@ -61,6 +62,7 @@ StateDepths::StateDepths(const RefineContext& context) : context_(context) {
       all_reduce_value(context.shard.communicator, context.checkpoint.quotient.search_depths.size()) == 0;
   if (is_ordered && context.shard.shape.start_state == 0) {
     tree_ = build_numbering_tree(context);
+    tree_->compute_depths(context.shard);
     depths_ = tree_->depths;
     if (is_breadth_first(context, depths_)) return;
   }
@@ -68,17 +70,15 @@ StateDepths::StateDepths(const RefineContext& context) : context_(context) {
 }
 
 const SearchTree& StateDepths::get_tree() {
-  if (!tree_) {
-    std::optional<ForwardEdges> own_edges;
-    tree_ = build_reachability_tree(context_, edges_ ? *edges_ : own_edges.emplace(context_));
-  }
+  if (!tree_) tree_ = build_reachability_tree(context_, ForwardEdges(context_));
+  if (!tree_->has_depths) tree_->compute_depths(context_.shard);
   return *tree_;
 }
 
 // The length of a value is the complement of a depth, so that 0 is infinite.
 void StateDepths::compute_exact_depths() {
   const Shard& shard = context_.shard;
-  const ForwardEdges& edges = edges_.emplace(context_);
+  const ForwardEdges edges(context_);
   Relaxation relaxation(context_, shard.local_state_count);
   OfferCache cache;
   const auto offer_value = [&](StateId state, std::uint64_t value) {
@@ -86,7 +86,7 @@ void StateDepths::compute_exact_depths() {
     if (owner.rank == shard.rank) {
       relaxation.raise_value(owner.index, value);
     } else if (cache.insert_offer(state, get_high(value))) {
-      relaxation.send_offer(owner.rank, state, /*is_direct=*/true, value);
+      relaxation.send_offer(owner.rank, state, value);
     }
   };
   const auto expand_state = [&](LocalIndex index, std::uint64_t value) {
@@ -104,14 +104,14 @@ void StateDepths::compute_exact_depths() {
   std::uint64_t tree_step = context_.options.jump_mode == JumpMode::kForced ? 1 : kFirstTreeStep;
   for (std::uint64_t step = 1; relaxation.run_step(expand_state, receive_offer); ++step) {
     if (step != tree_step) continue;
-    tree_step *= 3;
+    tree_step *= 2;
     copy_depths();
-    lower_depths(shard, get_tree().parents, depths_);
+    if (!tree_) tree_ = build_reachability_tree(context_, edges);
+    tree_->lower_bounds(shard, depths_);
     for (LocalIndex index{}; index < depths_.size(); ++index)
       relaxation.raise_value(index, pack_pair(~depths_[index], 0));
   }
   copy_depths();
-  edges_.reset();
 }
 
 }  // namespace dfamin

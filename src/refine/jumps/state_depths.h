@@ -19,14 +19,13 @@ class StateDepths {
 
   std::uint32_t get_depth(LocalIndex index) const { return depths_[index]; }
 
-  /// Collective.
+  /// Collective. The tree has its depths.
   const SearchTree& get_tree();
 
  private:
   void compute_exact_depths();
 
   const RefineContext& context_;
-  std::optional<ForwardEdges> edges_;
   std::optional<SearchTree> tree_;
   Buffer<std::uint32_t> depths_;
 };
