@@ -81,7 +81,14 @@ Buffer<JumpRecord> choose_parameters(const JumpScope& scope, const StateDepths& 
 class DistanceSolver {
  public:
   DistanceSolver(const JumpScope& scope, StateDepths& depths, std::span<JumpRecord> records)
-      : scope_(scope), depths_(depths), records_(records), relaxation_(scope.context, records.size()) {}
+      : scope_(scope), depths_(depths), records_(records), relaxation_(scope.context, records.size()) {
+    for (const EdgeIndex& edges : scope.indexes) {
+      for (std::size_t position = 0; position < edges.get_position_count(); ++position) {
+        const StateId state = edges.get_state(position);
+        refused_lengths_.push_back(state == kNoState ? kNoState : records[scope.shard.placement.locate_state(state).index].parameter);
+      }
+    }
+  }
 
   /// Collective.
   void solve_values() {
@@ -89,7 +96,7 @@ class DistanceSolver {
       relaxation_.raise_value(index, records_[index].value);
     const bool is_forced = scope_.context.options.jump_mode == JumpMode::kForced;
     for (std::uint64_t step = 1; relaxation_.run_step(std::bind_front(&DistanceSolver::expand_state, this),
-                                                      std::bind_front(&DistanceSolver::receive_offer, this));
+                                                      std::bind_front(&DistanceSolver::receive_offers, this));
          ++step) {
       if (!shortcuts_ && (is_forced || (step >= kShortcutStep && relaxation_.get_max_length() >= kMinShortcutLength)))
         shortcuts_.emplace(scope_.shard, depths_.get_tree(), records_);
@@ -103,45 +110,80 @@ class DistanceSolver {
     return std::max(depths_.get_depth(index), get_high(value)) - get_high(value);
   }
 
-  void offer_to_predecessors(StateId state, std::uint64_t value, std::uint32_t slack) {
-    scope_.for_each_source(state, [&](LocalIndex source, const SymbolSet&) {
-      if (value <= relaxation_.get_value(source) || get_high(value) <= records_[source].parameter) return;
-      if (get_slack(source, value) <= slack) {
-        relaxation_.raise_value(source, value);
-      } else {
-        relaxation_.raise_value_lazily(source, value);
+  /// `offers` has at most EdgeIndex::kMaxLookupCount elements, so that the cache misses of their lookups overlap.
+  void offer_to_predecessors(std::span<const Offer> offers) {
+    std::array<Change, EdgeIndex::kMaxLookupCount> targets;
+    std::array<std::span<const EdgeIndex::Entry>, EdgeIndex::kMaxLookupCount> entries;
+    std::ranges::transform(offers, targets.begin(), [](const Offer& offer) { return Change{offer.state, kNoBlock}; });
+    std::uint32_t* refused_lengths = refused_lengths_.data();
+    for (const EdgeIndex& edges : scope_.indexes) {
+      edges.find_entries(std::span(targets).first(offers.size()), entries.data());
+      const EdgeIndex::EntryFormat format = edges.get_format();
+      for (std::size_t index = 0; index < offers.size(); ++index) {
+        const Offer offer = offers[index];
+        for (const EdgeIndex::Entry entry : entries[index]) {
+          if (!format.has_target(entry, offer.state)) break;
+          const std::size_t first = format.get_position(entry);
+          for (std::size_t position = first; position < first + EdgeIndex::EntryFormat::get_length(entry); ++position) {
+            if (offer.length > refused_lengths[position])
+              refused_lengths[position] = offer_to_source(edges.get_state(position), offer) - 1;
+          }
+        }
       }
-    });
+      refused_lengths += edges.get_position_count();
+    }
+  }
+
+  /// Returns the length that `source` then has.
+  std::uint32_t offer_to_source(StateId source, const Offer& offer) {
+    const LocalIndex index = scope_.shard.placement.locate_state(source).index;
+    if (get_slack(index, offer.get_value()) < offer.argument) {
+      relaxation_.raise_value(index, offer.get_value());
+    } else {
+      relaxation_.raise_value_lazily(index, offer.get_value());
+    }
+    return get_high(relaxation_.get_value(index));
   }
 
   void expand_state(LocalIndex index, std::uint64_t value) {
     if (get_high(value) <= 1) return;
     const Shard& shard = scope_.shard;
-    const StateId state = shard.get_state(index);
-    const std::uint32_t slack = get_slack(index, value);
+    const Offer offer{shard.get_state(index), 1 + get_slack(index, value), get_high(value) - 1, get_low(value)};
     for (const Rank rank : scope_.subscriptions.get_subscribers(index)) {
       if (rank == shard.rank) {
-        offer_to_predecessors(state, value - kUnitLength, slack);
+        offer_to_predecessors({&offer, 1});
       } else {
-        relaxation_.send_offer(rank, state, value - kUnitLength, 1 + slack);
+        relaxation_.send_offer(rank, offer);
       }
     }
     if (!shortcuts_) return;
-    shortcuts_->for_each_shortcut(index, get_high(value), [&](StateId ancestor, std::uint64_t distance) {
-      relaxation_.send_offer(shard.placement.locate_state(ancestor).rank, ancestor, value - distance * kUnitLength);
+    shortcuts_->for_each_shortcut(index, get_high(value), [&](StateId ancestor, std::uint32_t distance) {
+      relaxation_.send_offer(shard.placement.locate_state(ancestor).rank,
+                             {ancestor, 0, get_high(value) - distance, offer.tag});
     });
   }
 
-  void receive_offer(const Offer& offer) {
-    if (offer.argument != 0) return offer_to_predecessors(offer.state, offer.get_value(), offer.argument - 1);
-    const LocalIndex index = scope_.shard.placement.locate_state(offer.state).index;
-    if (offer.length > records_[index].parameter) relaxation_.raise_value(index, offer.get_value());
+  void receive_offers(std::span<Offer> offers) {
+    std::size_t count = 0;
+    for (const Offer offer : offers) {
+      if (offer.argument != 0) {
+        offers[count++] = offer;
+      } else if (const LocalIndex index = scope_.shard.placement.locate_state(offer.state).index;
+                 offer.length > records_[index].parameter) {
+        relaxation_.raise_value(index, offer.get_value());
+      }
+    }
+    for (std::size_t first = 0; first < count; first += EdgeIndex::kMaxLookupCount)
+      offer_to_predecessors(offers.subspan(first, std::min(count - first, EdgeIndex::kMaxLookupCount)));
   }
 
   const JumpScope& scope_;
   StateDepths& depths_;
   std::span<JumpRecord> records_;
   Relaxation relaxation_;
+  /// By Position: a length up to which no offer can raise the state, at least its parameter. Most offers of a
+  /// hot target end at this array, which its runs read sequentially.
+  Buffer<std::uint32_t> refused_lengths_;
   std::optional<Shortcuts> shortcuts_;
 };
 

@@ -60,12 +60,12 @@ class Relaxation {
     is_deferred_.set_bit(index);
   }
 
-  void send_offer(Rank rank, StateId state, std::uint64_t value, std::uint32_t argument = 0) {
-    outbox_[rank].push_back({state, argument, get_high(value), get_low(value)});
+  void send_offer(Rank rank, const Offer& offer) {
+    outbox_[rank].push_back(offer);
     ++offer_count_;
   }
 
-  /// Collective. Calls `expand(index, value)` for raised states, and then `receive(offer)` for the offers to
+  /// Collective. Calls `expand(index, value)` for raised states, and then `receive(offers)` for each message to
   /// this rank. Returns whether any work remains.
   template <typename Expand, typename Receive>
   bool run_step(Expand expand, Receive receive) {
@@ -90,11 +90,11 @@ class Relaxation {
     is_expanding_ = false;
 
     const bool is_busy = offer_count_ != 0 || get_next_entry().first != 0;
-    const Delivery<Offer> delivery =
+    Delivery<Offer> delivery =
         exchange_records(context_.shard.communicator, outbox_,
                          {.summary = {is_busy, first_length, static_cast<std::uint32_t>(offer_count_)},
                           .is_sparse = is_sparse_});
-    for (const Buffer<Offer>& message : delivery.messages) std::ranges::for_each(message, receive);
+    for (Buffer<Offer>& message : delivery.messages) receive(std::span<Offer>(message));
     max_length_ = 0;
     for (const Summary& summary : delivery.summaries) max_length_ = std::max(max_length_, summary[1]);
     is_sparse_ = sum_summaries(delivery.summaries, 2) <= kMaxSparseOfferCount;

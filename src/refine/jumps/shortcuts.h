@@ -17,7 +17,7 @@ class Shortcuts {
   /// the parameter of each state before the ancestor.
   template <typename Visit>
   void for_each_shortcut(LocalIndex index, std::uint32_t length, Visit visit) const {
-    std::uint64_t distance = kMinDistance;
+    std::uint32_t distance = kMinDistance;
     for (std::size_t slot = offsets_[index]; slot < offsets_[index + 1]; ++slot, distance *= 2) {
       if (shortcuts_[slot].ancestor == kNoState || length <= shortcuts_[slot].threshold) return;
       visit(shortcuts_[slot].ancestor, distance);

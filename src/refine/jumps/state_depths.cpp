@@ -38,21 +38,30 @@ bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_
   return all_reduce_value(shard.communicator, balance) >= 0;
 }
 
-/// A lossy record of the greatest value that this rank has offered to each remote state, for hot targets.
+/// A lossy record of the greatest length that this rank has offered to each state, for hot targets.
 class OfferCache {
  public:
-  /// Returns false only if `state` has had an offer of at least `length`.
-  bool insert_offer(StateId state, std::uint32_t length) {
-    std::uint64_t& slot = slots_[hash_to_slot(state, kSlotBits)];
-    if (get_high(slot) == state && get_low(slot) >= length) return false;
-    slot = pack_pair(state, length);
-    return true;
+  /// Returns `states`, without most of those that have had an offer of at least `length`. Has no unpredictable
+  /// branch. The result is valid until the next call.
+  std::span<const StateId> insert_offers(std::span<const StateId> states, std::uint32_t length) {
+    new_states_.resize(states.size());
+    StateId* end = new_states_.data();
+    for (const StateId state : states) {
+      std::uint64_t& slot = slots_[hash_to_slot(state, kSlotBits)];
+      const std::uint64_t offer = pack_pair(state, length);
+      const bool is_new = slot - offer > kNoState - length;
+      slot = select_value(is_new, offer, slot);
+      *end = state;
+      end += static_cast<std::size_t>(is_new);
+    }
+    return {new_states_.data(), end};
   }
 
  private:
   static constexpr unsigned kSlotBits = 16;
 
   Buffer<std::uint64_t> slots_ = Buffer<std::uint64_t>(std::size_t{1} << kSlotBits, 0);
+  Buffer<StateId> new_states_;
 };
 
 }  // namespace
@@ -85,14 +94,17 @@ void StateDepths::compute_exact_depths() {
     const StateLocation owner = shard.placement.locate_state(state);
     if (owner.rank == shard.rank) {
       relaxation.raise_value(owner.index, value);
-    } else if (cache.insert_offer(state, get_high(value))) {
-      relaxation.send_offer(owner.rank, state, value);
+    } else {
+      relaxation.send_offer(owner.rank, {state, 0, get_high(value), 0});
     }
   };
   const auto expand_state = [&](LocalIndex index, std::uint64_t value) {
-    for (const StateId target : edges.get_targets(index)) offer_value(target, value - kUnitLength);
+    for (const StateId target : cache.insert_offers(edges.get_targets(index), get_high(value) - 1))
+ offer_value(target, value - kUnitLength);
   };
-  const auto receive_offer = [&](const Offer& offer) { offer_value(offer.state, offer.get_value()); };
+  const auto receive_offers = [&](std::span<const Offer> offers) {
+    for (const Offer& offer : offers) offer_value(offer.state, offer.get_value());
+  };
   const auto copy_depths = [&] {
     depths_.resize(shard.local_state_count);
     for (LocalIndex index{}; index < depths_.size(); ++index)
@@ -102,7 +114,7 @@ void StateDepths::compute_exact_depths() {
   if (shard.placement.locate_state(shard.shape.start_state).rank == shard.rank)
     offer_value(shard.shape.start_state, pack_pair(kNoState, 0));
   std::uint64_t tree_step = context_.options.jump_mode == JumpMode::kForced ? 1 : kFirstTreeStep;
-  for (std::uint64_t step = 1; relaxation.run_step(expand_state, receive_offer); ++step) {
+  for (std::uint64_t step = 1; relaxation.run_step(expand_state, receive_offers); ++step) {
     if (step != tree_step) continue;
     tree_step *= 2;
     copy_depths();
