@@ -55,3 +55,7 @@ def format_spread(values: Sequence[float]) -> str:
     """Returns the median and, in parentheses, the range."""
     digits = 3 if min(values) < 1 else 2
     return f"{statistics.median(values):.{digits}f} ({min(values):.{digits}f}-{max(values):.{digits}f})"
+
+
+def print_row(cells: Sequence[str]) -> None:
+    print(f"| {' | '.join(cells)} |", flush=True)

@@ -14,8 +14,8 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from measurement import (DEFAULT_BINARY, FAMILIES, Measurement, format_spread, measure_process, require_equal,
-                         run_json)
+from measurement import (DEFAULT_BINARY, FAMILIES, Measurement, format_spread, measure_process, print_row,
+                         require_equal, run_json)
 
 
 # Small, highly redundant and not breadth-first inputs, as arguments of `dfamin generate`.
@@ -95,10 +95,6 @@ def format_phases(runs: Sequence[Measurement]) -> str:
     median_run = sorted(runs, key=lambda run: run.seconds)[len(runs) // 2]
     phase_seconds = median_run.parse_report()["phase_seconds"]
     return ", ".join(f"{phase} {1000 * seconds:.0f}" for phase, seconds in phase_seconds.items())
-
-
-def print_row(cells: Sequence[str]) -> None:
-    print(f"| {' | '.join(cells)} |", flush=True)
 
 
 def main() -> None:

@@ -32,9 +32,9 @@ inline constexpr std::uint64_t kPathHashMultiplier = 0x124BA4B3B91364E;
 /// be equal among all states with the same block_{r-1}. The `value` of any other state, an *active* one, must
 /// solve the equation of the jump's rule:
 ///
-///  - kDistance: a value is a length in its high half and a tag in its low half. Take the greatest value of
-///    the targets, and subtract 1 from its length. That is the value if the length then exceeds `parameter`.
-///    Otherwise the value has the length `parameter` and the tag `source_tag`, or is 0 if `source_tag` is 0.
+///  - kDistance: a value is a length in its high half and a tag in its low half. It is the greatest of 0; of
+///    the length `parameter` with the tag `source_tag`, unless that tag is 0; and of the values of the
+///    targets whose length exceeds `parameter`, each with its length reduced by 1.
 ///  - kPathHash: the value is `parameter` + kPathHashMultiplier * (the value of the target on the jump's
 ///    `symbol`), modulo kPathHashModulus.
 ///

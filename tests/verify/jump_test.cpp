@@ -63,15 +63,25 @@ TEST(JumpTest, RejectsEveryChangedValue) {
   }
 }
 
-TEST(JumpTest, StateAcceptsOnlyLengthsAboveItsParameter) {
+TEST(JumpTest, StateRefusesLengthsBelowItsParameter) {
   Proof proof = build_chain_proof(JumpRule::kDistance);
-  ASSERT_EQ(proof.jumps[0].records[0].value, kUnitLength + 7);
-  for (JumpRecord& record : std::span(proof.jumps[0].records).first(4)) record.parameter = 1;
-  expect_verdict(proof, "output state 0 has value 0x100000007, expected 0x0");
-  proof.jumps[0].records[0].value = 0;
+  const std::span<JumpRecord> records = std::span(proof.jumps[0].records).first(4);
+  ASSERT_EQ(records[0].value, kUnitLength + 7);
+  for (JumpRecord& record : records) record.parameter = 1;
   expect_verdict(proof, kAccepted);
-  for (JumpRecord& record : std::span(proof.jumps[0].records).first(4)) record.source_tag = 9;
-  expect_verdict(proof, "output state 0 has value 0x0, expected 0x100000009");
+  for (JumpRecord& record : records) record.parameter = 2;
+  expect_verdict(proof, "output state 0 has value 0x100000007, expected 0x0");
+  records[0].value = 0;
+  expect_verdict(proof, kAccepted);
+}
+
+TEST(JumpTest, SourceTakesTheGreaterOfItsOwnAndItsTargetsValues) {
+  Proof proof = build_chain_proof(JumpRule::kDistance);
+  const std::span<JumpRecord> records = std::span(proof.jumps[0].records).first(4);
+  for (JumpRecord& record : records) record = {1, 6, record.value};
+  expect_verdict(proof, kAccepted);
+  for (JumpRecord& record : records) record.source_tag = 8;
+  expect_verdict(proof, "output state 0 has value 0x100000007, expected 0x100000008");
 }
 
 // Otherwise the equation of some cycle would have more than one solution.

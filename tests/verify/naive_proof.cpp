@@ -91,8 +91,8 @@ void solve_distances(const Automaton& output, std::vector<JumpRecord>& records) 
     for (StateId state = 0; state < records.size(); ++state) {
       JumpRecord& record = records[state];
       for (const StateId target : output.rows.get_row(state)) {
-        const std::uint64_t value = std::max(records[target].value, kUnitLength) - kUnitLength;
-        if (value / kUnitLength <= record.parameter || value <= record.value) continue;
+        const std::uint64_t value = records[target].value - kUnitLength;
+        if (records[target].value / kUnitLength <= record.parameter || value <= record.value) continue;
         record.value = value;
         has_changed = true;
       }

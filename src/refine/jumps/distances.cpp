@@ -10,8 +10,10 @@ namespace {
 constexpr std::uint64_t kShortcutStep = 6;
 constexpr std::uint32_t kMinShortcutLength = 32;
 
+constexpr std::uint32_t kMinHotInDegree = 64;
+
 struct BlockDepth {
-  std::uint32_t depth = kNoState;  ///< kNoState if the block is alone and no source.
+  std::uint32_t depth = kNoState;
   std::uint32_t is_active : 1 = 0;
   std::uint32_t is_source : 31 = 0;
 };
@@ -37,9 +39,15 @@ Buffer<std::uint32_t> reduce_depths(const JumpScope& scope, Buffer<std::uint64_t
   return depths;
 }
 
+/// Of two sources on one path, the deeper one has the greater tag, because it knows more. Equal tags can only
+/// delay a split.
+std::uint32_t make_tag(BlockId block, std::uint32_t depth) {
+  constexpr unsigned kBlockBits = 22;
+  return depth << kBlockBits | (block % ((1U << kBlockBits) - 1) + 1);
+}
+
 /// Collective. Returns the records with the values that the states have without any transition.
-Buffer<JumpRecord> choose_parameters(const JumpScope& scope, const StateDepths& depths,
-                                     bool accepts_own_depth) {
+Buffer<JumpRecord> choose_parameters(const JumpScope& scope, const StateDepths& depths) {
   Buffer<std::uint64_t> members;
   Buffer<std::uint64_t> departures;
   for (LocalIndex index{}; index < scope.partition.size(); ++index) {
@@ -65,9 +73,9 @@ Buffer<JumpRecord> choose_parameters(const JumpScope& scope, const StateDepths& 
     const bool is_source = blocks[index].is_source != 0 || scope.is_newest(block);
     const std::uint32_t depth = blocks[index].is_active != 0 ? blocks[index].depth : depths.get_depth(index);
     JumpRecord& record = records[index];
-    if (is_source) record.value = pack_pair(depth, block + 1);
+    if (is_source) record.value = pack_pair(depth, make_tag(block, depth));
     if (blocks[index].is_active == 0) continue;
-    record.parameter = accepts_own_depth && !is_source && depth != 0 ? depth - 1 : depth;
+    record.parameter = depth;
     record.source_tag = get_low(record.value);
   }
   return records;
@@ -76,7 +84,7 @@ Buffer<JumpRecord> choose_parameters(const JumpScope& scope, const StateDepths& 
 /// Sends the values backward along the transitions.
 ///
 /// The *slack* of a value is the depth of its state minus its length. It grows along a transition that leads
-/// no deeper, and such a value rarely is the final one. The argument of an offer is 0 if its value is for the
+/// no deeper. The argument of an offer is 0 if its value is for the
 /// state itself, and 1 plus the slack if it is for the predecessors.
 class DistanceSolver {
  public:
@@ -85,7 +93,9 @@ class DistanceSolver {
     for (const EdgeIndex& edges : scope.indexes) {
       for (std::size_t position = 0; position < edges.get_position_count(); ++position) {
         const StateId state = edges.get_state(position);
-        refused_lengths_.push_back(state == kNoState ? kNoState : records[scope.shard.placement.locate_state(state).index].parameter);
+        min_lengths_.push_back(state == kNoState
+                                   ? kNoState
+                                   : records[scope.shard.placement.locate_state(state).index].parameter);
       }
     }
   }
@@ -98,7 +108,8 @@ class DistanceSolver {
     for (std::uint64_t step = 1; relaxation_.run_step(std::bind_front(&DistanceSolver::expand_state, this),
                                                       std::bind_front(&DistanceSolver::receive_offers, this));
          ++step) {
-      if (!shortcuts_ && (is_forced || (step >= kShortcutStep && relaxation_.get_max_length() >= kMinShortcutLength)))
+      if (!shortcuts_ &&
+          (is_forced || (step >= kShortcutStep && relaxation_.get_max_length() >= kMinShortcutLength)))
         shortcuts_.emplace(scope_.shard, depths_.get_tree(), records_);
     }
     for (LocalIndex index{}; index < records_.size(); ++index)
@@ -110,12 +121,27 @@ class DistanceSolver {
     return std::max(depths_.get_depth(index), get_high(value)) - get_high(value);
   }
 
-  /// `offers` has at most EdgeIndex::kMaxLookupCount elements, so that the cache misses of their lookups overlap.
+  /// Two kinds of value rarely are final: one that gained slack, and that of a hot state at the top of many
+  /// paths.
+  void raise_value(LocalIndex index, std::uint64_t value, bool is_over_back_edge) {
+    if (value <= relaxation_.get_value(index)) return;
+    if (is_over_back_edge || (get_high(value) == records_[index].parameter &&
+                              scope_.subscriptions.get_in_degree(index) >= kMinHotInDegree)) {
+      relaxation_.raise_value_lazily(index, value);
+    } else {
+      relaxation_.raise_value(index, value);
+    }
+  }
+
+  /// `offers` has at most EdgeIndex::kMaxLookupCount elements, so that the cache misses of their lookups
+  /// overlap.
   void offer_to_predecessors(std::span<const Offer> offers) {
     std::array<Change, EdgeIndex::kMaxLookupCount> targets;
     std::array<std::span<const EdgeIndex::Entry>, EdgeIndex::kMaxLookupCount> entries;
-    std::ranges::transform(offers, targets.begin(), [](const Offer& offer) { return Change{offer.state, kNoBlock}; });
-    std::uint32_t* refused_lengths = refused_lengths_.data();
+    std::ranges::transform(offers, targets.begin(), [](const Offer& offer) {
+      return Change{offer.state, kNoBlock};
+    });
+    std::uint32_t* min_lengths = min_lengths_.data();
     for (const EdgeIndex& edges : scope_.indexes) {
       edges.find_entries(std::span(targets).first(offers.size()), entries.data());
       const EdgeIndex::EntryFormat format = edges.get_format();
@@ -124,31 +150,29 @@ class DistanceSolver {
         for (const EdgeIndex::Entry entry : entries[index]) {
           if (!format.has_target(entry, offer.state)) break;
           const std::size_t first = format.get_position(entry);
-          for (std::size_t position = first; position < first + EdgeIndex::EntryFormat::get_length(entry); ++position) {
-            if (offer.length > refused_lengths[position])
-              refused_lengths[position] = offer_to_source(edges.get_state(position), offer) - 1;
+          for (std::size_t position = first; position < first + EdgeIndex::EntryFormat::get_length(entry);
+               ++position) {
+            if (offer.length >= min_lengths[position])
+              min_lengths[position] = offer_to_source(edges.get_state(position), offer);
           }
         }
       }
-      refused_lengths += edges.get_position_count();
+      min_lengths += edges.get_position_count();
     }
   }
 
   /// Returns the length that `source` then has.
   std::uint32_t offer_to_source(StateId source, const Offer& offer) {
     const LocalIndex index = scope_.shard.placement.locate_state(source).index;
-    if (get_slack(index, offer.get_value()) < offer.argument) {
-      relaxation_.raise_value(index, offer.get_value());
-    } else {
-      relaxation_.raise_value_lazily(index, offer.get_value());
-    }
+    raise_value(index, offer.get_value(), get_slack(index, offer.get_value()) >= offer.argument);
     return get_high(relaxation_.get_value(index));
   }
 
   void expand_state(LocalIndex index, std::uint64_t value) {
-    if (get_high(value) <= 1) return;
+    if (get_high(value) == 0) return;
     const Shard& shard = scope_.shard;
-    const Offer offer{shard.get_state(index), 1 + get_slack(index, value), get_high(value) - 1, get_low(value)};
+    const Offer offer{shard.get_state(index), 1 + get_slack(index, value), get_high(value) - 1,
+                      get_low(value)};
     for (const Rank rank : scope_.subscriptions.get_subscribers(index)) {
       if (rank == shard.rank) {
         offer_to_predecessors({&offer, 1});
@@ -169,8 +193,8 @@ class DistanceSolver {
       if (offer.argument != 0) {
         offers[count++] = offer;
       } else if (const LocalIndex index = scope_.shard.placement.locate_state(offer.state).index;
-                 offer.length > records_[index].parameter) {
-        relaxation_.raise_value(index, offer.get_value());
+                 offer.length >= records_[index].parameter) {
+        raise_value(index, offer.get_value(), /*is_over_back_edge=*/false);
       }
     }
     for (std::size_t first = 0; first < count; first += EdgeIndex::kMaxLookupCount)
@@ -181,16 +205,16 @@ class DistanceSolver {
   StateDepths& depths_;
   std::span<JumpRecord> records_;
   Relaxation relaxation_;
-  /// By Position: a length up to which no offer can raise the state, at least its parameter. Most offers of a
+  /// By Position: a length below which no offer can raise the state, at least its parameter. Most offers of a
   /// hot target end at this array, which its runs read sequentially.
-  Buffer<std::uint32_t> refused_lengths_;
+  Buffer<std::uint32_t> min_lengths_;
   std::optional<Shortcuts> shortcuts_;
 };
 
 }  // namespace
 
-Buffer<JumpRecord> compute_distances(const JumpScope& scope, StateDepths& depths, bool accepts_own_depth) {
-  Buffer<JumpRecord> records = choose_parameters(scope, depths, accepts_own_depth);
+Buffer<JumpRecord> compute_distances(const JumpScope& scope, StateDepths& depths) {
+  Buffer<JumpRecord> records = choose_parameters(scope, depths);
   DistanceSolver(scope, depths, records).solve_values();
   return records;
 }

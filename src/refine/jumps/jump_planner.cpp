@@ -13,7 +13,7 @@ constexpr std::uint32_t kCheckInterval = 16;
 /// Hash rounds have done the work of the first interval, and two plain rounds supply the terminals.
 constexpr std::uint32_t kFirstCheckAfterHashing = 3;
 /// Before this round, a first jump needs the evidence of is_far_from_end.
-constexpr std::uint32_t kUnconditionalRound = 64;
+constexpr std::uint32_t kUnconditionalRound = 96;
 constexpr std::uint64_t kSlowShare = 8;
 constexpr std::uint64_t kSlowRoundCount = 128;
 /// A distance jump is skipped if it would lose this fraction of the next round's blocks.
@@ -21,11 +21,15 @@ constexpr std::uint64_t kLostShare = 3;
 /// The path hash is tried first if the newest blocks have this mean size. Its probe ignores smaller blocks.
 constexpr StateId kLargeBlockSize = 32;
 constexpr std::uint32_t kProbedPathLength = 16;
+/// The in-degree of a hub.
+constexpr std::uint32_t kHubInDegree = 1U << 18;
+constexpr std::uint32_t kForcedHubInDegree = 32;
 /// A jump has failed if it creates fewer than this many times the blocks of the round before it.
 constexpr std::uint64_t kMinGain = 8;
-/// A rule whose probe, or whose jump, fails in round r waits until round r times this.
-constexpr std::uint64_t kProbeBackOff = 2;
-constexpr std::uint64_t kJumpBackOff = 4;
+/// A rule that fails in round r waits until round r times the first factor, or the second if two of its jumps
+/// have failed.
+constexpr std::uint64_t kBackOff = 2;
+constexpr std::uint64_t kLongBackOff = 8;
 
 std::uint32_t clamp_round(std::uint64_t round) {
   return static_cast<std::uint32_t>(
@@ -36,17 +40,24 @@ std::uint64_t count_new_blocks(const Checkpoint& checkpoint, std::uint32_t round
   return checkpoint.block_counts[round] - checkpoint.get_first_block(round);
 }
 
-/// Returns the first round in which the jumps so far allow `rule`.
-std::uint64_t get_earliest_round(const Checkpoint& checkpoint, JumpRule rule) {
-  std::uint64_t earliest_round = checkpoint.jump_schedule.earliest_rounds[static_cast<std::size_t>(rule)];
+/// Returns the rounds of the jumps of `rule` that have failed, in ascending order.
+std::vector<std::uint32_t> list_failed_jumps(const Checkpoint& checkpoint, JumpRule rule) {
+  std::vector<std::uint32_t> rounds;
   for (const JumpCertificate& jump : checkpoint.quotient.jumps) {
-    // A first distance jump is more cautious than the later ones, so its failure proves nothing.
-    if (jump.rule == JumpRule::kDistance && &jump == checkpoint.quotient.jumps.data()) continue;
     if (jump.rule == rule &&
         count_new_blocks(checkpoint, jump.round) < kMinGain * count_new_blocks(checkpoint, jump.round - 1))
-      earliest_round = std::max(earliest_round, jump.round * kJumpBackOff);
+      rounds.push_back(jump.round);
   }
-  return earliest_round;
+  return rounds;
+}
+
+/// Returns the first round in which the jumps so far allow `rule`.
+std::uint64_t get_earliest_round(const Checkpoint& checkpoint, JumpRule rule) {
+  const std::uint64_t earliest_round =
+      checkpoint.jump_schedule.earliest_rounds[static_cast<std::size_t>(rule)];
+  const std::vector<std::uint32_t> failures = list_failed_jumps(checkpoint, rule);
+  if (failures.empty()) return earliest_round;
+  return std::max(earliest_round, failures.back() * (failures.size() == 1 ? kBackOff : kLongBackOff));
 }
 
 /// Collective. Whether many states are in blocks that the last round shrank slowly, or all are in few large
@@ -64,11 +75,11 @@ bool is_far_from_end(const JumpScope& scope) {
 /// little for a periodic structure, which shows in few, large new blocks.
 std::array<JumpRule, 2> order_rules(const JumpScope& scope) {
   const Checkpoint& checkpoint = scope.context.checkpoint;
-  const std::uint64_t member_count = all_reduce_value(
-      scope.shard.communicator, std::ranges::count_if(scope.partition, [&](const Member& member) {
-        return scope.is_newest(member.block);
-      }));
-  if (member_count >= kLargeBlockSize * count_new_blocks(checkpoint, checkpoint.progress.round - 1))
+  const auto is_newest = [&](const Member& member) { return scope.is_newest(member.block); };
+  if (checkpoint.progress.block_count * kLargeBlockSize <= scope.shard.shape.state_count &&
+      all_reduce_value<std::uint64_t>(scope.shard.communicator,
+                                      std::ranges::count_if(scope.partition, is_newest)) >=
+          kLargeBlockSize * count_new_blocks(checkpoint, checkpoint.progress.round - 1))
     return {JumpRule::kPathHash, JumpRule::kDistance};
   return {JumpRule::kDistance, JumpRule::kPathHash};
 }
@@ -109,7 +120,7 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
         retry_round = next_round;
         break;
       }
-      if (number >= earliest_round) earliest_round = number * kProbeBackOff;
+      if (number >= earliest_round) earliest_round = number * kBackOff;
       schedule.earliest_rounds[static_cast<std::size_t>(rule)] = clamp_round(earliest_round);
       retry_round = std::min(retry_round, earliest_round);
     }
@@ -117,6 +128,23 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
   }
   schedule.next_check_round = clamp_round(next_round);
   checkpoint.jump_schedule = schedule;
+}
+
+/// Collective. A rule such as `A.*B` copies the whole automaton, and the copy lies deeper. Its sources would
+/// outrank those of the original wherever the two still share blocks. So each hub, such as the root of a
+/// copy, restarts the depths, unless a jump has failed that way: a chain may also run through hubs.
+StateDepths& JumpPlanner::get_depths(const JumpScope& scope) {
+  const std::uint32_t hub_in_degree = is_forced() ? kForcedHubInDegree : kHubInDegree;
+  const bool uses_hubs = list_failed_jumps(context_.checkpoint, JumpRule::kDistance).empty();
+  if (depths_ && depths_use_hubs_ == uses_hubs) return *depths_;
+  depths_use_hubs_ = uses_hubs;
+  Buffer<LocalIndex> roots;
+  for (LocalIndex index{}; index < scope.partition.size(); ++index) {
+    const Member& member = scope.partition[index];
+    const bool is_hub = member.block != kNoBlock && scope.subscriptions.get_in_degree(index) >= hub_in_degree;
+    if (member.state == scope.shard.shape.start_state || (uses_hubs && is_hub)) roots.push_back(index);
+  }
+  return depths_.emplace(context_, std::move(roots));
 }
 
 /// Returns false if the probe of `rule` fails.
@@ -128,8 +156,7 @@ bool JumpPlanner::attempt_jump(const JumpScope& scope, JumpRule rule, const Jump
     if (count_lost_blocks(scope) * kLostShare >= count_new_blocks(checkpoint, jump.round - 1) && !is_forced())
       return false;
     log.flush_rounds();  // A crash must repeat the jump alone.
-    if (!depths_) depths_.emplace(context_);
-    records = compute_distances(scope, *depths_, /*accepts_own_depth=*/!checkpoint.quotient.jumps.empty());
+    records = compute_distances(scope, get_depths(scope));
   } else {
     const Buffer<StateId> block_sizes = scope.look_up_blocks<StateId>(scope.block_sizes, 1);
     const std::optional<std::uint32_t> symbol =

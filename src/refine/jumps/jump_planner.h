@@ -31,10 +31,12 @@ class JumpPlanner {
 
  private:
   bool is_forced() const { return context_.options.jump_mode == JumpMode::kForced; }
+  StateDepths& get_depths(const JumpScope& scope);
   bool attempt_jump(const JumpScope& scope, JumpRule rule, const JumpRound& round, RoundLog& log);
 
   const RefineContext& context_;
   std::optional<StateDepths> depths_;
+  bool depths_use_hubs_ = false;
 };
 
 }  // namespace dfamin

@@ -50,7 +50,7 @@ struct JumpScope {
   Partition partition;
   BlockId first_newest_block;  ///< The blocks from this one on were born in the last round.
   const BlockLayout& layout;
-  std::span<const StateId> block_sizes;  ///< Of the owned blocks that were born with several members.
+  std::span<const StateId> block_sizes;  ///< The weights of the owned blocks: 1 implies a single member.
   std::span<const EdgeIndex> indexes;
   const Subscriptions& subscriptions;
 };

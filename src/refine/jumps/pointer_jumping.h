@@ -54,13 +54,15 @@ void follow_local_paths(const Shard& shard, Buffer<Link>& links) {
   }
 }
 
-/// Collective. Extends the link of each state by that of its next state, while `continues(state, next)`.
+/// Collective. Extends the link of each state by that of its next state, while `continues(state, next)`, but
+/// at most `max_step_count` times.
 template <PathLink Link, typename Continues>
-void extend_links(const Shard& shard, Buffer<Link>& links, Continues continues) {
+void extend_links(const Shard& shard, Buffer<Link>& links, Continues continues,
+                  std::uint32_t max_step_count = kNoState) {
   Buffer<LocalIndex> walkers(links.size());
   std::iota(walkers.begin(), walkers.end(), LocalIndex{});
   Buffer<StateId> next_states;
-  for (std::uint32_t step = 0;; ++step) {
+  for (std::uint32_t step = 0; step < max_step_count; ++step) {
     next_states.clear();
     for (const LocalIndex index : walkers) {
       Link& link = links[index];
@@ -71,16 +73,17 @@ void extend_links(const Shard& shard, Buffer<Link>& links, Continues continues) 
       next_states.push_back(link.next);
     }
     walkers.resize(next_states.size());
-    // The test costs half as much as a step, so it is made before every other one.
-    if (step % 2 == 0 && all_reduce_value(shard.communicator, walkers.size()) == 0) return;
+    // The test costs half as much as a step, so it is made only before every third one.
+    if (step % 3 == 2 && all_reduce_value(shard.communicator, walkers.size()) == 0) return;
     const Buffer<Link> suffixes = look_up_states<Link>(shard, links, next_states);
     for (std::size_t walker = 0; walker < walkers.size(); ++walker)
       links[walkers[walker]].append_path(suffixes[walker]);
   }
 }
 
-/// Collective. Extends each of `links`, which are by LocalIndex, to the end of its path. Requires that there is
-/// no cycle. Takes about log2(length) + 3 steps, in which only a pseudo-random sample of the states goes far.
+/// Collective. Extends each of `links`, which are by LocalIndex, to the end of its path. Requires that there
+/// is no cycle. Takes about log2(length) + 3 steps, in which only a pseudo-random sample of the states goes
+/// far.
 template <PathLink Link>
 void follow_acyclic_paths(const Shard& shard, Buffer<Link>& links) {
   constexpr std::uint64_t kSampleSpacing = 8;
@@ -88,11 +91,12 @@ void follow_acyclic_paths(const Shard& shard, Buffer<Link>& links) {
   extend_links(shard, links, [](StateId state, StateId next) {
     return mix_bits(state) % kSampleSpacing == 0 || mix_bits(next) % kSampleSpacing != 0;
   });
-  extend_links(shard, links, [](StateId, StateId) { return true; });
+  extend_links(
+      shard, links, [](StateId, StateId) { return true; }, /*max_step_count=*/1);
 }
 
-/// Collective. Like follow_acyclic_paths, for any graph and in twice the steps. A state first advances until it
-/// points to one of higher pseudo-random priority, so the highest one of a cycle closes it.
+/// Collective. Like follow_acyclic_paths, for any graph and in twice the steps. A state first advances until
+/// it points to one of higher pseudo-random priority, so the highest one of a cycle closes it.
 template <PathLink Link>
 void follow_paths(const Shard& shard, Buffer<Link>& links) {
   follow_local_paths(shard, links);

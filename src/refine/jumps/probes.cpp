@@ -32,10 +32,9 @@ bool visit_transitions(const JumpScope& scope, std::span<const LocalIndex> targe
   return sum_summaries(delivery.summaries, 0) != 0;
 }
 
-/// Collective. Sorts `pairs`, sends each with the sum of its low halves to the rank `get_rank(high half)`,
-/// and returns the received ones, sorted and summed again.
-template <typename GetRank>
-Buffer<std::uint64_t> sum_by_key(const Shard& shard, Buffer<std::uint64_t> pairs, GetRank get_rank) {
+/// Collective. Sums the low halves of the `pairs` of all ranks by their high half, the key. Returns the sums
+/// of the keys that hash to this rank, in ascending order.
+Buffer<std::uint64_t> sum_by_key(const Shard& shard, Buffer<std::uint64_t> pairs) {
   const auto combine_pairs = [&] {
     sort_keys(pairs);
     std::size_t count = 0;
@@ -50,7 +49,7 @@ Buffer<std::uint64_t> sum_by_key(const Shard& shard, Buffer<std::uint64_t> pairs
   };
   combine_pairs();
   Outbox<std::uint64_t> outbox(shard.rank_count);
-  for (const std::uint64_t pair : pairs) outbox[get_rank(get_high(pair))].push_back(pair);
+  for (const std::uint64_t pair : pairs) outbox[mix_bits(get_high(pair)) % outbox.size()].push_back(pair);
   pairs = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
   combine_pairs();
   return pairs;
@@ -59,14 +58,21 @@ Buffer<std::uint64_t> sum_by_key(const Shard& shard, Buffer<std::uint64_t> pairs
 }  // namespace
 
 std::uint64_t count_slow_states(const JumpScope& scope, std::uint64_t min_round_count) {
+  // The block table has weights, which a few hot states dominate, so a sample of the members is counted here.
+  constexpr std::uint32_t kSampleSpacing = 16;
+  Buffer<std::uint64_t> members;
   Buffer<std::uint64_t> departures;
-  for (const LocalIndex index : list_newest_members(scope))
-    departures.push_back(pack_pair(scope.partition[index].parent_block, 1));
-  const auto locate_block = [&](std::uint32_t block) { return scope.layout.locate_block(BlockId(block)); };
+  for (const Member& member : scope.partition) {
+    if (member.size_class != SizeClass::kLeaf && mix_bits(member.state) % kSampleSpacing == 0)
+      members.push_back(pack_pair(member.block, 1));
+    if (scope.is_newest(member.block)) departures.push_back(pack_pair(member.parent_block, 1));
+  }
+  members = sum_by_key(scope.shard, std::move(members));
   std::uint64_t state_count = 0;
-  for (const std::uint64_t pair : sum_by_key(scope.shard, std::move(departures),
-                                             [&](std::uint32_t block) { return locate_block(block).rank; })) {
-    const StateId size = scope.block_sizes[locate_block(get_high(pair)).index];
+  for (const std::uint64_t pair : sum_by_key(scope.shard, std::move(departures))) {
+    const std::uint64_t* block = std::ranges::lower_bound(members, pack_pair(get_high(pair), 0));
+    if (block == members.end() || get_high(*block) != get_high(pair)) continue;
+    const std::uint64_t size = std::uint64_t{get_low(*block)} * kSampleSpacing;
     if (size >= min_round_count * get_low(pair)) state_count += size;
   }
   return all_reduce_value(scope.shard.communicator, state_count);
@@ -121,9 +127,7 @@ std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<
   // Ties go to another symbol in each round.
   std::uint64_t best = 0;
   const std::uint64_t salt = mix_bits(scope.first_newest_block);
-  for (const std::uint64_t pair : sum_by_key(scope.shard, std::move(counts), [&](std::uint32_t symbol) {
-         return symbol % scope.shard.rank_count;
-       })) {
+  for (const std::uint64_t pair : sum_by_key(scope.shard, std::move(counts))) {
     best = std::max(best, pack_pair(get_low(pair), get_high(pair) ^ get_low(salt)));
   }
   const std::uint32_t symbol =

@@ -65,8 +65,8 @@ class Relaxation {
     ++offer_count_;
   }
 
-  /// Collective. Calls `expand(index, value)` for raised states, and then `receive(offers)` for each message to
-  /// this rank. Returns whether any work remains.
+  /// Collective. Calls `expand(index, value)` for raised states, and then `receive(offers)` for each message
+  /// to this rank. Returns whether any work remains.
   template <typename Expand, typename Receive>
   bool run_step(Expand expand, Receive receive) {
     const std::uint32_t first_length = get_high(get_next_entry().first);

@@ -7,16 +7,16 @@ namespace dfamin {
 /// A spanning tree of the reachable states, with the start as its root. A long chain can be entered only
 /// through its own transitions, so they are edges of any such tree. The arrays are by LocalIndex.
 struct SearchTree {
-  /// Collective. Lowers the element of `bounds` of each state to that of any ancestor plus the distance to it,
-  /// with kNoState as infinity. Also sets `depths`.
+  /// Collective. Lowers the element of `bounds` of each state to that of any ancestor plus the distance to
+  /// it, with kNoState as infinity. Also sets `depths`.
   void lower_bounds(const Shard& shard, std::span<std::uint32_t> bounds);
 
   /// Collective.
   void compute_depths(const Shard& shard) { lower_bounds(shard, {}); }
 
-  Buffer<StateId> parents;       ///< kNoState for the root and the unreachable states.
+  Buffer<StateId> parents;  ///< kNoState for the root and the unreachable states.
   Buffer<std::uint32_t> depths;
-  bool has_depths = false;       ///< Equal on all ranks.
+  bool has_depths = false;  ///< Equal on all ranks.
 };
 
 /// Collective. The parent of a state is its lowest predecessor, so the tree depends only on the automaton.

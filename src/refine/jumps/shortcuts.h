@@ -13,13 +13,14 @@ class Shortcuts {
   /// Collective. Shortcuts pass only through the active states of `records`, which are by LocalIndex.
   Shortcuts(const Shard& shard, const SearchTree& tree, std::span<const JumpRecord> records);
 
-  /// Calls `visit(ancestor, distance)` for the shortcuts of a state along which a value of `length` exceeds
-  /// the parameter of each state before the ancestor.
+  /// Calls `visit(ancestor, distance)` for the shortcuts of a state along which a value of `length` keeps at
+  /// least the parameter of each state before the ancestor.
   template <typename Visit>
   void for_each_shortcut(LocalIndex index, std::uint32_t length, Visit visit) const {
     std::uint32_t distance = kMinDistance;
     for (std::size_t slot = offsets_[index]; slot < offsets_[index + 1]; ++slot, distance *= 2) {
-      if (shortcuts_[slot].ancestor == kNoState || length <= shortcuts_[slot].threshold) return;
+      if (shortcuts_[slot].ancestor == kNoState || length < std::max(shortcuts_[slot].threshold, distance))
+        return;
       visit(shortcuts_[slot].ancestor, distance);
     }
   }
@@ -30,7 +31,7 @@ class Shortcuts {
 
   struct Shortcut {
     StateId ancestor = kNoState;
-    std::uint32_t threshold = 0;  ///< The greatest length that does not get through.
+    std::uint32_t threshold = 0;  ///< The least length that gets through.
   };
 
   Buffer<std::size_t> offsets_;

@@ -41,8 +41,8 @@ bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_
 /// A lossy record of the greatest length that this rank has offered to each state, for hot targets.
 class OfferCache {
  public:
-  /// Returns `states`, without most of those that have had an offer of at least `length`. Has no unpredictable
-  /// branch. The result is valid until the next call.
+  /// Returns `states`, without most of those that have had an offer of at least `length`. Has no
+  /// unpredictable branch. The result is valid until the next call.
   std::span<const StateId> insert_offers(std::span<const StateId> states, std::uint32_t length) {
     new_states_.resize(states.size());
     StateId* end = new_states_.data();
@@ -66,11 +66,13 @@ class OfferCache {
 
 }  // namespace
 
-StateDepths::StateDepths(const RefineContext& context) : context_(context) {
+StateDepths::StateDepths(const RefineContext& context, Buffer<LocalIndex> roots)
+    : context_(context), roots_(std::move(roots)) {
   const bool is_ordered =
       all_reduce_value(context.shard.communicator, context.checkpoint.quotient.search_depths.size()) == 0;
   if (is_ordered && context.shard.shape.start_state == 0) {
     tree_ = build_numbering_tree(context);
+    for (const LocalIndex root : roots_) tree_->parents[root] = kNoState;
     tree_->compute_depths(context.shard);
     depths_ = tree_->depths;
     if (is_breadth_first(context, depths_)) return;
@@ -100,7 +102,7 @@ void StateDepths::compute_exact_depths() {
   };
   const auto expand_state = [&](LocalIndex index, std::uint64_t value) {
     for (const StateId target : cache.insert_offers(edges.get_targets(index), get_high(value) - 1))
- offer_value(target, value - kUnitLength);
+      offer_value(target, value - kUnitLength);
   };
   const auto receive_offers = [&](std::span<const Offer> offers) {
     for (const Offer& offer : offers) offer_value(offer.state, offer.get_value());
@@ -111,8 +113,7 @@ void StateDepths::compute_exact_depths() {
       depths_[index] = ~get_high(relaxation.get_value(index));
   };
 
-  if (shard.placement.locate_state(shard.shape.start_state).rank == shard.rank)
-    offer_value(shard.shape.start_state, pack_pair(kNoState, 0));
+  for (const LocalIndex root : roots_) relaxation.raise_value(root, pack_pair(kNoState, 0));
   std::uint64_t tree_step = context_.options.jump_mode == JumpMode::kForced ? 1 : kFirstTreeStep;
   for (std::uint64_t step = 1; relaxation.run_step(expand_state, receive_offers); ++step) {
     if (step != tree_step) continue;

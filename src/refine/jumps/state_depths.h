@@ -6,16 +6,16 @@
 
 namespace dfamin {
 
-/// The distance of each state from the start. It depends only on the automaton, so it is computed once in an
-/// epoch.
+/// The distance of each state from the nearest *root*: the start, or one of some other states. It does not
+/// depend on the partition, so it serves all jumps of an epoch.
 ///
 /// If a sample shows that the states are numbered about breadth-first, these are the depths in the tree of
 /// lowest predecessors. They cost a fraction of the exact ones, and an error can only make a jump less
 /// effective.
 class StateDepths {
  public:
-  /// Collective.
-  explicit StateDepths(const RefineContext& context);
+  /// Collective. `roots` are the local ones, which are reachable.
+  StateDepths(const RefineContext& context, Buffer<LocalIndex> roots);
 
   std::uint32_t get_depth(LocalIndex index) const { return depths_[index]; }
 
@@ -26,6 +26,7 @@ class StateDepths {
   void compute_exact_depths();
 
   const RefineContext& context_;
+  Buffer<LocalIndex> roots_;
   std::optional<SearchTree> tree_;
   Buffer<std::uint32_t> depths_;
 };

@@ -11,8 +11,9 @@ namespace {
 std::uint64_t evaluate_equation(JumpRule rule, const JumpRecord& record, std::uint64_t target_value) {
   if (rule == JumpRule::kPathHash)
     return (record.parameter + Uint128{kPathHashMultiplier} * target_value) % kPathHashModulus;
-  if (target_value >> 32 > std::uint64_t{record.parameter} + 1) return target_value - join_words(1, 0);
-  return record.source_tag == 0 ? 0 : join_words(record.parameter, record.source_tag);
+  const std::uint64_t own_value =
+      record.source_tag == 0 ? 0 : join_words(record.parameter, record.source_tag);
+  return std::max(own_value, target_value >> 32 > record.parameter ? target_value - join_words(1, 0) : 0);
 }
 
 void check_jump_headers(std::span<const JumpCertificate> jumps, std::uint32_t symbol_count) {

@@ -1,0 +1,167 @@
+// What jumps achieve on inputs that need thousands of plain rounds. property_test.cpp has the differential
+// tests.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "generate/generator.h"
+#include "tests/engine/simulated_job.h"
+
+namespace dfamin {
+namespace {
+
+constexpr Rank kRankCount = 6;
+constexpr StateId kDepth = 4000;
+constexpr std::uint32_t kMaxRoundCount = 100;
+/// Plain rounds, or a solver that takes one exchange a level, need at least kDepth operations.
+constexpr std::uint64_t kMaxOperationCount = 3000;
+
+Automaton allocate_rows(StateId state_count, std::uint32_t symbol_count) {
+  return {{state_count, symbol_count, 0},
+          {symbol_count, Buffer<Label>(state_count, 0),
+           Buffer<StateId>(std::size_t{state_count} * symbol_count)}};
+}
+
+Automaton shuffle_states(const Automaton& input, RandomEngine& random) {
+  std::vector<StateId> numbers(input.shape.state_count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  std::shuffle(numbers.begin(), numbers.end(), random);
+  Automaton result = input;
+  result.shape.start_state = numbers[input.shape.start_state];
+  for (StateId state = 0; state < numbers.size(); ++state) {
+    result.rows.labels[numbers[state]] = input.rows.labels[state];
+    std::ranges::transform(input.rows.get_row(state), result.rows.get_row(numbers[state]).begin(),
+                           [&](StateId target) { return numbers[target]; });
+  }
+  return result;
+}
+
+/// Returns the checkpoint of a job, which must equal that of a job on one rank.
+Checkpoint check_short_job(const Automaton& input, StateId minimal_state_count) {
+  SimulatedJob single(input, 1, 1);
+  single.run_epoch({});
+  SimulatedJob job(input, kRankCount, 2);
+  job.run_epoch({});
+  const Checkpoint& result = job.get_checkpoint();
+  EXPECT_EQ(result.progress.block_count, minimal_state_count);
+  EXPECT_EQ(result.progress.numbering_digest, single.get_checkpoint().progress.numbering_digest);
+  EXPECT_LE(result.progress.round, kMaxRoundCount);
+  EXPECT_LE(job.get_operation_count(), kMaxOperationCount);
+  return result;
+}
+
+Checkpoint check_family(const GeneratorOptions& options) {
+  const std::unique_ptr<Generator> generator = make_generator(options);
+  return check_short_job(generator->generate_automaton(), generator->get_minimal_state_count());
+}
+
+TEST(Jumps, ShortenRuleSetsInEveryNumbering) {
+  for (const auto& [name, numbering] : get_state_numberings()) {
+    SCOPED_TRACE(name);
+    check_family({.family = "ids", .state_count = 20'000, .symbol_count = 16, .numbering = numbering});
+    check_family({.family = "mixed",
+                  .state_count = 40'000,
+                  .symbol_count = 8,
+                  .depth = kDepth,
+                  .numbering = numbering});
+  }
+}
+
+TEST(Jumps, ResolveTheFibonacciCycleAtOnce) {
+  const Checkpoint result =
+      check_family({.family = "fibonacci", .state_count = 28'657, .symbol_count = 1, .reduction = 1});
+  EXPECT_EQ(result.quotient.jumps.size(), 1);
+}
+
+TEST(Jumps, ResolveChainsWithRandomBackEdges) {
+  constexpr StateId kChainCount = 5;
+  RandomEngine random(1);
+  Automaton chains = allocate_rows(kChainCount * kDepth, 6);
+  for (StateId state = 0; state < chains.shape.state_count; ++state) {
+    const StateId level = state % kDepth;
+    const std::span<StateId> row = chains.rows.get_row(state);
+    for (StateId& target : row)
+      target = level == 0 ? (state + kDepth) % chains.shape.state_count : state - random() % (level + 1) % 50;
+    if (level + 1 == kDepth) {
+      chains.rows.labels[state] = state;
+    } else {
+      row[random() % row.size()] = state + 1;
+    }
+  }
+  check_short_job(shuffle_states(chains, random), chains.shape.state_count);
+}
+
+/// Appends a root that starts one chain per symbol, of `min_length` states and more. All other transitions
+/// lead back to that root, and so to the end of the shortest chain, which hides each state's own distance.
+void append_chains(StateId min_length, Automaton& automaton) {
+  const std::uint32_t symbol_count = automaton.shape.symbol_count;
+  const StateId root = automaton.shape.state_count;
+  const auto append_state = [&] {
+    automaton.rows.labels.push_back(0);
+    automaton.rows.targets.append(Buffer<StateId>(symbol_count, root));
+    return automaton.shape.state_count++;
+  };
+  append_state();
+  for (std::uint32_t chain = 0; chain < symbol_count; ++chain) {
+    for (StateId state = root, length = 0; length < min_length + 4 * chain; ++length) {
+      const StateId next_state = append_state();
+      automaton.rows.get_row(state)[chain] = next_state;
+      state = next_state;
+    }
+    automaton.rows.labels.back() = 1 + chain;
+  }
+}
+
+TEST(Jumps, ResolveChainsOfManyLengthsTogether) {
+  Automaton chains = allocate_rows(0, 30);
+  append_chains(200, chains);
+  EXPECT_EQ(check_short_job(chains, chains.shape.state_count).quotient.jumps.size(), 1);
+}
+
+// The rule `A.*B`: the end of the first chain leads into a copy, in which the last chain has another label.
+TEST(Jumps, ResolveACopyOfTheRulesWithTheOriginal) {
+  constexpr StateId kMinLength = 150;
+  Automaton chains = allocate_rows(0, 64);
+  append_chains(kMinLength, chains);
+  chains.rows.get_row(kMinLength)[0] = chains.shape.state_count;
+  append_chains(kMinLength, chains);
+  chains.rows.labels.back() = 1000;
+  EXPECT_EQ(check_short_job(chains, chains.shape.state_count).quotient.jumps.size(), 1);
+}
+
+TEST(Jumps, AreNotAttemptedOnLayersWithRandomEdges) {
+  SimulatedJob job(
+      make_generator({.family = "layered", .state_count = 12'000, .symbol_count = 16, .depth = 600})
+          ->generate_automaton(),
+      2, 1);
+  job.run_epoch({});
+  EXPECT_TRUE(job.get_checkpoint().quotient.jumps.empty());
+}
+
+TEST(Jumps, CrashRepeatsOnlyTheInterruptedJump) {
+  constexpr std::uint64_t kLimitSpacing = 9;
+  const Automaton input =
+      make_generator({.family = "literal", .state_count = 3000, .symbol_count = 4, .depth = 1000})
+          ->generate_automaton();
+  SimulatedJob undisturbed(input, 1, 1);
+  undisturbed.run_epoch({});
+  const Checkpoint& expected = undisturbed.get_checkpoint();
+  ASSERT_EQ(expected.quotient.jumps.size(), 1);
+
+  std::uint64_t interrupted_count = 0;
+  for (std::uint64_t limit = 1;; limit += kLimitSpacing) {
+    SimulatedJob job(input, kRankCount, limit);
+    if (job.run_epoch({}, limit)) break;
+    if (job.get_checkpoint().progress.round != expected.quotient.jumps[0].round) continue;
+    ++interrupted_count;
+    job.change_membership();
+    ASSERT_TRUE(job.run_epoch({}));
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest)
+        << "limit " << limit;
+  }
+  // Without the commit before the jump, few crashes would find all its preceding rounds durable.
+  EXPECT_GE(interrupted_count, 100 / kLimitSpacing);
+}
+
+}  // namespace
+}  // namespace dfamin
