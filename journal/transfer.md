@@ -50,6 +50,42 @@ Wrong guess: that heartbeats cover partitions too. A node that is cut off from i
 sending them until its etcd call times out, and one such node could use up a short retry timeout while the majority was
 healthy. The client now tries every node, up to 8, before it gives up.
 
+## Slow links
+
+Over 1 Mbit/s, three limits each ended an upload: 120 s for a whole request, the node's 256 KiB in 20 s on each of six
+connections, and the 2 s of silence. The last was the surprise: libcurl counts a byte as sent once the kernel has it, so the
+client saw no progress while the socket drained. `TCP_NOTSENT_LOWAT` on the client would not see a proxy's buffer. So the node
+answers `100 Continue` while a body arrives, a body may pause for as long as it has progressed (up to 30 s), and both long
+timeouts restart with each byte.
+
+With `tbf rate 1mbit latency 400ms` on a veth pair, 21.9 MB (175 s at the line rate) now upload in 184 s and download in 182 s.
+Release 0.1.0 gave up the upload after 64 s. One run each.
+
+## Many small parts
+
+Each part cost a session, a segment, a receipt batch and a manifest, each with a disk sync. For 5,000 parts on a loaded machine,
+dropping all but the segment and using 16 connections gave 4.0 to 5.5 s, with 8 s of CPU in three nodes; the same rows as one file
+took 0.4 s. So adjacent small parts now share a segment and a record (1.0 to 1.3 s). The record keeps each member's hash, because
+a command may repeat any subset. If two clients group overlapping subsets at once, the loser lists the parts again and regroups.
+
+## Uploads on two cores
+
+`dfamin upload --threads 2` and one node, pinned together to two cores of an idle EPYC; files in the page cache. Seconds, as
+the median (range) of three alternating runs. The edge lists have 5 million states (3.9 GB), which `cat` reads in 0.33 s.
+
+| input | 0.1.0 | now |
+| --- | --- | --- |
+| `generate ids` | 2.06 (1.90-2.14) | 2.23 (2.06-2.24) |
+| `ids` of an independent generator | 1.48 (1.44-1.50) | 1.73 (1.61-1.78) |
+| the same, shuffled | 5.85 (5.76-6.43) | 3.69 (3.64-4.19) |
+| 2,000 tables of 100 states | 9.79 (9.02-11.12) | 0.47 (0.46-0.49) |
+
+Sorted files got slower by the [hash and digest](input-identity.md). Their client spends about 28% of its time on packing rows,
+15% in the kernel's copy and 11% on parsing records. Two rewrites of that parser gained nothing: one pass with a separate
+vector sum was as fast, and Highway's `LoadInterleaved3` slower. Shuffled records used to pass through `encode_records`, which
+took over a third of the time; they are now packed into whole bytes directly. The 9.3 s of the 400-machine run are not explained
+by this profile: whether those machines waited for their disks was not measured.
+
 ## Server
 
 cpp-httplib holds a pool thread for each open connection, so idle clients would starve the others. It was not built.
