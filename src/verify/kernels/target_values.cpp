@@ -6,16 +6,33 @@
 #include "verify/kernels/row_edges.h"
 
 namespace dfamin::verify {
+namespace {
+
+StateId select_target(std::uint32_t is_needed, StateId target) { return is_needed != 0 ? target : 0; }
+
+}  // namespace
 
 Buffer<std::uint64_t> fetch_symbol_values(const OutputArray<std::uint64_t>& values, const RowBatch& batch,
                                           std::span<const std::uint32_t> is_selected, std::uint32_t symbol) {
-  Buffer<StateId> targets;
-  DenseRows rows;
+  Buffer<StateId> targets(is_selected.size());
+  StateId* piece_targets = targets.data();
+  Buffer<SymbolSet> sets;
   for (const RowPiece& piece : batch.pieces) {
-    unpack_rows(piece.rows, rows);
-    for (std::size_t row = 0; row < rows.get_row_count(); ++row)
-      targets.push_back(is_selected[targets.size()] != 0 ? rows.get_row(row)[symbol] : 0);
+    const PackedRows& rows = piece.rows;
+    list_symbol_sets(rows, sets);
+    const SymbolSet symbol_set = sets[symbol];
+    for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
+      StateId target = rows.references[row] == row ? 0 : piece_targets[rows.references[row]];
+      for (std::uint32_t patch = rows.patch_offsets[row]; patch < rows.patch_offsets[row + 1]; ++patch) {
+        const SymbolSet set = sets[rows.patch_symbols[patch]];
+        if (set.first_symbol == symbol_set.first_symbol && (set.mask & symbol_set.mask) != 0)
+          target = rows.patch_targets[patch];
+      }
+      piece_targets[row] = target;
+    }
+    piece_targets += rows.get_row_count();
   }
+  std::ranges::transform(is_selected, targets, targets.begin(), select_target);
   Buffer<std::uint64_t> results;
   values.read_values(targets, results);
   return results;
@@ -32,8 +49,7 @@ Buffer<std::uint64_t> fetch_greatest_values(const OutputArray<std::uint64_t>& va
       is_visible[piece.rows.references[row]] |= is_visible[row];
     const std::span<StateId> piece_targets = piece.select_patches(targets);
     spread_row_values(piece.rows, is_visible, piece_targets);
-    std::ranges::transform(piece_targets, piece.rows.patch_targets, piece_targets.begin(),
-                           [](std::uint32_t flag, StateId target) { return flag != 0 ? target : 0; });
+    std::ranges::transform(piece_targets, piece.rows.patch_targets, piece_targets.begin(), select_target);
     first_row += is_visible.size();
   }
   Buffer<std::uint64_t> patch_values;
