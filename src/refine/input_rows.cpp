@@ -1,7 +1,5 @@
 #include "refine/input_rows.h"
 
-#include "shard/shard_io.h"
-
 namespace dfamin {
 
 std::vector<ChunkBatch> plan_batches(const Shard& shard, std::uint32_t first_chunk,
@@ -33,8 +31,8 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
   std::vector<SharedBytes> contents = read_pieces(shard.store, missing);
   for (std::size_t index = 0; index < missing.size(); ++index) {
     const PieceLocation& piece = missing[index];
-    pieces_[get_chunk_start(piece)].push_back(
-        {piece.first_state, piece.row_count, std::move(contents[index])});
+    pieces_[get_chunk_start(piece)].emplace_back(
+        Piece{piece.first_state, piece.row_count, std::move(contents[index])});
   }
 
   // Each rank samples one chunk. The lower bound limits the harm of a sample that is not typical.
@@ -48,8 +46,8 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
       std::max(all_reduce_value(shard.communicator, patch_count) / shard.rank_count, lower_bound);
 }
 
-std::vector<Piece> InputRows::take_pieces() {
-  std::vector<Piece> pieces;
+std::vector<LoadedPiece> InputRows::take_pieces() {
+  std::vector<LoadedPiece> pieces;
   for (auto& entry : std::exchange(pieces_, {})) std::ranges::move(entry.second, std::back_inserter(pieces));
   std::ranges::sort(pieces, {}, &Piece::first_state);
   return pieces;

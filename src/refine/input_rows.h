@@ -4,9 +4,8 @@
 
 #include <vector>
 
-#include "automaton/dataset.h"
 #include "automaton/row_codec.h"
-#include "shard/shard.h"
+#include "shard/shard_io.h"
 
 namespace dfamin {
 
@@ -57,7 +56,7 @@ class InputRows {
   const DenseRows& unpack_chunk(const Chunk& chunk);
 
   /// Returns all pieces in ascending order, and leaves none.
-  std::vector<Piece> take_pieces();
+  std::vector<LoadedPiece> take_pieces();
 
   /// An estimate. Equal on all ranks.
   std::uint64_t get_patches_per_chunk() const { return patches_per_chunk_; }
@@ -78,7 +77,7 @@ class InputRows {
 
   std::uint32_t symbol_count_ = 0;
   std::uint64_t patches_per_chunk_ = 1;
-  absl::flat_hash_map<StateId, std::vector<Piece>> pieces_;  ///< By the first state of their chunk.
+  absl::flat_hash_map<StateId, std::vector<LoadedPiece>> pieces_;  ///< By the first state of their chunk.
   PackedRows packed_piece_;
   DenseRows dense_piece_;
   DenseRows dense_chunk_;

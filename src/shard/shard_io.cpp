@@ -1,6 +1,7 @@
 #include "shard/shard_io.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
@@ -18,7 +19,15 @@ struct DatasetItem {
 /// A column whose records are not whole words is stored as it is.
 bool is_encoded(std::size_t record_size) { return record_size % sizeof(std::uint32_t) == 0; }
 
+std::uint64_t hash_piece(const Piece& piece) {
+  return XXH3_64bits_withSeed(piece.encoded.bytes.data(), piece.encoded.bytes.size(), piece.first_state);
+}
+
 }  // namespace
+
+LoadedPiece::LoadedPiece(Piece piece) : Piece(std::move(piece)), hash(hash_piece(*this)) {}
+
+bool LoadedPiece::is_intact() const { return hash == hash_piece(*this); }
 
 std::vector<std::vector<PieceLocation>> distribute_pieces(
     const Shard& shard, std::span<const Dataset* const> datasets,

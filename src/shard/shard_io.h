@@ -10,6 +10,16 @@
 
 namespace dfamin {
 
+/// A piece that stays in memory after it was read.
+struct LoadedPiece : Piece {
+  explicit LoadedPiece(Piece piece);
+
+  /// Whether the bytes are still those that the store returned.
+  bool is_intact() const;
+
+  std::uint64_t hash;
+};
+
 /// Sends the location of each piece of `datasets[i]` to the rank `get_rank(i, first_state)`. Returns this
 /// rank's pieces of each dataset in ascending order. Each directory is read by one rank.
 std::vector<std::vector<PieceLocation>> distribute_pieces(

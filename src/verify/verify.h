@@ -7,7 +7,7 @@
 #include <functional>
 
 #include "automaton/certificate.h"
-#include "shard/shard.h"
+#include "shard/shard_io.h"
 
 namespace dfamin {
 
@@ -38,7 +38,7 @@ struct VerificationTask {
   std::size_t batch_bytes = 0;
   /// Returns this rank's pieces of `input` in ascending order, which spares reading them again. They are
   /// checked like stored ones. Called at most once. Empty on all ranks or on none.
-  std::function<std::vector<Piece>()> take_loaded_input;
+  std::function<std::vector<LoadedPiece>()> take_loaded_input;
 };
 
 struct VerifiedResult {

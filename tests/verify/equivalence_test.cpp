@@ -83,15 +83,21 @@ TEST(EquivalenceTest, RejectsWrongInputChecksum) {
 TEST(EquivalenceTest, ChecksLoadedInputInPlaceOfStoredOne) {
   // States 1 and 2 are equivalent, so exchanging their rows keeps the state map a homomorphism.
   StoredProof stored(build_proof(make_automaton({{0, 1, 2}, {1, 1, 1}, {1, 2, 2}})), /*is_remote=*/true);
-  const auto get_verdict = [&](Rank rank_count, void (*edit)(std::vector<Piece>&)) {
+  const auto get_verdict = [&](Rank rank_count, const auto& edit) {
     return stored.get_verdict({.rank_count = rank_count, .edit_loaded_input = edit});
   };
-  EXPECT_EQ(get_verdict(2, [](std::vector<Piece>&) {}), kAccepted);
-  EXPECT_THAT(get_verdict(2, [](std::vector<Piece>& pieces) { pieces.pop_back(); }),
+  EXPECT_EQ(get_verdict(2, [](std::vector<LoadedPiece>&) {}), kAccepted);
+  EXPECT_THAT(get_verdict(2, [](std::vector<LoadedPiece>& pieces) { pieces.pop_back(); }),
               HasSubstr("no valid piece"));
-  EXPECT_THAT(
-      get_verdict(1, [](std::vector<Piece>& pieces) { std::swap(pieces[1].encoded, pieces[2].encoded); }),
-      HasSubstr("the stored input has checksum"));
+  const auto exchange_rows = [](std::vector<LoadedPiece>& pieces) {
+    std::swap(pieces[1].encoded, pieces[2].encoded);
+  };
+  EXPECT_THAT(get_verdict(1, exchange_rows), HasSubstr("piece at state 1 has changed since it was loaded"));
+  const auto load_exchanged_rows = [&](std::vector<LoadedPiece>& pieces) {
+    exchange_rows(pieces);
+    for (LoadedPiece& piece : pieces) piece = LoadedPiece(Piece(piece));
+  };
+  EXPECT_THAT(get_verdict(1, load_exchanged_rows), HasSubstr("the stored input has checksum"));
 }
 
 TEST(NumberingTest, RejectsPermutedOutputStates) {

@@ -107,10 +107,10 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
                           options.save_progress,
                           std::chrono::milliseconds(0),
                           options.batch_bytes};
-    std::vector<Piece> loaded;
+    std::vector<LoadedPiece> loaded;
     if (options.edit_loaded_input) {
       visit_pieces(store, input.rows, [&](const Piece& piece) {
-        if (placement.locate_state(piece.first_state).rank == shard.rank) loaded.push_back(piece);
+        if (placement.locate_state(piece.first_state).rank == shard.rank) loaded.emplace_back(piece);
       });
       options.edit_loaded_input(loaded);
       task.take_loaded_input = [&] { return loaded; };

@@ -21,7 +21,7 @@ struct RunOptions {
   ByteSpan saved_progress;
   std::function<void(Bytes)> save_progress;  ///< Called as often as possible.
   /// If set, each rank passes its input pieces in memory, after this has edited them, and no input dataset.
-  std::function<void(std::vector<Piece>&)> edit_loaded_input;
+  std::function<void(std::vector<LoadedPiece>&)> edit_loaded_input;
 };
 
 /// A Proof in a SegmentStore. The input has two pieces per chunk.

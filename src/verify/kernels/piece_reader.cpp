@@ -48,10 +48,13 @@ std::vector<LocalPiece> match_input_pieces(const Shard& shard, std::span<const P
   return pieces;
 }
 
-std::vector<LocalPiece> adopt_input_pieces(const Shard& shard, std::vector<Piece> loaded) {
+std::vector<LocalPiece> adopt_input_pieces(const Shard& shard, std::vector<LoadedPiece> loaded) {
   std::vector<PieceLocation> locations;
-  for (const Piece& piece : loaded)
+  for (const LoadedPiece& piece : loaded) {
+    if (!piece.is_intact())
+      fail_check("the input piece at state {} has changed since it was loaded", piece.first_state);
     locations.push_back({piece.first_state, piece.row_count, {.size = piece.encoded.bytes.size()}});
+  }
   std::vector<LocalPiece> pieces = match_input_pieces(shard, locations);
   for (std::size_t index = 0; index < pieces.size(); ++index)
     pieces[index].encoded = std::move(loaded[index].encoded);

@@ -25,8 +25,8 @@ struct DecodedPiece {
 /// Checks that `found`, of a dataset that is indexed by input state, cover this rank's chunks exactly.
 std::vector<LocalPiece> match_input_pieces(const Shard& shard, std::span<const PieceLocation> found);
 
-/// The same for pieces that are in memory already.
-std::vector<LocalPiece> adopt_input_pieces(const Shard& shard, std::vector<Piece> loaded);
+/// The same for pieces that are in memory already. Checks that they are intact.
+std::vector<LocalPiece> adopt_input_pieces(const Shard& shard, std::vector<LoadedPiece> loaded);
 
 /// Decodes pieces in order. Reads those that are not in memory several MiB ahead, on another thread if they
 /// cross a network. Each read requires that a piece remains. The destructor waits for a read in progress.
