@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "base/clock.h"
+#include "base/hash.h"
 #include "collective/collectives.h"
 #include "collective/in_process.h"
 #include "tests/support/test_groups.h"
@@ -37,6 +38,7 @@ struct BenchmarkCase {
   std::string text;
   std::string operation;
   std::size_t size = 0;
+  unsigned halving_count = 0;  ///< Each exchange halves `size` up to this many times, as a job's sizes vary.
   RoutingOptions routing;
 };
 
@@ -48,6 +50,7 @@ BenchmarkCase parse_case(const std::string& text) {
       ->required()
       ->check(CLI::IsMember({"reduce", "broadcast", "sparse", "exchange"}));
   parser.add_option("--size", parsed.size)->transform(size_units);
+  parser.add_option("--halvings", parsed.halving_count);
   parser.add_option("--radix", parsed.routing.radix);
   parser.add_option("--fan-out", parsed.routing.fan_out);
   parser.add_option("--direct", parsed.routing.direct_threshold)->transform(size_units);
@@ -58,7 +61,8 @@ BenchmarkCase parse_case(const std::string& text) {
 
 /// Returns whether the result is correct. Only the size and the ends of a message are compared.
 bool run_operation(Communicator& communicator, const BenchmarkCase& benchmark, Rank local_rank_count,
-                   std::byte tag) {
+                   std::size_t index) {
+  const auto tag = static_cast<std::byte>(index);
   const Rank rank_count = communicator.get_rank_count();
   const auto is_valid = [tag](const Bytes& message, std::size_t size) {
     return message.size() == size && (size == 0 || (message[0] == tag && message.back() == tag));
@@ -70,7 +74,7 @@ bool run_operation(Communicator& communicator, const BenchmarkCase& benchmark, R
     communicator.gather_bytes({});  // Makes rank 0 wait for the delivery.
     return is_valid(message, benchmark.size);
   }
-  const std::size_t size = benchmark.size / local_rank_count / rank_count;
+  const std::size_t size = benchmark.size / local_rank_count / rank_count >> mix_bits(index) % (benchmark.halving_count + 1);
   const Delivery<std::byte> delivery =
       communicator.exchange_bytes(std::vector(rank_count, Bytes(size, tag)), 0,
                                   {.summary = {1}, .is_sparse = benchmark.operation == "sparse"});
@@ -83,7 +87,7 @@ void measure_case(Communicator& communicator, const BenchmarkCase& benchmark, co
   std::vector<double> times;
   const auto time_operation = [&] {
     const Clock::time_point start_time = Clock::now();
-    if (!run_operation(communicator, benchmark, options.rank_count, static_cast<std::byte>(times.size()))) {
+    if (!run_operation(communicator, benchmark, options.rank_count, times.size())) {
       fmt::print(stderr, "wrong result on rank {}: {}\n", communicator.get_rank(), benchmark.text);
       std::abort();
     }
@@ -184,7 +188,7 @@ int main(int argc, char** argv) {
   dfamin::Options options;
   CLI::App app("Times collective operations");
   app.add_option("cases", options.cases,
-                 "Each is 'reduce|broadcast|sparse|exchange [--size BYTES_PER_NODE] [--radix N] [--direct "
+                 "Each is 'reduce|broadcast|sparse|exchange [--size BYTES_PER_NODE] [--halvings N] [--radix N] [--direct "
                  "BYTES] [--scatter BYTES] [--fan-out N]'");
   app.add_option("--ranks", options.rank_count, "Ranks per node")->check(CLI::PositiveNumber);
   app.add_option("--nodes", options.node_count, "Nodes on loopback ports");
