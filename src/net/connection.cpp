@@ -136,6 +136,9 @@ void Connection::start_locked() {
 // asio::async_connect would reopen the socket for the next endpoint without holding `mutex_`.
 void Connection::connect_locked(const Endpoints::const_iterator& endpoint) {
   socket_.close();
+  boost::system::error_code open_error;  // async_connect reports it, if it recurs.
+  socket_.open(endpoint->endpoint().protocol(), open_error);
+  if (!open_error && context_.lane == Lane::kCollective) disable_pacing(socket_.native_handle());
   socket_.async_connect(*endpoint, [this, self = shared_from_this(),
                                     next = std::next(endpoint)](const boost::system::error_code& error) {
     const std::lock_guard lock(mutex_);
@@ -149,7 +152,6 @@ void Connection::connect_locked(const Endpoints::const_iterator& endpoint) {
 
 void Connection::start_handshake_locked() {
   configure_connected_socket(socket_, context_.options.connection_timeout);
-  if (context_.lane == Lane::kCollective) select_loss_based_congestion_control(socket_);
   state_ = State::kHandshaking;
   tls_.advance_handshake();
   write_batch_locked();

@@ -31,11 +31,12 @@ tcp::acceptor open_acceptor(const asio::any_io_executor& executor, const PeerAdd
 }  // namespace
 
 Listener::Listener(const PeerAddress& address, std::chrono::milliseconds first_byte_timeout,
-                   AcceptHandler on_accepted)
+                   AcceptHandler on_accepted, void (*configure_descriptor)(int))
     : on_accepted_(std::move(on_accepted)),
       acceptor_(open_acceptor(thread_.get_executor(), address)),
       port_(acceptor_.local_endpoint().port()) {
   configure_acceptor(acceptor_, first_byte_timeout);
+  if (configure_descriptor != nullptr) configure_descriptor(acceptor_.native_handle());
   accept_next_socket();
 }
 

@@ -15,9 +15,10 @@ class Listener {
   using AcceptHandler = std::function<void(asio::ip::tcp::socket socket)>;
 
   /// The host of `address` is numeric or kAllAddresses. A connection is passed on when its first byte has
-  /// arrived or `first_byte_timeout` has passed. Throws std::system_error.
+  /// arrived or `first_byte_timeout` has passed. Accepted sockets inherit the options that
+  /// `configure_descriptor` sets. Throws std::system_error.
   Listener(const PeerAddress& address, std::chrono::milliseconds first_byte_timeout,
-           AcceptHandler on_accepted);
+           AcceptHandler on_accepted, void (*configure_descriptor)(int) = nullptr);
   ~Listener();
 
   std::uint16_t get_port() const { return port_; }

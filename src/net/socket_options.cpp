@@ -17,6 +17,19 @@ void set_option(int descriptor, int level, int name, std::int64_t value) {
   }
 }
 
+std::string get_congestion_control(int descriptor) {
+  std::array<char, 32> name{};
+  socklen_t size = name.size() - 1;
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) != 0)
+    throw std::system_error(errno, std::generic_category(), "getsockopt TCP_CONGESTION");
+  return name.data();
+}
+
+void set_congestion_control(int descriptor, std::string_view name) {
+  if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) != 0)
+    throw std::system_error(errno, std::generic_category(), "setsockopt TCP_CONGESTION");
+}
+
 /// Asio leaves descriptors inheritable, and a child process would keep the port and the connections open.
 void set_close_on_exec(int descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
 
@@ -33,12 +46,14 @@ void configure_connected_socket(asio::ip::tcp::socket& socket, std::chrono::mill
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
 }
 
-void select_loss_based_congestion_control(asio::ip::tcp::socket& socket) {
-  constexpr std::string_view kAlgorithm = "reno";  // The one that every kernel allows every user.
-  if (setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size()) !=
-      0) {
-    throw std::system_error(errno, std::generic_category(), "setsockopt TCP_CONGESTION");
-  }
+void disable_pacing(int descriptor) {
+  // Reno is the one that every kernel allows every user.
+  if (get_congestion_control(descriptor).starts_with("bbr")) set_congestion_control(descriptor, "reno");
+}
+
+void restore_congestion_control(asio::ip::tcp::socket& socket) {
+  asio::ip::tcp::socket new_socket(socket.get_executor(), socket.local_endpoint().protocol());
+  set_congestion_control(socket.native_handle(), get_congestion_control(new_socket.native_handle()));
 }
 
 asio::ip::tcp::socket move_socket(asio::ip::tcp::socket socket, const asio::any_io_executor& executor) {

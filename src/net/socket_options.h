@@ -17,8 +17,12 @@ asio::ip::tcp::socket move_socket(asio::ip::tcp::socket socket, const asio::any_
 /// Makes `acceptor` report a connection only when its first byte has arrived or `timeout` has passed.
 void configure_acceptor(asio::ip::tcp::acceptor& acceptor, std::chrono::milliseconds timeout);
 
-/// For one-way streams of small messages. BBR periodically limits a connection to four packets in flight, and
-/// the fifth message then waits 40 ms for a delayed acknowledgment. See journal/scaling.md.
-void select_loss_based_congestion_control(asio::ip::tcp::socket& socket);
+/// Replaces BBR by Reno, and keeps any other congestion control. BBR paces packets and periodically allows
+/// only four in flight, which delays bursts of messages by tens of milliseconds. Requires a socket that is
+/// not yet connected, or an acceptor: Linux paces a connection that has ever run BBR. See journal/waiting.md.
+void disable_pacing(int descriptor);
+
+/// Undoes disable_pacing for a socket that has inherited it from its acceptor.
+void restore_congestion_control(asio::ip::tcp::socket& socket);
 
 }  // namespace dfamin

@@ -50,7 +50,7 @@ class Transport::Impl {
                           std::bind_front(&Impl::dispatch_request, this));
     }
     listener_.emplace(options_.listen_address, options_.connection_timeout,
-                      std::bind_front(&Impl::accept_socket, this));
+                      std::bind_front(&Impl::accept_socket, this), disable_pacing);
     listen_port_ = listener_->get_port();
   }
 
@@ -76,6 +76,7 @@ class Transport::Impl {
     std::uint8_t lane = 0;
     socket.non_blocking(true);
     socket.read_some(asio::buffer(&lane, 1));
+    if (static_cast<Lane>(lane) != Lane::kCollective) restore_congestion_control(socket);
     std::size_t connection_count = 0;
     for (const ConnectionPool& pool : pools_) connection_count += pool.get_connection_count();
     if (connection_count < options_.max_connection_count) pools_.at(lane).accept_socket(std::move(socket));

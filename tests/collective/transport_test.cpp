@@ -6,6 +6,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
+#include <fstream>
 
 #include "base/serialization.h"
 #include "net/frame.h"
@@ -81,6 +82,37 @@ class TransportTest : public testing::Test {
   Transport& caller = network.get_transport(0);
   Transport& server = network.get_transport(1);
 };
+
+/// Returns the congestion control of each TCP socket of this process whose local or remote port is `port`.
+std::vector<std::string> list_congestion_controls(std::uint16_t port) {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    const auto has_port = [&](auto get_address) {
+      tcp::endpoint endpoint;
+      socklen_t size = endpoint.capacity();
+      return get_address(descriptor, endpoint.data(), &size) == 0 && endpoint.port() == port;
+    };
+    std::array<char, 32> name{};
+    socklen_t size = name.size() - 1;
+    if ((has_port(getsockname) || has_port(getpeername)) &&
+        getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) == 0) {
+      names.emplace_back(name.data());
+    }
+  }
+  return names;
+}
+
+TEST_F(TransportTest, OnlyTheCollectiveLaneAndTheListenerAvoidBbr) {
+  std::string default_name;
+  std::ifstream("/proc/sys/net/ipv4/tcp_congestion_control") >> default_name;
+  const std::string unpaced_name = default_name.starts_with("bbr") ? "reno" : default_name;
+  for (const Lane lane : {Lane::kCollective, Lane::kBulk})
+    caller.call_method(1, lane, kEchoMethod, {}, kTimeout).get();
+  EXPECT_THAT(
+      list_congestion_controls(server.get_listen_port()),
+      testing::UnorderedElementsAre(unpaced_name, unpaced_name, unpaced_name, default_name, default_name));
+}
 
 TEST_F(TransportTest, MatchesConcurrentRepliesOfAllSizes) {
   const auto make_request = [](std::size_t seed) {
