@@ -39,6 +39,7 @@ struct BenchmarkCase {
   std::string operation;
   std::size_t size = 0;
   unsigned halving_count = 0;  ///< Each exchange halves `size` up to this many times, as a job's sizes vary.
+  unsigned pause_milliseconds = 0;  ///< Before each operation, and not timed.
   RoutingOptions routing;
 };
 
@@ -51,6 +52,7 @@ BenchmarkCase parse_case(const std::string& text) {
       ->check(CLI::IsMember({"reduce", "broadcast", "sparse", "exchange"}));
   parser.add_option("--size", parsed.size)->transform(size_units);
   parser.add_option("--halvings", parsed.halving_count);
+  parser.add_option("--pause", parsed.pause_milliseconds);
   parser.add_option("--radix", parsed.routing.radix);
   parser.add_option("--fan-out", parsed.routing.fan_out);
   parser.add_option("--direct", parsed.routing.direct_threshold)->transform(size_units);
@@ -74,7 +76,8 @@ bool run_operation(Communicator& communicator, const BenchmarkCase& benchmark, R
     communicator.gather_bytes({});  // Makes rank 0 wait for the delivery.
     return is_valid(message, benchmark.size);
   }
-  const std::size_t size = benchmark.size / local_rank_count / rank_count >> mix_bits(index) % (benchmark.halving_count + 1);
+  const std::size_t size =
+      benchmark.size / local_rank_count / rank_count >> mix_bits(index) % (benchmark.halving_count + 1);
   const Delivery<std::byte> delivery =
       communicator.exchange_bytes(std::vector(rank_count, Bytes(size, tag)), 0,
                                   {.summary = {1}, .is_sparse = benchmark.operation == "sparse"});
@@ -86,6 +89,7 @@ bool run_operation(Communicator& communicator, const BenchmarkCase& benchmark, R
 void measure_case(Communicator& communicator, const BenchmarkCase& benchmark, const Options& options) {
   std::vector<double> times;
   const auto time_operation = [&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(benchmark.pause_milliseconds));
     const Clock::time_point start_time = Clock::now();
     if (!run_operation(communicator, benchmark, options.rank_count, times.size())) {
       fmt::print(stderr, "wrong result on rank {}: {}\n", communicator.get_rank(), benchmark.text);
@@ -188,7 +192,8 @@ int main(int argc, char** argv) {
   dfamin::Options options;
   CLI::App app("Times collective operations");
   app.add_option("cases", options.cases,
-                 "Each is 'reduce|broadcast|sparse|exchange [--size BYTES_PER_NODE] [--halvings N] [--radix N] [--direct "
+                 "Each is 'reduce|broadcast|sparse|exchange [--size BYTES_PER_NODE] [--halvings N] [--pause "
+                 "MS] [--radix N] [--direct "
                  "BYTES] [--scatter BYTES] [--fan-out N]'");
   app.add_option("--ranks", options.rank_count, "Ranks per node")->check(CLI::PositiveNumber);
   app.add_option("--nodes", options.node_count, "Nodes on loopback ports");
