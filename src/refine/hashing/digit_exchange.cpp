@@ -78,8 +78,8 @@ void DigitExchange::add_runs(const EdgeIndex& edges, std::span<const std::uint32
   edges.for_each_partition([&](std::span<const EdgeIndex::Entry> entries) {
     for (const EdgeIndex::Entry entry : entries) ++counts[format.get_position(entry) >> chunk_bits];
   });
-  Buffer<Run*> cursors;
-  for (const std::size_t count : counts) cursors.push_back(runs_.emplace_back(count).data());
+  for (const std::size_t count : counts) runs_.emplace_back(count);
+  const std::span<DigitRuns> chunks = std::span(runs_).last(counts.size());
 
   std::size_t target_count = 0;
   edges.for_each_partition([&](std::span<const EdgeIndex::Entry> entries) {
@@ -88,36 +88,24 @@ void DigitExchange::add_runs(const EdgeIndex& edges, std::span<const std::uint32
       target_count +=
           static_cast<std::size_t>(!format.has_same_target(entry, std::exchange(previous, entry)));
       const std::uint32_t position = format.get_position(entry);
-      Run* run = cursors[position >> chunk_bits]++;
-      __builtin_prefetch(run + 16, 1);
-      *run = {slots[target_count - 1], position % (1U << chunk_bits),
-              EdgeIndex::EntryFormat::get_length(entry) - 1, set_weights[format.get_symbol_set(entry)]};
+      chunks[position >> chunk_bits].add_run(slots[target_count - 1], position % (1U << chunk_bits),
+                                             EdgeIndex::EntryFormat::get_length(entry),
+                                             set_weights[format.get_symbol_set(entry)]);
     }
   });
 }
 
-// As for fingerprints, a run takes two additions to a difference array.
 void DigitExchange::sum_target_digits(std::span<const TraceWord> words, Visitor visit) const {
-  const Bytes messages = exchange_digits(words);
-  const std::byte* digits = messages.data();
+  const Buffer<std::uint32_t> digits = exchange_digits(words);
   const std::size_t chunk_size = std::size_t{1} << shard_.chunk_bits;
   std::array<DigitSum, (1U << kMaxChunkBits) + 1> sums;
   for (std::size_t chunk = 0; chunk < runs_.size(); ++chunk) {
-    std::fill_n(sums.begin(), chunk_size + 1, 0);
-    for (const Run run : runs_[chunk]) {
-      const std::uint32_t digit = std::to_integer<std::uint32_t>(digits[run.slot / kDigitsPerByte]) >>
-                                      (run.slot % kDigitsPerByte * kDigitBits) &
-                                  kDigitMask;
-      const DigitSum term = run.weight * digit;
-      sums[run.offset] += term;
-      sums[run.offset + run.length_minus_one + 1] -= term;
-    }
-    std::inclusive_scan(sums.begin(), sums.begin() + chunk_size, sums.begin());
+    runs_[chunk].sum_digits(digits, {sums.data(), chunk_size + 1});
     visit(Position(chunk * chunk_size), {sums.data(), chunk_size});
   }
 }
 
-Bytes DigitExchange::exchange_digits(std::span<const TraceWord> words) const {
+Buffer<std::uint32_t> DigitExchange::exchange_digits(std::span<const TraceWord> words) const {
   std::vector<Bytes> messages;
   for (const Buffer<Position>& sent : sent_positions_) {
     const Position* position = sent.data();
@@ -128,7 +116,10 @@ Bytes DigitExchange::exchange_digits(std::span<const TraceWord> words) const {
       digits = static_cast<std::byte>(bits);
     }
   }
-  return concatenate_messages(shard_.communicator.exchange_bytes(std::move(messages), 0, {}).messages);
+  Bytes digits =
+      concatenate_messages(shard_.communicator.exchange_bytes(std::move(messages), 0, {}).messages);
+  while (digits.size() % sizeof(std::uint32_t) != 0) digits.push_back({});
+  return std::move(digits).reinterpret_as<std::uint32_t>();
 }
 
 }  // namespace dfamin

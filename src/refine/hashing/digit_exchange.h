@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "automaton/trace.h"
+#include "refine/hashing/digit_runs.h"
 #include "refine/index/subscriptions.h"
 
 namespace dfamin {
@@ -22,20 +22,12 @@ class DigitExchange {
   void sum_target_digits(std::span<const TraceWord> words, Visitor visit) const;
 
  private:
-  /// A run of the edge index. Grouped by chunk, the sums that runs update stay in the first-level cache.
-  struct Run {
-    std::uint32_t slot;  ///< Of the target's digit in the concatenated messages.
-    std::uint32_t offset : kMaxChunkBits;
-    std::uint32_t length_minus_one : 32 - kMaxChunkBits - kDigitSumBits;
-    std::uint32_t weight : kDigitSumBits;
-  };
-
   void add_runs(const EdgeIndex& edges, std::span<const std::uint32_t> slots, std::uint64_t seed);
-  Bytes exchange_digits(std::span<const TraceWord> words) const;
+  Buffer<std::uint32_t> exchange_digits(std::span<const TraceWord> words) const;
 
   const Shard& shard_;
   std::vector<Buffer<Position>> sent_positions_;  ///< By subscriber. Padded to whole bytes.
-  std::vector<Buffer<Run>> runs_;                 ///< By chunk, in the order of positions.
+  std::vector<DigitRuns> runs_;                   ///< By chunk, in the order of positions.
 };
 
 }  // namespace dfamin
