@@ -65,6 +65,13 @@ std::uint64_t get_available_memory_bytes(const fs::path& root) {
   return memory_bytes;
 }
 
+bool is_machine_saturated(const fs::path& root) {
+  double load_average = 0;
+  std::int64_t runnable_count = 0;
+  std::ifstream(root / "proc/loadavg") >> load_average >> load_average >> load_average >> runnable_count;
+  return runnable_count > sysconf(_SC_NPROCESSORS_ONLN);
+}
+
 ResidentSize get_resident_size() {
   std::array<char, 128> text{};
   const int descriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);

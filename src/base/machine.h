@@ -12,6 +12,9 @@ namespace dfamin {
 unsigned get_available_core_count(const std::filesystem::path& root = "/");
 std::uint64_t get_available_memory_bytes(const std::filesystem::path& root = "/");
 
+/// Whether the machine has more runnable threads than cores at this moment.
+bool is_machine_saturated(const std::filesystem::path& root = "/");
+
 struct ResidentSize {
   std::uint64_t total_bytes = 0;
   std::uint64_t file_bytes = 0;  ///< The part that maps files, such as code.

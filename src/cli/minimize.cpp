@@ -8,6 +8,7 @@
 #include "automaton/input_segment.h"
 #include "automaton/stored_automaton.h"
 #include "base/clock.h"
+#include "base/machine.h"
 #include "base/memory_store.h"
 #include "cli/allocator.h"
 #include "cli/local_commands.h"
@@ -63,22 +64,32 @@ void log_retry(const VerificationError& error) {
   spdlog::error("verification failed, retrying with the next seed: error={}", error.what());
 }
 
+/// Without a free core, each barrier waits for the scheduler, about a hundred times longer than otherwise.
+/// Only a large share of the work repays that (journal/single-machine.md).
+unsigned choose_thread_count(const Shape& shape, unsigned max_thread_count) {
+  constexpr std::uint64_t kMinTransitionsPerBusyThread = 1U << 24;
+  if (!is_machine_saturated()) return max_thread_count;
+  const std::uint64_t transition_count = std::uint64_t{shape.state_count} * shape.symbol_count;
+  return std::clamp<std::uint64_t>(transition_count / kMinTransitionsPerBusyThread, 1, max_thread_count);
+}
+
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
   const Input input = open_automaton(options.inputs, options.text);
   const TextOptions text = make_output_options(input, options.text);
   validate_output_paths(options.paths, text, input.files);
   validate_state_map(options.paths, text, input.parts[0].shape.start_state);
+  const unsigned thread_count = choose_thread_count(input.parts[0].shape, options.thread_count);
   MemoryStore store;
-  const StoredInput stored = store_parts(store, input.parts, {options.thread_count});
-  ResultWriter writer(store, options.paths, options.thread_count, text);
+  const StoredInput stored = store_parts(store, input.parts, {thread_count});
+  ResultWriter writer(store, options.paths, thread_count, text);
   const auto report_progress = [&](const Progress& progress) {
     timer.report_progress(progress);
     writer.reserve_states(progress.block_count, stored.automaton.shape.symbol_count);
   };
   const auto report_quotient = [&](const Checkpoint& checkpoint) { writer.start_writing(checkpoint); };
   const auto [result, attempt] =
-      minimize_in_process(store, stored.automaton, stored.checksum, options.thread_count, options.refine,
+      minimize_in_process(store, stored.automaton, stored.checksum, thread_count, options.refine,
                           {report_progress, report_quotient, select_thread_arena, log_retry});
   timer.start_phase("write");
   writer.commit_files(result.digest);

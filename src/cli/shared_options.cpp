@@ -12,7 +12,8 @@ namespace dfamin {
 
 void add_thread_option(CLI::App& command, unsigned& thread_count) {
   constexpr unsigned kMaxThreadCount = 1024;
-  thread_count = get_available_core_count();
+  static const unsigned kCoreCount = get_available_core_count();  // Every command has this option.
+  thread_count = kCoreCount;
   command.add_option("--threads", thread_count, "Number of threads (default: one per core)")
       ->check(CLI::Range(1U, kMaxThreadCount));
 }

@@ -42,5 +42,12 @@ TEST_F(CgroupTest, ReadsLimitsOfVersion2) {
   EXPECT_EQ(get_available_core_count(root_), 1);
 }
 
+TEST_F(CgroupTest, DetectsSaturationByTheRunnableThreads) {
+  write_text("proc/loadavg", "9000.50 9000.50 9000.50 1/20000 77\n");
+  EXPECT_FALSE(is_machine_saturated(root_));
+  write_text("proc/loadavg", "0.50 0.50 0.50 9000/20000 77\n");
+  EXPECT_TRUE(is_machine_saturated(root_));
+}
+
 }  // namespace
 }  // namespace dfamin
