@@ -12,6 +12,9 @@ namespace {
 /// After this many unconfirmed operations, one traverses the tree in both directions.
 constexpr std::uint64_t kMaxUnconfirmedOperationCount = 16;
 
+/// Ranks that compute for longer than this need the processor more than early messages do.
+constexpr std::chrono::milliseconds kMaxShortPause{1};
+
 std::unordered_map<NodeId, MemberIndex> index_members(const std::vector<NodeId>& nodes) {
   std::unordered_map<NodeId, MemberIndex> indexes;
   for (const NodeId node : nodes) {
@@ -85,6 +88,7 @@ void Router::start_operation(Pattern pattern, OperationInput input, CompletionCa
     const std::size_t direct_threshold = choose_direct_threshold_locked(pattern, input);
     operation_.emplace(get_plan_locked(pattern_), epoch_, sequence_, std::move(input), direct_threshold);
     on_complete_ = std::move(on_complete);
+    transport_.set_spin_deadline(Clock::time_point::max());
     operation_start_time_ = step_start_time_ = Clock::now();
     while (auto early = early_messages_.extract(sequence_)) {
       deliver_message_locked(early.mapped().source, std::move(early.mapped().message));
@@ -162,6 +166,7 @@ void Router::deliver_message_locked(NodeId source, Bytes message) {
 OperationResult Router::finish_operation_locked() {
   OperationResult result = operation_->take_result();
   operation_.reset();
+  transport_.set_spin_deadline(Clock::now() + kMaxShortPause);
   total_wait_time_ += Clock::now() - operation_start_time_;
   if (pattern_ != Pattern::kTreeDown) last_gathered_sequence_ = sequence_;
   if (pattern_ != Pattern::kTreeUp) {

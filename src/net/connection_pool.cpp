@@ -91,7 +91,7 @@ void ConnectionPool::run_event_loop() {
   while (!io_.stopped()) {
     try {
       io_.run_one();
-      for (bool is_active = context_.lane == Lane::kCollective; is_active;) {
+      for (bool is_active = true; is_active && Clock::now() < spin_deadline_.load();) {
         is_active = spin_until([this] { return io_.poll() > 0; });
       }
     } catch (const std::exception& error) {

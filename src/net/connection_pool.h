@@ -35,6 +35,8 @@ class ConnectionPool {
     disconnect_handler_.set_handler(std::move(handler));
   }
 
+  void set_spin_deadline(Clock::time_point deadline) { spin_deadline_ = deadline; }
+
   std::size_t get_connection_count() const;
   std::set<NodeId> list_stalled_peers() const;
   TrafficCounters get_traffic() const { return {context_.bytes_sent, context_.bytes_received}; }
@@ -57,6 +59,7 @@ class ConnectionPool {
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_.get_executor()};
   LaneContext context_;
   HandlerSlot<Transport::DisconnectHandler> disconnect_handler_;
+  std::atomic<Clock::time_point> spin_deadline_{};
   std::vector<std::thread> threads_;
 
   mutable std::mutex mutex_;  ///< Guards all members below. Acquired before the mutex of a connection.

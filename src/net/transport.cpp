@@ -185,6 +185,10 @@ void Transport::send_shared_message(NodeId peer, Lane lane, MethodId method, con
   }
 }
 
+void Transport::set_spin_deadline(Clock::time_point deadline) {
+  impl_->get_pool(Lane::kCollective).set_spin_deadline(deadline);
+}
+
 void Transport::connect_peer(NodeId peer, Lane lane) {
   if (const auto connection = impl_->get_pool(lane).get_connection(peer)) connection->start_io();
 }

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/clock.h"
 #include "base/program_version.h"
 
 namespace dfamin {
@@ -159,6 +160,10 @@ class Transport {
   /// lasts.
   void send_message(NodeId peer, Lane lane, MethodId method, Bytes message);
   void send_shared_message(NodeId peer, Lane lane, MethodId method, const SharedMessage& message);
+
+  /// Until `deadline`, the thread of the collective lane spins after each event. That shortens the next hop,
+  /// but takes processor time from threads that compute.
+  void set_spin_deadline(Clock::time_point deadline);
 
   /// Opens the connection in the background, unless it exists.
   void connect_peer(NodeId peer, Lane lane);
