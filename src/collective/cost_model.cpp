@@ -6,12 +6,14 @@
 namespace dfamin {
 namespace {
 
-// Costs are expressed as the bytes that a node can send in the same time.
-constexpr std::uint64_t kMessageCost = 16 << 10;  // 0.4 ms at 41 MB/s.
-constexpr std::uint64_t kStepCost = 96 << 10;     // 2.4 ms: one hop, and the wait for the slowest sender.
-
-/// A level of a tree delays an operation as much as this many children of one node do.
-constexpr std::uint32_t kChildrenPerLevelCost = 32;
+/// Messages and bytes both cost processor time, so this ratio varies little between networks.
+constexpr std::uint64_t kMessageCost = 16 << 10;
+/// The cost of a step on a network without latency: waking threads, and waiting for the slowest sender.
+constexpr std::uint64_t kMinStepCost = 3 * kMessageCost;
+/// A level of a tree delays an operation as much as this many children of one node do, or else as much as a
+/// step does.
+constexpr std::uint32_t kMinChildrenPerLevelCost = 32;
+constexpr std::uint32_t kChildCostKib = 6;
 constexpr std::uint32_t kMinTreeExchangeNodeCount = 5;
 constexpr std::size_t kMaxTreeSizePerNode = 1 << 20;
 
@@ -34,9 +36,10 @@ BruckShape compute_shape(std::uint64_t node_count, std::uint64_t radix) {
   return shape;
 }
 
-std::uint64_t compute_bruck_cost(std::uint32_t node_count, std::uint32_t radix, std::size_t routed_size) {
+std::uint64_t compute_bruck_cost(std::uint32_t node_count, std::uint32_t radix, std::size_t routed_size,
+                                 std::uint16_t step_cost_kib) {
   const BruckShape shape = compute_shape(node_count, radix);
-  return shape.step_count * kStepCost + shape.message_count * kMessageCost +
+  return (shape.step_count * step_cost_kib << 10) + shape.message_count * kMessageCost +
          routed_size * shape.hop_count / node_count;
 }
 
@@ -48,19 +51,25 @@ std::uint32_t compute_tree_depth(std::uint32_t node_count, std::uint32_t fan_out
 
 }  // namespace
 
-std::size_t choose_scatter_threshold(std::uint32_t node_count) {
+std::uint16_t estimate_step_cost(const NetworkEstimate& network) {
+  const double cost = kMinStepCost + network.round_trip_seconds / 2 * network.bytes_per_second;
+  return static_cast<std::uint16_t>(std::min<double>(cost / 1024, std::numeric_limits<std::uint16_t>::max()));
+}
+
+std::size_t choose_scatter_threshold(std::uint32_t node_count, std::uint16_t step_cost_kib) {
   constexpr std::uint32_t kScatterCopyCount = 2;
   constexpr std::uint32_t kAllGatherSlowdown = 2;  // Measured, against the model.
-  const std::uint32_t fan_out = choose_fan_out(node_count);
+  const std::uint32_t fan_out = choose_fan_out(node_count, step_cost_kib);
   const std::uint32_t tree_copy_count = fan_out * compute_tree_depth(node_count, fan_out);
   if (tree_copy_count <= kScatterCopyCount) return std::numeric_limits<std::size_t>::max();
-  return kAllGatherSlowdown * compute_bruck_cost(node_count, choose_radix(node_count, 0), 0) /
+  return kAllGatherSlowdown *
+         compute_bruck_cost(node_count, choose_radix(node_count, 0, step_cost_kib), 0, step_cost_kib) /
          (tree_copy_count - kScatterCopyCount);
 }
 
-std::uint32_t choose_radix(std::uint32_t node_count, std::size_t routed_size) {
+std::uint32_t choose_radix(std::uint32_t node_count, std::size_t routed_size, std::uint16_t step_cost_kib) {
   const auto compute_cost = [&](std::uint32_t radix) {
-    return compute_bruck_cost(node_count, radix, routed_size);
+    return compute_bruck_cost(node_count, radix, routed_size, step_cost_kib);
   };
   // Between the square root and `node_count`, a higher radix saves no step.
   std::uint32_t best_radix = std::max(node_count, 2U);
@@ -81,9 +90,10 @@ std::size_t choose_tree_direct_threshold(std::size_t payload_count) {
   return std::min(kMaxTreeSizePerNode / std::max<std::size_t>(payload_count, 1), kMaxDirectThreshold);
 }
 
-std::uint32_t choose_fan_out(std::uint32_t node_count) {
+std::uint32_t choose_fan_out(std::uint32_t node_count, std::uint16_t step_cost_kib) {
+  const std::uint32_t level_cost = std::max(kMinChildrenPerLevelCost, step_cost_kib / kChildCostKib);
   const auto compute_cost = [&](std::uint32_t fan_out) {
-    return compute_tree_depth(node_count, fan_out) * (kChildrenPerLevelCost + fan_out);
+    return compute_tree_depth(node_count, fan_out) * (level_cost + fan_out);
   };
   std::uint32_t best_fan_out = 2;
   for (std::uint32_t fan_out = 3; fan_out < node_count; ++fan_out) {

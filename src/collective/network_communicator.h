@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "collective/communicator.h"
+#include "collective/network_meter.h"
 #include "net/transport.h"
 
 namespace dfamin {
@@ -51,6 +52,7 @@ struct GroupProgress {
   /// has a higher `operation_count`, or an equal one and A is not listed here, the message is on the link B
   /// to A.
   std::vector<NodeId> unsent_nodes;
+  NetworkEstimate network;  ///< Only the first member measures the round trip.
 };
 
 class EpochTable;

@@ -45,8 +45,6 @@ NodeAggregator::NodeAggregator(Transport& transport, EpochId epoch, const std::v
                                const RoutingOptions& options)
     : first_ranks_(compute_first_ranks(members)),
       self_(find_member(members, transport.get_node_id())),
-      scatter_threshold_(std::max(
-          options.scatter_threshold.value_or(choose_scatter_threshold(members.size())), members.size())),
       local_ranks_(
           std::make_shared<LocalRanks>(first_ranks_[self_], members[self_].rank_count, first_ranks_.back())),
       router_(std::make_shared<Router>(
@@ -88,7 +86,7 @@ void NodeAggregator::start_gather(std::span<RankSlot> slots) {
 void NodeAggregator::start_broadcast(ByteSpan message) {
   OperationInput input;
   Bytes root_slice;
-  if (self_ == 0 && message.size() >= scatter_threshold_) {
+  if (self_ == 0 && message.size() >= router_->get_scatter_threshold()) {
     root_slice = copy_slice(message, 0, get_member_count());
     input.payloads.resize(get_member_count());
     for (MemberIndex member = 1; member < get_member_count(); ++member) {

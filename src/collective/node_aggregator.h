@@ -44,7 +44,6 @@ class NodeAggregator : public std::enable_shared_from_this<NodeAggregator> {
 
   const std::vector<Rank> first_ranks_;  ///< Of each member, then the rank count.
   const MemberIndex self_;
-  const std::size_t scatter_threshold_;
   const std::shared_ptr<LocalRanks> local_ranks_;
   const std::shared_ptr<Router> router_;
   std::vector<std::shared_ptr<const OperationResult>> results_;  ///< By local rank. Guarded by the barrier.

@@ -8,6 +8,8 @@ namespace {
 /// One acknowledgment is requested per this many bytes of direct messages, whichever peers they go to.
 constexpr std::size_t kAcknowledgmentInterval = 256 << 10;
 constexpr std::size_t kMaxPendingAcknowledgmentCount = 32;
+constexpr std::size_t kMaxSmallMessageSize = 16 << 10;
+constexpr std::uint64_t kSmallMessagesPerRoundTrip = 16;
 /// In effect none: a call ends with its reply or its connection.
 constexpr std::chrono::years kAcknowledgmentTimeout{1};
 
@@ -22,8 +24,10 @@ void ReliableSender::send_message(const MessageKey& key, const SharedMessage& me
     send_queued_messages();
   } else {
     retained_messages_.emplace(key, message);
+    const bool is_sampled = measures_round_trips_ && sum_buffer_sizes(*message) <= kMaxSmallMessageSize &&
+                            ++small_message_count_ % kSmallMessagesPerRoundTrip == 0;
     lock.unlock();
-    transmit_message(key, message, /*requests_acknowledgment=*/false);
+    transmit_message(key, message, /*requests_acknowledgment=*/is_sampled);
   }
 }
 
@@ -46,6 +50,11 @@ void ReliableSender::release_messages_before(std::uint64_t sequence) {
   std::erase_if(queued_messages_, [&](const auto& entry) { return entry.first.sequence < sequence; });
 }
 
+NetworkEstimate ReliableSender::get_network_estimate() const {
+  const std::lock_guard lock(mutex_);
+  return meter_.get_estimate();
+}
+
 std::vector<NodeId> ReliableSender::list_queued_peers() const {
   const std::lock_guard lock(mutex_);
   std::vector<NodeId> peers;
@@ -66,6 +75,10 @@ void ReliableSender::send_queued_messages() {
     const bool requests_acknowledgment =
         is_first_message || size_since_acknowledgment_request_ >= kAcknowledgmentInterval;
     if (requests_acknowledgment) {
+      const bool starts_burst = pending_acknowledgment_count_ == 0 || is_first_message;
+      if (starts_burst) burst_start_time_ = Clock::now();
+      burst_size_ =
+          starts_burst ? sum_buffer_sizes(*message) : burst_size_ + size_since_acknowledgment_request_;
       size_since_acknowledgment_request_ = 0;
       ++pending_acknowledgment_count_;
     }
@@ -82,18 +95,24 @@ void ReliableSender::transmit_message(const MessageKey& key, const SharedMessage
     return transport_.send_shared_message(key.peer, Lane::kCollective, kCollectiveMethod, message);
   }
   // The callback keeps the sender alive, so that the queue drains after the group has finished.
-  transport_.call_with_shared_message(key.peer, Lane::kCollective, kCollectiveMethod, message,
-                                      kAcknowledgmentTimeout,
-                                      [self = shared_from_this(), key](const CallResult& result) {
-                                        self->handle_acknowledgment(key, !result.error);
-                                      });
+  transport_.call_with_shared_message(
+      key.peer, Lane::kCollective, kCollectiveMethod, message, kAcknowledgmentTimeout,
+      [self = shared_from_this(), key, send_time = Clock::now()](const CallResult& result) {
+        self->handle_acknowledgment(key, !result.error, send_time);
+      });
 }
 
-void ReliableSender::handle_acknowledgment(const MessageKey& key, bool is_delivered) {
+void ReliableSender::handle_acknowledgment(const MessageKey& key, bool is_delivered,
+                                           Clock::time_point send_time) {
   {
     const std::lock_guard lock(mutex_);
-    --pending_acknowledgment_count_;
-    if (is_delivered) retained_messages_.erase(key);
+    if (key.is_direct) --pending_acknowledgment_count_;
+    if (is_delivered) {
+      retained_messages_.erase(key);
+      if (!key.is_direct) return meter_.record_round_trip(Clock::now() - send_time);
+      if (pending_acknowledgment_count_ == 0)
+        meter_.record_burst(burst_size_, Clock::now() - burst_start_time_);
+    }
   }
   send_queued_messages();
 }

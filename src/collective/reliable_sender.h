@@ -7,6 +7,7 @@
 #include <mutex>
 #include <unordered_set>
 
+#include "collective/network_meter.h"
 #include "net/transport.h"
 
 namespace dfamin {
@@ -27,7 +28,9 @@ class ReliableSender : public std::enable_shared_from_this<ReliableSender> {
     auto operator<=>(const MessageKey&) const = default;  // NOLINT(modernize-use-nullptr): false positive.
   };
 
-  explicit ReliableSender(Transport& transport) : transport_(transport) {}
+  /// If `measures_round_trips`, a few of the small messages are acknowledged too.
+  ReliableSender(Transport& transport, bool measures_round_trips)
+      : transport_(transport), measures_round_trips_(measures_round_trips) {}
 
   void send_message(const MessageKey& key, const SharedMessage& message);
   /// Sends the retained messages for `peer` again.
@@ -36,14 +39,16 @@ class ReliableSender : public std::enable_shared_from_this<ReliableSender> {
   void release_messages_before(std::uint64_t sequence);
 
   std::uint64_t get_bytes_sent() const { return bytes_sent_; }
+  NetworkEstimate get_network_estimate() const;
   std::vector<NodeId> list_queued_peers() const;
 
  private:
   void send_queued_messages();
   void transmit_message(const MessageKey& key, const SharedMessage& message, bool requests_acknowledgment);
-  void handle_acknowledgment(const MessageKey& key, bool is_delivered);
+  void handle_acknowledgment(const MessageKey& key, bool is_delivered, Clock::time_point send_time);
 
   Transport& transport_;
+  const bool measures_round_trips_;
   std::atomic<std::uint64_t> bytes_sent_{0};
 
   mutable std::mutex mutex_;  ///< Guards all members below. Not held during a call of the transport.
@@ -52,7 +57,12 @@ class ReliableSender : public std::enable_shared_from_this<ReliableSender> {
   std::deque<std::pair<MessageKey, SharedMessage>> queued_messages_;
   std::unordered_set<NodeId> contacted_peers_;
   std::size_t size_since_acknowledgment_request_ = 0;
-  std::size_t pending_acknowledgment_count_ = 0;
+  std::size_t pending_acknowledgment_count_ = 0;  ///< Of direct messages.
+  NetworkMeter meter_;
+  std::uint64_t small_message_count_ = 0;
+  // A burst lasts while acknowledgments are pending, and begins anew with each handshake.
+  Clock::time_point burst_start_time_;
+  std::uint64_t burst_size_ = 0;
 };
 
 }  // namespace dfamin

@@ -12,6 +12,7 @@ RoutedOperation::RoutedOperation(const RoutePlan& plan, std::uint64_t epoch, std
       header_{.epoch = epoch, .sequence = sequence, .pattern = plan.pattern},
       routed_payloads_(plan.sends.size()),
       source_states_(node_count_) {
+  result_.step_cost_kib = input.step_cost_kib;
   result_.payloads.resize(node_count_);
   result_.announcements.resize(node_count_);
   result_.buffers.reserve(plan.sources.size() + 1);
@@ -43,6 +44,7 @@ void RoutedOperation::receive_message(MemberIndex source, Bytes message) {
   if (std::exchange(state.has_routed_message, true)) return;
   result_.buffers.push_back(std::move(message));
   result_.max_routed_size = std::max(result_.max_routed_size, header.max_routed_size);
+  result_.step_cost_kib = std::max(result_.step_cost_kib, header.step_cost_kib);
   receive_routed_body(reader.get_remaining());
   while (received_prefix_ < plan_.sources.size() &&
          source_states_[plan_.sources[received_prefix_]].has_routed_message) {
@@ -84,6 +86,7 @@ std::vector<MemberIndex> RoutedOperation::list_unsent_peers() const {
 Bytes RoutedOperation::encode_header(bool is_direct) const {
   MessageHeader header = header_;
   header.max_routed_size = result_.max_routed_size;
+  header.step_cost_kib = result_.step_cost_kib;
   header.is_direct = is_direct;
   return Bytes(std::as_bytes(std::span(&header, 1)));
 }

@@ -24,7 +24,8 @@ struct MessageHeader {
   std::uint32_t max_routed_size = 0;
   Pattern pattern = Pattern::kBruck;
   std::uint8_t is_direct = 0;
-  std::uint16_t reserved = 0;
+  /// Starts at member 0, and reaches every node that hears from it. 0 until then. See estimate_step_cost.
+  std::uint16_t step_cost_kib = 0;
 };
 
 /// The concatenation of its buffers.
@@ -33,6 +34,7 @@ using Payload = std::vector<Bytes>;
 struct OperationInput {
   std::vector<Payload> payloads;  ///< Indexed by destination. May be shorter than the node count.
   Bytes announcement;
+  std::uint16_t step_cost_kib = 0;
 };
 
 /// Empty spans stand for nodes that sent nothing, or that the pattern does not connect to this node.
@@ -40,6 +42,7 @@ struct OperationResult {
   std::vector<ByteSpan> payloads;       ///< Indexed by source.
   std::vector<ByteSpan> announcements;  ///< Indexed by source, this node included.
   std::uint32_t max_routed_size = 0;
+  std::uint16_t step_cost_kib = 0;
   std::vector<Bytes> buffers;  ///< Own the spans.
 };
 

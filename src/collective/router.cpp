@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/serialization.h"
-#include "collective/cost_model.h"
 
 namespace dfamin {
 namespace {
@@ -36,8 +35,8 @@ Router::Router(Transport& transport, EpochId epoch, std::vector<NodeId> nodes, c
       self_(member_indexes_.at(transport.get_node_id())),
       options_(options),
       on_failure_(std::move(on_failure)),
-      sender_(std::make_shared<ReliableSender>(transport)),
-      radix_(options.radix.value_or(choose_radix(nodes_.size(), 0))) {
+      sender_(std::make_shared<ReliableSender>(transport, /*measures_round_trips=*/self_ == 0)) {
+  choose_routes_locked();
   if (radix_ < 2) throw std::invalid_argument(fmt::format("radix is {}, expected at least 2", radix_));
   if (options.fan_out == 0U) throw std::invalid_argument("fan_out is 0, expected at least 1");
 }
@@ -86,6 +85,7 @@ void Router::start_operation(Pattern pattern, OperationInput input, CompletionCa
     const bool needs_confirmation = sequence_ - confirmed_sequence_ >= kMaxUnconfirmedOperationCount;
     pattern_ = needs_confirmation && pattern != Pattern::kBruck ? Pattern::kTreeUpDown : pattern;
     const std::size_t direct_threshold = choose_direct_threshold_locked(pattern, input);
+    if (self_ == 0) input.step_cost_kib = estimate_step_cost(sender_->get_network_estimate());
     operation_.emplace(get_plan_locked(pattern_), epoch_, sequence_, std::move(input), direct_threshold);
     on_complete_ = std::move(on_complete);
     transport_.set_spin_deadline(Clock::time_point::max());
@@ -115,12 +115,20 @@ void Router::abort() {
   sender_->release_messages_before(std::numeric_limits<std::uint64_t>::max());
 }
 
+std::size_t Router::get_scatter_threshold() const {
+  const std::lock_guard lock(mutex_);
+  return std::max(
+      options_.scatter_threshold.value_or(choose_scatter_threshold(nodes_.size(), step_cost_kib_)),
+      nodes_.size());
+}
+
 GroupProgress Router::get_progress() const {
   const std::lock_guard lock(mutex_);
   GroupProgress progress{.operation_count = sequence_,
                          .bytes_sent = sender_->get_bytes_sent(),
                          .total_wait_time = total_wait_time_,
-                         .unsent_nodes = sender_->list_queued_peers()};
+                         .unsent_nodes = sender_->list_queued_peers(),
+                         .network = sender_->get_network_estimate()};
   if (!operation_) return progress;
   const Clock::time_point now = Clock::now();
   ++progress.operation_count;
@@ -133,13 +141,17 @@ GroupProgress Router::get_progress() const {
   return progress;
 }
 
+void Router::choose_routes_locked() {
+  radix_ = options_.radix.value_or(choose_radix(nodes_.size(), mean_routed_size_, step_cost_kib_));
+  fan_out_ = options_.fan_out.value_or(choose_fan_out(nodes_.size(), step_cost_kib_));
+}
+
 const RoutePlan& Router::get_plan_locked(Pattern pattern) {
   const bool is_bruck = pattern == Pattern::kBruck;
-  const auto [entry, is_new] = plans_.try_emplace({pattern, is_bruck ? radix_ : 0});
+  const auto [entry, is_new] = plans_.try_emplace({pattern, is_bruck ? radix_ : fan_out_});
   if (is_new) {
     entry->second = is_bruck ? plan_bruck_route(self_, nodes_.size(), radix_)
-                             : plan_tree_route(pattern, self_, nodes_.size(),
-                                               options_.fan_out.value_or(choose_fan_out(nodes_.size())));
+                             : plan_tree_route(pattern, self_, nodes_.size(), fan_out_);
   }
   return entry->second;
 }
@@ -173,9 +185,10 @@ OperationResult Router::finish_operation_locked() {
     confirmed_sequence_ = last_gathered_sequence_;
     sender_->release_messages_before(confirmed_sequence_);
   }
-  if (pattern_ == Pattern::kBruck && !options_.radix) {
+  if (pattern_ == Pattern::kBruck) {  // All members have the same results.
     mean_routed_size_ = (3 * mean_routed_size_ + result.max_routed_size) / 4;
-    radix_ = choose_radix(nodes_.size(), mean_routed_size_);
+    step_cost_kib_ = result.step_cost_kib;
+    choose_routes_locked();
   }
   ++sequence_;
   return result;

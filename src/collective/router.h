@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "base/clock.h"
+#include "collective/cost_model.h"
 #include "collective/network_communicator.h"
 #include "collective/reliable_sender.h"
 #include "collective/routed_operation.h"
@@ -37,6 +38,9 @@ class Router {
   /// Abandons the current operation, drops unsent messages, and ignores all later operations and messages.
   void abort();
 
+  /// Returns the size from which a broadcast is scattered.
+  std::size_t get_scatter_threshold() const;
+
   GroupProgress get_progress() const;
 
  private:
@@ -45,6 +49,7 @@ class Router {
     Bytes message;
   };
 
+  void choose_routes_locked();
   const RoutePlan& get_plan_locked(Pattern pattern);
   std::size_t choose_direct_threshold_locked(Pattern pattern, const OperationInput& input) const;
   void deliver_message_locked(NodeId source, Bytes message);
@@ -66,9 +71,11 @@ class Router {
 
   mutable std::mutex mutex_;  ///< Guards all members below.
   bool is_closed_ = false;
-  std::map<std::pair<Pattern, std::uint32_t>, RoutePlan> plans_;  ///< By pattern and radix.
-  std::size_t mean_routed_size_ = 0;  ///< A moving average that is equal on all members.
-  std::uint32_t radix_;
+  std::map<std::pair<Pattern, std::uint32_t>, RoutePlan> plans_;  ///< By pattern, and radix or fan-out.
+  std::size_t mean_routed_size_ = 0;                      ///< A moving average that is equal on all members.
+  std::uint16_t step_cost_kib_ = estimate_step_cost({});  ///< Member 0 measures it. Equal on all members.
+  std::uint32_t radix_ = 0;
+  std::uint32_t fan_out_ = 0;
   std::uint64_t sequence_ = 0;                ///< Of the current operation, or else of the next.
   std::uint64_t last_gathered_sequence_ = 0;  ///< The last operation in which node 0 heard from all nodes.
   std::uint64_t confirmed_sequence_ = 0;  ///< All members are known to have completed the earlier operations.

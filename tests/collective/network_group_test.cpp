@@ -66,6 +66,22 @@ TEST_F(NetworkGroupTest, ReportsLateNodeAndBuffersItsMessages) {
   EXPECT_THAT(progress.awaited_nodes, IsEmpty());
 }
 
+TEST_F(NetworkGroupTest, MeasuresTheNetworkWhileItExchanges) {
+  std::vector<std::unique_ptr<NetworkGroup>> groups;
+  for (NodeId node = 0; node < 3; ++node) groups.push_back(create_group(node));
+  run_concurrently(groups.size(), [&](Rank node) {
+    run_local_ranks(*groups[node], [](Communicator& communicator) {
+      for (std::uint64_t seed = 0; seed < 100; ++seed) check_exchange(communicator, seed, 100, false);
+      communicator.exchange_bytes(std::vector(5, Bytes(1 << 20, std::byte{1})), 0, {});
+    });
+  });
+  EXPECT_TRUE(wait_until([&] {
+    const NetworkEstimate measured = groups[2]->get_progress().network;
+    return measured.round_trip_seconds != NetworkEstimate().round_trip_seconds &&
+           measured.bytes_per_second != NetworkEstimate().bytes_per_second;
+  }));
+}
+
 TEST_F(NetworkGroupTest, ReportsMessagesThatWaitForEarlierStep) {
   const auto group = network.get_registry(2).create_group(kEpoch, members, {.radix = 2});
   auto result = start_exchange(*group);

@@ -11,6 +11,7 @@ namespace dfamin {
 namespace {
 
 constexpr std::size_t kMaxPayloadSize = 60;
+constexpr std::uint16_t kStepCostKib = 96;
 constexpr std::size_t kDirectThreshold = 50;
 
 class Simulation {
@@ -22,7 +23,8 @@ class Simulation {
       plans_.push_back(pattern == Pattern::kBruck ? plan_bruck_route(node, node_count, degree)
                                                   : plan_tree_route(pattern, node, node_count, degree));
       OperationInput input{.payloads = std::vector<Payload>(node_count),
-                           .announcement = make_announcement(node)};
+                           .announcement = make_announcement(node),
+                           .step_cost_kib = node == 0 ? kStepCostKib : std::uint16_t{0}};
       for (MemberIndex peer = 0; peer < node_count; ++peer) {
         if (Bytes payload = make_payload(node, peer); !payload.empty())
           input.payloads[peer].push_back(std::move(payload));
@@ -80,6 +82,7 @@ class Simulation {
 
   void check_result(MemberIndex node, const OperationResult& result) {
     routed_sizes_.push_back(result.max_routed_size);
+    if (is_connected(0, node)) ASSERT_EQ(result.step_cost_kib, kStepCostKib);
     for (MemberIndex peer = 0; peer < node_count_; ++peer) {
       if (!is_connected(peer, node)) continue;
       ASSERT_TRUE(std::ranges::equal(result.payloads[peer], make_payload(peer, node)))
@@ -111,8 +114,8 @@ TEST_P(RoutedOperationTest, DeliversOnAllSmallClusters) {
 
 TEST_P(RoutedOperationTest, DeliversOnThousandNodes) {
   constexpr std::uint32_t kNodeCount = 1000;
-  const std::uint32_t degree =
-      GetParam() == Pattern::kBruck ? choose_radix(kNodeCount, 0) : choose_fan_out(kNodeCount);
+  const std::uint32_t degree = GetParam() == Pattern::kBruck ? choose_radix(kNodeCount, 0, kStepCostKib)
+                                                             : choose_fan_out(kNodeCount, kStepCostKib);
   Simulation(GetParam(), kNodeCount, degree).run_and_check();
 }
 
@@ -121,16 +124,37 @@ INSTANTIATE_TEST_SUITE_P(, RoutedOperationTest,
                                          Pattern::kTreeDown));
 
 TEST(CostModelTest, UsesOneStepOnSmallClustersOnly) {
-  EXPECT_EQ(choose_radix(8, 0), 8);
-  EXPECT_LE(choose_radix(400, 0), 8);
-  EXPECT_GT(choose_radix(400, 2 << 20), choose_radix(400, 0));
+  EXPECT_EQ(choose_radix(8, 0, kStepCostKib), 8);
+  EXPECT_LE(choose_radix(400, 0, kStepCostKib), 8);
+  EXPECT_GT(choose_radix(400, 2 << 20, kStepCostKib), choose_radix(400, 0, kStepCostKib));
+}
+
+TEST(CostModelTest, TakesFewerStepsOnASlowerOrWiderNetwork) {
+  const std::uint16_t loopback = estimate_step_cost({.round_trip_seconds = 30e-6, .bytes_per_second = 1e9});
+  const std::uint16_t wide_area = estimate_step_cost({.round_trip_seconds = 0.08, .bytes_per_second = 40e6});
+  EXPECT_LT(choose_radix(64, 0, loopback), 64);
+  EXPECT_EQ(choose_radix(64, 0, wide_area), 64);
+  EXPECT_EQ(choose_fan_out(64, loopback), 8);
+  EXPECT_EQ(choose_fan_out(64, wide_area), 63);
+  EXPECT_EQ(estimate_step_cost({.round_trip_seconds = 60, .bytes_per_second = 1e11}), 65535);
+}
+
+TEST(NetworkMeterTest, IgnoresOutliersAndSmallBursts) {
+  using namespace std::chrono_literals;
+  NetworkMeter meter;
+  for (const auto time : {900ms, 5ms, 5ms, 1ms, 5ms, 5ms, 200ms, 5ms, 5ms}) meter.record_round_trip(time);
+  meter.record_burst(100'000, 1us);
+  meter.record_burst(8'000'000, 2s);
+  meter.record_burst(8'000'000, 4s);
+  EXPECT_DOUBLE_EQ(meter.get_estimate().round_trip_seconds, 0.005);
+  EXPECT_DOUBLE_EQ(meter.get_estimate().bytes_per_second, 4e6);
 }
 
 TEST(CostModelTest, BalancesTree) {
-  EXPECT_EQ(choose_fan_out(16), 15);
-  EXPECT_EQ(choose_fan_out(64), 8);
-  EXPECT_EQ(choose_fan_out(400), 20);
-  EXPECT_EQ(choose_fan_out(1000), 10);
+  EXPECT_EQ(choose_fan_out(16, kStepCostKib), 15);
+  EXPECT_EQ(choose_fan_out(64, kStepCostKib), 8);
+  EXPECT_EQ(choose_fan_out(400, kStepCostKib), 20);
+  EXPECT_EQ(choose_fan_out(1000, kStepCostKib), 10);
 }
 
 }  // namespace
