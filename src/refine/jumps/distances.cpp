@@ -110,7 +110,7 @@ class DistanceSolver {
          ++step) {
       if (!shortcuts_ &&
           (is_forced || (step >= kShortcutStep && relaxation_.get_max_length() >= kMinShortcutLength)))
-        shortcuts_.emplace(scope_.shard, depths_.get_tree(), records_);
+        shortcuts_.emplace(scope_.shard, depths_.get_parents(), depths_.get_depths(), records_);
     }
     for (LocalIndex index{}; index < records_.size(); ++index)
       records_[index].value = relaxation_.get_value(index);

@@ -12,8 +12,9 @@ namespace {
 constexpr std::uint32_t kCheckInterval = 16;
 /// Hash rounds have done the work of the first interval, and two plain rounds supply the terminals.
 constexpr std::uint32_t kFirstCheckAfterHashing = 3;
-/// Before this round, a first jump needs the evidence of is_far_from_end.
+/// Before this round, and for this many rounds after a jump, a jump needs the evidence of is_far_from_end.
 constexpr std::uint32_t kUnconditionalRound = 96;
+constexpr std::uint32_t kUnconditionalDelay = 32;
 constexpr std::uint64_t kSlowShare = 8;
 constexpr std::uint64_t kSlowRoundCount = 128;
 /// A distance jump is skipped if it would lose this fraction of the next round's blocks.
@@ -58,6 +59,11 @@ std::uint64_t get_earliest_round(const Checkpoint& checkpoint, JumpRule rule) {
   const std::vector<std::uint32_t> failures = list_failed_jumps(checkpoint, rule);
   if (failures.empty()) return earliest_round;
   return std::max(earliest_round, failures.back() * (failures.size() == 1 ? kBackOff : kLongBackOff));
+}
+
+std::uint64_t get_unconditional_round(const Checkpoint& checkpoint) {
+  const std::vector<JumpCertificate>& jumps = checkpoint.quotient.jumps;
+  return jumps.empty() ? kUnconditionalRound : std::uint64_t{jumps.back().round} + kUnconditionalDelay;
 }
 
 /// Collective. Whether many states are in blocks that the last round shrank slowly, or all are in few large
@@ -112,7 +118,7 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
   if (is_forced()) {
     attempt_jump(scope, static_cast<JumpRule>(mix_bits(pack_pair(number, scope.first_newest_block)) % 2),
                  round, log);
-  } else if (!checkpoint.quotient.jumps.empty() || number >= kUnconditionalRound || is_far_from_end(scope)) {
+  } else if (number >= get_unconditional_round(checkpoint) || is_far_from_end(scope)) {
     std::uint64_t retry_round = std::numeric_limits<std::uint64_t>::max();
     for (const JumpRule rule : order_rules(scope)) {
       std::uint64_t earliest_round = get_earliest_round(checkpoint, rule);

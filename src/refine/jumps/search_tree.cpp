@@ -9,7 +9,7 @@ namespace {
 
 struct DepthLink {
   void append_path(const DepthLink& suffix) {
-    bound = std::min<std::uint64_t>(bound, std::uint64_t{length} + suffix.bound);
+    depth = std::min<std::uint64_t>(depth, std::uint64_t{length} + suffix.depth);
     length += suffix.length;
     next = suffix.next;
   }
@@ -17,7 +17,7 @@ struct DepthLink {
 
   StateId next;
   std::uint32_t length;
-  std::uint32_t bound;
+  std::uint32_t depth;
 };
 
 /// Proposes `source` as the parent of a state. The least offer wins.
@@ -34,7 +34,8 @@ struct ParentOffer {
 /// Collective. Builds the tree from the offers that `make_offers(chunks, outbox)` makes for the rows of each
 /// batch. That call may be collective.
 template <typename MakeOffers>
-SearchTree build_tree(const RefineContext& context, std::uint64_t chunks_per_batch, MakeOffers make_offers) {
+Buffer<StateId> build_tree(const RefineContext& context, std::uint64_t chunks_per_batch,
+                           MakeOffers make_offers) {
   const Shard& shard = context.shard;
   Buffer<ParentOffer> best_offers(shard.local_state_count, {LocalIndex{}, kNoState, kNoState, kNoState});
   Outbox<ParentOffer> outbox(shard.rank_count);
@@ -47,9 +48,9 @@ SearchTree build_tree(const RefineContext& context, std::uint64_t chunks_per_bat
       }
     }
   }
-  SearchTree tree{Buffer<StateId>(best_offers.size())};
-  std::ranges::transform(best_offers, tree.parents.begin(), &ParentOffer::source);
-  return tree;
+  Buffer<StateId> parents(best_offers.size());
+  std::ranges::transform(best_offers, parents.begin(), &ParentOffer::source);
+  return parents;
 }
 
 /// Collective. Each state but the start has a predecessor with a lower key.
@@ -66,7 +67,7 @@ Buffer<std::uint32_t> read_search_keys(const RefineContext& context) {
 
 }  // namespace
 
-SearchTree build_numbering_tree(const RefineContext& context) {
+Buffer<StateId> build_numbering_tree(const RefineContext& context) {
   const Shard& shard = context.shard;
   RecentStates offered_states(shard.shape.state_count);
   // The lowest source of a target has it in a patch, and is the first one that this rank visits.
@@ -90,7 +91,7 @@ SearchTree build_numbering_tree(const RefineContext& context) {
                     });
 }
 
-SearchTree build_reachability_tree(const RefineContext& context, const ForwardEdges& edges) {
+Buffer<StateId> build_reachability_tree(const RefineContext& context, const ForwardEdges& edges) {
   const Shard& shard = context.shard;
   const Buffer<std::uint32_t> keys = read_search_keys(context);
   const auto make_offers = [&](std::span<const Chunk> chunks, Outbox<ParentOffer>& outbox) {
@@ -121,15 +122,23 @@ SearchTree build_reachability_tree(const RefineContext& context, const ForwardEd
                     make_offers);
 }
 
-void SearchTree::lower_bounds(const Shard& shard, std::span<std::uint32_t> bounds) {
+void lower_depths(const Shard& shard, std::span<const StateId> parents, std::span<std::uint32_t> depths) {
   Buffer<DepthLink> links(parents.size());
   for (std::size_t index = 0; index < links.size(); ++index)
-    links[index] = {parents[index], parents[index] == kNoState ? 0U : 1U, bounds.empty() ? 0 : bounds[index]};
+    links[index] = {parents[index], 1, depths[index]};
   follow_acyclic_paths(shard, links);
-  if (!bounds.empty()) std::ranges::transform(links, bounds.begin(), &DepthLink::bound);
-  depths.resize(links.size());
-  std::ranges::transform(links, depths.begin(), &DepthLink::length);
-  has_depths = true;
+  std::ranges::transform(links, depths.begin(), &DepthLink::depth);
+}
+
+void replace_deep_parents(const Shard& shard, std::span<const std::uint32_t> depths,
+                          std::span<const StateId> substitutes, std::span<StateId> parents) {
+  Buffer<StateId> states;
+  std::ranges::remove_copy(parents, std::back_inserter(states), kNoState);
+  const Buffer<std::uint32_t> parent_depths = look_up_states(shard, depths, states);
+  const std::uint32_t* parent_depth = parent_depths.begin();
+  for (std::size_t index = 0; index < parents.size(); ++index) {
+    if (parents[index] == kNoState || *parent_depth++ >= depths[index]) parents[index] = substitutes[index];
+  }
 }
 
 }  // namespace dfamin

@@ -2,18 +2,19 @@
 
 namespace dfamin {
 
-Shortcuts::Shortcuts(const Shard& shard, const SearchTree& tree, std::span<const JumpRecord> records)
+Shortcuts::Shortcuts(const Shard& shard, std::span<const StateId> parents,
+                     std::span<const std::uint32_t> depths, std::span<const JumpRecord> records)
     : offsets_{0} {
   Buffer<Shortcut> longest(records.size(), Shortcut{});
   Buffer<LocalIndex> walkers;
   std::uint32_t max_depth = 0;
   for (LocalIndex index{}; index < records.size(); ++index) {
     offsets_.push_back(offsets_.back());
-    if (!records[index].is_active() || tree.parents[index] == kNoState) continue;
-    longest[index] = {tree.parents[index], records[index].parameter};
+    if (!records[index].is_active() || parents[index] == kNoState) continue;
+    longest[index] = {parents[index], records[index].parameter};
     walkers.push_back(index);
-    offsets_.back() += std::max(std::countr_zero(tree.depths[index]) + 1 - kMinLevel, 0);
-    max_depth = std::max(max_depth, tree.depths[index]);
+    offsets_.back() += std::max(std::countr_zero(depths[index]) + 1 - kMinLevel, 0);
+    max_depth = std::max(max_depth, depths[index]);
   }
   shortcuts_.assign(offsets_.back(), Shortcut{});
   max_depth = all_reduce_value(shard.communicator, max_depth, std::ranges::max);
@@ -22,7 +23,7 @@ Shortcuts::Shortcuts(const Shard& shard, const SearchTree& tree, std::span<const
   for (int level = 1; level < static_cast<int>(std::bit_width(max_depth)); ++level) {
     ancestors.clear();
     for (const LocalIndex index : walkers) {
-      if (std::countr_zero(tree.depths[index]) < level || longest[index].ancestor == kNoState) continue;
+      if (std::countr_zero(depths[index]) < level || longest[index].ancestor == kNoState) continue;
       walkers[ancestors.size()] = index;
       ancestors.push_back(longest[index].ancestor);
     }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "automaton/certificate.h"
-#include "refine/jumps/search_tree.h"
+#include "shard/lookup.h"
 
 namespace dfamin {
 
@@ -10,8 +10,10 @@ namespace dfamin {
 /// logarithmic number of steps. Building them takes one lookup per active state.
 class Shortcuts {
  public:
-  /// Collective. Shortcuts pass only through the active states of `records`, which are by LocalIndex.
-  Shortcuts(const Shard& shard, const SearchTree& tree, std::span<const JumpRecord> records);
+  /// Collective. Each of `parents` is kNoState or one level shallower than its child. Shortcuts pass only
+  /// through the active states of `records`. All three are by LocalIndex.
+  Shortcuts(const Shard& shard, std::span<const StateId> parents, std::span<const std::uint32_t> depths,
+            std::span<const JumpRecord> records);
 
   /// Calls `visit(ancestor, distance)` for the shortcuts of a state along which a value of `length` keeps at
   /// least the parameter of each state before the ancestor.

@@ -5,15 +5,14 @@
 namespace dfamin {
 namespace {
 
-/// Following the tree costs about this many steps. The search does so after as many, after twice as many, and
-/// so on.
-constexpr std::uint64_t kFirstTreeStep = 64;
+/// Following the tree costs about this many steps. The search does so at intervals of as many, which
+/// later grow.
+constexpr std::uint64_t kTreeInterval = 64;
 
 /// Collective. Whether the transitions of a sample of the states offer almost no shortcut to `depths`.
 bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_t> depths) {
   constexpr std::uint32_t kSampledChunkCount = 64;
   constexpr std::uint32_t kSampledRowSpacing = 16;
-  constexpr std::uint64_t kToleratedLength = 8;
   constexpr std::uint64_t kRowsPerToleratedShortcut = 1024;
   const Shard& shard = context.shard;
   const std::uint32_t stride = shard.placement.get_chunk_count() / kSampledChunkCount + 1;
@@ -32,7 +31,7 @@ bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_
   const Buffer<std::uint32_t> target_depths = look_up_states(shard, depths, targets);
   auto balance = static_cast<std::int64_t>(sources.size());
   for (std::size_t edge = 0; edge < targets.size(); ++edge) {
-    if (target_depths[edge] > depths[sources[edge / shard.shape.symbol_count]] + kToleratedLength)
+    if (target_depths[edge] > depths[sources[edge / shard.shape.symbol_count]] + 1)
       balance -= kRowsPerToleratedShortcut;
   }
   return all_reduce_value(shard.communicator, balance) >= 0;
@@ -64,67 +63,120 @@ class OfferCache {
   Buffer<StateId> new_states_;
 };
 
+/// A breadth-first search that corrects its labels. The length of a value is the complement of a depth, so
+/// that 0 is infinite.
+class DepthSearch {
+ public:
+  DepthSearch(const RefineContext& context, const ForwardEdges& edges)
+      : shard_(context.shard),
+        edges_(edges),
+        relaxation_(context, shard_.local_state_count),
+        improvers_(shard_.local_state_count, kNoState) {}
+
+  void lower_depth(LocalIndex index, std::uint32_t depth) {
+    relaxation_.raise_value(index, pack_pair(~depth, 0));
+  }
+
+  /// Collective. Returns whether the search goes on.
+  bool run_step() {
+    return relaxation_.run_step(std::bind_front(&DepthSearch::expand_state, this),
+                                [&](std::span<const Offer> offers) {
+                                  for (const Offer& offer : offers) receive_offer(offer);
+                                });
+  }
+
+  Buffer<std::uint32_t> copy_depths() const {
+    Buffer<std::uint32_t> depths(shard_.local_state_count);
+    for (LocalIndex index{}; index < depths.size(); ++index)
+      depths[index] = ~get_high(relaxation_.get_value(index));
+    return depths;
+  }
+
+  /// Collective. Carries the depths down the tree of `parents`. From the second call on, first mends that
+  /// tree, which makes this a policy iteration.
+  void follow_tree(std::span<StateId> parents) {
+    Buffer<std::uint32_t> depths = copy_depths();
+    if (std::exchange(records_improvers_, true)) mend_tree(depths, parents);
+    lower_depths(shard_, parents, depths);
+    for (LocalIndex index{}; index < depths.size(); ++index) lower_depth(index, depths[index]);
+  }
+
+  /// Collective.
+  void mend_tree(std::span<const std::uint32_t> depths, std::span<StateId> parents) const {
+    replace_deep_parents(shard_, depths, improvers_, parents);
+  }
+
+ private:
+  void receive_offer(const Offer& offer) {
+    const LocalIndex index = shard_.placement.locate_state(offer.state).index;
+    if (offer.get_value() <= relaxation_.get_value(index)) return;
+    relaxation_.raise_value(index, offer.get_value());
+    improvers_[index] = offer.argument;
+  }
+
+  void expand_state(LocalIndex index, std::uint64_t value) {
+    Offer offer{kNoState, records_improvers_ ? shard_.get_state(index) : kNoState, get_high(value) - 1, 0};
+    for (const StateId target : cache_.insert_offers(edges_.get_targets(index), offer.length)) {
+      offer.state = target;
+      if (const Rank rank = shard_.placement.locate_state(target).rank; rank == shard_.rank) {
+        receive_offer(offer);
+      } else {
+        relaxation_.send_offer(rank, offer);
+      }
+    }
+  }
+
+  const Shard& shard_;
+  const ForwardEdges& edges_;
+  Relaxation relaxation_;
+  OfferCache cache_;
+  /// The predecessor whose offer last lowered the depth of each state. Until there is a tree to mend, the
+  /// offers save those bytes.
+  Buffer<StateId> improvers_;
+  bool records_improvers_ = false;
+};
+
 }  // namespace
 
 StateDepths::StateDepths(const RefineContext& context, Buffer<LocalIndex> roots)
     : context_(context), roots_(std::move(roots)) {
+  const Shard& shard = context.shard;
   const bool is_ordered =
-      all_reduce_value(context.shard.communicator, context.checkpoint.quotient.search_depths.size()) == 0;
-  if (is_ordered && context.shard.shape.start_state == 0) {
-    tree_ = build_numbering_tree(context);
-    for (const LocalIndex root : roots_) tree_->parents[root] = kNoState;
-    tree_->compute_depths(context.shard);
-    depths_ = tree_->depths;
+      all_reduce_value(shard.communicator, context.checkpoint.quotient.search_depths.size()) == 0;
+  if (is_ordered && shard.shape.start_state == 0) {
+    parents_ = build_numbering_tree(context);
+    depths_.assign(shard.local_state_count, kNoState);
+    for (const LocalIndex root : roots_) {
+      (*parents_)[root] = kNoState;
+      depths_[root] = 0;
+    }
+    lower_depths(shard, *parents_, depths_);
     if (is_breadth_first(context, depths_)) return;
   }
   compute_exact_depths();
 }
 
-const SearchTree& StateDepths::get_tree() {
-  if (!tree_) tree_ = build_reachability_tree(context_, ForwardEdges(context_));
-  if (!tree_->has_depths) tree_->compute_depths(context_.shard);
-  return *tree_;
+std::span<const StateId> StateDepths::get_parents() {
+  if (!parents_) {
+    parents_ = build_reachability_tree(context_, ForwardEdges(context_));
+    replace_deep_parents(context_.shard, depths_, Buffer<StateId>(depths_.size(), kNoState), *parents_);
+  }
+  return *parents_;
 }
 
-// The length of a value is the complement of a depth, so that 0 is infinite.
 void StateDepths::compute_exact_depths() {
-  const Shard& shard = context_.shard;
   const ForwardEdges edges(context_);
-  Relaxation relaxation(context_, shard.local_state_count);
-  OfferCache cache;
-  const auto offer_value = [&](StateId state, std::uint64_t value) {
-    const StateLocation owner = shard.placement.locate_state(state);
-    if (owner.rank == shard.rank) {
-      relaxation.raise_value(owner.index, value);
-    } else {
-      relaxation.send_offer(owner.rank, {state, 0, get_high(value), 0});
-    }
-  };
-  const auto expand_state = [&](LocalIndex index, std::uint64_t value) {
-    for (const StateId target : cache.insert_offers(edges.get_targets(index), get_high(value) - 1))
-      offer_value(target, value - kUnitLength);
-  };
-  const auto receive_offers = [&](std::span<const Offer> offers) {
-    for (const Offer& offer : offers) offer_value(offer.state, offer.get_value());
-  };
-  const auto copy_depths = [&] {
-    depths_.resize(shard.local_state_count);
-    for (LocalIndex index{}; index < depths_.size(); ++index)
-      depths_[index] = ~get_high(relaxation.get_value(index));
-  };
-
-  for (const LocalIndex root : roots_) relaxation.raise_value(root, pack_pair(kNoState, 0));
-  std::uint64_t tree_step = context_.options.jump_mode == JumpMode::kForced ? 1 : kFirstTreeStep;
-  for (std::uint64_t step = 1; relaxation.run_step(expand_state, receive_offers); ++step) {
+  DepthSearch search(context_, edges);
+  for (const LocalIndex root : roots_) search.lower_depth(root, 0);
+  std::uint64_t tree_step = context_.options.jump_mode == JumpMode::kForced ? 1 : kTreeInterval;
+  for (std::uint64_t step = 1; search.run_step(); ++step) {
     if (step != tree_step) continue;
-    tree_step *= 2;
-    copy_depths();
-    if (!tree_) tree_ = build_reachability_tree(context_, edges);
-    tree_->lower_bounds(shard, depths_);
-    for (LocalIndex index{}; index < depths_.size(); ++index)
-      relaxation.raise_value(index, pack_pair(~depths_[index], 0));
+    tree_step += std::max(std::min(step, kTreeInterval), step / 2);
+    if (!parents_) parents_ = build_reachability_tree(context_, edges);
+    search.follow_tree(*parents_);
   }
-  copy_depths();
+  depths_ = search.copy_depths();
+  if (parents_) search.mend_tree(depths_, *parents_);
 }
 
 }  // namespace dfamin

@@ -19,15 +19,18 @@ class StateDepths {
 
   std::uint32_t get_depth(LocalIndex index) const { return depths_[index]; }
 
-  /// Collective. The tree has its depths.
-  const SearchTree& get_tree();
+  std::span<const std::uint32_t> get_depths() const { return depths_; }
+
+  /// Collective. Returns for most states a predecessor that is one level shallower, and kNoState for the
+  /// others. They depend on the topology and on timing.
+  std::span<const StateId> get_parents();
 
  private:
   void compute_exact_depths();
 
   const RefineContext& context_;
   Buffer<LocalIndex> roots_;
-  std::optional<SearchTree> tree_;
+  std::optional<Buffer<StateId>> parents_;
   Buffer<std::uint32_t> depths_;
 };
 
