@@ -82,7 +82,7 @@ class Simulation {
 
   void check_result(MemberIndex node, const OperationResult& result) {
     routed_sizes_.push_back(result.max_routed_size);
-    if (is_connected(0, node)) ASSERT_EQ(result.step_cost_kib, kStepCostKib);
+    ASSERT_TRUE(!is_connected(0, node) || result.step_cost_kib == kStepCostKib);
     for (MemberIndex peer = 0; peer < node_count_; ++peer) {
       if (!is_connected(peer, node)) continue;
       ASSERT_TRUE(std::ranges::equal(result.payloads[peer], make_payload(peer, node)))
