@@ -1,46 +1,61 @@
 #include "job/worker/speed_probe.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <thread>
+#include <random>
 
-#include "base/hash.h"
+#include "job/worker/system_clocks.h"
 
 namespace dfamin {
 namespace {
 
 constexpr int kRankNiceIncrement = 5;
 
-/// Returns the steps per second. Like a round, a step hashes and updates a table in the second-level cache.
-double run_kernel(Clock::time_point start_time, Clock::duration duration) {
-  constexpr std::size_t kTableSize = 1 << 15;
-  std::vector<std::uint64_t> table(kTableSize);
-  volatile std::uint64_t* const entries = table.data();
-  std::uint64_t step_count = 0;
-  for (Clock::time_point now = Clock::now(); now < start_time + duration; now = Clock::now()) {
-    for (std::uint64_t step = step_count; step < step_count + kTableSize; ++step) {
-      const std::uint64_t hash = mix_bits(step);
-      entries[hash % kTableSize] = entries[(hash >> 32) % kTableSize] + hash;
-    }
-    if (now >= start_time) step_count += kTableSize;
-  }
-  return static_cast<double>(step_count) / std::chrono::duration<double>(duration).count();
+struct ThreadSample {
+  double cpu_seconds = 0;
+  double sort_count = 0;
+};
+
+/// Sorting mixes branches, loads and arithmetic, so that no single unit of a processor decides its speed.
+ThreadSample sort_until(Clock::time_point deadline) {
+  std::array<std::uint32_t, 4096> values{};
+  std::minstd_rand random;
+  const std::chrono::microseconds start_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  ThreadSample sample;
+  do {
+    std::ranges::generate(values, std::ref(random));
+    std::ranges::sort(values);
+    random.seed(values[1] + random());
+    ++sample.sort_count;
+  } while (Clock::now() < deadline);
+  sample.cpu_seconds =
+      std::chrono::duration<double>(read_clock(CLOCK_THREAD_CPUTIME_ID) - start_time).count();
+  return sample;
 }
 
-double measure_speed(unsigned thread_count, Clock::duration duration) {
+NodeSpeed measure_speed(unsigned thread_count, std::chrono::milliseconds duration) {
   // The first period uses up the quota that the idle node has left.
   const Clock::time_point start_time = Clock::now() + kQuotaPeriod;
-  std::vector<std::future<double>> speeds(thread_count);
-  for (std::future<double>& speed : speeds) {
-    speed = std::async(std::launch::async, [=] {
+  std::vector<std::future<ThreadSample>> samples(thread_count);
+  for (std::future<ThreadSample>& sample : samples) {
+    sample = std::async(std::launch::async, [=] {
       lower_thread_priority();
-      return run_kernel(start_time, duration);
+      sort_until(start_time);
+      return sort_until(start_time + duration);
     });
   }
-  double total_speed = 0;
-  for (std::future<double>& speed : speeds) total_speed += speed.get();
-  return total_speed / thread_count;
+  ThreadSample total;
+  for (std::future<ThreadSample>& future : samples) {
+    const ThreadSample sample = future.get();
+    total = {total.cpu_seconds + sample.cpu_seconds, total.sort_count + sample.sort_count};
+  }
+  const NodeSpeed speed{total.cpu_seconds / thread_count / std::chrono::duration<double>(duration).count(),
+                        total.sort_count / total.cpu_seconds};
+  spdlog::info("event=speed_measured cpu_share={:.2f} processor_speed={:.0f}", speed.cpu_share,
+               speed.processor_speed);
+  return speed;
 }
 
 }  // namespace
