@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "verify/kernels/digit_sums.h"
+#include "verify/kernels/expected_traces.h"
 #include "verify/kernels/row_sweep.h"
 
 namespace dfamin::verify {
@@ -26,20 +26,11 @@ void read_traces(const Context& context, const OutputArray<Trace>& traces) {
   traces.synchronize_ranks();
 }
 
-void check_trace(const TraceCertificate& certificate, StateId state, Label label, const Trace& trace,
-                 const DigitSums& sums) {
-  std::uint32_t history = start_history(certificate.seed, label);
-  DigitSum last_sum = 0;
-  for (std::uint32_t pass = 0; pass < certificate.pass_count; ++pass) {
-    TraceWord expected = 0;
-    for (std::uint32_t round = 0; round < kHashRoundsPerPass; ++round) {
-      expected = expected << kDigitBits | compute_digit(history, std::exchange(last_sum, sums[round][pass]));
-      history = extend_history(history, get_digit(trace[pass], round));
-    }
-    if (trace[pass] != expected)
-      fail_check("output state {} has the trace word {:#x} in pass {}, expected {:#x}", state, trace[pass],
-                 pass, expected);
-  }
+void check_trace(StateId state, const Trace& trace, const Trace& expected) {
+  if (std::bit_cast<Uint128>(trace) == std::bit_cast<Uint128>(expected)) return;
+  const std::size_t pass = std::ranges::mismatch(trace, expected).in1 - trace.begin();
+  fail_check("output state {} has the trace word {:#x} in pass {}, expected {:#x}", state, trace[pass], pass,
+             expected[pass]);
 }
 
 }  // namespace
@@ -62,9 +53,10 @@ Buffer<std::uint64_t> check_traces(const Context& context) {
       const std::span<const DigitSums> sums =
           summer.sum_digits(piece.rows, piece.select_patches(target_traces));
       const std::span<const Trace> own_traces = traces.select_range(piece.range);
+      const Buffer<Trace> expected =
+          compute_expected_traces(certificate, piece.rows.labels, own_traces, sums);
       for (StateId row = 0; row < own_traces.size(); ++row)
-        check_trace(certificate, piece.range.first_state + row, piece.rows.labels[row], own_traces[row],
-                    sums[row]);
+        check_trace(piece.range.first_state + row, own_traces[row], expected[row]);
       progress.totals.trace_count += own_traces.size();
     }
   };

@@ -14,6 +14,16 @@ constexpr std::size_t kMaxPackedRowCount = std::size_t{1} << kMaxChunkBits;
 /// Sent members are retained across batches, up to one per this many local states.
 constexpr std::size_t kStatesPerRetainedMember = 8;
 
+constexpr std::size_t kPrefetchRowCount = 8;
+
+/// The processor's own prefetcher takes over in longer rows.
+void prefetch_row(std::span<const std::uint32_t> words) {
+  constexpr std::size_t kWordsPerCacheLine = 16;
+  for (std::size_t word = 0; word < std::min(words.size(), 5 * kWordsPerCacheLine);
+       word += kWordsPerCacheLine)
+    __builtin_prefetch(&words[word]);
+}
+
 /// Returns the output state of each local state whose representative is in another chunk.
 Buffer<StateId> list_distant_members(const Context& context, std::span<const StateId> state_map) {
   Buffer<StateId> output_states;
@@ -65,14 +75,9 @@ MemberTable::MemberTable(const Context& context, std::span<const StateId> state_
 }
 
 void MemberTable::add_to_slots(std::span<const MemberRow> rows, std::span<const StateId> slots) {
-  constexpr std::size_t kPrefetchRowCount = 8;
-  constexpr std::size_t kWordsPerCacheLine = 16;
   const auto get_entry = [&](std::size_t index) { return &(*table_)[slots[index] * (1 + row_size_)]; };
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    const std::uint32_t* later_entry = get_entry(std::min(index + kPrefetchRowCount, rows.size() - 1));
-    for (std::size_t word = 0; word <= std::min(row_size_, 4 * kWordsPerCacheLine);
-         word += kWordsPerCacheLine)
-      __builtin_prefetch(later_entry + word);
+    prefetch_row({get_entry(std::min(index + kPrefetchRowCount, rows.size() - 1)), 1 + row_size_});
     std::uint32_t* entry = get_entry(index);
     const std::atomic_ref status(entry[0]);
     std::uint32_t seen = status.load(std::memory_order_relaxed);
@@ -103,7 +108,9 @@ void MemberTable::add_members(std::span<const MemberRow> members) {
   added_rows_.clear();
   added_slots_.clear();
   const Rank rank = context_.shard.rank;
-  for (const MemberRow& member : members) {
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    remote_indexes_.prefetch(members[std::min(index + kPrefetchDistance, members.size() - 1)].output_state);
+    const MemberRow member = members[index];
     const StateLocation owner = slots_.is_shared() ? StateLocation{rank, LocalIndex(member.output_state)}
                                                    : context_.layout.locate_state(member.output_state);
     if (owner.rank == rank) {
@@ -134,7 +141,9 @@ void MemberTable::add_remote_member(Rank owner, MemberRow member) {
 void MemberTable::write_members(std::span<const UnsentMember> members, ByteWriter& writer) {
   Buffer<StateId> output_states;
   dense_rows_.resize_rows(0, row_size_ - 1);
-  for (const UnsentMember& member : members) {
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    prefetch_row(get_remote_row(members[std::min(index + kPrefetchRowCount, members.size() - 1)].index));
+    const UnsentMember member = members[index];
     const std::span<const std::uint32_t> row = get_remote_row(member.index);
     output_states.push_back(member.output_state);
     dense_rows_.labels.push_back(row[0]);
