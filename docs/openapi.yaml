@@ -283,7 +283,24 @@ components:
           description: Set if part of the input, or of a complete job's result, cannot be read.
           enum: [unreachable, lost, null]
         phase: {enum: [load, reachability, index, rounds, output, verification, done, null]}
-        phase_seconds: {type: object, additionalProperties: {type: number}}
+        step:
+          description: The position within the phase, while the job computes. Names may change between releases.
+          type: [object, "null"]
+          additionalProperties: false
+          properties:
+            name: {type: [string, "null"]}
+            fraction: {type: [number, "null"], description: "From 0 to 1, if the length of the step is known."}
+            seconds_left: {type: [number, "null"]}
+            exchange_count: {type: integer, description: Exchanges between the nodes in this step.}
+        phase_seconds:
+          description: Also has `upload`, `queue` and, after a fault, `outage`. The sum is `elapsed_seconds`.
+          type: object
+          additionalProperties: {type: number}
+        elapsed_seconds: {type: number, description: "From `created_at` to `finished_at`, or to now."}
+        seconds_left: {type: [number, "null"], description: An estimate. Null at least until the rounds end.}
+        last_progress_at: {type: [number, "null"], description: "Of the last step, exchange or uploaded segment."}
+        last_checkpoint_at: {type: [number, "null"]}
+        uploaded_state_count: {type: integer, description: "Only while the job is uploading, and not in lists."}
         phase_bytes_sent: {type: object, additionalProperties: {$ref: "#/components/schemas/PerNode"}}
         round: {type: integer, description: Refinement rounds executed.}
         committed_round: {type: integer, description: Never decreases within an attempt.}
@@ -312,6 +329,14 @@ components:
         queue_position: {type: [integer, "null"], description: "Of a queued job; 1 runs next."}
         worker_count: {type: integer}
         workers: {type: array, items: {type: integer}, description: Node IDs.}
+        slow_nodes:
+          description: Workers for which the others wait, or that got a smaller share of the work.
+          type: array
+          items: {type: integer}
+        excluded_nodes:
+          description: Nodes that the job has lost, or that it avoids after a fault.
+          type: array
+          items: {type: integer}
         bytes_sent: {$ref: "#/components/schemas/PerNode"}
         peak_memory_bytes: {$ref: "#/components/schemas/PerNode"}
         input_digest: *digest

@@ -79,16 +79,7 @@ class JobService {
   /// Seals and queues the job, unless it is already sealed, and returns its status.
   virtual nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) = 0;
 
-  /// Returns an object with these fields; digests are 16 hexadecimal digits and times are Unix seconds:
-  ///   name, job_id, revision, state, reason (or null), priority, queue_position (or null),
-  ///   phase (or null), phase_seconds {phase: seconds},
-  ///   phase_bytes_sent {phase: {mean, max}}, round, committed_round, attempt, recovery_count,
-  ///   recoveries [{resumed_from_round, phase, cause, time}], state_count, symbol_count, reached_state_count
-  ///   (or null), block_count, blocks_by_round [[round, block_count]], numbering_digest (or null),
-  ///   worker_count, workers [node ID], bytes_sent {mean, max}, peak_memory_bytes {mean, max}, input_bytes,
-  ///   created_at, submitted_at (or null), finished_at (or null), and, null until the job is complete:
-  ///   minimal_state_count, minimal_start_state, digest, reachable_state_count; input_digest is null until it
-  ///   is sealed.
+  /// Returns the object that docs/openapi.yaml calls Status.
   virtual nlohmann::json get_status(const std::string& name) = 0;
 
   /// Returns the status once its `revision` exceeds `revision`, or after `timeout`.

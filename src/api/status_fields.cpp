@@ -15,8 +15,10 @@ bool has_job_ended(const nlohmann::json& status) {
 }
 
 std::string format_job_state(const nlohmann::json& status) {
+  std::string text = format_field(status, "state");
+  if (text == "queued") text += ", position " + format_field(status, "queue_position");
   const std::string data_status = format_field(status, "data_status");
-  return format_field(status, "state") + (data_status == "-" ? "" : ", data " + data_status);
+  return text + (data_status == "-" ? "" : ", data " + data_status);
 }
 
 int find_phase_index(const std::string& name) {
@@ -40,19 +42,14 @@ std::string format_field(const nlohmann::json& object, const std::string& name) 
 }
 
 std::string format_elapsed_time(const nlohmann::json& status) {
-  const nlohmann::json& start = status.at("submitted_at");
-  const nlohmann::json& end = status.at("finished_at");
-  if (start.is_null()) return "-";
-  const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
-  return format_duration(
-      std::max(0.0, (end.is_null() ? now.count() : end.get<double>()) - start.get<double>()));
+  return format_duration(status.value("elapsed_seconds", 0.0));
 }
 
 std::vector<std::pair<std::string, double>> list_phase_times(const nlohmann::json& status) {
   std::vector<std::pair<std::string, double>> times;
   for (const auto& item : status.at("phase_seconds").items()) times.emplace_back(item.key(), item.value());
   std::ranges::stable_sort(times, {}, [](const auto& time) {
-    return std::pair(time.first != "upload", find_phase_index(time.first));
+    return std::tuple(time.first == "outage", time.first != "upload", find_phase_index(time.first));
   });
   return times;
 }

@@ -12,7 +12,8 @@ namespace dfamin {
 /// Whether the job is complete, failed or cancelled.
 bool has_job_ended(const nlohmann::json& status);
 
-/// The state, followed by the `data_status` if it is set: for example "complete, data lost".
+/// The state, followed by the `queue_position` and the `data_status` if they are set: for example "complete,
+/// data lost".
 std::string format_job_state(const nlohmann::json& status);
 
 /// Returns the value of the Phase called `name`, or -1.
@@ -23,7 +24,7 @@ std::string format_time(std::time_t unix_seconds);
 /// The suffix of `name` selects the unit. Returns "-" for a field that is missing, null or empty.
 std::string format_field(const nlohmann::json& object, const std::string& name);
 
-/// The time from the submission to the end of the job, or to now.
+/// The time from the start of the upload to the end of the job, or to now.
 std::string format_elapsed_time(const nlohmann::json& status);
 
 /// Returns the entries of `phase_seconds` in order of execution.

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "api/client_config.h"
+#include "api/progress_text.h"
 #include "api/status_fields.h"
 #include "base/units.h"
 
@@ -61,6 +62,9 @@ void print_status(const nlohmann::json& status, bool is_json) {
     if (!status.value(name, nlohmann::json()).is_null())
       fmt::print("{}: {}\n", name, format_field(status, name));
   }
+  for (const auto& [label, text] : summarize_progress(status)) fmt::print("{}: {}\n", label, text);
+  for (const nlohmann::json& recovery : status.at("recoveries"))
+    fmt::print("recovery: {}\n", describe_recovery(recovery));
   fmt::print("elapsed: {}\n", format_elapsed_time(status));
   for (const auto& [phase, seconds] : list_phase_times(status))
     fmt::print("  {}: {}\n", phase, format_duration(seconds));

@@ -32,14 +32,14 @@ void run_jobs(const ClientOptions& options) {
     state_width = std::max(state_width, format_job_state(job).size());
   }
   const auto print_row = [&](std::string_view name, std::string_view state, const auto&... cells) {
-    fmt::print("{:<{}}  {:<{}}  {:<12}  {:>7}  {:>13}  {:>13}  {:>11}\n", name, name_width, state,
+    fmt::print("{:<{}}  {:<{}}  {:<12}  {:>7}  {:>13}  {:>13}  {:>13}  {:>11}\n", name, name_width, state,
                state_width, cells...);
   };
-  print_row("NAME", "STATE", "PHASE", "ROUND", "STATES", "BLOCKS", "ELAPSED");
+  print_row("NAME", "STATE", "PHASE", "ROUND", "INPUT STATES", "BLOCKS", "RESULT STATES", "ELAPSED");
   for (const json& job : jobs) {
     print_row(format_field(job, "name"), format_job_state(job), format_field(job, "phase"),
               format_field(job, "round"), format_field(job, "state_count"), format_field(job, "block_count"),
-              format_elapsed_time(job));
+              format_field(job, "minimal_state_count"), format_elapsed_time(job));
   }
 }
 

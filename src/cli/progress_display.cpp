@@ -23,6 +23,17 @@ std::size_t get_terminal_width() {
                                                                          : kDefaultTerminalWidth;
 }
 
+std::string format_line(const std::string& stage, const std::string& details) {
+  std::string line = fmt::format("{}: {}", stage, details);
+  std::ranges::replace_if(
+      line, [](unsigned char character) { return std::iscntrl(character) != 0; }, ' ');
+  return line;
+}
+
+void print_log_line(const std::string& line) {
+  fmt::print(stderr, "{:%T} {}\n", fmt::localtime(std::time(nullptr)), line);
+}
+
 }  // namespace
 
 ProgressDisplay::ProgressDisplay() : is_terminal_(isatty(STDERR_FILENO) == 1) {}
@@ -41,16 +52,21 @@ void ProgressDisplay::show_message(const std::string& stage, const std::string& 
   if (stage == stage_ && now < next_update_time_) return;
   stage_ = stage;
   next_update_time_ = now + (is_terminal_ ? kTerminalInterval : kLogInterval);
-  std::string line = fmt::format("{}: {}", stage, details);
-  std::ranges::replace_if(
-      line, [](unsigned char character) { return std::iscntrl(character) != 0; }, ' ');
+  std::string line = format_line(stage, details);
   if (is_terminal_) {
     line = fmt::format("[{:-<{}}] {}", std::string(static_cast<std::size_t>(fraction_ * kBarWidth), '#'),
                        kBarWidth, line);
     fmt::print(stderr, "\r{:.{}}\x1b[K", line, get_terminal_width() - 1);
   } else {
-    fmt::print(stderr, "{:%T} {}\n", fmt::localtime(std::time(nullptr)), line);
+    print_log_line(line);
   }
+}
+
+void ProgressDisplay::show_event(const std::string& kind, const std::string& details) {
+  const std::scoped_lock lock(mutex_);
+  if (is_terminal_) std::fputs("\r\x1b[K", stderr);
+  print_log_line(format_line(kind, details));
+  next_update_time_ = {};
 }
 
 void ProgressDisplay::finish_line() {

@@ -20,6 +20,9 @@ class ProgressDisplay {
   /// Leaves the bar as it is.
   void show_message(const std::string& stage, const std::string& details);
 
+  /// Prints a whole line that stays.
+  void show_event(const std::string& kind, const std::string& details);
+
   /// Keeps the current line on a terminal.
   void finish_line();
 

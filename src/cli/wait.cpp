@@ -1,12 +1,12 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 
+#include "api/progress_text.h"
 #include "api/status_fields.h"
 #include "base/clock.h"
 #include "base/periodic_task.h"
 #include "base/units.h"
-#include "checkpoint/checkpoint.h"
 #include "cli/client_commands.h"
 
 namespace dfamin {
@@ -19,36 +19,34 @@ constexpr milliseconds kPollTimeout{2000};
 /// A request may finish this long after the deadline, so that even `--timeout 0` gets one answer.
 constexpr milliseconds kLastRequestTimeout{3000};
 
-/// The phases have equal shares. That of the rounds fills as the block count nears its upper bound.
-double estimate_fraction(const json& status) {
-  if (status.at("state") == "complete") return 1;
-  const int phase_index = find_phase_index(format_field(status, "phase"));
-  double finished_phase_count = phase_index;
-  if (phase_index == static_cast<int>(Phase::kRounds)) {
-    finished_phase_count += status.at("block_count").get<double>() / status.at("state_count").get<double>();
-  } else if (const json reached_count = status.value("reached_state_count", json());
-             !reached_count.is_null()) {
-    finished_phase_count += reached_count.get<double>() / status.at("state_count").get<double>();
-  }
-  return finished_phase_count / static_cast<int>(Phase::kDone);
-}
+/// Progress is published twice a second, but a large cluster counts its exchanges only every 3 s.
+constexpr double kMinReportedIdleSeconds = 5;
 
 std::string describe_progress(const json& status) {
-  if (!status.at("reason").is_null()) return status.at("reason");
-  if (status.at("state") == "queued")
-    return fmt::format("position {}, {}", format_field(status, "queue_position"),
-                       format_elapsed_time(status));
-  if (status.at("phase").is_null()) return format_elapsed_time(status);
-  if (!status.value("reached_state_count", json()).is_null()) {
-    return fmt::format("{} of {} states reached, {}", format_field(status, "reached_state_count"),
-                       format_field(status, "state_count"), format_elapsed_time(status));
+  std::vector<std::string> items;
+  if (const double seconds = get_idle_seconds(status); seconds >= kMinReportedIdleSeconds)
+    items.push_back("no progress for " + format_duration(seconds));
+  items.push_back(status.at("state") == "complete"
+                      ? fmt::format("round {}, {} result states", format_field(status, "round"),
+                                    format_field(status, "minimal_state_count"))
+                      : describe_position(status));
+  if (!status.at("reason").is_null()) items.push_back(status.at("reason"));
+  items.push_back(format_elapsed_time(status) + " elapsed");
+  if (status.at("state") == "running") items.push_back("time left " + describe_time_left(status));
+  std::erase(items, "");
+  return fmt::to_string(fmt::join(items, "; "));
+}
+
+/// Shows the recoveries and the node warnings that are new in `status`. `previous` is null at first.
+void show_events(ProgressDisplay& display, const json& previous, const json& status) {
+  for (const json& recovery : status.at("recoveries")) {
+    if (previous.is_null() || std::ranges::count(previous.at("recoveries"), recovery) == 0)
+      display.show_event("recovery", describe_recovery(recovery));
   }
-  std::string text = fmt::format("round {}, {} blocks, ", format_field(status, "round"),
-                                 format_field(status, "block_count"));
-  if (const double seconds = status.at("phase_seconds").value("rounds", 0.0); seconds > 0) {
-    text += fmt::format("{} blocks/s, ", abbreviate_count(status.at("block_count").get<double>() / seconds));
+  for (const auto& warning : list_node_warnings(status)) {
+    if (previous.is_null() || std::ranges::count(list_node_warnings(previous), warning) == 0)
+      display.show_event(warning.first, warning.second);
   }
-  return text + format_elapsed_time(status);
 }
 
 /// Updates `status` until the job ends or `deadline` passes.
@@ -62,7 +60,7 @@ void poll_status(const ClientOptions& options, JobId job_id, Clock::time_point d
   json next_status = client.get_status(options.job_name);
   if (job_id == 0) job_id = next_status.at("job_id");
   while (next_status.at("job_id") == job_id) {
-    status = next_status;
+    show_events(display, std::exchange(status, next_status), next_status);
     display.show_progress(format_field(status, status.at("state") == "running" ? "phase" : "state"),
                           estimate_fraction(status), describe_progress(status));
     const auto remaining = std::chrono::ceil<milliseconds>(deadline - Clock::now());

@@ -56,7 +56,7 @@ class NodeJobService : public JobService {
 
   nlohmann::json get_status(const std::string& name) override {
     require_quorum();
-    return report_job(read_job(node_.etcd, name));
+    return report_job_in_detail(read_job(node_.etcd, name));
   }
 
   nlohmann::json wait_for_status(const std::string& name, std::int64_t revision,
@@ -78,7 +78,7 @@ class NodeJobService : public JobService {
     for (;;) {
       const Job job = read_job(node_.etcd, name);
       if (std::max(job.revision, job.progress_revision) > revision || Clock::now() >= deadline)
-        return report_job(job);
+        return report_job_in_detail(job);
       wait_for_change(job);
     }
   }
@@ -142,6 +142,13 @@ class NodeJobService : public JobService {
     const Readability readability = get_audit_record(node_.membership).get_readability(job);
     status["data_status"] = describe_readability(readability);
     if (readability != Readability::kReadable) status["reason"] = explain_readability(job, readability);
+    return status;
+  }
+
+  nlohmann::json report_job_in_detail(const Job& job) const {
+    nlohmann::json status = report_job(job);
+    if (job.record.state == JobState::kUploading)
+      add_upload_progress(read_upload_progress(node_.etcd, job.name), status);
     return status;
   }
 

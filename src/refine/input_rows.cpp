@@ -1,6 +1,25 @@
 #include "refine/input_rows.h"
 
 namespace dfamin {
+namespace {
+
+/// Each batch waits for its slowest range, so it must be large.
+constexpr std::uint64_t kReadBatchBytes = 128 << 20;
+
+std::vector<SharedBytes> read_with_progress(const Shard& shard, std::span<const PieceLocation> pieces) {
+  std::vector<SharedBytes> contents;
+  for (std::size_t end = 0; end < pieces.size();) {
+    const std::size_t first = end;
+    shard.report_step({"reading rows", first, pieces.size()});
+    for (std::uint64_t bytes = 0; end < pieces.size() && bytes < kReadBatchBytes; ++end)
+      bytes += pieces[end].range.size;
+    std::ranges::move(read_pieces(shard.store, pieces.subspan(first, end - first)),
+                      std::back_inserter(contents));
+  }
+  return contents;
+}
+
+}  // namespace
 
 std::vector<ChunkBatch> plan_batches(const Shard& shard, std::uint32_t first_chunk,
                                      std::uint64_t chunks_per_rank) {
@@ -28,7 +47,7 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
   std::vector<PieceLocation> missing = locate_owned_pieces(shard, dataset);
   std::erase_if(missing,
                 [&](const PieceLocation& piece) { return pieces_.contains(get_chunk_start(piece)); });
-  std::vector<SharedBytes> contents = read_pieces(shard.store, missing);
+  std::vector<SharedBytes> contents = read_with_progress(shard, missing);
   for (std::size_t index = 0; index < missing.size(); ++index) {
     const PieceLocation& piece = missing[index];
     pieces_[get_chunk_start(piece)].emplace_back(

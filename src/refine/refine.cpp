@@ -15,6 +15,7 @@ StateMap find_state_map(const RefineContext& context, ShardCache& cache) {
   const Partition partition = run_rounds(context, find_reachable_states(context), cache.indexes);
   cache.indexes.clear();
   context.report_phase(Phase::kOutput);
+  context.shard.report_step({"numbering the result"});
   return {context, partition};
 }
 

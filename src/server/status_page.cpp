@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <ctime>
+#include <ranges>
 
+#include "api/progress_text.h"
 #include "api/status_fields.h"
 #include "base/units.h"
 #include "server/block_plot.h"
@@ -16,6 +18,7 @@ using nlohmann::json;
 
 constexpr std::size_t kMaxJobRowCount = 50;
 constexpr std::size_t kMaxNodeRowCount = 16;
+constexpr std::size_t kMaxRecoveryRowCount = 5;
 
 Markup render_state(const std::string& state) { return format_markup("<span class='{0}'>{0}</span>", state); }
 
@@ -57,14 +60,14 @@ Markup render_job_list(const json& jobs) {
     rows += render_row(format_markup("<a href='/?job={0}'>{0}</a>", format_field(job, "name")),
                        render_job_state(job), format_field(job, "phase"), format_field(job, "round"),
                        format_field(job, "state_count"), format_field(job, "block_count"),
-                       format_field(job, "worker_count"), format_field(job, "submitted_at"),
-                       format_elapsed_time(job));
+                       format_field(job, "minimal_state_count"), format_field(job, "worker_count"),
+                       format_field(job, "submitted_at"), format_elapsed_time(job));
   }
-  return format_markup(
-      "<section id='jobs'><h2>Jobs: {}</h2>{}{}</section>", jobs.size(),
-      render_table({"Name", "State", "Phase", "Round", "States", "Blocks", "Workers", "Submitted", "Elapsed"},
-                   rows),
-      render_omitted_count(jobs.size(), kMaxJobRowCount, "dfamin jobs"));
+  return format_markup("<section id='jobs'><h2>Jobs: {}</h2>{}{}</section>", jobs.size(),
+                       render_table({"Name", "State", "Phase", "Round", "Input states", "Blocks",
+                                     "Result states", "Workers", "Submitted", "Elapsed"},
+                                    rows),
+                       render_omitted_count(jobs.size(), kMaxJobRowCount, "dfamin jobs"));
 }
 
 Markup render_phase_times(const json& job) {
@@ -86,6 +89,28 @@ Markup render_reason(const json& job) {
                        format_field(job, "reason"));
 }
 
+Markup render_progress(const json& job) {
+  Markup lines;
+  for (auto [label, text] : summarize_progress(job)) {
+    const bool is_warning = label.ends_with("_nodes");
+    std::ranges::replace(label, '_', ' ');
+    lines += format_markup("<p class='{}'><span class='label'>{}:</span> {}</p>", is_warning ? "stalled" : "",
+                           label, text);
+  }
+  return lines;
+}
+
+/// The latest comes first.
+Markup render_recoveries(const json& job) {
+  Markup items;
+  const json recoveries = job.value("recoveries", json::array());
+  for (const json& recovery : recoveries | std::views::reverse | std::views::take(kMaxRecoveryRowCount))
+    items += format_markup("<li>{}</li>", describe_recovery(recovery));
+  if (recoveries.empty()) return {};
+  return format_markup("<h3>Recoveries</h3><ul>{}</ul>{}", items,
+                       render_omitted_count(recoveries.size(), kMaxRecoveryRowCount, "dfamin status"));
+}
+
 Markup render_job_details(const json& job) {
   constexpr std::pair<const char*, const char*> kFields[] = {{"Input states", "state_count"},
                                                              {"Blocks", "block_count"},
@@ -98,35 +123,27 @@ Markup render_job_details(const json& job) {
   rows += render_row("Elapsed", format_elapsed_time(job));
   for (const auto& [label, name] : kFields) rows += render_row(label, format_field(job, name));
   return format_markup(
-      "<section id='job'><h2>{}: {}</h2>{}<div class='columns'><div><h3>Progress</h3><table>{}</table></div>"
+      "<section id='job'><h2>{}: {}</h2>{}{}<div class='columns'><div><h3>Details</h3><table>{}</table></div>"
       "<div class='plot'><h3>Blocks by round</h3>{}</div>"
-      "<div><h3>Time per phase</h3><table>{}</table></div></div></section>",
-      format_field(job, "name"), render_job_state(job), render_reason(job), rows,
-      render_block_plot(job.at("blocks_by_round").get<BlockHistory>()), render_phase_times(job));
+      "<div><h3>Time per phase</h3><table>{}</table></div></div>{}</section>",
+      format_field(job, "name"), render_job_state(job), render_reason(job), render_progress(job), rows,
+      render_block_plot(job.at("blocks_by_round").get<BlockHistory>()), render_phase_times(job),
+      render_recoveries(job));
 }
 
 /// `parts` are in ascending order.
 Markup render_upload(const json& job, const std::vector<PartRange>& parts) {
-  Markup progress{"<p>No part has arrived completely yet.</p>"};
-  if (!parts.empty()) {
-    const StateId state_count = parts.front().shape.state_count;
-    StateId row_count = 0;
-    StateId first_missing_state = 0;
-    for (const PartRange& part : parts) {
-      row_count += part.row_count;
-      if (part.first_state == first_missing_state) first_missing_state += part.row_count;
-    }
-    progress = format_markup(
-        "<progress value='{}' max='{}'></progress><p>{} of {} states have arrived. Complete parts: {}. "
-        "{}</p>",
-        row_count, state_count, format_count(row_count), format_count(state_count),
-        format_count(parts.size()),
-        row_count == state_count
-            ? "The job awaits its submission."
-            : fmt::format("The first missing state is {}.", format_count(first_missing_state)));
+  StateId first_missing_state = 0;
+  for (const PartRange& part : parts) {
+    if (part.first_state == first_missing_state) first_missing_state += part.row_count;
   }
-  return format_markup("<section id='job'><h2>{}: {}</h2>{}{}</section>", format_field(job, "name"),
-                       render_job_state(job), render_reason(job), progress);
+  const bool has_gap = parts.empty() || first_missing_state < parts.front().shape.state_count;
+  return format_markup(
+      "<section id='job'><h2>{}: {}</h2><progress value='{}'></progress>{}<p>Complete parts: {}. "
+      "{}</p></section>",
+      format_field(job, "name"), render_job_state(job), estimate_fraction(job), render_progress(job),
+      format_count(parts.size()),
+      has_gap ? fmt::format("The first state outside them is {}.", format_count(first_missing_state)) : "");
 }
 
 Markup render_selected_job(JobService& service, const json& jobs, const std::string& selected_name) {
@@ -138,8 +155,9 @@ Markup render_selected_job(JobService& service, const json& jobs, const std::str
                 : "<section id='job'><h2 class='failed'>No such job</h2><p>The job in the address "
                   "was deleted, or never existed.</p></section>"};
   }
-  if (job->at("state") == "uploading") return render_upload(*job, service.list_parts(job->at("name")));
-  return render_job_details(service.get_status(job->at("name")));
+  const json status = service.get_status(job->at("name"));
+  return status.at("state") == "uploading" ? render_upload(status, service.list_parts(job->at("name")))
+                                           : render_job_details(status);
 }
 
 Markup render_jobs(JobService& service, const std::string& selected_name) {

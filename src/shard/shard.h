@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "collective/collectives.h"
 #include "shard/execution_profile.h"
 #include "shard/placement.h"
+#include "shard/step.h"
 
 namespace dfamin {
 
@@ -38,6 +40,7 @@ struct Shard {
   unsigned chunk_bits;
   std::vector<Chunk> chunks;  ///< Ascending. May be empty.
   StateId local_state_count = 0;
+  std::function<void(const Step&)> report_step = [](const Step&) {};  ///< Does not block or communicate.
 };
 
 /// Cuts this rank's chunks into batches of `chunks_per_batch`, or 1 if that is 0. Empty batches at the end

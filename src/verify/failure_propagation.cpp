@@ -62,7 +62,9 @@ void run_with_failure_propagation(const Shard& shard, const std::function<void(c
   std::string message;
   try {
     CheckedCommunicator communicator(shard.communicator);
-    run_checks(Shard(communicator, shard.store, shard.placement, shard.profile));
+    Shard checked_shard(communicator, shard.store, shard.placement, shard.profile);
+    checked_shard.report_step = shard.report_step;
+    run_checks(checked_shard);
     exchange_summaries(communicator, {});
     return;
   } catch (const VerificationError& error) {

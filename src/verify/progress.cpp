@@ -59,6 +59,14 @@ bool Progress::is_save_due(double interval_fraction) const {
       shard_.rank == 0 && task_.save_progress && elapsed_time >= interval_fraction * task_.progress_interval);
 }
 
+void Progress::report_position(std::uint32_t sweep, StateId end_state, StateId state_count) const {
+  const std::uint32_t last_sweep = kFirstJumpSweep + task_.quotient.jumps.size();
+  const bool skips_traces = sweep == kInputSweep && task_.quotient.traces.pass_count == 0;
+  constexpr std::array kNames = {"checking the input rows", "checking the hash rounds", "checking a jump"};
+  shard_.report_step({sweep == last_sweep ? "checking minimality" : kNames[std::min(sweep, kFirstJumpSweep)],
+                      end_state, state_count, last_sweep - sweep - (skips_traces ? 1 : 0)});
+}
+
 Totals Progress::reduce_totals() const {
   const auto sums = sum_over_ranks<Uint128, 4>(
       shard_.communicator,

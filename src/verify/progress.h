@@ -49,6 +49,9 @@ class Progress {
   /// Collective. Saves the public members, and that `sweep` has checked all rows below `end_state`.
   void save_position(std::uint32_t sweep, StateId end_state);
 
+  /// Shows users that `sweep` has checked `end_state` of its `state_count` rows.
+  void report_position(std::uint32_t sweep, StateId end_state, StateId state_count) const;
+
   /// Collective. Returns the sum of `totals` over all ranks.
   Totals reduce_totals() const;
 

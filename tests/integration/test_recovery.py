@@ -1,5 +1,6 @@
 """A job keeps its committed rounds and its result when processes are killed or paused."""
 
+import html
 import json
 import re
 import shutil
@@ -66,7 +67,16 @@ def test_job_resumes_after_a_node_is_killed(start_cluster, deep_input, expected_
     status = start_deep_job(cluster, deep_input)
     node_id = choose_node(cluster, status, role)
     cluster.signal_node(node_id, signal.SIGKILL)
-    assert node_id not in assert_recovers(cluster, status, expected_result)["workers"]
+    status = assert_recovers(cluster, status, expected_result)
+    assert node_id not in status["workers"] and node_id in status["excluded_nodes"]
+    assert status["phase_seconds"]["outage"] > 0
+    elapsed_seconds = status["finished_at"] - status["created_at"]
+    assert sum(status["phase_seconds"].values()) == pytest.approx(elapsed_seconds, abs=0.1)
+    cause = status["recoveries"][0]["cause"]
+    waited = cluster.run("wait", "deep")
+    assert cause in waited.stderr and cause in waited.stdout
+    page = cluster.send_request("GET", "/?job=deep", node_id=(node_id + 1) % 3)
+    assert cause in html.unescape(page.body.decode())
 
 
 def test_killed_coordinator_is_replaced_before_its_lease_expires(start_cluster, deep_input, expected_result):

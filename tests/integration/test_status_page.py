@@ -47,7 +47,8 @@ def test_page_shows_the_parts_of_an_uploading_job(cluster, job_name, tmp_path):
         cluster.run("generate", "random", "--states", 400, "--part", f"{index}/4", "-o", part)
         cluster.run("upload", job_name, part)
     page = cluster.send_request("GET", f"/?job={job_name}").body.decode()
-    assert "200 of 400 states have arrived. Complete parts: 2. The first missing state is 100." in page
+    assert "200 of 400 states have arrived" in page
+    assert "Complete parts: 2. The first state outside them is 100." in page
 
 
 def test_page_shows_no_other_job_for_an_unknown_name(cluster, complete_job):

@@ -4,6 +4,7 @@ dfamin_add_test(job
     committer_test.cpp
     decisions_test.cpp
     fault_detector_test.cpp
+    job_status_test.cpp
     link_survey_test.cpp
     planning_test.cpp
     receipt_test.cpp

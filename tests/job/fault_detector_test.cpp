@@ -65,6 +65,8 @@ class FaultDetectorTest : public testing::Test {
   void delay_target_by_one_operation() { --reports_.at(kTarget).operation_count; }
   std::optional<Fault> pause_coordinator(double seconds) { return detector_.detect_fault(seconds, view_); }
 
+  std::vector<NodeId> get_slow_nodes() const { return detector_.get_usage().slow_nodes; }
+
  private:
   ClusterView view_ = make_view(kNodeCount);
   std::array<WorkerReport, kNodeCount> reports_;
@@ -130,6 +132,13 @@ TEST_F(FaultDetectorTest, KeepsANodeThatHasAllTheWork) {
   const auto read_alone = [](WorkerReport& report) { report.counters.traffic_bytes += kBytesPerStep; };
   EXPECT_FALSE(simulate_epoch(600, compute_alone, wait_for_target));
   EXPECT_FALSE(simulate_epoch(600, read_alone, wait_for_target));
+  EXPECT_THAT(get_slow_nodes(), ElementsAre(kTarget));
+  const auto compute_without_delay = [](WorkerReport& report) {
+    report = {.has_joined = true, .counters = report.counters, .operation_count = report.operation_count};
+    compute_normally(report);
+  };
+  EXPECT_FALSE(simulate_epoch(20, compute_without_delay, compute_without_delay));
+  EXPECT_THAT(get_slow_nodes(), ElementsAre());
 }
 
 TEST_F(FaultDetectorTest, ExcludesANodeWithATenthOfTheProcessorAndBandwidth) {

@@ -102,8 +102,10 @@ struct JobRecord {
   std::string interruption;          ///< Why the last epoch ended, until the next one starts.
   std::vector<Recovery> recoveries;  ///< The latest ones.
   std::uint32_t recovery_count = 0;
-  SegmentRef result;           ///< Holds the ResultManifest of a complete job.
-  std::string result_version;  ///< Of the release that verified the result. Empty for 0.1.0.
+  std::vector<NodeId> excluded_nodes;  ///< Lost by the job or suspected of a fault, as of the latest epoch.
+  double requeued_seconds = 0;         ///< Spent in the queue after the first start.
+  SegmentRef result;                   ///< Holds the ResultManifest of a complete job.
+  std::string result_version;          ///< Of the release that verified the result. Empty for 0.1.0.
   Shape minimal_shape;
   StateId reachable_state_count = 0;  ///< 0 if release 0.1.0 completed the job.
   std::uint64_t digest = 0;
@@ -136,6 +138,15 @@ struct UsageSummary {
   Spread bytes_sent;
   Spread peak_memory_bytes;
   std::map<std::string, Spread> phase_bytes_sent;
+  std::vector<NodeId> slow_nodes;  ///< Those for which the others wait, or that got a smaller share.
+};
+
+/// The current Step. `name` is empty if there is none.
+struct StepRecord {
+  std::string name;
+  double fraction = -1;              ///< Negative if unknown.
+  double seconds_left = -1;          ///< Likewise.
+  std::uint64_t exchange_count = 0;  ///< Since the step began, or else the round or phase.
 };
 
 /// Written by the node of rank 0 about twice a second, and watched by nobody.
@@ -146,14 +157,23 @@ struct ProgressRecord {
 
   // The remaining fields are for display only.
   double committed_at = 0;  ///< When the engine last produced a checkpoint.
+  double advanced_at = 0;   ///< When it last reported progress or finished an exchange.
   Progress current;
-  std::map<std::string, double> phase_seconds;
+  StepRecord step;
+  double seconds_left = -1;                     ///< Of the job, at `advanced_at`. Negative if unknown.
+  std::map<std::string, double> phase_seconds;  ///< Until `advanced_at`.
   std::vector<std::array<std::uint64_t, 2>> blocks_by_round;
   UsageSummary usage;
 };
 
 /// The records of one job at one etcd revision.
 struct Job {
+  /// Requires that the job has started. Returns the end of the time that `progress.phase_seconds` can cover.
+  double get_last_activity_time() const {
+    return std::max({progress.advanced_at, record.started_at,
+                     record.recoveries.empty() ? 0 : record.recoveries.back().time});
+  }
+
   std::string name;
   JobId id = 0;  ///< The create_revision of `record`.
   /// The mod_revision of `record`. It is also the ID of the record's epoch, so any change ends the epoch.
@@ -186,11 +206,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specif
                                                 rejection_count, plan, memory, interruption, recoveries,
                                                 recovery_count, result, result_version, minimal_shape,
                                                 reachable_state_count, digest, created_at, submitted_at,
-                                                started_at, finished_at)
+                                                started_at, finished_at, excluded_nodes, requeued_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSummary, workers, bytes_sent, peak_memory_bytes, phase_bytes_sent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
+                                                phase_bytes_sent, slow_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, name, fraction, seconds_left, exchange_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProgressRecord, checkpoint, committed_round, checkpoint_epoch,
-                                                current, phase_seconds, blocks_by_round, usage, committed_at)
+                                                current, phase_seconds, blocks_by_round, usage, committed_at,
+                                                advanced_at, step, seconds_left)
 
 /// Returns the JSON text of `fields` with a format version.
 std::string encode_record(nlohmann::json fields);

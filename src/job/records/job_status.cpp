@@ -9,13 +9,49 @@ nlohmann::json include_if(bool condition, nlohmann::json value) {
   return condition ? std::move(value) : nlohmann::json();
 }
 
-std::map<std::string, double> collect_phase_seconds(const Job& job) {
+/// Whether the job computes, and its progress record is of this epoch.
+bool is_progress_current(const Job& job) {
+  return job.record.has_epoch() && job.progress_revision > job.revision;
+}
+
+/// Divides the time from the creation of the job to its end, or to `now`. The times come from the clocks of
+/// different machines, so a difference may be slightly negative.
+std::map<std::string, double> collect_phase_seconds(const Job& job, double now) {
   const JobRecord& record = job.record;
+  const double end_time = record.has_ended() ? record.finished_at : now;
+  const auto measure_interval = [&](double from, double to) {
+    return std::max(0.0, (to > 0 ? to : end_time) - from);
+  };
   std::map<std::string, double> seconds = job.progress.phase_seconds;
-  // These times come from the clocks of different machines.
-  if (record.submitted_at > 0) seconds["upload"] = std::max(0.0, record.submitted_at - record.created_at);
-  if (record.started_at > 0) seconds["queue"] = std::max(0.0, record.started_at - record.submitted_at);
+  if (record.started_at > 0) {
+    const double idle_seconds = measure_interval(job.get_last_activity_time(), end_time);
+    const Phase phase = job.progress.current.phase;
+    const std::string phase_name(get_phase_name(std::min(phase, Phase::kVerification)));
+    seconds["queue"] = record.requeued_seconds + (record.state == JobState::kQueued ? idle_seconds : 0);
+    if (is_progress_current(job)) seconds[phase_name] += idle_seconds;
+    double other_seconds = measure_interval(record.started_at, end_time);
+    for (const auto& entry : seconds) other_seconds -= entry.second;
+    // Without an interruption, the rest is the start of the ranks, or the work before a cancellation.
+    const bool was_interrupted = record.recovery_count > 0 || !record.interruption.empty();
+    seconds[was_interrupted         ? "outage"
+            : phase == Phase::kDone ? "load"
+                                    : phase_name] += std::max(0.0, other_seconds);
+  }
+  seconds["upload"] = measure_interval(record.created_at, record.submitted_at);
+  if (record.submitted_at > 0) seconds["queue"] += measure_interval(record.submitted_at, record.started_at);
   return seconds;
+}
+
+/// An estimate expires when the job misses it.
+nlohmann::json count_down(double seconds_left, double elapsed_seconds) {
+  return include_if(seconds_left > elapsed_seconds, seconds_left - elapsed_seconds);
+}
+
+nlohmann::json describe_step(const StepRecord& step, double idle_seconds) {
+  return {{"name", include_if(!step.name.empty(), step.name)},
+          {"fraction", include_if(step.fraction >= 0, step.fraction)},
+          {"seconds_left", count_down(step.seconds_left, idle_seconds)},
+          {"exchange_count", step.exchange_count}};
 }
 
 nlohmann::json find_queue_position(const Job& job, const JobSnapshot& snapshot) {
@@ -30,7 +66,7 @@ nlohmann::json find_queue_position(const Job& job, const JobSnapshot& snapshot) 
 
 }  // namespace
 
-nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot) {
+nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double now) {
   const JobRecord& record = job.record;
   const ProgressRecord& progress = job.progress;
   // A job that stalled on errors retries in new epochs, and runs again once one of them commits.
@@ -39,6 +75,10 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot) {
   const bool has_started = record.started_at > 0;
   const std::vector<NodeId> workers =
       record.has_epoch() ? record.plan.get_node_ids() : progress.usage.workers;
+  const std::map<std::string, double> phase_seconds = collect_phase_seconds(job, now);
+  double elapsed_seconds = 0;
+  for (const auto& entry : phase_seconds) elapsed_seconds += entry.second;
+  const double idle_seconds = std::max(0.0, now - progress.advanced_at);
   return {
       {"name", job.name},
       {"job_id", job.id},
@@ -48,7 +88,12 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot) {
       {"priority", record.specification.priority},
       {"queue_position", find_queue_position(job, snapshot)},
       {"phase", include_if(has_started, get_phase_name(progress.current.phase))},
-      {"phase_seconds", collect_phase_seconds(job)},
+      {"step", include_if(is_progress_current(job), describe_step(progress.step, idle_seconds))},
+      {"phase_seconds", phase_seconds},
+      {"elapsed_seconds", elapsed_seconds},
+      {"seconds_left", include_if(is_progress_current(job), count_down(progress.seconds_left, idle_seconds))},
+      {"last_progress_at", include_if(progress.advanced_at > 0, progress.advanced_at)},
+      {"last_checkpoint_at", include_if(progress.committed_at > 0, progress.committed_at)},
       {"phase_bytes_sent", progress.usage.phase_bytes_sent},
       {"round", std::max(progress.current.round, progress.committed_round)},
       {"committed_round", progress.committed_round},
@@ -64,6 +109,8 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot) {
       {"numbering_digest", include_if(has_started, format_digest(progress.current.numbering_digest))},
       {"worker_count", workers.size()},
       {"workers", workers},
+      {"slow_nodes", progress.usage.slow_nodes},
+      {"excluded_nodes", record.excluded_nodes},
       {"bytes_sent", progress.usage.bytes_sent},
       {"peak_memory_bytes", progress.usage.peak_memory_bytes},
       {"input_digest",
@@ -78,6 +125,13 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot) {
       {"minimal_start_state", include_if(is_complete, record.minimal_shape.start_state)},
       {"digest", include_if(is_complete, format_digest(record.digest))},
   };
+}
+
+void add_upload_progress(const UploadProgress& upload, nlohmann::json& status) {
+  status["state_count"] = upload.shape.state_count;
+  status["symbol_count"] = upload.shape.symbol_count;
+  status["uploaded_state_count"] = upload.row_count;
+  status["last_progress_at"] = include_if(upload.activity_time > 0, upload.activity_time);
 }
 
 }  // namespace dfamin

@@ -49,6 +49,36 @@ Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> part
   return segments;
 }
 
+UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name) {
+  const JobKeys keys(name);
+  const TransactionResult result = etcd.commit_transaction(
+      {.on_success = {make_get_prefix(keys.part_prefix), make_get_prefix(keys.receipt_prefix),
+                      make_get(keys.activity)}});
+  UploadProgress progress;
+  std::vector<std::pair<StateId, StateId>> ranges;
+  for (const KeyValue& entry : result.entries[0]) {
+    const auto range = decode_record(entry.value).at("range").get<PartRange>();
+    progress.shape = range.shape;
+    ranges.emplace_back(range.first_state, range.get_end_state());
+  }
+  for (const KeyValue& entry : result.entries[1]) {
+    const nlohmann::json batch = decode_record(entry.value);
+    if (result.entries[0].empty()) progress.shape = batch.at("part").get<PartRange>().shape;
+    for (const nlohmann::json& receipt : batch.at("receipts"))
+      ranges.emplace_back(receipt.at("first_state"), receipt.at("end_state"));
+  }
+  // The receipts of repeated uploads overlap.
+  std::ranges::sort(ranges);
+  StateId counted_end = 0;
+  for (const auto& [first_state, end_state] : ranges) {
+    if (end_state > counted_end) progress.row_count += end_state - std::max(first_state, counted_end);
+    counted_end = std::max(counted_end, end_state);
+  }
+  for (const KeyValue& entry : result.entries[2])
+    progress.activity_time = decode_record(entry.value).at("time");
+  return progress;
+}
+
 NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name, StateId first_state,
                                         StateId end_state) {
   const JobKeys keys(name);

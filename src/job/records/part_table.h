@@ -35,6 +35,14 @@ std::vector<PartRecord> split_into_members(std::span<const PartRecord> records);
 /// Returns the segments of `parts` in ascending order.
 Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> parts);
 
+struct UploadProgress {
+  Shape shape;                  ///< Is zero until a segment has arrived.
+  std::uint64_t row_count = 0;  ///< Of the finished parts, and of the saved receipts of the others.
+  double activity_time = 0;
+};
+
+UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name);
+
 struct NeighboringParts {
   std::vector<PartRecord> records;  ///< In ascending order.
   std::size_t total_count = 0;      ///< Of all finished parts.

@@ -162,12 +162,28 @@ std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view
   return plan_epoch(job, view, eligible_nodes) ? eligible_nodes : reachable_nodes;
 }
 
+std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, const ClusterView& view,
+                                        const std::set<NodeId>& eligible_nodes) {
+  std::set<NodeId> node_ids(job.record.excluded_nodes.begin(), job.record.excluded_nodes.end());
+  for (const NodeId node_id :
+       job.record.has_epoch() ? job.record.plan.get_node_ids() : job.progress.usage.workers)
+    node_ids.insert(node_id);
+  for (const NodeId node_id : view.get_healthy_node_ids()) node_ids.insert(node_id);
+  for (const NodeId node_id : eligible_nodes) node_ids.erase(node_id);
+  for (const NodeId node_id : plan.get_node_ids()) node_ids.erase(node_id);
+  return {node_ids.begin(), node_ids.end()};
+}
+
 JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
                       const std::string& interruption, double unix_time) {
   JobRecord record = job.record;
   record.plan = std::move(plan);
   record.interruption.clear();
-  if (record.started_at == 0) record.started_at = unix_time;
+  if (record.started_at == 0) {
+    record.started_at = unix_time;
+  } else if (record.state == JobState::kQueued) {
+    record.requeued_seconds += std::max(0.0, unix_time - job.get_last_activity_time());
+  }
   if (retry.error_count < 2) {  // Otherwise it stays stalled until the new epoch commits.
     record.state = JobState::kRunning;
     record.reason.clear();

@@ -60,6 +60,11 @@ using Probes = std::map<NodeId, std::optional<WorkerReport>>;
 std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
                                    std::set<NodeId> eligible_nodes, const Probes& probes);
 
+/// Returns the nodes that are neither eligible nor in `plan`, although they are healthy or computed `job`
+/// before.
+std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, const ClusterView& view,
+                                        const std::set<NodeId>& eligible_nodes);
+
 /// Returns the record of `job` in a new epoch. `interruption` is the cause of the recovery, or empty.
 JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
                       const std::string& interruption, double unix_time);

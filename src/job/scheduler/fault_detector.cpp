@@ -28,6 +28,7 @@ constexpr double kMaxOutageSeconds = 10;
 constexpr double kToleratedOutageFraction = 0.1;
 
 constexpr double kMinSlowSeconds = 8;
+constexpr double kMinReportedDelaySeconds = 3;
 constexpr double kMinSlowPollCount = 5;
 /// A node is slow if it has under 1 / kSlowFactor of the processor time or bandwidth that it should have.
 constexpr double kSlowFactor = 4;
@@ -113,7 +114,11 @@ UsageSummary FaultDetector::get_usage() const {
   std::vector<WorkerUsage> usages;
   usages.reserve(members_.size());
   for (const auto& [node_id, member] : members_) usages.push_back(member.report.usage);
-  return summarize_usage(usages);
+  UsageSummary usage = summarize_usage(usages);
+  for (const auto& [node_id, member] : members_) {
+    if (member.delay_seconds > kMinReportedDelaySeconds) usage.slow_nodes.push_back(node_id);
+  }
+  return usage;
 }
 
 double FaultDetector::compute_median(const std::function<double(const Member&)>& get_value) const {
@@ -256,6 +261,10 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
     const bool looks_slow = is_throttled || is_delayed || is_starved;
     member.slow_seconds =
         std::max(0.0, member.slow_seconds + (looks_slow ? elapsed_seconds : -elapsed_seconds));
+    const bool delays_others = looks_slow || contains_node(stragglers, node_id);
+    member.delay_seconds =
+        std::clamp(member.delay_seconds + (delays_others ? elapsed_seconds : -elapsed_seconds / 2), 0.0,
+                   kMinSlowSeconds);
   }
   const double limit_seconds = std::max(kMinSlowSeconds, kMinSlowPollCount * poll_interval_seconds_);
   return detect_member_fault(

@@ -63,6 +63,7 @@ class FaultDetector {
     double peak_traffic_rate = 0;
     double outage_seconds = 0;  ///< The sum of its recent silences.
     double slow_seconds = 0;    ///< Grows while the node looks slow, and shrinks otherwise.
+    double delay_seconds = 0;   ///< Likewise, but also while the others wait for it. For display only.
   };
 
   double get_silence(const Member& member) const { return now_ - member.unanswered_since.value_or(now_); }

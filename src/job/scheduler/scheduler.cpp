@@ -121,8 +121,10 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
     assign_weights(*plan, measure_speeds(node_.transport, *plan, job.record.specification.shape));
     drop_unaffordable_weights(*plan, job.record, *view);
   }
-  if (plan)
+  if (plan) {
+    job.record.excluded_nodes = list_excluded_nodes(job, *plan, *view, select_eligible_nodes(*view));
     return write_record(job, [&] { return begin_epoch(job, *plan, retry, interruption, get_unix_time()); });
+  }
 
   retry.retry_time = get_clock_seconds() + kMemoryRetrySeconds;
   if (const std::string reason = describe_missing_memory(job.record, *view);

@@ -18,17 +18,6 @@ constexpr double kProgressIntervalSeconds = 0.5;
 constexpr double kMinCommitIntervalSeconds = 0.1;
 constexpr double kWriteFailureTimeoutSeconds = 10;
 constexpr std::uint32_t kMaxAttempts = 2;
-constexpr std::uint64_t kSeriesSpacingDivisor = 8;
-
-/// Keeps the latest point, and before it points whose rounds grow geometrically: at most about 200.
-void add_series_point(std::vector<std::array<std::uint64_t, 2>>& series, const Progress& progress) {
-  while (!series.empty() && series.back()[0] >= progress.round) series.pop_back();
-  if (series.size() >= 2) {
-    const std::uint64_t kept_round = series[series.size() - 2][0];
-    if (series.back()[0] <= kept_round + kept_round / kSeriesSpacingDivisor) series.pop_back();
-  }
-  series.push_back({progress.round, progress.block_count});
-}
 
 void log_outcome(const Job& job) {
   for (const auto& [phase, bytes_sent] : job.progress.usage.phase_bytes_sent) {
@@ -56,12 +45,15 @@ Committer::Committer(EtcdClient& etcd, SegmentStore& store, const Job& job)
 void Committer::report_progress(const Progress& progress) {
   const std::lock_guard lock(mutex_);
   if (progress.phase != pending_.progress.current.phase) {
-    count_phase_time();
     spdlog::info("event=phase_started job={} phase={} round={} block_count={}", name_,
                  get_phase_name(progress.phase), progress.round, progress.block_count);
   }
-  pending_.progress.current = progress;
-  add_series_point(pending_.progress.blocks_by_round, progress);
+  meter_.record_progress(progress, get_clock_seconds());
+}
+
+void Committer::report_step(const Step& step) {
+  const std::lock_guard lock(mutex_);
+  meter_.record_step(step, get_clock_seconds());
 }
 
 bool Committer::poll_checkpoint_timer() {
@@ -82,9 +74,11 @@ void Committer::commit_checkpoint(const Checkpoint& checkpoint) {
   task_.request_run();
 }
 
-void Committer::report_usage(UsageSummary usage) {
+void Committer::report_usage(UsageSummary usage, std::uint64_t operation_count) {
   const std::lock_guard lock(mutex_);
-  if (!pending_.final_record) set_usage(std::move(usage));
+  if (pending_.final_record) return;
+  set_usage(std::move(usage));
+  meter_.record_operation_count(operation_count, get_clock_seconds());
 }
 
 void Committer::complete_job(Checkpoint result, UsageSummary usage) {
@@ -146,15 +140,14 @@ EpochError Committer::get_error() const {
   return {write_error_, /*is_transient=*/true};
 }
 
-void Committer::count_phase_time() {
-  const double start_time = std::exchange(phase_clock_, get_clock_seconds());
-  if (const Phase phase = pending_.progress.current.phase; phase != Phase::kDone) {
-    pending_.progress.phase_seconds[std::string(get_phase_name(phase))] += phase_clock_ - start_time;
-  }
-}
-
 void Committer::set_usage(UsageSummary usage) {
-  usage.workers = epoch_record_.plan.get_node_ids();
+  const EpochPlan& plan = epoch_record_.plan;
+  usage.workers = plan.get_node_ids();
+  for (const Participant& participant : plan.participants) {
+    if (!plan.shard_weights.empty() && plan.shard_weights.at(participant.first_shard) < kFullWeight &&
+        std::ranges::count(usage.slow_nodes, participant.node) == 0)
+      usage.slow_nodes.push_back(participant.node);
+  }
   pending_.progress.usage = std::move(usage);
 }
 
@@ -163,7 +156,6 @@ void Committer::publish_if_due() {
   const double interval =
       pending_.checkpoint == stored_checkpoint_ ? kProgressIntervalSeconds : kMinCommitIntervalSeconds;
   if (is_epoch_over_ || (!pending_.final_record && get_clock_seconds() < publish_time_ + interval)) return;
-  count_phase_time();
   PendingWrite write = pending_;
   lock.unlock();
   try {
@@ -191,7 +183,10 @@ void Committer::write_records(PendingWrite write) {
   }
   ProgressRecord progress = std::move(write.progress);
   if (write.final_record && write.final_record->attempt != epoch_record_.attempt) {
-    progress = {.phase_seconds = progress.phase_seconds};
+    ProgressRecord times;
+    times.advanced_at = progress.advanced_at;
+    times.phase_seconds = progress.phase_seconds;
+    progress = std::move(times);
   } else if (stored_checkpoint_) {
     progress.checkpoint = stored_segment_;
     progress.committed_round = stored_checkpoint_->get_reported_progress().round;

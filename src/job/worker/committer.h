@@ -6,6 +6,7 @@
 #include "base/periodic_task.h"
 #include "job/records/checkpoint_store.h"
 #include "job/records/job_table.h"
+#include "job/worker/progress_meter.h"
 #include "job/worker/worker_report.h"
 
 namespace dfamin {
@@ -22,7 +23,9 @@ class Committer {
   bool poll_checkpoint_timer();
   void commit_checkpoint(const Checkpoint& checkpoint);
 
-  void report_usage(UsageSummary usage);
+  void report_step(const Step& step);
+  /// `operation_count` is that of the epoch's collective operations so far.
+  void report_usage(UsageSummary usage, std::uint64_t operation_count);
 
   /// The only path to JobState::kComplete. `result` is the verified checkpoint that run_engine returned.
   void complete_job(Checkpoint result, UsageSummary usage);
@@ -45,8 +48,7 @@ class Committer {
 
   void end_attempt(JobRecord record);
 
-  // These two require `mutex_`.
-  void count_phase_time();
+  /// Requires `mutex_`.
   void set_usage(UsageSummary usage);
 
   void publish_if_due();
@@ -59,9 +61,9 @@ class Committer {
 
   mutable std::mutex mutex_;  ///< Guards this group of members.
   PendingWrite pending_;
-  double phase_clock_ = get_clock_seconds();
-  double checkpoint_clock_ = phase_clock_;
-  double publish_time_ = phase_clock_;  ///< Of the last successful write.
+  double checkpoint_clock_ = get_clock_seconds();
+  ProgressMeter meter_{pending_.progress, checkpoint_clock_};
+  double publish_time_ = checkpoint_clock_;  ///< Of the last successful write.
   std::string write_error_;
 
   // Only `task_` uses this group.

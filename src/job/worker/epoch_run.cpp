@@ -72,7 +72,7 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
   // A shortage on any thread is the cause of whatever error followed it.
   if (const std::optional<MemoryShortage> shortage = get_process_budget().get_shortage())
     report.error = {describe_shortage(*shortage), /*is_transient=*/true, shortage->limit_bytes != 0};
-  if (committer_) committer_->report_usage(request.usage);
+  if (committer_) committer_->report_usage(request.usage, progress.operation_count);
 }
 
 std::uint64_t EpochRun::get_bytes_sent() const {
@@ -111,7 +111,8 @@ void EpochRun::run_rank(Rank local_index) {
   RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
   std::optional<TracingCommunicator> tracer;
   if (trace_) tracer.emplace(communicator, *trace_, sink.get_progress());
-  const Shard shard(tracer ? *tracer : communicator, *store_, placement_, get_cluster_profile(communicator));
+  Shard shard(tracer ? *tracer : communicator, *store_, placement_, get_cluster_profile(communicator));
+  if (is_root) shard.report_step = std::bind_front(&Committer::report_step, committer_.get());
   RefineOptions options{.seed = job_.record.rejection_count + 1,
                         .jump_mode = job_.record.specification.jump_mode};
   if (job_.record.plan.batch_bytes != 0) limit_batch_memory(job_.record.plan.batch_bytes, options);

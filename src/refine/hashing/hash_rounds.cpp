@@ -72,6 +72,7 @@ class HashRounds {
   /// Returns the words by local index, as restore_pass does.
   Buffer<TraceWord> compute_pass(std::uint32_t pass) {
     for (std::uint32_t round = 0; round < kHashRoundsPerPass; ++round) {
+      shard_.report_step({"hashing"});
       exchange_.sum_target_digits(words_, [&](Position first, std::span<const DigitSum> sums) {
         append_digits(&histories_[first], &words_[first], sums.data(), sums.size());
       });

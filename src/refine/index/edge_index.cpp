@@ -101,6 +101,7 @@ EdgeIndex::EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk
              static_cast<std::uint32_t>((std::uint64_t{1} << position_bits) - 1), (1U << set_bits) - 1};
   row_order_.reserve(chunks.size() << chunk_bits_);
   for (const Chunk& chunk : chunks) {
+    shard.report_step({"ordering rows", chunk_starts_.size(), chunks.size()});
     chunk_starts_.push_back(chunk.first_state);
     append_row_order(input, chunk, row_order_);
   }
@@ -118,6 +119,7 @@ void EdgeIndex::build_entries(const Shard& shard, InputRows& input) {
   SymbolSetIds set_ids(symbol_sets_, format_.set_mask);
   PagedBuckets buckets(partitions_.size(), chunk_starts_.size() * input.get_patches_per_chunk());
   for (std::size_t chunk = 0; chunk < chunk_starts_.size(); ++chunk) {
+    shard.report_step({"listing edges", chunk, chunk_starts_.size()});
     const auto base_position = static_cast<std::uint32_t>(chunk << chunk_bits_);
     const LocalIndex first_index = shard.placement.locate_state(chunk_starts_[chunk]).index;
     find_edge_runs(input.unpack_chunk(shard.chunks[first_index >> chunk_bits_]),
@@ -125,8 +127,10 @@ void EdgeIndex::build_entries(const Shard& shard, InputRows& input) {
                    [&](std::span<const EdgeRun> runs) { add_runs(runs, base_position, set_ids, buckets); });
   }
   Partition scratch;
-  for (std::size_t index = 0; index < partitions_.size(); ++index)
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    shard.report_step({"sorting edges", index, partitions_.size()});
     partitions_[index] = sort_partition(buckets.take_pages(index), scratch);
+  }
   for (const Partition& partition : partitions_) entry_count_ += partition.entries.size();
 }
 

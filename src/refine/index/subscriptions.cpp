@@ -42,6 +42,7 @@ Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> inde
        plan_batches(shard, 0, 2 * std::uint64_t{batch_record_count} / entries_per_chunk)) {
     const auto end_target = static_cast<StateId>(
         std::min<std::uint64_t>(std::uint64_t{batch.end_chunk} << shard.chunk_bits, shard.shape.state_count));
+    shard.report_step({"exchanging targets", first_target, shard.shape.state_count});
     targets.clear();
     for (const EdgeIndex& index : indexes) index.list_targets(first_target, end_target, targets);
     if (indexes.size() > 1) merge_targets(targets);

@@ -92,6 +92,10 @@ void write_batch(const RefineContext& context, std::span<const Chunk> chunks, co
   }
 }
 
+std::uint32_t count_verification_sweeps(const Quotient& quotient) {
+  return 2 + (quotient.traces.pass_count == 0 ? 0 : 1) + quotient.jumps.size();
+}
+
 void write_in_batches(const RefineContext& context, StateMap& state_map) {
   const Shard& shard = context.shard;
   Checkpoint& checkpoint = context.checkpoint;
@@ -104,6 +108,8 @@ void write_in_batches(const RefineContext& context, StateMap& state_map) {
                                        DatasetWriter(shard.store, Retention::kResult)};
   for (std::size_t batch = 0; batch <= batches.size(); ++batch) {
     if (batch < batches.size()) {
+      shard.report_step(
+          {"writing rows", batch, batches.size(), count_verification_sweeps(checkpoint.quotient)});
       write_batch(context, batches[batch].owned_chunks, state_map, writers[batch % 2]);
       writers[batch % 2].flush_segment();
     }

@@ -70,6 +70,7 @@ StateId find_first_unproved_state(const RefineContext& context) {
     }
     first_unproved = all_reduce_value(shard.communicator, first_unproved, std::ranges::min);
     if (first_unproved != kNoState) return first_unproved;
+    shard.report_step({"scanning rows", batch.end_chunk, shard.placement.get_chunk_count()});
     context.report_reached_states(
         std::min<std::uint64_t>(std::uint64_t{batch.end_chunk} << shard.chunk_bits, shard.shape.state_count));
   }

@@ -32,6 +32,7 @@ std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, b
     if (end_state != shard.shape.state_count) depths = list_proved_depths(shard, end_state);
   }
   if (depths && !is_finished) {
+    shard.report_step({"searching"});
     search_by_levels(context, *depths);
     stored_depths = write_column<std::uint32_t>(shard, *depths, Retention::kScratch);
   }

@@ -191,6 +191,7 @@ void RoundLog::commit_cut(const Piggyback& piggyback) {
 }
 
 void replay_log(const RefineContext& context, Partition& partition) {
+  context.shard.report_step({"replaying the log"});
   const Shard& shard = context.shard;
   std::vector<SharedBytes> segments = read_segments(shard.store, assign_segments(context));
   Outbox<Change> outbox(shard.rank_count);

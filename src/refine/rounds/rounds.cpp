@@ -70,8 +70,10 @@ class Refinement {
     } else {
       propagator_.deliver_messages(std::move(last_round_.pending), plan);
     }
-    if (jump_planner_.is_check_due())
+    if (jump_planner_.is_check_due()) {
+      context_.shard.report_step({"jump"});
       jump_planner_.consider_jump({partition_, *fingerprints_, indexes_, propagator_.index_edges()}, log_);
+    }
 
     // 2. Fingerprint.
     keys_.collect_keys(*fingerprints_, partition_.get_members(), partition_.get_layout());

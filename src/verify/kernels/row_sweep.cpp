@@ -72,6 +72,7 @@ void sweep_rows(const Context& context, RowSweep sweep) {
                      {std::ranges::partition_point(sweep.pieces, is_checked), sweep.pieces.end()});
   std::vector<DecodedPiece> decoded_pieces;
   while (position != kNoState) {
+    context.progress.report_position(sweep.number, position, sweep.shape.state_count);
     position = shares_arrays(context.shard) ? check_range_by_piece(context, sweep, reader)
                                             : check_range_in_batch(context, sweep, reader, decoded_pieces);
     sweep.finish_range(position);

@@ -1,0 +1,90 @@
+#include "job/records/job_status.h"
+
+#include <gmock/gmock.h>
+
+#include "api/progress_text.h"
+#include "job/scheduler/decisions.h"
+#include "job/worker/progress_meter.h"
+
+namespace dfamin {
+namespace {
+
+using nlohmann::json;
+
+/// Was created at 1000, submitted at 1010 and started at 1015, and computed for 20 s.
+Job make_running_job() {
+  Job job{.name = "nightly", .revision = 5, .progress_revision = 6};
+  job.record = {.state = JobState::kRunning,
+                .specification = {.shape = {2000, 2, 0}},
+                .plan = {.participants = {{}}},
+                .created_at = 1000,
+                .submitted_at = 1010,
+                .started_at = 1015};
+  job.progress.advanced_at = 1035;
+  job.progress.current = {Phase::kRounds, 7};
+  job.progress.phase_seconds = {{"load", 5}, {"rounds", 15}};
+  return job;
+}
+
+TEST(JobStatusTest, TimeWithoutProgressBecomesAnOutageWhenTheEpochIsReplaced) {
+  Job job = make_running_job();
+  json status = describe_job(job, {}, /*now=*/1045);
+  EXPECT_EQ(status["phase_seconds"], json({{"upload", 10}, {"queue", 5}, {"load", 5}, {"rounds", 25}}));
+  EXPECT_EQ(get_idle_seconds(status), 10);
+
+  job.record = begin_epoch(job, job.record.plan, {}, "node 3 stopped", /*unix_time=*/1100);
+  job.revision = 7;
+  status = describe_job(job, {}, /*now=*/1102);
+  EXPECT_EQ(status["phase_seconds"],
+            json({{"upload", 10}, {"queue", 5}, {"load", 5}, {"rounds", 15}, {"outage", 67}}));
+  EXPECT_EQ(status["elapsed_seconds"], 102);
+  EXPECT_TRUE(status["step"].is_null());
+  EXPECT_THAT(describe_recovery(status["recoveries"][0]), testing::HasSubstr("in rounds: node 3 stopped"));
+}
+
+TEST(JobStatusTest, TimeAfterAPreemptionCountsAsQueued) {
+  Job job = make_running_job();
+  job.record = requeue_job(job.record, "urgent");
+  job.revision = 7;
+  const json expected = {{"upload", 10}, {"queue", 70}, {"load", 5}, {"rounds", 15}, {"outage", 0}};
+  EXPECT_EQ(describe_job(job, {}, /*now=*/1100)["phase_seconds"], expected);
+  job.record = begin_epoch(job, {.participants = {{}}}, {}, job.record.interruption, /*unix_time=*/1100);
+  EXPECT_EQ(describe_job(job, {}, /*now=*/1100)["phase_seconds"], expected);
+}
+
+TEST(JobStatusTest, HashRoundsAndJumpsShowProgressButNoEstimate) {
+  Job job = make_running_job();
+  ProgressMeter meter(job.progress, /*now=*/0);
+  meter.record_step({"hashing"}, 1);
+  EXPECT_EQ(describe_position(describe_job(job, {})), "round 7, hashing");
+
+  meter.record_progress({Phase::kRounds, 8, 1200}, 2);
+  meter.record_operation_count(10, 2);
+  meter.record_step({"jump"}, 3);
+  meter.record_operation_count(67, 4);
+  meter.record_operation_count(67, 60);
+  EXPECT_EQ(job.progress.phase_seconds["rounds"], 15 + 4);
+  const json status = describe_job(job, {});
+  EXPECT_EQ(describe_position(status), "round 8, 1.2k blocks, jump, exchange 57");
+  EXPECT_EQ(describe_time_left(status), "unknown until the rounds end");
+}
+
+TEST(JobStatusTest, EstimateExtrapolatesTheSweepsAndExpires) {
+  Job job = make_running_job();
+  ProgressMeter meter(job.progress, /*now=*/0);
+  meter.record_progress({Phase::kVerification, 8, 1200}, 0);
+  const auto describe_after = [&](double seconds) {
+    return describe_job(job, {}, job.progress.advanced_at + seconds);
+  };
+  meter.record_step({"first", 500, 2000, 1}, 0);  // A resumed sweep.
+  EXPECT_EQ(describe_time_left(describe_after(0)), "unknown until this step advances");
+  meter.record_step({"first", 1000, 2000, 1}, 10);
+  EXPECT_EQ(describe_position(describe_after(0)), "first 50% (20.0 s more)");
+  EXPECT_EQ(describe_time_left(describe_after(5)), "about 55.0 s");
+  meter.record_step({"last", 0, 2000, 0}, 30);
+  EXPECT_EQ(describe_after(0)["seconds_left"], 40);
+  EXPECT_TRUE(describe_after(41)["seconds_left"].is_null());
+}
+
+}  // namespace
+}  // namespace dfamin
