@@ -12,7 +12,7 @@ from .checker.coverage import count_coverage, format_coverage
 from .clients.client_group import LIVENESS_TIMEOUT_SECONDS, run_clients
 from .clients.workloads import DEFAULT_WORKLOADS, prepare_workloads
 from .history import HistoryWriter, read_history
-from .injector.schedule_names import NAMED_SCHEDULES, split_schedule_name
+from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, split_schedule_name
 from .mutations import MUTATIONS, run_mutations
 
 
@@ -22,7 +22,7 @@ def run_record_command(arguments: argparse.Namespace) -> bool:
         workloads = prepare_workloads(input_directory, arguments.job or DEFAULT_WORKLOADS)
         print("The inputs are ready, and the clients start.", flush=True)
         with run_clients(arguments.config, HistoryWriter(arguments.history), workloads, arguments.seed,
-                         arguments.clients, arguments.timeout):
+                         arguments.clients, arguments.timeout, max_priority=arguments.max_priority):
             time.sleep(arguments.duration)
     return run_check_command(arguments)
 
@@ -37,12 +37,13 @@ def run_check_command(arguments: argparse.Namespace) -> bool:
 
 
 def run_mutate_command(arguments: argparse.Namespace) -> bool:
-    return run_mutations(arguments.only or list(MUTATIONS), arguments.output.resolve())
+    return run_mutations(arguments.only or list(MUTATIONS), arguments.output.resolve(), arguments.parallel)
 
 
 def run_campaign_command(arguments: argparse.Namespace) -> bool:
     names = [name for group in arguments.schedules for name in group]
-    return Campaign(arguments.output).run_schedules(names, arguments.parallel) == 0
+    campaign = Campaign(arguments.output, input_directory=arguments.inputs)
+    return campaign.run_schedules(names, arguments.parallel) == 0
 
 
 def parse_schedule_names(text: str) -> list[str]:
@@ -67,6 +68,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--job", action="append", help="arguments of `dfamin generate`; may be repeated")
     record.add_argument("--inputs", type=Path, help="a directory that keeps inputs and expected results")
     record.add_argument("--clients", type=int, default=3, help="the number of concurrent jobs")
+    record.add_argument("--max-priority", type=int, default=0, help="jobs get random priorities up to this")
     record.add_argument("--seed", type=int, default=1)
 
     check = commands.add_parser("check", help="check a recorded history")
@@ -78,13 +80,16 @@ def parse_arguments() -> argparse.Namespace:
     campaign = commands.add_parser("campaign", help="run fault schedules on this machine, as root")
     campaign.set_defaults(run_command=run_campaign_command)
     campaign.add_argument("schedules", type=parse_schedule_names, nargs="+",
-                          help=f"[burst|relay|long]SEED[-LAST_SEED], or one of {', '.join(NAMED_SCHEDULES)}")
+                          help=f"[{'|'.join(filter(None, GENERATORS_BY_PREFIX))}]SEED[-LAST_SEED], "
+                               f"or one of {', '.join(NAMED_SCHEDULES)}")
     campaign.add_argument("--output", type=Path, required=True, help="the directory for histories and logs")
+    campaign.add_argument("--inputs", type=Path, help="a directory that keeps inputs and expected results")
     campaign.add_argument("--parallel", type=int, default=1, help="the number of concurrent schedules")
 
     mutate = commands.add_parser("mutate", help="show that the checker catches removed safeguards, as root")
     mutate.set_defaults(run_command=run_mutate_command)
     mutate.add_argument("--output", type=Path, required=True, help="the directory for builds and histories")
+    mutate.add_argument("--parallel", type=int, default=1, help="the number of concurrent schedules")
     mutate.add_argument("--only", choices=MUTATIONS, action="append")
     return parser.parse_args()
 

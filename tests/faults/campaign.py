@@ -3,7 +3,6 @@
 import os
 import shutil
 import subprocess
-import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
@@ -13,11 +12,12 @@ from local_cluster import BINARY, PROJECT_DIRECTORY
 
 from .checker import Violation, check_history
 from .checker.coverage import count_coverage, format_coverage
+from .checker.interruptions import count_interruptions
 from .clients.workloads import prepare_workloads
 from .history import read_history
 from .injector.sandbox import find_missing_requirement, make_sandbox_command
 from .injector.schedule_names import get_schedule
-from .injector.testbed import HISTORY_FILE
+from .injector.testbed import HISTORY_FILE, TRACE_DIRECTORY_NAME
 
 INPUT_DIRECTORY_NAME = "inputs"
 
@@ -29,30 +29,30 @@ class Outcome:
 
 
 class Campaign:
-    def __init__(self, directory: Path, binary: Path = BINARY) -> None:
+    def __init__(self, directory: Path, binary: Path = BINARY, input_directory: Path | None = None) -> None:
         """Tests `binary`. The expected results never come from it, unless it is the default."""
         if requirement := find_missing_requirement():
             raise SystemExit(requirement)
         self._directory = directory.resolve()
         self._binary = binary
-        self._input_lock = threading.Lock()
+        self._input_directory = (input_directory or directory / INPUT_DIRECTORY_NAME).resolve()
 
     def run_schedule(self, name: str) -> Outcome:
         """Leaves the history and the node logs in the subdirectory `name`."""
-        with self._input_lock:
-            prepare_workloads(self._directory / INPUT_DIRECTORY_NAME, get_schedule(name).workloads)
+        prepare_workloads(self._input_directory, get_schedule(name).workloads)
         output_directory = self._directory / name
         shutil.rmtree(output_directory, ignore_errors=True)
-        output_directory.mkdir()
+        output_directory.mkdir(parents=True)
         process = subprocess.run(
-            make_sandbox_command("-m", "tests.faults.injector", name, self._directory / INPUT_DIRECTORY_NAME,
+            make_sandbox_command("-m", "tests.faults.injector", name, self._input_directory,
                                  output_directory),
             cwd=PROJECT_DIRECTORY, env={**os.environ, "DFAMIN_BINARY": str(self._binary)},
             stderr=subprocess.PIPE, text=True)
         if process.returncode != 0:
             return Outcome([Violation("harness_error", process.stderr)], Counter())
         history = read_history(output_directory / HISTORY_FILE)
-        return Outcome(check_history(history), count_coverage(history))
+        interruptions = count_interruptions(history, output_directory / TRACE_DIRECTORY_NAME)
+        return Outcome(check_history(history), count_coverage(history) + interruptions)
 
     def run_schedules(self, names: list[str], parallel_count: int) -> int:
         """Prints each outcome and the total coverage. Returns the number of schedules with a violation."""

@@ -7,6 +7,8 @@ Types that the checker reads:
     healed     no more faults follow
     timeout    the cluster did not reach `condition`
     node_exit  a node ended by itself
+    peak_memory  a node's process had at most `peak_mib` resident, and the limit `limit_mib`
+    upgraded   from now on, all nodes and new commands run the current release
 Other types (request, fault_start, fault_end, voter_rejoined, progress_postponed) are for readers, for fault
 triggers and for coverage.
 """
@@ -58,6 +60,10 @@ class History:
     def __init__(self, events: list[Event]) -> None:
         self.events = events
         self.replies = [Reply(**event["reply"]) for event in self.select_events("reply")]
+
+    def get_upgrade_time(self) -> float:
+        """Returns until when the previous release ran, or 0."""
+        return max((event["time"] for event in self.select_events("upgraded")), default=0)
 
     def select_events(self, event_type: str) -> list[Event]:
         return [event for event in self.events if event["type"] == event_type]

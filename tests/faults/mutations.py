@@ -4,12 +4,13 @@ import re
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from local_cluster import PROJECT_DIRECTORY
 
-from .campaign import Campaign
+from .campaign import INPUT_DIRECTORY_NAME, Campaign
 
 
 @dataclass(frozen=True)
@@ -27,12 +28,13 @@ class Mutation:
     forbidden_rules: frozenset[str] = frozenset()
 
 
-WRONG_MERGE = Edit("src/refine/rounds/rounds.cpp", r"rows\.labels\[row\]\);", "rows.labels[row] % 2 + 1);")
+WRONG_MERGE = Edit("src/refine/rounds/rounds.cpp", r"hash, label\);", "hash, label % 2 + 1);")
 WRONG_RESULT_RULES = frozenset({"download_bytes", "result_fields"})
 
 MUTATIONS = {
     "no_fencing": Mutation(
-        (Edit("src/job/records/job_table.cpp", r"transaction\.conditions\.push_back\(compare_mod_revision.*"),),
+        (Edit("src/job/records/job_table.cpp",
+              r"transaction\.conditions\.push_back\(compare_mod_revision.*"),),
         "delayed_commit", frozenset({"committed_round", "end_final"})),
     "no_fsync": Mutation(
         (Edit("src/storage/fragment_disk.cpp", r"file\.sync_to_disk\(\);"),),
@@ -52,22 +54,31 @@ MUTATIONS = {
               r"\g<0> std::this_thread::sleep_for(35s);"),),
         "reboot_overlap", frozenset({"timeout"})),
     "unanimous_start_gate": Mutation(
-        (Edit("src/etcd/supervisor/start_gate.cpp", r"uncertain_count >= quorum_size", "uncertain_count > 0"),),
+        (Edit("src/etcd/supervisor/start_gate.cpp", r"uncertain_count >= quorum_size",
+              "uncertain_count > 0"),),
         "tolerated_reboot_overlap", frozenset({"minority_progress"})),
     "no_stall_reason": Mutation(
         (Edit("src/job/scheduler/scheduler.cpp", r"stall_job\(reason,", 'stall_job("",'),),
         "stalled_job", frozenset({"stall_reason"})),
+    "unrestored_history": Mutation(
+        (Edit("src/refine/hashing/hash_rounds.cpp", r"history = extend_history\(history, get_digit.*",
+              "history += round;"),),
+        "hash1", frozenset({"no_failure", "result_fields"}), frozenset({"download_bytes"})),
 }
+
+
+def apply_edit(edit: Edit, text: str) -> str:
+    text, match_count = re.subn(edit.pattern, edit.replacement, text)
+    if match_count == 0:
+        raise ValueError(f"the pattern {edit.pattern} does not match in {edit.path}; update the mutation")
+    return text
 
 
 def build_mutant(mutation: Mutation, tree: Path, binary: Path) -> None:
     """Leaves the sources in `tree` as they were."""
     original_texts = {edit.path: (tree / edit.path).read_text() for edit in mutation.edits}
     for edit in mutation.edits:
-        text, match_count = re.subn(edit.pattern, edit.replacement, (tree / edit.path).read_text())
-        if match_count == 0:
-            raise ValueError(f"the pattern {edit.pattern} does not match in {edit.path}; update the mutation")
-        (tree / edit.path).write_text(text)
+        (tree / edit.path).write_text(apply_edit(edit, (tree / edit.path).read_text()))
     for arguments in (["--preset", "release", "-DBUILD_TESTING=OFF"],
                       ["--build", "--preset", "release", "--target", "dfamin"]):
         subprocess.run(["cmake", *arguments], cwd=tree, check=True, stdout=sys.stderr)
@@ -76,20 +87,27 @@ def build_mutant(mutation: Mutation, tree: Path, binary: Path) -> None:
         (tree / path).write_text(text)
 
 
-def run_mutations(names: list[str], directory: Path) -> bool:
+def check_mutant(name: str, binary: Path, directory: Path) -> bool:
+    """Returns whether the checker caught the mutant."""
+    mutation = MUTATIONS[name]
+    campaign = Campaign(directory / name, binary, directory / INPUT_DIRECTORY_NAME)
+    violations = campaign.run_schedule(mutation.schedule).violations
+    examples = {violation.rule: violation for violation in reversed(violations)}
+    rules = set(examples)
+    is_caught = bool(rules & mutation.expected_rules) and not rules & mutation.forbidden_rules
+    print(f"mutation {name}: {'caught' if is_caught else 'MISSED'}", *examples.values(), sep="\n  ",
+          flush=True)
+    return is_caught
+
+
+def run_mutations(names: list[str], directory: Path, parallel_count: int) -> bool:
     """Returns whether the checker caught every mutant."""
     tree = directory / "tree"
     shutil.copytree(PROJECT_DIRECTORY, tree, ignore=shutil.ignore_patterns("build", ".*"), dirs_exist_ok=True)
-    missed_count = 0
-    for name in names:
-        mutation = MUTATIONS[name]
-        binary = directory / f"dfamin-{name}"
-        build_mutant(mutation, tree, binary)
-        violations = Campaign(directory / name, binary).run_schedule(mutation.schedule).violations
-        examples = {violation.rule: violation for violation in reversed(violations)}
-        rules = set(examples)
-        is_caught = bool(rules & mutation.expected_rules) and not rules & mutation.forbidden_rules
-        missed_count += not is_caught
-        print(f"mutation {name}: {'caught' if is_caught else 'MISSED'}", *examples.values(), sep="\n  ",
-              flush=True)
-    return missed_count == 0
+    futures = []
+    with ThreadPoolExecutor(parallel_count) as executor:
+        for name in names:
+            binary = directory / f"dfamin-{name}"
+            build_mutant(MUTATIONS[name], tree, binary)
+            futures.append(executor.submit(check_mutant, name, binary, directory))
+    return all(future.result() for future in futures)

@@ -12,7 +12,8 @@ PART_FILES = {"part.dfa": "hash of a part"}
 
 def make_status(state, committed_round=9, **fields):
     return {"name": "job", "job_id": 1, "state": state, "reason": None, "attempt": 1, "recovery_count": 0,
-            "recoveries": [], "committed_round": committed_round, **FIELDS, **fields}
+            "recoveries": [], "committed_round": committed_round, "phase": "rounds", "priority": 0, **FIELDS,
+            **fields}
 
 
 def make_reply(command, start_time, output=None, **fields):
@@ -27,8 +28,18 @@ def make_recovered_status(resumed_from_round, recovery_count=1):
                        recoveries=[{"resumed_from_round": resumed_from_round}])
 
 
+def make_overtaking_events(priority):
+    """Another job is submitted later, starts while the first is queued, and is deleted."""
+    status = make_status("running", name="other", priority=priority)
+    return [{"type": "job", "time": 12, "job": "other", "expected": {"fields": {}, "downloads": [{}]}},
+            make_reply("submit", 12, status, job="other"), make_reply("delete", 18, job="other"),
+            make_reply("jobs", 16, [make_status("queued", 0, phase=None), status])]
+
+
+UPGRADE = {"type": "upgraded", "time": 22}
 CORRECT_EVENTS = [
-    {"type": "job", "job": "job", "expected": {"fields": FIELDS, "downloads": [FILES, PART_FILES]}},
+    {"type": "job", "time": 5, "job": "job",
+     "expected": {"fields": FIELDS, "downloads": [FILES, PART_FILES]}},
     make_reply("submit", 10, make_status("queued", 0)),
     make_reply("jobs", 20, [make_status("running", 5)]),
     make_reply("wait", 30, make_status("complete")),
@@ -48,6 +59,13 @@ ALLOWED_EVENTS = {
     "stall_with_reason": [make_reply("status", 25, make_status("stalled", reason="no quorum"))],
     "recovery_from_committed_round": [make_reply("status", 25, make_recovered_status(9))],
     "progress": [{"type": "progress", "start_time": 5, "time": 45}],
+    "other_input_refused": [make_reply("submit_other_input", 25, exit_code=2)],
+    "unreachable_data": [make_reply("status", 50, make_status("complete", data_status="unreachable"))],
+    "memory_at_the_limit": [{"type": "peak_memory", "node": 1, "peak_mib": 200, "limit_mib": 200}],
+    "urgent_job_first": make_overtaking_events(priority=1),
+    "new_attempt_after_upgrade": [UPGRADE, make_reply("status", 25, make_status("running", 0, attempt=2))],
+    "previous_numbering": [UPGRADE, make_reply("status", 50, make_status("complete", numbering_digest="0"))],
+    "upload_refused_during_upgrade": [UPGRADE, make_reply("upload", 5, exit_code=2)],
 }
 
 FORBIDDEN_EVENTS = [
@@ -81,6 +99,16 @@ FORBIDDEN_EVENTS = [
     ("exit_code", [make_reply("wait", 25, exit_code=-6)]),
     ("exit_code", [make_reply("wait", 25, exit_code=None)]),
     ("exit_code", [make_reply("upload", 5, exit_code=2)]),
+    ("exit_code", [UPGRADE, make_reply("upload", 25, exit_code=2)]),
+    ("input_identity", [make_reply("submit_other_input", 25, make_status("running"))]),
+    ("data_status", [make_reply("status", 50, make_status("complete", data_status="lost"))]),
+    ("memory_limit", [{"type": "peak_memory", "node": 1, "peak_mib": 201, "limit_mib": 200}]),
+    ("queue_order", make_overtaking_events(priority=0)),
+    ("no_failure", [UPGRADE, make_reply("status", 25, make_status("running", attempt=3))]),
+    ("no_failure", [{**UPGRADE, "time": 2}, make_reply("status", 25, make_status("running", attempt=2))]),
+    ("result_fields", [UPGRADE, make_reply("status", 50, make_status("complete", digest="0"))]),
+    ("result_fields", [UPGRADE, make_reply("status", 50,
+                                           make_status("complete", numbering_digest="0", version="2"))]),
 ]
 
 

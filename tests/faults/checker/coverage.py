@@ -4,6 +4,7 @@ from collections import Counter
 
 from ..history import History
 from .job_history import split_by_job
+from .liveness import BAD_INPUT_EXIT_CODE
 
 
 def count_coverage(history: History) -> Counter[str]:
@@ -15,6 +16,14 @@ def count_coverage(history: History) -> Counter[str]:
         statuses = [observation.status for observation in job.observations]
         counts["jobs"] += 1
         counts["jobs seen stalled"] += any(status["state"] == "stalled" for status in statuses)
+        counts["jobs recomputed after an upgrade"] += any(status["attempt"] > 1 for status in statuses)
+        counts["other inputs refused"] += sum(reply.command == "submit_other_input"
+                                              and reply.exit_code == BAD_INPUT_EXIT_CODE
+                                              for reply in job.replies)
+        for recovery in max((status["recoveries"] for status in statuses), key=len, default=[]):
+            counts["recoveries above round 0"] += recovery["resumed_from_round"] > 0
+            counts["recoveries after preemption"] += "interrupted by job" in recovery["cause"]
+            counts["recoveries for lack of memory"] += "memory" in recovery["cause"]
         counts["downloads"] += len(job.select_successes("download"))
         counts["recoveries"] += max((status["recovery_count"] for status in statuses), default=0)
     for event in history.select_events("fault_start"):

@@ -24,6 +24,7 @@ class Observation:
 class JobHistory:
     name: str
     expected: dict[str, Any]
+    precedes_upgrade: bool = False  # If so, the previous release may have done any part of the job.
     replies: list[Reply] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)  # Ordered by end time.
     absences: list[Reply] = field(default_factory=list)  # Replies according to which the job does not exist.
@@ -55,7 +56,8 @@ def describe_reply(reply: Reply) -> str:
 
 
 def split_by_job(history: History) -> list[JobHistory]:
-    jobs = {event["job"]: JobHistory(event["job"], event["expected"])
+    upgrade_time = history.get_upgrade_time()
+    jobs = {event["job"]: JobHistory(event["job"], event["expected"], event["time"] < upgrade_time)
             for event in history.select_events("job")}
     for reply in sorted(history.replies, key=lambda reply: reply.end_time):
         if reply.command == "jobs" and reply.exit_code == 0:

@@ -1,11 +1,13 @@
-"""Rules about a whole run: the cluster makes progress when it must, and no process crashes."""
+"""Rules about a whole run: progress, the order of jobs, and the crashes and memory of processes."""
 
+import math
 from collections.abc import Callable, Iterator
 
 from ..history import History
 from .job_history import JobHistory, describe_reply
 
 BAD_INPUT_EXIT_CODE = 2
+MIN_ENFORCED_MEMORY_MIB = 128
 
 
 def check_progress(history: History, jobs: list[JobHistory]) -> Iterator[str]:
@@ -37,11 +39,36 @@ def check_timeouts(history: History, _: list[JobHistory]) -> Iterator[str]:
 def check_exit_codes(history: History, _: list[JobHistory]) -> Iterator[str]:
     for event in history.select_events("node_exit"):
         yield f"node {event['node']} ended by itself with exit code {event['exit_code']}"
+    upgrade_time = history.get_upgrade_time()  # A node may refuse the upload of another release's client.
     failures = {(reply.command, reply.exit_code): reply for reply in history.replies
                 if reply.exit_code is None or reply.exit_code < 0
-                or (reply.exit_code == BAD_INPUT_EXIT_CODE and reply.command in ("upload", "submit"))}
+                or (reply.exit_code == BAD_INPUT_EXIT_CODE and reply.command in ("upload", "submit")
+                    and reply.start_time > upgrade_time)}
     for reply in failures.values():
         yield f"{describe_reply(reply)} has exit code {reply.exit_code}: {reply.error}"
+
+
+def check_memory_limits(history: History, _: list[JobHistory]) -> Iterator[str]:
+    for event in history.select_events("peak_memory"):
+        if event["peak_mib"] > event["limit_mib"] >= MIN_ENFORCED_MEMORY_MIB:
+            yield f"node {event['node']} used {event['peak_mib']} MiB, above its {event['limit_mib']} MiB"
+
+
+def check_queue_order(_: History, jobs: list[JobHistory]) -> Iterator[str]:
+    """A job that has never started is not overtaken by a later one of at most its priority."""
+    start_times = {job.name: min((entry.reply.end_time for entry in job.observations
+                                  if entry.status["phase"]), default=math.inf) for job in jobs}
+    for job in jobs:
+        waiting = [entry for entry in job.observations
+                   if entry.status["state"] == "queued" and not entry.status["phase"]]
+        if not waiting or job.precedes_upgrade:
+            continue
+        last_waiting_time = max(entry.reply.start_time for entry in waiting)
+        for other in jobs:
+            if (start_times[other.name] < last_waiting_time
+                    and job.get_confirmation_time("submit") < other.get_request_time("submit")
+                    and other.observations[-1].status["priority"] <= waiting[0].status["priority"]):
+                yield f"job {other.name} started before job {job.name}, which was ahead of it"
 
 
 LIVENESS_RULES: dict[str, Callable[[History, list[JobHistory]], Iterator[str]]] = {
@@ -49,4 +76,6 @@ LIVENESS_RULES: dict[str, Callable[[History, list[JobHistory]], Iterator[str]]] 
     "completion": check_completion,
     "timeout": check_timeouts,
     "exit_code": check_exit_codes,
+    "memory_limit": check_memory_limits,
+    "queue_order": check_queue_order,
 }

@@ -1,15 +1,27 @@
 """Rules that hold for each job under any fault. A rule yields one message per violation."""
 
 from collections.abc import Callable, Iterator
+from typing import Any
 
+from ..history import Status
 from .job_history import JobHistory, describe_reply
 
 FINAL_STATES = ("complete", "failed", "cancelled")
+RELEASE_INDEPENDENT_FIELDS = ("digest", "minimal_state_count")
+
+
+def select_expected_fields(job: JobHistory, status: Status) -> dict[str, Any]:
+    fields = job.expected["fields"]
+    if not job.precedes_upgrade:
+        return fields
+    # The previous release numbers blocks differently, and reports neither `version` nor `input_digest`.
+    return {name: value for name, value in fields.items() if name in RELEASE_INDEPENDENT_FIELDS
+            or (status.get("version") and status[name] is not None)}
 
 
 def check_result_fields(job: JobHistory) -> Iterator[str]:
     for observation in job.observations:
-        for name, expected in job.expected["fields"].items():
+        for name, expected in select_expected_fields(job, observation.status).items():
             if observation.status["state"] == "complete" and observation.status[name] != expected:
                 yield f"{name} is {observation.status[name]}, expected {expected}"
 
@@ -20,6 +32,17 @@ def check_downloads(job: JobHistory) -> Iterator[str]:
         is_incomplete = reply.command == "download" and reply.exit_code == 0 and reply.files not in expected
         if is_incomplete or not any(reply.files.items() <= files.items() for files in expected):
             yield f"{describe_reply(reply)} left {reply.files}, expected one of {expected}"
+
+
+def check_other_input_is_refused(job: JobHistory) -> Iterator[str]:
+    for reply in job.select_successes("submit_other_input"):
+        yield f"{describe_reply(reply)} was taken for the job's input"
+
+
+def check_data_is_not_lost(job: JobHistory) -> Iterator[str]:
+    for observation in job.observations:
+        if observation.status.get("data_status") == "lost":
+            yield f"data_status is lost in {describe_reply(observation.reply)}"
 
 
 def check_job_is_retained(job: JobHistory) -> Iterator[str]:
@@ -62,8 +85,12 @@ def check_recoveries(job: JobHistory) -> Iterator[str]:
         first_index = observation.status["recovery_count"] - len(recoveries)
         resumed_rounds |= set(enumerate((entry["resumed_from_round"] for entry in recoveries), first_index))
     for index, resumed_round in sorted(resumed_rounds):
+        # An upgrade may start a new attempt. A recovery belongs at most to the first one that reports it.
+        attempt = min(entry.status["attempt"] for entry in job.observations
+                      if entry.status["recovery_count"] > index)
         committed_round = max((entry.status["committed_round"] for entry in job.observations
-                               if entry.status["recovery_count"] <= index), default=0)
+                               if entry.status["recovery_count"] <= index
+                               and entry.status["attempt"] == attempt), default=0)
         if resumed_round < committed_round:
             yield f"recovery {index} resumed from round {resumed_round}, below {committed_round}"
 
@@ -89,10 +116,11 @@ def check_download_follows_completion(job: JobHistory) -> Iterator[str]:
 
 def check_job_does_not_fail(job: JobHistory) -> Iterator[str]:
     cancellation_time = job.get_request_time("cancel")
+    attempts = [1, 2] if job.precedes_upgrade else [1]
     for observation in job.observations:
         status = observation.status
-        if status["attempt"] != 1:
-            yield f"attempt is {status['attempt']} in {describe_reply(observation.reply)}, expected 1"
+        if status["attempt"] not in attempts:
+            yield f"attempt is {status['attempt']} in {describe_reply(observation.reply)}, not in {attempts}"
         if status["state"] == "failed":
             yield f"failed: {status['reason']}"
         if status["state"] == "cancelled" and observation.reply.end_time < cancellation_time:
@@ -108,6 +136,8 @@ def check_stall_reason(job: JobHistory) -> Iterator[str]:
 SAFETY_RULES: dict[str, Callable[[JobHistory], Iterator[str]]] = {
     "result_fields": check_result_fields,
     "download_bytes": check_downloads,
+    "input_identity": check_other_input_is_refused,
+    "data_status": check_data_is_not_lost,
     "job_retained": check_job_is_retained,
     "deletion_final": check_deletion_is_final,
     "committed_round": check_committed_round,

@@ -12,17 +12,20 @@ RETRY_INTERVAL_SECONDS = 0.3
 ALL_WORKERS = 1000
 CANCEL_PROBABILITY = 0.08
 DELETE_PROBABILITY = 0.25
+OTHER_INPUT_PROBABILITY = 0.25
 
 
 class JobClient:
     def __init__(self, client: RecordingClient, workloads: Sequence[Workload], seed: str,
-                 abort: threading.Event) -> None:
+                 abort: threading.Event, max_priority: int = 0) -> None:
         """Once `abort` is set, the client repeats no command."""
         self.last_completed_job_start_time = 0.0
         self.job_start_lock = threading.Lock()  # Its holder keeps the client from starting another job.
         self._client = client
         self._workloads = workloads
         self._random = random.Random(seed)
+        self._option_random = random.Random(f"{seed}/options")
+        self._max_priority = max_priority
         self._abort = abort
         self._retained_jobs: list[str] = []
 
@@ -41,6 +44,7 @@ class JobClient:
             start_time = self._client.history.get_time()
         self._client.history.record_event("job", job=job, expected=workload.expected)
         self._submit_job(job, workload)
+        self._submit_other_input(job, workload)
         if self._random.random() < CANCEL_PROBABILITY:
             self._abort.wait(self._random.random())
             self._repeat_command("cancel", job)
@@ -48,6 +52,7 @@ class JobClient:
             return
         self._download_result(job)
         self.last_completed_job_start_time = start_time
+        self._submit_other_input(job, workload)
         if self._random.random() < DELETE_PROBABILITY:
             self._repeat_command("delete", job)
             self._client.run_command("download", job, *make_download_options(), "--retry-timeout", 0)
@@ -59,8 +64,15 @@ class JobClient:
         for _ in range(self._random.randint(0, len(parts))):
             self._repeat_command("upload", job, parts.pop(), *self._choose_transfer_options())
         worker_count = self._random.choice((2, 3, ALL_WORKERS, ALL_WORKERS))
+        priority = self._option_random.randint(0, self._max_priority)
         self._repeat_command("submit", job, *parts, "--workers", worker_count,
+                             *(["--priority", priority] if priority else []),
                              *self._choose_transfer_options())
+
+    def _submit_other_input(self, job: str, workload: Workload) -> None:
+        if self._option_random.random() < OTHER_INPUT_PROBABILITY:
+            self._client.run_command("submit", job, *workload.changed_parts, "--threads", 1,
+                                     "--retry-timeout", 0, recorded_command="submit_other_input")
 
     def _wait_for_end(self, job: str) -> str:
         while True:

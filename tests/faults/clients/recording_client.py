@@ -18,9 +18,11 @@ class RecordingClient:
         self.history = history
         self._config_file = config_file.resolve()
 
-    def run_command(self, command: str, job: str | None = None, *options: object) -> Reply:
+    def run_command(self, command: str, job: str | None = None, *options: object,
+                    recorded_command: str | None = None) -> Reply:
         """Runs in an empty working directory, whose files become part of the reply."""
         arguments = [*command.split(), *([job] if job else []), *map(str, options)]
+        command = recorded_command or command
         self.history.record_event("request", command=command, client=self.name, arguments=arguments)
         with tempfile.TemporaryDirectory() as directory:
             start_time = self.history.get_time()

@@ -1,16 +1,25 @@
 """Generated inputs with their expected results."""
 
+import fcntl
 import hashlib
 import json
+import os
 import re
+import subprocess
+from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from local_cluster import CommandRunner
+from local_cluster import BINARY, CommandRunner, run_program
 
-from .oracle import minimize_table, slice_result
+from .oracle import HEADER, UNREACHABLE, minimize_table, slice_result
+
+PREVIOUS_BINARY = os.environ.get("DFAMIN_PREVIOUS_BINARY")
+# The oracle needs about a minute at these limits.
+MAX_ORACLE_STATE_COUNT = 500_000
+MAX_ORACLE_TRANSITION_COUNT = 8_000_000
 
 # Arguments of `dfamin generate`. Together they spend time in every phase, with and without jumps.
 DEFAULT_WORKLOADS = (
@@ -21,7 +30,7 @@ DEFAULT_WORKLOADS = (
     "counter --states 60000 --symbols 4 --depth 5000",
 )
 PART_SUFFIXES = (".dfa", ".edges", ".dfa.zst")
-RESULT_FIELDS = ("digest", "numbering_digest", "minimal_state_count", "round")
+RESULT_FIELDS = ("digest", "numbering_digest", "round")
 # The whole result, and a part whose ends lie inside stored pieces. Each is an index and a count.
 DOWNLOAD_PARTS = ((0, 1), (3, 7))
 
@@ -29,6 +38,7 @@ DOWNLOAD_PARTS = ((0, 1), (3, 7))
 @dataclass(frozen=True)
 class Workload:
     parts: list[Path]
+    changed_parts: list[Path]  # The same input, except for one label.
     # `downloads` has the oracle's SHA-256 by file name for each of DOWNLOAD_PARTS, and `fields` the status
     # fields of a run without faults.
     expected: dict[str, Any]
@@ -43,29 +53,56 @@ def make_download_options(part_index: int = 0, part_count: int = 1) -> list[obje
     return ["-o", result_file, "--state-map", state_map_file, "--part", f"{part_index}/{part_count}"]
 
 
-def compute_expected_result(input_path: Path) -> dict[str, Any]:
+def minimize_independently(input_path: Path, state_count: int, symbol_count: int) -> tuple[bytes, bytes]:
+    """Returns the result and the state map. A large input needs PREVIOUS_BINARY for an independent answer."""
+    if state_count <= MAX_ORACLE_STATE_COUNT and state_count * symbol_count <= MAX_ORACLE_TRANSITION_COUNT:
+        return minimize_table(input_path.read_bytes())
+    result_path, state_map_path = input_path.with_name("result.dfa"), input_path.with_name("result.map")
+    run_program(PREVIOUS_BINARY or BINARY, "minimize", input_path, "-o", result_path,
+                "--state-map", state_map_path, "--threads", "4", stderr=subprocess.DEVNULL)
+    return result_path.read_bytes(), state_map_path.read_bytes()
+
+
+def compute_expected_result(input_path: Path, minimal_state_count: int) -> dict[str, Any]:
+    """`minimal_state_count` is the generator's, which is known by construction."""
     report = CommandRunner().run_json("minimize", input_path, "-o", input_path.with_name("result.dfa"),
                                       "--threads", 1)
-    result = minimize_table(input_path.read_bytes())
-    return {"fields": {name: report[name] for name in RESULT_FIELDS},
+    result = minimize_independently(input_path, report["state_count"], report["symbol_count"])
+    unreachable_count = array("I", result[1]).count(UNREACHABLE)
+    return {"fields": {**{name: report[name] for name in RESULT_FIELDS},
+                       "minimal_state_count": minimal_state_count,
+                       "input_digest": CommandRunner().run_json("info", input_path)["digest"],
+                       "reachable_state_count": report["state_count"] - unreachable_count},
             "downloads": [{name: hashlib.sha256(content).hexdigest()
                            for name, content in zip(get_download_files(*part), slice_result(*result, *part))}
                           for part in DOWNLOAD_PARTS]}
 
 
-def prepare_workload(arguments: str, cache_directory: Path) -> Workload:
-    directory = cache_directory / re.sub(r"\W+", "-", arguments)
+def prepare_workload(arguments: str, directory: Path) -> Workload:
     parts = [directory / f"part-{index}{suffix}" for index, suffix in enumerate(PART_SUFFIXES)]
+    changed_part = directory / "changed-part-0.dfa"
     expected_path = directory / "expected.json"
     if not expected_path.exists():
-        directory.mkdir(parents=True, exist_ok=True)
         runner = CommandRunner()
         for index, part in enumerate(parts):
             runner.run("generate", *arguments.split(), "--part", f"{index}/{len(parts)}", "-o", part)
-        runner.run("generate", *arguments.split(), "-o", directory / "input.dfa")
-        expected_path.write_text(json.dumps(compute_expected_result(directory / "input.dfa")))
-    return Workload(parts, json.loads(expected_path.read_text()))
+        content = bytearray(parts[0].read_bytes())
+        content[HEADER.size] ^= 1
+        changed_part.write_bytes(content)
+        input_path = directory / "input.dfa"
+        report = runner.run_json("generate", *arguments.split(), "-o", input_path)
+        expected_path.write_text(
+            json.dumps(compute_expected_result(input_path, report["minimal_state_count"])))
+    return Workload(parts, [changed_part, *parts[1:]], json.loads(expected_path.read_text()))
 
 
 def prepare_workloads(cache_directory: Path, arguments: Sequence[str]) -> list[Workload]:
-    return [prepare_workload(entry, cache_directory) for entry in arguments]
+    """Concurrent callers may share `cache_directory`."""
+    workloads = []
+    for entry in arguments:
+        directory = cache_directory / re.sub(r"\W+", "-", entry)
+        directory.mkdir(parents=True, exist_ok=True)
+        with (directory / "lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            workloads.append(prepare_workload(entry, directory))
+    return workloads

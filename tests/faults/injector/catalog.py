@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from . import (commit_faults, disk_faults, membership_faults, memory_faults, network_faults, process_faults,
-               relay_faults)
+               relay_faults, upgrade_faults)
 from .machine import Machine
 from .testbed import Testbed
 
@@ -70,4 +70,6 @@ FAULTS = {
     "single_voter_link": Fault(partial(relay_faults.break_voter_links, voters=slice(1, None)), weight=0),
     "no_voter_link": Fault(partial(relay_faults.break_voter_links, voters=slice(None)), weight=0),
     "blocked_relay_port": Fault(relay_faults.block_relay_port, weight=0),
+    "upgrade": Fault(upgrade_faults.upgrade_at_once, ("all",), weight=0),
+    "rolling_upgrade": Fault(upgrade_faults.upgrade_one_by_one, ("all",), weight=0),
 }

@@ -4,6 +4,7 @@ import random
 
 from .catalog import FAULTS, TOLERATED_SCOPES
 from .schedule import FIRST_TRIGGERS, ROLES, FaultStep, Schedule
+from .testbed import ClusterOptions
 
 NODE_COUNTS = (3, 3, 4, 5)
 THREAD_COUNTS = (2, 2, 3)
@@ -32,4 +33,4 @@ def generate_long_schedule(seed: int) -> Schedule:
     generator = random.Random(seed)
     steps = tuple(generate_long_step(generator) for _ in range(STEP_COUNT))
     return Schedule(seed, generator.choice(NODE_COUNTS), steps, workloads=WORKLOADS,
-                    thread_count=generator.choice(THREAD_COUNTS))
+                    cluster_options=ClusterOptions(thread_count=generator.choice(THREAD_COUNTS)))

@@ -1,8 +1,10 @@
 """A simulated machine: a node process with its own network namespace, disk and boot ID."""
 
 import os
+import re
 import signal
 import subprocess
+import tomllib
 import uuid
 from contextlib import suppress
 from pathlib import Path
@@ -27,6 +29,7 @@ class Machine:
         self._log_file = log_directory / f"node-{node_id}.log"
         self._history = history
         self._process: subprocess.Popen[bytes] | None = None
+        self._memory_limit_mib = 0  # Of the running process.
         self.boot_count = 0
         self.change_boot_id()
 
@@ -44,10 +47,12 @@ class Machine:
         """Does nothing if the node runs."""
         if self._process:
             return
+        config_file = self.node_directory / "node.toml"
+        self._memory_limit_mib = tomllib.loads(config_file.read_text())["memory_limit_mib"]
         with self._log_file.open("a") as log:
             self._process = subprocess.Popen(
                 ["ip", "netns", "exec", get_namespace(self.node_id), "sh", "-c", START_SCRIPT, "sh",
-                 self._boot_id_file, BINARY, self.node_directory / "node.toml"],
+                 self._boot_id_file, BINARY, config_file],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True,
                 env={**os.environ, "GOMAXPROCS": "2"})
 
@@ -57,6 +62,9 @@ class Machine:
             return
         if (exit_code := self._process.poll()) is not None:
             self._history.record_event("node_exit", node=self.node_id, exit_code=exit_code)
+        elif peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{self._process.pid}/status").read_text()):
+            self._history.record_event("peak_memory", node=self.node_id, peak_mib=int(peak[1]) >> 10,
+                                       limit_mib=self._memory_limit_mib)
         self.signal_all_processes(signal.SIGKILL)
         self._process.wait()
         with suppress(ChildProcessError):  # As process 1 of the sandbox, the harness inherits etcd.

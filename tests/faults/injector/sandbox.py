@@ -6,6 +6,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+from local_cluster import BINARY
+
+from ..clients.workloads import PREVIOUS_BINARY
+
 UNSHARE_COMMAND = ("unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc")
 STATE_DIRECTORY = Path("/run")  # A private tmpfs. `ip netns` keeps its files here too.
 
@@ -42,3 +46,15 @@ def initialize_sandbox() -> None:
     run_tool("mount", "-t", "tmpfs", "tmpfs", STATE_DIRECTORY)
     # Unmounting a disk must also unmount it in the mount namespaces of the nodes.
     run_tool("mount", "--make-shared", STATE_DIRECTORY)
+
+
+def install_previous_release() -> None:
+    """Every node and client that starts in the sandbox from now on runs the previous release."""
+    if not PREVIOUS_BINARY:
+        raise RuntimeError("DFAMIN_PREVIOUS_BINARY names no program of a release")
+    run_tool("mount", "--bind", PREVIOUS_BINARY, BINARY)
+
+
+def install_current_release() -> None:
+    """As after the installation of a package, running processes keep their program."""
+    run_tool("umount", "--lazy", BINARY)

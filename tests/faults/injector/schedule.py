@@ -5,13 +5,14 @@ from dataclasses import dataclass
 
 from ..clients.workloads import DEFAULT_WORKLOADS
 from .catalog import DISK_CHANGES, FAULTS, TOLERATED_SCOPES
-from .log_watcher import TRIGGER_PATTERNS
+from .log_watcher import ENGINE_PHASES
+from .testbed import ClusterOptions
 
 NODE_COUNTS = (3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 7, 12)
 ROLES = ("coordinator", "committer", "voter", "worker")
 SECOND_FAULTS = ("kill", "power_loss", "pause", "partition")
-NON_JOB_TRIGGERS = ("recovery", "member_removal", "immediate")
-FIRST_TRIGGERS = (*(name for name in TRIGGER_PATTERNS if name not in NON_JOB_TRIGGERS), "commit", "commit")
+FIRST_TRIGGERS = ("upload", "queue", "load", *ENGINE_PHASES, "commit", "completion", "download", "commit",
+                  "commit")
 STEP_COUNT = 3
 BURST_FAULTS = ("power_loss", "power_loss", *SECOND_FAULTS, "kill_etcd", "pause_etcd", "full_disk")
 BURST_LENGTH = 12
@@ -26,6 +27,7 @@ class FaultStep:
     seconds: float = 0
     requires_progress: bool = False  # The fault also lasts until a new job has been accepted and completed.
     second_step: "FaultStep | None" = None  # Runs on other nodes while this fault lasts.
+    delay_seconds: float = 0  # From the trigger to the fault.
 
 
 @dataclass(frozen=True)
@@ -44,7 +46,9 @@ class Schedule:
     waits_for_cluster: bool = True  # Otherwise the clients start together with the nodes.
     clients_use_voters: bool = True  # Otherwise only the observers do.
     workloads: tuple[str, ...] = DEFAULT_WORKLOADS
-    thread_count: int = 1  # Of each node.
+    cluster_options: ClusterOptions = ClusterOptions()
+    max_priority: int = 0  # Each job gets a random priority up to this one.
+    trigger_timeout_seconds: float = 8  # Then the fault starts without its trigger.
 
 
 def generate_step(generator: random.Random) -> FaultStep | StaleQuorumStep:

@@ -18,7 +18,6 @@ from .schedule import FaultStep, Schedule, StaleQuorumStep
 from .targets import select_nodes
 from .testbed import Testbed, poll_until
 
-TRIGGER_TIMEOUT_SECONDS = 8
 STALE_QUORUM_SECONDS = 8  # Enough for several elections.
 
 
@@ -29,7 +28,7 @@ class ScheduleRunner:
         self._clients = clients
         self._random = random.Random(schedule.seed)
         self._schedule = schedule
-        self._watcher = LogWatcher(testbed.output_directory)
+        self._watcher = LogWatcher(testbed.output_directory, testbed.operator)
         self._is_repair_pending = False
         self.rejoin_monitor = RejoinMonitor(testbed)
 
@@ -42,7 +41,8 @@ class ScheduleRunner:
             self.wait_until_redundant()
             back_up_disks(self._testbed, list(self._testbed.machines))
             self._require_progress(self._history.get_time())
-        awaits_redundancy = fault.destroys_data or (step.requires_progress and self._is_repair_pending)
+        awaits_redundancy = (fault.destroys_data or step.scope == "adjacent_third"
+                             or (step.requires_progress and self._is_repair_pending))
         if awaits_redundancy:
             self.wait_until_redundant()
             self._is_repair_pending = fault.destroys_data
@@ -60,11 +60,12 @@ class ScheduleRunner:
     def _inject_fault(self, step: FaultStep, faulty_nodes: list[int], may_postpone_progress: bool = False,
                       node_ids: list[int] | None = None) -> None:
         """If the progress check is postponed, the fault is repeated on the same nodes after the rejoin."""
-        is_triggered = self._watcher.wait_for_trigger(step.trigger, TRIGGER_TIMEOUT_SECONDS,
+        is_triggered = self._watcher.wait_for_trigger(step.trigger, self._schedule.trigger_timeout_seconds,
                                                       includes_backlog=bool(faulty_nodes))
+        time.sleep(step.delay_seconds)
         node_ids = node_ids or self._select_nodes(step.scope, step.role, faulty_nodes)
         self._history.record_event("fault_start", fault=step.fault, nodes=node_ids, role=step.role,
-                                   trigger=step.trigger if is_triggered else "none")
+                                   trigger=step.trigger if is_triggered else f"missed {step.trigger}")
         with FAULTS[step.fault].inject(self._testbed, node_ids):
             end_time = time.monotonic() + step.seconds
             if step.second_step:
@@ -126,12 +127,12 @@ class ScheduleRunner:
 
 def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory: Path) -> None:
     """Must run in the sandbox, once per process."""
-    testbed = Testbed(schedule.node_count, output_directory, schedule.thread_count)
+    testbed = Testbed(schedule.node_count, output_directory, schedule.cluster_options)
     if schedule.waits_for_cluster:
         testbed.wait_until_redundant()
     config_file = testbed.config_file if schedule.clients_use_voters else testbed.non_voter_config_file
     with run_clients(config_file, testbed.history, workloads, schedule.seed,
-                     observer_config_file=testbed.config_file) as clients:
+                     observer_config_file=testbed.config_file, max_priority=schedule.max_priority) as clients:
         runner = ScheduleRunner(testbed, clients, schedule)
         try:
             poll_until(testbed.refresh_cluster_status, "the cluster has a coordinator")

@@ -1,5 +1,7 @@
 """Chooses the nodes that a fault affects."""
 
+import math
+
 from .testbed import Testbed
 
 
@@ -14,6 +16,10 @@ def select_nodes(testbed: Testbed, candidates: list[int], scope: str, role: str,
         "worker": testbed.list_other_nodes([coordinator, committer]),
     }[role]
     node_ids = sorted(candidates, key=lambda node_id: node_id not in nodes_with_role)
+    if scope == "adjacent_third":
+        count = math.ceil(len(candidates) / 3)
+        first_node = min(node_ids[0], len(candidates) - count)
+        return list(range(first_node, first_node + count))
     zone = [node_id for node_id in node_ids if testbed.zones[node_id] == testbed.zones[node_ids[0]]]
     if scope == "minority" and testbed.zones[node_ids[0]]:
         return zone

@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ from ..clients.recording_client import RecordingClient
 from ..history import HistoryWriter
 from .machine import Machine
 from .network import Network, get_address
-from .sandbox import STATE_DIRECTORY, initialize_sandbox
+from .sandbox import STATE_DIRECTORY, initialize_sandbox, install_previous_release
 
 MAX_NODE_COUNT_WITHOUT_ZONES = 10
 ZONE_COUNT = 3
@@ -24,6 +25,16 @@ PEER_PORT = API_PORT + 1
 ETCD_CLIENT_PORT = API_PORT + 2
 NODE_MEMORY_MIB = 2048
 HISTORY_FILE = "history.jsonl"
+TRACE_DIRECTORY_NAME = "traces"
+
+
+@dataclass(frozen=True)
+class ClusterOptions:
+    thread_count: int = 1  # Of each node.
+    memory_mib: int = NODE_MEMORY_MIB
+    allows_zones: bool = True  # If so, a cluster of over MAX_NODE_COUNT_WITHOUT_ZONES nodes has zones.
+    writes_traces: bool = False
+    runs_previous_release: bool = False  # Until an upgrade fault.
 
 
 def poll_until(get_value: Callable[[], Any], condition: str,
@@ -38,17 +49,21 @@ def poll_until(get_value: Callable[[], Any], condition: str,
 
 
 class Testbed:
-    def __init__(self, node_count: int, output_directory: Path, thread_count: int = 1) -> None:
+    def __init__(self, node_count: int, output_directory: Path,
+                 options: ClusterOptions = ClusterOptions()) -> None:
         initialize_sandbox()
+        if options.runs_previous_release:
+            install_previous_release()
         self.output_directory = output_directory
         self.history = HistoryWriter(output_directory / HISTORY_FILE)
         self.network = Network()
         self.machines: dict[int, Machine] = {}
+        has_zones = options.allows_zones and node_count > MAX_NODE_COUNT_WITHOUT_ZONES
         # By node ID, including removed nodes.
-        self.zones = [f"zone{node_id % ZONE_COUNT}" if node_count > MAX_NODE_COUNT_WITHOUT_ZONES else ""
-                      for node_id in range(node_count)]
+        self.zones = [f"zone{node_id % ZONE_COUNT}" if has_zones else "" for node_id in range(node_count)]
         self.cluster_status: dict[str, Any] = {}  # The latest one that a node with a quorum gave.
-        self._node_options = ("--threads", thread_count, "--memory-mib", NODE_MEMORY_MIB)
+        self._writes_traces = options.writes_traces
+        self._node_options = ("--threads", options.thread_count, "--memory-mib", options.memory_mib)
         self._directory = STATE_DIRECTORY / "cluster"
         self.authority_directory = self._directory / "authority"
         self.config_file = self._directory / "client.toml"
@@ -110,6 +125,10 @@ class Testbed:
         return [get_address(node_id), *self.zones[node_id].split()]
 
     def _start_machine(self, node_id: int) -> None:
+        if self._writes_traces:
+            config_file = self.get_source_directory(node_id) / "node.toml"
+            trace_directory = json.dumps(str(self.output_directory / TRACE_DIRECTORY_NAME))
+            config_file.write_text(f"trace_directory = {trace_directory}\n{config_file.read_text()}")
         self.network.add_host(node_id)
         machine = self.machines[node_id] = Machine(node_id, self.output_directory, self.history)
         machine.install_node(self.get_source_directory(node_id))

@@ -1,0 +1,48 @@
+"""Schedules for particular clusters: large ones without zones, those with little memory, and old ones."""
+
+import random
+
+from .catalog import FAULTS
+from .schedule import FIRST_TRIGGERS, ROLES, SECOND_FAULTS, FaultStep, Schedule
+from .testbed import ClusterOptions
+
+ADJACENT_FAULTS = ("kill", "power_loss", "pause", "partition", "empty_data", "reinstall")
+# Each fits four of the nodes, but not the two that a client may ask for. The first exceeds its estimate.
+MEMORY_WORKLOADS = (
+    "ids --states 16000 --symbols 4096",
+    "random --states 130000 --symbols 64",
+    "mixed --states 510000 --symbols 8 --depth 5000 --numbering hashed",
+)
+
+
+def generate_adjacent_schedule(seed: int) -> Schedule:
+    generator = random.Random(seed)
+    # The longest duration exceeds the time after which voters are replaced.
+    steps = tuple(FaultStep(generator.choice(ADJACENT_FAULTS), "adjacent_third", generator.choice(ROLES),
+                            generator.choice(FIRST_TRIGGERS), generator.choice((0, 3, 30)), True)
+                  for _ in range(3))
+    return Schedule(seed, generator.choice((11, 13, 16, 20, 31)), steps,
+                    cluster_options=ClusterOptions(allows_zones=False))
+
+
+def generate_short_step(generator: random.Random) -> FaultStep:
+    name = generator.choice(SECOND_FAULTS)
+    return FaultStep(name, generator.choice(FAULTS[name].scopes), generator.choice(ROLES),
+                     generator.choice(FIRST_TRIGGERS), generator.choice((0, 3, 7)))
+
+
+def generate_memory_schedule(seed: int) -> Schedule:
+    generator = random.Random(seed)
+    steps = tuple(generate_short_step(generator) for _ in range(5))
+    return Schedule(seed, generator.choice((5, 6)), steps, workloads=MEMORY_WORKLOADS, max_priority=1,
+                    cluster_options=ClusterOptions(thread_count=3, memory_mib=135))
+
+
+def generate_upgrade_schedule(seed: int) -> Schedule:
+    generator = random.Random(seed)
+    upgrade = FaultStep(generator.choice(("upgrade", "rolling_upgrade")), "all", generator.choice(ROLES),
+                        generator.choice(("upload", "commit", "commit", "verification")))
+    steps = (generate_short_step(generator), upgrade, generate_short_step(generator),
+             FaultStep("none", "one", "worker", "immediate", 0, True))
+    return Schedule(seed, generator.choice((3, 3, 5, 13)), steps,
+                    cluster_options=ClusterOptions(allows_zones=False, runs_previous_release=True))
