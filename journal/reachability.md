@@ -8,7 +8,7 @@ narrow round cost 45 ms against a target of 30. On `random`, half of the search'
 One pass replaces the search if the numbering is a compiler's: 1 s for 2 billion `ids` states on 400 machines. A scrambled
 numbering defeats it, so the first batch is small and ends the pass early.
 
-## No barrier per level
+## No barrier per level (0.1.0, removed)
 We had first rejected this, because it needs point-to-point messages and termination detection. A tree wave that repeats all
 targets made both simple: a datagram may be lost, and an empty wave proves termination. Each wave also renews a small
 allowance of datagrams, so that a broken link silences the network, which the fault detector relies on.
@@ -23,7 +23,7 @@ allowance of datagrams, so that a broken link silences the network, which the fa
 Every rank receives every target of a wave, so a frontier of more than 4,096 states defeats it: layers of 5,000 states take
 10 ms each on 400 machines. Within one process, a barrier is cheap and the search does not use datagrams.
 
-## Long paths
+## Long paths in 0.1.0
 A slow search gives each state one successor and visits whole paths by doubling. Marking forward from the frontier suits
 layered graphs. Following predecessors would die out, since about a third of the states have none on a given symbol.
 
@@ -43,3 +43,62 @@ Seconds of the phase with 2 million states, as the range of three runs on a half
 | 9f0ff5a | `random`, 1 thread | 0.89-1.59 | 0.42-0.66 |
 | 9f0ff5a | `random`, 4 threads | 0.55-0.58 | 0.19-0.21 |
 | c5c2fe0 | `cycle`, 4 threads | 0.31-0.32 | 0.15-0.17 |
+
+## Clusters in place of datagrams
+On inputs from other generators, 0.1.0 still paid for each level: 228 s for chains with back edges (50 million states, depth
+50,000, 16 machines). Nothing local identifies the one advancing edge among 19, so no choice of a successor helps. But without the
+visited states, that automaton falls into 500 components, and a rank searches one of them in a fraction of a second.
+
+So the search now groups the unvisited states by Borůvka's algorithm on sampled edges, and copies each group to one rank (de33d41).
+The groups are only a placement: an edge between two of them is an ordinary remote target.
+
+The figures are for 32 ranks in one process, with the encodings of a cluster and batches of 500,000 records. A gather or a broadcast
+counts as half an exchange. Bytes are those of the busiest rank of each operation, per state of a rank. The old search ran
+without datagrams, which on a cluster shortened a level from 6 to 4.5 ms. None of this has run on separate machines.
+
+| input, 4 million states | exchanges before | after | bytes before | after |
+| --- | ---: | ---: | ---: | ---: |
+| chains with back edges, depth 20,000 | 19,430 | 382 | 264 | 156 |
+| `mixed`, depth 50,000, hashed | 49,152 | 668 | 102 | 126 |
+| `mixed`, depth 50,000, interleaved | 40,084 | 736 | 53 | 74 |
+| `ids`, hashed | 674 | 388 | 12 | 18 |
+| `ids`, interleaved | 598 | 356 | 19 | 25 |
+| `counter`, depth 50,000 | 730 | 434 | 47 | 20 |
+| `literal`, depth 50,000 | 318 | 506 | 38 | 43 |
+| `fibonacci`, 3.5 million states | 466 | 582 | 39 | 21 |
+| a two-way counter with random copies, depth 20,000 | 232 | 378 | 53 | 70 |
+| a lattice, 1 million states, depth 5,000 | 3,214 | 3,342 | 768 | 362 |
+
+Three inputs take more exchanges, because the first shortcut now waits for 128 steps instead of 16, so that shallow inputs try none.
+A lattice still takes an exchange a level, and no longer has the datagrams. Its rounds take several exchanges a level, so we
+accepted that for 250 fewer lines in the communicator.
+
+What failed:
+
+- **The rarest target as the successor**, counted per rank. It solved literals, but in `ids` it chose dead ends: copies of shallow states
+  with one predecessor. Clusters solve both, so one path rule is left.
+- **The symbol with the most votes.** In a two-way counter the votes of the two fronts cancel, and a symbol that stays can win.
+  Up to six symbols are now drawn by their votes, and each is probed for 32 steps.
+- **New priorities in each phase.** Single states then joined their large neighbours only half of the time: 14 phases instead of 6.
+- **A plain size limit.** It left some components as two interleaved clusters, and the search took 4,194 exchanges. Heavy clusters now
+  join if a tiny sample finds an edge between them, which it does not for clusters that follow each other.
+- **Exact components** were not built: one accepting state that all chains share would merge them.
+
+A component that is interleaved and more than twice a rank's capacity (four batches, or its equal share) is not moved. With 200 ranks
+and batches of 100,000 records, the chains above took 20,616 exchanges; with batches of a million, 316.
+
+## One bitmap for ranks that share memory
+Any rank can expand any state if all claim targets in one bitmap, which needs no barrier per level. As the only search of `minimize`
+it lost on wide levels, where the cache lines of the bitmap move between cores. It now takes over when over 1,024 levels seem to remain.
+Milliseconds of the phase on 16 threads, as the range of three alternating runs:
+
+| input | by levels | shared bitmap |
+| --- | ---: | ---: |
+| chains with back edges, 500,000 states, depth 5,000 | 159-386 | 43-49 |
+| `random`, 500,000 states | 18-21 | 32-161 |
+| `layered`, 300,000 states, depth 1,000 | 18-30 | 38-43 |
+
+## Wide rows
+The search copied the distinct targets of every row that inherits from another, which admission did not count. A row with more than
+64 of them is now stored as its differences from a full row. For a trie of 500,000 states and 256 symbols, the peak memory of
+`minimize` fell from 572 to 208 MB.

@@ -116,3 +116,23 @@ above, gives 2.06 and 11. That selects among runs, so the [manual](../docs/singl
 - **Rounds.** On three samples, half of the time or a little less goes to hundreds of rounds that hardly scale. Summed over the rounds
   of the bounded repeats, the busiest rank of each computes 2.8 times as long as the mean.
 - **Writing.** The kernel serializes the writes to one file. `dd` copies 1 GB in 0.55 s, and `counter` takes 0.85 s in all.
+
+## A saturated machine
+With twice as many runnable threads as cores, 16 threads took up to 2.8 times as long as one on inputs of under 20 million transitions.
+A job has about a thousand barriers, and each then waits for the scheduler. Geometric mean of four small samples on 6 cores that 12 busy
+loops share, as the lower quartile of five alternating runs:
+
+| | 1 thread | 3 | 6 | 6, with a scheduler slice of 0.1 ms |
+| --- | ---: | ---: | ---: | ---: |
+| ms | 200 | 261 | 325 | 269 |
+
+No way of waiting beat one thread. So if `/proc/loadavg` shows more runnable threads than cores, `minimize` takes one thread for each 2^24
+transitions (3a7f5eb). That misses load that starts later, or that is confined to the process's own cores. Ranks as fibers, which any running
+thread resumes, would cover those too. We did not build them: collectives also run in exception handlers, which cannot change threads.
+
+## What is left outside the rounds
+On the samples, reading takes 13% of one thread's time, the edge index 13% and writing 8%. No function of theirs exceeds 7%, and the largest
+item of the whole profile is the kernel's zeroing of new pages, at 12%. These did not gain more than the noise of 3%:
+
+- 8, 4 or 2 probes for a row's reference instead of 16. Packing gets up to 30% faster, and later phases have more patches.
+- Exiting without destructors saved about 1 ms.
