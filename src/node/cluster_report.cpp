@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "etcd/client/etcd_admin.h"
 #include "node/audit_record.h"
 
 namespace dfamin {
@@ -54,6 +55,21 @@ ClusterView make_disconnected_view(ClusterView view, const NodeConfig& config) {
   for (auto& [node_id, node] : view.nodes) node.alive = true;
   view.coordinator.reset();
   return view;
+}
+
+/// A lease outlasts the quorum by seconds. Silent voters may also just be busy, so etcd decides.
+bool has_lost_quorum(const NodeContext& context, const ClusterView& view,
+                     const std::map<NodeId, NodeStatus>& statuses) {
+  int reply_surplus = 0;
+  for (const auto& [node_id, node] : view.nodes) {
+    if (node.voter) reply_surplus += statuses.contains(node_id) ? 1 : -1;
+  }
+  try {
+    if (reply_surplus <= 0) confirm_quorum(context.etcd);
+    return false;
+  } catch (const UnavailableError&) {
+    return true;
+  }
 }
 
 std::string join_names(std::vector<std::string> names) {
@@ -124,10 +140,14 @@ json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit,
 }  // namespace
 
 json describe_cluster(const NodeContext& context, StatusPoller& poller) {
-  const bool is_connected = context.membership.is_connected();
+  bool is_connected = context.membership.is_connected();
   ClusterView view = *context.membership.get_view();
   if (!is_connected) view = make_disconnected_view(std::move(view), context.config);
   const std::map<NodeId, NodeStatus> statuses = poller.fetch_statuses(view);
+  if (is_connected && has_lost_quorum(context, view, statuses)) {
+    is_connected = false;
+    view.coordinator.reset();
+  }
   const AuditRecord audit = get_audit_record(context.membership);
 
   json nodes = json::array();

@@ -104,8 +104,8 @@ Markup render_progress(const json& job) {
 Markup render_recoveries(const json& job) {
   Markup items;
   const json recoveries = job.value("recoveries", json::array());
-  for (const json& recovery : recoveries | std::views::reverse | std::views::take(kMaxRecoveryRowCount))
-    items += format_markup("<li>{}</li>", describe_recovery(recovery));
+  for (std::size_t row = 1; row <= std::min<std::size_t>(recoveries.size(), kMaxRecoveryRowCount); ++row)
+    items += format_markup("<li>{}</li>", describe_recovery(recoveries[recoveries.size() - row]));
   if (recoveries.empty()) return {};
   return format_markup("<h3>Recoveries</h3><ul>{}</ul>{}", items,
                        render_omitted_count(recoveries.size(), kMaxRecoveryRowCount, "dfamin status"));

@@ -88,7 +88,8 @@ class LookupPlan {
     std::vector<std::size_t> counts(rank_count_);
     for (const Run run : runs_) counts[run.owner] += run.end - run.begin;
     Outbox<decltype(make_message(LocalIndex{}, 0))> outbox(counts.begin(), counts.end());
-    for (const Run run : std::views::reverse(runs_)) {
+    for (std::size_t index = runs_.size(); index-- > 0;) {
+      const Run run = runs_[index];
       auto* message = &outbox[run.owner][counts[run.owner] -= run.end - run.begin];
       for (std::uint32_t request = run.begin; request < run.end; ++request)
         *message++ = make_message(local_indexes_[request], request);

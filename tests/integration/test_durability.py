@@ -101,6 +101,7 @@ def test_node_without_a_quorum_reports_no_health(start_cluster, small_input):
     wait_for_redundancy(cluster)
     assert cluster.read_metrics()['dfamin_jobs{state="complete"}'] == 1
     kill_nodes(cluster, [2, 3, 4])
+    assert not cluster.run_json("cluster", "status", exit_code=1)["connected"]  # Before the lease expires.
     wait_until(lambda: not cluster.read_metrics()["dfamin_connected"])
     wait_until(lambda: not get_cluster_status(cluster)["connected"])
 

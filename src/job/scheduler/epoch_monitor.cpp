@@ -42,9 +42,10 @@ EpochMonitor::EpochMonitor(Transport& transport, const Job& job)
       state_(std::make_shared<State>(job, poll_interval_seconds_)) {
   double due_time = check_time_;
   // The last participant comes first: it is the previous coordinator, if this one has adopted the epoch.
-  for (const Participant& participant : std::views::reverse(job.record.plan.participants)) {
-    due_time += poll_interval_seconds_ / static_cast<double>(job.record.plan.participants.size());
-    state_->due_times[participant.node] = due_time;
+  const std::vector<Participant>& participants = job.record.plan.participants;
+  for (std::size_t index = participants.size(); index-- > 0;) {
+    due_time += poll_interval_seconds_ / static_cast<double>(participants.size());
+    state_->due_times[participants[index].node] = due_time;
   }
 }
 
