@@ -1,5 +1,6 @@
 #include "refine/rounds/exchange_round.h"
 
+#include "refine/rounds/key_codec.h"
 #include "shard/lookup.h"
 
 namespace dfamin {
@@ -23,6 +24,21 @@ Buffer<BlockId> add_summaries(std::span<const Summary> summaries, BlockId next_b
     piggyback.flags |= summary[kSplitCountAndFlags] % (1U << Piggyback::kFlagBits);
   }
   return first_blocks;
+}
+
+/// Collective. Like exchange_records, but with the encoding of encode_keys.
+Delivery<Key> send_keys(const Shard& shard, Outbox<Key>& outbox, const Summary& summary) {
+  if (shard.profile.shares_memory) return exchange_records(shard.communicator, outbox, {.summary = summary});
+  std::vector<Bytes> messages(shard.rank_count);
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+    if (rank != shard.rank) messages[rank] = encode_keys(std::exchange(outbox[rank], {}));
+  }
+  Delivery<std::byte> received =
+      shard.communicator.exchange_bytes(std::move(messages), 0, {.summary = summary});
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+    if (rank != shard.rank) outbox[rank] = decode_keys(std::exchange(received.messages[rank], {}));
+  }
+  return {std::move(outbox), std::move(received.summaries)};
 }
 
 }  // namespace
@@ -88,7 +104,7 @@ std::vector<Buffer<Key>> ExchangeRound::exchange_keys(RoundKeys& keys, RoundTota
   }
   const std::uint32_t heavy_count = count_heavy_keys(keys.get_keys());
   if (is_spread_ || heavy_count <= options_.spread_key_count) outbox = route_keys(keys.get_keys());
-  Delivery<Key> delivery = exchange_records(shard_.communicator, outbox, {.summary = {heavy_count}});
+  Delivery<Key> delivery = send_keys(shard_, outbox, {heavy_count});
   for (const Summary& summary : delivery.summaries) {
     totals.heavy_key_count += summary[0];
     totals.max_link_heavy_key_count = std::max(totals.max_link_heavy_key_count, summary[0]);
@@ -97,7 +113,7 @@ std::vector<Buffer<Key>> ExchangeRound::exchange_keys(RoundKeys& keys, RoundTota
     return std::move(delivery.messages);
   is_spread_ = true;
   outbox = route_keys(keys.get_keys());
-  return exchange_records(shard_.communicator, outbox).messages;
+  return send_keys(shard_, outbox, {}).messages;
 }
 
 Numbering ExchangeRound::number_owned_subblocks(std::span<const Tally> tallies) {
