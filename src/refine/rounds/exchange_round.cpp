@@ -60,7 +60,7 @@ RoundResult ExchangeRound::split_blocks(RoundKeys& keys, const RoundPlan& plan, 
       exchange_with_piggyback(shard_.communicator, split.assignments, summary, piggyback);
   const Buffer<BlockId> first_blocks =
       add_summaries(delivery.summaries, partition_.get_next_block(), result.totals, piggyback);
-  result.pending.changes = apply_assignments(keys, std::move(delivery.messages), first_blocks);
+  result.pending = apply_assignments(keys, std::move(delivery.messages), first_blocks);
   result.pending.member_counts = announce_blocks(numbering, first_blocks);
   return result;
 }
@@ -165,13 +165,13 @@ void ExchangeRound::append_remainder_moves(Split& split) const {
     const SizeClass size_class = classify_new_block(move.size, options_.heavy_block_size);
     for (const Rank holder : partition_.get_block_table().get_holders(move.block)) {
       split.assignments[holder].push_back({move.block, size_class});
-      split.assignments[holder].push_back({move.offset + 1, size_class});
+      split.assignments[holder].push_back({move.offset + 1, size_class, 1});
     }
   }
 }
 
-Buffer<Change> ExchangeRound::apply_assignments(RoundKeys& keys, std::vector<Buffer<Assignment>> messages,
-                                                std::span<const BlockId> first_blocks) {
+PendingMessages ExchangeRound::apply_assignments(RoundKeys& keys, std::vector<Buffer<Assignment>> messages,
+                                                 std::span<const BlockId> first_blocks) {
   Buffer<BlockId> moved_blocks;
   Buffer<Assignment> rebased;
   for (Rank owner = 0; owner < messages.size(); ++owner) {
@@ -180,9 +180,9 @@ Buffer<Change> ExchangeRound::apply_assignments(RoundKeys& keys, std::vector<Buf
       rebased.push_back(messages[owner][index + 1].add_base(first_blocks[owner]));
     }
   }
-  Buffer<Change> changes;
+  PendingMessages pending;
   Buffer<TouchedState> remainders = partition_.find_remainders(keys.touched_states, moved_blocks);
-  partition_.apply_assignments(remainders, rebased, changes);
+  partition_.apply_assignments(remainders, rebased, pending);
 
   if (shard_.rank_count == 1) {
     rebased = std::move(messages[0]);
@@ -193,8 +193,8 @@ Buffer<Change> ExchangeRound::apply_assignments(RoundKeys& keys, std::vector<Buf
       return messages[route.receiver][route.index].add_base(first_blocks[route.owner]);
     });
   }
-  partition_.apply_assignments(keys.touched_states, rebased, changes);
-  return changes;
+  partition_.apply_assignments(keys.touched_states, rebased, pending);
+  return pending;
 }
 
 Outbox<BlockMemberCount> ExchangeRound::announce_blocks(const Numbering& numbering,
