@@ -157,7 +157,8 @@ void assign_weights(const Shape& shape, const Subscriptions& subscriptions, Part
       1;
   for (LocalIndex index{}; index < partition.size(); ++index) {
     const std::uint32_t in_degree = subscriptions.get_in_degree(index);
-    if (in_degree >= degree_per_weight) partition[index].weight = 1 + in_degree / degree_per_weight;
+    if (in_degree >= degree_per_weight)
+      partition[index].weight = 1 + std::min<std::uint64_t>(in_degree / degree_per_weight, 1U << 28);
   }
 }
 

@@ -7,10 +7,10 @@
 namespace dfamin {
 namespace {
 
-/// Assignment::size_class for a new block and for a retained subblock: of one member, light, and heavy.
-constexpr std::array<std::array<SizeClass, 3>, 2> kSizeClasses{
-    {{SizeClass::kLeaf, SizeClass::kLight, SizeClass::kHeavy},
-     {SizeClass::kSingleton, SizeClass::kLight, SizeClass::kLight}}};
+/// Assignment::size_class for a new block and for a retained subblock: of one member, tiny, light, and heavy.
+constexpr std::array<std::array<SizeClass, 4>, 2> kSizeClasses{
+    {{SizeClass::kLeaf, SizeClass::kTiny, SizeClass::kLight, SizeClass::kHeavy},
+     {SizeClass::kSingleton, SizeClass::kLight, SizeClass::kLight, SizeClass::kLight}}};
 
 std::size_t count_keys(std::span<const Buffer<Key>> messages) {
   return std::transform_reduce(messages.begin(), messages.end(), std::size_t{0}, std::plus<>(),
@@ -230,8 +230,9 @@ void Splitter::assign_subblocks(std::span<const Tally> tallies,
                      decisions[tally].has_retained_subblock - retained_count, 0U);
     retained_count += is_retained;
     numbered_count = select_value(is_first, 0U, numbered_count) + 1 - is_retained;
-    const std::size_t size_level =
-        select_value<std::size_t>(subblock.size > 1, subblock.size < heavy_block_size_ ? 1 : 2, 0);
+    const std::size_t size_level = select_value<std::size_t>(
+        subblock.size > 1,
+        subblock.size < heavy_block_size_ ? 1 + std::size_t{subblock.size > kMaxTinyBlockSize} : 3, 0);
     subblock_assignments_[index] = {
         (decisions[tally].first_offset + numbered_count) * (1 - is_retained),
         kSizeClasses[is_retained][size_level],
