@@ -24,19 +24,15 @@ struct Change {
 enum class SizeClass : std::uint32_t {
   kLeaf,       ///< Born with one member, so it has no child blocks either.
   kSingleton,  ///< Has one member.
-  kTiny,       ///< Its keys have shorter fingerprints.
   kLight,
   kHeavy,  ///< Its keys have longer fingerprints, and may be spread over all ranks.
 };
 
-constexpr bool can_split(SizeClass size_class) { return size_class >= SizeClass::kTiny; }
-
-inline constexpr StateId kMaxTinyBlockSize = 4;
+constexpr bool can_split(SizeClass size_class) { return size_class >= SizeClass::kLight; }
 
 constexpr SizeClass classify_new_block(StateId size, StateId heavy_block_size) {
   if (size == 1) return SizeClass::kLeaf;
-  if (size >= heavy_block_size) return SizeClass::kHeavy;
-  return size <= kMaxTinyBlockSize ? SizeClass::kTiny : SizeClass::kLight;
+  return size < heavy_block_size ? SizeClass::kLight : SizeClass::kHeavy;
 }
 
 }  // namespace dfamin

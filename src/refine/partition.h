@@ -10,8 +10,8 @@ struct Member {
   StateId state = kNoState;
   BlockId block = kNoBlock;         ///< kNoBlock for an unreachable state.
   BlockId parent_block = kNoBlock;  ///< The block that `block` split from.
-  SizeClass size_class : 3;         ///< kLeaf, which is 0, for an unreachable state.
-  StateId weight : 29 = 1;          ///< See splitter.h.
+  SizeClass size_class : 2;         ///< kLeaf, which is 0, for an unreachable state.
+  StateId weight : 30 = 1;          ///< See splitter.h.
 };
 
 /// The block of each state of this rank.

@@ -11,7 +11,6 @@ namespace dfamin {
 /// A collision merges states, which verification rejects. A job has fewer than 2^33 subblocks in split
 /// blocks. One in a light block has under 2^14 siblings, so 64 bits collide in under 2^-18 of the largest
 /// jobs. A heavy block has 78 bits, and the under 2^63 pairs of states collide in under 2^-15 of them.
-/// A tiny block has 48 bits, and the under 1.5 * 2^32 pairs of states in such blocks collide in under 2^-15.
 struct Key {
   std::uint32_t order;  ///< BlockLayout::get_order of the block.
   /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.

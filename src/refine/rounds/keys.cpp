@@ -38,11 +38,9 @@ std::size_t combine_adjacent_states(std::span<const StateFingerprint> states, st
     const StateFingerprint& state = states[run_starts[run]];
     const Member& member = members[state.position];
     const auto is_heavy = static_cast<std::uint32_t>(member.size_class == SizeClass::kHeavy);
-    keys[run] = {
-        layout.get_order(member.block),
-        {get_high(state.high), get_low(state.high) >> (member.size_class == SizeClass::kTiny ? 16 : 0),
-         (state.low >> kDroppedBitCount | 1) * is_heavy},
-        weight_sums[run + 1] - weight_sums[run]};
+    keys[run] = {layout.get_order(member.block),
+                 {get_high(state.high), get_low(state.high), (state.low >> kDroppedBitCount | 1) * is_heavy},
+                 weight_sums[run + 1] - weight_sums[run]};
   }
   return count;
 }

@@ -34,12 +34,12 @@ const Subscriptions& Propagator::index_edges() {
 
 void Propagator::deliver_messages(PendingMessages pending, const RoundPlan& plan) {
   if (plan.gathers_changes && !subscriptions_) {
-    gather_changes(pending.child_changes);
+    gather_changes(pending.changes);
     return send_messages({}, std::move(pending.member_counts));
   }
   index_edges();
-  if (pending.all_changes) return fingerprints_.add_changes(pending.all_child_changes);
-  send_messages(pending.child_changes, std::move(pending.member_counts));
+  if (pending.all_changes) return fingerprints_.add_changes(*pending.all_changes);
+  send_messages(pending.changes, std::move(pending.member_counts));
 }
 
 /// A plain Moore round, in which each state reads the blocks of its targets. The fingerprints equal those
@@ -79,8 +79,6 @@ void Propagator::send_messages(std::span<const Change> changes, Outbox<BlockMemb
     fingerprints_.add_changes(changes);
     return partition_.get_block_table().add_blocks(member_counts[0]);
   }
-  if (subscriptions_ && !subscription_indexes_ && !shard.profile.shares_memory)
-    subscription_indexes_.emplace(shard, indexes_, *subscriptions_);
   Outbox<Change> outbox(shard.rank_count);
   Buffer<BlockId> trailers(shard.rank_count);
   for (bool has_more = true; has_more;) {
@@ -98,8 +96,7 @@ void Propagator::send_messages(std::span<const Change> changes, Outbox<BlockMemb
     }
     const auto remains = static_cast<std::uint32_t>(!changes.empty());
     Delivery<Change> delivery = exchange_records(shard.communicator, outbox, {.summary = {remains}});
-    for (Rank source = 0; source < shard.rank_count; ++source)
-      receive_message(source, std::move(delivery.messages[source]));
+    for (Buffer<Change>& message : delivery.messages) receive_message(std::move(message));
     has_more = sum_summaries(delivery.summaries, 0) != 0;
   }
 }
@@ -119,22 +116,15 @@ std::size_t Propagator::distribute_changes(std::span<const Change> changes, Outb
     copy_count += subscribers[index].size();
   }
   for (std::size_t index = 0; index < changes.size(); ++index) {
-    const std::uint32_t* next =
-        subscription_indexes_ ? subscription_indexes_->get_indexes(get_index(changes[index])) : nullptr;
-    for (const Rank rank : subscribers[index])
-      outbox[rank].push_back({next != nullptr ? *next++ : changes[index].state, changes[index].block});
+    for (const Rank rank : subscribers[index]) outbox[rank].push_back(changes[index]);
   }
   return copy_count;
 }
 
-void Propagator::receive_message(Rank source, Buffer<Change> message) {
+void Propagator::receive_message(Buffer<Change> message) {
   if (message.empty()) return;
   const std::size_t first_change = message.back().block;
-  const std::span<Change> changes(message.begin() + first_change, message.end() - 1);
-  if (subscription_indexes_) {
-    for (Change& change : changes) change.state = subscription_indexes_->get_states(source)[change.state];
-  }
-  fingerprints_.add_changes(changes);
+  fingerprints_.add_changes({message.begin() + first_change, message.end() - 1});
   const Buffer<BlockMemberCount> member_counts = std::move(message).reinterpret_as<BlockMemberCount>();
   partition_.get_block_table().add_blocks(std::span(member_counts).first(first_change));
 }

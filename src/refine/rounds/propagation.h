@@ -3,7 +3,6 @@
 
 #include "refine/rounds/rank_partition.h"
 #include "refine/rounds/round_plan.h"
-#include "refine/rounds/subscription_indexes.h"
 
 namespace dfamin {
 
@@ -24,14 +23,13 @@ class Propagator {
   void gather_changes(std::span<const Change> changes);
   void send_messages(std::span<const Change> changes, Outbox<BlockMemberCount> member_counts);
   std::size_t distribute_changes(std::span<const Change> changes, Outbox<Change>& outbox) const;
-  void receive_message(Rank source, Buffer<Change> message);
+  void receive_message(Buffer<Change> message);
 
   const RefineContext& context_;
   std::span<EdgeIndex> indexes_;
   RankPartition& partition_;
   Fingerprints& fingerprints_;
   std::optional<Subscriptions> subscriptions_;
-  std::optional<SubscriptionIndexes> subscription_indexes_;  ///< Unless the ranks share memory.
 };
 
 }  // namespace dfamin

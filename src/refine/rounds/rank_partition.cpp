@@ -29,29 +29,13 @@ RankPartition::RankPartition(const Shard& shard, std::span<const EdgeIndex> inde
   count_blocks(heavy_block_size);
 }
 
-PendingMessages RankPartition::list_changes(BlockId first_block) const {
-  PendingMessages pending;
-  Buffer<StateId> parents;
-  Outbox<std::array<StateId, 2>> children(shard_.rank_count);
+Buffer<Change> RankPartition::list_changes(BlockId first_block) const {
+  Buffer<Change> changes;
   for (const Member& member : members_) {
-    if (member.block == kNoBlock || member.block < first_block) continue;
-    pending.changes.push_back({member.state, member.block});
-    parents.push_back(member.parent_block);
-    const StateLocation owner = layout_.locate_block(member.parent_block);
-    children[owner.rank].push_back({owner.index, member.block});
+    if (member.block != kNoBlock && member.block >= first_block)
+      changes.push_back({member.state, member.block});
   }
-  Buffer<StateId> first_children(layout_.get_slot_count(shard_.rank), kNoBlock);
-  for (const auto& message : exchange_records(shard_.communicator, children).messages) {
-    for (const auto& [slot, child] : message) first_children[slot] = std::min(first_children[slot], child);
-  }
-  first_children = look_up_values<StateId>(shard_.communicator, first_children, parents, [&](StateId block) {
-    return layout_.locate_block(BlockId(block));
-  });
-  for (std::size_t index = 0; index < parents.size(); ++index) {
-    const Change change = pending.changes[index];
-    pending.child_changes.push_back({change.state, BlockId(change.block - first_children[index] + 1)});
-  }
-  return pending;
+  return changes;
 }
 
 Partition RankPartition::copy_partition() const {
@@ -62,7 +46,7 @@ Partition RankPartition::copy_partition() const {
 }
 
 void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
-                                      PendingMessages& pending) {
+                                      Buffer<Change>& changes) {
   std::size_t count = 0;
   for (const TouchedState state : states) {
     const Assignment assignment = assignments[state.key_index];
@@ -70,8 +54,7 @@ void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<
     count += static_cast<std::size_t>(assignment.offset_plus_one != 0) |
              static_cast<std::size_t>(!can_split(assignment.size_class));
   }
-  pending.changes.reserve(pending.changes.size() + count);
-  pending.child_changes.reserve(pending.changes.capacity());
+  changes.reserve(changes.size() + count);
   for (std::size_t index = 0; index < count; ++index) {
     __builtin_prefetch(&members_[states[std::min(index + kPrefetchDistance, count - 1)].position], 1);
     const Position position = states[index].position;
@@ -80,8 +63,7 @@ void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<
     member.size_class = assignment.size_class;
     if (assignment.offset_plus_one != 0) {
       member.parent_block = std::exchange(member.block, BlockId(assignment.offset_plus_one - 1));
-      pending.changes.push_back({member.state, member.block});
-      pending.child_changes.push_back({member.state, BlockId(assignment.child_index)});
+      changes.push_back({member.state, member.block});
     }
     if (can_split(member.size_class)) {
       member_index_.add_member(member.block, position);

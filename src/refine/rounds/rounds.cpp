@@ -51,7 +51,7 @@ class Refinement {
         log_(context),
         trace_hashes_(std::move(trace_hashes)) {
     if (progress_.round > 0) {
-      last_round_.pending =
+      last_round_.pending.changes =
           partition_.list_changes(BlockId(context.checkpoint.get_first_block(progress_.round - 1)));
       last_round_.totals.renumbered_count =
           all_reduce_value(context.shard.communicator, last_round_.pending.changes.size());
@@ -106,10 +106,8 @@ class Refinement {
   }
 
   void record_round(const Piggyback& piggyback) {
-    if (context_.shard.profile.compresses_segments) {
+    if (context_.shard.profile.compresses_segments)
       sort_changes(last_round_.pending.changes, context_.shard.chunk_bits);
-      sort_changes(last_round_.pending.child_changes, context_.shard.chunk_bits);
-    }
     partition_.finish_round(last_round_.totals.new_block_count);
     progress_.block_count = partition_.get_next_block();
     context_.checkpoint.block_counts.push_back(progress_.block_count);
@@ -157,8 +155,7 @@ void assign_weights(const Shape& shape, const Subscriptions& subscriptions, Part
       1;
   for (LocalIndex index{}; index < partition.size(); ++index) {
     const std::uint32_t in_degree = subscriptions.get_in_degree(index);
-    if (in_degree >= degree_per_weight)
-      partition[index].weight = 1 + std::min<std::uint64_t>(in_degree / degree_per_weight, 1U << 28);
+    if (in_degree >= degree_per_weight) partition[index].weight = 1 + in_degree / degree_per_weight;
   }
 }
 
