@@ -136,3 +136,5 @@ item of the whole profile is the kernel's zeroing of new pages, at 12%. These di
 
 - 8, 4 or 2 probes for a row's reference instead of 16. Packing gets up to 30% faster, and later phases have more patches.
 - Exiting without destructors saved about 1 ms.
+- Building the edge index from rows that are expanded in preorder into a few cached slots, instead of from a whole expanded chunk. Relative to
+  packing, those functions took 0.89 to 1.01 instead of 0.98 to 0.99.
