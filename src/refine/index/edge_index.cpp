@@ -235,15 +235,21 @@ void EdgeIndex::find_entries(std::span<const Change> changes, std::span<const En
   }
 }
 
+std::span<const EdgeIndex::Entry> EdgeIndex::select_entries(StateId partition_index, StateId first_target,
+                                                            StateId end_target) const {
+  const Buffer<Entry>& entries = partitions_[partition_index].entries;
+  const auto project = std::bind_front(&EdgeIndex::get_target, this, partition_index);
+  return {std::ranges::lower_bound(entries, first_target, {}, project),
+          std::ranges::lower_bound(entries, end_target, {}, project)};
+}
+
 void EdgeIndex::list_targets(StateId first_target, StateId end_target, Buffer<std::uint64_t>& targets) const {
   const EntryFormat format = format_;
   for (StateId index = first_target >> target_bits_; index <= (end_target - 1) >> target_bits_; ++index) {
     const auto get_target = [base = index << target_bits_, format](Entry entry) -> StateId {
       return base | entry >> format.target_shift;
     };
-    const Buffer<Entry>& entries = partitions_[index].entries;
-    const std::span range(std::ranges::lower_bound(entries, first_target, {}, get_target),
-                          std::ranges::lower_bound(entries, end_target, {}, get_target));
+    const std::span<const Entry> range = select_entries(index, first_target, end_target);
     std::size_t count = targets.size();
     targets.resize(count + range.size());
     std::uint64_t* const output = targets.data();

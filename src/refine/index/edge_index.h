@@ -66,17 +66,38 @@ class EdgeIndex {
   /// starts with all its entries, and prefetches them. The cache misses of the lookups overlap.
   void find_entries(std::span<const Change> changes, std::span<const Entry>* ranges) const;
 
-  /// Calls `visit(source, symbols)` for each row of each run into `target`.
-  template <typename Visit>
-  void for_each_source(StateId target, Visit visit) const {
-    std::span<const Entry> entries;
-    find_entries(std::array{Change{target, kNoBlock}}, &entries);
-    for (const Entry entry : entries) {
-      if (!format_.has_target(entry, target)) break;
-      const SymbolSet& set = symbol_sets_[format_.get_symbol_set(entry)];
-      for (std::uint32_t row = 0; row < EntryFormat::get_length(entry); ++row) {
-        visit(get_state(format_.get_position(entry) + row), set);
+  /// The transitions on `symbols` from the states at the positions [`first`, `end`).
+  struct Run {
+    std::uint32_t first;
+    std::uint32_t end;
+    const SymbolSet& symbols;
+  };
+
+  /// Calls `visit(target, run)` for each run into the `state` of each of `targets`.
+  template <typename Target, typename Visit>
+  void for_each_run(std::span<const Target> targets, Visit visit) const {
+    std::array<Change, kMaxLookupCount> changes;
+    std::array<std::span<const Entry>, kMaxLookupCount> ranges;
+    for (std::size_t count = 0; !targets.empty(); targets = targets.subspan(count)) {
+      count = std::min(targets.size(), kMaxLookupCount);
+      for (std::size_t index = 0; index < count; ++index) changes[index].state = targets[index].state;
+      find_entries(std::span(changes).first(count), ranges.data());
+      for (std::size_t index = 0; index < count; ++index) {
+        for (const Entry entry : ranges[index]) {
+          if (!format_.has_target(entry, targets[index].state)) break;
+          visit(targets[index], get_run(entry));
+        }
       }
+    }
+  }
+
+  /// Calls `visit(target, run)` for each run into [`first_target`, `end_target`), in ascending order of
+  /// target.
+  template <typename Visit>
+  void for_each_run(StateId first_target, StateId end_target, Visit visit) const {
+    for (StateId index = first_target >> target_bits_; index <= (end_target - 1) >> target_bits_; ++index) {
+      for (const Entry entry : select_entries(index, first_target, end_target))
+        visit(get_target(index, entry), get_run(entry));
     }
   }
 
@@ -100,6 +121,15 @@ class EdgeIndex {
   };
   class SymbolSetIds;
 
+  StateId get_target(StateId partition_index, Entry entry) const {
+    return partition_index << target_bits_ | entry >> format_.target_shift;
+  }
+  Run get_run(Entry entry) const {
+    const std::uint32_t first = format_.get_position(entry);
+    return {first, first + EntryFormat::get_length(entry), symbol_sets_[format_.get_symbol_set(entry)]};
+  }
+  std::span<const Entry> select_entries(StateId partition_index, StateId first_target,
+                                        StateId end_target) const;
   const std::uint32_t* find_slot(StateId target) const {
     const Partition& partition = partitions_[target >> target_bits_];
     return &partition.directory[(target & ((StateId{1} << target_bits_) - 1)) >> partition.directory_shift];

@@ -84,18 +84,17 @@ Buffer<JumpRecord> choose_parameters(const JumpScope& scope, const StateDepths& 
 /// Sends the values backward along the transitions.
 ///
 /// The *slack* of a value is the depth of its state minus its length. It grows along a transition that leads
-/// no deeper. The argument of an offer is 0 if its value is for the
-/// state itself, and 1 plus the slack if it is for the predecessors.
+/// no deeper. The argument of an offer is 0 if its value is for the state itself, and 1 plus the slack if it
+/// is for the predecessors.
 class DistanceSolver {
  public:
   DistanceSolver(const JumpScope& scope, StateDepths& depths, std::span<JumpRecord> records)
       : scope_(scope), depths_(depths), records_(records), relaxation_(scope.context, records.size()) {
     for (const EdgeIndex& edges : scope.indexes) {
-      for (std::size_t position = 0; position < edges.get_position_count(); ++position) {
-        const StateId state = edges.get_state(position);
-        min_lengths_.push_back(state == kNoState
-                                   ? kNoState
-                                   : records[scope.shard.placement.locate_state(state).index].parameter);
+      for (std::uint32_t position = 0; position < edges.get_position_count(); ++position) {
+        const bool is_used = edges.get_state(position) != kNoState;
+        min_values_.push_back(
+            pack_pair(is_used ? records[scope.get_source(edges, position)].parameter : kNoState, 0));
       }
     }
   }
@@ -105,7 +104,7 @@ class DistanceSolver {
     for (LocalIndex index{}; index < records_.size(); ++index)
       relaxation_.raise_value(index, records_[index].value);
     const bool is_forced = scope_.context.options.jump_mode == JumpMode::kForced;
-    for (std::uint64_t step = 1; relaxation_.run_step(std::bind_front(&DistanceSolver::expand_state, this),
+    for (std::uint64_t step = 1; relaxation_.run_step(std::bind_front(&DistanceSolver::expand_states, this),
                                                       std::bind_front(&DistanceSolver::receive_offers, this));
          ++step) {
       if (!shortcuts_ &&
@@ -133,58 +132,47 @@ class DistanceSolver {
     }
   }
 
-  /// `offers` has at most EdgeIndex::kMaxLookupCount elements, so that the cache misses of their lookups
-  /// overlap.
   void offer_to_predecessors(std::span<const Offer> offers) {
-    std::array<Change, EdgeIndex::kMaxLookupCount> targets;
-    std::array<std::span<const EdgeIndex::Entry>, EdgeIndex::kMaxLookupCount> entries;
-    std::ranges::transform(offers, targets.begin(), [](const Offer& offer) {
-      return Change{offer.state, kNoBlock};
-    });
-    std::uint32_t* min_lengths = min_lengths_.data();
+    std::uint64_t* min_values = min_values_.data();
     for (const EdgeIndex& edges : scope_.indexes) {
-      edges.find_entries(std::span(targets).first(offers.size()), entries.data());
-      const EdgeIndex::EntryFormat format = edges.get_format();
-      for (std::size_t index = 0; index < offers.size(); ++index) {
-        const Offer offer = offers[index];
-        for (const EdgeIndex::Entry entry : entries[index]) {
-          if (!format.has_target(entry, offer.state)) break;
-          const std::size_t first = format.get_position(entry);
-          for (std::size_t position = first; position < first + EdgeIndex::EntryFormat::get_length(entry);
-               ++position) {
-            if (offer.length >= min_lengths[position])
-              min_lengths[position] = offer_to_source(edges.get_state(position), offer);
-          }
+      edges.for_each_run(offers, [&](const Offer& offer, EdgeIndex::Run run) {
+        const std::uint64_t value = offer.get_value();
+        for (std::uint32_t position = run.first; position < run.end; ++position) {
+          if (value < min_values[position]) continue;
+          const LocalIndex index = scope_.get_source(edges, position);
+          raise_value(index, value, get_slack(index, value) >= offer.argument);
+          min_values[position] = relaxation_.get_value(index) + 1;
+        }
+      });
+      min_values += edges.get_position_count();
+    }
+  }
+
+  void expand_states(std::span<const LocalIndex> indexes) {
+    const Shard& shard = scope_.shard;
+    if (shard.rank_count > 1) {
+      for (const LocalIndex index : indexes) scope_.subscriptions.prefetch_list(index);
+    }
+    local_offers_.clear();
+    for (const LocalIndex index : indexes) {
+      const std::uint64_t value = relaxation_.get_value(index);
+      if (get_high(value) == 0) continue;
+      const Offer offer{shard.get_state(index), 1 + get_slack(index, value), get_high(value) - 1,
+                        get_low(value)};
+      for (const Rank rank : scope_.subscriptions.get_subscribers(index)) {
+        if (rank == shard.rank) {
+          local_offers_.push_back(offer);
+        } else {
+          relaxation_.send_offer(rank, offer);
         }
       }
-      min_lengths += edges.get_position_count();
+      if (!shortcuts_) continue;
+      shortcuts_->for_each_shortcut(index, get_high(value), [&](StateId ancestor, std::uint32_t distance) {
+        relaxation_.send_offer(shard.placement.locate_state(ancestor).rank,
+                               {ancestor, 0, get_high(value) - distance, offer.tag});
+      });
     }
-  }
-
-  /// Returns the length that `source` then has.
-  std::uint32_t offer_to_source(StateId source, const Offer& offer) {
-    const LocalIndex index = scope_.shard.placement.locate_state(source).index;
-    raise_value(index, offer.get_value(), get_slack(index, offer.get_value()) >= offer.argument);
-    return get_high(relaxation_.get_value(index));
-  }
-
-  void expand_state(LocalIndex index, std::uint64_t value) {
-    if (get_high(value) == 0) return;
-    const Shard& shard = scope_.shard;
-    const Offer offer{shard.get_state(index), 1 + get_slack(index, value), get_high(value) - 1,
-                      get_low(value)};
-    for (const Rank rank : scope_.subscriptions.get_subscribers(index)) {
-      if (rank == shard.rank) {
-        offer_to_predecessors({&offer, 1});
-      } else {
-        relaxation_.send_offer(rank, offer);
-      }
-    }
-    if (!shortcuts_) return;
-    shortcuts_->for_each_shortcut(index, get_high(value), [&](StateId ancestor, std::uint32_t distance) {
-      relaxation_.send_offer(shard.placement.locate_state(ancestor).rank,
-                             {ancestor, 0, get_high(value) - distance, offer.tag});
-    });
+    offer_to_predecessors(local_offers_);
   }
 
   void receive_offers(std::span<Offer> offers) {
@@ -197,17 +185,17 @@ class DistanceSolver {
         raise_value(index, offer.get_value(), /*is_over_back_edge=*/false);
       }
     }
-    for (std::size_t first = 0; first < count; first += EdgeIndex::kMaxLookupCount)
-      offer_to_predecessors(offers.subspan(first, std::min(count - first, EdgeIndex::kMaxLookupCount)));
+    offer_to_predecessors(offers.first(count));
   }
 
   const JumpScope& scope_;
   StateDepths& depths_;
   std::span<JumpRecord> records_;
   Relaxation relaxation_;
-  /// By Position: a length below which no offer can raise the state, at least its parameter. Most offers of a
-  /// hot target end at this array, which its runs read sequentially.
-  Buffer<std::uint32_t> min_lengths_;
+  /// By Position: a value below which no offer can raise the state. Most offers of a hot target end at this
+  /// array, which its runs read sequentially.
+  Buffer<std::uint64_t> min_values_;
+  Buffer<Offer> local_offers_;
   std::optional<Shortcuts> shortcuts_;
 };
 

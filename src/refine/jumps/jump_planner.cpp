@@ -19,9 +19,11 @@ constexpr std::uint64_t kSlowShare = 8;
 constexpr std::uint64_t kSlowRoundCount = 128;
 /// A distance jump is skipped if it would lose this fraction of the next round's blocks.
 constexpr std::uint64_t kLostShare = 3;
-/// The path hash is tried first if the newest blocks have this mean size. Its probe ignores smaller blocks.
+/// The path hash is tried first if the last round created at most this many blocks, of this mean size. Its
+/// probe ignores smaller blocks.
+constexpr std::uint64_t kMaxPeriodicBlockCount = 16;
 constexpr StateId kLargeBlockSize = 32;
-constexpr std::uint32_t kProbedPathLength = 16;
+constexpr std::uint32_t kProbedPathLength = 10;
 /// The in-degree of a hub.
 constexpr std::uint32_t kHubInDegree = 1U << 18;
 constexpr std::uint32_t kForcedHubInDegree = 32;
@@ -78,14 +80,22 @@ bool is_far_from_end(const JumpScope& scope) {
 }
 
 /// Collective. Returns the rules in the order in which to try them. Distances tell chains apart. They do
-/// little for a periodic structure, which shows in few, large new blocks.
+/// little for a periodic structure, which shows in few, large new blocks, or in distance jumps that do not
+/// finish.
 std::array<JumpRule, 2> order_rules(const JumpScope& scope) {
   const Checkpoint& checkpoint = scope.context.checkpoint;
-  const auto is_newest = [&](const Member& member) { return scope.is_newest(member.block); };
-  if (checkpoint.progress.block_count * kLargeBlockSize <= scope.shard.shape.state_count &&
-      all_reduce_value<std::uint64_t>(scope.shard.communicator,
-                                      std::ranges::count_if(scope.partition, is_newest)) >=
-          kLargeBlockSize * count_new_blocks(checkpoint, checkpoint.progress.round - 1))
+  const std::vector<JumpCertificate>& jumps = checkpoint.quotient.jumps;
+  const std::uint64_t block_count = count_new_blocks(checkpoint, checkpoint.progress.round - 1);
+  const auto count_members = [&] {
+    const auto is_newest = [&](const Member& member) { return scope.is_newest(member.block); };
+    return all_reduce_value<std::uint64_t>(scope.shard.communicator,
+                                           std::ranges::count_if(scope.partition, is_newest));
+  };
+  const bool has_two_distance_jumps =
+      jumps.size() >= 2 &&
+      std::ranges::count(std::span(jumps).last(2), JumpRule::kDistance, &JumpCertificate::rule) == 2;
+  if (has_two_distance_jumps ||
+      (block_count <= kMaxPeriodicBlockCount && count_members() >= kLargeBlockSize * block_count))
     return {JumpRule::kPathHash, JumpRule::kDistance};
   return {JumpRule::kDistance, JumpRule::kPathHash};
 }
@@ -150,7 +160,7 @@ StateDepths& JumpPlanner::get_depths(const JumpScope& scope) {
     const bool is_hub = member.block != kNoBlock && scope.subscriptions.get_in_degree(index) >= hub_in_degree;
     if (member.state == scope.shard.shape.start_state || (uses_hubs && is_hub)) roots.push_back(index);
   }
-  return depths_.emplace(context_, std::move(roots));
+  return depths_.emplace(context_, scope.indexes, std::move(roots));
 }
 
 /// Returns false if the probe of `rule` fails.

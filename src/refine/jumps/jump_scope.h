@@ -15,15 +15,8 @@ namespace dfamin {
 struct JumpScope {
   bool is_newest(BlockId block) const { return block != kNoBlock && block >= first_newest_block; }
 
-  /// Calls `visit(source, symbols)` for the transitions from a local state into `target`. Their grouping into
-  /// sets depends on the packing of the rows.
-  template <typename Visit>
-  void for_each_source(StateId target, Visit visit) const {
-    for (const EdgeIndex& edges : indexes) {
-      edges.for_each_source(target, [&](StateId source, const SymbolSet& symbols) {
-        visit(shard.placement.locate_state(source).index, symbols);
-      });
-    }
+  LocalIndex get_source(const EdgeIndex& edges, std::uint32_t position) const {
+    return shard.placement.locate_state(edges.get_state(position)).index;
   }
 
   /// Collective. `values` is indexed as by BlockLayout::locate_block. Returns the element of each local

@@ -11,25 +11,32 @@ Buffer<LocalIndex> list_newest_members(const JumpScope& scope) {
   return members;
 }
 
-/// Collective. Calls `visit(source, target_block, symbols)` for the transitions from a local state into the
-/// `targets` of any rank. Returns whether any rank had a target.
+/// Collective. Calls `visit(edges, run, target_block)` for the runs of the local `edges` into the `targets`
+/// of any rank. How transitions form runs depends on the packing of the rows.
 template <typename Visit>
-bool visit_transitions(const JumpScope& scope, std::span<const LocalIndex> targets, Visit visit) {
+void visit_runs(const JumpScope& scope, std::span<const LocalIndex> targets, Visit visit) {
   Outbox<Change> outbox(scope.shard.rank_count);
   for (const LocalIndex index : targets) {
     for (const Rank rank : scope.subscriptions.get_subscribers(index))
       outbox[rank].push_back({scope.partition[index].state, scope.partition[index].block});
   }
-  const Delivery<Change> delivery =
-      exchange_records(scope.shard.communicator, outbox, {.summary = {targets.empty() ? 0U : 1U}});
-  for (const Buffer<Change>& message : delivery.messages) {
-    for (const Change target : message) {
-      scope.for_each_source(target.state, [&](LocalIndex source, const SymbolSet& symbols) {
-        visit(source, target.block, symbols);
-      });
-    }
+  for (const Buffer<Change>& message : exchange_records(scope.shard.communicator, outbox).messages) {
+    for (const EdgeIndex& edges : scope.indexes)
+      edges.for_each_run<Change>(message,
+                                 [&](Change target, EdgeIndex::Run run) { visit(edges, run, target.block); });
   }
-  return sum_summaries(delivery.summaries, 0) != 0;
+}
+
+/// Collective. Keeps a pseudo-random sample of the `states` of all ranks, which does not depend on their
+/// distribution. Returns whether there were any.
+bool sample_states(const Shard& shard, Buffer<LocalIndex>& states) {
+  constexpr std::uint64_t kSampleSize = 1024;
+  const auto count = all_reduce_value<std::uint64_t>(shard.communicator, states.size());
+  const auto is_dropped = [&, salt = mix_bits(count)](LocalIndex index) {
+    return mix_bits(shard.get_state(index) ^ salt) % count >= kSampleSize;
+  };
+  states.resize(std::remove_if(states.begin(), states.end(), is_dropped) - states.begin());
+  return count != 0;
 }
 
 /// Collective. Sums the low halves of the `pairs` of all ranks by their high half, the key. Returns the sums
@@ -81,13 +88,15 @@ std::uint64_t count_slow_states(const JumpScope& scope, std::uint64_t min_round_
 std::uint64_t count_lost_blocks(const JumpScope& scope) {
   // The high half of a summary is the greatest block of the state's targets, and the low half a hash of all.
   Buffer<std::uint64_t> summaries(scope.partition.size(), 0);
-  visit_transitions(
-      scope, list_newest_members(scope), [&](LocalIndex source, BlockId block, const SymbolSet& symbols) {
-        if (!can_split(scope.partition[source].size_class)) return;
-        std::uint32_t hash = get_low(summaries[source]);
-        for_each_bit(symbols.mask, symbols.first_symbol,
+  visit_runs(
+      scope, list_newest_members(scope), [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId block) {
+        std::uint32_t hash = 0;
+        for_each_bit(run.symbols.mask, run.symbols.first_symbol,
                      [&](std::size_t symbol) { hash += get_low(mix_bits(pack_pair(block, symbol))); });
-        summaries[source] = pack_pair(std::max<std::uint32_t>(get_high(summaries[source]), block), hash);
+        for (std::uint32_t position = run.first; position < run.end; ++position) {
+          std::uint64_t& summary = summaries[scope.get_source(edges, position)];
+          summary = pack_pair(std::max<std::uint32_t>(get_high(summary), block), get_low(summary) + hash);
+        }
       });
 
   // Blocks of one member have one key each, so it makes no difference whether they are known to be such.
@@ -98,7 +107,7 @@ std::uint64_t count_lost_blocks(const JumpScope& scope) {
   };
   Buffer<Key> keys;
   for (LocalIndex index{}; index < summaries.size(); ++index) {
-    if (summaries[index] != 0)
+    if (summaries[index] != 0 && can_split(scope.partition[index].size_class))
       keys.push_back({scope.partition[index].block, get_high(summaries[index]), get_low(summaries[index])});
   }
   sort_distinct(keys);
@@ -114,15 +123,21 @@ std::uint64_t count_lost_blocks(const JumpScope& scope) {
 
 std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<const StateId> block_sizes,
                                               StateId min_block_size, std::uint32_t path_length) {
-  const auto is_on_path = [&](LocalIndex index) {
-    return block_sizes[index] >= min_block_size && !scope.is_newest(scope.partition[index].block);
-  };
+  Bitmap is_open(block_sizes.size());
+  for (LocalIndex index{}; index < block_sizes.size(); ++index) {
+    if (block_sizes[index] >= min_block_size && !scope.is_newest(scope.partition[index].block))
+      is_open.set_bit(index);
+  }
   Buffer<LocalIndex> frontier = list_newest_members(scope);
+  sample_states(scope.shard, frontier);
   Buffer<std::uint64_t> counts(scope.shard.shape.symbol_count);
   for (std::uint32_t symbol = 0; symbol < counts.size(); ++symbol) counts[symbol] = pack_pair(symbol, 0);
-  visit_transitions(scope, frontier, [&](LocalIndex source, BlockId, const SymbolSet& symbols) {
-    if (is_on_path(source))
-      for_each_bit(symbols.mask, symbols.first_symbol, [&](std::size_t symbol) { ++counts[symbol]; });
+  visit_runs(scope, frontier, [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId) {
+    std::uint32_t count = 0;
+    for (std::uint32_t position = run.first; position < run.end; ++position)
+      count += is_open.test_bit(scope.get_source(edges, position)) ? 1 : 0;
+    for_each_bit(run.symbols.mask, run.symbols.first_symbol,
+                 [&](std::size_t symbol) { counts[symbol] += count; });
   });
   // Ties go to another symbol in each round.
   std::uint64_t best = 0;
@@ -133,13 +148,17 @@ std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<
   const std::uint32_t symbol =
       get_low(all_reduce_value(scope.shard.communicator, best, std::ranges::max)) ^ get_low(salt);
 
-  const auto extend_path = [&](LocalIndex source, BlockId, const SymbolSet& symbols) {
-    const std::uint64_t bit = symbol - symbols.first_symbol;
-    if (bit < kSymbolsPerMask && (symbols.mask >> bit & 1) != 0 && block_sizes[source] >= min_block_size)
-      frontier.push_back(source);
+  const auto extend_paths = [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId) {
+    const std::uint64_t bit = symbol - run.symbols.first_symbol;
+    if (bit >= kSymbolsPerMask || (run.symbols.mask >> bit & 1) == 0) return;
+    for (std::uint32_t position = run.first; position < run.end; ++position) {
+      if (const LocalIndex source = scope.get_source(edges, position); is_open.test_bit(source))
+        frontier.push_back(source);
+    }
   };
-  for (std::uint32_t level = 0; level <= path_length; ++level) {
-    if (!visit_transitions(scope, std::exchange(frontier, {}), extend_path)) return std::nullopt;
+  for (std::uint32_t level = 0; level < path_length; ++level) {
+    visit_runs(scope, std::exchange(frontier, {}), extend_paths);
+    if (!sample_states(scope.shard, frontier)) return std::nullopt;
   }
   return symbol;
 }

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <queue>
+#include <map>
 
 #include "refine/bitmap.h"
 #include "refine/context.h"
 #include "refine/sort.h"
 
 namespace dfamin {
-
-/// A value is pack_pair(length, tag), and loses one unit of length along an edge.
-inline constexpr std::uint64_t kUnitLength = pack_pair(1, 0);
 
 /// A message of a Relaxation.
 struct Offer {
@@ -21,9 +18,10 @@ struct Offer {
   std::uint32_t tag;
 };
 
-/// Raises the value of each state to the greatest that any path brings it: a label-correcting search for
-/// shortest paths. In a step, each rank runs Dijkstra's algorithm on its own states, and one exchange
-/// delivers the offers to the others.
+/// Raises the value of each state to the greatest that any path brings it. A value is pack_pair(length, tag),
+/// and loses 1 of its length along an edge, so this is a label-correcting search for shortest paths. In a
+/// step, each rank searches its own states by descending length, and one exchange delivers the offers to the
+/// others.
 ///
 /// The result is the least fixpoint, whatever the order of the work. So callers may raise values along any
 /// real path, by hints that depend on the topology or on timing.
@@ -33,6 +31,7 @@ class Relaxation {
       : context_(context),
         values_(state_count, 0),
         is_expanded_(state_count),
+        is_queued_(state_count),
         is_deferred_(state_count),
         outbox_(context.shard.rank_count),
         repetition_budget_(static_cast<std::int64_t>(kInitialRepetitionsPerState * state_count)) {}
@@ -41,14 +40,9 @@ class Relaxation {
 
   void raise_value(LocalIndex index, std::uint64_t value) {
     if (value <= values_[index]) return;
-    values_[index] = value;
+    const bool keeps_bucket = get_high(std::exchange(values_[index], value)) == get_high(value);
     is_deferred_.clear_bit(index);
-    // Expansions raise values in descending order, so they need no heap.
-    if (is_expanding_ && (queue_.empty() || value <= queue_.back().first)) {
-      queue_.emplace(value, index);
-    } else {
-      heap_.emplace(value, index);
-    }
+    if (!keeps_bucket || !is_queued_.test_bit(index)) queue_state(index);
   }
 
   /// Like raise_value, but the state is not expanded before all other work is done. For a value that a better
@@ -57,6 +51,7 @@ class Relaxation {
     if (!is_deferring_) return raise_value(index, value);
     if (value <= values_[index]) return;
     values_[index] = value;
+    is_queued_.clear_bit(index);
     is_deferred_.set_bit(index);
   }
 
@@ -65,31 +60,19 @@ class Relaxation {
     ++offer_count_;
   }
 
-  /// Collective. Calls `expand(index, value)` for raised states, and then `receive(offers)` for each message
-  /// to this rank. Returns whether any work remains.
+  /// Collective. Calls `expand(indexes)` with groups of raised states, and then `receive(offers)` for each
+  /// message to this rank. Returns whether any work remains.
   template <typename Expand, typename Receive>
   bool run_step(Expand expand, Receive receive) {
-    const std::uint32_t first_length = get_high(get_next_entry().first);
+    const std::uint32_t first_length = buckets_.empty() ? 0 : buckets_.begin()->first;
     repetition_budget_ += kRepetitionsPerStep;
     offer_count_ = 0;
-    is_expanding_ = true;
-    for (Entry entry; entry = get_next_entry(), entry.first != 0;) {
-      const auto [value, index] = entry;
-      if (offer_count_ >= context_.options.batch_record_count) break;
-      if (repetition_budget_ <= 0 && get_high(value) < first_length) break;
-      if (!queue_.empty() && queue_.front() == entry) {
-        queue_.pop();
-      } else {
-        heap_.pop();
-      }
-      if (value != values_[index]) continue;
-      repetition_budget_ -= is_expanded_.test_bit(index) ? 1 : 0;
-      is_expanded_.set_bit(index);
-      expand(index, value);
+    while (!buckets_.empty() && offer_count_ < context_.options.batch_record_count &&
+           (repetition_budget_ > 0 || buckets_.begin()->first == first_length)) {
+      expand(take_group());
     }
-    is_expanding_ = false;
 
-    const bool is_busy = offer_count_ != 0 || get_next_entry().first != 0;
+    const bool is_busy = offer_count_ != 0 || !buckets_.empty();
     Delivery<Offer> delivery =
         exchange_records(context_.shard.communicator, outbox_,
                          {.summary = {is_busy, first_length, static_cast<std::uint32_t>(offer_count_)},
@@ -101,7 +84,7 @@ class Relaxation {
     if (sum_summaries(delivery.summaries, 0) != 0) return true;
     if (!std::exchange(is_deferring_, false)) return false;
     for (LocalIndex index{}; index < values_.size(); ++index) {
-      if (is_deferred_.test_bit(index)) heap_.emplace(values_[index], index);
+      if (is_deferred_.test_bit(index)) queue_state(index);
     }
     return true;
   }
@@ -110,30 +93,48 @@ class Relaxation {
   std::uint32_t get_max_length() const { return max_length_; }
 
  private:
-  using Entry = std::pair<std::uint64_t, LocalIndex>;
-
+  /// Enough for the cache misses of a group to overlap.
+  static constexpr std::size_t kGroupSize = 128;
   // A rank that runs ahead of the others may expand the same states in every step. Once that has used up this
   // budget, it expands only the states of its greatest length, as a breadth-first search does.
   static constexpr std::size_t kInitialRepetitionsPerState = 4;
   static constexpr std::int64_t kRepetitionsPerStep = 256;
   static constexpr std::uint64_t kMaxSparseOfferCount = 512;
 
-  /// Has the value 0 if no state is raised.
-  Entry get_next_entry() const {
-    return std::max(queue_.empty() ? Entry{} : queue_.front(), heap_.empty() ? Entry{} : heap_.top());
+  void queue_state(LocalIndex index) {
+    is_queued_.set_bit(index);
+    buckets_[get_high(values_[index])].push_back(index);
+  }
+
+  /// Removes some states of the greatest length from the queue. The result is valid until the next call.
+  std::span<const LocalIndex> take_group() {
+    auto& [length, bucket] = *buckets_.begin();
+    const std::size_t remaining_count = bucket.size() - std::min(bucket.size(), kGroupSize);
+    group_.clear();
+    for (const LocalIndex index : std::span(bucket).subspan(remaining_count)) {
+      if (!is_queued_.test_bit(index) || get_high(values_[index]) != length) continue;
+      is_queued_.clear_bit(index);
+      repetition_budget_ -= is_expanded_.test_bit(index) ? 1 : 0;
+      is_expanded_.set_bit(index);
+      group_.push_back(index);
+    }
+    bucket.resize(remaining_count);
+    if (bucket.empty()) buckets_.erase(buckets_.begin());
+    return group_;
   }
 
   const RefineContext& context_;
   IndexedBuffer<LocalIndex, std::uint64_t> values_;
-  std::queue<Entry> queue_;  ///< In descending order of value.
-  std::priority_queue<Entry> heap_;
+  /// The raised states by length. A state that is not queued, or has another length, is stale.
+  std::map<std::uint32_t, Buffer<LocalIndex>, std::greater<>> buckets_;
+  Buffer<LocalIndex> group_;
   Bitmap is_expanded_;
+  Bitmap is_queued_;
   Bitmap is_deferred_;
   Outbox<Offer> outbox_;
   std::size_t offer_count_ = 0;
   std::int64_t repetition_budget_;
   std::uint32_t max_length_ = 0;
-  bool is_expanding_ = false;
   bool is_deferring_ = true;
   bool is_sparse_ = false;
 };

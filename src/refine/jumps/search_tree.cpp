@@ -1,7 +1,6 @@
 #include "refine/jumps/search_tree.h"
 
 #include "refine/jumps/pointer_jumping.h"
-#include "refine/recent_states.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
@@ -31,16 +30,14 @@ struct ParentOffer {
   StateId source;
 };
 
-/// Collective. Builds the tree from the offers that `make_offers(chunks, outbox)` makes for the rows of each
-/// batch. That call may be collective.
+/// Collective. Builds the tree from the offers that `make_offers(batch, outbox)` makes for each batch below
+/// `batch_count`. That call may be collective.
 template <typename MakeOffers>
-Buffer<StateId> build_tree(const RefineContext& context, std::uint64_t chunks_per_batch,
-                           MakeOffers make_offers) {
-  const Shard& shard = context.shard;
+Buffer<StateId> build_tree(const Shard& shard, std::size_t batch_count, MakeOffers make_offers) {
   Buffer<ParentOffer> best_offers(shard.local_state_count, {LocalIndex{}, kNoState, kNoState, kNoState});
   Outbox<ParentOffer> outbox(shard.rank_count);
-  for (const std::span<const Chunk> chunks : plan_balanced_batches(shard, chunks_per_batch)) {
-    make_offers(chunks, outbox);
+  for (std::size_t batch = 0; batch < batch_count; ++batch) {
+    make_offers(batch, outbox);
     for (const Buffer<ParentOffer>& message : exchange_records(shard.communicator, outbox).messages) {
       for (const ParentOffer& offer : message) {
         ParentOffer& best = best_offers[offer.index];
@@ -67,37 +64,45 @@ Buffer<std::uint32_t> read_search_keys(const RefineContext& context) {
 
 }  // namespace
 
-Buffer<StateId> build_numbering_tree(const RefineContext& context) {
+Buffer<StateId> build_numbering_tree(const RefineContext& context, std::span<const EdgeIndex> indexes) {
   const Shard& shard = context.shard;
-  RecentStates offered_states(shard.shape.state_count);
-  // The lowest source of a target has it in a patch, and is the first one that this rank visits.
-  const auto offer_patches = [&](StateId first_state, const PackedRows& rows, Outbox<ParentOffer>& outbox) {
-    for (StateId row = 0; row < rows.get_row_count(); ++row) {
-      for (std::uint32_t patch = rows.patch_offsets[row]; patch < rows.patch_offsets[row + 1]; ++patch) {
-        const StateId target = rows.patch_targets[patch];
-        if (target <= first_state + row || !offered_states.insert_state(target)) continue;
+  std::uint64_t entry_count = 0;
+  for (const EdgeIndex& edges : indexes) entry_count += edges.get_entry_count();
+  const std::uint64_t state_count = shard.shape.state_count;
+  const std::uint64_t batch_count =
+      std::min(state_count, all_reduce_value(shard.communicator, entry_count, std::ranges::max) /
+                                    context.options.batch_record_count +
+                                1);
+  return build_tree(shard, batch_count, [&](std::uint64_t batch, Outbox<ParentOffer>& outbox) {
+    for (const EdgeIndex& edges : indexes) {
+      const auto offer_run = [&](StateId target, EdgeIndex::Run run) {
+        // Most runs lead back to an earlier chunk.
+        if (target <= edges.get_chunk_starts()[run.first >> shard.chunk_bits]) return;
+        StateId source = kNoState;
+        for (std::uint32_t position = run.first; position < run.end; ++position)
+          source = std::min(source, edges.get_state(position));
+        if (source >= target) return;
         const StateLocation owner = shard.placement.locate_state(target);
-        outbox[owner.rank].push_back({owner.index, 0, 0, first_state + row});
-      }
+        Buffer<ParentOffer>& offers = outbox[owner.rank];
+        if (offers.empty() || offers.back().index != owner.index)
+          offers.push_back({owner.index, 0, 0, source});
+        offers.back().source = std::min(offers.back().source, source);
+      };
+      edges.for_each_run(state_count * batch / batch_count, state_count * (batch + 1) / batch_count,
+                         offer_run);
     }
-  };
-  return build_tree(context, context.input.estimate_chunk_count(context.options.batch_record_count),
-                    [&](std::span<const Chunk> chunks, Outbox<ParentOffer>& outbox) {
-                      for (const Chunk& chunk : chunks) {
-                        context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
-                          offer_patches(first_state, rows, outbox);
-                        });
-                      }
-                    });
+  });
 }
 
 Buffer<StateId> build_reachability_tree(const RefineContext& context, const ForwardEdges& edges) {
   const Shard& shard = context.shard;
   const Buffer<std::uint32_t> keys = read_search_keys(context);
-  const auto make_offers = [&](std::span<const Chunk> chunks, Outbox<ParentOffer>& outbox) {
+  const std::vector<std::span<const Chunk>> batches = plan_balanced_batches(
+      shard, context.options.batch_record_count / shard.shape.symbol_count >> shard.chunk_bits);
+  const auto make_offers = [&](std::size_t batch, Outbox<ParentOffer>& outbox) {
     Buffer<LocalIndex> sources;
     Buffer<StateId> targets;
-    for (const Chunk& chunk : chunks) {
+    for (const Chunk& chunk : batches[batch]) {
       for (StateId row = 0; row < chunk.state_count; ++row) {
         sources.push_back(chunk.first_index.add_offset(row));
         targets.append(edges.get_targets(sources.back()));
@@ -117,9 +122,7 @@ Buffer<StateId> build_reachability_tree(const RefineContext& context, const Forw
       }
     }
   };
-  return build_tree(context,
-                    context.options.batch_record_count / shard.shape.symbol_count >> shard.chunk_bits,
-                    make_offers);
+  return build_tree(shard, batches.size(), make_offers);
 }
 
 void lower_depths(const Shard& shard, std::span<const StateId> parents, std::span<std::uint32_t> depths) {

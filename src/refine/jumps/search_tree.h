@@ -3,13 +3,14 @@
 // LocalIndex, or kNoState.
 #pragma once
 
+#include "refine/index/edge_index.h"
 #include "refine/index/forward_edges.h"
 
 namespace dfamin {
 
 /// Collective. The parent of a state is its lowest predecessor, so the tree depends only on the automaton.
 /// Requires that the start is state 0, and that each other state has a lower predecessor.
-Buffer<StateId> build_numbering_tree(const RefineContext& context);
+Buffer<StateId> build_numbering_tree(const RefineContext& context, std::span<const EdgeIndex> indexes);
 
 /// Collective. The parent of a state is the predecessor that the reachability search gave the lowest depth.
 /// That depends on the topology and on timing, so the tree may only serve as a hint.

@@ -79,7 +79,7 @@ class DepthSearch {
 
   /// Collective. Returns whether the search goes on.
   bool run_step() {
-    return relaxation_.run_step(std::bind_front(&DepthSearch::expand_state, this),
+    return relaxation_.run_step(std::bind_front(&DepthSearch::expand_states, this),
                                 [&](std::span<const Offer> offers) {
                                   for (const Offer& offer : offers) receive_offer(offer);
                                 });
@@ -114,6 +114,16 @@ class DepthSearch {
     improvers_[index] = offer.argument;
   }
 
+  void expand_states(std::span<const LocalIndex> indexes) {
+    constexpr std::size_t kRowPrefetchDistance = 4;
+    for (const LocalIndex index : indexes) edges_.prefetch_row(index);
+    for (std::size_t offset = 0; offset < indexes.size(); ++offset) {
+      if (offset + kRowPrefetchDistance < indexes.size())
+        prefetch_targets(edges_.get_targets(indexes[offset + kRowPrefetchDistance]));
+      expand_state(indexes[offset], relaxation_.get_value(indexes[offset]));
+    }
+  }
+
   void expand_state(LocalIndex index, std::uint64_t value) {
     Offer offer{kNoState, records_improvers_ ? shard_.get_state(index) : kNoState, get_high(value) - 1, 0};
     for (const StateId target : cache_.insert_offers(edges_.get_targets(index), offer.length)) {
@@ -138,13 +148,14 @@ class DepthSearch {
 
 }  // namespace
 
-StateDepths::StateDepths(const RefineContext& context, Buffer<LocalIndex> roots)
+StateDepths::StateDepths(const RefineContext& context, std::span<const EdgeIndex> indexes,
+                         Buffer<LocalIndex> roots)
     : context_(context), roots_(std::move(roots)) {
   const Shard& shard = context.shard;
   const bool is_ordered =
       all_reduce_value(shard.communicator, context.checkpoint.quotient.search_depths.size()) == 0;
   if (is_ordered && shard.shape.start_state == 0) {
-    parents_ = build_numbering_tree(context);
+    parents_ = build_numbering_tree(context, indexes);
     depths_.assign(shard.local_state_count, kNoState);
     for (const LocalIndex root : roots_) {
       (*parents_)[root] = kNoState;

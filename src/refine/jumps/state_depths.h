@@ -15,7 +15,7 @@ namespace dfamin {
 class StateDepths {
  public:
   /// Collective. `roots` are the local ones, which are reachable.
-  StateDepths(const RefineContext& context, Buffer<LocalIndex> roots);
+  StateDepths(const RefineContext& context, std::span<const EdgeIndex> indexes, Buffer<LocalIndex> roots);
 
   std::uint32_t get_depth(LocalIndex index) const { return depths_[index]; }
 
