@@ -47,3 +47,18 @@ That costs two exchanges, but spreading becomes invisible in the numbering, and 
 ## What the log holds
 Only `(state, block)`. The parent of a block is the second highest block of any member, and sizes are recounted, so nothing
 per block is stored.
+
+## A round as four steps
+Seven files wrote to the 17 public fields of one `RoundState`, and five chose the variant. Now `RankPartition` owns the partition,
+a round returns its unsent messages in a `RoundResult`, and `choose_round_plan` is a function of the last totals.
+
+- **Forwarded rounds caused most of the tangle.** They left a round's messages in one of three states, which the log, the tree and the
+  next round all had to know. They saved one exchange in three in the 550 small rounds of `ids`, which jumps now skip, and
+  never applied to wide layers such as those of a lattice. We deleted them; they are last in 28d7e7c.
+- The gather variant needed a reduction to count the splittable rows. Their number lies between the states minus the blocks and
+  twice that, which is close enough, so the plan needs no communication.
+- The tree's cache of block sizes had to be invalidated by its caller. It now compares the block count itself.
+- A job on one node shares memory between its ranks. `minimize` could rely on only a running rank aborting the group. A node aborts
+  from outside, so a rank that leaves must first wait for those that still read its arrays.
+
+`digest` and `numbering_digest` of three samples on 1 and 5 threads equalled those of 0.1.0 after this change (681defe).

@@ -159,6 +159,8 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
     description["state"] = get_node_state(node, is_connected, statuses.contains(node_id));
     if (!is_connected) description.update({{"healthy", false}, {"fully_redundant", false}});
     is_fully_redundant &= !node.is_healthy() || description.value("fully_redundant", false);
+    // While voters move, the quorum may still depend on one rack.
+    is_fully_redundant &= node.voter == view.desired_voters.contains(node_id);
   }
   json problems = is_connected ? list_node_problems(nodes) : list_quorum_problems(nodes);
   json unreadable_jobs =
