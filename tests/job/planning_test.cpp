@@ -63,18 +63,10 @@ TEST(PlanningTest, OnlyClearlySlowNodesGetLessWeightAndKeepItAfterALoss) {
   const JobSpecification job{.shape = {1'000'000, 64}, .requested_worker_count = 6};
   EpochPlan plan = plan_on_healthy_nodes(job, view);
   const std::vector<NodeId> nodes = plan.get_node_ids();
-  assign_weights(plan, {{nodes[0], {0.9, 100}},
-                        {nodes[1], {1, 65}},
-                        {nodes[2], {1, 100}},
-                        {nodes[3], {1, 100}},
-                        {nodes[4], {1, 300}}});
+  assign_weights(plan, {{nodes[0], 90}, {nodes[1], 100}, {nodes[2], 100}, {nodes[3], 300}});
   EXPECT_TRUE(plan.shard_weights.empty());
-  assign_weights(plan, {{nodes[0], {1, 100}},
-                        {nodes[1], {0.5, 100}},
-                        {nodes[2], {0, 100}},
-                        {nodes[3], {1, 50}},
-                        {nodes[4], {1, 300}}});
-  EXPECT_THAT(plan.shard_weights, ElementsAre(16, 16, 7, 7, 1, 1, 7, 7, 16, 16, 16, 16));
+  assign_weights(plan, {{nodes[0], 100}, {nodes[1], 50}, {nodes[2], 0}, {nodes[3], 100}, {nodes[4], 300}});
+  EXPECT_THAT(plan.shard_weights, ElementsAre(16, 16, 5, 5, 1, 1, 16, 16, 16, 16, 16, 16));
   view.nodes[nodes[0]].alive = false;
   EXPECT_EQ(plan_on_healthy_nodes(job, view, plan).shard_weights, plan.shard_weights);
 }

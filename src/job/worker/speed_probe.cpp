@@ -4,57 +4,52 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <random>
+#include <bit>
 
-#include "job/worker/system_clocks.h"
+#include "base/hash.h"
 
 namespace dfamin {
 namespace {
 
 constexpr int kRankNiceIncrement = 5;
 
-struct ThreadSample {
-  double cpu_seconds = 0;
-  double sort_count = 0;
-};
-
-/// Sorting mixes branches, loads and arithmetic, so that no single unit of a processor decides its speed.
-ThreadSample sort_until(Clock::time_point deadline) {
-  std::array<std::uint32_t, 4096> values{};
-  std::minstd_rand random;
-  const std::chrono::microseconds start_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
-  ThreadSample sample;
+/// Returns the steps per second. Random accesses to a large table predict the speed of a job, and those to a
+/// table in the cache do not. See journal/waiting.md.
+double access_table(std::span<volatile std::uint64_t> table, Clock::time_point deadline) {
+  constexpr std::uint64_t kStepsPerClockRead = 4096;
+  const Clock::time_point start_time = Clock::now();
+  const std::size_t mask = table.size() - 1;
+  std::uint64_t step = 0;
   do {
-    std::ranges::generate(values, std::ref(random));
-    std::ranges::sort(values);
-    random.seed(values[1] + random());
-    ++sample.sort_count;
+    for (const std::uint64_t end = step + kStepsPerClockRead; step < end; ++step) {
+      const std::uint64_t hash = mix_bits(step);
+      table[hash & mask] = table[hash >> 32 & mask] + hash;
+    }
   } while (Clock::now() < deadline);
-  sample.cpu_seconds =
-      std::chrono::duration<double>(read_clock(CLOCK_THREAD_CPUTIME_ID) - start_time).count();
-  return sample;
+  return static_cast<double>(step) / std::chrono::duration<double>(Clock::now() - start_time).count();
 }
 
-NodeSpeed measure_speed(unsigned thread_count, std::chrono::milliseconds duration) {
-  // The first period uses up the quota that the idle node has left.
-  const Clock::time_point start_time = Clock::now() + kQuotaPeriod;
-  std::vector<std::future<ThreadSample>> samples(thread_count);
-  for (std::future<ThreadSample>& sample : samples) {
-    sample = std::async(std::launch::async, [=] {
-      lower_thread_priority();
-      sort_until(start_time);
-      return sort_until(start_time + duration);
-    });
-  }
-  ThreadSample total;
-  for (std::future<ThreadSample>& future : samples) {
-    const ThreadSample sample = future.get();
-    total = {total.cpu_seconds + sample.cpu_seconds, total.sort_count + sample.sort_count};
-  }
-  const NodeSpeed speed{total.cpu_seconds / thread_count / std::chrono::duration<double>(duration).count(),
-                        total.sort_count / total.cpu_seconds};
-  spdlog::info("event=speed_measured cpu_share={:.2f} processor_speed={:.0f}", speed.cpu_share,
-               speed.processor_speed);
+double measure_speed(unsigned thread_count, const SpeedRequest& request) {
+  std::vector<Buffer<std::uint64_t>> tables(thread_count);
+  const auto run_threads = [&](Clock::duration duration) {
+    const Clock::time_point deadline = Clock::now() + duration;
+    std::vector<std::future<double>> speeds;
+    speeds.reserve(thread_count);
+    for (Buffer<std::uint64_t>& table : tables) {
+      speeds.push_back(std::async(std::launch::async, [&] {
+        lower_thread_priority();
+        if (table.empty())
+          table = Buffer<std::uint64_t>(std::bit_floor(request.table_bytes / sizeof table[0]), 0);
+        return access_table(table, deadline);
+      }));
+    }
+    double total_speed = 0;
+    for (std::future<double>& speed : speeds) total_speed += speed.get();
+    return total_speed / thread_count;
+  };
+  run_threads(kQuotaPeriod);  // Touches the tables, and uses up the quota that the idle node has left.
+  const double speed = run_threads(request.duration);
+  spdlog::info("event=speed_measured million_accesses_per_second={:.1f}", speed / 1e6);
   return speed;
 }
 
@@ -69,9 +64,9 @@ SpeedProbe::SpeedProbe(Transport& transport, unsigned thread_count) : transport_
                                                      const Responder& responder) {
     if (measurement_.valid() && measurement_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
       return responder.send_error("another measurement is running");
-    const auto duration = decode_message<std::chrono::milliseconds>(request);
+    const auto decoded = decode_message<SpeedRequest>(request);
     measurement_ = std::async(std::launch::async, [=] {
-      responder.send_reply(encode_message(measure_speed(thread_count, duration)));
+      responder.send_reply(encode_message(measure_speed(thread_count, decoded)));
     });
   });
 }

@@ -13,7 +13,7 @@ inline constexpr MethodId kPingMethod = 300;          ///< Empty request and rep
 inline constexpr MethodId kWorkerReportMethod = 301;  ///< ReportRequest to WorkerReport.
 inline constexpr MethodId kNodeStatusMethod = 302;    ///< Empty request to NodeStatus.
 inline constexpr MethodId kSurveyMethod = 303;        ///< Node IDs to the unreachable ones among them.
-inline constexpr MethodId kSpeedMethod = 304;         ///< A duration in milliseconds to a NodeSpeed.
+inline constexpr MethodId kSpeedMethod = 304;         ///< SpeedRequest to a number. See SpeedProbe.
 
 /// The default period of a cgroup's processor quota. Speeds are measured over multiples of it.
 inline constexpr std::chrono::milliseconds kQuotaPeriod{100};
@@ -23,9 +23,9 @@ inline double get_clock_seconds() {
   return std::chrono::duration<double>(Clock::now().time_since_epoch()).count();
 }
 
-struct NodeSpeed {
-  double cpu_share = 1;        ///< The fraction of the time in which a runnable rank gets a core.
-  double processor_speed = 1;  ///< Runs of a fixed kernel per second of processor time.
+struct SpeedRequest {
+  std::chrono::milliseconds duration{};
+  std::uint64_t table_bytes = 0;  ///< For each thread. At least 8.
 };
 
 struct ReportRequest {
