@@ -1,5 +1,7 @@
 # Verification
 
+`verifier-structure.md` and `verification-cost.md` continue this entry. A *part* of a split is now called a sub-block.
+
 ## Problem
 
 Verification is on every job's critical path. At 5 million states a node and 41 MB/s, one byte per state costs 0.12 s,
@@ -235,13 +237,6 @@ On one rank, all these changes together leave `ids` and the samples within the n
 to confirm the gains by alternating wall times failed. One binary varied twofold, three of six runs timed out, and the only complete
 run of the new code was slower than the old on `random` (7.9 s against 4.3 and 5.1) and `sink`, and faster on `layered`. They were
 not measured on a quiet machine.
-
-## What remains
-
-On compiled automata the profile is flat. The largest item on `ids` is hashing signatures, with a third of the time. Expanding
-rows for the input checksum and the output digest, whose definitions need every transition, takes 13% on `ids` and 30% on
-snort_bounded_repeat. On a cluster, the output is decoded twice (5% of the processor time), and the keys are 32 of the 142 MB that
-a rank sends. A first round with 32-bit keys should save over half of those; it was not built.
 
 ## Review of the shortcuts
 
