@@ -297,7 +297,7 @@ components:
           type: object
           additionalProperties: {type: number}
         elapsed_seconds: {type: number, description: "From `created_at` to `finished_at`, or to now."}
-        seconds_left: {type: [number, "null"], description: An estimate. Null at least until the rounds end.}
+        seconds_left: {type: [number, "null"], description: An estimate; in the phase rounds only of that phase.}
         last_progress_at: {type: [number, "null"], description: "Of the last step, exchange or uploaded segment."}
         last_checkpoint_at: {type: [number, "null"]}
         uploaded_state_count: {type: integer, description: "Only while the job is uploading, and not in lists."}

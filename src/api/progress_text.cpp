@@ -69,11 +69,14 @@ std::string describe_position(const json& status) {
 }
 
 std::string describe_time_left(const json& status) {
-  if (const double seconds = get_number(status, "seconds_left"); seconds > 0)
-    return "about " + format_duration(seconds);
+  if (const double seconds = get_number(status, "seconds_left"); seconds > 0) {
+    return status.at("phase") == "rounds"
+               ? fmt::format("up to {} of rounds, at their present rate", format_duration(seconds))
+               : "about " + format_duration(seconds);
+  }
   if (status.at("state") != "running") return "unknown until the job runs";
   return find_phase_index(format_field(status, "phase")) <= static_cast<int>(Phase::kRounds)
-             ? "unknown until the rounds end"
+             ? "unknown: it depends on the number of rounds"
              : "unknown until this step advances";
 }
 

@@ -21,6 +21,14 @@ std::string format_job_state(const nlohmann::json& status) {
   return text + (data_status == "-" ? "" : ", data " + data_status);
 }
 
+nlohmann::json omit_unknown_counts(nlohmann::json status) {
+  if (status.value("state_count", std::uint64_t{0}) == 0) status.erase("state_count");
+  if (status.at("phase").is_null()) {
+    for (const char* name : {"round", "committed_round", "block_count", "worker_count"}) status.erase(name);
+  }
+  return status;
+}
+
 int find_phase_index(const std::string& name) {
   int index = static_cast<int>(Phase::kDone);
   while (index >= 0 && get_phase_name(static_cast<Phase>(index)) != name) --index;

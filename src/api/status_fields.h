@@ -16,6 +16,9 @@ bool has_job_ended(const nlohmann::json& status);
 /// data lost".
 std::string format_job_state(const nlohmann::json& status);
 
+/// Removes the counts that mean nothing before the job is sealed, or before it starts.
+nlohmann::json omit_unknown_counts(nlohmann::json status);
+
 /// Returns the value of the Phase called `name`, or -1.
 int find_phase_index(const std::string& name);
 

@@ -55,12 +55,13 @@ void print_status(const nlohmann::json& status, bool is_json) {
     fmt::print("{}\n", status.dump());
     return;
   }
+  const nlohmann::json fields = omit_unknown_counts(status);
   for (const char* name :
        {"name", "state", "reason", "queue_position", "phase", "round", "committed_round", "attempt",
         "recovery_count", "worker_count", "state_count", "input_digest", "reachable_state_count",
         "block_count", "minimal_state_count", "digest", "numbering_digest"}) {
-    if (!status.value(name, nlohmann::json()).is_null())
-      fmt::print("{}: {}\n", name, format_field(status, name));
+    if (!fields.value(name, nlohmann::json()).is_null())
+      fmt::print("{}: {}\n", name, format_field(fields, name));
   }
   for (const auto& [label, text] : summarize_progress(status)) fmt::print("{}: {}\n", label, text);
   for (const nlohmann::json& recovery : status.at("recoveries"))

@@ -36,7 +36,8 @@ void run_jobs(const ClientOptions& options) {
                state_width, cells...);
   };
   print_row("NAME", "STATE", "PHASE", "ROUND", "INPUT STATES", "BLOCKS", "RESULT STATES", "ELAPSED");
-  for (const json& job : jobs) {
+  for (const json& status : jobs) {
+    const json job = omit_unknown_counts(status);
     print_row(format_field(job, "name"), format_job_state(job), format_field(job, "phase"),
               format_field(job, "round"), format_field(job, "state_count"), format_field(job, "block_count"),
               format_field(job, "minimal_state_count"), format_elapsed_time(job));

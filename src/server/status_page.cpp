@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <ctime>
-#include <ranges>
 
 #include "api/progress_text.h"
 #include "api/status_fields.h"
@@ -56,7 +55,7 @@ void sort_jobs(json& jobs) {
 Markup render_job_list(const json& jobs) {
   Markup rows;
   for (std::size_t index = 0; index < std::min(jobs.size(), kMaxJobRowCount); ++index) {
-    const json& job = jobs[index];
+    const json job = omit_unknown_counts(jobs[index]);
     rows += render_row(format_markup("<a href='/?job={0}'>{0}</a>", format_field(job, "name")),
                        render_job_state(job), format_field(job, "phase"), format_field(job, "round"),
                        format_field(job, "state_count"), format_field(job, "block_count"),
@@ -137,7 +136,7 @@ Markup render_upload(const json& job, const std::vector<PartRange>& parts) {
   for (const PartRange& part : parts) {
     if (part.first_state == first_missing_state) first_missing_state += part.row_count;
   }
-  const bool has_gap = parts.empty() || first_missing_state < parts.front().shape.state_count;
+  const bool has_gap = !parts.empty() && first_missing_state < parts.front().shape.state_count;
   return format_markup(
       "<section id='job'><h2>{}: {}</h2><progress value='{}'></progress>{}<p>Complete parts: {}. "
       "{}</p></section>",
@@ -157,7 +156,7 @@ Markup render_selected_job(JobService& service, const json& jobs, const std::str
   }
   const json status = service.get_status(job->at("name"));
   return status.at("state") == "uploading" ? render_upload(status, service.list_parts(job->at("name")))
-                                           : render_job_details(status);
+                                           : render_job_details(omit_unknown_counts(status));
 }
 
 Markup render_jobs(JobService& service, const std::string& selected_name) {

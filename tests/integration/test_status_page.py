@@ -1,5 +1,7 @@
 """The status page in headless Chromium."""
 
+import os
+
 from browser import open_page
 from local_cluster import wait_until
 
@@ -49,6 +51,20 @@ def test_page_shows_the_parts_of_an_uploading_job(cluster, job_name, tmp_path):
     page = cluster.send_request("GET", f"/?job={job_name}").body.decode()
     assert "200 of 400 states have arrived" in page
     assert "Complete parts: 2. The first state outside them is 100." in page
+
+
+def test_status_counts_the_rows_of_an_unfinished_part(cluster, job_name, tmp_path):
+    part = tmp_path / "invalid.dfa"
+    cluster.run("generate", "random", "--states", 200_000, "-o", part)
+    with part.open("r+b") as file:
+        file.seek(-4, os.SEEK_END)
+        file.write(b"\xff" * 4)
+    cluster.run("upload", job_name, part, "--threads", 1, exit_code=2)
+
+    wait_until(lambda: 0 < cluster.run_json("status", job_name)["uploaded_state_count"] < 200_000)
+    text = cluster.run("status", job_name).stdout
+    assert "of 200k states have arrived" in text and "last_progress:" in text and "block_count" not in text
+    assert "Complete parts: 0." in cluster.send_request("GET", f"/?job={job_name}").body.decode()
 
 
 def test_page_shows_no_other_job_for_an_unknown_name(cluster, complete_job):

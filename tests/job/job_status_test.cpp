@@ -54,7 +54,7 @@ TEST(JobStatusTest, TimeAfterAPreemptionCountsAsQueued) {
 
 TEST(JobStatusTest, HashRoundsAndJumpsShowProgressButNoEstimate) {
   Job job = make_running_job();
-  ProgressMeter meter(job.progress, /*now=*/0);
+  ProgressMeter meter(job.progress, /*state_count=*/2000, /*now=*/0);
   meter.record_step({"hashing"}, 1);
   EXPECT_EQ(describe_position(describe_job(job, {})), "round 7, hashing");
 
@@ -66,12 +66,23 @@ TEST(JobStatusTest, HashRoundsAndJumpsShowProgressButNoEstimate) {
   EXPECT_EQ(job.progress.phase_seconds["rounds"], 15 + 4);
   const json status = describe_job(job, {});
   EXPECT_EQ(describe_position(status), "round 8, 1.2k blocks, jump, exchange 57");
-  EXPECT_EQ(describe_time_left(status), "unknown until the rounds end");
+  EXPECT_EQ(describe_time_left(status), "unknown: it depends on the number of rounds");
+}
+
+TEST(JobStatusTest, ManySmallRoundsGiveAnUpperBound) {
+  Job job = make_running_job();
+  ProgressMeter meter(job.progress, /*state_count=*/2000, /*now=*/0);
+  meter.record_progress({Phase::kRounds, 300, 400}, 1);
+  meter.record_progress({Phase::kRounds, 400, 500}, 11);
+  EXPECT_EQ(describe_time_left(describe_job(job, {}, job.progress.advanced_at)),
+            "up to 2 min 30 s of rounds, at their present rate");
+  meter.record_progress({Phase::kOutput, 401, 500}, 12);
+  EXPECT_TRUE(describe_job(job, {})["seconds_left"].is_null());
 }
 
 TEST(JobStatusTest, EstimateExtrapolatesTheSweepsAndExpires) {
   Job job = make_running_job();
-  ProgressMeter meter(job.progress, /*now=*/0);
+  ProgressMeter meter(job.progress, /*state_count=*/2000, /*now=*/0);
   meter.record_progress({Phase::kVerification, 8, 1200}, 0);
   const auto describe_after = [&](double seconds) {
     return describe_job(job, {}, job.progress.advanced_at + seconds);
