@@ -291,7 +291,7 @@ components:
             name: {type: [string, "null"]}
             fraction: {type: [number, "null"], description: "From 0 to 1, if the length of the step is known."}
             seconds_left: {type: [number, "null"]}
-            exchange_count: {type: integer, description: Exchanges between the nodes in this step.}
+            exchange_count: {type: integer, description: A lower bound on the exchanges between nodes in this step.}
         phase_seconds:
           description: Also has `upload`, `queue` and, after a fault, `outage`. The sum is `elapsed_seconds`.
           type: object

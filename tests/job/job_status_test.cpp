@@ -59,8 +59,9 @@ TEST(JobStatusTest, HashRoundsAndJumpsShowProgressButNoEstimate) {
   EXPECT_EQ(describe_position(describe_job(job, {})), "round 7, hashing");
 
   meter.record_progress({Phase::kRounds, 8, 1200}, 2);
-  meter.record_operation_count(10, 2);
+  meter.record_operation_count(4, 2);
   meter.record_step({"jump"}, 3);
+  meter.record_operation_count(10, 3);
   meter.record_operation_count(67, 4);
   meter.record_operation_count(67, 60);
   EXPECT_EQ(job.progress.phase_seconds["rounds"], 15 + 4);

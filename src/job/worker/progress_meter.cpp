@@ -57,7 +57,9 @@ void ProgressMeter::record_step(const Step& step, double now) {
 void ProgressMeter::record_operation_count(std::uint64_t operation_count, double now) {
   if (operation_count <= operation_count_) return;
   count_time(now);
-  record_.step.exchange_count += operation_count - std::exchange(operation_count_, operation_count);
+  operation_count_ = operation_count;
+  if (step_start_count_ == 0) step_start_count_ = operation_count;
+  record_.step.exchange_count = operation_count - step_start_count_;
 }
 
 void ProgressMeter::count_time(double now) {
@@ -87,6 +89,7 @@ void ProgressMeter::begin_step(std::string_view name, double fraction, double no
   if (std::exchange(is_in_sweep_, false) && step_start_fraction_ == 0)
     sweep_seconds_ = now - step_start_time_;
   record_.step = {std::string(name)};
+  step_start_count_ = 0;
   step_start_time_ = now;
   step_start_fraction_ = fraction;
 }

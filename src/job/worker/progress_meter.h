@@ -25,6 +25,7 @@ class ProgressMeter {
   StateId state_count_;
   double counted_time_;
   std::uint64_t operation_count_ = 0;
+  std::uint64_t step_start_count_ = 0;  ///< The first count that was polled in this step, or 0.
   double step_start_time_ = 0;
   double step_start_fraction_ = 0;
   double sweep_seconds_ = -1;  ///< The latest estimate of one whole sweep. Negative if unknown.
