@@ -171,6 +171,27 @@ TEST_F(FaultDetectorTest, ExcludesADelayedNodeUnlessAllAreDelayed) {
               is_target_fault(FaultKind::kSlow));
 }
 
+TEST_F(FaultDetectorTest, ToleratesQueuesOnANetworkThatIsMeasuredAsSlow) {
+  const auto send_long_message = [](WorkerReport& report) {
+    report.operation_count = 1'000'000;
+    wait_for_node(report, 0);
+    ++report.counters.collective_bytes_received;
+    report.counters.traffic_bytes += kBytesPerStep / 20;
+    report.counters.cpu_seconds += kStepSeconds;
+  };
+  const auto wait_on_slow_network = [](WorkerReport& report) {
+    wait_for_target(report);
+    report.bytes_per_second = 2e6;
+  };
+  const auto wait_on_fast_network = [](WorkerReport& report) {
+    wait_for_target(report);
+    report.bytes_per_second = 1e9;
+  };
+  EXPECT_FALSE(simulate_epoch(30, send_long_message, wait_on_slow_network));
+  EXPECT_THAT(simulate_epoch(15, send_long_message, wait_on_fast_network),
+              is_target_fault(FaultKind::kCutOff));
+}
+
 TEST_F(FaultDetectorTest, ExcludesTheNodeWhoseMessagesAreLost) {
   const auto wait_for_next_operation = [](WorkerReport& report) {
     report.operation_count = 1'000'000;

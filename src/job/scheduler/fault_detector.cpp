@@ -39,8 +39,6 @@ constexpr double kMinSlowRoundTripSeconds = 0.01;
 constexpr double kMinStragglerWaitSeconds = 0.3;
 /// A node with this multiple of the median load may just have more work.
 constexpr double kSkewFactor = 1.5;
-/// Above this traffic, a delay may be queueing.
-constexpr double kQueueingBytesPerSecond = 10e6;
 
 bool contains_node(std::span<const NodeId> node_ids, NodeId node_id) {
   return std::ranges::find(node_ids, node_id) != node_ids.end();
@@ -130,6 +128,13 @@ double FaultDetector::compute_median(const std::function<double(const Member&)>&
   return *median;
 }
 
+// The bandwidth is a peak, so a high one does not prove that less traffic causes no queues.
+double FaultDetector::compute_queueing_rate() const {
+  const double bandwidth =
+      compute_median([](const Member& member) { return member.report.bytes_per_second; });
+  return std::min(bandwidth, NetworkEstimate().bytes_per_second) / kSlowFactor;
+}
+
 std::optional<Fault> FaultDetector::detect_member_fault(
     FaultKind kind, std::string_view symptom,
     const std::function<bool(NodeId, const Member&)>& is_faulty) const {
@@ -191,6 +196,7 @@ std::optional<Fault> FaultDetector::detect_error() const {
 std::optional<Fault> FaultDetector::detect_broken_link() const {
   std::map<NodeId, std::set<NodeId>> broken_links;
   bool has_timed_out = false;
+  const double queueing_rate = compute_queueing_rate();
   for (const auto& [receiver_id, receiver] : members_) {
     const double idle_time = std::max(receiver.receive_time, receiver.operation_time);
     if (receiver.report_time - idle_time < kLinkTimeoutSeconds / 2) continue;
@@ -199,7 +205,7 @@ std::optional<Fault> FaultDetector::detect_broken_link() const {
       const bool is_sent = sender.report.operation_count == receiver.report.operation_count
                                ? !contains_node(sender.report.unsent_nodes, receiver_id)
                                : sender.report.operation_count > receiver.report.operation_count;
-      if (!is_sent || sender.traffic_rate > kQueueingBytesPerSecond) continue;
+      if (!is_sent || sender.traffic_rate > queueing_rate) continue;
       has_timed_out |=
           receiver.report_time - std::max(idle_time, sender.operation_time) > kLinkTimeoutSeconds;
       broken_links[receiver_id].insert(sender_id);
@@ -243,6 +249,7 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
   const double peak_cpu_load = std::min(1.0, compute_median(&Member::peak_cpu_load));
   const double traffic_rate = compute_median(&Member::traffic_rate);
   const double peak_traffic_rate = compute_median(&Member::peak_traffic_rate);
+  const double queueing_rate = compute_queueing_rate();
   const double slow_round_trip =
       std::max(kMinSlowRoundTripSeconds, kSlowRoundTripFactor * compute_median([](const Member& member) {
                                            return member.report.round_trip_seconds;
@@ -251,9 +258,8 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
 
   for (auto& [node_id, member] : members_) {
     const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction;
-    const bool is_loaded =
-        member.cpu_load > std::max(kSkewFactor * cpu_load, 1 / kSlowFactor) ||
-        member.traffic_rate > std::max(kSkewFactor * traffic_rate, kQueueingBytesPerSecond);
+    const bool is_loaded = member.cpu_load > std::max(kSkewFactor * cpu_load, 1 / kSlowFactor) ||
+                           member.traffic_rate > std::max(kSkewFactor * traffic_rate, queueing_rate);
     const bool is_delayed = member.report.round_trip_seconds > slow_round_trip && !is_loaded;
     const bool is_starved = contains_node(stragglers, node_id) &&
                             member.cpu_load * kSlowFactor < peak_cpu_load &&

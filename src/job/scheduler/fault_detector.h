@@ -67,6 +67,8 @@ class FaultDetector {
   };
 
   double get_silence(const Member& member) const { return now_ - member.unanswered_since.value_or(now_); }
+  /// Returns the traffic, in bytes per second, above which a delay may be queueing.
+  double compute_queueing_rate() const;
   double compute_median(const std::function<double(const Member&)>& get_value) const;
   std::optional<Fault> detect_member_fault(FaultKind kind, std::string_view symptom,
                                            const std::function<bool(NodeId, const Member&)>& is_faulty) const;

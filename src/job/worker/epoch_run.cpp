@@ -64,6 +64,7 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
   report.round_trip_seconds = health_probe_.get_round_trip_seconds();
   report.operation_count = progress.operation_count;
   report.wait_seconds = std::chrono::duration<double>(progress.current_wait_time).count();
+  report.bytes_per_second = progress.network.bytes_per_second;
   report.awaited_nodes = std::move(progress.awaited_nodes);
   report.unsent_nodes = std::move(progress.unsent_nodes);
 

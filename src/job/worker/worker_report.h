@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "base/clock.h"
+#include "collective/network_meter.h"
 #include "job/worker/usage_meter.h"
 #include "net/rpc.h"
 
@@ -63,6 +64,7 @@ struct WorkerReport {
   // See GroupProgress.
   std::uint64_t operation_count = 0;
   double wait_seconds = 0;
+  double bytes_per_second = NetworkEstimate().bytes_per_second;
   std::vector<NodeId> awaited_nodes;
   std::vector<NodeId> unsent_nodes;
 };
