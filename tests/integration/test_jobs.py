@@ -115,5 +115,6 @@ def test_wait_draws_a_bar_only_on_a_terminal(cluster, complete_job):
             assert process.wait(TIMEOUT_SECONDS) == 0
         assert b"\r[############] complete: round" in terminal.readline()
     log = cluster.run("wait", complete_job["name"]).stderr
-    assert f"complete: round {complete_job['round']:,}, {complete_job['block_count']:,} blocks" in log
+    result_size = f"{complete_job['minimal_state_count']:,} result states"
+    assert f"complete: round {complete_job['round']:,}, {result_size}" in log
     assert "\x1b" not in log and "#" not in log
