@@ -65,6 +65,11 @@ and of a jump, which 0.1.0 did not need on these inputs.
 On `ids`, the traces cost about 300 ns and 15 bytes a state, and a jump about 250 ns and 2 bytes. So its verification needs more processor
 time than in 0.1.0.
 
+On one thread, the jumps likewise make the verification of some samples slower than in 0.1.0. Three alternating runs on a loaded machine took
+102 to 108 and then 131 to 166 ms on et_open_contents, and 499 to 682 and then 784 to 1,049 ms on snort_bounded_repeat. The ranges of et_mixed,
+et_dot_star, snort_dot_star and l7_protocols overlapped or nearly so. After those runs, rows with few edges went back to edge lists, which took
+the jump sweeps' row kernels from 26% to 18% of the profile of snort_bounded_repeat.
+
 ## What failed or was left out
 
 - **Estimating the bit-packed size of targets from a prefix** should save 40 ns a state of encoding. It chose wrongly often enough to add 2% to

@@ -56,8 +56,19 @@ Buffer<std::uint64_t> fetch_greatest_values(const OutputArray<std::uint64_t>& va
   values.read_values(targets, patch_values);
 
   Buffer<std::uint64_t> results;
+  RowEdges edges;
   DenseRows patches;  // The patch that each transition comes from.
   for (const RowPiece& piece : batch.pieces) {
+    // Listing an edge costs as much as reading about ten transitions.
+    if (edges.list_edges(piece.rows, /*max_mean_count=*/1 + piece.rows.symbol_count / 10)) {
+      for (std::size_t row = 0; row < piece.range.state_count; ++row) {
+        std::uint64_t maximum = 0;
+        for (const RowEdge& edge : edges.get_edges(row))
+          maximum = std::max(maximum, patch_values[piece.first_patch + edge.patch]);
+        results.push_back(maximum);
+      }
+      continue;
+    }
     const std::span<StateId> indexes = piece.select_patches(targets);
     std::iota(indexes.begin(), indexes.end(), piece.first_patch);
     unpack_rows(piece.rows, indexes, patches);
