@@ -54,7 +54,8 @@ The groups are only a placement: an edge between two of them is an ordinary remo
 
 The figures are for 32 ranks in one process, with the encodings of a cluster and batches of 500,000 records. A gather or a broadcast
 counts as half an exchange. Bytes are those of the busiest rank of each operation, per state of a rank. The old search ran
-without datagrams, which on a cluster shortened a level from 6 to 4.5 ms. None of this has run on separate machines.
+without datagrams, which on a cluster shortened a level from 6 to 4.5 ms. On 16 machines, the phase now takes 25 s on those chains
+(a single run).
 
 | input, 4 million states | exchanges before | after | bytes before | after |
 | --- | ---: | ---: | ---: | ---: |
@@ -102,3 +103,8 @@ Milliseconds of the phase on 16 threads, as the range of three alternating runs:
 The search copied the distinct targets of every row that inherits from another, which admission did not count. A row with more than
 64 of them is now stored as its differences from a full row. For a trie of 500,000 states and 256 symbols, the peak memory of
 `minimize` fell from 572 to 208 MB.
+
+## Incompressible rows
+With 80 million states of a sink automaton on 16 machines, the phase took 18 s, half of it to decode and copy the rows. The engine no longer
+repeats the upload's check of the patches, and decodes symbols without a branch. On 8 million states that took 9 to 14% off the
+phase's processor time, in three side-by-side runs. The verifier still checks the patches.

@@ -192,6 +192,32 @@ PatchList read_plain_patch_list(ByteReader& reader, PackedRows& packed) {
   return list;
 }
 
+/// Checks everything but validate_rows.
+PatchList read_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
+  ByteReader reader(encoded);
+  const Form form = read_heads(reader, symbol_count, packed);
+  PatchList list;
+  if (form == Form::kCompressed) {
+    decompress_symbol_sets(reader, packed);
+    list.counts = decompress_numbers(reader, packed.get_row_count());
+    list.symbols = decompress_symbols(reader, symbol_count, packed.get_row_count() * symbol_count);
+  } else {
+    list = read_plain_patch_list(reader, packed);
+  }
+  expand_counts(list, packed);
+  expand_symbols(list, packed);
+  validate_symbols(list, packed);
+  if (form == Form::kCompressed) {
+    decompress_targets(reader, packed);
+  } else {
+    reader.read_bytes(reader.get_remaining().size() % sizeof(StateId));
+    read_into(reader, packed.patch_targets);
+  }
+  require(packed.patch_targets.size() == packed.patch_symbols.size(), "patch counts disagree");
+  require(reader.get_remaining().empty(), "bytes follow the last stream");
+  return list;
+}
+
 }  // namespace
 
 Bytes encode_rows(const PackedRows& packed, bool compress) {
@@ -240,28 +266,11 @@ void decode_row_heads(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& 
 }
 
 void decode_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
-  ByteReader reader(encoded);
-  const Form form = read_heads(reader, symbol_count, packed);
-  PatchList list;
-  if (form == Form::kCompressed) {
-    decompress_symbol_sets(reader, packed);
-    list.counts = decompress_numbers(reader, packed.get_row_count());
-    list.symbols = decompress_symbols(reader, symbol_count, packed.get_row_count() * symbol_count);
-  } else {
-    list = read_plain_patch_list(reader, packed);
-  }
-  expand_counts(list, packed);
-  expand_symbols(list, packed);
-  validate_symbols(list, packed);
-  validate_rows(list, packed);
-  if (form == Form::kCompressed) {
-    decompress_targets(reader, packed);
-  } else {
-    reader.read_bytes(reader.get_remaining().size() % sizeof(StateId));
-    read_into(reader, packed.patch_targets);
-  }
-  require(packed.patch_targets.size() == packed.patch_symbols.size(), "patch counts disagree");
-  require(reader.get_remaining().empty(), "bytes follow the last stream");
+  validate_rows(read_rows(encoded, symbol_count, packed), packed);
+}
+
+void decode_validated_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
+  read_rows(encoded, symbol_count, packed);
 }
 
 }  // namespace dfamin

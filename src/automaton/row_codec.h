@@ -14,6 +14,10 @@ void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer);
 /// and satisfies every invariant of PackedRows. Does not check the range of the targets.
 void decode_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed);
 
+/// Like decode_rows, for bytes that have passed it before or come from pack_rows. Does not check that the
+/// patches of each row are disjoint and define it.
+void decode_validated_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed);
+
 /// Returns the patch targets within `encoded`, and decodes only the labels, references and patch offsets.
 /// Returns null if the targets are compressed or misaligned. Uncompressed pieces are aligned in a segment.
 const StateId* find_stored_targets(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed);

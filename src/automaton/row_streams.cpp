@@ -153,7 +153,10 @@ void compress_symbols(std::span<const std::uint16_t> symbols, std::uint32_t symb
 Buffer<std::uint16_t> decompress_symbols(ByteReader& reader, std::uint32_t symbol_count,
                                          std::size_t max_count) {
   const auto get_symbol = [next_set = symbol_count](std::size_t /*index*/, std::uint64_t code) mutable {
-    return code == 0 ? next_set++ : code - 1;
+    // New sets are unpredictable, so a mask replaces the branch.
+    const auto is_next_set = static_cast<std::uint32_t>(code == 0);
+    next_set += is_next_set;
+    return code - 1 + (next_set & -is_next_set);
   };
   Buffer<std::uint16_t> symbols;
   decompress_varints(read_stream(reader), max_count, symbols, get_symbol);

@@ -19,7 +19,8 @@ struct ChunkBatch {
 std::vector<ChunkBatch> plan_batches(const Shard& shard, std::uint32_t first_chunk,
                                      std::uint64_t chunks_per_rank);
 
-/// The input rows of one rank, held in their stored form and decoded on demand.
+/// The input rows of one rank, held in their stored form and decoded on demand. They were validated
+/// when they were stored.
 class InputRows {
  public:
   /// Collective. Reads the chunks of `shard` that are not held yet, and drops all others.
@@ -28,7 +29,7 @@ class InputRows {
   /// Calls `visit(first_state, rows)` with each piece of `chunk`, in ascending order.
   template <typename Visit>
   void for_each_piece(const Chunk& chunk, Visit visit) {
-    visit_decoded_pieces(chunk, decode_rows, visit);
+    visit_decoded_pieces(chunk, decode_validated_rows, visit);
   }
 
   /// Like for_each_piece, but `rows` has only labels and references.
