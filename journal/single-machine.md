@@ -138,3 +138,8 @@ item of the whole profile is the kernel's zeroing of new pages, at 12%. These di
 - Exiting without destructors saved about 1 ms.
 - Building the edge index from rows that are expanded in preorder into a few cached slots, instead of from a whole expanded chunk. Relative to
   packing, those functions took 0.89 to 1.01 instead of 0.98 to 0.99.
+
+## Jumps within one process
+On the 12 samples, one thread took 1.17 times the processor time of 0.1.0 after the distance jumps and weights arrived, and 1.07 times with
+`--jumps off` (medians of three alternating runs, on a saturated machine). The worst were the bounded repeats, at 1.4 and 1.7. A small round
+costs almost nothing in one process, so a jump often costs more than the rounds that it saves.
