@@ -66,8 +66,14 @@ Through a tunnel device with a round trip of 2 ms and packets of 60,000 bytes, t
 | 6 nodes, `exchange --size 1M --halvings 6 --pause 45`, mean | 5.2, 4.3 | 3.7, 3.1 |
 | the same without the pause, radix 3 | 4.5, 5.5 | 5.9, 5.1 |
 
-An exchange of 400 nodes waits for the slowest of 15,000 messages, so such delays would add up there. **We have not shown that
-this explains all of the 81 ms.** Nagle's algorithm was off, and no mix of sizes stalled on a receive window.
+Nagle's algorithm was off, and no mix of sizes stalled on a receive window.
+
+**The steps of about 40 ms remain without pacing, and are probably pauses of the machines.** In a job on 100 machines, 133
+small exchanges had a median of under 16 ms from the last arrival to the last return, but 38 took 24 to over 100 ms. The ranks
+stalled as long in code that takes 2 ms and uses no network: 16 times in 27 node-seconds. At that rate the 109 node-seconds in
+which nodes waited for messages would hold about 65 stalls. A second job gave 40 slow exchanges and 33 expected stalls. The
+trace cannot tell whether the host or the guest's other threads took the core. An exchange waits for any paused node, so its
+mean time grows with the cluster, and only fewer exchanges help.
 
 `TCP_DELACK_MAX_US` changed nothing. With 0.3% of the packets lost, `TCP_RTO_MIN_US` of 20 ms cut the slowest exchange from
 218 to 43 ms and the mean from 6.6 to 5.9, in single runs. It needs a recent kernel, and would retransmit needlessly behind
