@@ -9,8 +9,10 @@ namespace {
 
 /// A round is wide if it touches at least one in this many states.
 constexpr std::size_t kMaxScannedSpacing = 12;
+constexpr std::size_t kMembersPerLine = 64 / sizeof(BlockMembership);
+constexpr std::size_t kScanPrefetchDistance = 512;
 
-Buffer<TouchedState> scan_remainders(std::span<const Member> members,
+Buffer<TouchedState> scan_remainders(std::span<const BlockMembership> members,
                                      std::span<const TouchedState> touched_states,
                                      std::span<const BlockId> blocks) {
   const unsigned filter_bits = std::min<unsigned>(std::bit_width(blocks.size()) + 4, 32);
@@ -29,6 +31,8 @@ Buffer<TouchedState> scan_remainders(std::span<const Member> members,
   std::array<Position, Bitmap::kWordBits> candidates{};
   for (std::size_t first = 0; first < members.size(); first += Bitmap::kWordBits) {
     std::size_t count = 0;
+    for (std::size_t offset = 0; offset < Bitmap::kWordBits; offset += kMembersPerLine)
+      __builtin_prefetch(&members[std::min(first + kScanPrefetchDistance + offset, members.size() - 1)]);
     for_each_bit(~is_touched.get_word(first / Bitmap::kWordBits), first, [&](std::size_t position) {
       candidates[count] = Position(position);
       count += static_cast<std::size_t>(filter.test_bit(hash_to_slot(members[position].block, filter_bits)));
@@ -43,7 +47,7 @@ Buffer<TouchedState> scan_remainders(std::span<const Member> members,
 
 }  // namespace
 
-Buffer<TouchedState> MemberIndex::find_remainders(std::span<const Member> members,
+Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembership> members,
                                                   std::span<const TouchedState> touched_states,
                                                   std::span<const BlockId> blocks) {
   if (blocks.empty()) return {};
@@ -69,10 +73,11 @@ Buffer<TouchedState> MemberIndex::find_remainders(std::span<const Member> member
   return remainders;
 }
 
-void MemberIndex::sort_entries(std::span<const Member> members) {
+void MemberIndex::sort_entries(std::span<const BlockMembership> members) {
   if (entries_.empty()) {
     entries_.reserve(
-        std::ranges::count_if(members, [](const Member& member) { return can_split(member.size_class); }) +
+        std::ranges::count_if(members,
+                              [](const BlockMembership& member) { return can_split(member.size_class); }) +
         members.size() / 4 + 1);
     entries_.push_back(pack_pair(0, kNoState));  // An end marker, so that the list is not empty.
     for (Position position{}; position < members.size(); ++position) {
@@ -86,7 +91,8 @@ void MemberIndex::sort_entries(std::span<const Member> members) {
 }
 
 /// The stale entries of `block` become end markers, which keep the list sorted and are not visited again.
-std::span<const std::uint64_t> MemberIndex::find_entries(std::span<const Member> members, BlockId block) {
+std::span<const std::uint64_t> MemberIndex::find_entries(std::span<const BlockMembership> members,
+                                                         BlockId block) {
   const std::uint64_t end_marker = pack_pair(block, kNoState);
   std::uint64_t* kept = std::lower_bound(entries_.begin(), entries_.end(), pack_pair(block, 0));
   std::uint64_t* const first = kept;

@@ -14,6 +14,14 @@ struct Member {
   StateId weight : 30 = 1;          ///< See splitter.h.
 };
 
+/// The fields of a Member that a round reads for each touched state. Those reads miss the cache, so the
+/// rounds keep them in an array of their own.
+struct BlockMembership {
+  BlockId block;
+  SizeClass size_class : 2;
+  StateId weight : 30;
+};
+
 /// The block of each state of this rank.
 using Partition = IndexedBuffer<LocalIndex, Member>;
 
@@ -60,13 +68,13 @@ class MemberIndex {
   /// Returns the `members` of `blocks` that are not among the ascending `touched_states`, in ascending order
   /// and with the index of the block as `key_index`. The amortized time is proportional to the number of
   /// touched and returned states, times a logarithm.
-  Buffer<TouchedState> find_remainders(std::span<const Member> members,
+  Buffer<TouchedState> find_remainders(std::span<const BlockMembership> members,
                                        std::span<const TouchedState> touched_states,
                                        std::span<const BlockId> blocks);
 
  private:
-  void sort_entries(std::span<const Member> members);
-  std::span<const std::uint64_t> find_entries(std::span<const Member> members, BlockId block);
+  void sort_entries(std::span<const BlockMembership> members);
+  std::span<const std::uint64_t> find_entries(std::span<const BlockMembership> members, BlockId block);
 
   /// (block, position), or empty if the list is not built. Stale if the state has since left the block.
   Buffer<std::uint64_t> entries_;

@@ -58,6 +58,9 @@ void Fingerprints::add_row(Position position, std::span<const BlockId> new_block
 
 void Fingerprints::add_value(Position position, std::uint64_t value, Label label) {
   const auto weights = std::span(symbol_weights_).last(kValueWeightCount);
+  // Callers visit the chunks in order, but not the positions within them.
+  prefetch_to_l2(differences_.data() +
+                 std::min<std::size_t>(position + (std::size_t{1} << kMaxChunkBits), differences_.size()));
   add_to_state(position, weights[0] * label + weights[1] * get_high(value) + weights[2] * get_low(value));
 }
 

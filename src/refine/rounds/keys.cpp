@@ -12,8 +12,9 @@ constexpr unsigned kDroppedBitCount = 17;
 
 /// Writes one of `keys` for each run of `states` with equal keys, and returns their count. Fills `touched`
 /// with indexes into `keys`. The end of a run is unpredictable, so no branch depends on it.
-std::size_t combine_adjacent_states(std::span<const StateFingerprint> states, std::span<const Member> members,
-                                    const BlockLayout& layout, Key* keys, std::span<TouchedState> touched) {
+std::size_t combine_adjacent_states(std::span<const StateFingerprint> states,
+                                    std::span<const BlockMembership> members, const BlockLayout& layout,
+                                    Key* keys, std::span<TouchedState> touched) {
   for (const StateFingerprint& state : states) prefetch_to_l2(&members[state.position]);
   std::array<std::uint32_t, kBatchSize + 1> run_starts;
   std::array<StateId, kBatchSize + 1> weight_sums;  // Before each run.
@@ -36,7 +37,7 @@ std::size_t combine_adjacent_states(std::span<const StateFingerprint> states, st
 
   for (std::uint32_t run = 0; run < count; ++run) {
     const StateFingerprint& state = states[run_starts[run]];
-    const Member& member = members[state.position];
+    const BlockMembership& member = members[state.position];
     const auto is_heavy = static_cast<std::uint32_t>(member.size_class == SizeClass::kHeavy);
     keys[run] = {layout.get_order(member.block),
                  {get_high(state.high), get_low(state.high), (state.low >> kDroppedBitCount | 1) * is_heavy},
@@ -47,7 +48,7 @@ std::size_t combine_adjacent_states(std::span<const StateFingerprint> states, st
 
 }  // namespace
 
-void RoundKeys::collect_keys(Fingerprints& fingerprints, std::span<const Member> members,
+void RoundKeys::collect_keys(Fingerprints& fingerprints, std::span<const BlockMembership> members,
                              const BlockLayout& layout) {
   combiner_.clear_keys(members.size());
   touched_states.clear();

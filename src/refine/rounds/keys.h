@@ -10,7 +10,8 @@ namespace dfamin {
 /// The keys of one rank in one round. Most equal keys are combined; their receiver combines the rest.
 struct RoundKeys {
   /// Replaces the keys with those of the states that `fingerprints` has touched, and resets it.
-  void collect_keys(Fingerprints& fingerprints, std::span<const Member> members, const BlockLayout& layout);
+  void collect_keys(Fingerprints& fingerprints, std::span<const BlockMembership> members,
+                    const BlockLayout& layout);
 
   const Buffer<Key>& get_keys() const { return combiner_.get_keys(); }
 

@@ -3,6 +3,16 @@
 #include "shard/lookup.h"
 
 namespace dfamin {
+namespace {
+
+/// Positions and local indexes differ by a permutation within each chunk, which hides a scan from the
+/// hardware prefetcher.
+[[gnu::always_inline]] inline void prefetch_next_chunk(const Shard& shard, const auto& values,
+                                                       std::size_t index) {
+  prefetch_to_l2(values.data() + std::min(index + (std::size_t{1} << shard.chunk_bits), values.size()));
+}
+
+}  // namespace
 
 RankPartition::RankPartition(const Shard& shard, std::span<const EdgeIndex> indexes, Partition partition,
                              StateId block_count, StateId heavy_block_size)
@@ -13,16 +23,22 @@ RankPartition::RankPartition(const Shard& shard, std::span<const EdgeIndex> inde
       splittable_states_(shard.chunks.size() << shard.chunk_bits),
       next_block_(block_count) {
   members_.reserve(shard.chunks.size() << shard.chunk_bits);
+  origins_.reserve(members_.capacity());
+  const auto append_member = [&](const Member& member) {
+    members_.push_back(BlockMembership{member.block, member.size_class, member.weight});
+    origins_.push_back({member.state, member.parent_block});
+  };
   for (const EdgeIndex& edges : indexes) {
     for (std::size_t offset = 0; offset < edges.get_position_count(); ++offset) {
       const StateId state = edges.get_state(offset);
       if (state == kNoState) {
-        members_.push_back({});
+        append_member({});
         continue;
       }
       const LocalIndex index = shard.placement.locate_state(state).index;
       positions_[index] = Position(members_.size());
-      members_.push_back(partition[index]);
+      append_member(partition[index]);
+      prefetch_next_chunk(shard, partition, index);
     }
   }
   partition = {};
@@ -31,17 +47,22 @@ RankPartition::RankPartition(const Shard& shard, std::span<const EdgeIndex> inde
 
 Buffer<Change> RankPartition::list_changes(BlockId first_block) const {
   Buffer<Change> changes;
-  for (const Member& member : members_) {
-    if (member.block != kNoBlock && member.block >= first_block)
-      changes.push_back({member.state, member.block});
+  for (Position position{}; position < members_.size(); ++position) {
+    const BlockId block = members_[position].block;
+    if (block != kNoBlock && block >= first_block) changes.push_back({get_state(position), block});
   }
   return changes;
 }
 
 Partition RankPartition::copy_partition() const {
   Partition partition(positions_.size());
-  std::ranges::transform(positions_, partition.begin(),
-                         [&](Position position) { return members_[position]; });
+  std::ranges::transform(positions_, partition.begin(), [&](Position position) {
+    prefetch_next_chunk(shard_, members_, position);
+    prefetch_next_chunk(shard_, origins_, position);
+    const BlockMembership member = members_[position];
+    return Member{get_state(position), member.block, origins_[position].parent_block, member.size_class,
+                  member.weight};
+  });
   return partition;
 }
 
@@ -56,14 +77,16 @@ void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<
   }
   changes.reserve(changes.size() + count);
   for (std::size_t index = 0; index < count; ++index) {
-    __builtin_prefetch(&members_[states[std::min(index + kPrefetchDistance, count - 1)].position], 1);
+    const Position later_position = states[std::min(index + kPrefetchDistance, count - 1)].position;
+    __builtin_prefetch(&members_[later_position], 1);
+    __builtin_prefetch(&origins_[later_position], 1);
     const Position position = states[index].position;
     const Assignment assignment = assignments[states[index].key_index];
-    Member& member = members_[position];
+    BlockMembership& member = members_[position];
     member.size_class = assignment.size_class;
     if (assignment.offset_plus_one != 0) {
-      member.parent_block = std::exchange(member.block, BlockId(assignment.offset_plus_one - 1));
-      changes.push_back({member.state, member.block});
+      origins_[position].parent_block = std::exchange(member.block, BlockId(assignment.offset_plus_one - 1));
+      changes.push_back({get_state(position), member.block});
     }
     if (can_split(member.size_class)) {
       member_index_.add_member(member.block, position);

@@ -15,7 +15,8 @@ class RankPartition {
 
   const BlockLayout& get_layout() const { return layout_; }
   BlockTable& get_block_table() { return block_table_; }
-  const IndexedBuffer<Position, Member>& get_members() const { return members_; }
+  const IndexedBuffer<Position, BlockMembership>& get_members() const { return members_; }
+  StateId get_state(Position position) const { return origins_[position].state; }
   const SplittableStates& get_splittable_states() const { return splittable_states_; }
   Position get_position(StateId state) const {
     return positions_[shard_.placement.locate_state(state).index];
@@ -42,12 +43,19 @@ class RankPartition {
   void finish_round(StateId new_block_count) { next_block_ = next_block_.add_offset(new_block_count); }
 
  private:
+  /// The fields of a Member that are not in BlockMembership.
+  struct Origin {
+    StateId state;
+    BlockId parent_block;
+  };
+
   void count_blocks(StateId heavy_block_size);
 
   const Shard& shard_;
   BlockLayout layout_;
   BlockTable block_table_;
-  IndexedBuffer<Position, Member> members_;
+  IndexedBuffer<Position, BlockMembership> members_;
+  IndexedBuffer<Position, Origin> origins_;
   IndexedBuffer<LocalIndex, Position> positions_;
   SplittableStates splittable_states_;
   MemberIndex member_index_;

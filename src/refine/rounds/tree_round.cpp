@@ -95,7 +95,7 @@ Bytes TreeRound::encode_request(const RoundKeys& keys, std::uint32_t flags) cons
   if (keys.touched_states.size() > kMaxTreeRankTouchedCount) return message;
   Buffer<KeyedState> states;
   for (const TouchedState& state : keys.touched_states)
-    states.push_back({partition_.get_members()[state.position].state, state.key_index});
+    states.push_back({partition_.get_state(state.position), state.key_index});
   append_section(message, keys.get_keys());
   append_section(message, states);
   return message;
@@ -193,7 +193,7 @@ Buffer<Change> TreeRound::apply_outcome(const RoundKeys& keys, Outcome& outcome)
     Buffer<Change> moved;
     for (const TouchedState& state : partition_.find_remainders(keys.touched_states, blocks)) {
       moved.push_back(
-          {partition_.get_members()[state.position].state,
+          {partition_.get_state(state.position),
            partition_.get_next_block().add_offset(outcome.remainder_moves[state.key_index].offset)});
     }
     outcome.changes.append(all_gather_records<Change>(shard_.communicator, moved));
