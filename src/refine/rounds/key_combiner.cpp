@@ -37,7 +37,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   };
   for (std::size_t index = 0; index < batch.size(); ++index) {
     hashes[index] = hash_to_slot(pack_pair(batch[index].fingerprint[0], batch[index].order), 32);
-    if (index < kPrefetchDistance) __builtin_prefetch(&get_entry(index), 1);
+    prefetch_to_l2(&get_entry(index));
   }
 
   const std::uint32_t old_count = keys_.size();
@@ -45,7 +45,6 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   Key* keys = keys_.data();
   keys[old_count] = {.fingerprint = {0, 0, 2}};  // Equal to no key of `batch`.
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    __builtin_prefetch(&get_entry(std::min(index + kPrefetchDistance, batch.size() - 1)), 1);
     const std::uint32_t distance = encode_entry(hashes[index], old_count) - get_entry(index);
     key_indexes[index] = old_count - select_value(distance <= std::min(old_count, kIndexLimit), distance, 0U);
     __builtin_prefetch(&keys[key_indexes[index]], 1);
