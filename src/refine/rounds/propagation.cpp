@@ -1,6 +1,7 @@
 #include "refine/rounds/propagation.h"
 
 #include "refine/index/forward_edges.h"
+#include "shard/distributed_array.h"
 
 namespace dfamin {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 static_assert(sizeof(BlockMemberCount) == sizeof(Change));
 
 constexpr std::size_t kGroupSize = 64;
+/// Lookups in shared memory need no large batch, so their buffers can stay in the cache.
+constexpr std::size_t kCachedTargetCount = 8192;
 
 }  // namespace
 
@@ -47,9 +50,12 @@ void Propagator::deliver_messages(PendingMessages pending, const RoundPlan& plan
 void Propagator::gather_changes(std::span<const Change> changes) {
   const Shard& shard = context_.shard;
   const std::size_t symbol_count = shard.shape.symbol_count;
-  IndexedBuffer<LocalIndex, BlockId> new_blocks(shard.local_state_count, kRootBlock);
-  for (const Change& change : changes)
-    new_blocks[shard.placement.locate_state(change.state).index] = change.block;
+  const DistributedArray<BlockId> new_blocks(shard);
+  for (const Chunk& chunk : shard.chunks) std::ranges::fill(new_blocks.select_range(chunk), kRootBlock);
+  for (const auto [state, block] : changes)
+    new_blocks.get_memory()[new_blocks.is_shared() ? state : shard.placement.locate_state(state).index] =
+        block;
+  new_blocks.synchronize_ranks();
 
   const auto get_position = [&](LocalIndex index) { return partition_.get_position(shard.get_state(index)); };
   const auto is_selected = [&](LocalIndex index) {
@@ -57,18 +63,22 @@ void Propagator::gather_changes(std::span<const Change> changes) {
   };
   Buffer<Position> positions;
   Buffer<StateId> targets;
-  for (const std::span<const Chunk> chunks : plan_balanced_batches(
-           shard, context_.input.estimate_chunk_count(context_.options.batch_record_count))) {
+  Buffer<BlockId> blocks;
+  const auto add_rows = [&] {
+    new_blocks.read_values(targets, blocks);
+    for (std::size_t row = 0; row < positions.size(); ++row)
+      fingerprints_.add_row(positions[row], std::span(blocks).subspan(row * symbol_count, symbol_count));
     positions.clear();
     targets.clear();
+  };
+  for (const std::span<const Chunk> chunks : plan_balanced_batches(
+           shard, context_.input.estimate_chunk_count(context_.options.batch_record_count))) {
     for_each_row(context_, chunks, is_selected, [&](LocalIndex index, std::span<const StateId> row) {
       positions.push_back(get_position(index));
       targets.append(row);
+      if (new_blocks.is_shared() && targets.size() >= kCachedTargetCount) add_rows();
     });
-    const Buffer<BlockId> blocks = look_up_states<BlockId>(shard, new_blocks, targets);
-    for (std::size_t row = 0; row < positions.size(); ++row) {
-      fingerprints_.add_row(positions[row], std::span(blocks).subspan(row * symbol_count, symbol_count));
-    }
+    add_rows();
   }
 }
 

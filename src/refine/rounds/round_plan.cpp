@@ -1,5 +1,7 @@
 #include "refine/rounds/round_plan.h"
 
+#include "shard/distributed_array.h"
+
 namespace dfamin {
 namespace {
 
@@ -9,13 +11,18 @@ bool is_gather_profitable(const RefineContext& context, const RoundTotals& total
   constexpr std::uint32_t kLastGatherRound = 4;
   constexpr std::uint32_t kMinPatchesPerRow = 24;
   constexpr std::uint64_t kMaxRowsPerChange = 8;
+  // Even sparse labels reach most states within two rounds. Only lookups in place are cheap enough to risk
+  // that.
+  constexpr std::uint64_t kMaxRowsPerLabeledState = 512;
   const Progress& progress = context.checkpoint.progress;
   const std::uint64_t patches_per_row = context.input.get_patches_per_chunk() >> context.shard.chunk_bits;
   // Between this many states and twice as many share their block, and so have a row to read.
   const std::uint64_t row_count = reachable_count - progress.block_count;
+  const std::uint64_t max_rows_per_change =
+      progress.round == 1 && shares_arrays(context.shard) ? kMaxRowsPerLabeledState : kMaxRowsPerChange;
   return progress.round <= kLastGatherRound && context.options.jump_mode != JumpMode::kForced &&
          patches_per_row >= std::max(kMinPatchesPerRow, context.shard.shape.symbol_count / 2) &&
-         (progress.round == 0 || row_count <= kMaxRowsPerChange * totals.renumbered_count);
+         (progress.round == 0 || row_count <= max_rows_per_change * totals.renumbered_count);
 }
 
 /// Rank 0 receives about 16 bytes per touched state, and every node forwards 3 or 4 bytes per change to all
@@ -35,7 +42,10 @@ bool is_tree_profitable(const RefineContext& context, const RoundTotals& totals)
 
 bool is_spreading_profitable(const RefineContext& context, const RoundTotals& totals) {
   const std::uint64_t limit = context.options.spread_key_count;
-  return totals.max_link_heavy_key_count > limit ||
+  // After hash rounds, almost every state has a key for the root block.
+  const bool splits_by_trace =
+      context.checkpoint.progress.round == 0 && context.checkpoint.quotient.traces.pass_count > 0;
+  return splits_by_trace || totals.max_link_heavy_key_count > limit ||
          totals.heavy_key_count > limit * std::max<Rank>(context.shard.rank_count / 64, 6);
 }
 
