@@ -9,6 +9,8 @@ namespace {
 
 /// A round is wide if it touches at least one in this many states.
 constexpr std::size_t kMaxScannedSpacing = 12;
+/// If one in this many states moves in a round, the sorted list lasts as many rounds as it costs scans.
+constexpr std::size_t kMinMovedSpacing = 40;
 constexpr std::size_t kMembersPerLine = 64 / sizeof(BlockMembership);
 constexpr std::size_t kScanPrefetchDistance = 512;
 
@@ -50,8 +52,9 @@ Buffer<TouchedState> scan_remainders(std::span<const BlockMembership> members,
 Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembership> members,
                                                   std::span<const TouchedState> touched_states,
                                                   std::span<const BlockId> blocks) {
+  const bool is_list_durable = std::exchange(moved_count_, 0) * kMinMovedSpacing < members.size();
   if (blocks.empty()) return {};
-  if (touched_states.size() * kMaxScannedSpacing >= members.size())
+  if (!is_list_durable && touched_states.size() * kMaxScannedSpacing >= members.size())
     return scan_remainders(members, touched_states, blocks);
   sort_entries(members);
   // In ascending order, consecutive binary searches share their cache lines.

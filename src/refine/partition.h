@@ -54,13 +54,14 @@ struct TouchedState {
 
 /// Finds the untouched members of a block, which is needed only when they are not its largest subblock.
 ///
-/// A wide round scans the untouched states. A narrow one uses a sorted list of the members, which is built on
-/// demand, and dropped when many states have moved since.
+/// It uses a sorted list of the members, which is built on demand, and dropped when many states have moved
+/// since. While that happens often, a wide round scans the untouched states instead.
 class MemberIndex {
  public:
   /// Records that a state joined `block`, which can split. Requires that `block` is greater than all blocks
   /// at the last call of find_remainders.
   void add_member(BlockId block, Position position) {
+    ++moved_count_;
     if (entries_.size() == entries_.capacity()) entries_.clear();
     if (!entries_.empty()) entries_.push_back(pack_pair(block, position));
   }
@@ -79,6 +80,7 @@ class MemberIndex {
   /// (block, position), or empty if the list is not built. Stale if the state has since left the block.
   Buffer<std::uint64_t> entries_;
   std::size_t sorted_count_ = 0;
+  std::size_t moved_count_ = 0;  ///< Since the last call of find_remainders.
 };
 
 }  // namespace dfamin
