@@ -1,6 +1,7 @@
 // The cases of block numbering that small automata do not reach.
 #include <gtest/gtest.h>
 
+#include <map>
 #include <random>
 #include <set>
 
@@ -68,6 +69,51 @@ TEST(Splitter, SeparatesHeavyKeysThatAgreeInTheirFirst64Bits) {
   EXPECT_EQ(assignments[0][1].offset_plus_one, 1);
   EXPECT_EQ(assignments[0][0].offset_plus_one, 2);
   EXPECT_EQ(assignments[1][0].offset_plus_one, 2);
+}
+
+TEST(Splitter, NumbersManyKeysInAscendingOrderWhateverTheirDistribution) {
+  std::mt19937 random(2);
+  const auto draw_word = [&] { return static_cast<std::uint32_t>(random()); };
+  const std::vector<std::function<Key()>> distributions{
+      [&] {
+        return Key{0, {draw_word(), 0, 1}, 1};
+      },
+      [&] {
+        return Key{7, {7, draw_word() % 30'000, 1}, 1};
+      },
+      [&] {
+        return Key{draw_word(), {draw_word(), 0, 0}, 1};
+      },
+      [&] {
+        return Key{random() % 100 == 0 ? draw_word() : 9000 + draw_word() % 999, {draw_word() % 99}, 1};
+      }};
+  for (const std::function<Key()>& draw_key : distributions) {
+    std::vector<Buffer<Key>> messages{Buffer<Key>(30'000), {}, Buffer<Key>(3), Buffer<Key>(40'000)};
+    std::map<std::pair<std::uint32_t, std::array<std::uint32_t, 3>>, StateId> expected_offsets;
+    for (Buffer<Key>& message : messages) {
+      std::ranges::generate(message, draw_key);
+      for (const Key& key : message) expected_offsets[{key.order, key.fingerprint}];
+    }
+    StateId subblock_count = 0;
+    for (auto& [subblock, offset] : expected_offsets) offset = subblock_count++;
+
+    Splitter splitter(2, /*lists_holders=*/true);
+    const Split split = splitter.split_blocks(messages, [](std::span<const Tally> tallies) {
+      Numbering numbering;
+      for (const Tally& tally : tallies) {
+        numbering.decisions.push_back({numbering.new_block_count, 0});
+        numbering.new_block_count += tally.subblock_count;
+      }
+      return numbering;
+    });
+    for (Rank source = 0; source < messages.size(); ++source) {
+      for (std::size_t index = 0; index < messages[source].size(); ++index) {
+        const Key& key = messages[source][index];
+        ASSERT_EQ(split.assignments[source][index].offset_plus_one - 1,
+                  expected_offsets.at({key.order, key.fingerprint}));
+      }
+    }
+  }
 }
 
 TEST(NumberSubblocks, MovesASmallerRemainderOfABlockAbove2To31) {

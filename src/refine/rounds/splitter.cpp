@@ -17,6 +17,24 @@ std::size_t count_keys(std::span<const Buffer<Key>> messages) {
                                std::ranges::size);
 }
 
+std::uint64_t get_prefix(const Key& key) { return pack_pair(key.order, key.fingerprint[0]); }
+
+/// Returns an interval that has the prefixes of most keys. The extremes would not do: the keys of a rank's
+/// own blocks are close together, and a few spread keys lie anywhere.
+std::pair<std::uint64_t, std::uint64_t> sample_bounds(std::span<const Buffer<Key>> messages) {
+  constexpr std::size_t kSampleCount = 256;
+  constexpr std::size_t kOutlierCount = 8;  // At each end.
+  const std::size_t stride = count_keys(messages) / kSampleCount;
+  Buffer<std::uint64_t> samples;
+  std::size_t index = 0;
+  for (const Buffer<Key>& message : messages) {
+    for (; index < message.size(); index += stride) samples.push_back(get_prefix(message[index]));
+    index -= message.size();
+  }
+  sort_keys(samples);
+  return {samples[kOutlierCount], samples[samples.size() - 1 - kOutlierCount]};
+}
+
 int count_leading_zeros(Uint128 value) {
   const auto high = static_cast<std::uint64_t>(value >> 64);
   return high != 0 ? std::countl_zero(high) : 64 + std::countl_zero(static_cast<std::uint64_t>(value));
@@ -65,8 +83,7 @@ void Splitter::sort_indexes(std::span<const IndexedKey> keys, std::uint64_t inde
                             std::span<std::uint64_t> indexes) {
   const auto get_value = [&](std::uint64_t index) {
     const Key& key = keys[index & index_mask].key;
-    return Uint128{pack_pair(key.order, key.fingerprint[0])} << 64 |
-           pack_pair(key.fingerprint[1], key.fingerprint[2]);
+    return Uint128{get_prefix(key)} << 64 | pack_pair(key.fingerprint[1], key.fingerprint[2]);
   };
   std::vector<std::span<std::uint64_t>> ranges{indexes};
   while (!ranges.empty()) {
@@ -96,7 +113,7 @@ void Splitter::sort_indexes(std::span<const IndexedKey> keys, std::uint64_t inde
   }
 }
 
-/// Copies `messages` to `keys`, divided into ranges of blocks that each fit the cache, and stable within
+/// Copies `messages` to `keys`, divided into ascending ranges that each fit the cache, and stable within
 /// them. Returns the ends of the ranges.
 Buffer<std::uint32_t> Splitter::partition_keys(std::span<const Buffer<Key>> messages,
                                                std::span<IndexedKey> keys) {
@@ -112,18 +129,16 @@ Buffer<std::uint32_t> Splitter::partition_keys(std::span<const Buffer<Key>> mess
     });
     return {index};
   }
-  std::uint64_t min_order = std::numeric_limits<std::uint64_t>::max();
-  std::uint64_t max_order = 0;
-  for_each_key([&](const Key& key) {
-    min_order = std::min<std::uint64_t>(min_order, key.order);
-    max_order = std::max<std::uint64_t>(max_order, key.order);
-  });
-  const unsigned shift = std::bit_width((max_order - min_order) / (2 * keys.size() / kKeysPerRange));
-  Buffer<std::uint32_t> cursors(((max_order - min_order) >> shift) + 1, 0);
-  for_each_key([&](const Key& key) { ++cursors[(key.order - min_order) >> shift]; });
+  const std::pair<std::uint64_t, std::uint64_t> bounds = sample_bounds(messages);
+  const unsigned shift = std::bit_width((bounds.second - bounds.first) / (2 * keys.size() / kKeysPerRange));
+  const auto get_range = [=](const Key& key) {
+    return (std::min(std::max(get_prefix(key), bounds.first), bounds.second) - bounds.first) >> shift;
+  };
+  Buffer<std::uint32_t> cursors(((bounds.second - bounds.first) >> shift) + 1, 0);
+  for_each_key([&](const Key& key) { ++cursors[get_range(key)]; });
   std::exclusive_scan(cursors.begin(), cursors.end(), cursors.begin(), 0U);
   for_each_key([&](const Key& key) {
-    IndexedKey* destination = &keys[cursors[(key.order - min_order) >> shift]++];
+    IndexedKey* destination = &keys[cursors[get_range(key)]++];
     __builtin_prefetch(destination + 4, 1);
     *destination = {key, index++};
   });
