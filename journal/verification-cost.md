@@ -45,7 +45,7 @@ Each by itself, on `ids` unless another input is named.
 | Traces are checked on 64 rows at once | redundant: 27 ns a state | 8 |
 
 Two more were not measured by themselves. The state map becomes durable while the first output rows are computed. Rows that have
-sub-blocks of round 0 only are neither fetched nor hashed.
+subblocks of round 0 only are neither fetched nor hashed.
 
 **Reusing the loaded input** at first rested on the input checksum alone, which misses several errors in one row with a probability of
 2^-31. That was weaker than reading again, so each piece now carries an XXH3 from the time of loading.

@@ -1,6 +1,6 @@
 # Verification
 
-`verifier-structure.md` and `verification-cost.md` continue this entry. A *part* of a split is now called a sub-block.
+`verifier-structure.md` and `verification-cost.md` continue this entry. A *part* of a split is now called a subblock.
 
 ## Problem
 

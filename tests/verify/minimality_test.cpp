@@ -63,9 +63,9 @@ TEST(MinimalityTest, SomeLineageIsAcceptedExactlyIfTinyAutomatonIsMinimal) {
 TEST(MinimalityTest, RejectsMissedMerge) {
   const Automaton automaton = make_automaton({{0, 1, 2}, {1, 1, 1}, {1, 2, 2}});
   expect_verdict(claim_minimal(automaton, {{}, {0, 0}, {0, 0}}),
-                 "two sub-blocks of a split have equal signatures");
+                 "two subblocks of a split have equal signatures");
   expect_verdict(claim_minimal(automaton, {{}, {0, 0}, {1, 1}}),
-                 "two sub-blocks of a split have equal signatures");
+                 "two subblocks of a split have equal signatures");
   expect_verdict(claim_minimal(automaton, {{}, {0, 0}, {0, 1}}), "differs from its parent");
 }
 
@@ -99,7 +99,7 @@ TEST(MinimalityTest, ChecksParentWithManyChildrenInOneRound) {
   lineage[0] = {};
   expect_verdict(claim_minimal(automaton, lineage), kAccepted);
   --automaton.rows.labels.back();
-  expect_verdict(claim_minimal(automaton, lineage), "two sub-blocks of a split have equal signatures");
+  expect_verdict(claim_minimal(automaton, lineage), "two subblocks of a split have equal signatures");
 }
 
 TEST(MinimalityTest, LimitsLineageDepth) {

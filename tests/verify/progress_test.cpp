@@ -79,7 +79,7 @@ TEST(ProgressTest, RejectsPositionThatSkipsSignatures) {
   StoredProof stored(claim_minimal(make_automaton({{0, 1, 2}, {1, 1, 1}, {1, 2, 2}}), {{}, {0, 0}, {0, 0}}));
   Bytes save = record_progress(stored, 1, {}, "equal signatures").back();
   save[kSweepOffset] = std::byte{2};
-  record_progress(stored, 2, save, "3 sub-blocks have no signature");
+  record_progress(stored, 2, save, "3 subblocks have no signature");
 }
 
 TEST(ProgressTest, RejectsPositionThatSkipsJumpEquations) {

@@ -56,13 +56,13 @@ TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllPaths) {
     const std::vector<AncestorNode> nodes = generate_tree(random, automaton.shape.state_count);
     PackedRows rows;
     pack_rows(automaton.rows, rows);
-    SubBlockList sub_blocks{.offsets = {0}};
+    SubblockList subblocks{.offsets = {0}};
     for (std::uint32_t row = 0; row < nodes.size(); ++row) {
       // Most rows of odd iterations have only round 0, so their targets are not needed.
       const std::uint32_t round_count = iteration % 2 == 1 && random() % 4 != 0 ? 1 : kRoundCount;
       for (std::uint32_t round = 0; round < round_count; ++round)
-        sub_blocks.list.push_back({row, round, 0, 0});
-      sub_blocks.offsets.push_back(sub_blocks.list.size());
+        subblocks.list.push_back({row, round, 0, 0});
+      subblocks.offsets.push_back(subblocks.list.size());
     }
 
     TargetHasher hasher(random(), rows.symbol_count);
@@ -70,17 +70,17 @@ TEST(TargetHasherTest, HashesAreEqualExactlyIfBlocksAreEqualOnAllPaths) {
     BijectionChecker<decltype(TargetHashes::distinguishing)> distinguishing;
     const auto record_hashes = [&](std::size_t max_mean_edge_count) {
       std::map<std::size_t, TargetHashes> hashes;
-      const auto consume = [&](std::span<const HashedSubBlock> hashed_sub_blocks) {
-        for (const HashedSubBlock& sub_block : hashed_sub_blocks)
-          EXPECT_TRUE(hashes.emplace(sub_block.index, sub_block.hashes).second);
+      const auto consume = [&](std::span<const HashedSubblock> hashed_subblocks) {
+        for (const HashedSubblock& subblock : hashed_subblocks)
+          EXPECT_TRUE(hashes.emplace(subblock.index, subblock.hashes).second);
       };
-      hasher.hash_sub_blocks({rows, {nodes, rows.patch_targets}, sub_blocks}, consume, max_mean_edge_count);
-      ASSERT_EQ(hashes.size(), sub_blocks.list.size());
-      for (std::size_t sub_block = 0; sub_block < sub_blocks.list.size(); ++sub_block) {
-        const std::span<const StateId> targets = automaton.rows.get_row(sub_blocks.list[sub_block].row);
-        const Birth birth = get_birth(sub_blocks.list[sub_block].round);
-        common.record_pair(find_blocks(nodes, targets, birth - 2), hashes[sub_block].common);
-        distinguishing.record_pair(find_blocks(nodes, targets, birth - 1), hashes[sub_block].distinguishing);
+      hasher.hash_subblocks({rows, {nodes, rows.patch_targets}, subblocks}, consume, max_mean_edge_count);
+      ASSERT_EQ(hashes.size(), subblocks.list.size());
+      for (std::size_t subblock = 0; subblock < subblocks.list.size(); ++subblock) {
+        const std::span<const StateId> targets = automaton.rows.get_row(subblocks.list[subblock].row);
+        const Birth birth = get_birth(subblocks.list[subblock].round);
+        common.record_pair(find_blocks(nodes, targets, birth - 2), hashes[subblock].common);
+        distinguishing.record_pair(find_blocks(nodes, targets, birth - 1), hashes[subblock].distinguishing);
       }
     };
     record_hashes(kMaxSymbolCount);
@@ -97,17 +97,17 @@ TEST(BirthLimitsTest, NoRowQueriesATargetBelowItsLimit) {
   for (int iteration = 0; iteration < 60; ++iteration) {
     PackedRows rows;
     pack_rows(generate_automaton(random, 60).rows, rows);
-    SubBlockList sub_blocks{.offsets = {0}};
+    SubblockList subblocks{.offsets = {0}};
     for (std::uint32_t row = 0; row < rows.get_row_count(); ++row) {
-      sub_blocks.list.push_back({row, static_cast<std::uint32_t>(1 + random() % kRoundCount), 0, 0});
-      sub_blocks.offsets.push_back(row + 1);
+      subblocks.list.push_back({row, static_cast<std::uint32_t>(1 + random() % kRoundCount), 0, 0});
+      subblocks.offsets.push_back(row + 1);
     }
     std::vector<Birth> limits(rows.patch_targets.size());
-    spread_row_values(rows, find_birth_limits(rows, sub_blocks), limits);
+    spread_row_values(rows, find_birth_limits(rows, subblocks), limits);
     DenseRows limit_rows;
     unpack_rows(rows, limits, limit_rows);
-    for (std::size_t row = 0; row < sub_blocks.list.size(); ++row)
-      EXPECT_LE(std::ranges::max(limit_rows.get_row(row)), get_birth(sub_blocks.list[row].round) - 2);
+    for (std::size_t row = 0; row < subblocks.list.size(); ++row)
+      EXPECT_LE(std::ranges::max(limit_rows.get_row(row)), get_birth(subblocks.list[row].round) - 2);
   }
 }
 

@@ -79,16 +79,16 @@ void check_equations(const Context& context, const JumpCertificate& jump, std::s
 void add_jump_terms(const Context& context, std::uint32_t jump_round, std::span<const JumpRecord> records,
                     const Splits& splits, std::span<JumpTerms> terms) {
   const std::uint64_t seed = context.progress.get_seed();
-  SubBlockList sub_blocks;
+  SubblockList subblocks;
   for (const Chunk& range : context.layout.get_ranges()) {
-    splits.list_sub_blocks(range, sub_blocks);
-    for (std::size_t index = 0; index < sub_blocks.list.size(); ++index) {
-      const SubBlock& sub_block = sub_blocks.list[index];
-      if (sub_block.round < jump_round) continue;
-      const JumpRecord& record = records[range.first_index + sub_block.row];
-      JumpTerms& term = terms[sub_blocks.first_index + index];
+    splits.list_subblocks(range, subblocks);
+    for (std::size_t index = 0; index < subblocks.list.size(); ++index) {
+      const Subblock& subblock = subblocks.list[index];
+      if (subblock.round < jump_round) continue;
+      const JumpRecord& record = records[range.first_index + subblock.row];
+      JumpTerms& term = terms[subblocks.first_index + index];
       std::uint64_t value = record.value;
-      if (sub_block.round == jump_round && record.is_active()) term.distinguishing = std::exchange(value, 0);
+      if (subblock.round == jump_round && record.is_active()) term.distinguishing = std::exchange(value, 0);
       term.common =
           hash_to_64_bits(seed, term.common, join_words(record.parameter, record.source_tag), value);
     }
@@ -101,7 +101,7 @@ Buffer<JumpTerms> check_jumps(const Context& context, const Splits& splits) {
   const std::vector<JumpCertificate>& jumps = context.task.quotient.jumps;
   if (jumps.empty()) return {};
   check_jump_headers(jumps, context.shard.shape.symbol_count);
-  Buffer<JumpTerms> terms(splits.get_sub_block_count(), JumpTerms{});
+  Buffer<JumpTerms> terms(splits.get_subblock_count(), JumpTerms{});
   std::uint64_t active_count = 0;
   for (std::uint32_t index = 0; index < jumps.size(); ++index) {
     const auto records = context.reader.read_records<JumpRecord>(jumps[index].records);

@@ -5,16 +5,16 @@
 
 namespace dfamin::verify {
 
-/// What the jumps contribute to the signatures of one sub-block of a split of round r.
+/// What the jumps contribute to the signatures of one subblock of a split of round r.
 struct JumpTerms {
-  /// A keyed hash of what all sub-blocks must share: the records of the jumps before round r, and the
+  /// A keyed hash of what all subblocks must share: the records of the jumps before round r, and the
   /// parameters of a jump in round r.
   std::uint64_t common = 0;
-  /// The value, if the state is active in a jump of round r. Parameters never distinguish two sub-blocks.
+  /// The value, if the state is active in a jump of round r. Parameters never distinguish two subblocks.
   std::uint64_t distinguishing = 0;
 };
 
-/// Collective. Returns the terms of each sub-block of `splits`, or nothing if there are no jumps.
+/// Collective. Returns the terms of each subblock of `splits`, or nothing if there are no jumps.
 Buffer<JumpTerms> check_jumps(const Context& context, const Splits& splits);
 
 }  // namespace dfamin::verify

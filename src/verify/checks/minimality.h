@@ -1,4 +1,4 @@
-// Minimality: the sub-blocks of each split of round r have equal signatures of round r - 2, and distinct ones
+// Minimality: the subblocks of each split of round r have equal signatures of round r - 2, and distinct ones
 // of round r - 1. With the lineage and the jumps, that proves that no two output states are equivalent.
 #pragma once
 

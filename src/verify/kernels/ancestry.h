@@ -6,7 +6,7 @@
 
 namespace dfamin::verify {
 
-/// The heaviest sub-block of a split keeps its block, so a block has at most half the weight of its parent,
+/// The heaviest subblock of a split keeps its block, so a block has at most half the weight of its parent,
 /// plus one. All weights together fit a StateId.
 inline constexpr std::uint32_t kMaxLineageDepth = std::numeric_limits<StateId>::digits + 1;
 

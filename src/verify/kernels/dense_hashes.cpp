@@ -1,4 +1,4 @@
-// The simple model: for each sub-block and each symbol, walk up from the target until an ancestor is old
+// The simple model: for each subblock and each symbol, walk up from the target until an ancestor is old
 // enough.
 //
 // To do that for a vector of symbols at once, the nearest ancestors of the current row's targets are kept in
@@ -77,26 +77,26 @@ class RowWindows {
 template <bool kIsNarrow>
 HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, SymbolWeights& weights,
                                            HashConsumer consume) {
-  const auto& [rows, targets, sub_blocks] = piece;
+  const auto& [rows, targets, subblocks] = piece;
   // The ancestors of a window should fit the first-level cache.
   constexpr std::size_t kWindowPatchCount = 256;
   const std::size_t window_size =
       std::clamp<std::size_t>(kWindowPatchCount * rows.get_row_count() / rows.patch_targets.size(), 1, 32);
   Buffer<std::uint16_t> order = list_rows_in_preorder(rows.references);
-  const auto is_unused = [limits = find_birth_limits(rows, sub_blocks)](std::size_t row) {
+  const auto is_unused = [limits = find_birth_limits(rows, subblocks)](std::size_t row) {
     return limits[row] == kNoBirthLimit;
   };
   order.resize(std::remove_if(order.begin(), order.end(), std::cref(is_unused)) - order.begin());
   RowWindows windows(rows, targets.node_indexes, order, window_size);
   CurrentRow<kIsNarrow> current(targets.nodes.data(), rows.symbol_count);
   Buffer<std::uint32_t> patch_nodes(window_size * rows.symbol_count + kRowPadding);
-  Buffer<HashedSubBlock> hashed_sub_blocks;
+  Buffer<HashedSubblock> hashed_subblocks;
   for (auto window = windows.expand_window(); !window.empty(); window = windows.expand_window()) {
-    std::size_t sub_block_count = 0;
+    std::size_t subblock_count = 0;
     std::uint32_t* end = patch_nodes.data();
     for (const std::size_t row : window) {
-      __builtin_prefetch(sub_blocks.list.data() + sub_blocks.offsets[row]);
-      sub_block_count += sub_blocks.offsets[row + 1] - sub_blocks.offsets[row];
+      __builtin_prefetch(subblocks.list.data() + subblocks.offsets[row]);
+      subblock_count += subblocks.offsets[row + 1] - subblocks.offsets[row];
       const auto nodes = targets.node_indexes.subspan(rows.patch_offsets[row]);
       const std::size_t count = rows.patch_offsets[row + 1] - rows.patch_offsets[row];
       // Most rows take the copy of constant size, which has no unpredictable branch.
@@ -108,19 +108,19 @@ HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, SymbolWe
       end += count;
     }
     prefetch_ancestors(targets.nodes, {patch_nodes.data(), end}, kLevelCount);
-    hashed_sub_blocks.resize(sub_block_count);
-    HashedSubBlock* hashed = hashed_sub_blocks.data();
+    hashed_subblocks.resize(subblock_count);
+    HashedSubblock* hashed = hashed_subblocks.data();
     const std::uint32_t* values = windows.get_values(0);
     for (const std::size_t row : window) {
       current.set_targets(values, values - rows.symbol_count);
-      for (std::size_t index = sub_blocks.offsets[row]; index < sub_blocks.offsets[row + 1]; ++index) {
-        if (sub_blocks.list[index].round == 0) continue;
+      for (std::size_t index = subblocks.offsets[row]; index < subblocks.offsets[row + 1]; ++index) {
+        if (subblocks.list[index].round == 0) continue;
         hashed->index = index;
-        current.hash_targets(sub_blocks.list[index].round, weights, (hashed++)->hashes);
+        current.hash_targets(subblocks.list[index].round, weights, (hashed++)->hashes);
       }
       values += rows.symbol_count;
     }
-    consume({hashed_sub_blocks.data(), hashed});
+    consume({hashed_subblocks.data(), hashed});
   }
 }
 

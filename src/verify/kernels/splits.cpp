@@ -117,32 +117,32 @@ std::span<const SplitCount> Splits::select_splits(const Chunk& range) const {
           std::ranges::lower_bound(splits_, range.first_index + range.state_count, {}, &SplitCount::parent)};
 }
 
-void Splits::list_sub_blocks(const Chunk& range, SubBlockList& sub_blocks) const {
+void Splits::list_subblocks(const Chunk& range, SubblockList& subblocks) const {
   const std::span<const SplitCount> splits = select_splits(range);
   const std::span<const Lineage> lineage = std::span(lineage_).subspan(range.first_index, range.state_count);
   const std::uint32_t root_row = std::ranges::find(lineage, kNoState, &Lineage::parent) - lineage.begin();
   const auto count_births_before = [=](std::uint32_t row) {
     return row - static_cast<std::uint32_t>(row > root_row);
   };
-  sub_blocks.list.resize(count_births_before(lineage.size()) + splits.size());
-  sub_blocks.first_index = range.first_index + (splits.data() - splits_.data());
+  subblocks.list.resize(count_births_before(lineage.size()) + splits.size());
+  subblocks.first_index = range.first_index + (splits.data() - splits_.data());
 
   // A merge without unpredictable branches. At first, `offsets` counts only the splits.
-  sub_blocks.offsets.assign(lineage.size() + 1, 0);
+  subblocks.offsets.assign(lineage.size() + 1, 0);
   for (std::uint32_t index = 0; index < splits.size(); ++index) {
     const SplitCount split = splits[index];
     const std::uint32_t row = split.parent - range.first_index;
-    sub_blocks.list[count_births_before(row + 1) + index] = {row, split.round, range.first_state + row,
-                                                             split.child_count};
-    sub_blocks.offsets[row + 1] = index + 1;
+    subblocks.list[count_births_before(row + 1) + index] = {row, split.round, range.first_state + row,
+                                                            split.child_count};
+    subblocks.offsets[row + 1] = index + 1;
   }
   std::uint32_t split_count = 0;
   for (std::uint32_t row = 0; row < lineage.size(); ++row) {
-    split_count = std::max(split_count, sub_blocks.offsets[row]);
-    const std::uint32_t offset = sub_blocks.offsets[row] = count_births_before(row) + split_count;
-    if (row != root_row) sub_blocks.list[offset] = {row, lineage[row].birth_round, lineage[row].parent, 0};
+    split_count = std::max(split_count, subblocks.offsets[row]);
+    const std::uint32_t offset = subblocks.offsets[row] = count_births_before(row) + split_count;
+    if (row != root_row) subblocks.list[offset] = {row, lineage[row].birth_round, lineage[row].parent, 0};
   }
-  sub_blocks.offsets.back() = sub_blocks.list.size();
+  subblocks.offsets.back() = subblocks.list.size();
 }
 
 }  // namespace dfamin::verify

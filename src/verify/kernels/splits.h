@@ -1,24 +1,24 @@
-// A *split* is a parent with all its children of one round. Each of these states stands for one *sub-block*.
+// A *split* is a parent with all its children of one round. Each of these states stands for one *subblock*.
 #pragma once
 
 #include "verify/context.h"
 
 namespace dfamin::verify {
 
-/// The sub-block of one output state in one split.
-struct SubBlock {
+/// The subblock of one output state in one split.
+struct Subblock {
   std::uint32_t row;  ///< Of the state, in its piece.
   std::uint32_t round;
   StateId parent;
   std::uint32_t child_count;  ///< Of the split if the state is the parent, and 0 if it is a child.
 };
 
-/// The sub-blocks of the states of a piece: one for a state's birth, and one per round in which it has
+/// The subblocks of the states of a piece: one for a state's birth, and one per round in which it has
 /// children.
-struct SubBlockList {
-  Buffer<std::uint32_t> offsets;  ///< Row i has the sub_blocks [offsets[i], offsets[i + 1]).
-  Buffer<SubBlock> list;          ///< Ascending by row, then by round.
-  std::size_t first_index = 0;    ///< Of `list`, among all sub_blocks of the rank.
+struct SubblockList {
+  Buffer<std::uint32_t> offsets;  ///< Row i has the subblocks [offsets[i], offsets[i + 1]).
+  Buffer<Subblock> list;          ///< Ascending by row, then by round.
+  std::size_t first_index = 0;    ///< Of `list`, among all subblocks of the rank.
 };
 
 struct SplitCount {
@@ -36,14 +36,14 @@ class Splits {
   Splits(const Context& context, Buffer<Lineage> lineage);
 
   /// Includes an unused index for the birth of the root.
-  std::size_t get_sub_block_count() const { return lineage_.size() + splits_.size(); }
+  std::size_t get_subblock_count() const { return lineage_.size() + splits_.size(); }
 
   std::span<const Lineage> get_lineage() const { return lineage_; }
 
   /// Returns the splits whose parents are in `range`, which is one of OutputLayout::get_ranges.
   std::span<const SplitCount> select_splits(const Chunk& range) const;
 
-  void list_sub_blocks(const Chunk& range, SubBlockList& sub_blocks) const;
+  void list_subblocks(const Chunk& range, SubblockList& subblocks) const;
 
  private:
   Buffer<Lineage> lineage_;

@@ -11,7 +11,7 @@
 
 namespace dfamin::verify {
 
-/// Hashes of the targets of one sub-block of a split of round r. Each word has its own weights.
+/// Hashes of the targets of one subblock of a split of round r. Each word has its own weights.
 struct TargetHashes {
   std::array<std::uint64_t, 2> common;          ///< Of the targets' blocks after round r - 2.
   std::array<std::uint64_t, 3> distinguishing;  ///< Of the targets' blocks after round r - 1.

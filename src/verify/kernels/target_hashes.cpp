@@ -2,11 +2,11 @@
 
 namespace dfamin::verify {
 
-Buffer<Birth> find_birth_limits(const PackedRows& rows, const SubBlockList& sub_blocks) {
+Buffer<Birth> find_birth_limits(const PackedRows& rows, const SubblockList& subblocks) {
   Buffer<Birth> limits(rows.get_row_count(), kNoBirthLimit);
-  for (const SubBlock& sub_block : sub_blocks.list) {
-    const Birth limit = sub_block.round == 0 ? kNoBirthLimit : get_birth(sub_block.round) - 2;
-    limits[sub_block.row] = std::min(limits[sub_block.row], limit);
+  for (const Subblock& subblock : subblocks.list) {
+    const Birth limit = subblock.round == 0 ? kNoBirthLimit : get_birth(subblock.round) - 2;
+    limits[subblock.row] = std::min(limits[subblock.row], limit);
   }
   // A patch is visible at most in its row and in the rows that refer to that, directly or not.
   for (std::size_t row = limits.size(); row-- > 0;)
@@ -18,37 +18,37 @@ void TargetHasher::hash_edges(const SignaturePiece& piece, HashConsumer consume)
   // The ancestors of a window should fit the first-level cache.
   constexpr std::size_t kWindowRowCount = 128;
   constexpr std::size_t kPrefetchLevelCount = 3;
-  const auto& [rows, targets, sub_blocks] = piece;
+  const auto& [rows, targets, subblocks] = piece;
   Buffer<std::uint32_t> scratch;
-  Buffer<HashedSubBlock> hashed_sub_blocks;
+  Buffer<HashedSubblock> hashed_subblocks;
   for (std::size_t first = 0; first < rows.get_row_count(); first += kWindowRowCount) {
     const std::size_t end = std::min(first + kWindowRowCount, rows.get_row_count());
     scratch.clear();
     scratch.append(targets.node_indexes.first(rows.patch_offsets[end]).subspan(rows.patch_offsets[first]));
     prefetch_ancestors(targets.nodes, scratch, kPrefetchLevelCount);
-    hashed_sub_blocks.clear();
-    for (std::size_t index = sub_blocks.offsets[first]; index < sub_blocks.offsets[end]; ++index) {
-      const SubBlock sub_block = sub_blocks.list[index];
-      if (sub_block.round == 0) continue;
+    hashed_subblocks.clear();
+    for (std::size_t index = subblocks.offsets[first]; index < subblocks.offsets[end]; ++index) {
+      const Subblock subblock = subblocks.list[index];
+      if (subblock.round == 0) continue;
       TargetHashes hashes{};
-      for (const RowEdge& edge : edges_.get_edges(sub_block.row)) {
+      for (const RowEdge& edge : edges_.get_edges(subblock.row)) {
         weights_.add_terms({edge.mask, edge.first_symbol}, targets.nodes.data(),
-                           targets.node_indexes[edge.patch], sub_block.round, hashes);
+                           targets.node_indexes[edge.patch], subblock.round, hashes);
       }
-      hashed_sub_blocks.push_back({index, hashes});
+      hashed_subblocks.push_back({index, hashes});
     }
-    consume(hashed_sub_blocks);
+    consume(hashed_subblocks);
   }
 }
 
-void TargetHasher::hash_sub_blocks(const SignaturePiece& piece, HashConsumer consume,
-                                   std::size_t max_mean_edge_count) {
-  Buffer<HashedSubBlock> of_round_zero;
-  for (std::size_t index = 0; index < piece.sub_blocks.list.size(); ++index) {
-    if (piece.sub_blocks.list[index].round == 0) of_round_zero.push_back({index, {}});
+void TargetHasher::hash_subblocks(const SignaturePiece& piece, HashConsumer consume,
+                                  std::size_t max_mean_edge_count) {
+  Buffer<HashedSubblock> of_round_zero;
+  for (std::size_t index = 0; index < piece.subblocks.list.size(); ++index) {
+    if (piece.subblocks.list[index].round == 0) of_round_zero.push_back({index, {}});
   }
   consume(of_round_zero);
-  if (of_round_zero.size() == piece.sub_blocks.list.size()) return;
+  if (of_round_zero.size() == piece.subblocks.list.size()) return;
   if (edges_.list_edges(piece.rows, max_mean_edge_count)) {
     hash_edges(piece, consume);
   } else {
@@ -60,16 +60,16 @@ void SignatureHasher::hash_batch(const RowBatch& batch, Consumer consume) {
   const AncestorForest targets = ancestry_.fetch_ancestors(batch.patch_targets, [&] {
     Buffer<Birth> limits(batch.patch_targets.size());
     for (const RowPiece& piece : batch.pieces) {
-      splits_.list_sub_blocks(piece.range, sub_blocks_);
-      spread_row_values(piece.rows, find_birth_limits(piece.rows, sub_blocks_), piece.select_patches(limits));
+      splits_.list_subblocks(piece.range, subblocks_);
+      spread_row_values(piece.rows, find_birth_limits(piece.rows, subblocks_), piece.select_patches(limits));
     }
     return limits;
   });
   for (const RowPiece& piece : batch.pieces) {
-    splits_.list_sub_blocks(piece.range, sub_blocks_);
-    hasher_.hash_sub_blocks(
-        {piece.rows, {targets.nodes, piece.select_patches(targets.node_indexes)}, sub_blocks_},
-        [&](std::span<const HashedSubBlock> hashed) { consume(piece, sub_blocks_, hashed); });
+    splits_.list_subblocks(piece.range, subblocks_);
+    hasher_.hash_subblocks(
+        {piece.rows, {targets.nodes, piece.select_patches(targets.node_indexes)}, subblocks_},
+        [&](std::span<const HashedSubblock> hashed) { consume(piece, subblocks_, hashed); });
   }
 }
 

@@ -11,20 +11,20 @@ namespace dfamin::verify {
 struct SignaturePiece {
   const PackedRows& rows;
   AncestorForest targets;  ///< Has the patch targets of `rows`.
-  const SubBlockList& sub_blocks;
+  const SubblockList& subblocks;
 };
 
-struct HashedSubBlock {
-  std::size_t index;  ///< In SubBlockList::list.
+struct HashedSubblock {
+  std::size_t index;  ///< In SubblockList::list.
   TargetHashes hashes;
 };
 
-/// Receives every sub-block once, a few at a time, in any order.
-using HashConsumer = absl::FunctionRef<void(std::span<const HashedSubBlock>)>;
+/// Receives every subblock once, a few at a time, in any order.
+using HashConsumer = absl::FunctionRef<void(std::span<const HashedSubblock>)>;
 
 /// Returns a birth for each row, such that TargetHasher needs no parent of a target of its patches with that
 /// birth or a lower one. It is kNoBirthLimit if TargetHasher does not need those targets at all.
-Buffer<Birth> find_birth_limits(const PackedRows& rows, const SubBlockList& sub_blocks);
+Buffer<Birth> find_birth_limits(const PackedRows& rows, const SubblockList& subblocks);
 
 /// Computes TargetHashes. They depend on neither the coding of the rows nor the processor's vector width.
 /// Before round 0 every target is in the root block, so the hashes of round 0 are zero and cost no work.
@@ -35,11 +35,11 @@ class TargetHasher {
 
   TargetHasher(std::uint64_t seed, std::uint32_t symbol_count) : weights_(seed, symbol_count) {}
 
-  void hash_sub_blocks(const SignaturePiece& piece, HashConsumer consume,
-                       std::size_t max_mean_edge_count = kMaxMeanEdgeCount);
+  void hash_subblocks(const SignaturePiece& piece, HashConsumer consume,
+                      std::size_t max_mean_edge_count = kMaxMeanEdgeCount);
 
  private:
-  // Both omit the sub-blocks of round 0.
+  // Both omit the subblocks of round 0.
   void hash_edges(const SignaturePiece& piece, HashConsumer consume);
   void hash_dense_rows(const SignaturePiece& piece, HashConsumer consume);
 
@@ -47,11 +47,11 @@ class TargetHasher {
   RowEdges edges_;
 };
 
-/// Computes the TargetHashes of all sub-blocks of a batch of output rows.
+/// Computes the TargetHashes of all subblocks of a batch of output rows.
 class SignatureHasher {
  public:
   using Consumer =
-      absl::FunctionRef<void(const RowPiece&, const SubBlockList&, std::span<const HashedSubBlock>)>;
+      absl::FunctionRef<void(const RowPiece&, const SubblockList&, std::span<const HashedSubblock>)>;
 
   /// Collective.
   SignatureHasher(const Context& context, const Splits& splits)
@@ -66,7 +66,7 @@ class SignatureHasher {
   const Splits& splits_;
   Ancestry ancestry_;
   TargetHasher hasher_;
-  SubBlockList sub_blocks_;
+  SubblockList subblocks_;
 };
 
 }  // namespace dfamin::verify
