@@ -280,7 +280,7 @@ components:
         state: {enum: [uploading, queued, running, stalled, complete, failed, cancelled]}
         reason: {type: [string, "null"], description: "Explains `stalled`, `failed` and `data_status`."}
         data_status:
-          description: Set if part of the input, or of a complete job's result, cannot be read.
+          description: Set if some of the input, or of a complete job's result, cannot be read.
           enum: [unreachable, lost, null]
         phase: {enum: [load, reachability, index, rounds, output, verification, done, null]}
         step:

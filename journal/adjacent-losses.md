@@ -60,7 +60,7 @@ ordinary repair copies the data. The same rule fixes a case that nobody had repo
 nodes had all its earlier data in its first third.
 
 Voters get one of nine intervals of the hosts file each. Positions are node IDs, not ranks among the registered nodes:
-during a first start, ranks would show the founders as adjacent and replace them. Incumbents move only if that restores
+during a first start, ranks would show the bootstrap members as adjacent and replace them. Incumbents move only if that restores
 the tolerance, so nothing moves back and forth while a third is down.
 
 On 36 nodes that release 0.1.0 had filled, the voters moved within 7 s of the upgrade. Without the first 12 nodes, all

@@ -1,6 +1,6 @@
 # The installed library
 
-The customer's compiler and matcher had to implement the part formats and the digest themselves.
+A user's compiler and matcher had to implement the part formats and the digest themselves.
 
 ## Shared or static
 

@@ -57,7 +57,7 @@ nlohmann::json describe_readability(Readability readability) {
 }
 
 std::string explain_readability(const Job& job, Readability readability) {
-  return fmt::format("part of the {} is {}", job.record.state == JobState::kComplete ? "result" : "input",
+  return fmt::format("some of the {} is {}", job.record.state == JobState::kComplete ? "result" : "input",
                      readability == Readability::kLost
                          ? "lost, because too many disks failed; delete the job and submit it again"
                          : "unreadable without nodes that are down; start them");

@@ -72,7 +72,7 @@ void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> p
 
 std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset) {
   const auto get_rank = [&](std::size_t /*dataset*/, StateId state) {
-    // The last owner rejects a piece beyond the last state, after the collective part.
+    // The last owner rejects a piece beyond the last state, after the collective operations.
     return shard.placement.locate_state(std::min(state, shard.shape.state_count - 1)).rank;
   };
   std::vector<PieceLocation> pieces = std::move(distribute_pieces(shard, std::array{&dataset}, get_rank)[0]);

@@ -68,11 +68,11 @@ def test_lost_jobs_are_named_until_they_are_deleted(start_cluster, small_input, 
     status = wait_until(lambda: (status := get_cluster_status(cluster))["unreadable_jobs"] and status)
     assert status["unreadable_jobs"] == [{"name": "finished", "data_status": "lost"},
                                          {"name": "uploaded", "data_status": "lost"}]
-    assert "Job finished: part of the result is lost" in cluster.run("cluster", "status").stdout
+    assert "Job finished: some of the result is lost" in cluster.run("cluster", "status").stdout
     assert "complete, data lost" in cluster.run("jobs").stdout
     assert b">complete</span>" not in cluster.send_request("GET", "/?job=finished").body
     for command in (("wait", "finished"), ("download", "finished", "-o", tmp_path / "result.dfa")):
-        assert "part of the result is lost" in cluster.run(*command, exit_code=1).stderr
+        assert "some of the result is lost" in cluster.run(*command, exit_code=1).stderr
     metrics = cluster.read_metrics()
     assert (metrics["dfamin_unreadable_jobs"], metrics["dfamin_fully_redundant"]) == (2, 0)
 

@@ -109,7 +109,7 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
                                       const NodeSettings& settings) const {
   if (has_cluster() || fs::exists(get_authority_key_file(path_)) ||
       (fs::exists(path_) && !list_node_ids(path_).empty())) {
-    throw InvalidInputError(fmt::format("{} already holds a cluster or parts of one", path_.string()));
+    throw InvalidInputError(fmt::format("{} already holds a cluster or some of its files", path_.string()));
   }
   PortAllocator ports;
   for (const HostEntry& entry : hosts) {

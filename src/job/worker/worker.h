@@ -5,7 +5,7 @@
 
 namespace dfamin {
 
-/// Runs this node's part of whichever epoch the job records name, and answers the coordinator's polls.
+/// Runs this node's ranks of whichever epoch the job records name, and answers the coordinator's polls.
 class Worker {
  public:
   Worker(const NodeContext& node, GroupRegistry& groups);

@@ -6,7 +6,7 @@
 
 namespace dfamin {
 
-/// The part of the search by levels that needs no communication.
+/// The steps of the search by levels that need no communication.
 struct LocalSearch {
   LocalSearch(const Shard& shard, const ForwardEdges& edges, std::span<std::uint32_t> depths);
 
@@ -29,7 +29,7 @@ struct LocalSearch {
  private:
   void sort_wide_frontier();
 
-  std::size_t level_end_ = 0;  ///< In `state.queue`: the end of the part that sort_wide_frontier has seen.
+  std::size_t level_end_ = 0;  ///< In `state.queue`: the end of the prefix that sort_wide_frontier has seen.
 };
 
 }  // namespace dfamin

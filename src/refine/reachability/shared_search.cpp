@@ -108,13 +108,13 @@ class SharedSearch {
     return {unvisited_states_.data(), end};
   }
 
-  /// Moves the front of the queue to `outbox_`, in equal parts.
+  /// Moves the front of the queue to `outbox_`, in equal slices.
   void deal_out_states() {
     const std::size_t count = std::min<std::size_t>(queue_.size() - head_, 2 * step_size_);
-    for (Rank part = 0; part < shard_.rank_count; ++part) {
-      // A single state is in the last part, and stays on this rank.
-      const std::size_t size = (count + part) / shard_.rank_count;
-      outbox_[(shard_.rank + part + 1) % shard_.rank_count].append(std::span(queue_).subspan(head_, size));
+    for (Rank slice = 0; slice < shard_.rank_count; ++slice) {
+      // A single state is in the last slice, and stays on this rank.
+      const std::size_t size = (count + slice) / shard_.rank_count;
+      outbox_[(shard_.rank + slice + 1) % shard_.rank_count].append(std::span(queue_).subspan(head_, size));
       head_ += size;
     }
     if (2 * head_ < queue_.size()) return;
