@@ -174,10 +174,6 @@ std::future<Bytes> Transport::call_method(NodeId peer, Lane lane, MethodId metho
   return future;
 }
 
-void Transport::send_message(NodeId peer, Lane lane, MethodId method, Bytes message) {
-  send_shared_message(peer, lane, method, make_shared_message(std::move(message)));
-}
-
 void Transport::send_shared_message(NodeId peer, Lane lane, MethodId method, const SharedMessage& message) {
   check_message_size(message, lane);
   while (const auto connection = impl_->get_pool(lane).get_connection(peer)) {

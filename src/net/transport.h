@@ -21,8 +21,8 @@ namespace dfamin {
 
 using NodeId = std::uint32_t;
 
-/// Selects a handler. Ranges by module: comm 0 to 99, storage 100 to 199, cluster 200 to 299, job 300 to 399,
-/// server 400 to 499.
+/// Selects a handler. Ranges by module: collective 0 to 99, storage 100 to 199, cluster 200 to 299, job 300
+/// to 399, server 400 to 499.
 using MethodId = std::uint16_t;
 
 /// A traffic class. Each lane has its own connection to a peer and its own I/O threads, so a message never
@@ -158,7 +158,6 @@ class Transport {
 
   /// Delivers `message` at most once. Messages to one peer on one lane keep their order while the connection
   /// lasts.
-  void send_message(NodeId peer, Lane lane, MethodId method, Bytes message);
   void send_shared_message(NodeId peer, Lane lane, MethodId method, const SharedMessage& message);
 
   /// Until `deadline`, the thread of the collective lane spins after each event. That shortens the next hop,

@@ -5,6 +5,7 @@
 #include "collective/collectives.h"
 #include "collective/reliable_sender.h"
 #include "collective/routed_operation.h"
+#include "net/frame.h"
 #include "tests/collective/workload.h"
 #include "tests/support/test_groups.h"
 #include "tests/support/wait_until.h"
@@ -127,7 +128,8 @@ TEST_F(NetworkGroupTest, MalformedMessageAbortsGroupAndNamesSender) {
   ByteWriter message;
   message.write_value(MessageHeader{.epoch = kEpoch});
   message.write_value<std::uint8_t>(100);
-  network.get_transport(1).send_message(0, Lane::kCollective, kCollectiveMethod, message.take_bytes());
+  network.get_transport(1).send_shared_message(0, Lane::kCollective, kCollectiveMethod,
+                                               make_shared_message(message.take_bytes()));
   EXPECT_THAT(start_exchange(*group).get(), HasSubstr("invalid message from node 1"));
 }
 

@@ -154,7 +154,7 @@ TEST_F(TransportTest, KeepsOrderOfMessages) {
                             EXPECT_EQ(message.size(), received_count++);
                           });
   for (std::size_t size = 0; size < 3000; ++size)
-    caller.send_message(1, Lane::kBulk, kOtherMethod, Bytes(size, std::byte{1}));
+    caller.send_shared_message(1, Lane::kBulk, kOtherMethod, make_shared_message(Bytes(size, std::byte{1})));
   EXPECT_TRUE(wait_until([&] { return received_count == 3000; }));
   server.unregister_handler(kOtherMethod);
   EXPECT_THAT(start_call(caller, kOtherMethod).get(), HasSubstr("method 11 has no handler"));
@@ -172,7 +172,8 @@ TEST_F(TransportTest, ControlLaneIsIndependentOfBulkLane) {
   server.register_handler(kOtherMethod, [released = release.get_future().share()](
                                             const auto&... /*arguments*/) { released.wait(); });
   for (int index = 0; index < 4; ++index)
-    caller.send_message(1, Lane::kBulk, kOtherMethod, Bytes(4 << 20, std::byte{1}));
+    caller.send_shared_message(1, Lane::kBulk, kOtherMethod,
+                               make_shared_message(Bytes(4 << 20, std::byte{1})));
   EXPECT_EQ(start_call(caller, kEchoMethod).get(), "");
   release.set_value();
 }
@@ -296,7 +297,8 @@ TEST_F(TransportTest, RejectsKeyOfAnotherCertificate) {
 }
 
 TEST_F(TransportTest, RejectsOversizedMessageOnBothSides) {
-  EXPECT_THROW(caller.send_message(1, Lane::kBulk, kEchoMethod, Bytes(kMaxMessageSize + 1)),
+  EXPECT_THROW(caller.send_shared_message(1, Lane::kBulk, kEchoMethod,
+                                          make_shared_message(Bytes(kMaxMessageSize + 1))),
                std::length_error);
 
   FrameDecoder decoder(kMaxMessageSize);
