@@ -5,6 +5,17 @@
 namespace dfamin {
 namespace {
 
+/// Whether the last round multiplied the blocks, or left few states in each. A counter renumbers many states
+/// in its first rounds too, but gains only a few blocks.
+bool is_converging_quickly(const Checkpoint& checkpoint, StateId reachable_count) {
+  constexpr std::uint64_t kMinGrowthFactor = 8;
+  constexpr std::uint64_t kMaxMeanBlockSize = 64;
+  const Progress& progress = checkpoint.progress;
+  return progress.round <= 1 ||
+         progress.block_count >= kMinGrowthFactor * checkpoint.get_first_block(progress.round - 1) ||
+         progress.block_count * kMaxMeanBlockSize >= reachable_count;
+}
+
 /// An input whose rows have nothing in common is usually stable after a few plain Moore rounds, which
 /// together cost less than its edge index (journal/moore-or-hopcroft.md).
 bool is_gather_profitable(const RefineContext& context, const RoundTotals& totals, StateId reachable_count) {
@@ -21,6 +32,7 @@ bool is_gather_profitable(const RefineContext& context, const RoundTotals& total
   const std::uint64_t max_rows_per_change =
       progress.round == 1 && shares_arrays(context.shard) ? kMaxRowsPerLabeledState : kMaxRowsPerChange;
   return progress.round <= kLastGatherRound && context.options.jump_mode != JumpMode::kForced &&
+         is_converging_quickly(context.checkpoint, reachable_count) &&
          patches_per_row >= std::max(kMinPatchesPerRow, context.shard.shape.symbol_count / 2) &&
          (progress.round == 0 || row_count <= max_rows_per_change * totals.renumbered_count);
 }
