@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "refine/rounds/key_codec.h"
 #include "refine/rounds/splitter.h"
 
 namespace dfamin {
@@ -54,6 +55,25 @@ TEST(KeyCombiner, KeepsTheCountOfEachSubblockAcrossRoundsWithAStaleTable) {
     }
     EXPECT_EQ(std::ranges::count(combined, 0U, &Key::count), combined.size());
   }
+}
+
+TEST(KeyCodec, RestoresTheKeysAndSendsRepeatedFingerprintsOnce) {
+  std::mt19937 random(3);
+  for (const std::uint32_t fingerprint_count : {1, 20, 50'000}) {
+    Buffer<Key> keys(100'000);
+    for (std::uint32_t index = 0; index < keys.size(); ++index) {
+      // Fingerprint 0 is valid. From choice 20 on, some differ only in the word that the codec does not hash.
+      const std::uint32_t choice = random() % fingerprint_count;
+      keys[index] = {index, {choice, choice % 20 * 0x85EBCA6B, choice % 2}, 1};
+    }
+    const Bytes encoded = encode_keys(keys);
+    EXPECT_TRUE(decode_keys(encoded).reinterpret_as<std::byte>() == Bytes(std::as_bytes(std::span(keys))));
+    if (fingerprint_count <= 20) {
+      EXPECT_LT(encoded.size(), 2 * keys.size());
+    }
+    EXPECT_THROW(decode_keys(std::span(encoded).first(encoded.size() - 1)), CorruptDataError);
+  }
+  EXPECT_TRUE(decode_keys(encode_keys({})).empty());
 }
 
 TEST(Splitter, SeparatesHeavyKeysThatAgreeInTheirFirst64Bits) {
@@ -128,6 +148,7 @@ TEST(NumberSubblocks, MovesASmallerRemainderOfABlockAbove2To31) {
   EXPECT_EQ(numbering.remainder_moves[0].size, 1'499'999'990);
   EXPECT_EQ(numbering.decisions[0].first_offset, 1);
   EXPECT_EQ(numbering.decisions[1].has_retained_subblock, 1);
+  EXPECT_EQ(numbering.decisions[1].earlier_child_count, 3);
 }
 
 TEST(NumberSubblocks, MovesARemainderOnlyIfASubblockExceedsItByMoreThanTheBias) {

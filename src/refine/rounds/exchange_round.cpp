@@ -1,5 +1,6 @@
 #include "refine/rounds/exchange_round.h"
 
+#include "refine/rounds/key_codec.h"
 #include "shard/lookup.h"
 
 namespace dfamin {
@@ -25,6 +26,37 @@ Buffer<BlockId> add_summaries(std::span<const Summary> summaries, BlockId next_b
   return first_blocks;
 }
 
+/// Collective. Like exchange_records, but with the encoding of encode_keys.
+Delivery<Key> send_keys(const Shard& shard, Outbox<Key>& outbox, const Summary& summary) {
+  if (shard.profile.shares_memory) return exchange_records(shard.communicator, outbox, {.summary = summary});
+  std::vector<Bytes> messages(shard.rank_count);
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+    if (rank != shard.rank) messages[rank] = encode_keys(std::exchange(outbox[rank], {}));
+  }
+  Delivery<std::byte> received =
+      shard.communicator.exchange_bytes(std::move(messages), 0, {.summary = summary});
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+    if (rank != shard.rank) outbox[rank] = decode_keys(std::exchange(received.messages[rank], {}));
+  }
+  return {std::move(outbox), std::move(received.summaries)};
+}
+
+/// Collective. In a block with many children, an offset and a child index vary together. Only their
+/// difference is therefore sent in place of the offset.
+Delivery<Assignment> send_assignments(const Shard& shard, Outbox<Assignment>& outbox, const Summary& summary,
+                                      Piggyback& piggyback) {
+  const auto add_child_indexes = [&](Outbox<Assignment>& messages, StateId factor) {
+    if (shard.profile.shares_memory) return;
+    for (Buffer<Assignment>& message : messages) {
+      for (Assignment& assignment : message) assignment.offset_plus_one += factor * assignment.child_index;
+    }
+  };
+  add_child_indexes(outbox, -StateId{1});
+  Delivery<Assignment> delivery = exchange_with_piggyback(shard.communicator, outbox, summary, piggyback);
+  add_child_indexes(delivery.messages, 1);
+  return delivery;
+}
+
 }  // namespace
 
 RoundResult ExchangeRound::split_blocks(RoundKeys& keys, const RoundPlan& plan, Piggyback& piggyback) {
@@ -40,11 +72,10 @@ RoundResult ExchangeRound::split_blocks(RoundKeys& keys, const RoundPlan& plan, 
   const Summary summary{
       numbering.new_block_count, numbering.renumbered_count, static_cast<StateId>(keys.touched_states.size()),
       std::min(numbering.split_block_count, kMaxSplitCount) << Piggyback::kFlagBits | piggyback.flags};
-  Delivery<Assignment> delivery =
-      exchange_with_piggyback(shard_.communicator, split.assignments, summary, piggyback);
+  Delivery<Assignment> delivery = send_assignments(shard_, split.assignments, summary, piggyback);
   const Buffer<BlockId> first_blocks =
       add_summaries(delivery.summaries, partition_.get_next_block(), result.totals, piggyback);
-  result.pending.changes = apply_assignments(keys, std::move(delivery.messages), first_blocks);
+  result.pending = apply_assignments(keys, std::move(delivery.messages), first_blocks);
   result.pending.member_counts = announce_blocks(numbering, first_blocks);
   return result;
 }
@@ -88,7 +119,7 @@ std::vector<Buffer<Key>> ExchangeRound::exchange_keys(RoundKeys& keys, RoundTota
   }
   const std::uint32_t heavy_count = count_heavy_keys(keys.get_keys());
   if (is_spread_ || heavy_count <= options_.spread_key_count) outbox = route_keys(keys.get_keys());
-  Delivery<Key> delivery = exchange_records(shard_.communicator, outbox, {.summary = {heavy_count}});
+  Delivery<Key> delivery = send_keys(shard_, outbox, {heavy_count});
   for (const Summary& summary : delivery.summaries) {
     totals.heavy_key_count += summary[0];
     totals.max_link_heavy_key_count = std::max(totals.max_link_heavy_key_count, summary[0]);
@@ -97,7 +128,7 @@ std::vector<Buffer<Key>> ExchangeRound::exchange_keys(RoundKeys& keys, RoundTota
     return std::move(delivery.messages);
   is_spread_ = true;
   outbox = route_keys(keys.get_keys());
-  return exchange_records(shard_.communicator, outbox).messages;
+  return send_keys(shard_, outbox, {}).messages;
 }
 
 Numbering ExchangeRound::number_owned_subblocks(std::span<const Tally> tallies) {
@@ -149,13 +180,13 @@ void ExchangeRound::append_remainder_moves(Split& split) const {
     const SizeClass size_class = classify_new_block(move.size, options_.heavy_block_size);
     for (const Rank holder : partition_.get_block_table().get_holders(move.block)) {
       split.assignments[holder].push_back({move.block, size_class});
-      split.assignments[holder].push_back({move.offset + 1, size_class});
+      split.assignments[holder].push_back({move.offset + 1, size_class, 1});
     }
   }
 }
 
-Buffer<Change> ExchangeRound::apply_assignments(RoundKeys& keys, std::vector<Buffer<Assignment>> messages,
-                                                std::span<const BlockId> first_blocks) {
+PendingMessages ExchangeRound::apply_assignments(RoundKeys& keys, std::vector<Buffer<Assignment>> messages,
+                                                 std::span<const BlockId> first_blocks) {
   Buffer<BlockId> moved_blocks;
   Buffer<Assignment> rebased;
   for (Rank owner = 0; owner < messages.size(); ++owner) {
@@ -164,9 +195,9 @@ Buffer<Change> ExchangeRound::apply_assignments(RoundKeys& keys, std::vector<Buf
       rebased.push_back(messages[owner][index + 1].add_base(first_blocks[owner]));
     }
   }
-  Buffer<Change> changes;
+  PendingMessages pending;
   Buffer<TouchedState> remainders = partition_.find_remainders(keys.touched_states, moved_blocks);
-  partition_.apply_assignments(remainders, rebased, changes);
+  partition_.apply_assignments(remainders, rebased, pending);
 
   if (shard_.rank_count == 1) {
     rebased = std::move(messages[0]);
@@ -177,8 +208,8 @@ Buffer<Change> ExchangeRound::apply_assignments(RoundKeys& keys, std::vector<Buf
       return messages[route.receiver][route.index].add_base(first_blocks[route.owner]);
     });
   }
-  partition_.apply_assignments(keys.touched_states, rebased, changes);
-  return changes;
+  partition_.apply_assignments(keys.touched_states, rebased, pending);
+  return pending;
 }
 
 Outbox<BlockMemberCount> ExchangeRound::announce_blocks(const Numbering& numbering,

@@ -32,8 +32,8 @@ class ExchangeRound {
   Numbering number_owned_subblocks(std::span<const Tally> tallies);
   Numbering number_spread_subblocks(std::span<const Tally> tallies);
   void append_remainder_moves(Split& split) const;
-  Buffer<Change> apply_assignments(RoundKeys& keys, std::vector<Buffer<Assignment>> messages,
-                                   std::span<const BlockId> first_blocks);
+  PendingMessages apply_assignments(RoundKeys& keys, std::vector<Buffer<Assignment>> messages,
+                                    std::span<const BlockId> first_blocks);
   Outbox<BlockMemberCount> announce_blocks(const Numbering& numbering,
                                            std::span<const BlockId> first_blocks) const;
 

@@ -18,10 +18,10 @@ struct StateFingerprint {
   Position position;
 };
 
-/// The fingerprints of one round: for each state, the sum of weight(symbol) * block modulo 2^128 over its
-/// transitions into states that just got a new block. The members of a block agreed on all targets one round
-/// ago, so these changes alone decide the split. With random weights, the leading 96 bits are a strongly
-/// universal hash of those blocks (multilinear hashing).
+/// The fingerprints of one round: for each state, the sum of weight(symbol) * child index modulo 2^128 over
+/// its transitions into states that just got a new block. The members of a block agreed on the blocks of all
+/// targets one round ago, so those indexes alone decide the split. With random weights, the leading 96 bits
+/// are a strongly universal hash of them (multilinear hashing).
 ///
 /// The sum is linear, which saves work twice. A set of symbols has one weight, the sum of its symbols'
 /// weights. And a run of positions takes two additions to a difference array, whatever its length.
@@ -36,11 +36,11 @@ class Fingerprints {
   /// Called once. `indexes` have their entries, cover the chunks of the shard and outlive this object.
   void attach_indexes(std::span<const EdgeIndex> indexes);
 
-  /// Adds each change to the predecessors of its state. A state changes at most once in a round. Requires
-  /// attach_indexes, unless there are no changes.
+  /// Adds each of PendingMessages::child_changes to the predecessors of its state. A state changes at most
+  /// once in a round. Requires attach_indexes, unless there are no changes.
   void add_changes(std::span<const Change> changes);
 
-  /// Adds the changes of all targets of one state: for each symbol the target's new block, or 0.
+  /// Adds the changes of all targets of one state: for each symbol the target's child index, or 0.
   void add_row(Position position, std::span<const BlockId> new_blocks);
 
   /// Adds a jump value, or a trace hash and a label, to the fingerprint of one state. Zeros have no effect.

@@ -37,12 +37,12 @@ const Subscriptions& Propagator::index_edges() {
 
 void Propagator::deliver_messages(PendingMessages pending, const RoundPlan& plan) {
   if (plan.gathers_changes && !subscriptions_) {
-    gather_changes(pending.changes);
+    gather_changes(pending.child_changes);
     return send_messages({}, std::move(pending.member_counts));
   }
   index_edges();
-  if (pending.all_changes) return fingerprints_.add_changes(*pending.all_changes);
-  send_messages(pending.changes, std::move(pending.member_counts));
+  if (pending.all_changes) return fingerprints_.add_changes(pending.all_child_changes);
+  send_messages(pending.child_changes, std::move(pending.member_counts));
 }
 
 /// A plain Moore round, in which each state reads the blocks of its targets. The fingerprints equal those

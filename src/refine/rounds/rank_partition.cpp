@@ -45,13 +45,40 @@ RankPartition::RankPartition(const Shard& shard, std::span<const EdgeIndex> inde
   count_blocks(heavy_block_size);
 }
 
-Buffer<Change> RankPartition::list_changes(BlockId first_block) const {
-  Buffer<Change> changes;
+PendingMessages RankPartition::list_changes(BlockId first_block) const {
+  PendingMessages pending;
+  Buffer<StateId> blocks;
+  Buffer<StateId> parents;
   for (Position position{}; position < members_.size(); ++position) {
     const BlockId block = members_[position].block;
-    if (block != kNoBlock && block >= first_block) changes.push_back({get_state(position), block});
+    if (block == kNoBlock || block < first_block) continue;
+    pending.changes.push_back({get_state(position), block});
+    blocks.push_back(block);
+    parents.push_back(origins_[position].parent_block);
   }
-  return changes;
+  const Buffer<StateId> first_siblings = find_first_siblings(blocks, parents);
+  pending.child_changes = pending.changes;
+  for (std::size_t index = 0; index < blocks.size(); ++index)
+    pending.child_changes[index].block = BlockId(blocks[index] - first_siblings[index] + 1);
+  return pending;
+}
+
+/// Collective. For each of `parents`, returns the lowest of the `blocks` that any rank pairs with it.
+Buffer<StateId> RankPartition::find_first_siblings(std::span<const StateId> blocks,
+                                                   std::span<const StateId> parents) const {
+  const LookupPlan plan(shard_.rank_count, parents,
+                        [&](StateId block) { return layout_.locate_block(BlockId(block)); });
+  const Buffer<StateId> minimums = plan.find_minimums(blocks);
+  auto outbox = plan.make_messages([&](StateId slot, std::uint32_t request) {
+    return std::array{slot, minimums[request]};
+  });
+  Buffer<StateId> first_children(layout_.get_slot_count(shard_.rank), kNoBlock);
+  for (const auto& message : exchange_records(shard_.communicator, outbox).messages) {
+    for (const auto& [slot, child] : message) first_children[slot] = std::min(first_children[slot], child);
+  }
+  Buffer<StateId> first_siblings;
+  plan.fetch_values<StateId>(shard_.communicator, first_children, first_siblings);
+  return first_siblings;
 }
 
 Partition RankPartition::copy_partition() const {
@@ -67,7 +94,7 @@ Partition RankPartition::copy_partition() const {
 }
 
 void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
-                                      Buffer<Change>& changes) {
+                                      PendingMessages& pending) {
   std::size_t count = 0;
   for (const TouchedState state : states) {
     const Assignment assignment = assignments[state.key_index];
@@ -75,7 +102,8 @@ void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<
     count += static_cast<std::size_t>(assignment.offset_plus_one != 0) |
              static_cast<std::size_t>(!can_split(assignment.size_class));
   }
-  changes.reserve(changes.size() + count);
+  pending.changes.reserve(pending.changes.size() + count);
+  pending.child_changes.reserve(pending.changes.capacity());
   for (std::size_t index = 0; index < count; ++index) {
     const Position later_position = states[std::min(index + kPrefetchDistance, count - 1)].position;
     __builtin_prefetch(&members_[later_position], 1);
@@ -86,7 +114,8 @@ void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<
     member.size_class = assignment.size_class;
     if (assignment.offset_plus_one != 0) {
       origins_[position].parent_block = std::exchange(member.block, BlockId(assignment.offset_plus_one - 1));
-      changes.push_back({get_state(position), member.block});
+      pending.changes.push_back({get_state(position), member.block});
+      pending.child_changes.push_back({get_state(position), BlockId(assignment.child_index)});
     }
     if (can_split(member.size_class)) {
       member_index_.add_member(member.block, position);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "refine/rounds/block_table.h"
+#include "refine/rounds/round_plan.h"
 #include "refine/rounds/splitter.h"
 
 namespace dfamin {
@@ -24,8 +24,8 @@ class RankPartition {
   /// The number of the next new block, which is the block count.
   BlockId get_next_block() const { return next_block_; }
 
-  /// Returns the members of the blocks from `first_block` on.
-  Buffer<Change> list_changes(BlockId first_block) const;
+  /// Collective. Returns the members of the blocks from `first_block` on.
+  PendingMessages list_changes(BlockId first_block) const;
   Partition copy_partition() const;
 
   /// Returns the local members of `blocks` that are not among `touched_states`, with the index of the block
@@ -36,9 +36,9 @@ class RankPartition {
   }
 
   /// Gives each of `states` the assignment `assignments[key_index]`, whose offset counts from block 0, and
-  /// appends to `changes`. Overwrites `states`.
+  /// appends to the changes of `pending`. Overwrites `states`.
   void apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
-                         Buffer<Change>& changes);
+                         PendingMessages& pending);
 
   void finish_round(StateId new_block_count) { next_block_ = next_block_.add_offset(new_block_count); }
 
@@ -50,6 +50,8 @@ class RankPartition {
   };
 
   void count_blocks(StateId heavy_block_size);
+  Buffer<StateId> find_first_siblings(std::span<const StateId> blocks,
+                                      std::span<const StateId> parents) const;
 
   const Shard& shard_;
   BlockLayout layout_;

@@ -22,8 +22,12 @@ struct RoundTotals {
 /// What a round leaves for the propagation step of the next.
 struct PendingMessages {
   Buffer<Change> changes;  ///< Of this rank's states.
+  /// The same states with Assignment::child_index in place of the block. Fingerprints need only that, because
+  /// the members of a block agree on the old blocks of their targets.
+  Buffer<Change> child_changes;
   /// The changes of all ranks, if all ranks know them. Nothing is then left to send.
   std::optional<Buffer<Change>> all_changes;
+  Buffer<Change> all_child_changes;        ///< Corresponds to `all_changes`.
   Outbox<BlockMemberCount> member_counts;  ///< For the owners of the new blocks.
 };
 

@@ -51,7 +51,7 @@ class Refinement {
         log_(context),
         trace_hashes_(std::move(trace_hashes)) {
     if (progress_.round > 0) {
-      last_round_.pending.changes =
+      last_round_.pending =
           partition_.list_changes(BlockId(context.checkpoint.get_first_block(progress_.round - 1)));
       last_round_.totals.renumbered_count =
           all_reduce_value(context.shard.communicator, last_round_.pending.changes.size());
@@ -106,8 +106,10 @@ class Refinement {
   }
 
   void record_round(const Piggyback& piggyback) {
-    if (context_.shard.profile.compresses_segments)
+    if (context_.shard.profile.compresses_segments) {
       sort_changes(last_round_.pending.changes, context_.shard.chunk_bits);
+      sort_changes(last_round_.pending.child_changes, context_.shard.chunk_bits);
+    }
     partition_.finish_round(last_round_.totals.new_block_count);
     progress_.block_count = partition_.get_next_block();
     context_.checkpoint.block_counts.push_back(progress_.block_count);

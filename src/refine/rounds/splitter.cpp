@@ -60,13 +60,15 @@ Numbering number_subblocks(std::span<const Tally> tallies, const BlockLayout& la
     const StateId retained_size =
         remainder_size != 0 && largest_size <= std::uint64_t{remainder_size} + kRemainderBias ? remainder_size
                                                                                               : largest_size;
+    const StateId first_offset = numbering.new_block_count;
     if (remainder_size != 0 && remainder_size != retained_size) {
       numbering.remainder_moves.push_back({block, numbering.new_block_count++, remainder_size});
     }
     for (std::size_t index = first; index < end; ++index) {
       const auto has_retained_subblock =
           static_cast<std::uint32_t>(index == largest && remainder_size != retained_size);
-      numbering.decisions.push_back({numbering.new_block_count, has_retained_subblock});
+      numbering.decisions.push_back(
+          {numbering.new_block_count, has_retained_subblock, numbering.new_block_count - first_offset});
       numbering.new_block_count += tallies[index].subblock_count - has_retained_subblock;
     }
     numbering.renumbered_count += size - retained_size;
@@ -245,8 +247,10 @@ void Splitter::assign_subblocks(std::span<const Tally> tallies,
     numbered_count = select_value(is_first, 0U, numbered_count) + 1 - is_retained;
     const std::size_t size_level =
         select_value<std::size_t>(subblock.size > 1, subblock.size < heavy_block_size_ ? 1 : 2, 0);
-    subblock_assignments_[index] = {(decisions[tally].first_offset + numbered_count) * (1 - is_retained),
-                                    kSizeClasses[is_retained][size_level]};
+    subblock_assignments_[index] = {
+        (decisions[tally].first_offset + numbered_count) * (1 - is_retained),
+        kSizeClasses[is_retained][size_level],
+        (decisions[tally].earlier_child_count + numbered_count) * (1 - is_retained)};
   }
 }
 

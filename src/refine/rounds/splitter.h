@@ -34,6 +34,7 @@ struct NumberingDecision {
   StateId first_offset;
   std::uint32_t
       has_retained_subblock;  ///< Whether the first largest of these subblocks keeps the block's number.
+  StateId earlier_child_count = 0;  ///< The new blocks of this block before `first_offset`.
 };
 
 /// The untouched remainder of `block` becomes a new block.
@@ -59,12 +60,14 @@ Numbering number_subblocks(std::span<const Tally> tallies, const BlockLayout& la
 /// The answer to a key.
 struct Assignment {
   Assignment add_base(BlockId first_block) const {
-    return {offset_plus_one + first_block * static_cast<StateId>(offset_plus_one != 0), size_class};
+    return {offset_plus_one + first_block * static_cast<StateId>(offset_plus_one != 0), size_class,
+            child_index};
   }
 
   StateId offset_plus_one;  ///< 0 if the states keep their block.
   /// Of the new block. If there is none, kSingleton or else kLight, which stands for no change.
   SizeClass size_class;
+  StateId child_index = 0;  ///< From 1, among the new blocks of the old one. 0 if there is none.
 };
 
 struct Split {

@@ -47,14 +47,16 @@ struct TreeRound::Outcome {
   void for_each_array(auto visit) {
     visit(changes);
     visit(new_sizes);
+    visit(child_indexes);
     visit(shrunk_blocks);
     visit(remainder_moves);
     visit(singletons);
   }
 
   RoundTotals totals;
-  Buffer<Change> changes;     ///< Of touched states.
-  Buffer<StateId> new_sizes;  ///< By offset.
+  Buffer<Change> changes;         ///< Of touched states.
+  Buffer<StateId> new_sizes;      ///< By offset.
+  Buffer<StateId> child_indexes;  ///< By offset.
   Buffer<BlockSize> shrunk_blocks;
   Buffer<RemainderMove> remainder_moves;
   Buffer<StateId> singletons;  ///< States that are now alone in their old block.
@@ -80,10 +82,9 @@ std::optional<RoundResult> TreeRound::split_blocks(const RoundKeys& keys, Piggyb
     piggyback.flags = read_varint(reader);
     Outcome outcome{.totals = reader.read_value<RoundTotals>()};
     outcome.for_each_array([&](auto& array) { read_section(reader, array); });
-    Buffer<Change> changes = apply_outcome(keys, outcome);
+    PendingMessages pending = apply_outcome(keys, outcome);
     cached_next_block_ = partition_.get_next_block().add_offset(outcome.totals.new_block_count);
-    return RoundResult{outcome.totals,
-                       {.changes = std::move(changes), .all_changes = std::move(outcome.changes)}};
+    return RoundResult{outcome.totals, std::move(pending)};
   }
 }
 
@@ -160,6 +161,7 @@ TreeRound::Outcome TreeRound::decide_round(const Requests& requests) {
   }
 
   outcome.new_sizes.assign(numbering.new_block_count, 0);
+  outcome.child_indexes.assign(numbering.new_block_count, 1);
   for (const RemainderMove& move : outcome.remainder_moves) outcome.new_sizes[move.offset] = move.size;
   Buffer<std::uint64_t> pairs;
   for (Rank source = 0; source < assignments.size(); ++source) {
@@ -170,6 +172,7 @@ TreeRound::Outcome TreeRound::decide_round(const Requests& requests) {
     for (const KeyedState& keyed : requests.states[source]) {
       const Assignment assignment = assignments[source][keyed.key_index];
       if (assignment.offset_plus_one != 0) {
+        outcome.child_indexes[assignment.offset_plus_one - 1] = assignment.child_index;
         pairs.push_back(pack_pair(partition_.get_next_block() + assignment.offset_plus_one - 1, keyed.state));
       } else if (!can_split(assignment.size_class)) {
         outcome.singletons.push_back(keyed.state);
@@ -186,7 +189,7 @@ TreeRound::Outcome TreeRound::decide_round(const Requests& requests) {
   return outcome;
 }
 
-Buffer<Change> TreeRound::apply_outcome(const RoundKeys& keys, Outcome& outcome) {
+PendingMessages TreeRound::apply_outcome(const RoundKeys& keys, Outcome& outcome) {
   if (!outcome.remainder_moves.empty()) {
     Buffer<BlockId> blocks(outcome.remainder_moves.size());
     std::ranges::transform(outcome.remainder_moves, blocks.begin(), &RemainderMove::block);
@@ -205,16 +208,19 @@ Buffer<Change> TreeRound::apply_outcome(const RoundKeys& keys, Outcome& outcome)
     states.push_back({partition_.get_position(state), static_cast<std::uint32_t>(assignments.size())});
     assignments.push_back(assignment.add_base(partition_.get_next_block()));
   };
+  PendingMessages pending;
   for (const StateId state : outcome.singletons) assign_if_local(state, {0, SizeClass::kSingleton});
   for (const Change& change : outcome.changes) {
     const StateId offset = change.block - partition_.get_next_block();
     assign_if_local(change.state,
-                    {offset + 1, classify_new_block(outcome.new_sizes[offset], options_.heavy_block_size)});
+                    {offset + 1, classify_new_block(outcome.new_sizes[offset], options_.heavy_block_size),
+                     outcome.child_indexes[offset]});
+    pending.all_child_changes.push_back({change.state, BlockId(outcome.child_indexes[offset])});
   }
-  Buffer<Change> changes;
-  partition_.apply_assignments(states, assignments, changes);
+  partition_.apply_assignments(states, assignments, pending);
   enter_blocks(outcome);
-  return changes;
+  pending.all_changes = std::move(outcome.changes);
+  return pending;
 }
 
 /// Keeps the block table current, so that the next round can be an exchange round.

@@ -31,7 +31,7 @@ class TreeRound {
   Buffer<BlockId> find_uncached_blocks(const Requests& requests) const;
   void fetch_sizes(std::span<const BlockId> blocks);
   Outcome decide_round(const Requests& requests);
-  Buffer<Change> apply_outcome(const RoundKeys& keys, Outcome& outcome);
+  PendingMessages apply_outcome(const RoundKeys& keys, Outcome& outcome);
   void enter_blocks(const Outcome& outcome);
 
   const Shard& shard_;
