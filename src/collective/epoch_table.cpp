@@ -30,12 +30,6 @@ void EpochTable::end_epoch(EpochId epoch) {
   routers_.erase(epoch);
 }
 
-void EpochTable::discard_epoch(EpochId epoch) {
-  const std::lock_guard lock(mutex_);
-  used_epochs_.insert(epoch);
-  pending_epochs_.erase(epoch);
-}
-
 void EpochTable::dispatch_message(NodeId source, Bytes message) {
   const auto header = ByteReader(message).read_value<MessageHeader>();
   std::unique_lock lock(mutex_);

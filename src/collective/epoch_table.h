@@ -17,8 +17,6 @@ class EpochTable {
   /// Throws AbortedError if `epoch` has begun or ended before.
   void begin_epoch(EpochId epoch, const std::shared_ptr<Router>& router);
   void end_epoch(EpochId epoch);
-  /// Ends `epoch` unless it is running.
-  void discard_epoch(EpochId epoch);
 
   void dispatch_message(NodeId source, Bytes message);
   void retransmit_messages(NodeId peer);

@@ -131,6 +131,4 @@ std::unique_ptr<NetworkGroup> GroupRegistry::create_group(EpochId epoch,
   return group;
 }
 
-void GroupRegistry::discard_epoch(EpochId epoch) { epochs_->discard_epoch(epoch); }
-
 }  // namespace dfamin

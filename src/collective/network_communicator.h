@@ -89,13 +89,9 @@ class GroupRegistry {
 
   /// Does not block. Messages of `epoch` that arrived earlier are delivered. `members` is equal on all nodes
   /// and includes this one; the transport has their addresses. Throws AbortedError if `epoch` was already
-  /// used or discarded here.
+  /// used here, or was discarded because another epoch began when its messages were ten minutes old.
   std::unique_ptr<NetworkGroup> create_group(EpochId epoch, const std::vector<GroupMember>& members,
                                              const RoutingOptions& options = {});
-
-  /// Drops buffered and future messages of an epoch for which this node will create no group. Without this
-  /// call, they are dropped once they are ten minutes old and another epoch begins.
-  void discard_epoch(EpochId epoch);
 
  private:
   Transport& transport_;

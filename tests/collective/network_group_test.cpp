@@ -115,8 +115,6 @@ TEST_F(NetworkGroupTest, MessagesOfAbortedEpochDoNotReachNextEpoch) {
 TEST_F(NetworkGroupTest, RejectsUsedEpochsAndInvalidMembers) {
   create_group(0);
   EXPECT_THROW(create_group(0), AbortedError);
-  network.get_registry(1).discard_epoch(kEpoch);
-  EXPECT_THROW(create_group(1), AbortedError);
   GroupRegistry& registry = network.get_registry(2);
   EXPECT_THROW(registry.create_group(kEpoch, {{0, 1}, {1, 1}}), std::invalid_argument);
   EXPECT_THROW(registry.create_group(kEpoch, {{2, 1}, {2, 1}}), std::invalid_argument);
