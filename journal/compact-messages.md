@@ -35,9 +35,12 @@ On 16 real machines of 2 cores, with 80 million states of `workloads/ids` and no
 
 | variant | rounds, seconds | bytes a state |
 | --- | ---: | ---: |
-| weights only | 27.9 | 143 |
+| weights only, in an earlier run | 27.9 | 143 |
+| weights only (c0be066), directly after the next row on the same machines | 39.4 | |
 | all four techniques (6b02118) | 26.5 | 102 |
 | hash rounds | 23.3 | 94, and 7 more in verification |
+
+The rounds of `own/ids` took 45.0 s with all four techniques, and 58.9 s directly afterwards without them.
 
 ## Decision
 Hash rounds win by themselves, and the dictionary and the child indexes stay beside them.
@@ -55,7 +58,7 @@ about 400, and 80 to 160 on `workloads/ids` for about 50. Without hash rounds, `
 - **Short fingerprints gained nothing.** A fingerprint then has two forms, and each needs a dictionary entry. They also used up the
   rest of the collision bound.
 - **Subscription indexes** saved 0.4 to 2.6 bytes on three inputs and 7 on the fourth. They cost 8 bytes of memory per state and
-  per subscription, and a pass over the edge index.
+  per subscription, which is over 200 bytes a state with random targets, and a pass over the edge index.
 - **Combining per node was not built.** Its bound is a run with half the ranks, which sent 7% to 14% fewer bytes on all six inputs.
   Reaching that takes a second combining pass over all keys, and two more exchanges a round or a collective within the node.
 
