@@ -58,14 +58,14 @@ three more runs after the detector's round-trip threshold was lowered.
 | mutation | schedule | reported |
 | --- | --- | --- |
 | no fencing | `stale_committer` | `committed_round` fell from 3,001 to 32; a cancelled job ran again; a complete job's result became unreadable |
-| no fencing | `delayed_commit`, which [replaced it](promise-audit.md#reaching-the-fence) for this mutation | a complete job's `committed_round` fell, and its digest changed |
+| no fencing | `delayed_commit`, which [replaced it](promise-audit-0.1.0.md#reaching-the-fence) for this mutation | a complete job's `committed_round` fell, and its digest changed |
 | no fsync of fragments | `total_power_loss` | a complete job's result had no readable fragment |
 | wrong merge, no verification | `no_faults` | wrong digest and wrong bytes |
 | wrong merge, with verification | `no_faults` | a second attempt, then `failed`; no wrong result |
 
 ## A reboot that overlaps a second fault
 
-`long10004` [failed](promise-audit.md#defects-of-the-third-audit) `minority_progress`, and failed again in one more run. Of three nodes, B rebooted,
+`long10004` [failed](promise-audit-0.1.0.md#defects-of-the-third-audit) `minority_progress`, and failed again in one more run. Of three nodes, B rebooted,
 A was cut off 0.7 s later, and the harness demanded that B and C serve. A model that had not written the start gate judged that demand.
 
 **It cannot be met for every timing.** The cut can precede B's first message. C then cannot exclude this history: C was cut off,
