@@ -22,11 +22,15 @@ class FaultyCommunicator final : public Communicator {
       : inner_(inner), options_(options), random_(options.seed) {}
 
   std::uint64_t get_operation_count() const { return operation_count_; }
+  /// In exchanges.
+  std::uint64_t get_received_bytes() const { return received_bytes_; }
   Rank get_rank() const override { return inner_.get_rank(); }
   Rank get_rank_count() const override { return inner_.get_rank_count(); }
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {
-    return count_operation().exchange_bytes(std::move(messages), word_count, options);
+    Delivery<std::byte> delivery = count_operation().exchange_bytes(std::move(messages), word_count, options);
+    for (const Bytes& message : delivery.messages) received_bytes_ += message.size();
+    return delivery;
   }
   std::vector<Bytes> gather_bytes(Bytes message) override {
     return count_operation().gather_bytes(std::move(message));
@@ -49,6 +53,7 @@ class FaultyCommunicator final : public Communicator {
   Communicator& inner_;
   Options options_;
   std::uint64_t operation_count_ = 0;
+  std::uint64_t received_bytes_ = 0;
   std::minstd_rand random_;
 };
 

@@ -9,9 +9,12 @@ namespace {
 /// from the others.
 constexpr std::uint64_t kSampleSpacing = 64;
 constexpr std::uint64_t kHotDegreePerSymbol = 64;
+/// A rank sends at most this many subblocks of one block directly to the block's rank.
+constexpr std::size_t kMaxDirectSubblockCount = 64;
 
 struct Subblock {
   auto get_key() const { return std::tuple(high_hash, low_hash, word); }
+  std::uint64_t get_block() const { return pack_pair(high_hash, low_hash); }
 
   std::uint32_t high_hash;
   std::uint32_t low_hash;  ///< Odd for hot states, and a multiple of kSampleSpacing for others.
@@ -36,6 +39,34 @@ void combine_subblocks(Buffer<Subblock>& subblocks) {
   subblocks.resize(count);
 }
 
+/// Collective. Returns the combined subblocks of the blocks that hash to this rank. A huge block has up to
+/// 2^16 subblocks on every rank. Those are first combined on ranks chosen by hash, so that the block's rank
+/// receives each once and not once per rank.
+Buffer<Subblock> group_by_block(const Shard& shard, Buffer<Subblock> sample) {
+  const auto exchange_subblocks = [&](Outbox<Subblock>& outbox) {
+    Buffer<Subblock> received = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
+    combine_subblocks(received);
+    return received;
+  };
+  Outbox<Subblock> direct(shard.rank_count);
+  Outbox<Subblock> indirect(shard.rank_count);
+  const auto send_directly = [&](Subblock subblock) {
+    direct[subblock.high_hash % shard.rank_count].push_back(subblock);
+  };
+  combine_subblocks(sample);
+  for (std::size_t index = 0; index < sample.size(); ++index) {
+    const Subblock subblock = sample[index];
+    if (index >= kMaxDirectSubblockCount &&
+        sample[index - kMaxDirectSubblockCount].get_block() == subblock.get_block()) {
+      indirect[mix_bits(subblock.get_block() + subblock.word) % shard.rank_count].push_back(subblock);
+    } else {
+      send_directly(subblock);
+    }
+  }
+  std::ranges::for_each(exchange_subblocks(indirect), send_directly);
+  return exchange_subblocks(direct);
+}
+
 }  // namespace
 
 std::uint64_t estimate_pass_gain(const Shard& shard, const Subscriptions& subscriptions,
@@ -48,20 +79,14 @@ std::uint64_t estimate_pass_gain(const Shard& shard, const Subscriptions& subscr
       sample.push_back(
           {get_high(hashes[index]), get_low(hashes[index]) | (is_hot ? 1 : 0), words[index], {in_degree, 0}});
   }
-  combine_subblocks(sample);
-  Outbox<Subblock> outbox(shard.rank_count);
-  for (const Subblock& subblock : sample) outbox[subblock.high_hash % shard.rank_count].push_back(subblock);
-  sample = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
-  combine_subblocks(sample);
+  sample = group_by_block(shard, std::move(sample));
 
   // Each subblock but the heaviest of its block would have been renumbered.
   std::uint64_t gain = 0;
   std::uint64_t heaviest = 0;
   for (std::size_t index = 0; index < sample.size(); ++index) {
     const Subblock& subblock = sample[index];
-    if (index == 0 || subblock.high_hash != sample[index - 1].high_hash ||
-        subblock.low_hash != sample[index - 1].low_hash)
-      heaviest = 0;
+    if (index == 0 || subblock.get_block() != sample[index - 1].get_block()) heaviest = 0;
     gain += std::min(heaviest, get_in_degree(subblock)) * (subblock.low_hash % 2 == 1 ? 1 : kSampleSpacing);
     heaviest = std::max(heaviest, get_in_degree(subblock));
   }
