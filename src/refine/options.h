@@ -21,6 +21,10 @@ struct RefineOptions {
   /// A rank sends about this many records in one exchange, at most.
   std::uint32_t batch_record_count = 6U << 20;
   std::uint64_t verification_batch_bytes = 0;  ///< See VerificationTask::batch_bytes.
+  /// In the reachability search, each rank has a bitmap of all states if either count is within its limit.
+  /// The second one bounds the bitmap by 32 bytes for each state of the rank.
+  std::uint32_t max_bitmap_state_count = 1U << 26;
+  std::uint32_t max_bitmap_rank_count = 256;
   /// The keys of a block that was born with at least this many members may be spread over all ranks.
   std::uint32_t heavy_block_size = 1U << 14;
   /// Heavy blocks are spread in rounds in which a rank has more of their keys than this for one owner.

@@ -162,9 +162,10 @@ TEST(ReachabilityTest, AgreesWithASequentialSearchUnderForcedShortcuts) {
                       : seed % 3 == 1 ? make_two_way_counter(random, width, depth)
                                       : make_deep_automaton(random, depth + 10);
     append_unreachable_states(random, random() % 3 * depth, input);
-    const RefineOptions options{.jump_mode = JumpMode::kForced,
-                                .batch_record_count = 1U << (2 + random() % 10)};
+    RefineOptions options{.jump_mode = JumpMode::kForced, .batch_record_count = 1U << (2 + random() % 10)};
     check_search(input, 1 + random() % kRankCount, /*shares_memory=*/random() % 4 == 0, options);
+    options.max_bitmap_state_count = options.max_bitmap_rank_count = 0;
+    check_search(input, 1 + random() % kRankCount, /*shares_memory=*/false, options);
   }
 }
 

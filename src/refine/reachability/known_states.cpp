@@ -3,10 +3,6 @@
 namespace dfamin {
 namespace {
 
-constexpr StateId kSmallBitmapStateCount = 1U << 26;
-/// Up to here the bitmap takes at most 32 bytes for each state of the rank.
-constexpr Rank kMaxExactRankCount = 256;
-
 /// The states `first_state + i` for every bit i of `bits`.
 struct StateGroup {
   StateId first_state;
@@ -15,9 +11,10 @@ struct StateGroup {
 
 }  // namespace
 
-KnownStates::KnownStates(const Shard& shard)
+KnownStates::KnownStates(const Shard& shard, const RefineOptions& options)
     : shard_(shard),
-      is_exact_(shard.shape.state_count <= kSmallBitmapStateCount || shard.rank_count <= kMaxExactRankCount),
+      is_exact_(shard.shape.state_count <= options.max_bitmap_state_count ||
+                shard.rank_count <= options.max_bitmap_rank_count),
       bitmap_(is_exact_ ? shard.shape.state_count : 0),
       recent_states_(is_exact_ ? 1 : shard.shape.state_count) {}
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "refine/bitmap.h"
+#include "refine/options.h"
 #include "refine/recent_states.h"
 #include "shard/shard.h"
 
@@ -10,7 +11,7 @@ namespace dfamin {
 /// small, or the ranks are few, and otherwise a lossy cache.
 class KnownStates {
  public:
-  explicit KnownStates(const Shard& shard);
+  KnownStates(const Shard& shard, const RefineOptions& options);
 
   bool is_exact() const { return is_exact_; }
 

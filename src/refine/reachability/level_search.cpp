@@ -50,7 +50,7 @@ class LevelSearch {
         shard_(context.shard),
         is_forced_(context.options.jump_mode == JumpMode::kForced),
         monitor_(context, depths),
-        search_(shard_, edges, depths),
+        search_(context, edges, depths),
         outbox_(shard_.rank_count) {}
 
   void visit_reachable_states() {

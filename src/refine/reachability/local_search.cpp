@@ -17,8 +17,9 @@ namespace {
 
 }  // namespace
 
-LocalSearch::LocalSearch(const Shard& shard, const ForwardEdges& edges, std::span<std::uint32_t> depths)
-    : shard(shard), state(depths), edges(edges), known_states(shard) {}
+LocalSearch::LocalSearch(const RefineContext& context, const ForwardEdges& edges,
+                         std::span<std::uint32_t> depths)
+    : shard(context.shard), state(depths), edges(edges), known_states(shard, context.options) {}
 
 void LocalSearch::expand_frontier(std::size_t target_limit) {
   while (!state.get_frontier().empty() && remote_targets.size() < target_limit) {

@@ -8,7 +8,7 @@ namespace dfamin {
 
 /// The steps of the search by levels that need no communication.
 struct LocalSearch {
-  LocalSearch(const Shard& shard, const ForwardEdges& edges, std::span<std::uint32_t> depths);
+  LocalSearch(const RefineContext& context, const ForwardEdges& edges, std::span<std::uint32_t> depths);
 
   /// Expands the frontier to closure over this rank's states, or until `remote_targets` has `target_limit`
   /// elements.
