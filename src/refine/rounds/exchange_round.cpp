@@ -26,6 +26,17 @@ Buffer<BlockId> add_summaries(std::span<const Summary> summaries, BlockId next_b
   return first_blocks;
 }
 
+/// The rank that receives the lowest fingerprints of a spread block. Many blocks may have the same
+/// fingerprints, so it varies. It is 0 for the root block, whose ranges thus match the weights of the ranks.
+Rank get_first_receiver(std::uint32_t order, Rank rank_count) {
+  return std::uint64_t{hash_to_slot(order, 32)} * rank_count >> 32;
+}
+
+Rank find_spread_receiver(const Shard& shard, const Key& key) {
+  const Rank range = shard.placement.get_shares().find_owner(key.fingerprint[0], 32);
+  return (get_first_receiver(key.order, shard.rank_count) + range) % shard.rank_count;
+}
+
 /// Collective. Like exchange_records, but with the encoding of encode_keys.
 Delivery<Key> send_keys(const Shard& shard, Outbox<Key>& outbox, const Summary& summary) {
   if (shard.profile.shares_memory) return exchange_records(shard.communicator, outbox, {.summary = summary});
@@ -95,9 +106,8 @@ Outbox<Key> ExchangeRound::route_keys(std::span<const Key> keys) {
   key_counts_.assign(rank_count, 0);
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const Rank owner = partition_.get_layout().get_order_owner(keys[index].order);
-    const Rank receiver = is_spread_ && keys[index].is_heavy()
-                              ? shard_.placement.get_shares().find_owner(keys[index].fingerprint[0], 32)
-                              : owner;
+    const Rank receiver =
+        is_spread_ && keys[index].is_heavy() ? find_spread_receiver(shard_, keys[index]) : owner;
     key_routes_[index] = {static_cast<CompactRank>(owner), static_cast<CompactRank>(receiver),
                           key_counts_[receiver]++};
   }
@@ -150,23 +160,26 @@ Numbering ExchangeRound::number_spread_subblocks(std::span<const Tally> tallies)
     tally_outbox[partition_.get_layout().get_order_owner(tally.order)].push_back(tally);
   const Delivery<Tally> delivery = exchange_records(shard_.communicator, tally_outbox);
 
-  // Each message ascends by block, and the sources ascend by fingerprint range.
+  // Each message ascends by block. The merge orders the tallies of a block by fingerprint range.
+  const Rank rank_count = shard_.rank_count;
   Buffer<std::uint64_t> merge_order;
   for (Rank source = 0; source < shard_.rank_count; ++source) {
-    for (const Tally& tally : delivery.messages[source])
-      merge_order.push_back(pack_pair(tally.order, source));
+    for (const Tally& tally : delivery.messages[source]) {
+      const Rank range = (source + rank_count - get_first_receiver(tally.order, rank_count)) % rank_count;
+      merge_order.push_back(pack_pair(tally.order, range));
+    }
   }
   sort_keys(merge_order);
+  for (std::uint64_t& pair : merge_order)  // Replaces each range by its source.
+    pair = (get_first_receiver(get_high(pair), rank_count) + get_low(pair)) % rank_count;
   Buffer<Tally> merged;
   Buffer<std::size_t> cursors(shard_.rank_count, 0);
-  for (const std::uint64_t pair : merge_order) {
-    merged.push_back(delivery.messages[get_low(pair)][cursors[get_low(pair)]++]);
-  }
+  for (const Rank source : merge_order) merged.push_back(delivery.messages[source][cursors[source]++]);
   Numbering numbering = number_owned_subblocks(merged);
 
   Outbox<NumberingDecision> decision_outbox(shard_.rank_count);
   for (std::size_t index = 0; index < merge_order.size(); ++index) {
-    decision_outbox[get_low(merge_order[index])].push_back(numbering.decisions[index]);
+    decision_outbox[merge_order[index]].push_back(numbering.decisions[index]);
   }
   // The owners ascend with the block order, so concatenation restores the order of `tallies`.
   numbering.decisions = concatenate_messages(exchange_records(shard_.communicator, decision_outbox).messages);

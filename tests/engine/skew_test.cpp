@@ -1,0 +1,90 @@
+// Inputs that would direct the records of all ranks to one of them.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "collective/in_process.h"
+#include "refine/hashing/pass_gain.h"
+#include "refine/rounds/rounds.h"
+#include "tests/engine/faulty_communicator.h"
+#include "tests/engine/simulated_job.h"
+
+namespace dfamin {
+namespace {
+
+constexpr Rank kRankCount = 16;
+constexpr StateId kStateCount = 1U << 16;
+
+struct NullSink final : ProgressSink {
+  void report_progress(const Progress& /*progress*/) override {}
+  bool poll_checkpoint_timer() override { return false; }
+  void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {}
+};
+
+/// The label is the lowest bit of the state, and the only symbol rotates its bits.
+Automaton make_shift_register() {
+  Automaton automaton{{kStateCount, 1, 0}, {1}};
+  for (StateId state = 0; state < kStateCount; ++state) {
+    automaton.rows.labels.push_back(state % 2);
+    automaton.rows.targets.push_back(state / 2 + state % 2 * (kStateCount / 2));
+  }
+  return automaton;
+}
+
+/// Calls `run_rank(context, communicator)` on each rank of the shift register.
+void run_on_ranks(const RefineOptions& options, auto run_rank) {
+  const Automaton input = make_shift_register();
+  MemoryStore store;
+  RandomEngine random(1);
+  const Dataset dataset = store_in_random_pieces(store, input, random);
+  const Placement placement(input.shape, kRankCount);
+  run_in_process(kRankCount, [&](Communicator& inner) {
+    FaultyCommunicator communicator(inner, {});
+    const Shard shard(communicator, store, placement);
+    InputRows rows;
+    rows.load_chunks(shard, shard.rank == 0 ? dataset : Dataset());
+    Checkpoint checkpoint;
+    NullSink sink;
+    run_rank(RefineContext{shard, options, rows, checkpoint, sink}, communicator);
+  });
+}
+
+TEST(Skew, DeliversEachSampledSubblockOfAHugeBlockOnce) {
+  constexpr StateId kWordCount = 2048;
+  constexpr std::uint64_t kSampleSpacing = 64;
+  constexpr std::uint64_t kSubblockBytes = 20;
+  run_on_ranks({}, [&](const RefineContext& context, const FaultyCommunicator& communicator) {
+    const Shard& shard = context.shard;
+    std::vector<EdgeIndex> indexes;
+    update_edge_indexes(shard, context.input, indexes);
+    const Subscriptions subscriptions = build_subscriptions(context, indexes);
+    Buffer<TraceWord> words(shard.local_state_count);
+    for (LocalIndex index{}; index < words.size(); ++index)
+      words[index] = shard.get_state(index) % kWordCount;
+
+    const std::uint64_t old_bytes = communicator.get_received_bytes();
+    EXPECT_EQ(estimate_pass_gain(shard, subscriptions, Buffer<std::uint64_t>(words.size(), 0), words),
+              kSampleSpacing * (kStateCount - kStateCount / kWordCount));
+    EXPECT_LT(communicator.get_received_bytes() - old_bytes, 3 * kSubblockBytes * kWordCount);
+  });
+}
+
+// Each round halves every block, and all keys of a round have one fingerprint.
+TEST(Skew, SpreadsTheEqualFingerprintsOfDifferentBlocks) {
+  const RefineOptions options{
+      .jump_mode = JumpMode::kOff, .heavy_block_size = 2, .spread_key_count = 1, .narrow_state_count = 0};
+  std::vector<std::uint64_t> received_bytes(kRankCount);
+  run_on_ranks(options, [&](const RefineContext& context, const FaultyCommunicator& communicator) {
+    Bitmap is_reachable(context.shard.local_state_count);
+    for (std::size_t index = 0; index < context.shard.local_state_count; ++index) is_reachable.set_bit(index);
+    std::vector<EdgeIndex> indexes;
+    run_rounds(context, is_reachable, indexes);
+    EXPECT_EQ(context.checkpoint.progress.block_count, kStateCount);
+    received_bytes[context.shard.rank] = communicator.get_received_bytes();
+  });
+  EXPECT_LT(std::ranges::max(received_bytes),
+            1.5 * std::reduce(received_bytes.begin(), received_bytes.end()) / kRankCount);
+}
+
+}  // namespace
+}  // namespace dfamin
