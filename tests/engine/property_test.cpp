@@ -102,9 +102,7 @@ TEST(EngineProperty, ResumesGatherRoundsWithTheSameNumbering) {
 
 TEST(EngineProperty, ResumesHashRoundsWithTheSameNumbering) {
   std::set<std::uint32_t> pass_counts;
-  for_each_seed(kCaseCount / 8, [&](RandomEngine& random) {
-    const Automaton input =
-        random() % 2 == 0 ? make_shallow_automaton(random, 1000) : make_deep_automaton(random, 100);
+  const auto check_resumption = [&](const Automaton& input, RandomEngine& random) {
     const JumpMode jump_mode = random() % 2 == 0 ? JumpMode::kOff : JumpMode::kForced;
     SimulatedJob single(input, 1, random());
     single.run_epoch({.jump_mode = jump_mode, .min_hashed_state_count = 0});
@@ -122,6 +120,14 @@ TEST(EngineProperty, ResumesHashRoundsWithTheSameNumbering) {
               single.get_checkpoint().progress.numbering_digest);
     EXPECT_EQ(job.get_checkpoint().quotient.traces.pass_count,
               single.get_checkpoint().quotient.traces.pass_count);
+  };
+  for_each_seed(kCaseCount / 8, [&](RandomEngine& random) {
+    check_resumption(
+        random() % 2 == 0 ? make_shallow_automaton(random, 1000) : make_deep_automaton(random, 100), random);
+  });
+  // Hardly any automaton above gains enough from its second pass to get a third.
+  for_each_seed(kCaseCount / 100, [&](RandomEngine& random) {
+    check_resumption(make_chain_of_hot_states(random, 2500), random);
   });
   EXPECT_GT(*pass_counts.rbegin(), 2);
 }
@@ -159,12 +165,18 @@ TEST(EngineProperty, CheckpointsOfTreeRoundsTakeOneOperation) {
 
 TEST(EngineProperty, MinimizesDeepAutomataWithForcedJumps) {
   std::array<std::uint64_t, 2> jump_counts{};
-  for_each_seed(kCaseCount, [&](RandomEngine& random) {
-    const Automaton input =
-        random() % 8 == 0 ? make_shallow_automaton(random, 100) : make_deep_automaton(random, 50);
+  const auto count_jumps = [&](const Automaton& input, RandomEngine& random) {
     for (const JumpCertificate& jump : check_automaton(input, JumpMode::kForced, random).quotient.jumps) {
       ++jump_counts.at(static_cast<std::size_t>(jump.rule));
     }
+  };
+  for_each_seed(kCaseCount, [&](RandomEngine& random) {
+    count_jumps(random() % 8 == 0 ? make_shallow_automaton(random, 100) : make_deep_automaton(random, 50),
+                random);
+  });
+  // The automata above mostly take path hash jumps. These take more distance jumps.
+  for_each_seed(kCaseCount / 5, [&](RandomEngine& random) {
+    count_jumps(make_chain_of_hot_states(random, 50 + random() % 50), random);
   });
   EXPECT_GT(std::ranges::min(jump_counts), kCaseCount / 2);
 }

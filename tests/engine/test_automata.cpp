@@ -121,6 +121,19 @@ Automaton make_deep_automaton(RandomEngine& random, StateId max_depth) {
   return copy_and_scramble(random, base);
 }
 
+Automaton make_chain_of_hot_states(RandomEngine& random, StateId source_count) {
+  constexpr StateId kChainLength = 24;
+  const StateId last_state = source_count + kChainLength - 1;
+  Automaton automaton = allocate_automaton(last_state + 1, 16);
+  automaton.rows.labels[last_state] = 1;
+  for (StateId state = 0; state <= last_state; ++state) {
+    const std::span<StateId> row = automaton.rows.get_row(state);
+    for (StateId& target : row) target = source_count + (state < source_count ? random() % kChainLength : 0);
+    row[random() % row.size()] = std::min(state + 1, last_state);
+  }
+  return automaton;
+}
+
 void append_unreachable_states(RandomEngine& random, StateId count, Automaton& automaton) {
   automaton.shape.state_count += count;
   for (StateId row = 0; row < count; ++row) {

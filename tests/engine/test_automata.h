@@ -22,6 +22,9 @@ Automaton make_dense_automaton(RandomEngine& random, StateId min_state_count);
 /// Chains with resets, literals, back edges, cycles or periodic labels, which need many rounds.
 Automaton make_deep_automaton(RandomEngine& random, StateId max_depth);
 
+/// A chain of 24 states, which split off one per round, and `source_count` states with transitions into it.
+Automaton make_chain_of_hot_states(RandomEngine& random, StateId source_count);
+
 /// Appends `count` states with random rows, into which no earlier state has a transition.
 void append_unreachable_states(RandomEngine& random, StateId count, Automaton& automaton);
 
