@@ -50,8 +50,14 @@ job keeps its share until the fault detector excludes it, at under 40% of the ot
 | --- | --- | --- |
 | equal weights | 13.3, 12.4, 11.9 | 15.7, 15.3, 15.8 |
 | weight 7 of 16, by share of processor time | 12.4, 12.0, 11.9 | 14.3, 12.4, 13.7 |
+| a later series: equal weights | 14.5, 12.3, 11.5 | 16.0, 15.8, 14.8 |
+| **the 64 MiB probe** | 12.4, 10.7, 11.8 | 16.8, 14.0, 11.3 |
 
-A node below 60% now gets less than its proportional share, since it also serves messages and fragments slowly.
+The present probe gives a node below 60% less than its proportional share, since it also serves messages and fragments slowly.
+**It met the target of 15% in only one of three runs.** The likely cause is noise: this job is short enough to get a
+measurement of only 100 ms, and five such measurements of a node with half a core gave 0.26 to 0.65 of the fastest node, on a busy
+machine. A longer measurement, or the lower of this ratio and the share of processor time, is untried. The busy loop also
+slows a job with equal weights by only 10 to 33%, so the benchmark is milder than a machine at half speed.
 
 ## Slow small exchanges
 Collective connections were switched from BBR to Reno after they were established. Linux then keeps pacing them, at a rate
