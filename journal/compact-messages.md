@@ -1,18 +1,18 @@
 # Compact messages for ordinary rounds
 
 ## Problem
-In 0.1.0, keys were 318 of the 401 bytes a state that the rounds of `workloads/ids` sent. A simulation proposed two cures:
+In 0.1.0, keys were 318 of the 401 bytes a state that the rounds of independent `ids` sent. A simulation proposed two cures:
 [hash rounds](hash-rounds.md), and smaller messages in the ordinary rounds. This entry is about the second.
 
 ## Each technique by itself
 Each row adds one commit to the row above. The figures are for the rounds that are neither hash rounds nor jumps, on 64 ranks of
 `traffic-benchmark`. A local copy of it also decoded each message, summed the threads' processor time, and could force hash rounds
-on these small inputs. `workloads/ids` (4.1 million states, no jumps) and `own/ids` (4 million) ran without and with hash rounds.
+on these small inputs. Independent `ids` (from an independent generator; 4.1 million states, no jumps) and our `ids` (4 million) ran without and with hash rounds.
 All digests were equal.
 
 Bytes a state:
 
-| technique | commit | lines | `workloads` | hashed | `own` | hashed | et_mixed_large | snort_dot_star |
+| technique | commit | lines | independent | hashed | ours | hashed | et_mixed_large | snort_dot_star |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | weights only | c0be066 | | 117.5 | 43.2 | 114.9 | 72.8 | 53.4 | 86.1 |
 | a fingerprint dictionary per message | afd051a | 95 | 108.1 | 43.2 | 99.8 | 68.1 | 51.1 | 86.2 |
@@ -23,7 +23,7 @@ Bytes a state:
 
 Processor time in nanoseconds a state, as the range of three alternating runs on an overloaded Zen 5 machine:
 
-| commit | `workloads` | hashed | `own` | hashed |
+| commit | independent | hashed | ours | hashed |
 | --- | --- | --- | --- | --- |
 | c0be066 | 2,500-3,020 | 1,200-1,390 | 2,490-2,670 | 1,380-1,660 |
 | afd051a | 2,910-3,240 | 1,290-1,380 | 2,530-2,920 | 1,620-1,770 |
@@ -31,7 +31,7 @@ Processor time in nanoseconds a state, as the range of three alternating runs on
 | 0245672 | 2,860-3,760 | 1,390-1,500 | 2,190-2,830 | 1,750-1,900 |
 | 6b02118 | 3,340-3,760 | 1,280-1,540 | 2,780-3,050 | 1,750-2,010 |
 
-On 16 real machines of 2 cores, with 80 million states of `workloads/ids` and no jumps, in one run each:
+On 16 real machines of 2 cores, with 80 million states of independent `ids` and no jumps, in one run each:
 
 | variant | rounds, seconds | bytes a state |
 | --- | ---: | ---: |
@@ -40,15 +40,15 @@ On 16 real machines of 2 cores, with 80 million states of `workloads/ids` and no
 | all four techniques (6b02118) | 26.5 | 102 |
 | hash rounds | 23.3 | 94, and 7 more in verification |
 
-The rounds of `own/ids` took 45.0 s with all four techniques, and 58.9 s directly afterwards without them.
+The rounds of our `ids` took 45.0 s with all four techniques, and 58.9 s directly afterwards without them.
 
 ## Decision
 Hash rounds win by themselves, and the dictionary and the child indexes stay beside them.
 
 We first reverted all four (4c1e33a), because the network took under 5% of the wall time, and the techniques cost processor time.
 That was the wrong price. On 100 machines, each byte cost about 20 ns of processor time in TLS and the network tunnel, and a byte
-that is forwarded once costs twice that. So after hash rounds the first two techniques save 470 to 950 ns a state on `own/ids` for
-about 400, and 80 to 160 on `workloads/ids` for about 50. Without hash rounds, `own/ids` gains too, and `workloads/ids` breaks even.
+that is forwarded once costs twice that. So after hash rounds the first two techniques save 470 to 950 ns a state on our `ids` for
+about 400, and 80 to 160 on independent `ids` for about 50. Without hash rounds, our `ids` gains too, and independent `ids` breaks even.
 
 - **The dictionary needs the child indexes.** With block numbers, only the predecessors of one popular target share a fingerprint.
   With child indexes, "symbol 5 leads to the first child" is one fingerprint in every block. It also needs long messages. With 63
@@ -64,7 +64,7 @@ about 400, and 80 to 160 on `workloads/ids` for about 50. Without hash rounds, `
 
 ## Processor time
 The profile of a round is flat: a key passes through 15 loops, and none has more than 16% of the time. These are samples of `perf`
-from runs side by side, on `workloads/ids` with 8.6 million states, hash rounds and 2 ranks. None of the changes alters a block number.
+from runs side by side, on independent `ids` with 8.6 million states, hash rounds and 2 ranks. None of the changes alters a block number.
 
 | change | commit | function | before | after |
 | --- | --- | --- | ---: | ---: |
@@ -83,10 +83,10 @@ What failed:
   million states, so most states still share a block.
 
 ## Gather rounds
-`workloads/sink` labels one state in 256, so it never met the condition for a gather round. With 2 million states on 64 ranks, gathering
+Independent `sink` labels one state in 256, so it never met the condition for a gather round. With 2 million states on 64 ranks, gathering
 took 8,500 ns and 165 bytes a state, against 8,100 and 136 with the edge index (both with 6b02118). A cluster therefore keeps the index. In
 shared memory a lookup is one read, and round 1 now gathers if one state in 512 has a label. With 300,000 states on one thread, `minimize`
 took 0.52-0.62 s of processor time and 187 MB in place of 0.73-0.99 s and 332 MB.
 
-`workloads/counter` with 50 million states did the opposite on 16 machines: four gather rounds of 17 s each, and then the index in 14 s.
+Independent `counter` with 50 million states did the opposite on 16 machines: four gather rounds of 17 s each, and then the index in 14 s.
 It renumbers many states but gains two blocks a round. Gathering now continues only while the blocks multiply by 8, or are small.

@@ -113,7 +113,7 @@ On `378672f`, which has that fix, `long10004` and both overlap schedules passed 
 **A second model checked the replacement, and left it unchanged.** In the original failure B had not yet removed its former member.
 All four generators yield the same schedules as before, for 698 seeds each. Every progress check still runs, on the same nodes and with
 180 s, and a rejoin is now demanded after the last fault too. One thing is no longer demanded: a rejoin within the fraction of a second
-before the next fault. A postponement ends the stall after 8 s, before the product's timers of 20 s, so the reviewer also held it for 50 s
+before the next fault. A postponement ends the stall after 8 s, before the product's timers of 20 s, so that model also held it for 50 s
 with a pause and each kind of partition. All four runs passed.
 
 ## Wrong guesses
