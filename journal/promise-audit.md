@@ -1,13 +1,60 @@
 # Promise audit
 
-A model that wrote none of the product's code listed the promises, extended the [fault harness](../docs/testing.md#fault-harness) to
-the new code, and ran the checks below. **It found no wrong result and no lost job, and all 130 schedules passed.** The runs used
-commits from `8ea54b9` to `4c18137`, while the code was still changing, and none used real machines. "Script" is a test that is not
-in the repository. The audits of the previous release are in [their own file](promise-audit-0.1.0.md).
+Two models that wrote none of the product's code audited it. The first listed the promises, and extended the
+[fault harness](../docs/testing.md#fault-harness) while the code was still changing. The second repeated its checks with new seeds on the
+final code, **`c023afe`**, whose `src/` last changed in `e94042e`. **Neither found a wrong result or a lost job.** "Script" is a test that is
+not in the repository. The audits of the previous release are in [their own file](promise-audit-0.1.0.md).
 
-## Runs
+## Runs on the final code
 
-All shared a 32-core machine with other work, at load averages of 24 to 129.
+No run failed, and none was repeated. The local runs shared a 32-core machine, at load averages of up to 130.
+
+| run | extent | result |
+| --- | --- | --- |
+| the 16 named schedules; from seed 27480: 14 plain, 3 `burst`, 3 `long`, 5 `upgrade` | 153 faults | 41 passed |
+| from seed 27480: 3 `adjacent`, 2 `hash`, 1 `relay`, 5 `phase`, 2 `memory`; memory4-5 | 86 faults | 15 passed |
+| 5 `upgrade` seeds that stop all nodes during a job, because the five above made no job recompute | 15 faults | 5 passed |
+| the 9 mutations | one run each | all caught |
+| the 16 fuzzers | 40 s each | no finding |
+| script: public rule sets, foreign generators and irregular automata against a reference minimizer, in one process and on 3 nodes | 129 inputs; two had 8.6 million states | equal bytes and numbering |
+| the integration tests of upgrades, durability, memory, collisions, IPv6, slow links, access, recovery, transfers and cluster commands | 75 tests | all passed |
+
+The local histories have 603 jobs, 157 recoveries and 2,003 downloads. According to the nodes' traces, faults interrupted 13 epochs in a
+jump, 4 in hash rounds, 4 in reachability, 5 in the output and 11 in the verification. The last two overlap their storage
+operations with computing. Only the `phase` and `hash` schedules write traces. Of the 254 faults, 8 missed their trigger and came late.
+
+## Promises
+
+The evidence is from the final code.
+
+| promise | evidence | result |
+| --- | --- | --- |
+| A complete job is exactly minimal, verified and fully written | `download_bytes`, `early_download`; the reference minimizer; the mutations `wrong_merge` and `unrestored_history` | holds |
+| An accepted job is never lost | `job_retained`, `completion` | holds |
+| A job resumes from its committed round, also in hash rounds and jumps | `committed_round`, `resumed_round`; 107 local recoveries resumed above round 0 | holds |
+| Numbering and output are equal on any machines, with any memory | `result_fields`; the script, at 1 to 3 threads and on 3 nodes | holds |
+| No partial or wrong result without a majority | the same rules, under faults of most or all nodes | holds |
+| Final states and deletions are final; faults fail no job | `end_final`, `deletion_final`, `no_failure` | holds |
+| A name never returns the result of another input | `input_identity`: 320 local inputs with one changed label were refused. Script: two inputs that collide in the 64-bit checksum. | holds |
+| `input_digest` and `reachable_state_count` are right, and a stale part is refused | `result_fields`; the count comes from the expected state map. `test_transfer.py`. | holds |
+| Patterns that fail the first attempt do not fail the job | Script: such an input completes in attempt 2, with the numbering of `minimize` | holds |
+| Progress without a minority, a zone or an adjacent third | 60 local windows of `minority_progress`; 9 belong to `adjacent` schedules, of 11, 13 and 31 nodes | holds, **except** [after a reboot](promise-audit-0.1.0.md#findings), as before |
+| Durability after power loss, and empty, old or damaged disks | the schedules. Script: 12 results of 0.1.0 on 31 nodes, after the upgrade and the loss of the last 11 disks. | holds |
+| The status names lost jobs, and no others | `data_status`; `test_durability.py` | holds |
+| The status shows no false health | Script: 3 of 5 nodes killed; an unknown job's page; `fully_redundant` after an upgrade | holds |
+| A node stays within its memory, and the queue moves on | `memory_limit`, with 4 local recoveries for lack of memory and a peak of 112 of 135 MiB. Script: tries and chains peaked at 327 of 512 MiB. `test_memory.py`. | holds |
+| A stalled job gives its reason, and resumes by itself | `stall_reason`, in `stalled_job`; the mutation `no_stall_reason` | holds |
+| Jobs keep their order, and an interrupted job resumes | `queue_order`; 8 local preemptions under the rules above; `test_recovery.py` | holds |
+| An upgrade from 0.1.0 keeps results, uploads and jobs; versions do not mix | 10 local upgrades under load, 4 of them node by node; 5 jobs recomputed; `test_upgrade.py` with both programs | holds |
+| Files are neither misread nor miswritten | Script: 19 cases of text formats, directories and hosts files; colliding outputs, modes and symbol names | holds |
+| The read-only token changes nothing; a rotation fails no client; etcd accepts only its cluster | the authors' `test_access.py` and `test_cluster_commands.py` | holds |
+| Slow links and IPv6 work | `test_slow_link.py`, `test_ipv6.py` | holds |
+| 2 billion states in 60 s; 4.29 billion states; 1,000 nodes; 10 s for a lost machine; deep inputs; 400 uploaders | see [performance.md](../docs/performance.md) | not checked |
+| A random 10% of 400 nodes may fail; commits lag by at most 2 s; etcd's space alarm and `cluster recover`; cgroup limits | the authors' tests, and the earlier audits | not checked |
+
+## Runs of the first audit
+
+All were local, at load averages of 24 to 129. All 130 schedules passed.
 
 | run | commits | extent | result |
 | --- | --- | --- | --- |
@@ -21,43 +68,19 @@ All shared a 32-core machine with other work, at load averages of 24 to 129.
 | script: public rule sets, foreign generators and irregular automata against a reference minimizer, in one process and on 3 nodes | `96fec57`, `4c18137` | 162 and 227 inputs; two of each had 8.6 million states | equal bytes and numbering |
 
 The histories have 1,940 jobs, 315 recoveries and 6,562 downloads. According to the nodes' traces, faults interrupted 16 epochs in a
-jump, 10 in hash rounds, 2 in reachability, 8 in the output and 12 in the verification. The last two overlap their storage
-operations with computing. Only the `phase` and `hash` schedules write traces.
-
-## Promises
-
-| promise | evidence | result |
-| --- | --- | --- |
-| A complete job is exactly minimal, verified and fully written | `download_bytes`, `early_download`; the reference minimizer; the mutations `wrong_merge` and `unrestored_history` | holds |
-| An accepted job is never lost | `job_retained`, `completion` | holds |
-| A job resumes from its committed round, also in hash rounds and jumps | `committed_round`, `resumed_round`; 144 of the 244 recoveries after the first run resumed above round 0 | holds |
-| Numbering and output are equal on any machines, with any memory | `result_fields`; the script, at 1 to 3 threads and on 3 nodes | holds |
-| No partial or wrong result without a majority | the same rules, under faults of most or all nodes | holds |
-| Final states and deletions are final; faults fail no job | `end_final`, `deletion_final`, `no_failure` | holds |
-| A name never returns the result of another input | `input_identity`: 551 inputs with one changed label were refused. Script: two inputs that collide in the 64-bit checksum. | holds |
-| `input_digest` and `reachable_state_count` are right | `result_fields`; the count comes from the expected state map | holds |
-| Patterns that fail the first attempt do not fail the job | Script: such an input completes in attempt 2, with the numbering of `minimize` | holds |
-| Progress without a minority, a zone or an adjacent third | 133 windows of `minority_progress`, of which 27 lacked an adjacent third of 11 to 31 nodes | holds, **except** [after a reboot](promise-audit-0.1.0.md#findings), as before |
-| Durability after power loss, and empty, old or damaged disks | the schedules. Script: 12 results of 0.1.0 on 31 nodes, after the upgrade and the loss of the last 11 disks. | holds |
-| The status names lost jobs, and no others | `data_status`; `test_durability.py` | holds |
-| The status shows no false health | Script: 3 of 5 nodes killed; an unknown job's page | holds, **except** for the [first finding](#findings) |
-| A node stays within its memory, and the queue moves on | `memory_limit`, with 14 recoveries for lack of memory. Script: tries and chains peaked at 347 of 512 MiB. `test_memory.py`. | holds |
-| A stalled job gives its reason, and resumes by itself | `stalled_job`; the mutation `no_stall_reason` | holds |
-| Jobs keep their order, and an interrupted job resumes | `queue_order`; 26 preemptions under the rules above | holds |
-| An upgrade from 0.1.0 keeps results, uploads and jobs | 11 upgrades under load, 4 of them node by node; 7 jobs recomputed; `test_upgrade.py` with both programs | holds |
-| Files are neither misread nor miswritten | Script: 19 cases of text formats, directories and hosts files; colliding outputs, modes and symbol names | holds |
-| Slow links and IPv6 work | `test_slow_link.py`, `test_ipv6.py` | holds |
-| 2 billion states in 60 s; 4.29 billion states; 1,000 nodes; 10 s for a lost machine; deep inputs; 400 uploaders | see [performance.md](../docs/performance.md) | not checked |
-| A random 10% of 400 nodes may fail; commits lag by at most 2 s; credentials; etcd's space alarm and `cluster recover`; cgroup limits | the authors' tests, and the earlier audits | not checked |
+jump, 10 in hash rounds, 2 in reachability, 8 in the output and 12 in the verification.
 
 ## Findings
 
-- **After an upgrade, `fully_redundant` is true too early.** On 31 nodes it was true for about 4 s while 5 to 8 voters were still
-  among the first 11 nodes, whose loss would have stopped the cluster. The flag does not wait for the voters to move. Open on `4c18137`.
+All are from the first audit.
+
+- After an upgrade, `fully_redundant` was true too early. On 31 nodes it was true for about 4 s while 5 to 8 voters were still
+  among the first 11 nodes, whose loss would have stopped the cluster. Fixed in `0d33b4f`. On the final code the flag turned true
+  after 6 s, with the last move of a voter, and none of its 203 true readings came too early.
 - `cluster status` exited with 0 for some seconds after 3 of 5 nodes were killed, although it listed them as silent. Fixed on `508534c`.
 - Clang 14 could not compile three range views, so four fuzzers could not be built. Fixed on `b368176`.
 - A job whose checkpoint is unreadable stalls even if its input is intact, and no status but its `reason` shows the loss. This needs a
-  loss beyond the tolerance, and [storage.md](../docs/storage.md#unreadable-jobs) states it. Found by reading.
+  loss beyond the tolerance, and [storage.md](../docs/storage.md#unreadable-jobs) states it. Found by reading. **Open.**
 
 ### Defects of the harness
 
@@ -79,8 +102,11 @@ operations with computing. Only the `phase` and `hash` schedules write traces.
 | `RejectsSavedDigestThatDiffersFromPieces` | none | The digest is no longer saved, but summed from the pieces. |
 | the tests of forwarding, datagrams, the asynchronous search, a jump's cutoff and malformed jump records | tests of the new search and jumps | Their code is gone. |
 | `test_page_shows_jobs_and_nodes` failed on any console message | It fails on security messages. | Slightly weaker: a script error shows only if it breaks the test of the refresh. |
+| `DeletedJobFreesSpaceAndBecomesUnreadable` | It first waits until the node has stored something (`65e1ecd`). | Stricter. An empty node passed for one that had deleted, and no assertion changed. |
+| `ResumesHashRoundsWithTheSameNumbering`, `MinimizesDeepAutomataWithForcedJumps` | the same, with further inputs (`41dc80d`) | Yes. All earlier inputs are still checked. The required counts of passes and jumps are unchanged, but the new inputs now help to reach them. |
+| the check of `discard_epoch` | none | The function is gone; only that test called it. |
 
-The other changed assertions, up to `508534c`, follow intended changes of behavior.
+The other changed assertions, up to `c023afe`, follow intended changes of behavior or wording.
 
 ## Weaknesses of the harness
 
