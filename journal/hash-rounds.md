@@ -59,6 +59,9 @@ On 16 machines, by themselves, with weights in every row:
 | | 16 | 63.2 | 134, 29 | 101.8 |
 | | 64 (automatic) | 28.1 | 106, 35 | 61.5 |
 
+The runs of the independent input, and perhaps others in this table, had the first speed probe, which gave less work to the fastest
+machines ([waiting.md](waiting.md#what-to-measure)). Their seconds are therefore rough; the bytes do not depend on it.
+
 **Wrong guess:** the network would limit a hash round. On 16 machines it takes 0.17 s, of which the network has under 0.01. A rank
 computes for 0.077 s, and the slowest one twice as long.
 

@@ -1,5 +1,7 @@
 # From 16 to 400 machines
 
+This entry ends with release 0.1.0; [sixty-seconds.md](sixty-seconds.md) continues it.
+
 All runs are `ids` as edge lists on virtual machines with 2 cores and 8 GiB, one run each. Most rows combine several
 changes, because a run of 400 machines costs about 60 core-hours. From bbba31a on, the builds also logged each collective
 operation.
