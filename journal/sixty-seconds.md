@@ -20,7 +20,7 @@ The rounds of 80 million states on 16 machines, as seconds and bytes a state:
 - On 16 machines, jumps by themselves gain nothing on `ids`, because a small round is cheap there. They pay on 400 machines: one jump
   of 16 s and a few rounds replace 547 rounds of 97 s.
 - Whole jobs on the same 16 machines: 81.3 s with 0.1.0 and 57.8 s now for our `ids`; 94.5 s and 52 s for the independent input.
-  `baseline` was not run again; it took 82 s for 50 million states of our `ids` ([scaling.md](scaling.md)), which now take 39 s as tables.
+  `baseline` was not run again. Its successor took 82 s for 50 million states of our `ids` ([scaling.md](scaling.md)), which now take 39 s as tables.
 - [verification-cost.md](verification-cost.md), [reachability.md](reachability.md) and [waiting.md](waiting.md) have the gains of the
   other changes. Verification did not get faster on 400 machines (28.9 s against 23.9 for `ids`): it now also checks 64 hash rounds and a jump.
 
@@ -59,12 +59,9 @@ The difference is waiting. Each operation ends with its slowest rank, which take
 The 51 s of rounds are 8 s for rounds 0 and 1, about 17 s for 64 hash rounds, 16 s for the jump's 118 operations, and the rest
 for pass boundaries and ordinary rounds.
 
-**Wrong guess:** halving the bytes and removing the late rounds would reach about 75 s. Bytes fell from 416 to 284 and from 453 to 213 a
-state, but the wide rounds of our `ids` only changed their kind of waiting.
-
 ## Faults
 - Killing the coordinator and one more node after 40 s cost 17 to 23 s against the two undisturbed runs, where the target is 10 s.
-  The job resumed from round 40. We meant to kill only the coordinator; the script matched a second node's log.
+  The job resumed from round 40. We meant to kill only the coordinator, but the script killed every node that had ever been one.
 - **The cost of cutting off 30% of the machines is not measured.** We drew 120 machines so that the other 280 would keep five of
   the nine voters, but from an outdated list: a voter had been replaced after the kill. The 120 machines held five voters and replaced
   the other four. The 280 stalled, and returned nothing wrong. We ended the run without healing the cut. Read the voters directly
