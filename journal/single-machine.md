@@ -106,7 +106,7 @@ and range of three alternating runs; three one-thread jobs ran at once.
 
 The host was oversubscribed for half of the final comparison with the peer, at 1d1e181. With all files on tmpfs, that run gave 2.14
 on one thread and only 4.2 on 16. Taking the samples from an undisturbed repetition on ext4, and four 16-thread times from the run
-above, gives 2.06 and 11. That selects among runs, so the [manual](../docs/single-machine.md) has one later, complete series instead:
+above, gives 2.06 and 11. That selects among runs, so the manual of 0.1.0 had one later, complete series instead:
 2.19 and 7.7, with four rows disturbed by the host.
 
 ## Why 16 threads miss their target
@@ -143,3 +143,88 @@ item of the whole profile is the kernel's zeroing of new pages, at 12%. These di
 On the 12 samples, one thread took 1.17 times the processor time of 0.1.0 after the distance jumps and weights arrived, and 1.07 times with
 `--jumps off` (medians of three alternating runs, on a saturated machine). The worst were the bounded repeats, at 1.4 and 1.7. A small round
 costs almost nothing in one process, so a jump often costs more than the rounds that it saves.
+
+## c023afe against 0.1.0
+**`minimize` became slower on rule sets, and faster on most deep inputs.** The peer, c023afe and 0.1.0 (bf32996) ran in turn on each
+input, three times, with every digest checked. The [manual](../docs/single-machine.md) has the method and the times of c023afe. The virtual
+cores waited under 1 s for the host in each pass. This is the time of c023afe over that of 0.1.0, as the geometric mean of the medians
+and the range of the three passes:
+
+| inputs | 1 thread | 16 threads | 0.1.0 against the peer: 1, 16 threads |
+| --- | --- | --- | --- |
+| 12 rule sets | 1.18 (1.17-1.21) | 1.14 (1.14-1.18) | 1.71, 6.0 |
+| 11 from `dfamin generate` | 1.22 (1.20-1.22) | 1.07 (1.05-1.10) | 2.02, 6.6 |
+| 7 from an independent generator | 0.90 (0.86-0.91) | 0.98 (0.94-1.00) | 1.61, 5.8 |
+| all 30 | 1.12 (1.10-1.13) | 1.07 (1.07-1.10) | 1.79, 6.2 |
+| 6 deep inputs of 1M states | 0.73 (0.72-0.73) | 0.55 (0.52-0.57) | 1.09, 2.6 |
+
+| input, states | 0.1.0, 1 thread, ms | new / old | 0.1.0, 16 threads, ms | new / old |
+| --- | --- | ---: | --- | ---: |
+| ET Open contents, 270k | 480 (458-487) | 1.09 | 110 (110-110) | 1.10 |
+| ET Open anchored, 29k | 34 (33-47) | 1.12 | 27 (27-30) | 1.07 |
+| Snort dot-star, 736k | 1142 (1087-1199) | 1.02 | 202 (185-239) | 1.10 |
+| Snort bounded repeats, 2.4M | 1706 (1637-1718) | 1.44 | 399 (349-400) | 1.48 |
+| L7-filter, 368k | 447 (398-501) | 0.96 | 84 (83-90) | 1.30 |
+| Zeek long offset, 65k | 83 (77-110) | 1.40 | 55 (52-71) | 1.02 |
+| Snort contents, 46k | 107 (83-112) | 0.98 | 42 (40-43) | 1.10 |
+| Zeek protocols, 149k | 143 (136-155) | 1.32 | 79 (78-79) | 0.86 |
+| ET Open dot-star, 725k | 837 (822-857) | 0.99 | 151 (140-154) | 1.09 |
+| ET Open bounded repeats, 896k | 976 (927-1030) | 1.24 | 235 (209-255) | 1.14 |
+| ET Open mixed, 619k | 959 (944-1085) | 1.20 | 197 (179-208) | 1.06 |
+| ET Open mixed, 2.2M | 3442 (3354-3561) | 1.53 | 595 (521-635) | 1.51 |
+| `ids`, 100k | 225 (196-226) | 0.99 | 68 (58-71) | 0.96 |
+| `ids`, 300k, hashed | 705 (700-790) | 1.35 | 179 (142-186) | 1.40 |
+| `ids`, 500k, interleaved, reduction 4 | 1032 (1003-1376) | 1.36 | 219 (193-255) | 1.68 |
+| `ids`, 1M, depth-first, reduction 100 | 852 (839-931) | 1.88 | 163 (137-166) | 1.69 |
+| `mixed`, 100k, breadth-first, depth 5,000 | 152 (145-176) | 0.89 | 118 (93-123) | 0.51 |
+| `mixed`, 300k, hashed, reduction 10 | 351 (335-371) | 1.54 | 125 (114-149) | 1.09 |
+| `sink`, 200k | 400 (386-400) | 1.02 | 98 (82-112) | 0.99 |
+| `random`, 500k, reduction 1,000 | 580 (565-600) | 1.04 | 149 (138-163) | 0.83 |
+| `counter`, 500k, reduction 20 | 343 (327-454) | 1.40 | 145 (140-148) | 1.24 |
+| `literal`, 300k | 379 (355-532) | 1.44 | 145 (142-165) | 1.03 |
+| `layered`, 300k, reduction 3 | 1518 (1490-2042) | 0.91 | 356 (305-363) | 0.92 |
+| IDS rules, 100k | 175 (149-212) | 0.86 | 54 (49-62) | 1.09 |
+| IDS rules, 1M | 1754 (1563-1779) | 0.86 | 311 (289-323) | 0.93 |
+| sink, 300k | 728 (719-878) | 0.70 | 176 (164-179) | 0.80 |
+| random, 200k | 343 (337-380) | 1.02 | 97 (85-103) | 0.95 |
+| random, 500k, reduction 2,500 | 511 (503-567) | 1.06 | 143 (128-147) | 0.90 |
+| copies with one distant difference, 300k | 943 (892-986) | 1.09 | 226 (217-269) | 2.79 |
+| chain with back edges, 200k, depth 10,000 | 1226 (1167-1286) | 0.79 | 634 (634-676) | 0.45 |
+| `ids`, 1M | 1957 (1941-2031) | 1.13 | 295 (294-342) | 1.32 |
+| `mixed`, 1M | 1454 (1379-1455) | 0.77 | 787 (679-813) | 0.38 |
+| chain with back edges, 1M | 7306 (7142-8828) | 0.74 | 3290 (3253-3610) | 0.45 |
+| counter with dense labels, 1M | 8146 (8064-10384) | 0.76 | 2581 (2579-2652) | 0.41 |
+| lattice, 1M | 9885 (9181-10683) | 0.78 | 4495 (4090-4740) | 0.76 |
+| `fibonacci`, 1M | 2465 (2407-2495) | 0.38 | 2419 (2244-2610) | 0.38 |
+
+The targets of 2.5 times the peer on one thread and 12 times on 16, and of being slower on no input, are missed. The inputs that
+lost most are those that now jump. In the series below, the rounds took 39 to 41% of one thread's time on the 30 inputs (0.1.0: 33 to
+34%), verification 19%, reading 12%, the index 12% and writing 6%. On 16 threads the rounds took 42 to 46% and verification 16 to 17%.
+The peak memory of one thread on ET Open mixed with 2.2M states rose from 357 to 964 MiB, and on Snort bounded repeats from 323 to 481.
+
+### A series that the host disturbed
+We ran this one first. It alternated whole passes of the two versions instead of single processes, and the virtual cores waited 51, 249
+and 241 s for the host in the passes of c023afe, but 0.2, 0.5 and 199 s in those of 0.1.0. That compares hosts rather than versions, so we
+repeated it as above. Its worst runs show what lost cores cost:
+
+| input | c023afe, 1 thread, s | c023afe, 16 threads, s | 0.1.0, 16 threads, s |
+| --- | --- | --- | --- |
+| lattice, 1M | 7.7, 9.9, 11.6 | 3.4, 33.2, 17.0 | 4.0, 4.2, 6.2 |
+| lattice, 1M, `--jumps off` | 7.1, 8.1, 7.8 | 3.3, 31.3, 34.0 | 3.5, 3.7, 3.4 |
+| `mixed`, 300k, hashed, reduction 10 | 0.69, 0.47, 0.66 | 2.15, 0.14, 3.38 | 0.10, 0.12, 0.14 |
+| `fibonacci`, 1M | 0.83, 1.12, 1.07 | 0.86, 1.65, 0.97 | 2.2, 2.4, 2.4 |
+| ET Open contents | 0.54, 0.50, 0.52 | 0.11, 0.13, 0.12 | 0.10, 0.09, 5.11 |
+
+The check for a saturated machine cannot see the host's load, so 16 threads can still be slower than one.
+
+### The main job on 8 local nodes
+The job of `bench/main_job.py --seed 4171 --directory /dev/shm`, with the same input for all versions, which ran in turn on new clusters.
+The virtual cores waited 19, 1 and 9 s for the host in the three passes.
+
+| version | seconds | rounds | rounds, s | verification, s | MB sent per node: mean, busiest |
+| --- | --- | ---: | --- | --- | --- |
+| `baseline` (a951e53) | 7.96, 6.56, 7.93 | 594 | 4.21, 3.20, 4.11 | 1.60, 1.40, 1.71 | 264, 280 |
+| 0.1.0 | 6.02, 4.60, 5.08 | 594 | 3.28, 2.19, 2.48 | 1.13, 0.97, 1.01 | 219, 232 |
+| c023afe | 4.91, 4.48, 4.89 | 41 | 2.04, 1.86, 2.01 | 1.19, 1.10, 1.20 | 185, 200 |
+
+The gain over 0.1.0 lies within its range: rounds are cheap on loopback, and verification is slower.
