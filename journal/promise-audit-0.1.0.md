@@ -58,16 +58,16 @@ jobs. The last two columns are seconds from the start of the fault. The last two
 ## Targets
 
 The audit did not repeat these measurements, which precede the changes of [overload.md](overload.md). The figures, single runs, are in
-[performance.md](../docs/performance.md).
+[scaling.md](scaling.md#results-of-release-010).
 
 | target | according to that page |
 | --- | --- |
-| 2 billion states on 400 machines in 5 minutes, also with 10% of them cut off | [met](../docs/performance.md#clusters) |
-| 1,000 nodes | [met](../docs/performance.md#clusters), on 100 machines |
-| 4.29 billion states | **not shown**; the [largest run](../docs/performance.md#clusters) has about half as many |
-| a round on 400 machines in 90 ms, or 30 ms with few changes | [met](../docs/performance.md#deep-automata), but **missed** directly after the large job |
-| 50,000 rounds in at most twice the time of a shallow input | [met](../docs/performance.md#deep-automata) |
-| a lost machine costs at most 15 s | [met](../docs/performance.md#clusters) |
+| 2 billion states on 400 machines in 5 minutes, also with 10% of them cut off | [met](scaling.md#results-of-release-010) |
+| 1,000 nodes | [met](scaling.md#results-of-release-010), on 100 machines |
+| 4.29 billion states | **not shown**; the [largest run](scaling.md#results-of-release-010) has about half as many |
+| a round on 400 machines in 90 ms, or 30 ms with few changes | [met](scaling.md#results-of-release-010), but **missed** directly after the large job |
+| 50,000 rounds in at most twice the time of a shallow input | [met](scaling.md#results-of-release-010) |
+| a lost machine costs at most 15 s | [met](scaling.md#results-of-release-010) |
 
 ## Findings
 

@@ -119,3 +119,32 @@ downloads took 1.2 to 1.9 s.
 - The first pair of `layered` jobs on the last 400 machines hit our own time limits and was cancelled, so the 34 and 131 ms in the
   docs come from unverified jobs.
 - In one run the partition of 40 machines came after the job had ended. It is the row with only the coordinator killed.
+
+## Results of release 0.1.0
+Single runs, except where a range is given.
+
+| input | states | machines | seconds | MB sent per node after upload: mean, busiest | peak MB per node: mean, largest |
+| --- | ---: | ---: | ---: | --- | --- |
+| `ids`, 1.5 TB | 2 billion | 400 | **205** | 2,078, 2,289 | 1,582, 1,753 |
+| the same, coordinator killed | 2 billion | 400 | 212 | 2,136, 2,360 | 1,596, 1,743 |
+| the same, and later 40 machines cut off | 2 billion | 400 | 234 | 2,280, 2,566 | 1,595, 1,720 |
+| `ids` | 80 million | 16 | 61 | 1,103, 1,134 | 1,497, 1,528 |
+| the same, one node killed | 80 million | 16 | 74 | 1,190, 1,217 | 1,632, 1,684 |
+| the same, one node paused | 80 million | 16 | 74 | 1,220, 1,249 | 1,673, 1,722 |
+| `ids` | 300 million | 100 | 85 | 962, 1,077 | 953, 1,068 |
+| the same on 1,000 nodes | 300 million | 100 | 324 | 255, 332 | 193, 314 |
+| `sink` | 300 million | 100 | 176 | 2,700, 2,726 | 1,771, 1,854 |
+| `random` | 300 million | 100 | 259 | 5,127, 5,180 | 1,904, 1,945 |
+| `ids --symbols 4`, as tables | 2.25 billion | 42 of 8 cores | 225 | 13,143, 13,340 | 9,064, 9,278 |
+
+| input | cluster | result |
+| --- | --- | --- |
+| `counter`, 50 million states, depth 10 / 50,000 | 16 machines | 34 / 21 s |
+| `literal`, 50 million states, depth 10 / 50,000 | 16 machines | 57 / 24 s |
+| `random` / `cycle`, 10 million states | 8 nodes on 32 cores | 15.5 (15.4-18.1) / 3.5 (3.5-3.6) s |
+| `layered --states 400000 --depth 50000` | 8 nodes on 32 cores | 0.28 (0.26-0.44) ms a round, all phases |
+| the same with `--jumps off` | 8 nodes on 32 cores | 0.30 (0.25-1.10) ms |
+| `layered --states 8000 --depth 1000` | 400 machines | 26 ms a round, reachability included |
+| `layered --states 500000 --depth 100 --symbols 80`: 5,000 changes a round | 400 machines | 37 ms a round, reachability included |
+
+Directly after the 2-billion-state job, the last two rows took 34 and 131 ms a round, in jobs that were not run to their end.

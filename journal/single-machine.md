@@ -228,3 +228,6 @@ The virtual cores waited 19, 1 and 9 s for the host in the three passes.
 | c023afe | 4.91, 4.48, 4.89 | 41 | 2.04, 1.86, 2.01 | 1.19, 1.10, 1.20 | 185, 200 |
 
 The gain over 0.1.0 lies within its range: rounds are cheap on loopback, and verification is slower.
+
+The jump causes the regression on `et_mixed_large`. In one run each on a busy machine, one thread took 8.0 s of processor time and
+960 MiB, and 4.7 s and 384 MiB with `--jumps off`.
