@@ -23,9 +23,37 @@ The local histories have 603 jobs, 157 recoveries and 2,003 downloads. According
 jump, 4 in hash rounds, 4 in reachability, 5 in the output and 11 in the verification. The last two overlap their storage
 operations with computing. Only the `phase` and `hash` schedules write traces. Of the 254 faults, 8 missed their trigger and came late.
 
+### On real machines
+
+15 servers of 2 cores had no zones. Three clients and three observers recorded the histories on a further machine, with the harness's
+clients and checker. The expected results were computed on another machine. Each run was made once, and **none has a violation**.
+
+| run | faults | jobs | recoveries | downloads |
+| --- | --- | ---: | ---: | ---: |
+| 9 minutes of jobs with priorities, of up to 8.4 million states | see the next table | 62 | 50; 38 after a preemption | 215 |
+| upgrade from 0.1.0 during a job, which recomputed | then nodes 0 to 4, five of the former voters, lose power for 40 s and return with empty disks | 22 | 3 | 68 |
+| that cluster with 135 MiB a node; the peak was 121 MiB | a power loss; nodes 5 to 9 cut off for 10 s | 15 | 5; 1 for lack of memory | 52 |
+
+| fault of the first run | duration | first new job downloaded after |
+| --- | ---: | ---: |
+| the coordinator loses power | 40 s | 32 s |
+| 10 kills, each when the status showed hash rounds, a jump, reachability, the output or the verification | 3 s | not required |
+| nodes 0 to 4 cut off | 60 s | 16 s |
+| nodes 5 to 9 paused | 60 s | 17 s |
+| nodes 10 to 14 lose power, and return with empty disks | 60 s | 32 s |
+| one disk at 10 operations a second, and 10% packet loss at another node | 35 s | not required |
+| three sides of five nodes; `cluster status` exits with 1 | 25 s | not required |
+| all servers lose power | 3 s | not required |
+| nodes 3 to 7 cut off in one direction | 35 s | not required |
+
+These times include the wait behind earlier jobs; after the upgrade it was 33 s. Faults and preemptions together interrupted 19 epochs in a
+jump, 2 in hash rounds, 3 in reachability and 5 in the verification. None ended in the output: it was over before the kills took effect. Five further
+kills found no job in their step. A power loss dropped the unsynced writes but kept the kernel running, so the script changed
+the recorded boot ID to simulate the reboot.
+
 ## Promises
 
-The evidence is from the final code.
+The evidence is from the final code. The named rules were checked locally and on real machines, except that no job stalled on the latter.
 
 | promise | evidence | result |
 | --- | --- | --- |
@@ -72,8 +100,10 @@ jump, 10 in hash rounds, 2 in reachability, 8 in the output and 12 in the verifi
 
 ## Findings
 
-All are from the first audit.
+The second audit found one inaccuracy, and the first audit the others.
 
+- When an upgrade discards a checkpoint, the job's entry in `recoveries` still names the committed round as `resumed_from_round`,
+  although the job recomputes from its input. `attempt` does rise. Seen on real machines. **Open.**
 - After an upgrade, `fully_redundant` was true too early. On 31 nodes it was true for about 4 s while 5 to 8 voters were still
   among the first 11 nodes, whose loss would have stopped the cluster. Fixed in `0d33b4f`. On the final code the flag turned true
   after 6 s, with the last move of a voter, and none of its 203 true readings came too early.
