@@ -3,20 +3,35 @@
 namespace dfamin {
 namespace {
 
+constexpr const char* kContentName = "rows";
 /// Each batch waits for its slowest range, so it must be large.
 constexpr std::uint64_t kReadBatchBytes = 128 << 20;
+/// What the phases need beside the rows and the edge index, when none of them economizes.
+constexpr std::uint64_t kAmpleBytesPerState = 200;
 
-std::vector<SharedBytes> read_with_progress(const Shard& shard, std::span<const PieceLocation> pieces) {
-  std::vector<SharedBytes> contents;
+/// Rows are only read in sequence, so they are the first data to leave memory.
+bool can_hold_rows(const Shard& shard, std::uint64_t byte_count) {
+  return byte_count <= shard.memory.get_spare_bytes(kAmpleBytesPerState * shard.local_state_count);
+}
+
+std::vector<LoadedPiece> read_with_progress(const Shard& shard, std::span<const PieceLocation> pieces) {
+  std::uint64_t total_bytes = 0;
+  for (const PieceLocation& piece : pieces) total_bytes += piece.range.size;
+  ScratchWriter writer(can_hold_rows(shard, total_bytes) ? nullptr : shard.memory.scratch_space,
+                       kContentName);
+  const std::uint64_t batch_bytes = std::min(kReadBatchBytes, shard.memory.budget_bytes / 16 + 1);
+  std::vector<LoadedPiece> loaded;
   for (std::size_t end = 0; end < pieces.size();) {
     const std::size_t first = end;
     shard.report_step({"reading rows", first, pieces.size()});
-    for (std::uint64_t bytes = 0; end < pieces.size() && bytes < kReadBatchBytes; ++end)
+    for (std::uint64_t bytes = 0; end < pieces.size() && bytes < batch_bytes; ++end)
       bytes += pieces[end].range.size;
-    std::ranges::move(read_pieces(shard.store, pieces.subspan(first, end - first)),
-                      std::back_inserter(contents));
+    for (SharedBytes& content : read_pieces(shard.store, pieces.subspan(first, end - first))) {
+      const PieceLocation& piece = pieces[loaded.size()];
+      loaded.emplace_back(Piece{piece.first_state, piece.row_count, std::move(content)}).spill_bytes(writer);
+    }
   }
-  return contents;
+  return loaded;
 }
 
 }  // namespace
@@ -38,7 +53,7 @@ std::vector<ChunkBatch> plan_batches(const Shard& shard, std::uint32_t first_chu
 
 void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
   symbol_count_ = shard.shape.symbol_count;
-  const auto get_chunk_start = [&](const PieceLocation& piece) {
+  const auto get_chunk_start = [&](const auto& piece) {
     return piece.first_state >> shard.chunk_bits << shard.chunk_bits;
   };
   absl::erase_if(pieces_, [&](const auto& entry) {
@@ -47,12 +62,8 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
   std::vector<PieceLocation> missing = locate_owned_pieces(shard, dataset);
   std::erase_if(missing,
                 [&](const PieceLocation& piece) { return pieces_.contains(get_chunk_start(piece)); });
-  std::vector<SharedBytes> contents = read_with_progress(shard, missing);
-  for (std::size_t index = 0; index < missing.size(); ++index) {
-    const PieceLocation& piece = missing[index];
-    pieces_[get_chunk_start(piece)].emplace_back(
-        Piece{piece.first_state, piece.row_count, std::move(contents[index])});
-  }
+  for (LoadedPiece& piece : read_with_progress(shard, missing))
+    pieces_[get_chunk_start(piece)].push_back(std::move(piece));
 
   // Each rank samples one chunk. The lower bound limits the harm of a sample that is not typical.
   std::uint64_t patch_count = 0;
@@ -63,6 +74,22 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
   const std::uint64_t lower_bound = std::uint64_t{symbol_count_ / 16 + 1} << shard.chunk_bits;
   patches_per_chunk_ =
       std::max(all_reduce_value(shard.communicator, patch_count) / shard.rank_count, lower_bound);
+}
+
+void InputRows::release_memory(const Shard& shard, std::uint64_t index_bytes) {
+  if (can_hold_rows(shard, get_memory_bytes() + index_bytes)) return;
+  ScratchWriter writer(shard.memory.scratch_space, kContentName);
+  for (const Chunk& chunk : shard.chunks) {
+    for (LoadedPiece& piece : pieces_.at(chunk.first_state)) piece.spill_bytes(writer);
+  }
+}
+
+std::uint64_t InputRows::get_memory_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [chunk_start, pieces] : pieces_) {
+    for (const LoadedPiece& piece : pieces) byte_count += piece.encoded.bytes.size();
+  }
+  return byte_count;
 }
 
 std::vector<LoadedPiece> InputRows::take_pieces() {

@@ -20,7 +20,7 @@ std::vector<ChunkBatch> plan_batches(const Shard& shard, std::uint32_t first_chu
                                      std::uint64_t chunks_per_rank);
 
 /// The input rows of one rank, held in their stored form and decoded on demand. They were validated
-/// when they were stored.
+/// when they were stored. If memory is short they are in a scratch file, and reads throw ScratchError.
 class InputRows {
  public:
   /// Collective. Reads the chunks of `shard` that are not held yet, and drops all others.
@@ -48,13 +48,20 @@ class InputRows {
     }
   }
 
-  /// Returns the encoded rows at the start of `chunk`, which are valid until load_chunks.
+  /// Returns the encoded rows at the start of `chunk`, or nothing if they are not in memory. They are valid
+  /// until load_chunks or release_memory.
   ByteSpan get_first_piece(const Chunk& chunk) const {
     return pieces_.at(chunk.first_state)[0].encoded.bytes;
   }
 
   /// The result is valid until the next call.
   const DenseRows& unpack_chunk(const Chunk& chunk);
+
+  /// Moves the rows to a scratch file, unless memory is ample even with an edge index of `index_bytes`.
+  void release_memory(const Shard& shard, std::uint64_t index_bytes);
+
+  /// The size of the rows that are in memory.
+  std::uint64_t get_memory_bytes() const;
 
   /// Returns all pieces in ascending order, and leaves none.
   std::vector<LoadedPiece> take_pieces();
@@ -70,8 +77,8 @@ class InputRows {
  private:
   template <typename Decode, typename Visit>
   void visit_decoded_pieces(const Chunk& chunk, Decode decode, Visit& visit) {
-    for (const Piece& piece : pieces_.at(chunk.first_state)) {
-      decode(piece.encoded.bytes, symbol_count_, packed_piece_);
+    for (const LoadedPiece& piece : pieces_.at(chunk.first_state)) {
+      decode(piece.read_bytes().bytes, symbol_count_, packed_piece_);
       visit(piece.first_state, std::as_const(packed_piece_));
     }
   }

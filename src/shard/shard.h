@@ -9,6 +9,7 @@
 #include "collective/collectives.h"
 #include "shard/execution_profile.h"
 #include "shard/placement.h"
+#include "shard/rank_memory.h"
 #include "shard/step.h"
 
 namespace dfamin {
@@ -40,6 +41,7 @@ struct Shard {
   unsigned chunk_bits;
   std::vector<Chunk> chunks;  ///< Ascending. May be empty.
   StateId local_state_count = 0;
+  RankMemory memory;
   std::function<void(const Step&)> report_step = [](const Step&) {};  ///< Does not block or communicate.
 };
 

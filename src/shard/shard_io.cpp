@@ -27,7 +27,16 @@ std::uint64_t hash_piece(const Piece& piece) {
 
 LoadedPiece::LoadedPiece(Piece piece) : Piece(std::move(piece)), hash(hash_piece(*this)) {}
 
-bool LoadedPiece::is_intact() const { return hash == hash_piece(*this); }
+bool LoadedPiece::is_intact() const { return spilled || hash == hash_piece(*this); }
+
+void LoadedPiece::spill_bytes(ScratchWriter& writer) {
+  if (spilled) return;
+  std::optional<ScratchRecord> record = writer.append_record(encoded.bytes);
+  // The checksums of the record replace `hash`. A changed piece stays, for the verifier to reject.
+  if (!record || !is_intact()) return;
+  spilled = std::move(record);
+  encoded = {};
+}
 
 std::vector<std::vector<PieceLocation>> distribute_pieces(
     const Shard& shard, std::span<const Dataset* const> datasets,

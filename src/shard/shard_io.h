@@ -10,14 +10,23 @@
 
 namespace dfamin {
 
-/// A piece that stays in memory after it was read.
+/// A piece that stays on this rank after it was read.
 struct LoadedPiece : Piece {
   explicit LoadedPiece(Piece piece);
 
-  /// Whether the bytes are still those that the store returned.
+  /// Whether the bytes in memory are still those that the store returned.
   bool is_intact() const;
 
+  std::size_t get_size() const { return spilled ? spilled->get_size() : encoded.bytes.size(); }
+
+  /// Moves the bytes from `encoded` to `spilled`, unless `writer` refuses them.
+  void spill_bytes(ScratchWriter& writer);
+
+  /// Throws ScratchError.
+  SharedBytes read_bytes() const { return spilled ? share_bytes(spilled->read_bytes()) : encoded; }
+
   std::uint64_t hash;
+  std::optional<ScratchRecord> spilled;
 };
 
 /// Sends the location of each piece of `datasets[i]` to the rank `get_rank(i, first_state)`. Returns this

@@ -1,6 +1,7 @@
 #include "tests/engine/simulated_job.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <thread>
@@ -35,6 +36,7 @@ Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, Rand
 
 SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed)
     : random_(seed), store_(/*is_remote=*/random_() % 4 == 0), caches_(rank_count) {
+  spdlog::set_level(spdlog::level::warn);
   checkpoint_.input = {input.shape, store_in_random_pieces(store_, input, random_)};
   checkpoint_.input_checksum = checksum_rows(0, input.rows);
   std::ranges::generate(caches_, create_shard_cache);
@@ -67,9 +69,12 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
                                               .operation_limit = rank == crashing_rank ? operation_limit : 0,
 
                                               .has_shared_memory = has_shared_memory_});
-      Checkpoint result =
-          run_engine(Shard(communicator, store_, placement, profile), rank == 0 ? checkpoint_ : Checkpoint{},
-                     options, *this, *caches_[rank_shards[rank]]);
+      Shard shard(communicator, store_, placement, profile);
+      // One rank in four has so little memory that some or all of its data is in scratch files.
+      if (const std::uint64_t hash = mix_bits(seed + rank); hash % 4 == 0)
+        shard.memory = {(hash >> 56) * shard.local_state_count, &scratch_space_};
+      Checkpoint result = run_engine(shard, rank == 0 ? checkpoint_ : Checkpoint{}, options, *this,
+                                     *caches_[rank_shards[rank]]);
       if (rank != 0) return;
       checkpoint_ = std::move(result);
       operation_count_ = communicator.get_operation_count();

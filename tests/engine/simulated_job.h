@@ -4,6 +4,7 @@
 #include "base/memory_store.h"
 #include "engine/engine.h"
 #include "tests/engine/test_automata.h"
+#include "tests/support/temporary_directory.h"
 
 namespace dfamin {
 
@@ -37,6 +38,8 @@ class SimulatedJob final : private ProgressSink {
   RandomEngine random_;
   MemoryStore store_;
   Checkpoint checkpoint_;
+  TemporaryDirectory directory_;
+  ScratchSpace scratch_space_{directory_.get_path() / "scratch"};
   std::vector<std::shared_ptr<ShardCache>> caches_;  ///< By shard. Null for a vacant one.
   std::vector<Weight> shard_weights_;
   bool has_shared_memory_ = false;

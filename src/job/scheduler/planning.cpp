@@ -40,10 +40,6 @@ std::uint64_t get_transition_count(const Shape& shape) {
   return std::uint64_t{shape.state_count} * shape.symbol_count;
 }
 
-std::uint64_t get_job_memory(const NodeInfo& node) {
-  return std::max(node.memory_limit_bytes / 100 * kJobMemoryPercent, kNodeOverheadBytes) - kNodeOverheadBytes;
-}
-
 /// 0 for a plain node, 1 for an etcd voter, 2 for the coordinator.
 int get_control_load(const ClusterView& view, NodeId node_id) {
   if (view.coordinator && view.coordinator->node_id == node_id) return 2;
@@ -101,8 +97,8 @@ std::uint64_t choose_batch_bytes(const EpochPlan& plan, const ClusterView& view,
                                  std::uint32_t reduction_count) {
   std::uint64_t rank_bytes = UINT64_MAX;
   for (const Participant& participant : plan.participants)
-    rank_bytes =
-        std::min(rank_bytes, get_job_memory(view.nodes.at(participant.node)) / participant.rank_count);
+    rank_bytes = std::min(rank_bytes, get_job_memory(view.nodes.at(participant.node).memory_limit_bytes) /
+                                          participant.rank_count);
   // Each reduction must take effect, also where the share exceeds what the engine would use.
   std::uint64_t batch_bytes = std::min(rank_bytes / kBatchMemoryDivisor, kMaxBatchBytes);
   for (std::uint32_t index = 0; index < reduction_count; ++index) batch_bytes /= kShortageFactor;
@@ -110,6 +106,16 @@ std::uint64_t choose_batch_bytes(const EpochPlan& plan, const ClusterView& view,
 }
 
 }  // namespace
+
+std::uint64_t get_job_memory(std::uint64_t memory_limit_bytes) {
+  return std::max(memory_limit_bytes / 100 * kJobMemoryPercent, kNodeOverheadBytes) - kNodeOverheadBytes;
+}
+
+std::uint64_t estimate_new_fragment_bytes(const JobRecord& record) {
+  const JobSpecification& job = record.specification;
+  return estimate_resources(job.shape, 0, job.input_bytes).storage_bytes / 100 * kDiskBytesPerStoredPercent /
+         record.plan.participants.size();
+}
 
 void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
                       std::uint64_t free_disk_bytes) {
@@ -142,7 +148,7 @@ void require_capacity_for_shape(const Shape& shape, const ClusterView& view, std
   std::uint64_t node_bytes = 0;
   for (const auto& [node_id, node] : view.nodes) {
     node_count -= node.removed ? 1 : 0;
-    node_bytes = std::max(node_bytes, get_job_memory(node));
+    node_bytes = std::max(node_bytes, get_job_memory(node.memory_limit_bytes));
   }
   const ResourceEstimate estimate = estimate_resources(shape, /*patch_count=*/0, /*input_bytes=*/0);
   if (estimate.memory_bytes <= node_count * node_bytes) return;
@@ -160,7 +166,8 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
   std::uint64_t thread_count = 0;
   for (const NodeId node_id : node_ids) {
     const NodeInfo& node = view.nodes.at(node_id);
-    bytes_per_thread = std::min(bytes_per_thread, get_job_memory(node) / node.thread_count);
+    bytes_per_thread =
+        std::min(bytes_per_thread, get_job_memory(node.memory_limit_bytes) / node.thread_count);
     thread_count += count_computing_threads(view, node_id);
   }
   return thread_count * bytes_per_thread;

@@ -10,6 +10,12 @@
 
 namespace dfamin {
 
+/// Returns the memory that a job can use on a node with this limit.
+std::uint64_t get_job_memory(std::uint64_t memory_limit_bytes);
+
+/// Returns the disk space on each participant that the logs and the result of a running job may take.
+std::uint64_t estimate_new_fragment_bytes(const JobRecord& record);
+
 /// Throws JobRefusedError, with the needed and available figures, unless the job fits the healthy nodes even
 /// when a tenth of the cluster (at least one node of three or more) is down. Throws UnavailableError instead
 /// if it will fit once the missing nodes return. Requires a healthy node.

@@ -4,6 +4,7 @@
 #include "collective/collectives.h"
 #include "engine/resources.h"
 #include "job/records/manifests.h"
+#include "job/scheduler/planning.h"
 #include "job/worker/speed_probe.h"
 
 namespace dfamin {
@@ -36,10 +37,12 @@ class EpochRun::RankSink : public ProgressSink {
   Progress progress_;
 };
 
-EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, AttemptState& attempt)
+EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, AttemptState& attempt,
+                   ScratchSpace& scratch_space)
     : node_(node),
       job_(std::move(job)),
       attempt_(attempt),
+      scratch_space_(scratch_space),
       placement_(job_.record.specification.shape, job_.record.plan.get_shard_ranks(),
                  job_.record.plan.shard_weights),
       store_(node.storage.open_store(job_.id)),
@@ -47,6 +50,7 @@ EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, Atte
                     node.membership.get_view()->get_healthy_node_ids()) {
   attempt_.usage_meter.begin_epoch();
   get_process_budget().clear_shortage();
+  scratch_space_.begin_epoch(node_.config.disk_reserve_bytes + estimate_new_fragment_bytes(job_.record));
   catch_errors([&] { start_ranks(groups); });
 }
 
@@ -70,9 +74,11 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
 
   const std::lock_guard lock(mutex_);
   report.error = error_.message.empty() && committer_ ? committer_->get_error() : error_;
-  // A shortage on any thread is the cause of whatever error followed it.
+  // A shortage on any thread is the cause of whatever error followed it. Without a scratch disk, it
+  // says nothing about whether the job fits.
   if (const std::optional<MemoryShortage> shortage = get_process_budget().get_shortage())
-    report.error = {describe_shortage(*shortage), /*is_transient=*/true, shortage->limit_bytes != 0};
+    report.error = {describe_shortage(*shortage), /*is_transient=*/true,
+                    shortage->limit_bytes != 0 && !scratch_space_.has_refused_write()};
   if (committer_) committer_->report_usage(request.usage, progress.operation_count);
 }
 
@@ -113,6 +119,8 @@ void EpochRun::run_rank(Rank local_index) {
   std::optional<TracingCommunicator> tracer;
   if (trace_) tracer.emplace(communicator, *trace_, sink.get_progress());
   Shard shard(tracer ? *tracer : communicator, *store_, placement_, get_cluster_profile(communicator));
+  shard.memory = {get_job_memory(node_.config.memory_limit_bytes) / group_->get_local_rank_count(),
+                  &scratch_space_};
   if (is_root) shard.report_step = std::bind_front(&Committer::report_step, committer_.get());
   RefineOptions options{.seed = job_.record.rejection_count + 1,
                         .jump_mode = job_.record.specification.jump_mode};
@@ -129,6 +137,9 @@ void EpochRun::run_rank(Rank local_index) {
     if (is_root) committer_->reject_result(error);
   } catch (const std::bad_alloc&) {
     attempt_.caches[local_index].reset();  // It may be half built.
+    throw;
+  } catch (const ScratchError&) {
+    attempt_.caches[local_index].reset();
     throw;
   }
 }

@@ -24,7 +24,8 @@ struct AttemptState {
 class EpochRun {
  public:
   /// Requires that this node is a participant of `job`. `attempt` is used by no other run.
-  EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, AttemptState& attempt);
+  EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, AttemptState& attempt,
+           ScratchSpace& scratch_space);
   ~EpochRun();
 
   Revision get_epoch() const { return job_.revision; }
@@ -48,6 +49,7 @@ class EpochRun {
   NodeContext node_;
   const Job job_;
   AttemptState& attempt_;
+  ScratchSpace& scratch_space_;
   const Placement placement_;
   const std::shared_ptr<JobStore> store_;
   std::unique_ptr<NetworkGroup> group_;  ///< Null if the start failed.

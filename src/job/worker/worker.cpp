@@ -34,7 +34,7 @@ void Worker::follow_epoch() {
     attempt_->job_id = job->id;
     attempt_->attempt = job->record.attempt;
   }
-  auto run = std::make_unique<EpochRun>(node_, groups_, *job, *attempt_);
+  auto run = std::make_unique<EpochRun>(node_, groups_, *job, *attempt_, scratch_space_);
   const std::lock_guard lock(mutex_);
   run_ = std::move(run);
 }

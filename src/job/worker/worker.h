@@ -23,6 +23,7 @@ class Worker {
   GroupRegistry& groups_;
   SpeedProbe speed_probe_{node_.transport, node_.config.thread_count};
   std::atomic<Clock::time_point> decline_deadline_{};
+  ScratchSpace scratch_space_{node_.config.data_directory / "scratch"};
   std::optional<AttemptState> attempt_;  ///< Only `task_` and `run_` use it.
   mutable std::mutex mutex_;             ///< Guards the pointer `run_`, which only `task_` changes.
   std::unique_ptr<EpochRun> run_;

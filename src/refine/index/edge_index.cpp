@@ -109,6 +109,7 @@ EdgeIndex::EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk
 
 void EdgeIndex::build_entries(const Shard& shard, InputRows& input) {
   if (entry_count_ != 0) return;
+  input.release_memory(shard, 4 * sizeof(Entry) * shard.chunks.size() * input.get_patches_per_chunk());
   // An earlier call may have ended in an exception.
   partitions_.assign(((shard.shape.state_count - 1) >> target_bits_) + 1, {});
   symbol_sets_.clear();

@@ -66,11 +66,11 @@ class EdgeIndex {
   /// starts with all its entries, and prefetches them. The cache misses of the lookups overlap.
   void find_entries(std::span<const Change> changes, std::span<const Entry>* ranges) const;
 
-  /// The transitions on `symbols` from the states at the positions [`first`, `end`).
+  /// The transitions on a set of symbols from the states at the positions [`first`, `end`).
   struct Run {
     std::uint32_t first;
     std::uint32_t end;
-    const SymbolSet& symbols;
+    std::uint32_t symbol_set;  ///< An index into get_symbol_sets.
   };
 
   /// Calls `visit(target, run)` for each run into the `state` of each of `targets`.
@@ -126,7 +126,7 @@ class EdgeIndex {
   }
   Run get_run(Entry entry) const {
     const std::uint32_t first = format_.get_position(entry);
-    return {first, first + EntryFormat::get_length(entry), symbol_sets_[format_.get_symbol_set(entry)]};
+    return {first, first + EntryFormat::get_length(entry), format_.get_symbol_set(entry)};
   }
   std::span<const Entry> select_entries(StateId partition_index, StateId first_target,
                                         StateId end_target) const;

@@ -39,8 +39,9 @@ ForwardEdges::ForwardEdges(const RefineContext& context)
   DenseRows unpacked;
   for (const Chunk& chunk : context.shard.chunks) {
     targets.clear();
+    const ByteSpan piece = context.input.get_first_piece(chunk);
     const StateId* stored_targets =
-        find_stored_targets(context.input.get_first_piece(chunk), context.shard.shape.symbol_count, layout);
+        piece.empty() ? nullptr : find_stored_targets(piece, context.shard.shape.symbol_count, layout);
     if (stored_targets == nullptr ||
         add_stored_rows(chunk.first_index, layout, stored_targets) < chunk.state_count) {
       context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& packed) {

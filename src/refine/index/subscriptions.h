@@ -21,6 +21,11 @@ class Subscriptions {
     return {list.is_inline() ? list.ranks.data() : &long_lists_[list.get_offset()], list.count};
   }
 
+  /// Calls `visit(rank)` for each subscriber of a state.
+  void for_each_subscriber(LocalIndex index, auto visit) const {
+    for (const Rank rank : get_subscribers(index)) visit(rank);
+  }
+
   /// The transitions into a state, also those from unreachable states, up to 2^32 - 1.
   std::uint32_t get_in_degree(LocalIndex index) const { return in_degrees_[index]; }
 

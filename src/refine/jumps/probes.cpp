@@ -91,7 +91,8 @@ std::uint64_t count_lost_blocks(const JumpScope& scope) {
   visit_runs(
       scope, list_newest_members(scope), [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId block) {
         std::uint32_t hash = 0;
-        for_each_bit(run.symbols.mask, run.symbols.first_symbol,
+        const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
+        for_each_bit(symbols.mask, symbols.first_symbol,
                      [&](std::size_t symbol) { hash += get_low(mix_bits(pack_pair(block, symbol))); });
         for (std::uint32_t position = run.first; position < run.end; ++position) {
           std::uint64_t& summary = summaries[scope.get_source(edges, position)];
@@ -136,8 +137,8 @@ std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<
     std::uint32_t count = 0;
     for (std::uint32_t position = run.first; position < run.end; ++position)
       count += is_open.test_bit(scope.get_source(edges, position)) ? 1 : 0;
-    for_each_bit(run.symbols.mask, run.symbols.first_symbol,
-                 [&](std::size_t symbol) { counts[symbol] += count; });
+    const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
+    for_each_bit(symbols.mask, symbols.first_symbol, [&](std::size_t symbol) { counts[symbol] += count; });
   });
   // Ties go to another symbol in each round.
   std::uint64_t best = 0;
@@ -149,8 +150,9 @@ std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<
       get_low(all_reduce_value(scope.shard.communicator, best, std::ranges::max)) ^ get_low(salt);
 
   const auto extend_paths = [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId) {
-    const std::uint64_t bit = symbol - run.symbols.first_symbol;
-    if (bit >= kSymbolsPerMask || (run.symbols.mask >> bit & 1) == 0) return;
+    const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
+    const std::uint64_t bit = symbol - symbols.first_symbol;
+    if (bit >= kSymbolsPerMask || (symbols.mask >> bit & 1) == 0) return;
     for (std::uint32_t position = run.first; position < run.end; ++position) {
       if (const LocalIndex source = scope.get_source(edges, position); is_open.test_bit(source))
         frontier.push_back(source);

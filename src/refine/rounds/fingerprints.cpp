@@ -74,65 +74,44 @@ void Fingerprints::add_changes(std::span<const Change> changes) {
   }
 }
 
-/// Collects the entries that lead from a tracked state to a changed one, and adds them in batches.
+/// Collects the runs that lead from a tracked state to a changed one, and adds them in batches.
 void Fingerprints::add_index_changes(const EdgeIndex& edges, std::uint32_t first_position,
                                      const Uint128* weights, std::span<const Change> changes) {
-  const EdgeIndex::EntryFormat format = edges.get_format();
-  std::array<std::span<const EdgeIndex::Entry>, EdgeIndex::kMaxLookupCount> ranges;
-  std::array<ChangedEntry, 2 * kMaxBatchSize> batch;
-  const auto add_batch = [&](ChangedEntry* end) {
+  std::array<ChangedRun, 2 * kMaxBatchSize> batch;
+  const auto add_batch = [&](ChangedRun* end) {
     // The test is a cache miss of its own, so it pays only if many states are untracked.
     if (tracked_states_.get_count() < differences_.size() / 4 * 3)
-      end = remove_untracked_entries({batch.data(), end}, format, first_position);
-    if (is_dense()) return add_entries<false>({batch.data(), end}, format, first_position, weights);
-    add_entries<true>({batch.data(), end}, format, first_position, weights);
+      end = remove_untracked_runs({batch.data(), end});
+    if (is_dense()) return add_runs<false>({batch.data(), end}, weights);
+    add_runs<true>({batch.data(), end}, weights);
   };
-  ChangedEntry* end = batch.data();
-  for (std::size_t first = 0; first < changes.size(); first += ranges.size()) {
-    const auto group = changes.subspan(first, std::min(ranges.size(), changes.size() - first));
-    edges.find_entries(group, ranges.data());
-    for (std::size_t index = 0; index < group.size(); ++index) {
-      const Change change = group[index];
-      const EdgeIndex::Entry last_entry = format.get_last_entry(change.state);
-      if (ranges[index].empty() || !format.has_target(ranges[index][0], change.state)) continue;
-      for (const EdgeIndex::Entry entry : ranges[index]) {
-        if (entry > last_entry) break;
-        *end++ = {entry, change.block};
-        if (end == batch.end()) add_batch(std::exchange(end, batch.data()));
-      }
-    }
-  }
+  ChangedRun* end = batch.data();
+  edges.for_each_run(changes, [&](Change change, EdgeIndex::Run run) {
+    *end++ = {first_position + run.first, first_position + run.end, run.symbol_set, change.block};
+    if (end == batch.end()) add_batch(std::exchange(end, batch.data()));
+  });
   add_batch(end);
 }
 
 /// Returns the new end of `batch`.
-Fingerprints::ChangedEntry* Fingerprints::remove_untracked_entries(std::span<ChangedEntry> batch,
-                                                                   EdgeIndex::EntryFormat format,
-                                                                   std::uint32_t first_position) const {
-  ChangedEntry* end = batch.data();
-  for (const ChangedEntry changed : batch) {
-    *end = changed;
+Fingerprints::ChangedRun* Fingerprints::remove_untracked_runs(std::span<ChangedRun> batch) const {
+  ChangedRun* end = batch.data();
+  for (const ChangedRun run : batch) {
+    *end = run;
     end += static_cast<std::size_t>(
-        tracked_states_.get_bitmap().may_have_set_bit(first_position + format.get_position(changed.entry),
-                                                      EdgeIndex::EntryFormat::get_length(changed.entry)));
+        tracked_states_.get_bitmap().may_have_set_bit(run.first, run.end - run.first));
   }
   return end;
 }
 
 template <bool kMarksPositions>
-[[gnu::noinline]] void Fingerprints::add_entries(std::span<const ChangedEntry> batch,
-                                                 EdgeIndex::EntryFormat format, std::uint32_t first_position,
-                                                 const Uint128* weights) {
+[[gnu::noinline]] void Fingerprints::add_runs(std::span<const ChangedRun> batch, const Uint128* weights) {
   constexpr std::size_t kDistance = 32;
   Uint128* differences = differences_.data();
-  const auto get_position = [&](std::size_t index) {
-    return first_position + format.get_position(batch[index].entry);
-  };
   // GCC removes calls of a function that only prefetches, unless it is inlined first.
   const auto prefetch_run = [&](std::size_t index) __attribute__((always_inline)) {
-    __builtin_prefetch(&differences[get_position(index)], 1);
-    __builtin_prefetch(
-        &differences[get_position(index) + EdgeIndex::EntryFormat::get_length(batch[index].entry)], 1);
+    __builtin_prefetch(&differences[batch[index].first], 1);
+    __builtin_prefetch(&differences[batch[index].end], 1);
   };
   for (std::size_t index = 0; index < std::min(kDistance, batch.size()); ++index) prefetch_run(index);
   marks_.resize(marks_.size() + 2 * batch.size());
@@ -146,11 +125,10 @@ template <bool kMarksPositions>
   };
   for (std::size_t index = 0; index < batch.size(); ++index) {
     if (index + kDistance < batch.size()) prefetch_run(index + kDistance);
-    const auto [entry, block] = batch[index];
-    const Uint128 term = weights[format.get_symbol_set(entry)] * block;
-    const std::uint32_t position = get_position(index);
-    add_term(position, term);
-    add_term(position + EdgeIndex::EntryFormat::get_length(entry), -term);
+    const ChangedRun run = batch[index];
+    const Uint128 term = weights[run.symbol_set] * run.block;
+    add_term(run.first, term);
+    add_term(run.end, -term);
   }
   marks_.resize(mark - marks_.data());
 }

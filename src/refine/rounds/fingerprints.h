@@ -51,18 +51,18 @@ class Fingerprints {
   void drain_states(Visitor visit);
 
  private:
-  struct ChangedEntry {
-    EdgeIndex::Entry entry;
+  struct ChangedRun {
+    std::uint32_t first;
+    std::uint32_t end;
+    std::uint32_t symbol_set;
     BlockId block;
   };
 
   void add_index_changes(const EdgeIndex& edges, std::uint32_t first_position, const Uint128* weights,
                          std::span<const Change> changes);
-  ChangedEntry* remove_untracked_entries(std::span<ChangedEntry> batch, EdgeIndex::EntryFormat format,
-                                         std::uint32_t first_position) const;
+  ChangedRun* remove_untracked_runs(std::span<ChangedRun> batch) const;
   template <bool kMarksPositions>
-  void add_entries(std::span<const ChangedEntry> batch, EdgeIndex::EntryFormat format,
-                   std::uint32_t first_position, const Uint128* weights);
+  void add_runs(std::span<const ChangedRun> batch, const Uint128* weights);
   void add_to_state(std::uint32_t position, Uint128 term);
   bool is_dense() const;
   void drain_marked_positions(Visitor visit);

@@ -27,7 +27,8 @@ std::size_t load_pieces(SegmentStore& store, std::span<LocalPiece> pieces) {
     return piece.encoded.bytes.empty() && !piece.decoded;
   };
   std::vector<SegmentRange> ranges;
-  for (const LocalPiece& piece : pieces) {
+  for (LocalPiece& piece : pieces) {
+    if (is_missing(piece) && piece.spilled) piece.encoded = share_bytes(piece.spilled->read_bytes());
     if (is_missing(piece)) ranges.push_back(piece.location.range);
   }
   std::vector<SharedBytes> contents = store.read_ranges(ranges);
@@ -53,11 +54,13 @@ std::vector<LocalPiece> adopt_input_pieces(const Shard& shard, std::vector<Loade
   for (const LoadedPiece& piece : loaded) {
     if (!piece.is_intact())
       fail_check("the input piece at state {} has changed since it was loaded", piece.first_state);
-    locations.push_back({piece.first_state, piece.row_count, {.size = piece.encoded.bytes.size()}});
+    locations.push_back({piece.first_state, piece.row_count, {.size = piece.get_size()}});
   }
   std::vector<LocalPiece> pieces = match_input_pieces(shard, locations);
-  for (std::size_t index = 0; index < pieces.size(); ++index)
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
     pieces[index].encoded = std::move(loaded[index].encoded);
+    pieces[index].spilled = std::move(loaded[index].spilled);
+  }
   return pieces;
 }
 

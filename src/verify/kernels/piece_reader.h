@@ -15,6 +15,7 @@ struct LocalPiece {
   LocalIndex first_index{};
   SharedBytes encoded;                        ///< Empty unless the bytes are in memory.
   std::shared_ptr<const PackedRows> decoded;  ///< If set, the checked result of decoding the piece.
+  std::optional<ScratchRecord> spilled;       ///< If set, a local copy of the bytes.
 };
 
 struct DecodedPiece {
