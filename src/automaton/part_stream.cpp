@@ -4,6 +4,8 @@
 
 #include <system_error>
 
+#include "automaton/file_extension.h"
+
 namespace dfamin {
 namespace {
 
@@ -43,11 +45,20 @@ PartStream::PartStream(const std::string& path)
     if (!context_) throw std::bad_alloc();
     ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax,
                            ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
-    input_storage_.resize(ZSTD_DStreamInSize());
   } else if (static_cast<std::uint16_t>(magic) == kGzipMagic) {
-    gzip_file_.reset(gzopen(file_.get_path().c_str(), "rbe"));
-    if (!gzip_file_) throw_file_error("open", path);
+    // Not gzread, which takes a damaged member after the first for the end of the file.
+    constexpr int kGzipWindowBits = 16 + MAX_WBITS;
+    gzip_stream_.reset(new z_stream{});
+    if (inflateInit2(gzip_stream_.get(), kGzipWindowBits) != Z_OK) throw std::bad_alloc();
+  } else if (file_size_ == 0 && !parse_file_extension(path).compression.empty()) {
+    throw InvalidInputError(fmt::format("{}: compressed file is truncated to 0 bytes", path));
   }
+  if (is_compressed()) input_storage_.resize(ZSTD_DStreamInSize());
+}
+
+void PartStream::GzipStreamDeleter::operator()(z_stream* stream) const {
+  inflateEnd(stream);
+  delete stream;
 }
 
 StreamSlice PartStream::take_slice(std::size_t size) {
@@ -68,20 +79,35 @@ std::uint64_t PartStream::skip_bytes(std::uint64_t size) {
   return skipped;
 }
 
-Bytes PartStream::inflate_bytes(std::size_t size) {
-  Bytes content(size);
-  content.resize(gzfread(content.data(), 1, size, gzip_file_.get()));
-  int status = Z_OK;
-  gzerror(gzip_file_.get(), &status);
-  if (status != Z_OK) {
-    throw InvalidInputError(
-        fmt::format("{}: gzip stream is {}", path_, status == Z_BUF_ERROR ? "truncated" : "corrupt"));
+bool PartStream::decode_zstd(ZSTD_outBuffer& output) {
+  const std::size_t status = ZSTD_decompressStream(context_.get(), &output, &input_);
+  if (ZSTD_isError(status) != 0) {
+    throw InvalidInputError(fmt::format("{}: zstd stream is corrupt before byte {}: {}", path_, file_offset_,
+                                        ZSTD_getErrorName(status)));
   }
-  return content;
+  return status == 0;
+}
+
+bool PartStream::decode_gzip(ZSTD_outBuffer& output) {
+  z_stream& stream = *gzip_stream_;
+  if (!is_inside_frame_) inflateReset(&stream);
+  stream.next_in = reinterpret_cast<Bytef*>(input_storage_.data()) + input_.pos;
+  stream.avail_in = input_.size - input_.pos;
+  stream.next_out = static_cast<Bytef*>(output.dst) + output.pos;
+  stream.avail_out = std::min<std::size_t>(output.size - output.pos, std::numeric_limits<uInt>::max());
+  const int status = inflate(&stream, Z_NO_FLUSH);
+  input_.pos = input_.size - stream.avail_in;
+  output.pos = stream.next_out - static_cast<Bytef*>(output.dst);
+  if (status == Z_MEM_ERROR) throw std::bad_alloc();
+  if (status != Z_OK && status != Z_STREAM_END && status != Z_BUF_ERROR) {
+    throw InvalidInputError(fmt::format("{}: gzip stream is corrupt before byte {}: {}", path_,
+                                        file_offset_ - stream.avail_in,
+                                        stream.msg != nullptr ? stream.msg : zError(status)));
+  }
+  return status == Z_STREAM_END;
 }
 
 Bytes PartStream::decompress_bytes(std::size_t size) {
-  if (gzip_file_) return inflate_bytes(size);
   Bytes content(size);
   ZSTD_outBuffer output{content.data(), size, 0};
   while (output.pos < size) {
@@ -90,13 +116,9 @@ Bytes PartStream::decompress_bytes(std::size_t size) {
       file_offset_ += input_.size;
     }
     const std::size_t previous_size = output.pos;
-    const std::size_t status = ZSTD_decompressStream(context_.get(), &output, &input_);
-    if (ZSTD_isError(status) != 0) {
-      throw InvalidInputError(fmt::format("{}: zstd stream is corrupt before byte {}: {}", path_,
-                                          file_offset_, ZSTD_getErrorName(status)));
-    }
+    const bool is_frame_complete = context_ ? decode_zstd(output) : decode_gzip(output);
     if (input_.size == 0 && output.pos == previous_size) break;
-    is_inside_frame_ = status != 0;
+    is_inside_frame_ = !is_frame_complete;
   }
   content.resize(output.pos);
   return content;

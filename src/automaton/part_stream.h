@@ -40,12 +40,14 @@ class StreamSlice {
 inline constexpr std::size_t kReadBlockBytes = 128 << 10;
 
 /// Reads a plain, zstd or gzip file, or standard input for kStandardStreamPath. Throws InvalidInputError if
-/// the file is not a readable regular file or its compressed stream is corrupt.
+/// the file is not a readable regular file, or its compressed stream is corrupt or followed by other bytes.
 class PartStream {
  public:
   explicit PartStream(const std::string& path);
 
-  bool is_compressed() const { return context_ || gzip_file_; }
+  bool is_compressed() const { return context_ || gzip_stream_; }
+  /// Requires is_compressed.
+  std::string_view get_compression_name() const { return context_ ? "zstd" : "gzip"; }
 
   /// Consumes `size` bytes, or as many as remain.
   StreamSlice take_slice(std::size_t size);
@@ -53,19 +55,25 @@ class PartStream {
   /// Returns the number of bytes skipped.
   std::uint64_t skip_bytes(std::uint64_t size);
 
-  /// After the end was reached: whether it is inside a zstd frame.
+  /// After the end was reached: whether it is inside a zstd frame or a gzip member.
   bool is_truncated() const { return is_inside_frame_; }
 
  private:
+  struct GzipStreamDeleter {
+    void operator()(z_stream* stream) const;
+  };
+
   Bytes decompress_bytes(std::size_t size);
-  Bytes inflate_bytes(std::size_t size);
+  // Each advances `input_` and `output`, and returns whether it has reached the end of a frame or member.
+  bool decode_zstd(ZSTD_outBuffer& output);
+  bool decode_gzip(ZSTD_outBuffer& output);
 
   std::string path_;
   File file_;
   std::uint64_t file_size_;
   std::uint64_t file_offset_ = 0;
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{nullptr, ZSTD_freeDCtx};
-  std::unique_ptr<gzFile_s, decltype(&gzclose)> gzip_file_{nullptr, gzclose};
+  std::unique_ptr<z_stream, GzipStreamDeleter> gzip_stream_;
   Bytes input_storage_;
   ZSTD_inBuffer input_{};
   bool is_inside_frame_ = false;

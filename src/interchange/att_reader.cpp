@@ -1,4 +1,5 @@
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
@@ -22,6 +23,10 @@ struct Token {
   std::uint32_t symbol = 0;
 };
 
+bool is_one_character(std::string_view utf8_text) {
+  return std::ranges::count_if(utf8_text, [](char byte) { return (byte & 0xC0) != 0x80; }) == 1;
+}
+
 struct StateUse {
   bool has_label : 1 = false;
   bool has_arc : 1 = false;
@@ -39,6 +44,7 @@ class AttReader {
     start_state_ = select_start_state();
     has_numerals_ = std::ranges::all_of(tokens_, is_numeral, &Token::text);
     const bool has_names = !has_numerals_ || has_table() || starts_at_state_zero(options_.dialect);
+    if (!has_numerals_ && !has_table() && !starts_at_state_zero(options_.dialect)) check_zero_among_names();
     allocate_rows(has_names ? resolve_names() : resolve_numbers());
     if (!uses_.empty()) uses_[start_state_].is_entered = true;
     AttParser parser(path_, options_);
@@ -100,6 +106,40 @@ class AttReader {
         path_, line_number, text);
   }
 
+  /// Number 0 stays epsilon beside symbols such as -1, #0 or <unk>. It is a digit only in an alphabet of
+  /// characters: one that has another character than the digits, and no longer symbol that ends in a digit.
+  void check_zero_among_names() const {
+    bool has_character = false;
+    bool has_number = false;
+    for (const Token& token : tokens_) {
+      if (absl::ascii_isdigit(token.text.back())) {
+        has_number |= token.text.size() > 1;
+      } else {
+        has_character |= is_one_character(decode_symbol_name(token.text, options_.dialect));
+      }
+    }
+    for (const Token& token : tokens_) {
+      if (parse_number<double>(token.text.substr(token.text.starts_with('+') ? 1 : 0)) != 0.0) continue;
+      if (has_number || !has_character) {
+        reject_line(
+            path_, token.line_number,
+            fmt::format("symbol {} is epsilon, expected a deterministic automaton; an ordinary symbol "
+                        "of this name needs a number above 0 in a symbol table{}",
+                        token.text, suggest_foma_dialect()));
+      }
+      spdlog::warn(
+          "{}: line {}: symbol 0 is a digit among these characters; among numbers it stands for epsilon",
+          path_, token.line_number);
+    }
+  }
+
+  /// Returns the end of a message about a numeral. The other dialect must not move the start state.
+  std::string_view suggest_foma_dialect() const {
+    return options_.dialect == AttDialect::kPortable && first_state_ == 0
+               ? "; numerals are names only in the files of foma and HFST, which --att-dialect selects"
+               : "";
+  }
+
   StateId select_start_state() const {
     if (options_.dialect == AttDialect::kPortable && first_state_ != 0 && has_state_zero_) {
       reject_line(path_, first_line_number_,
@@ -126,16 +166,10 @@ class AttReader {
   }
 
   [[noreturn]] void reject_number(const Token& token) const {
-    // The other dialect must not move the start state.
-    const bool may_be_foma = options_.dialect == AttDialect::kPortable && first_state_ == 0;
-    reject_line(
-        path_, token.line_number,
-        fmt::format(
-            "symbol is {}{}, expected 1 to {} without leading zeros{}", quote_text(token.text),
-            token.text == "0" ? " (epsilon)" : "", std::numeric_limits<std::uint32_t>::max(),
-            may_be_foma
-                ? "; numerals are names only in the files of foma and HFST, which --att-dialect selects"
-                : ""));
+    reject_line(path_, token.line_number,
+                fmt::format("symbol is {}{}, expected 1 to {} without leading zeros{}",
+                            quote_text(token.text), token.text == "0" ? " (epsilon)" : "",
+                            std::numeric_limits<std::uint32_t>::max(), suggest_foma_dialect()));
   }
 
   /// As resolve_numbers. Names without a table are numbered by length and then by bytes.

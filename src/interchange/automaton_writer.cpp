@@ -62,7 +62,8 @@ std::uint64_t AutomatonWriter::commit_file(std::optional<std::uint64_t> expected
       part_writer_ ? part_writer_->commit_file(expected_digest) : commit_text(expected_digest);
   if ((part_writer_ || is_edge_list(format_)) && path_ != kStandardStreamPath) {
     if (options_.symbol_names.empty()) {
-      std::filesystem::remove(get_symbol_table_path(path_));  // It would name the symbols of this file.
+      // An old table would name the symbols of this file.
+      while (const std::optional table_path = find_symbol_table(path_)) std::filesystem::remove(*table_path);
     } else {
       write_symbol_table(path_, options_.symbol_names, options_.dialect);
     }

@@ -1,8 +1,8 @@
 #include "interchange/input.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
-#include "base/file.h"
 #include "interchange/att.h"
 #include "interchange/csv.h"
 #include "interchange/input_files.h"
@@ -15,13 +15,18 @@ namespace {
 SymbolNames read_companion_names(std::span<const std::string> paths, const Shape& shape, AttDialect dialect) {
   SymbolNames names;
   for (const std::string& path : paths) {
-    const std::string table_path = get_symbol_table_path(path);
-    std::error_code ignored;
-    if (path == kStandardStreamPath || !std::filesystem::exists(table_path, ignored)) continue;
-    SymbolNames table_names = read_symbol_table(table_path, dialect).symbol_names;
-    validate_name_count(table_names, shape, table_path);
+    const std::optional table_path = find_symbol_table(path);
+    if (!table_path) {
+      for (const std::string& owner : list_symbol_table_owners(path)) {
+        spdlog::warn("{0}: {1} is not used, because it belongs to {2}; for its names, add --symbol-table {1}",
+                     path, get_symbol_table_path(owner), owner);
+      }
+      continue;
+    }
+    SymbolNames table_names = read_symbol_table(*table_path, dialect).symbol_names;
+    validate_name_count(table_names, shape, *table_path);
     if (!names.empty() && names != table_names) {
-      throw InvalidInputError(fmt::format("{}: symbol names differ from those of another part", table_path));
+      throw InvalidInputError(fmt::format("{}: symbol names differ from those of another part", *table_path));
     }
     names = std::move(table_names);
   }

@@ -1,8 +1,9 @@
 #include "interchange/input_files.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
+#include <fnmatch.h>
 
+#include <array>
 #include <set>
 
 #include "automaton/file_extension.h"
@@ -55,14 +56,18 @@ bool is_text(std::string_view prefix) {
          prefix.find('\0') == std::string_view::npos;
 }
 
+void reject_foreign_format(const std::string& path, std::string_view prefix) {
+  for (const auto& [magic, description] : kForeignFormats) {
+    if (prefix.starts_with(magic)) throw InvalidInputError(fmt::format("{}: file is {}", path, description));
+  }
+}
+
 /// The content decides where it can. An extension says whether text is meant, because a damaged part or any
 /// other file may happen to be valid AT&T text.
 InputFormat detect_format(const std::string& path) {
   const std::string prefix = read_prefix(path);
   if (has_part_magic(prefix)) return InputFormat::kPart;
-  for (const auto& [magic, description] : kForeignFormats) {
-    if (prefix.starts_with(magic)) throw InvalidInputError(fmt::format("{}: file is {}", path, description));
-  }
+  reject_foreign_format(path, prefix);
   const std::optional format = find_text_format(path);
   if (format == TextFormat::kDot)
     throw InvalidInputError(fmt::format("{}: DOT is an output format only", path));
@@ -76,22 +81,44 @@ InputFormat detect_format(const std::string& path) {
   throw InvalidInputError(fmt::format("{}: file is text, not a part; rename it to .att or .csv", path));
 }
 
-/// Hadoop and Spark write _SUCCESS. Editors and macOS write files that begin with the other prefixes.
+bool is_hidden(const fs::path& path) { return path.filename().string().starts_with('.'); }
+
+/// Whether `path` has the name of a file or directory that is known to hold none of the input.
 bool is_marker(const fs::path& path) {
-  const std::string name = path.filename();
-  return name == "_SUCCESS" || name.starts_with("._") || name.starts_with(".#") || name.starts_with("~$");
+  static constexpr std::array kPatterns = {// Hadoop and Spark.
+                                           "_SUCCESS", "_started_*", "_committed_*", ".*.crc",
+                                           // File managers, editors and version control.
+                                           ".DS_Store", "._*", "Thumbs.db", "desktop.ini", ".#*", "~$*",
+                                           ".~lock.*#", ".*.swp", ".ipynb_checkpoints", ".git*",
+                                           // Notes and checksums.
+                                           "README", "README.md", "README.txt", "MD5SUMS", "SHA*SUMS",
+                                           "*.md5", "*.sha256"};
+  return std::ranges::any_of(
+      kPatterns, [&](const char* pattern) { return fnmatch(pattern, path.filename().c_str(), 0) == 0; });
 }
 
-bool is_data_file(const fs::directory_entry& entry) {
-  const fs::path& path = entry.path();
-  if (is_marker(path)) return false;
-  // A hidden part is taken to be incomplete. Unlike the absence of text, its absence is always detected.
-  if (path.filename().string().starts_with('.')) return is_edge_list(find_text_format(path));
-  const std::string extension = parse_file_extension(path).format;
-  if (find_part_format(path) || is_edge_list(find_text_format(path)) || extension == ".att") return true;
-  if (!entry.is_regular_file() || extension == ".syms" || access(path.c_str(), R_OK) != 0) return false;
-  const std::string prefix = read_prefix(path);
-  return has_part_magic(prefix) || (is_text(prefix) && CsvParser::has_rows(path));
+/// Throws unless `path`, an entry of an input directory, is a data file by its extension or its content.
+void require_data_file(const std::string& path) {
+  if (std::error_code ignored; fs::is_regular_file(path, ignored)) {
+    if (find_part_format(path) || is_edge_list(find_text_format(path)) ||
+        parse_file_extension(path).format == ".att")
+      return;
+    const std::string prefix = read_prefix(path);
+    if (has_part_magic(prefix) || (is_text(prefix) && CsvParser::has_rows(path))) return;
+    reject_foreign_format(path, prefix);
+  }
+  throw InvalidInputError(
+      fmt::format("{}: not a readable part, edge list or AT&T file; move it out of the input directory, or "
+                  "name the input files instead of their directory",
+                  path));
+}
+
+void erase_symbol_tables(std::vector<std::string>& paths) {
+  std::set<std::string> table_paths;
+  for (const std::string& path : paths) {
+    if (const std::optional table_path = find_symbol_table(path)) table_paths.insert(*table_path);
+  }
+  std::erase_if(paths, [&](const std::string& path) { return table_paths.contains(path); });
 }
 
 std::vector<std::string> list_data_files(const std::string& directory) {
@@ -100,38 +127,41 @@ std::vector<std::string> list_data_files(const std::string& directory) {
     for (fs::recursive_directory_iterator entry(directory, fs::directory_options::follow_directory_symlink),
          end;
          entry != end; ++entry) {
-      if (!entry->is_directory()) {
-        if (is_data_file(*entry)) paths.push_back(entry->path());
-      } else if (entry->path().filename().string().starts_with('.')) {
-        entry.disable_recursion_pending();
-      }
+      if (entry->is_directory() && !is_hidden(entry->path())) continue;
+      entry.disable_recursion_pending();
+      if (!is_marker(entry->path())) paths.push_back(entry->path());
     }
   } catch (const fs::filesystem_error& error) {
     throw InvalidInputError(fmt::format("cannot list {}: {}", directory, error.code().message()));
   }
-  if (paths.empty()) {
+  std::ranges::sort(paths);
+  erase_symbol_tables(paths);
+  // Beside parts, a hidden entry is taken to be a part that is being written. Unlike a missing edge file, a
+  // missing part is always detected, as a gap.
+  const auto first_visible = std::ranges::find_if_not(paths, is_hidden);
+  if (first_visible == paths.end()) {
     throw InvalidInputError(
         fmt::format("{}: directory has no .dfa, .edges, .csv, .tsv or .att file", directory));
   }
-  std::ranges::sort(paths);
+  require_data_file(*first_visible);
+  if (has_part_magic(read_prefix(*first_visible))) std::erase_if(paths, is_hidden);
+  std::ranges::for_each(paths, require_data_file);
   return paths;
 }
 
 }  // namespace
 
 InputFiles find_input_files(std::span<const std::string> paths) {
-  // A wildcard on the command line also matches symbol tables and markers.
-  std::set<std::string> table_paths;
-  for (const std::string& path : paths) table_paths.insert(get_symbol_table_path(path));
   InputFiles files;
   for (const std::string& path : paths) {
     std::error_code ignored;
     if (fs::is_directory(path, ignored)) {
       std::ranges::move(list_data_files(path), std::back_inserter(files.paths));
-    } else if (!table_paths.contains(path) && (paths.size() == 1 || !is_marker(path))) {
+    } else if (paths.size() == 1 || !is_marker(path)) {  // A wildcard also matches markers and symbol tables.
       files.paths.push_back(path);
     }
   }
+  erase_symbol_tables(files.paths);
   if (files.paths.empty()) throw InvalidInputError("no input file is given");
   files.format = detect_format(files.paths[0]);
   for (const std::string& path : std::span(files.paths).subspan(1)) {

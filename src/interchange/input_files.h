@@ -14,7 +14,8 @@ struct InputFiles {
   std::vector<std::string> paths;  ///< Not empty.
 };
 
-/// Replaces each directory of `paths` by all data files below it. Throws unless they have one format.
+/// Replaces each directory of `paths` by all files below it, except for markers such as _SUCCESS. Throws
+/// unless they are data files of one format.
 InputFiles find_input_files(std::span<const std::string> paths);
 
 }  // namespace dfamin

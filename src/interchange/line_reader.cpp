@@ -31,16 +31,15 @@ std::string describe_nondeterminism(StateId state, std::string_view symbol, Stat
 
 LineReader::LineReader(const std::string& path) : path_(path), stream_(path) {
   read_block();
-  if (remaining_.find('\0') != std::string_view::npos) {
-    dfamin::reject_line(path_, 1, "file is binary or UTF-16 without a byte order mark, expected UTF-8 text");
-  }
   if (remaining_.starts_with(kByteOrderMark)) remaining_.remove_prefix(kByteOrderMark.size());
 }
 
 bool LineReader::read_block() {
   const StreamSlice slice = stream_.take_slice(kReadBlockBytes);
   if (slice.get_size() == 0) {
-    if (stream_.is_truncated()) throw InvalidInputError(fmt::format("{}: zstd stream is truncated", path_));
+    if (stream_.is_truncated())
+      throw InvalidInputError(
+          fmt::format("{}: {} stream is truncated", path_, stream_.get_compression_name()));
     if (!undecoded_.empty()) throw InvalidInputError(fmt::format("{}: UTF-16 text is truncated", path_));
     return false;
   }
@@ -59,6 +58,11 @@ bool LineReader::read_block() {
     buffer_.append(block);
   }
   remaining_ = buffer_;
+  if (const std::size_t index = remaining_.find('\0'); index != std::string_view::npos) {
+    dfamin::reject_line(
+        path_, line_number_ + 1 + std::ranges::count(remaining_.substr(0, index), '\n'),
+        "file is binary or UTF-16 without a byte order mark, expected UTF-8 text without NUL");
+  }
   return true;
 }
 

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "automaton/file_extension.h"
 #include "base/numbers.h"
 #include "interchange/line_reader.h"
 #include "interchange/line_writer.h"
@@ -117,6 +118,28 @@ void validate_name_count(const SymbolNames& names, const Shape& shape, std::stri
     throw InvalidInputError(fmt::format("{} has {} symbols, but the automaton has symbol_count {}", table,
                                         names.size(), shape.symbol_count));
   }
+}
+
+std::vector<std::string> list_symbol_table_owners(const std::string& automaton_path) {
+  if (automaton_path == kStandardStreamPath) return {};
+  const std::string plain_path = automaton_path.substr(
+      0, automaton_path.size() - parse_file_extension(automaton_path).compression.size());
+  std::vector owners{automaton_path};
+  for (const char* extension : {"", ".zst", ".gz"}) {
+    if (plain_path + extension != automaton_path) owners.push_back(plain_path + extension);
+  }
+  std::erase_if(owners, [](const std::string& owner) {
+    std::error_code ignored;
+    return !std::filesystem::exists(get_symbol_table_path(owner), ignored);
+  });
+  return owners;
+}
+
+std::optional<std::string> find_symbol_table(const std::string& automaton_path) {
+  for (const std::string& owner : list_symbol_table_owners(automaton_path)) {
+    if (owner == automaton_path || !std::filesystem::exists(owner)) return get_symbol_table_path(owner);
+  }
+  return std::nullopt;
 }
 
 void write_symbol_table(const std::string& automaton_path, const SymbolNames& names, AttDialect dialect) {

@@ -3,6 +3,7 @@
 import gzip
 import os
 import stat
+import struct
 import subprocess
 
 import pytest
@@ -27,7 +28,8 @@ def run_pipe(content, *arguments):
     return subprocess.run([BINARY, *arguments], input=content, capture_output=True)
 
 
-@pytest.mark.parametrize("name", ["x.txt", "x.csv.gz", "nested/x.csv", "part-00001", ".x.csv", "_x.TSV"])
+@pytest.mark.parametrize("name", ["x.txt", "x.csv.gz", "nested/x.csv", "part-00001", ".x.csv", ".x",
+                                  "_x.TSV"])
 def test_directory_stands_for_every_data_file(load_files, data_directory, name):
     path = write_text(data_directory / name, THIRD_SYMBOL)
     if name.endswith(".gz"):
@@ -45,6 +47,30 @@ def test_directory_stands_for_every_data_file(load_files, data_directory, name):
 def test_directory_with_another_format_is_rejected(dfamin, data_directory, name, text, message):
     write_text(data_directory / name, text)
     assert message in dfamin.run("info", data_directory, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("name, content", [
+    ("more.zip", b"PK\3\4\0"),
+    ("more.parquet", b"PAR1\0"),
+    ("more.tar", b"more.csv\0\0"),
+    ("more.tar.gz", gzip.compress(b"more.csv\0\0", mtime=0)),
+    ("more.json", b'{"source": 0}'),
+    ("part-00001", b""),
+    ("part-00002", gzip.compress(THIRD_SYMBOL.encode(), mtime=0)[:-4]),
+    ("part-00003", THIRD_SYMBOL.encode("utf-16-le")),
+    (".more.zip", b"PK\3\4\0"),
+    (".staging/more.csv", THIRD_SYMBOL.encode()),
+    ("other.syms", b"x 1\ny 2\n"),
+])
+def test_directory_skips_no_unknown_file(dfamin, data_directory, name, content):
+    write_text(data_directory / name, "").write_bytes(content)
+    assert name.split("/")[0] in dfamin.run("info", data_directory, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("create_entry", [os.mkfifo, lambda path: path.symlink_to("absent")])
+def test_directory_skips_no_pipe_or_broken_link(dfamin, data_directory, create_entry):
+    create_entry(data_directory / "more")
+    assert "data/more" in dfamin.run("info", data_directory, exit_code=2).stderr
 
 
 def test_directory_of_parts_skips_hidden_files_and_needs_a_part(dfamin, load_files, tmp_path):
@@ -74,13 +100,38 @@ def test_text_of_a_spreadsheet_is_an_edge_list(load_files, tmp_path, encoding):
     assert load_files(*paths) == (ROWS, 0)
 
 
-def test_gzip_is_read_only_if_it_is_whole(dfamin, load_files, tmp_path, table_path):
-    path, content = tmp_path / "input.dfa.gz", table_path.read_bytes()
-    path.write_bytes(gzip.compress(content[:70]) + gzip.compress(content[70:]))
-    assert load_files(path) == (ROWS, 0)
-    path = tmp_path / "input.att.gz"
-    path.write_bytes(gzip.compress(b"0 1 1\n1\n")[:-4])
-    assert "gzip stream is truncated" in dfamin.run("info", path, exit_code=2).stderr
+def compress_zstd(content):
+    """Returns a frame with one raw block of fewer than 256 bytes."""
+    block_header = (len(content) << 3 | 1).to_bytes(3, "little")
+    return b"\x28\xb5\x2f\xfd\x20" + bytes([len(content)]) + block_header + content
+
+
+# The first half of each is a valid file by itself.
+HALVES = {
+    "att": (b"0 1 1\n1\n", b"1 0 2\n"),
+    "edges": (struct.pack("<8sIIQQQQ16x4I", b"DFAEDGES", 1, 1, 1, 0, 0, 1, 7, 0, 0, 0), bytes(12)),
+    "dfa": (struct.pack("<8sIIQQQQ16x2I", b"DFATABLE", 1, 1, 1, 0, 0, 1, 7, 0), b""),
+}
+
+
+@pytest.mark.parametrize("suffix, compress", [("gz", gzip.compress), ("zst", compress_zstd)])
+@pytest.mark.parametrize("extension", HALVES)
+def test_compressed_file_is_read_only_if_it_is_whole(dfamin, tmp_path, extension, suffix, compress):
+    plain_path, path = tmp_path / f"plain.{extension}", tmp_path / f"input.{extension}.{suffix}"
+    first, second = map(compress, HALVES[extension])
+    plain_path.write_bytes(b"".join(HALVES[extension]))
+    path.write_bytes(first + second)
+    assert dfamin.run_json("info", path) == dfamin.run_json("info", plain_path)
+    truncations = [(first + second)[:size] for size in range(len(first + second)) if size != len(first)]
+    for content in [*truncations, first + b"?" + second[1:], first + bytes(len(second)),
+                    first + second + b"\n", first + second + b"trailing text"]:
+        path.write_bytes(content)
+        assert str(path) in dfamin.run("info", path, exit_code=2).stderr
+
+
+def test_zeroed_end_of_a_long_text_file_is_not_a_symbol(dfamin, tmp_path):
+    path = write_text(tmp_path / "input.att", "0 0 a\n" * 50_000 + "0 1 b" + "\0" * 100)
+    assert "line 50001: file is binary" in dfamin.run("info", path, exit_code=2).stderr
 
 
 def test_text_under_the_name_of_a_part_gets_a_remedy(dfamin, tmp_path):
