@@ -138,6 +138,24 @@ paths:
         content:
           application/json: {schema: {type: array, items: {$ref: "#/components/schemas/FinishedPart"}}}
       responses: *empty_responses
+  /v1/jobs/{name}/refusals:
+    parameters: *job_path
+    post:
+      operationId: record_refusal
+      description: >-
+        Records why an upload or a submission has failed. The status shows a different input as
+        `refused_input`, and any other refusal as the `reason` of an uploading job.
+      parameters: [{$ref: "#/components/parameters/JobId"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [is_different_input, reason]
+              properties: {is_different_input: {type: boolean}, reason: {type: string}}
+      responses: *empty_responses
   /v1/jobs/{name}/submit:
     parameters: *job_path
     post:
@@ -153,7 +171,9 @@ paths:
           schema: {type: integer, format: int32, default: 0}
         - name: expect_input_digest
           in: query
-          description: The request fails with 400 unless the input has this digest.
+          description: >-
+            The request fails with 400 unless the input has this digest. Without it, the request fails with
+            409 if the job has a `refused_input`.
           schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}
       responses: *status_responses
   /v1/jobs/{name}/cancel:
@@ -278,7 +298,10 @@ components:
         job_id: {type: integer, description: Differs between jobs that had the same name.}
         revision: {type: integer, description: Increases with each change of the status.}
         state: {enum: [uploading, queued, running, stalled, complete, failed, cancelled]}
-        reason: {type: [string, "null"], description: "Explains `stalled`, `failed` and `data_status`."}
+        reason:
+          description: "Explains `stalled`, `failed`, `data_status`, and a refused command while `uploading`."
+          type: [string, "null"]
+        refused_input: {type: [string, "null"], description: Why the job last refused a different input.}
         data_status:
           description: Set if some of the input, or of a complete job's result, cannot be read.
           enum: [unreachable, lost, null]

@@ -76,7 +76,12 @@ class JobService {
   /// a client finds a gap before it uploads anything.
   virtual std::vector<PartRange> list_parts(const std::string& name) = 0;
 
-  /// Seals and queues the job, unless it is already sealed, and returns its status.
+  /// Makes the status show `refusal`: as `refused_input` if it is of a different input, and otherwise as the
+  /// `reason` of an uploading job, until the next begin_upload. Does nothing unless the job has `job_id`.
+  virtual void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) = 0;
+
+  /// Seals and queues the job, unless it is already sealed, and returns its status. A job that has refused a
+  /// different input requires `options.expected_input_digest`.
   virtual nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) = 0;
 
   /// Returns the object that docs/openapi.yaml calls Status.

@@ -17,6 +17,8 @@ bool has_job_ended(const nlohmann::json& status) {
 std::string format_job_state(const nlohmann::json& status) {
   std::string text = format_field(status, "state");
   if (text == "queued") text += ", position " + format_field(status, "queue_position");
+  if (text == "uploading" && format_field(status, "reason") != "-") text += ", refused";
+  if (format_field(status, "refused_input") != "-") text += ", different input refused";
   const std::string data_status = format_field(status, "data_status");
   return text + (data_status == "-" ? "" : ", data " + data_status);
 }

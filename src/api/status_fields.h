@@ -12,8 +12,8 @@ namespace dfamin {
 /// Whether the job is complete, failed or cancelled.
 bool has_job_ended(const nlohmann::json& status);
 
-/// The state, followed by the `queue_position` and the `data_status` if they are set: for example "complete,
-/// data lost".
+/// The state, followed by the `queue_position`, refusals and the `data_status` if they are set: for example
+/// "complete, data lost".
 std::string format_job_state(const nlohmann::json& status);
 
 /// Removes the counts that mean nothing before the job is sealed, or before it starts.

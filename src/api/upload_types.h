@@ -65,6 +65,13 @@ struct FinishedPart {
   std::vector<PartMember> members;       ///< Empty, or covering `range` in order.
 };
 
+/// Why an `upload` or `submit` command failed. The client reports it, because it refuses some inputs before a
+/// node sees them, and resolves some conflicts that a node finds by repeating the upload.
+struct Refusal {
+  bool is_different_input = false;  ///< If so, the refusal stays until the job is deleted.
+  std::string reason;
+};
+
 inline void to_json(nlohmann::json& json, const RowHash& hash) { json = hash.words; }
 inline void from_json(const nlohmann::json& json, RowHash& hash) { json.get_to(hash.words); }
 
@@ -74,5 +81,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, diges
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts, hash, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, is_different_input, reason)
 
 }  // namespace dfamin

@@ -7,6 +7,7 @@
 #include "api/client_config.h"
 #include "api/progress_text.h"
 #include "api/status_fields.h"
+#include "automaton/digest.h"
 #include "base/units.h"
 
 namespace dfamin {
@@ -35,6 +36,15 @@ void add_retry_option(CLI::App& command, ClientOptions& options, std::chrono::se
       ->capture_default_str();
 }
 
+void add_input_digest_option(CLI::App& command, ClientOptions& options) {
+  command
+      .add_option_function<std::string>(
+          "--expect-input-digest",
+          [&options](const std::string& text) { options.expected_input_digest = parse_digest(text); },
+          "Fail unless the job's input has this digest")
+      ->type_name("HEX");
+}
+
 std::chrono::milliseconds convert_seconds(double seconds) {
   return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
 }
@@ -57,8 +67,8 @@ void print_status(const nlohmann::json& status, bool is_json) {
   }
   const nlohmann::json fields = omit_unknown_counts(status);
   for (const char* name :
-       {"name", "state", "reason", "queue_position", "phase", "round", "committed_round", "attempt",
-        "recovery_count", "worker_count", "state_count", "input_digest", "reachable_state_count",
+       {"name", "state", "reason", "refused_input", "queue_position", "phase", "round", "committed_round",
+        "attempt", "recovery_count", "worker_count", "state_count", "input_digest", "reachable_state_count",
         "block_count", "minimal_state_count", "digest", "numbering_digest"}) {
     if (!fields.value(name, nlohmann::json()).is_null())
       fmt::print("{}: {}\n", name, format_field(fields, name));

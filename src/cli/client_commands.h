@@ -17,6 +17,7 @@ struct ClientOptions {
   std::string job_name;
   double retry_timeout_seconds = kMaxTimeoutSeconds;
   bool is_json = false;
+  std::optional<std::uint64_t> expected_input_digest;
 };
 
 /// Adds a subcommand with `--config` and `--json`. Subcommands must not share `options`: CLI11 applies
@@ -30,6 +31,8 @@ CLI::App& add_job_command(CLI::App& app, const std::string& name, const std::str
 
 void add_retry_option(CLI::App& command, ClientOptions& options, std::chrono::seconds default_timeout);
 
+void add_input_digest_option(CLI::App& command, ClientOptions& options);
+
 std::chrono::milliseconds convert_seconds(double seconds);
 
 /// The client shows outages on `display`, if there is one.
@@ -38,7 +41,8 @@ ApiClient create_client(const ClientOptions& options, ProgressDisplay* display =
 /// Prints to standard output.
 void print_status(const nlohmann::json& status, bool is_json);
 
-/// Shows the job's progress through any outage, and prints its last status. Throws unless that is complete.
+/// Shows the job's progress through any outage, and prints its last status. Throws unless that is complete
+/// and passes require_expected_input.
 /// `job_id` is that of the job to wait for, or 0 for the one that has the name now.
 void wait_for_job(const ClientOptions& options, JobId job_id, double timeout_seconds);
 

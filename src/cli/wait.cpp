@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "api/input_check.h"
 #include "api/progress_text.h"
 #include "api/status_fields.h"
 #include "base/clock.h"
@@ -60,6 +61,7 @@ void poll_status(const ClientOptions& options, JobId job_id, Clock::time_point d
   json next_status = client.get_status(options.job_name);
   if (job_id == 0) job_id = next_status.at("job_id");
   while (next_status.at("job_id") == job_id) {
+    require_expected_input(next_status, options.expected_input_digest);
     show_events(display, std::exchange(status, next_status), next_status);
     display.show_progress(format_field(status, status.at("state") == "running" ? "phase" : "state"),
                           estimate_fraction(status), describe_progress(status));
@@ -108,6 +110,7 @@ void add_wait_command(CLI::App& app) {
   CLI::App& command = add_job_command(app, "wait", "Show a job's progress until it ends", *options);
   command.add_option("--timeout", options->timeout_seconds, "Seconds after which to fail (default: never)")
       ->check(CLI::Range(0.0, kMaxTimeoutSeconds).description(""));
+  add_input_digest_option(command, *options);
   command.callback([options] { wait_for_job(*options, 0, options->timeout_seconds); });
 }
 

@@ -58,6 +58,14 @@ std::vector<PartRange> ApiClient::list_parts(const std::string& name) {
   return request_json(*transport_, {"GET", make_job_target(name, "/parts")});
 }
 
+void ApiClient::record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) {
+  // The reason may have a path that is not UTF-8.
+  const std::string body =
+      json(refusal).dump(-1, ' ', /*ensure_ascii=*/false, json::error_handler_t::replace);
+  request_json(*transport_,
+               {"POST", make_job_target(name, "/refusals?job_id={}", job_id), view_as_bytes(body)});
+}
+
 json ApiClient::submit_job(const std::string& name, const SubmitOptions& options) {
   const auto jump_mode =
       std::ranges::find(get_jump_modes(), options.jump_mode, [](const auto& mode) { return mode.second; });

@@ -33,6 +33,7 @@ class ApiClient {
                                std::uint64_t checksum, ByteSpan segment);
   void finish_parts(const std::string& name, JobId job_id, const std::vector<FinishedPart>& parts);
   std::vector<PartRange> list_parts(const std::string& name);
+  void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal);
   nlohmann::json submit_job(const std::string& name, const SubmitOptions& options);
   nlohmann::json get_status(const std::string& name);
   nlohmann::json wait_for_status(const std::string& name, std::int64_t revision,

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "api/input_check.h"
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
 #include "base/program_version.h"
@@ -75,8 +76,10 @@ std::uint64_t clip_digest(const ResultPiece& piece, StateRange range, std::uint3
 
 }  // namespace
 
-JobResult find_job_result(ApiClient& client, const std::string& name) {
+JobResult find_job_result(ApiClient& client, const std::string& name,
+                          std::optional<std::uint64_t> expected_input_digest) {
   const nlohmann::json status = client.get_status(name);
+  require_expected_input(status, expected_input_digest);
   if (status.at("state") != "complete") {
     throw JobRefusedError(fmt::format("job {} has no result: its state is {}, expected complete", name,
                                       status.at("state").get<std::string>()));

@@ -18,8 +18,9 @@ struct JobResult {
   nlohmann::json status;
 };
 
-/// Throws JobRefusedError unless the job is complete.
-JobResult find_job_result(ApiClient& client, const std::string& name);
+/// Throws JobRefusedError unless the job is complete. Applies require_expected_input.
+JobResult find_job_result(ApiClient& client, const std::string& name,
+                          std::optional<std::uint64_t> expected_input_digest = std::nullopt);
 
 struct DownloadOptions {
   std::string output_path;     ///< Its extension selects the format.

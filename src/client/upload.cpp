@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <future>
 
+#include "api/input_check.h"
 #include "automaton/digest.h"
 #include "automaton/input_segment.h"
 
@@ -171,13 +172,13 @@ class Uploader {
   RequestPipeline<StoredSegment> requests_;
 };
 
+}  // namespace
+
 bool covers_all_states(std::span<const Part> parts) {
   std::uint64_t row_count = 0;
   for (const Part& part : parts) row_count += part.range.row_count;
   return !parts.empty() && row_count == parts[0].shape.state_count;
 }
-
-}  // namespace
 
 std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string& name,
                                             std::span<const Part> parts) {
@@ -196,6 +197,11 @@ std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string
                       .range = {uploaded.first_state, uploaded.row_count}});
   }
   merged.insert(merged.end(), parts.begin(), parts.end());
+  try {
+    validate_parts(merged);
+  } catch (const InvalidInputError& error) {
+    reject_different_input(name, error.what());
+  }
   return merged;
 }
 

@@ -5,8 +5,11 @@
 
 namespace dfamin {
 
-/// Returns the headers of `parts` and of the other parts that the job already has, for validate_parts or
-/// validate_coverage. Requires `parts` as from open_parts.
+/// Requires `parts` as from open_parts.
+bool covers_all_states(std::span<const Part> parts);
+
+/// Returns the headers of `parts` and of the other parts that the job already has, for validate_coverage.
+/// Throws JobConflictError if they contradict each other. Requires `parts` as from open_parts.
 std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string& name,
                                             std::span<const Part> parts);
 

@@ -1,9 +1,11 @@
 #include "node/node_job_service.h"
 
+#include "automaton/digest.h"
 #include "base/clock.h"
 #include "job/records/job_status.h"
 #include "job/records/job_table.h"
 #include "job/records/part_table.h"
+#include "job/transfer/input_identity.h"
 #include "job/transfer/result_reader.h"
 #include "job/transfer/submission.h"
 #include "job/transfer/upload_service.h"
@@ -47,6 +49,11 @@ class NodeJobService : public JobService {
     std::vector<PartRange> ranges(records.size());
     std::ranges::transform(records, ranges.begin(), &PartRecord::range);
     return ranges;
+  }
+
+  void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) override {
+    require_quorum();
+    write_refusal(node_.etcd, name, job_id, refusal);
   }
 
   nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) override {
@@ -114,8 +121,7 @@ class NodeJobService : public JobService {
     // Conditional even without a `job_id`, because a transaction that timed out may be applied much later.
     const std::optional<Job> job = find_job(node_.etcd, name);
     if (job && (job_id == 0 || job_id == job->id) &&
-        erase_job(node_.etcd, name,
-                  {compare_create_revision(JobKeys(name).record, static_cast<Revision>(job->id))})) {
+        erase_job(node_.etcd, name, {JobKeys(name).compare_exists(job->id)})) {
       spdlog::info("event=job_deleted job={} job_id={}", name, job->id);
     }
   }
@@ -147,8 +153,14 @@ class NodeJobService : public JobService {
 
   nlohmann::json report_job_in_detail(const Job& job) const {
     nlohmann::json status = report_job(job);
-    if (job.record.state == JobState::kUploading)
+    if (job.record.state == JobState::kUploading) {
       add_upload_progress(read_upload_progress(node_.etcd, job.name), status);
+    } else if (job.record.submitted_at > 0 && !job.record.specification.has_input_digest) {
+      // The parts that release 0.1.0 stored are hashed when they are first compared with an input.
+      const std::vector<PartRecord> parts = read_covering_parts(node_.etcd, job);
+      if (std::ranges::all_of(parts, &PartRecord::is_hashed))
+        status["input_digest"] = format_digest(sum_input_digest(parts));
+    }
     return status;
   }
 

@@ -116,6 +116,12 @@ HttpResponse finish_parts(JobService& service, RouteRequest& request) {
   return make_json_response(json::object());
 }
 
+HttpResponse record_refusal(JobService& service, RouteRequest& request) {
+  service.record_refusal(request.job_name, parse_parameter<JobId>(request, "job_id"),
+                         parse_body<Refusal>(request));
+  return make_json_response(json::object());
+}
+
 HttpResponse submit_job(JobService& service, RouteRequest& request) {
   const auto jump_mode = get_jump_modes().find(request.query.try_emplace("jumps", "auto").first->second);
   if (jump_mode == get_jump_modes().end()) {
@@ -162,6 +168,7 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/jobs/{name}/segments", store_segment, RequestClass::kTransfer, kMaxSegmentBytes},
     {"GET", "/v1/jobs/{name}/parts", list_parts},
     {"POST", "/v1/jobs/{name}/parts", finish_parts, RequestClass::kControl, kMaxPartListSize},
+    {"POST", "/v1/jobs/{name}/refusals", record_refusal, RequestClass::kControl, kMaxSmallBodySize},
     {"POST", "/v1/jobs/{name}/submit", submit_job},
     {"POST", "/v1/jobs/{name}/cancel", cancel_job},
     {"GET", "/v1/jobs/{name}/rows", read_result<ResultDataset::kRows>, RequestClass::kTransfer},

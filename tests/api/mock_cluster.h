@@ -21,6 +21,7 @@ class MockJobService : public JobService {
               (const std::string&, JobId, const PartRange&, std::uint64_t, Bytes), (override));
   MOCK_METHOD(void, finish_parts, (const std::string&, JobId, std::span<const FinishedPart>), (override));
   MOCK_METHOD(std::vector<PartRange>, list_parts, (const std::string&), (override));
+  MOCK_METHOD(void, record_refusal, (const std::string&, JobId, const Refusal&), (override));
   MOCK_METHOD(nlohmann::json, submit_job, (const std::string&, const SubmitOptions&), (override));
   MOCK_METHOD(nlohmann::json, get_status, (const std::string&), (override));
   MOCK_METHOD(nlohmann::json, wait_for_status, (const std::string&, std::int64_t, std::chrono::milliseconds),

@@ -46,6 +46,9 @@ class CommandRunner:
     def run_json(self, *arguments, exit_code=0):
         return json.loads(self.run(*arguments, "--json", exit_code=exit_code).stdout)
 
+    def make_digest_option(self, *inputs):
+        return ["--expect-input-digest", self.run_json("info", *inputs)["digest"]]
+
     @contextmanager
     def start_process(self, *arguments, **options):
         """Yields a running command, and kills it afterwards. `options` are those of subprocess.Popen."""

@@ -55,7 +55,8 @@ def test_checksum_collision_is_different_input(cluster, job_name, tmp_path, comm
     first, second = write_checksum_collision(tmp_path)
     cluster.run(*command, job_name, first)
     assert "different input" in cluster.run(*command, job_name, second, exit_code=2).stderr
-    cluster.run(*command, job_name, first)
+    cluster.run("upload", job_name, first)
+    cluster.run("submit", job_name, first, *cluster.make_digest_option(first))
 
 
 def test_resumed_upload_sends_a_segment_whose_checksum_collides(cluster, job_name, tmp_path):

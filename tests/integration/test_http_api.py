@@ -106,6 +106,8 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
                          "get_style_sheet", "get_script"]:
         call(operation_id)
     assert call("cancel_job", **job)["state"] == "complete"
+    call("record_refusal", body={"is_different_input": True, "reason": "other rows"}, **job)
+    call("submit_job", status=409, **job)
     call("delete_job", **job)
     call("get_status", status=404, name=job_name)
     assert called_operations == set(OPERATIONS)

@@ -1,5 +1,6 @@
 """AT&T text, CSV, TSV and DOT, as inputs and outputs of the commands."""
 
+import gzip
 import re
 
 import pytest
@@ -117,6 +118,16 @@ def test_epsilon_is_never_silently_a_symbol(dfamin, tmp_path, name, dialect):
     assert re.search("is epsilon|for epsilon", process.stderr)
 
 
+@pytest.mark.parametrize("options", [[], ["--att-dialect", "openfst"]])
+@pytest.mark.parametrize("symbols, exit_code", [
+    ("0 4 -1", 2), ("0 4 #0", 2), ("0 4 <unk>", 2), ("0 41 a", 2), ("0.0 1.0", 2), ("+0 4", 2),
+    ("0 4 a", 0), ("0 é +Noun", 0),
+])
+def test_zero_is_a_symbol_only_among_characters(dfamin, tmp_path, options, symbols, exit_code):
+    path = write_text(tmp_path / "input.att", "".join(f"0 1 {symbol}\n" for symbol in symbols.split()))
+    assert re.search("line 1: .* epsilon", dfamin.run("info", path, *options, exit_code=exit_code).stderr)
+
+
 def test_symbol_table_makes_epsilon_letter_a_symbol(load_files, tmp_path):
     table = write_text(tmp_path / "greek.syms", "<eps> 0\nδ 1\nε 2\n")
     path = write_text(tmp_path / "input.att", "0 1 δ\n1 0 ε\n1\n")
@@ -163,6 +174,17 @@ def test_names_follow_a_file_until_it_is_replaced(dfamin, tmp_path, extension):
     assert dfamin.run("convert", stored, "--att-dialect", "foma", "-o", "-").stdout == text
     dfamin.run("convert", write_table(tmp_path / "input.dfa", ROWS), "-o", stored)
     assert dfamin.run("convert", stored, "--att-dialect", "foma", "-o", "-").stdout == ATT
+
+
+def test_names_follow_a_file_that_is_compressed_in_place(dfamin, tmp_path):
+    text, plain, compressed = "0\t1\tx\tx\n1\t0\ty\ty\n1\n", tmp_path / "out.dfa", tmp_path / "out.dfa.gz"
+    dfamin.run("minimize", write_text(tmp_path / "input.att", text), "-o", plain)
+    compressed.write_bytes(gzip.compress(plain.read_bytes()))
+    assert "out.dfa.syms is not used" in dfamin.run("info", compressed).stderr
+    plain.unlink()
+    assert dfamin.run("convert", compressed, "-o", "-").stdout == text
+    dfamin.run("convert", write_table(tmp_path / "input.dfa", ROWS), "-o", tmp_path / "out.dfa.zst")
+    assert dfamin.run("convert", tmp_path / "out.dfa.zst", "--att-dialect", "foma", "-o", "-").stdout == ATT
 
 
 @pytest.mark.parametrize("rows", [
@@ -308,3 +330,16 @@ def test_job_reads_and_writes_text(cluster, job_name, load_files, tmp_path, monk
     for index in range(2):
         cluster.run("download", job_name, "-o", f"parts/{index}.tsv", "--part", f"{index}/2")
     assert load_files("parts") == load_files("parts/1.tsv", "parts/0.tsv") == (ROWS, 0)
+
+
+def test_job_keeps_its_symbol_names_until_it_is_deleted(cluster, job_name, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    first, second = (write_text(tmp_path / f"{name}.att", f"0 1 {name}\n1\n") for name in "ax")
+    table = tmp_path / f"{job_name}.syms"
+    for _ in range(2):
+        cluster.run("submit", job_name, first)
+    assert "other symbol names" in cluster.run("submit", job_name, second, exit_code=2).stderr
+    assert table.read_text() == "<eps>\t0\na\t1\n"
+    cluster.run("delete", job_name)
+    cluster.run("submit", job_name, second)
+    assert table.read_text() == "<eps>\t0\nx\t1\n"

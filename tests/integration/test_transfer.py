@@ -80,7 +80,9 @@ def test_upload_is_rejected_for_every_overlap_with_stored_parts(cluster, job_nam
             upload_states(states, exit_code=2)
     for state in (6, 0, 8, 2):
         upload_states(range(state, state + 1))
-    assert cluster.run_json("submit", job_name, "--wait")["minimal_state_count"] == 1
+    whole_input = write_parts(tmp_path, [encode_table([0] * state_count, state_count=state_count)])
+    status = cluster.run_json("submit", job_name, *cluster.make_digest_option(*whole_input), "--wait")
+    assert status["minimal_state_count"] == 1
 
 
 @pytest.mark.parametrize("command", ["upload", "submit"])
@@ -157,6 +159,7 @@ def test_sealed_job_recognizes_its_input_in_any_division_and_format(cluster, job
 
     for part_count in (1, 4):
         assert cluster.run_json("submit", job_name, *generate_parts(part_count)) == status
+    for part_count in (1, 4):
         cluster.run("submit", job_name, *generate_parts(part_count, seed=2), exit_code=2)
 
 
@@ -164,6 +167,53 @@ def test_other_start_state_is_different_input(cluster, job_name, tmp_path):
     first, second = write_parts(tmp_path, [encode_table([1, 0], start_state=state) for state in (0, 1)])
     cluster.run("submit", job_name, first)
     assert "start_state" in cluster.run("submit", job_name, second, exit_code=2).stderr
+
+
+OTHER_INPUTS = {
+    "rows": [encode_table([1]), encode_table([1], first_state=1)],
+    "header": [encode_table([0], state_count=3)],
+    "whole input with another header": [encode_table([0] * 3, state_count=3)],
+}
+
+
+@pytest.mark.parametrize("case", OTHER_INPUTS)
+@pytest.mark.parametrize("first_command", [["upload"], ["submit", "--wait"]], ids=["uploading", "complete"])
+def test_job_that_refused_an_input_requires_its_digest(cluster, job_name, tmp_path, first_command, case):
+    paths = write_parts(tmp_path, [encode_table([0]), encode_table([0], first_state=1)])
+    own_digest = cluster.make_digest_option(*paths)
+    cluster.run(*first_command, job_name, *paths)
+    for path in write_parts(tmp_path, OTHER_INPUTS[case]):
+        cluster.run("upload", job_name, path, exit_code=2)
+
+    assert "different input" in cluster.run_json("status", job_name)["refused_input"]
+    assert "refused_input: " in cluster.run("status", job_name).stdout
+    output_path = tmp_path / "output.dfa"
+    for command in (["submit"], ["wait"], ["download", "-o", output_path]):
+        assert "refused a different input" in cluster.run(*command, job_name, exit_code=2).stderr
+        cluster.run(*command, job_name, "--expect-input-digest", "0" * 16, exit_code=2)
+        assert not output_path.exists()
+        cluster.run(*command, job_name, *own_digest)
+
+    cluster.run("delete", job_name)
+    cluster.run("submit", job_name, *write_parts(tmp_path, [encode_table([1, 1])]))
+
+
+def test_invalid_input_and_wrong_digest_leave_a_job_unambiguous(cluster, job_name, tmp_path):
+    valid, invalid = write_parts(tmp_path, [encode_table([1, 0]), encode_table([1, 2])])
+    cluster.run("submit", job_name, valid, "--wait")
+    cluster.run("upload", job_name, invalid, exit_code=2)
+    for command in (["submit"], ["wait"], ["download", "-o", tmp_path / "output.dfa"]):
+        cluster.run(*command, job_name, "--expect-input-digest", "0" * 16, exit_code=2)
+        cluster.run(*command, job_name)
+
+
+def test_refused_submit_is_the_reason_until_the_next_upload(cluster, job_name, tmp_path):
+    first, second = write_parts(tmp_path, [encode_table([0]), encode_table([0], first_state=1)])
+    cluster.run("upload", job_name, first)
+    cluster.run("submit", job_name, exit_code=2)
+    assert "states 1 to 1 are missing" in cluster.run_json("status", job_name)["reason"]
+    cluster.run("upload", job_name, second)
+    assert cluster.run_json("status", job_name)["reason"] is None
 
 
 def test_stale_part_is_refused_by_the_expected_digest(cluster, job_name, tmp_path):

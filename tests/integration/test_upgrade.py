@@ -108,7 +108,7 @@ def test_input_without_a_recorded_hash_is_not_taken_for_another(tmp_path):
         assert "other rows" in cluster.run("upload", "uploading", other_part, exit_code=2).stderr
         parts = [generate_input("uploading", "--part", "0/2"), tmp_path / "recorded/uploading/1.dfa.zst"]
         assert cluster.run_json("upload", "uploading", parts[0])["sent_bytes"] == 0
-        status = cluster.run_json("submit", "uploading", *parts)
+        status = cluster.run_json("submit", "uploading", *parts, *cluster.make_digest_option(*parts))
         assert status["input_digest"] == cluster.run_json("info", *parts)["digest"]
 
 

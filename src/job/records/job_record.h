@@ -182,6 +182,8 @@ struct Job {
   Revision progress_revision = 0;
   ProgressRecord progress;
   Revision read_revision = 0;  ///< Of the whole store, when find_job read the job.
+  std::string refused_input;   ///< The reason of the latest Refusal of a different input, or empty.
+  std::string upload_error;    ///< The reason of any other Refusal since the latest upload began, or empty.
 };
 
 /// Shortens text that goes into a record.

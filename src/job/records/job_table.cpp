@@ -10,9 +10,24 @@
 namespace dfamin {
 namespace {
 
+constexpr const char* kRefusalPrefix = "scrubbed/job/refusal/";
+static_assert(std::string_view(kRefusalPrefix).starts_with(kScrubbedPrefix));
+
 void attach_progress(Job& job, std::span<const KeyValue> entries) {
   job.progress_revision = entries.empty() ? 0 : entries[0].mod_revision;
   job.progress = entries.empty() ? ProgressRecord{} : decode_record(entries[0].value).get<ProgressRecord>();
+}
+
+/// `entries` are in order of their keys, and may include those of other jobs.
+void attach_refusals(Job& job, std::span<const KeyValue> entries) {
+  const auto find_reason = [&](const std::string& key) -> std::string {
+    const auto entry = std::ranges::lower_bound(entries, key, {}, &KeyValue::key);
+    if (entry == entries.end() || entry->key != key) return {};
+    return decode_record(entry->value).at("reason");
+  };
+  const JobKeys keys(job.name);
+  job.refused_input = find_reason(keys.refused_input);
+  job.upload_error = find_reason(keys.upload_error);
 }
 
 }  // namespace
@@ -22,6 +37,8 @@ JobKeys::JobKeys(const std::string& name)
       progress(kProgressPrefix + name),
       activity("job/activity/" + name),
       hash_key("job/key/" + name),
+      refused_input(kRefusalPrefix + name + "/input"),
+      upload_error(kRefusalPrefix + name + "/upload"),
       part_prefix("job/part/" + name + "/"),
       receipt_prefix("job/receipt/" + name + "/") {
   validate_job_name(name);
@@ -44,11 +61,12 @@ Job decode_job(const KeyValue& record_entry) {
 
 std::optional<Job> find_job(EtcdClient& etcd, const std::string& name) {
   const JobKeys keys(name);
-  const auto result =
-      etcd.commit_transaction({.on_success = {make_get(keys.record), make_get(keys.progress)}});
+  const auto result = etcd.commit_transaction({.on_success = {make_get(keys.record), make_get(keys.progress),
+                                                              make_get_prefix(kRefusalPrefix + name + "/")}});
   if (result.entries[0].empty()) return std::nullopt;
   Job job = decode_job(result.entries[0][0]);
   attach_progress(job, result.entries[1]);
+  attach_refusals(job, result.entries[2]);
   job.read_revision = result.revision;
   return job;
 }
@@ -69,13 +87,15 @@ void require_not_abandoned(const Job& job) {
 
 std::vector<Job> read_all_jobs(EtcdClient& etcd) {
   const auto result = etcd.commit_transaction(
-      {.on_success = {make_get_prefix(kRecordPrefix), make_get_prefix(kProgressPrefix)}});
+      {.on_success = {make_get_prefix(kRecordPrefix), make_get_prefix(kProgressPrefix),
+                      make_get_prefix(kRefusalPrefix)}});
   std::vector<Job> jobs;
   for (const KeyValue& entry : result.entries[0]) {
     Job& job = jobs.emplace_back(decode_job(entry));
     const std::string key = kProgressPrefix + job.name;
     const auto progress = std::ranges::lower_bound(result.entries[1], key, {}, &KeyValue::key);
     if (progress != result.entries[1].end() && progress->key == key) attach_progress(job, {progress, 1});
+    attach_refusals(job, result.entries[2]);
   }
   std::ranges::sort(jobs, {}, &Job::id);
   return jobs;
@@ -112,13 +132,22 @@ UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
   return UpdateOutcome::kApplied;
 }
 
+void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal) {
+  const JobKeys keys(name);
+  if (job_id == 0) return;  // No job has this ID, and compare_exists would hold for a free name.
+  etcd.commit_transaction({{keys.compare_exists(job_id)},
+                           {make_put(refusal.is_different_input ? keys.refused_input : keys.upload_error,
+                                     encode_record({{"reason", truncate_message(refusal.reason)}}))}});
+}
+
 bool erase_job(EtcdClient& etcd, const std::string& name, std::vector<Compare> conditions) {
   const JobKeys keys(name);
   return etcd
-      .commit_transaction({std::move(conditions),
-                           {make_delete(keys.record), make_delete(keys.progress), make_delete(keys.activity),
-                            make_delete(keys.hash_key), make_delete_prefix(keys.part_prefix),
-                            make_delete_prefix(keys.receipt_prefix)}})
+      .commit_transaction(
+          {std::move(conditions),
+           {make_delete(keys.record), make_delete(keys.progress), make_delete(keys.activity),
+            make_delete(keys.hash_key), make_delete(keys.refused_input), make_delete(keys.upload_error),
+            make_delete_prefix(keys.part_prefix), make_delete_prefix(keys.receipt_prefix)}})
       .succeeded;
 }
 

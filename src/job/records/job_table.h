@@ -25,6 +25,9 @@ struct JobKeys {
   /// Keys are ordered by `end_state`, so the first key after a state is that of the part that may contain it.
   std::string get_part_key(std::uint64_t end_state) const;
   std::string get_receipt_prefix(StateId part_first_state) const;
+  Compare compare_exists(JobId job_id) const {
+    return compare_create_revision(record, static_cast<Revision>(job_id));
+  }
   /// Holds until the job `job_id` is sealed, cancelled or deleted: nothing else changes a new record.
   Compare compare_is_uploading(JobId job_id) const {
     return compare_mod_revision(record, static_cast<Revision>(job_id));
@@ -37,6 +40,9 @@ struct JobKeys {
   std::string progress;
   std::string activity;  ///< The Unix time of the latest upload request.
   std::string hash_key;  ///< The RowHashKey of its parts.
+  // Not in the record, where a change would end the epoch.
+  std::string refused_input;
+  std::string upload_error;
   std::string part_prefix;
   std::string receipt_prefix;
 };
@@ -73,6 +79,9 @@ enum class UpdateOutcome : std::uint8_t {
 /// The only way to change an existing job. Applies `update` to etcd and to `job` if both stored records are
 /// still those of `job`. A delayed transaction can therefore never overwrite a later one.
 UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update);
+
+/// Implements JobService::record_refusal.
+void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal);
 
 /// Deletes all keys of the job `name` if `conditions` hold, and returns whether they did.
 bool erase_job(EtcdClient& etcd, const std::string& name, std::vector<Compare> conditions);

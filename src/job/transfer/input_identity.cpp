@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "api/job_service.h"
+#include "automaton/digest.h"
 #include "automaton/input_segment.h"
 #include "base/ordered_pipeline.h"
 #include "job/records/job_table.h"
@@ -13,10 +14,6 @@ namespace dfamin {
 namespace {
 
 constexpr unsigned kHashThreadCount = 4;
-
-Compare compare_job_exists(const JobKeys& keys, JobId job_id) {
-  return compare_create_revision(keys.record, static_cast<Revision>(job_id));
-}
 
 PartRecord hash_stored_part(SegmentStore& store, const RowHashKey& key, PartRecord part) {
   std::uint64_t checksum = 0;
@@ -43,7 +40,7 @@ RowHashKey load_hash_key(EtcdClient& etcd, const std::string& name, JobId job_id
   const JobKeys keys(name);
   const RowHashKey new_key = generate_row_hash_key();
   const TransactionResult result =
-      etcd.commit_transaction({{compare_job_exists(keys, job_id), compare_create_revision(keys.hash_key, 0)},
+      etcd.commit_transaction({{keys.compare_exists(job_id), compare_create_revision(keys.hash_key, 0)},
                                {make_put(keys.hash_key, encode_record({{"key", new_key}}))},
                                {make_get(keys.record), make_get(keys.hash_key)}});
   if (result.succeeded) return new_key;
@@ -55,7 +52,7 @@ RowHashKey load_hash_key(EtcdClient& etcd, const std::string& name, JobId job_id
 void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRecord> parts) {
   if (std::ranges::all_of(parts, &PartRecord::is_hashed)) return;
   if (job.record.has_ended()) {
-    throw JobConflictError(
+    throw InvalidInputError(
         fmt::format("job {} ended without a hash of its input, because release 0.1.0 stored that input, so "
                     "no input can be "
                     "compared with it; download its result, use another name or delete the job",
@@ -66,7 +63,7 @@ void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRe
   const auto store = node.storage.open_store(job.id);
   OrderedPipeline<std::monostate, const PartRecord*> pipeline(kHashThreadCount, [&](const PartRecord* part) {
     node.etcd.commit_transaction(
-        {{compare_job_exists(keys, job.id)},
+        {{keys.compare_exists(job.id)},
          {make_put(keys.get_part_key(part->range.get_end_state()), encode_record(*part))}});
   });
   for (PartRecord& part : parts) {
@@ -77,6 +74,12 @@ void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRe
     });
   }
   pipeline.drain_results();
+}
+
+std::uint64_t sum_input_digest(std::span<const PartRecord> parts) {
+  std::uint64_t digest = digest_shape(parts[0].range.shape);
+  for (const PartRecord& part : parts) digest += part.digest;
+  return digest;
 }
 
 }  // namespace dfamin

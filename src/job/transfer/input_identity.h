@@ -10,7 +10,10 @@ namespace dfamin {
 RowHashKey load_hash_key(EtcdClient& etcd, const std::string& name, JobId job_id);
 
 /// Computes the missing `hash` and `digest` of `parts` from their stored rows, and saves them to etcd. Throws
-/// JobConflictError if one is missing and `job` has ended, which deletes those rows.
+/// InvalidInputError if one is missing and `job` has ended, which deletes those rows.
 void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRecord> parts);
+
+/// Requires that `parts` cover all states and are hashed.
+std::uint64_t sum_input_digest(std::span<const PartRecord> parts);
 
 }  // namespace dfamin

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/input_check.h"
 #include "automaton/digest.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
@@ -16,8 +17,7 @@ namespace {
 std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std::span<PartRecord> parts,
                                    const SubmitOptions& options) {
   hash_stored_parts(node, job, parts);
-  std::uint64_t digest = digest_shape(parts[0].range.shape);
-  for (const PartRecord& part : parts) digest += part.digest;
+  const std::uint64_t digest = sum_input_digest(parts);
   if (options.expected_input_digest) {
     require_input_digest(digest, *options.expected_input_digest,
                          fmt::format("; delete the job {} and upload the right parts", job.name));
@@ -66,6 +66,8 @@ Job seal_job(const NodeContext& node, StatusPoller& poller, const std::string& n
              const SubmitOptions& options) {
   const JobKeys keys(name);
   Job job = read_job(node.etcd, name, options.job_id);
+  if (!job.refused_input.empty() && !options.expected_input_digest)
+    reject_ambiguous_job(name, job.refused_input);
   while (job.record.state == JobState::kUploading) {
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
     const std::uint64_t input_digest = compute_input_digest(node, job, parts, options);

@@ -1,5 +1,6 @@
 #include "job/transfer/upload_service.h"
 
+#include "api/input_check.h"
 #include "automaton/input_segment.h"
 #include "job/records/job_table.h"
 #include "job/records/part_table.h"
@@ -15,11 +16,6 @@ constexpr std::size_t kMaxCachedKeyCount = 256;
 /// A record with all its members takes about 20 KB.
 constexpr std::size_t kPartsPerTransaction = kMaxTransactionBytes / (100 * kMaxMemberCount);
 
-[[noreturn]] void reject_different_input(const Job& job, std::string_view difference) {
-  throw JobConflictError(fmt::format(
-      "job {} already has different input: {}; use another name or delete the job", job.name, difference));
-}
-
 /// Throws JobConflictError if `new_parts` overlap the stored ones or have another header.
 void require_compatible_parts(const Job& job, const NeighboringParts& stored,
                               std::span<const Part> new_parts) {
@@ -32,7 +28,7 @@ void require_compatible_parts(const Job& job, const NeighboringParts& stored,
   try {
     validate_parts(parts);
   } catch (const InvalidInputError& error) {
-    reject_different_input(job, error.what());
+    reject_different_input(job.name, error.what());
   }
 }
 
@@ -66,8 +62,9 @@ void require_hash(const NodeContext& node, const Job& job, std::span<PartRecord>
   RowHash stored_hash;
   for (const PartRecord& record : stored) stored_hash += record.hash;
   if (hash == stored_hash) return;
-  reject_different_input(job, fmt::format("states {} to {} have other rows", stored.front().range.first_state,
-                                          stored.back().range.get_end_state() - 1));
+  reject_different_input(job.name,
+                         fmt::format("states {} to {} have other rows", stored.front().range.first_state,
+                                     stored.back().range.get_end_state() - 1));
 }
 
 /// Returns the non-empty `parts` that are not stored. Throws if one differs from its stored version, or if
@@ -141,7 +138,7 @@ UploadSession UploadService::open_session(const std::string& name, const PartRan
        {make_put(keys.record, encode_record(JobRecord{.created_at = get_unix_time()})),
         keys.make_activity_update()},
        {make_get(keys.record), make_get_prefix(keys.get_receipt_prefix(part.first_state)),
-        keys.make_activity_update()}});
+        keys.make_activity_update(), make_delete(keys.upload_error)}});
   if (result.succeeded) {
     spdlog::info("event=job_created job={} job_id={}", name, result.revision);
     return {static_cast<JobId>(result.revision)};

@@ -5,6 +5,7 @@ import random
 import threading
 from collections.abc import Sequence
 
+from ..history import Reply
 from .recording_client import RecordingClient
 from .workloads import DOWNLOAD_PARTS, Workload, make_download_options
 
@@ -28,6 +29,7 @@ class JobClient:
         self._max_priority = max_priority
         self._abort = abort
         self._retained_jobs: list[str] = []
+        self._ambiguous_job_digests: dict[str, str] = {}  # Of the jobs that were offered another input.
 
     def run_jobs(self, healed: threading.Event) -> None:
         """After `healed` is set, finishes the current job and downloads every retained result again."""
@@ -71,12 +73,13 @@ class JobClient:
 
     def _submit_other_input(self, job: str, workload: Workload) -> None:
         if self._option_random.random() < OTHER_INPUT_PROBABILITY:
+            self._ambiguous_job_digests[job] = workload.expected["fields"]["input_digest"]
             self._client.run_command("submit", job, *workload.changed_parts, "--threads", 1,
                                      "--retry-timeout", 0, recorded_command="submit_other_input")
 
     def _wait_for_end(self, job: str) -> str:
         while True:
-            status = self._client.run_command("wait", job, "--timeout", 5).output
+            status = self._run_command("wait", job, "--timeout", 5).output
             if status and status["state"] in ("complete", "failed", "cancelled"):
                 return status["state"]
             self._delay_retry(f"job {job} ends")
@@ -90,8 +93,16 @@ class JobClient:
         """A short timeout lets a fault interrupt the transfer."""
         return ["--threads", 1, "--retry-timeout", self._random.choice((1, 20))]
 
+    def _run_command(self, command: str, job: str, *options: object) -> Reply:
+        """Confirms the input's digest if the job asks for it, and has a reason to."""
+        reply = self._client.run_command(command, job, *options)
+        if "--expect-input-digest" not in reply.error or job not in self._ambiguous_job_digests:
+            return reply
+        return self._client.run_command(command, job, *options,
+                                        "--expect-input-digest", self._ambiguous_job_digests[job])
+
     def _repeat_command(self, command: str, job: str, *options: object) -> None:
-        while (reply := self._client.run_command(command, job, *options)).exit_code != 0:
+        while (reply := self._run_command(command, job, *options)).exit_code != 0:
             self._delay_retry(f"{command} {job} succeeds ({reply.error})")
 
     def _delay_retry(self, condition: str) -> None:
