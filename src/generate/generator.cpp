@@ -49,11 +49,9 @@ Automaton Generator::generate_automaton() const {
 
 const std::map<std::string, StateNumbering>& get_state_numberings() {
   static const std::map<std::string, StateNumbering> kNumberings = {
-      {"native", StateNumbering::kNative},
-      {"breadth-first", StateNumbering::kBreadthFirst},
-      {"depth-first", StateNumbering::kDepthFirst},
-      {"interleaved", StateNumbering::kInterleaved},
-      {"hashed", StateNumbering::kHashed}};
+      {"native", StateNumbering::kNative},          {"breadth-first", StateNumbering::kBreadthFirst},
+      {"depth-first", StateNumbering::kDepthFirst}, {"interleaved", StateNumbering::kInterleaved},
+      {"hashed", StateNumbering::kHashed},          {"sharded", StateNumbering::kSharded}};
   return kNumberings;
 }
 

@@ -20,6 +20,7 @@ enum class StateNumbering : std::uint8_t {
   kDepthFirst,
   kInterleaved,  ///< Breadth-first on parallel workers, which take blocks of numbers in turn.
   kHashed,
+  kSharded,  ///< Workers own the states by hash, and each has one range of numbers.
 };
 
 /// By the names that users give them.

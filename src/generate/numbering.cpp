@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/units.h"
 #include "generate/permutation.h"
+#include "generate/sharded_permutation.h"
 
 namespace dfamin {
 namespace {
@@ -139,7 +140,7 @@ std::vector<StateId> list_states(const Generator& generator, const GeneratorOpti
   if (required_bytes > options.memory_limit_bytes) {
     throw InvalidInputError(fmt::format(
         "this numbering traverses all {} states, even for one part, and needs {} of memory, but only {} are "
-        "available; the native and hashed numberings need none",
+        "available; the native, hashed and sharded numberings need none",
         format_count(options.state_count), format_bytes(required_bytes),
         format_bytes(options.memory_limit_bytes)));
   }
@@ -157,6 +158,11 @@ std::unique_ptr<Generator> renumber_states(std::unique_ptr<Generator> generator,
   if (options.numbering == StateNumbering::kHashed) {
     return std::make_unique<RenumberedGenerator<Permutation>>(
         std::move(generator), Permutation(options.state_count, RandomStream(options.seed, kHashStreamKey)));
+  }
+  if (options.numbering == StateNumbering::kSharded) {
+    return std::make_unique<RenumberedGenerator<ShardedPermutation>>(
+        std::move(generator),
+        ShardedPermutation(options.state_count, RandomStream(options.seed, kHashStreamKey)));
   }
   StoredPermutation permutation(list_states(*generator, options));
   return std::make_unique<RenumberedGenerator<StoredPermutation>>(std::move(generator),

@@ -7,8 +7,8 @@
 
 namespace dfamin {
 
-/// Returns the automaton of `generator` in `options.numbering`. All numberings but kNative and kHashed
-/// traverse the whole automaton on one thread, and number its unreachable states last. They throw
+/// Returns the automaton of `generator` in `options.numbering`. All numberings but kNative, kHashed and
+/// kSharded traverse the whole automaton on one thread, and number its unreachable states last. They throw
 /// InvalidInputError if kTraversalBytesPerState for each state exceed `options.memory_limit_bytes`.
 std::unique_ptr<Generator> renumber_states(std::unique_ptr<Generator> generator,
                                            const GeneratorOptions& options);

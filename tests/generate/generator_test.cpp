@@ -7,6 +7,7 @@
 #include <cmath>
 #include <functional>
 
+#include "generate/sharded_permutation.h"
 #include "tests/support/moore.h"
 
 namespace dfamin {
@@ -148,6 +149,23 @@ TEST(NumberingTest, FollowsTheOrderOfItsSearch) {
 
   EXPECT_GT(count_states_without_lower_predecessor(generate_in(StateNumbering::kInterleaved)), 500);
   EXPECT_GT(count_states_without_lower_predecessor(generate_in(StateNumbering::kHashed)), 500);
+}
+
+TEST(NumberingTest, ShardedHasOneAscendingRangePerWorker) {
+  for (const StateId size : {12'800, 25'601, 100'003}) {
+    const ShardedPermutation permutation(size, RandomStream(1, size));
+    StateId range_count = 1;
+    StateId adjacent_count = 0;
+    for (StateId image = 1; image < size; ++image) {
+      const StateId state = permutation.get_preimage(image);
+      ASSERT_LT(state, size);
+      ASSERT_EQ(permutation.get_image(state), image);
+      range_count += state < permutation.get_preimage(image - 1);
+      adjacent_count += state == permutation.get_preimage(image - 1) + 1;
+    }
+    EXPECT_EQ(range_count, ShardedPermutation::kWorkerCount);
+    EXPECT_LT(adjacent_count, size / 200);
+  }
 }
 
 TEST(GeneratorTest, MixedIsMinimalWithSeveralGroupsAndManySeeds) {

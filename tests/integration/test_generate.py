@@ -11,7 +11,8 @@ MAX_STATE_COUNT = 2**32 - 2
 @pytest.mark.parametrize("arguments", [
     *([family, "--states", 30_011, "--depth", 300] for family in FAMILIES),
     *(["mixed", "--states", 40_000 + index, "--depth", 300, "--numbering", numbering]
-      for index, numbering in enumerate(["breadth-first", "depth-first", "interleaved", "hashed"])),
+      for index, numbering
+      in enumerate(["breadth-first", "depth-first", "interleaved", "hashed", "sharded"])),
     ["ids", "--states", 2_100_005, "--symbols", 4],  # Three flag sets.
     ["ids", "--states", 2_100_003, "--symbols", 4, "--reduction", 2.5],  # Two flag sets, two line numbers.
 ], ids=lambda arguments: f"{arguments[0]}-{arguments[2]}")
