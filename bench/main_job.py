@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from measurement import DEFAULT_BINARY, FAMILIES, format_spread, measure_process, require_equal, run_json
+from measurement import (DEFAULT_BINARY, FAMILIES, format_spread, measure_process, require_equal, run_cluster,
+                         run_json)
 
 
 @dataclass(frozen=True)
@@ -79,13 +80,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=options.directory) as directory_name:
         directory = Path(directory_name)
         workload = generate_workload(options, directory)
-        cluster = ("--directory", directory / "cluster")
-        try:
-            measure_process(options.binary, "cluster", "up", "--nodes", options.nodes, *cluster)
+        with run_cluster(options.binary, directory / "cluster", options.nodes):
             times = [time_job(options.binary, directory, workload, f"job-{index}", options.jumps)
                      for index in range(options.repeats)]
-        finally:
-            measure_process(options.binary, "cluster", "down", *cluster)
     print(f"{options.family}, {options.states} states, {options.nodes} nodes: {format_spread(times)} s")
 
 

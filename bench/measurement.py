@@ -1,4 +1,4 @@
-"""What the benchmark scripts share: timing a process, generating an input and formatting a sample."""
+"""What the benchmark scripts share: timing a process, running a local cluster and formatting a sample."""
 
 import json
 import os
@@ -6,7 +6,8 @@ import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -46,6 +47,17 @@ def run_json(*command: object) -> dict[str, Any]:
     return measure_process(*command, "--json").parse_report()
 
 
+@contextmanager
+def run_cluster(binary: object, directory: Path, node_count: int,
+                *arguments: object) -> Iterator[tuple[str, Path]]:
+    """Runs a local cluster, with further `arguments` of `cluster up`. Yields the option that selects it."""
+    try:
+        measure_process(binary, "cluster", "up", "--nodes", node_count, "--directory", directory, *arguments)
+        yield "--config", directory / "client.toml"
+    finally:
+        measure_process(binary, "cluster", "down", "--directory", directory)
+
+
 def require_equal(description: str, actual: object, expected: object) -> None:
     if actual != expected:
         raise SystemExit(f"wrong result: {description} is {actual}, expected {expected}")
@@ -59,3 +71,8 @@ def format_spread(values: Sequence[float]) -> str:
 
 def print_row(cells: Sequence[str]) -> None:
     print(f"| {' | '.join(cells)} |", flush=True)
+
+
+def print_header(cells: Sequence[str]) -> None:
+    print_row(cells)
+    print_row(["---"] * len(cells))

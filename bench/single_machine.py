@@ -11,58 +11,24 @@ import argparse
 import shlex
 import statistics
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
-from measurement import (DEFAULT_BINARY, FAMILIES, Measurement, format_spread, measure_process, print_row,
+from corpus import add_corpus_options, provide_inputs
+from measurement import (DEFAULT_BINARY, Measurement, format_spread, measure_process, print_header, print_row,
                          require_equal, run_json)
-
-
-# Small, highly redundant and not breadth-first inputs, as arguments of `dfamin generate`.
-VARIED_INPUTS = (
-    "ids --states 100000",
-    "ids --states 300000 --numbering hashed",
-    "ids --states 1000000 --numbering depth-first",
-    "ids --states 1000000 --numbering interleaved --reduction 4",
-    "ids --states 2000000 --reduction 100",
-    "mixed --states 100000 --depth 5000 --numbering breadth-first",
-    "mixed --states 1000000 --depth 50000",
-    "mixed --states 1000000 --depth 1000 --numbering hashed --reduction 10",
-    "sink --states 200000",
-    "random --states 500000 --reduction 1000",
-    "counter --states 500000 --reduction 20",
-    "literal --states 300000",
-    "layered --states 300000 --reduction 3",
-    "fibonacci --states 3500000 --symbols 1 --reduction 1",
-)
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--peer", required=True, type=shlex.split, metavar="COMMAND")
-    parser.add_argument("--files", nargs="*", type=Path, default=[], help=".dfa files to minimize")
-    parser.add_argument("--families", nargs="*", choices=FAMILIES, default=FAMILIES, help="default: all")
-    parser.add_argument("--states", type=int, default=4_000_000, help="of each family; default: %(default)s")
-    parser.add_argument("--varied", action="store_true",
-                        help="add small, highly redundant and not breadth-first inputs")
-    parser.add_argument("--seed", type=int, default=1, help="of each generated input; default: %(default)s")
     parser.add_argument("--phases", action="store_true", help="add the phases of each median run, in ms")
     parser.add_argument("--threads", nargs="+", type=int, default=[1], help="default: 1")
     parser.add_argument("--repeats", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--directory", type=Path, help="for temporary inputs and outputs")
+    add_corpus_options(parser)
     return parser.parse_args()
-
-
-def provide_inputs(options: argparse.Namespace, directory: Path) -> Iterator[tuple[str, Path]]:
-    """Yields the name and path of the given files, and then of the generated ones, one at a time."""
-    yield from ((path.stem, path) for path in options.files)
-    inputs = [f"{family} --states {options.states}" for family in options.families]
-    path = directory / "input.dfa"
-    for arguments in [*inputs, *(VARIED_INPUTS if options.varied else [])]:
-        run_json(options.binary, "generate", *arguments.split(), "--seed", options.seed, "-o", path)
-        yield f"`{arguments}`", path
-        path.unlink()
 
 
 def measure_input(options: argparse.Namespace, path: Path, output_path: Path) -> list[list[Measurement]]:
@@ -103,8 +69,7 @@ def main() -> None:
     for thread_count in options.threads:
         header += [f"--threads {thread_count}, s", "B/transition", "speedup"]
         header += ["phases, ms"] if options.phases else []
-    print_row(header)
-    print_row(["---"] * len(header))
+    print_header(header)
 
     speedups: list[list[float]] = [[] for _ in options.threads]
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:

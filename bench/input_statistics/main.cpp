@@ -3,8 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "automaton/part_reader.h"
 #include "bench/input_statistics/statistics.h"
+#include "bench/support/read_automaton.h"
 #include "generate/generator.h"
 
 namespace dfamin {
@@ -13,20 +13,6 @@ namespace {
 constexpr std::uint32_t kSampledChunkCount = 1000;
 /// Ranks are sampled until they own about this many states.
 constexpr std::uint64_t kSampledStateCount = 10'000'000;
-
-Automaton read_automaton(const std::vector<std::string>& inputs) {
-  const std::vector<Part> parts = open_parts(inputs);
-  validate_coverage(parts);
-  const Shape shape = parts[0].shape;
-  DenseRows table{shape.symbol_count, Buffer<Label>(shape.state_count),
-                  Buffer<StateId>(std::size_t{shape.state_count} * shape.symbol_count)};
-  const auto copy_rows = [&](const DenseRows& rows, PackedRows&, InputPiece& piece) {
-    std::ranges::copy(rows.labels, &table.labels[piece.range.first_state]);
-    std::ranges::copy(rows.targets, table.get_row(piece.range.first_state).data());
-  };
-  for (const Part& part : parts) read_part(part, {}, copy_rows, [](const InputPiece&) {});
-  return {shape, std::move(table)};
-}
 
 RowSource open_files(const std::vector<std::string>& inputs) {
   const auto automaton = std::make_shared<Automaton>(read_automaton(inputs));
