@@ -4,6 +4,7 @@
 
 #include "automaton/digest.h"
 #include "automaton/part_layouts.h"
+#include "automaton/table_memory.h"
 
 namespace dfamin {
 namespace {
@@ -47,7 +48,8 @@ void read_part(const Part& part, const ReadOptions& options, const PieceEncoder&
 }
 
 Automaton load_parts(std::span<const Part> parts, const ReadOptions& options) {
-  Automaton automaton{parts[0].shape};
+  Automaton automaton{parts[0].shape, {.symbol_count = parts[0].shape.symbol_count}};
+  reserve_table(automaton.rows, automaton.shape.state_count, parts[0].path);
   automaton.rows.resize_rows(automaton.shape.state_count, automaton.shape.symbol_count);
   const auto copy_piece = [&](const DenseRows& rows, PackedRows& /*scratch*/, const InputPiece& piece) {
     std::ranges::copy(rows.labels, &automaton.rows.labels[piece.range.first_state]);

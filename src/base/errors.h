@@ -1,6 +1,7 @@
 // The exception types that callers tell apart. Any other failure is a std::exception.
 #pragma once
 
+#include <new>
 #include <stdexcept>
 
 namespace dfamin {
@@ -27,6 +28,16 @@ class UnavailableError : public std::runtime_error {
 class AbortedError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+};
+
+/// A std::bad_alloc whose message says what needed how much memory.
+class OutOfMemoryError : public std::bad_alloc {
+ public:
+  explicit OutOfMemoryError(const std::string& message) : message_(message) {}
+  const char* what() const noexcept override { return message_.what(); }
+
+ private:
+  std::runtime_error message_;  ///< Unlike a string, it is copied without an allocation.
 };
 
 /// The output is not the minimal automaton of the input.

@@ -6,6 +6,7 @@
 #include <exception>
 #include <new>
 
+#include "base/machine.h"
 #include "base/units.h"
 
 namespace dfamin {
@@ -65,7 +66,7 @@ void MemoryBudget::finish_allocation(std::uint64_t size) {
 }
 
 void MemoryBudget::record_failure(std::uint64_t size) {
-  if (limit_bytes_ != 0) record_shortage({size, heap_.measure_usage()});
+  record_shortage({size, limit_bytes_ != 0 ? heap_.measure_usage() : get_resident_bytes()});
 }
 
 std::optional<MemoryShortage> MemoryBudget::get_shortage() const {

@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-constexpr int kMaxLocalNodeCount = 1000;
 constexpr int kMaxThreadCount = 1024;
 constexpr int kMaxOptionValue = std::numeric_limits<int>::max();
 
@@ -256,8 +255,7 @@ void add_cluster_commands(CLI::App& app) {
                         "Node I stores its data in node-I below this path on its host");
   for (CLI::App* command : {status, add}) command->add_flag("--json", arguments->print_json, "Print JSON");
 
-  up->add_option("--nodes", arguments->node_count, "Number of nodes")
-      ->check(CLI::Range(1, kMaxLocalNodeCount));
+  up->add_option("--nodes", arguments->node_count, "Number of nodes")->check(CLI::Range(1, kMaxNodeCount));
   up->add_option("--timeout", arguments->start_timeout_seconds, "Seconds to wait")->capture_default_str();
   init->add_option("--hosts", arguments->hosts_file, "File with one HOST[:PORT] [ZONE] per node")->required();
   status->add_option("--config", arguments->config_file, "client.toml")->envname("DFAMIN_CONFIG");

@@ -7,7 +7,10 @@
 #include <cstdlib>
 
 #include "base/errors.h"
+#include "base/machine.h"
+#include "base/memory_budget.h"
 #include "base/program_version.h"
+#include "base/units.h"
 #include "cli/allocator.h"
 #include "cli/commands.h"
 
@@ -41,6 +44,14 @@ int run_command(int argc, char** argv) {
   return EXIT_SUCCESS;
 }
 
+std::string describe_error(const std::exception& error, std::string_view command) {
+  if (typeid(error) != typeid(std::bad_alloc)) return error.what();
+  if (const std::optional shortage = dfamin::get_process_budget().get_shortage())
+    return fmt::format("{}: {}", command, dfamin::describe_shortage(*shortage));
+  return fmt::format("{}: out of memory in a library, with {} in use", command,
+                     dfamin::format_bytes(dfamin::get_resident_bytes()));
+}
+
 int choose_exit_code(const std::exception& error, std::string_view command) {
   constexpr int kNoVerdictExitCode = 3;  // For `verify`, EXIT_FAILURE means that the result is wrong.
   if (dynamic_cast<const dfamin::InvalidInputError*>(&error) != nullptr) return kBadInputExitCode;
@@ -54,8 +65,8 @@ int main(int argc, char** argv) {
   try {
     return run_command(argc, argv);
   } catch (const std::exception& error) {
-    const bool is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
-    fmt::print(stderr, "dfamin: {}\n", is_out_of_memory ? "out of memory" : error.what());
-    return choose_exit_code(error, argc > 1 ? argv[1] : "");
+    const std::string_view command = argc > 1 ? argv[1] : "";
+    fmt::print(stderr, "dfamin: {}\n", describe_error(error, command));
+    return choose_exit_code(error, command);
   }
 }

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "automaton/table_memory.h"
 #include "base/numbers.h"
 #include "interchange/att.h"
 #include "interchange/att_parser.h"
@@ -231,8 +232,8 @@ class AttReader {
                               state_count_ - 1, line_count_));
     }
     rows_.symbol_count = symbol_count;
+    reserve_table(rows_, std::uint64_t{state_count_} + 1, path_);  // Includes the sink.
     rows_.labels.assign(state_count_, 0);
-    rows_.targets.reserve(transition_count + symbol_count);  // Includes the sink.
     rows_.targets.assign(transition_count, kNoState);
     uses_.resize(state_count_);
   }

@@ -4,6 +4,7 @@
 
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
+#include "automaton/table_memory.h"
 #include "interchange/att.h"
 #include "interchange/csv.h"
 #include "interchange/dot_writer.h"
@@ -33,7 +34,7 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
     throw InvalidInputError(fmt::format("{}: automaton has {} states, expected at most {} for DOT", path,
                                         shape.state_count, kMaxDotStateCount));
   }
-  collected_.rows.targets.reserve(std::size_t{range.row_count} * shape.symbol_count);
+  reserve_table(collected_.rows, range.row_count, path);
 }
 
 void AutomatonWriter::add_rows(StateId row_count, PartWriter::RowProducer produce) {

@@ -82,11 +82,19 @@ std::uint64_t find_header_line(const std::string& path) {
   return line_number;
 }
 
+/// Returns the digits of a number such as "1e+05", which is how R writes 100000. Returns `field` if it has
+/// more than the six digits that the format %g keeps.
+std::string expand_exponent(std::string_view field) {
+  const bool is_exact = field.size() == 5 && (field.substr(1, 3) == "e+0" || field.substr(1, 3) == "E+0") &&
+                        field[4] >= '0' && field[4] <= '5';
+  return is_exact ? field[0] + std::string(field[4] - '0', '0') : std::string(field);
+}
+
 /// Returns the digits of an integer that is written as a float, such as "7.0", "7,00" or "7.000000e+00".
 /// Returns `field` if digits may have been rounded away ("1.23E+09") or the mark may group them ("7.000").
 std::string remove_zero_fraction(std::string_view field) {
   const std::size_t mark_index = field.find_first_of(".,");
-  if (mark_index == std::string_view::npos) return std::string(field);
+  if (mark_index == std::string_view::npos) return expand_exponent(field);
   const std::size_t exponent_index = std::min(field.find_first_of("eE", mark_index), field.size());
   const std::string_view fraction = field.substr(mark_index + 1, exponent_index - mark_index - 1);
   std::optional<std::size_t> exponent = 0;
@@ -124,10 +132,10 @@ CsvParser::CsvParser(const std::string& path) : reader_(path) {
     reader_.reject_line(fmt::format("header is missing, {}", kExpectedHeader));
   }
   while (reader_.get_line_number() < header_line_number) reader_.require_unchanged_file(reader_.read_line());
-  parse_header();
+  parse_header(path);
 }
 
-void CsvParser::parse_header() {
+void CsvParser::parse_header(const std::string& path) {
   header_ = reader_.get_line();
   separator_ = find_separator(header_);
   for (std::string_view field : split_fields()) {
@@ -141,8 +149,25 @@ void CsvParser::parse_header() {
   const bool has_edge_columns =
       has_column(&CsvRow::symbol) && has_column(&CsvRow::target) && !has_column(&CsvRow::start);
   const bool has_label_columns = !has_column(&CsvRow::symbol) && !has_column(&CsvRow::target);
-  if (!has_column(&CsvRow::state) || !(is_label_file() ? has_label_columns : has_edge_columns)) {
-    reject_header(fmt::format("header is {}", quote_text(header_)));
+  const bool is_valid =
+      has_column(&CsvRow::state) && (is_label_file() ? has_label_columns : has_edge_columns);
+  reject_partition_columns(path, is_valid);
+  if (!is_valid) reject_header(fmt::format("header is {}", quote_text(header_)));
+}
+
+/// Spark and Hive move a column into directories named COLUMN=VALUE. A valid header can lack only `start`.
+void CsvParser::reject_partition_columns(const std::filesystem::path& path, bool is_header_valid) const {
+  for (const std::filesystem::path& directory : path.parent_path()) {
+    const std::pair<std::string, std::string> partition = absl::StrSplit(directory.string(), '=');
+    const auto& [name, value] = partition;
+    const CsvColumn* column = name.empty() || value.empty() ? nullptr : find_column(name);
+    if (column == nullptr || column->field == nullptr || has_column(column->field)) continue;
+    if (!is_header_valid ||
+        (is_label_file() && column->field == &CsvRow::start && (value == "1" || value == "true"))) {
+      reader_.reject_line(fmt::format(
+          "column {} is in the directory name {}, expected it in the file; export without partitionBy",
+          quote_text(name), quote_text(directory.string())));
+    }
   }
 }
 

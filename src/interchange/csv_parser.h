@@ -39,7 +39,8 @@ class CsvParser {
 
  private:
   LineReader::Fields split_fields();
-  void parse_header();
+  void parse_header(const std::string& path);
+  void reject_partition_columns(const std::filesystem::path& path, bool is_header_valid) const;
   void add_column(std::string_view name);
   std::uint32_t parse_value(std::string_view field, const CsvColumn& column) const;
   [[noreturn]] void reject_header(std::string_view reason) const;

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "automaton/table_memory.h"
 #include "interchange/csv.h"
 #include "interchange/csv_parser.h"
 
@@ -98,6 +99,7 @@ std::uint32_t scan_edges(const Paths& paths, StateId state_count) {
 
 void read_edges(const Paths& paths, const Shape& shape, DenseRows& rows) {
   rows.symbol_count = shape.symbol_count;
+  reserve_table(rows, shape.state_count, paths[0]);
   rows.targets.assign(std::size_t{shape.state_count} * shape.symbol_count, kNoState);
   visit_rows(paths, [&](const CsvRow& row, const LineReader& reader) {
     reader.require_unchanged_file(std::max(row.state, row.target) < shape.state_count &&

@@ -87,23 +87,38 @@ bool LineReader::read_line() {
     while (!is_at_end_ && remaining_.size() < kMaxLineBytes + 2) is_at_end_ = !read_block();
     if (remaining_.empty()) return false;
     ++line_number_;
-    line_ = {remaining_.begin(),
-             std::ranges::find_if(remaining_, [](char byte) { return byte == '\n' || byte == '\r'; })};
-    if (line_.size() > kMaxLineBytes) reject_line(fmt::format("line is longer than {} bytes", kMaxLineBytes));
-    remaining_.remove_prefix(line_.size());
-    if (remaining_.starts_with('\r')) remaining_.remove_prefix(1);
-    if (remaining_.starts_with('\n')) remaining_.remove_prefix(1);
+    consume_line(remaining_.begin());
   } while (std::ranges::all_of(line_, [](char byte) { return byte == ' ' || byte == '\t'; }));
   return true;
 }
 
+void LineReader::consume_line(const char* line_start) {
+  line_ = {line_start,
+           std::ranges::find_if(remaining_, [](char byte) { return byte == '\n' || byte == '\r'; })};
+  if (line_.size() > kMaxLineBytes) {
+    reject_line(fmt::format("{} is longer than {} bytes",
+                            line_start == remaining_.begin() ? "line" : "row with an open quote",
+                            kMaxLineBytes));
+  }
+  remaining_ = {line_.end(), remaining_.end()};
+  if (remaining_.starts_with('\r')) remaining_.remove_prefix(1);
+  if (remaining_.starts_with('\n')) remaining_.remove_prefix(1);
+}
+
 LineReader::Fields LineReader::split_quoted_fields(char separator) {
   fields_.clear();
+  const std::uint64_t first_line_number = line_number_;
   const char* field_start = line_.begin();
   bool is_quoted = false;
-  for (const char& byte : line_) {
-    is_quoted ^= byte == '"';
-    if (byte == separator && !is_quoted) fields_.emplace_back(std::exchange(field_start, &byte + 1), &byte);
+  for (const char* byte = line_.begin(); byte != line_.end(); ++byte) {
+    // In a field that does not begin with a quote, a quote is an ordinary character.
+    is_quoted ^= *byte == '"' && trim_spaces({field_start, byte + 1}).starts_with('"');
+    if (*byte == separator && !is_quoted) fields_.emplace_back(std::exchange(field_start, byte + 1), byte);
+    if (!is_quoted || byte + 1 != line_.end()) continue;
+    if (remaining_.empty())
+      dfamin::reject_line(path_, first_line_number, "quoted field has no closing quote");
+    ++line_number_;
+    consume_line(line_.begin());
   }
   fields_.emplace_back(field_start, line_.end());
   return fields_;

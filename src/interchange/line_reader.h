@@ -43,8 +43,8 @@ class LineReader {
   std::string_view get_line() const { return line_; }
   std::uint64_t get_line_number() const { return line_number_; }
 
-  /// Splits at `separator` outside of double quotes, which stay in the fields. The result is valid until the
-  /// next split.
+  /// Splits at `separator` outside of double quotes, which stay in the fields. A line break between quotes
+  /// joins the next line to this one. The result is valid until the next split.
   Fields split_quoted_fields(char separator);
 
   /// Splits at runs of spaces and tabs, as OpenFst and HFST do.
@@ -66,6 +66,8 @@ class LineReader {
  private:
   /// Appends to `remaining_`. Returns false at the end of the file.
   bool read_block();
+  /// Makes `line_` the text from `line_start` to the first line end of `remaining_`, and advances past that.
+  void consume_line(const char* line_start);
   void append_utf16(std::string_view block);
   Fields split_at_runs(char first_separator, char second_separator);
 

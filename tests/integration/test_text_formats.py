@@ -24,6 +24,10 @@ def map_fields(function):
     return lambda text: "".join(",".join(function(line.split(","))) + "\n" for line in text.splitlines())
 
 
+def add_notes(cell):
+    return lambda text: text.replace("\n", f",{cell}\n").replace(cell, "Notes", 1)
+
+
 CSV_VARIANTS = LINE_VARIANTS | {
     "tabs": lambda text: text.replace(",", "\t"),
     "semicolons": lambda text: "sep=;\n" + text.replace(",", ";"),
@@ -34,7 +38,9 @@ CSV_VARIANTS = LINE_VARIANTS | {
     "column_order": map_fields(reversed),
     "padding": lambda text: text.replace("\n", ",,\n") + ",,,\n",
     "title": lambda text: "Export of 1 May,,\nstate machine from the nightly build\n\n" + text,
-    "remarks": lambda text: text.replace("\n", ',"checked, twice"\n').replace('"checked, twice"', "Notes", 1),
+    "remarks": add_notes('"checked, twice"'),
+    "line_break_in_cell": add_notes('"see ""1,1,1""\r\n\n0,0,0\n"'),
+    "quote_in_cell": add_notes('5" disk'),
     "comment_header": lambda text: "# " + text,
     "index_column": lambda text: "Unnamed: 0," + text.replace("\n", "\n9,")[:-2],
     "floats": map_fields(lambda fields: [field + ".0" * field.isdigit() for field in fields]),
@@ -162,6 +168,11 @@ def test_table_for_numeric_file_is_explained(dfamin, tmp_path):
     assert "has numbers, not names" in dfamin.run("info", path, "--symbol-table", table, exit_code=2).stderr
 
 
+def test_label_may_have_the_exponent_that_r_writes(load_files, tmp_path):
+    labels = write_text(tmp_path / "labels.csv", LABELS.replace("1,1", "1,2e+05"))
+    assert load_files(write_text(tmp_path / "edges.csv", EDGES), labels)[0][1][0] == 200_000
+
+
 def test_start_column_may_be_boolean_or_blank(load_files, tmp_path):
     labels = write_text(tmp_path / "labels.csv", "state,label,start\n0,0,FALSE\n1,1,True\n2,0,\n")
     assert load_files(write_text(tmp_path / "edges.csv", EDGES), labels) == (ROWS, 1)
@@ -265,6 +276,7 @@ def test_csv_variants_equal_clean_file(load_files, tmp_path, variant):
     (EDGES + "0,0\n", LABELS, 'edges.csv: line 8: row "0,0" has 2 fields, expected 3'),
     (EDGES, LABELS + "3,1.000\n", 'states.csv: line 5: label is "1.000"'),
     (EDGES, LABELS + "3,1.23E+09\n", 'states.csv: line 5: label is "1.23E+09"'),
+    (EDGES, LABELS + "3,1e+06\n", 'states.csv: line 5: label is "1e+06"'),
     (EDGES, LABELS + "3,0.5\n", 'states.csv: line 5: label is "0.5"'),
     (EDGES, LABELS + "3,\n", 'states.csv: line 5: label is ""'),
     (EDGES + "0,2,3\n", LABELS, "edges.csv: line 8: state 3 has no label"),
@@ -274,11 +286,20 @@ def test_csv_variants_equal_clean_file(load_files, tmp_path, variant):
     (EDGES, LABELS + "3,4294967296\n", 'states.csv: line 5: label is "4294967296"'),
     (EDGES, "state,label,start\n0,0,1\n1,0,1\n", "states.csv: line 3: states 0 and 1 both have start 1"),
     (EDGES, "state,label,start\n0,0,0\n", "states.csv: no state has start 1"),
+    (EDGES, 'state,label,notes\n0,0,"a\n1,1,\n', "states.csv: line 2: quoted field has no closing quote"),
+    (EDGES, 'state,label,notes\n0,0,"a\nb"\n1,x,\n', 'states.csv: line 4: label is "x"'),
     (EDGES, EDGES, "labels are missing"),
 ])
 def test_invalid_csv_is_rejected(dfamin, tmp_path, edges, labels, message):
     paths = [write_text(tmp_path / "states.csv", labels), write_text(tmp_path / "edges.csv", edges)]
     assert message in dfamin.run("info", *paths, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("directory, text", [("symbol=0", "source,target\n0,0\n"), ("start=1", LABELS)])
+def test_column_in_a_directory_name_is_explained(dfamin, tmp_path, directory, text):
+    write_text(tmp_path / "edges.csv", EDGES)
+    write_text(tmp_path / directory / "part-0.csv", text)
+    assert f'in the directory name "{directory}"' in dfamin.run("info", tmp_path, exit_code=2).stderr
 
 
 @pytest.mark.parametrize("extension", ["att", "att.zst", "csv", "TSV", "csv.zst"])

@@ -80,6 +80,8 @@ std::vector<HostEntry> read_hosts_file(const std::filesystem::path& file) {
         (has_header && line.starts_with('\t'))) {
       reader.reject_line("host column is empty");
     }
+    if (entries.size() == kMaxNodeCount)
+      reader.reject_line(fmt::format("too many hosts, a cluster has at most {} nodes", kMaxNodeCount));
     try {
       entries.push_back(parse_host_entry(absl::StrJoin(fields, " ")));
     } catch (const InvalidInputError& error) {
