@@ -21,7 +21,6 @@ std::uint64_t digest_state_map(StateId first_state, std::span<const StateId> out
 /// The transition checksum of `rows`, labels included. Part readers compute the same sum from the records of
 /// the user's file, before any conversion, and the verifier compares the two.
 std::uint64_t checksum_rows(StateId first_state, const DenseRows& rows);
-std::uint64_t checksum_packed_rows(StateId first_state, const PackedRows& packed);
 
 /// The same sums over `table`, which holds rows as in a table part: a label, then `symbol_count` targets.
 std::uint64_t digest_table(StateId first_state, std::uint32_t symbol_count,

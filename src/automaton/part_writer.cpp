@@ -213,13 +213,14 @@ void StateMapWriter::add_piece(const Piece& piece) {
   next_state_ += range.row_count;
   const Buffer<StateId> entries = decode_records(piece.encoded.bytes).reinterpret_as<StateId>();
   require_piece_size(piece, entries.size() == piece.row_count);
+  digest_ += digest_state_map(piece.first_state, entries);
   file_.append_bytes(
       std::as_bytes(std::span(entries).subspan(range.first_state - piece.first_state, range.row_count)));
 }
 
-void StateMapWriter::commit_file() {
+void StateMapWriter::validate_entries(std::uint64_t expected_digest) const {
   require_complete_range(range_, next_state_);
-  file_.commit_file();
+  require_digest(path_, digest_, expected_digest);
 }
 
 }  // namespace dfamin

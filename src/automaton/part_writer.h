@@ -50,18 +50,23 @@ class PartWriter {
 class StateMapWriter {
  public:
   StateMapWriter(const std::string& path, StateRange range)
-      : file_(path), range_(range), next_state_(range.first_state) {}
+      : path_(path), file_(path), range_(range), next_state_(range.first_state) {}
 
   /// As PartWriter::add_piece, for a piece that is encoded by encode_records.
   void add_piece(const Piece& piece);
 
-  /// Throws CorruptDataError if entries are missing.
-  void commit_file();
+  /// Throws CorruptDataError if entries are missing, or if `expected_digest` is not the sum of
+  /// digest_state_map over the pieces that overlap the range.
+  void validate_entries(std::uint64_t expected_digest) const;
+  /// Requires validate_entries.
+  void commit_file() { file_.commit_file(); }
 
  private:
+  std::string path_;
   AtomicFile file_;
   StateRange range_;
   StateId next_state_;
+  std::uint64_t digest_ = 0;
 };
 
 }  // namespace dfamin

@@ -56,7 +56,8 @@ struct Checkpoint {
   std::uint64_t digest = 0;  ///< Of the verified output, in Phase::kDone.
   Dataset row_index;         ///< In Phase::kDone, if the store is remote. See engine/result_index.h.
   Dataset state_map_index;
-  StateId reachable_state_count = 0;  ///< In Phase::kDone. Not encoded: the job record keeps it.
+  StateId reachable_state_count = 0;   ///< In Phase::kDone. Not encoded: the job record keeps it.
+  std::uint64_t state_map_digest = 0;  ///< The sum over its verified pieces, in Phase::kDone. Not encoded.
 };
 
 Bytes encode_checkpoint(const Checkpoint& checkpoint);

@@ -92,7 +92,7 @@ void run_minimize(const MinimizeOptions& options) {
       minimize_in_process(store, stored.automaton, stored.checksum, thread_count, options.refine,
                           {report_progress, report_quotient, select_thread_arena, log_retry});
   timer.start_phase("write");
-  writer.commit_files(result.digest);
+  writer.commit_files(result);
   timer.start_phase(get_phase_name(Phase::kDone));
   nlohmann::ordered_json report = {{"state", "complete"},
                                    {"phase", get_phase_name(Phase::kDone)},

@@ -33,9 +33,10 @@ void ResultWriter::start_writing(const Checkpoint& checkpoint) {
                               &ResultWriter::write_files, this, checkpoint, std::move(reserved_file_));
 }
 
-void ResultWriter::commit_files(std::uint64_t verified_digest) {
+void ResultWriter::commit_files(const Checkpoint& verified) {
   const PendingFiles files = pending_files_.get();
-  files.automaton->commit_file(verified_digest);
+  if (files.state_map) files.state_map->validate_entries(verified.state_map_digest);
+  files.automaton->commit_file(verified.digest);
   if (files.state_map) files.state_map->commit_file();
 }
 

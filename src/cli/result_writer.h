@@ -21,9 +21,9 @@ class ResultWriter {
   /// Starts to write the quotient of `checkpoint`, and discards that of an earlier call.
   void start_writing(const Checkpoint& checkpoint);
 
-  /// Finishes the files and gives them their names. Throws CorruptDataError unless the written rows have
-  /// `verified_digest`.
-  void commit_files(std::uint64_t verified_digest);
+  /// Finishes the files and gives them their names. Throws CorruptDataError unless the written rows and state
+  /// map have the digests of `verified`.
+  void commit_files(const Checkpoint& verified);
 
  private:
   struct PendingFiles {

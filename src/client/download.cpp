@@ -6,7 +6,6 @@
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
 #include "base/program_version.h"
-#include "base/record_codec.h"
 #include "interchange/automaton_writer.h"
 
 namespace dfamin {
@@ -101,12 +100,12 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
   if (!options.state_map_path.empty()) {
     const StateRange input_range = select_part_range(options.part_selector, result.input_state_count);
     map_writer.emplace(options.state_map_path, input_range);
+    std::uint64_t map_digest = 0;
     fetch_pieces(client, result, ResultDataset::kStateMap, input_range, [&](const ResultPiece& piece) {
-      const auto output_states = decode_records(piece.encoded.bytes).reinterpret_as<StateId>();
-      require_digest(options.state_map_path, digest_state_map(piece.first_state, output_states),
-                     piece.digest);
+      map_digest += piece.digest;
       map_writer->add_piece(piece);
     });
+    map_writer->validate_entries(map_digest);
   }
   std::uint64_t range_digest = digest_shape(result.shape);
   fetch_pieces(client, result, ResultDataset::kRows, range, [&](const ResultPiece& piece) {

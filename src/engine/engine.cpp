@@ -59,6 +59,7 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
   if (loads_input) task.take_loaded_input = [&] { return std::exchange(cache, {}).input.take_pieces(); };
   const VerifiedResult result = verify_quotient(shard, task);
   checkpoint.digest = result.digest;
+  checkpoint.state_map_digest = result.state_map_digest;
   checkpoint.reachable_state_count = result.reachable_state_count;
   if (shard.profile.indexes_result) write_result_indexes(shard, result.pieces, checkpoint);
   checkpoint.progress.phase = Phase::kDone;

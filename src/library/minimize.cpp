@@ -6,10 +6,10 @@
 #include "automaton/input_segment.h"
 #include "automaton/part_writer.h"
 #include "automaton/row_codec.h"
-#include "automaton/stored_automaton.h"
 #include "base/machine.h"
 #include "base/memory_store.h"
 #include "base/ordered_pipeline.h"
+#include "base/record_codec.h"
 #include "engine/local_engine.h"
 #include "library/boundary.h"
 
@@ -72,6 +72,21 @@ Table load_table(SegmentStore& store, const Checkpoint& checkpoint, const Minimi
   return table;
 }
 
+/// Returns the state map of `checkpoint`, after comparing it with the digest of the verifier.
+std::vector<StateId> load_state_map(SegmentStore& store, const Checkpoint& checkpoint) {
+  std::vector<StateId> state_map;
+  state_map.reserve(checkpoint.input.shape.state_count);
+  std::uint64_t digest = 0;
+  visit_pieces(store, checkpoint.quotient.state_map, [&](const Piece& piece) {
+    const StateId first_state = state_map.size();
+    const auto entries = decode_records(piece.encoded.bytes).reinterpret_as<StateId>();
+    state_map.insert(state_map.end(), entries.begin(), entries.end());
+    digest += digest_state_map(first_state, std::span(state_map).subspan(first_state));
+  });
+  require_digest("state map", digest, checkpoint.state_map_digest);
+  return state_map;
+}
+
 MinimizeResult run_minimization(const Table& input, MinimizeSettings settings) {
   if (settings.thread_count == 0) settings.thread_count = get_available_core_count();
   settings.thread_count =
@@ -87,10 +102,7 @@ MinimizeResult run_minimization(const Table& input, MinimizeSettings settings) {
                           {.report_progress = report_progress, .stop_token = settings.stop_token})
           .checkpoint;
   MinimizeResult result{load_table(store, checkpoint, settings), checkpoint.digest};
-  if (settings.needs_state_map) {
-    const Buffer<StateId> state_map = load_column<StateId>(store, checkpoint.quotient.state_map);
-    result.state_map.assign(state_map.begin(), state_map.end());
-  }
+  if (settings.needs_state_map) result.state_map = load_state_map(store, checkpoint);
   return result;
 }
 

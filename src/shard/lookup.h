@@ -74,14 +74,6 @@ class LookupPlan {
   /// `values` has an element for each of the original keys. Returns their minimum for each request.
   Buffer<std::uint32_t> find_minimums(std::span<const std::uint32_t> values) const;
 
-  /// Calls `visit(owner, request)` for the index of each request, in ascending order.
-  template <typename Visit>
-  void for_each_request(Visit visit) const {
-    for (const Run run : runs_) {
-      for (std::uint32_t request = run.begin; request < run.end; ++request) visit(run.owner, request);
-    }
-  }
-
   /// Returns `make_message(local_index, request)` for each request, by owner.
   template <typename MakeMessage>
   auto make_messages(MakeMessage make_message) const {

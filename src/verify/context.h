@@ -1,7 +1,6 @@
 #pragma once
 
-#include "shard/distributed_array.h"
-#include "verify/failure_propagation.h"
+#include "verify/kernels/checked_lookup.h"
 #include "verify/kernels/quotient_reader.h"
 #include "verify/progress.h"
 
@@ -23,7 +22,17 @@ struct OutputArray : DistributedArray<Value, OutputLayout> {
   /// Collective.
   explicit OutputArray(const Context& context)
       : DistributedArray<Value, OutputLayout>(context.shard, context.layout,
-                                              context.layout.get_local_count()) {}
+                                              context.layout.get_local_count()),
+        context(context) {}
+
+  /// Replaces the unchecked function of DistributedArray.
+  void read_values(std::span<const StateId> states, Buffer<Value>& results) const {
+    query_states(
+        context.shard, *this, context.layout.get_ranges(), states, {},
+        [](const Value& value, std::uint32_t) { return value; }, results);
+  }
+
+  const Context& context;
 };
 
 }  // namespace dfamin::verify

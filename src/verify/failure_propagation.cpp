@@ -1,17 +1,28 @@
 #include "verify/failure_propagation.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <string>
 
 #include "base/format_version.h"
+#include "base/hash.h"
 
 namespace dfamin::verify {
 namespace {
 
+constexpr std::size_t kBalanceCounter = 2;
+
 class PeerFailure : public std::exception {};
+
+std::uint32_t hash_message(ByteSpan message, Rank source, Rank destination) {
+  if (message.empty()) return 0;
+  return XXH3_64bits_withSeed(message.data(), message.size(), mix_bits(source * kMaxRankCount + destination));
+}
 
 /// Starts every operation with an exchange whose route is always the same. A rank that has
 /// failed can therefore join the next operation without knowing which it is, and set the failure counter.
+/// Each exchange also confirms that the messages of the previous one arrived unchanged.
 class CheckedCommunicator : public Communicator {
  public:
   explicit CheckedCommunicator(Communicator& inner) : inner_(inner) {}
@@ -22,11 +33,19 @@ class CheckedCommunicator : public Communicator {
 
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {
+    Summary summary = options.summary;
+    summary[kBalanceCounter] = std::exchange(balance_, 0);
+    for (Rank rank = 0; rank < messages.size(); ++rank)
+      balance_ += hash_message(messages[rank], get_rank(), rank);
     Delivery<std::byte> delivery =
-        inner_.exchange_bytes(std::move(messages), word_count, {.summary = options.summary});
+        inner_.exchange_bytes(std::move(messages), word_count, {.summary = summary});
     if (std::ranges::any_of(delivery.summaries, [](const Summary& summary) { return summary.back() != 0; })) {
       throw PeerFailure();
     }
+    if (static_cast<std::uint32_t>(sum_summaries(delivery.summaries, kBalanceCounter)) != 0)
+      fail_check("an exchange delivered other messages than the ranks sent");
+    for (Rank rank = 0; rank < delivery.messages.size(); ++rank)
+      balance_ -= hash_message(delivery.messages[rank], rank, get_rank());
     return delivery;
   }
 
@@ -47,6 +66,7 @@ class CheckedCommunicator : public Communicator {
 
  private:
   Communicator& inner_;
+  std::uint32_t balance_ = 0;  ///< The hashes of the last exchange's sent messages, less the received ones.
 };
 
 std::string announce_failure(Communicator& communicator, const std::exception& error) {

@@ -15,9 +15,9 @@ template <typename... Arguments>
   throw VerificationError(fmt::format(format, std::move(arguments)...));
 }
 
-/// Collective. Calls `run_checks` with a shard whose communicator reserves the last counter of each Summary.
-/// If it throws VerificationError or a decoding error on any rank, every rank throws VerificationError with
-/// the message of the lowest such rank.
+/// Collective. Calls `run_checks` with a shard whose communicator reserves the last two counters of each
+/// Summary. If it throws VerificationError or a decoding error on any rank, every rank throws
+/// VerificationError with the message of the lowest such rank.
 void run_with_failure_propagation(const Shard& shard, const std::function<void(const Shard&)>& run_checks);
 
 }  // namespace dfamin::verify

@@ -73,11 +73,13 @@ VerifiedResult run_checks(const Shard& shard, const VerificationTask& task) {
   if (progress.get_resume_state(kInputSweep) != kNoState) check_input_rows(context, state_map, output_reader);
   check_input_checksum(context);
   result.pieces.rows = output_reader.take_verified_pieces();
-  std::array<std::uint64_t, 2> sums{0, state_map.size() - std::ranges::count(state_map, kNoState)};
+  std::array<std::uint64_t, 3> sums{0, state_map.size() - std::ranges::count(state_map, kNoState)};
   for (const VerifiedPiece& piece : result.pieces.rows) sums[0] += piece.digest;
+  for (const VerifiedPiece& piece : result.pieces.state_map) sums[2] += piece.digest;
   sums = sum_over_ranks(shard.communicator, sums);
   result.digest = digest_shape(output.shape) + sums[0];
   result.reachable_state_count = sums[1];
+  result.state_map_digest = sums[2];
   state_map = {};
 
   const Buffer<std::uint64_t> trace_hashes = check_traces(context);

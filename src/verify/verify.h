@@ -42,8 +42,9 @@ struct VerificationTask {
 };
 
 struct VerifiedResult {
-  std::uint64_t digest = 0;           ///< Of the output. Equal on all ranks.
-  StateId reachable_state_count = 0;  ///< Of the input. Equal on all ranks.
+  std::uint64_t digest = 0;            ///< Of the output. Equal on all ranks.
+  std::uint64_t state_map_digest = 0;  ///< The sum over its pieces. Equal on all ranks.
+  StateId reachable_state_count = 0;   ///< Of the input. Equal on all ranks.
   VerifiedPieces pieces;
 };
 

@@ -154,8 +154,11 @@ TEST_F(PartWriterTest, WritesNothingForWrongDigestOrMissingRows) {
 TEST_F(PartWriterTest, WritesRangeOfStateMap) {
   StateMapWriter writer(get_path("map"), {1, 3});
   writer.add_piece({0, 3, share_bytes(encode_records(copy_as_bytes({0, kNoState, 1}), 1))});
-  EXPECT_THROW(writer.commit_file(), CorruptDataError);
+  const std::uint64_t first_digest = digest_state_map(0, std::array{0U, kNoState, 1U});
+  EXPECT_THROW(writer.validate_entries(first_digest), CorruptDataError);
   writer.add_piece({3, 2, share_bytes(encode_records(copy_as_bytes({2, 1}), 1))});
+  EXPECT_THROW(writer.validate_entries(first_digest), CorruptDataError);
+  writer.validate_entries(first_digest + digest_state_map(3, std::array{2U, 1U}));
   writer.commit_file();
   EXPECT_EQ(read_bytes("map"), copy_as_bytes({kNoState, 1, 2}));
 }

@@ -15,7 +15,6 @@ PackedRows make_packed_rows(const DenseRows& rows) {
 
 void expect_round_trip(const DenseRows& expected) {
   PackedRows packed = make_packed_rows(expected);
-  EXPECT_EQ(checksum_packed_rows(7, packed), checksum_rows(7, expected));
   Buffer<std::uint32_t> table;
   unpack_table(packed, table);
   EXPECT_EQ(digest_table(7, expected.symbol_count, table), digest_rows(7, expected));

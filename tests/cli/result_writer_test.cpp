@@ -25,7 +25,7 @@ TEST_P(ResultWriterTest, CommitsOnlyTheLastAttempt) {
   const Automaton expected = make_automaton(9000, 64);
   const std::uint64_t digest = start_attempt(expected);
   EXPECT_FALSE(std::filesystem::exists(get_path("a.dfa")));
-  writer->commit_files(digest);
+  writer->commit_files({.digest = digest});
   EXPECT_TRUE(read_automaton("a.dfa") == expected);
 }
 
@@ -37,7 +37,7 @@ TEST_P(ResultWriterTest, LeavesNoFileWithoutVerification) {
 
 TEST_P(ResultWriterTest, RejectsRowsThatDifferFromTheVerifiedOnes) {
   const std::uint64_t digest = start_attempt(make_automaton(9000, 64));
-  EXPECT_THROW(writer->commit_files(digest + 1), CorruptDataError);
+  EXPECT_THROW(writer->commit_files({.digest = digest + 1}), CorruptDataError);
   EXPECT_TRUE(std::filesystem::is_empty(get_path("")));
 }
 

@@ -1,7 +1,7 @@
 // Input: the checksum of the stored rows equals the one that was computed from the user's files.
 #pragma once
 
-#include "automaton/digest.h"
+#include "verify/kernels/expanded_rows.h"
 #include "verify/kernels/row_sweep.h"
 
 namespace dfamin::verify {

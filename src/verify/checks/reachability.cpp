@@ -54,7 +54,8 @@ std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch)
     if (source_depth < depth.load(std::memory_order_relaxed)) depth.store(0, std::memory_order_relaxed);
     return target.output_state;
   };
-  targets_.query_values(batch.patch_targets, source_depths_, visit_target, output_states_);
+  query_states(shard_, targets_, shard_.chunks, batch.patch_targets, source_depths_, visit_target,
+               output_states_);
   return output_states_;
 }
 

@@ -6,16 +6,11 @@
 #define DFAMIN_CURRENT_ROW_INL_H
 #endif
 
-#include "automaton/row_sums-inl.h"
+#include "verify/kernels/row_expander-inl.h"
 #include "verify/kernels/symbol_weights.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::verify::HWY_NAMESPACE {
-
-namespace simd = hwy::HWY_NAMESPACE;
-namespace row_ops = dfamin::HWY_NAMESPACE;
-using row_ops::kSumTag;
-using row_ops::kTag;
 
 /// The target, its parent and its grandparent. Few signatures need a more distant ancestor.
 constexpr std::size_t kLevelCount = 3;
@@ -40,7 +35,7 @@ class HashLanes {
       add_products(blocks, (lane % 2 == 0 ? weights.even_symbols : weights.odd_symbols)[hash]);
 #else
       add_products(blocks, weights.even_symbols[hash]);
-      add_products(row_ops::shift_odd_lanes(blocks), weights.odd_symbols[hash]);
+      add_products(row_sums::shift_odd_lanes(blocks), weights.odd_symbols[hash]);
 #endif
     }
   }
@@ -48,8 +43,8 @@ class HashLanes {
   HWY_INLINE TargetHashes get_hashes() const {
     TargetHashes hashes;
     const auto* sum = sums_.data();
-    for (std::uint64_t& hash : hashes.common) hash = row_ops::sum_lanes(*sum++);
-    for (std::uint64_t& hash : hashes.distinguishing) hash = row_ops::sum_lanes(*sum++);
+    for (std::uint64_t& hash : hashes.common) hash = row_sums::sum_lanes(*sum++);
+    for (std::uint64_t& hash : hashes.distinguishing) hash = row_sums::sum_lanes(*sum++);
     return hashes;
   }
 
@@ -70,12 +65,13 @@ class CurrentRow {
     node_indexes_ = node_indexes;
     visit_groups([&](Group& group, std::size_t first, std::uint32_t count) HWY_ATTR {
       const std::uint32_t* indexes = node_indexes + first;
-      SymbolMask changed = row_ops::find_differences(indexes, old_indexes + first, count);
+      SymbolMask changed =
+          match_values(indexes, old_indexes + first, count) ^ ~SymbolMask{0} >> (kSymbolsPerMask - count);
       // Equal targets are mostly adjacent.
-      const SymbolMask repeated = ~row_ops::find_differences(indexes, indexes + 1, count - 1) & changed >> 1;
+      const SymbolMask repeated = match_values(indexes, indexes + 1, count - 1) & changed >> 1;
       while ((changed & repeated) != 0) {
         const std::uint32_t index = indexes[std::countr_zero(changed & repeated)];
-        const SymbolMask symbols = changed & row_ops::find_value(indexes, count, index);
+        const SymbolMask symbols = changed & match_value(indexes, count, index);
         set_target_on_symbols(group, count, symbols, nodes_[index]);
         changed ^= symbols;
       }
@@ -94,7 +90,7 @@ class CurrentRow {
     visit_groups([&](const Group& group, std::size_t first, std::uint32_t count) HWY_ATTR {
       for (SymbolMask rest = group.distant_symbols; rest != 0;) {
         const std::uint32_t node_index = node_indexes_[first + std::countr_zero(rest)];
-        const SymbolMask symbols = row_ops::find_value(node_indexes_ + first, count, node_index);
+        const SymbolMask symbols = match_value(node_indexes_ + first, count, node_index);
         weights.add_terms({symbols, first}, nodes_, node_index, round, hashes);
         rest ^= symbols;
       }
@@ -165,7 +161,7 @@ class CurrentRow {
       const auto is_near = simd::Lt(simd::Load(kTag, &group.births.back()[lane]), limit);
       lanes.add_blocks(simd::IfThenElseZero(is_near, older), simd::IfThenElseZero(is_near, newer), weights,
                        lane);
-      distant |= row_ops::get_mask_bits(kTag, simd::Not(is_near)) << lane;
+      distant |= convert_to_bits(simd::Not(is_near)) << lane;
     }
     return distant;
   }

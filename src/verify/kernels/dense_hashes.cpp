@@ -10,7 +10,6 @@
 #define HWY_TARGET_INCLUDE "verify/kernels/dense_hashes.cpp"
 #include <hwy/foreach_target.h>
 
-#include "automaton/unpack_row-inl.h"
 #include "verify/kernels/current_row-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -18,13 +17,13 @@ namespace dfamin::verify::HWY_NAMESPACE {
 
 /// Expands rows of a piece in `order`, which has each reference before its uses, a window at a time. Of
 /// earlier windows it keeps only the rows that later ones refer to, so it touches a small fraction of the
-/// memory of unpack_rows.
+/// memory of expand_table.
 class RowWindows {
  public:
   RowWindows(const PackedRows& rows, std::span<const std::uint32_t> patch_values,
              std::span<const std::uint16_t> order, std::size_t window_size)
       : rows_(rows),
-        unpacker_(rows, patch_values.data()),
+        expander_(rows, patch_values.data()),
         order_(order),
         window_size_(window_size),
         last_uses_(rows.get_row_count()),
@@ -41,16 +40,16 @@ class RowWindows {
     std::copy_n(get_values(window_size_ - 1), symbol_count, window_values_.data());
     const auto window = order_.subspan(end_, std::min(window_size_, order_.size() - end_));
     end_ += window.size();
-    const row_ops::RowUnpacker unpacker = unpacker_;
+    const RowExpander expander = expander_;
     std::uint32_t* values = window_values_.data();
     for (const std::size_t row : window) {
       addresses_[row] = values += symbol_count;
-      unpacker.unpack_row(row, addresses_[rows_.references[row]], values);
+      expander.expand_row(row, addresses_[rows_.references[row]], values);
     }
     for (const std::size_t row : window) {
       if (last_uses_[row] < end_) continue;
       std::uint32_t* copy = &kept_values_[kept_count_++ * symbol_count];
-      row_ops::copy_values(std::exchange(addresses_[row], copy), symbol_count, copy);
+      std::copy_n(std::exchange(addresses_[row], copy), symbol_count, copy);
     }
     return window;
   }
@@ -63,7 +62,7 @@ class RowWindows {
 
  private:
   const PackedRows& rows_;
-  row_ops::RowUnpacker unpacker_;
+  RowExpander expander_;
   std::span<const std::uint16_t> order_;
   std::size_t window_size_;
   std::size_t end_ = 0;

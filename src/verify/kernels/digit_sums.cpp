@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "verify/kernels/expanded_rows.h"
+
 namespace dfamin::verify {
 namespace {
 
@@ -29,14 +31,14 @@ DigitSummer::DigitSummer(std::uint64_t seed, std::uint32_t symbol_count) {
 // The sums are linear, so a row starts from those of its reference, and replaces the targets that it patches.
 std::span<const DigitSums> DigitSummer::sum_digits(const PackedRows& rows,
                                                    std::span<const Trace> patch_traces) {
-  list_symbol_sets(rows, sets_);
+  decode_patch_symbols(rows, sets_);
   patch_indexes_.resize(patch_traces.size());
   std::iota(patch_indexes_.begin(), patch_indexes_.end(), 0);
-  unpack_rows(rows, patch_indexes_, row_patches_);
+  expand_table(rows, patch_indexes_, row_patches_);
   sums_.resize(rows.get_row_count());
   for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
     const std::size_t reference = rows.references[row];
-    const std::span<const StateId> old_patches = row_patches_.get_row(reference);
+    const std::uint32_t* old_patches = &row_patches_[reference * (1 + rows.symbol_count) + 1];
     DigitSums sums = reference == row ? DigitSums{} : sums_[reference];
     for (std::uint32_t patch = rows.patch_offsets[row]; patch < rows.patch_offsets[row + 1]; ++patch) {
       const SymbolSet& set = sets_[rows.patch_symbols[patch]];

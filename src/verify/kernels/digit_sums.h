@@ -24,7 +24,7 @@ class DigitSummer {
   Buffer<DigitSum> weights_;  ///< By symbol.
   Buffer<SymbolSet> sets_;
   Buffer<StateId> patch_indexes_;
-  DenseRows row_patches_;  ///< The patch that each transition comes from.
+  Buffer<std::uint32_t> row_patches_;  ///< The patch that each transition comes from.
   Buffer<DigitSums> sums_;
 };
 

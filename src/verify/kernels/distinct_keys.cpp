@@ -22,7 +22,7 @@ Rank choose_rank(const Shard& shard, Key key) {
 bool are_equal(Key left, Key right) { return left.lo == right.lo && left.hi == right.hi; }
 
 /// Returns the indexes, in each of `messages`, of the fingerprints that occur more than once in all of them.
-Outbox<std::uint32_t> find_repetitions(const Outbox<std::uint32_t>& messages, unsigned fingerprint_bits) {
+Outbox<std::uint64_t> find_repetitions(const Outbox<std::uint32_t>& messages, unsigned fingerprint_bits) {
   struct Word {
     std::uint32_t seen_once;
     std::uint32_t seen_twice;
@@ -39,7 +39,7 @@ Outbox<std::uint32_t> find_repetitions(const Outbox<std::uint32_t>& messages, un
       word = {word.seen_once | bit, word.seen_twice | (word.seen_once & bit)};
     });
   }
-  Outbox<std::uint32_t> indexes(messages.size());
+  Outbox<std::uint64_t> indexes(messages.size());
   for (Rank rank = 0; rank < messages.size(); ++rank) {
     visit_fingerprints(messages[rank], [&](std::size_t index, Word word, std::uint32_t bit) {
       if ((word.seen_twice & bit) != 0) indexes[rank].push_back(index);
@@ -108,12 +108,13 @@ bool DistinctKeys::has_duplicate(std::uint64_t total_count) const {
     std::ranges::transform(rank_entries, messages.emplace_back(rank_entries.size()).begin(),
                            [](std::uint64_t entry) { return entry >> kIndexBits; });
   }
-  messages = find_repetitions(exchange_records(shard_.communicator, messages).messages, fingerprint_bits);
-  messages = exchange_records(shard_.communicator, messages).messages;
+  Outbox<std::uint64_t> indexes =
+      find_repetitions(exchange_records(shard_.communicator, messages).messages, fingerprint_bits);
+  indexes = exchange_records(shard_.communicator, indexes).messages;
 
   Outbox<Key> outbox(rank_count);
   for (Rank rank = 0; rank < rank_count; ++rank) {
-    for (const std::uint32_t index : messages[rank]) outbox[rank].push_back(get_key(entries[rank][index]));
+    for (const std::uint64_t index : indexes[rank]) outbox[rank].push_back(get_key(entries[rank][index]));
   }
   Buffer<Key> received = concatenate_messages(exchange_records(shard_.communicator, outbox).messages);
   sort(received.data(), received.size(), hwy::SortAscending());

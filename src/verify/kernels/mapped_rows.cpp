@@ -2,30 +2,30 @@
 
 #include <numeric>
 
+#include "verify/kernels/expanded_rows.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "verify/kernels/mapped_rows.cpp"
 #include <hwy/foreach_target.h>
 
-#include "automaton/unpack_row-inl.h"
+#include "verify/kernels/row_expander-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::verify::HWY_NAMESPACE {
-
-namespace row_ops = dfamin::HWY_NAMESPACE;
 
 /// Writes the rows `selected` to `table`. Takes the output row in place of a reference that is not
 /// selected.
 HWY_FLATTEN void expand_selected_rows(const MappedPiece& input, const OutputPiece& output,
                                       std::span<const std::uint32_t> selected, std::uint32_t* table) {
   const PackedRows& rows = input.rows;
-  const row_ops::RowUnpacker unpacker(rows, input.patch_targets.data());
+  const RowExpander expander(rows, input.patch_targets.data());
   Buffer<const StateId*> expanded(rows.get_row_count(), nullptr);
   for (const std::uint32_t row : selected) {
     expanded[row] = table;
     const std::uint32_t* reference = expanded[rows.references[row]];
     if (reference == nullptr) reference = output.get_row(input.output_states[rows.references[row]]);
     table[0] = rows.labels[row];
-    unpacker.unpack_row(row, reference + 1, table + 1);
+    expander.expand_row(row, reference + 1, table + 1);
     table += 1 + rows.symbol_count;
   }
 }
@@ -99,8 +99,8 @@ void MappedRows::select_expanded_rows(const MappedPiece& input, const OutputPiec
     expanded_rows_.resize(input.rows.get_row_count());
     return std::iota(expanded_rows_.begin(), expanded_rows_.end(), 0);
   }
-  list_symbol_sets(input.rows, input_sets_);
-  list_symbol_sets(*output.packed, output_sets_);
+  decode_patch_symbols(input.rows, input_sets_);
+  decode_patch_symbols(*output.packed, output_sets_);
   const auto are_equal = [](SymbolSet left, SymbolSet right) { return compare_sets(left, right) == 0; };
   last_common_symbol_ =
       std::ranges::mismatch(input_sets_, output_sets_, are_equal).in1 - input_sets_.begin() - 1;

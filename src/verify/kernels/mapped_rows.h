@@ -16,7 +16,7 @@ struct MappedPiece {
 struct OutputPiece {
   Chunk range;
   std::shared_ptr<const PackedRows> packed;  ///< Meaningless if `range` is empty.
-  Buffer<std::uint32_t> table;               ///< The result of unpack_table.
+  Buffer<std::uint32_t> table;               ///< The result of expand_table.
 
   const std::uint32_t* get_row(StateId state) const {
     return &table[(state - range.first_state) * (std::size_t{1} + packed->symbol_count)];

@@ -2,8 +2,10 @@
 
 #include <thread>
 
+#include "automaton/digest.h"
 #include "automaton/row_codec.h"
 #include "base/record_codec.h"
+#include "verify/kernels/expanded_rows.h"
 
 namespace dfamin::verify {
 namespace {
@@ -120,7 +122,7 @@ void MemberTable::add_members(std::span<const MemberRow> members) {
       add_remote_member(owner.rank, member);
     }
   }
-  gather_values<StateId>(slots_.get_memory(), added_slots_, std::identity{}, added_slots_);
+  for (StateId& slot : added_slots_) slot = slots_.get_memory()[slot];
   add_to_slots(added_rows_, added_slots_);
 }
 
@@ -152,13 +154,17 @@ void MemberTable::write_members(std::span<const UnsentMember> members, ByteWrite
   writer.write_array(encode_records(output_states));
   pack_rows(dense_rows_, packed_rows_);
   writer.write_array(encode_rows(packed_rows_, /*compress=*/true));
+  writer.write_value(digest_rows(0, dense_rows_) + digest_state_map(0, output_states));
 }
 
 void MemberTable::read_members(ByteReader& reader) {
   const auto output_states = decode_records(reader.read_array<Bytes>()).reinterpret_as<StateId>();
   decode_rows(reader.read_array<Bytes>(), row_size_ - 1, packed_rows_);
   Buffer<std::uint32_t>& table = dense_rows_.targets;
-  unpack_table(packed_rows_, table);
+  expand_table(packed_rows_, packed_rows_.patch_targets, table);
+  if (reader.read_value<std::uint64_t>() !=
+      digest_table(0, row_size_ - 1, table) + digest_state_map(0, output_states))
+    fail_check("the received rows of members differ from the sent ones");
   Buffer<MemberRow> members;
   for (const StateId output_state : output_states)
     members.push_back({output_state, &table[members.size() * row_size_]});

@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "verify/kernels/expanded_rows.h"
+
 namespace dfamin::verify {
 
 /// `kIsNarrow` means that one SymbolMask covers a row.
@@ -30,7 +32,7 @@ RowEdge* RowEdges::append_row(const PackedRows& rows, std::size_t row, RowEdge* 
 bool RowEdges::list_edges(const PackedRows& rows, std::size_t max_mean_count) {
   constexpr std::size_t kSlackRowCount = 64;
   if (rows.patch_targets.size() > max_mean_count * rows.get_row_count()) return false;
-  list_symbol_sets(rows, sets_);
+  decode_patch_symbols(rows, sets_);
   offsets_.resize(rows.get_row_count() + 1);
   std::size_t count = offsets_[0] = 0;
   for (std::size_t row = 0; row < rows.get_row_count(); ++row) {

@@ -1,6 +1,7 @@
 #include "verify/kernels/row_sweep.h"
 
 #include "automaton/digest.h"
+#include "verify/kernels/expanded_rows.h"
 
 namespace dfamin::verify {
 namespace {
@@ -93,7 +94,7 @@ const OutputPiece& OutputReader::read_until(StateId end_state,
     piece_.range = context_.layout.get_ranges()[next_chunk_];
     if (piece_.range.state_count == 0) continue;
     piece_.packed = reader_.read_rows(context_.layout.get_shape()).rows;
-    unpack_table(*piece_.packed, piece_.table);
+    expand_table(*piece_.packed, piece_.packed->patch_targets, piece_.table);
     verified_pieces_.push_back(
         {context_.output_pieces[verified_pieces_.size()].location,
          digest_table(piece_.range.first_state, piece_.packed->symbol_count, piece_.table)});

@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "verify/kernels/expanded_rows.h"
 #include "verify/kernels/row_edges.h"
 
 namespace dfamin::verify {
@@ -19,7 +20,7 @@ Buffer<std::uint64_t> fetch_symbol_values(const OutputArray<std::uint64_t>& valu
   Buffer<SymbolSet> sets;
   for (const RowPiece& piece : batch.pieces) {
     const PackedRows& rows = piece.rows;
-    list_symbol_sets(rows, sets);
+    decode_patch_symbols(rows, sets);
     const SymbolSet symbol_set = sets[symbol];
     for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
       StateId target = rows.references[row] == row ? 0 : piece_targets[rows.references[row]];
@@ -57,7 +58,7 @@ Buffer<std::uint64_t> fetch_greatest_values(const OutputArray<std::uint64_t>& va
 
   Buffer<std::uint64_t> results;
   RowEdges edges;
-  DenseRows patches;  // The patch that each transition comes from.
+  Buffer<std::uint32_t> patches;  // The patch that each transition comes from.
   for (const RowPiece& piece : batch.pieces) {
     // Listing an edge costs as much as reading about ten transitions.
     if (edges.list_edges(piece.rows, /*max_mean_count=*/1 + piece.rows.symbol_count / 10)) {
@@ -71,10 +72,11 @@ Buffer<std::uint64_t> fetch_greatest_values(const OutputArray<std::uint64_t>& va
     }
     const std::span<StateId> indexes = piece.select_patches(targets);
     std::iota(indexes.begin(), indexes.end(), piece.first_patch);
-    unpack_rows(piece.rows, indexes, patches);
-    for (std::size_t row = 0; row < patches.get_row_count(); ++row) {
+    expand_table(piece.rows, indexes, patches);
+    for (std::size_t row = 0; row < piece.range.state_count; ++row) {
       const auto row_patches =
-          patches.get_row(row).first(is_selected[results.size()] != 0 ? patches.symbol_count : 0);
+          std::span(patches).subspan(row * (1 + piece.rows.symbol_count) + 1,
+                                     is_selected[results.size()] != 0 ? piece.rows.symbol_count : 0);
       results.push_back(std::transform_reduce(
           row_patches.begin(), row_patches.end(), std::uint64_t{0},
           [](std::uint64_t left, std::uint64_t right) { return std::max(left, right); },

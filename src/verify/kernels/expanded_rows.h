@@ -1,0 +1,18 @@
+// The verifier's own reading of PackedRows. It calls no function of automaton/ that interprets patches.
+#pragma once
+
+#include "automaton/packed_rows.h"
+
+namespace dfamin::verify {
+
+/// Sets `sets[v]` to the symbols that the value v of PackedRows::patch_symbols stands for.
+void decode_patch_symbols(const PackedRows& rows, Buffer<SymbolSet>& sets);
+
+/// Sets `table` to the label and the targets of each row, with `patch_values` in place of the patch targets.
+void expand_table(const PackedRows& rows, std::span<const std::uint32_t> patch_values,
+                  Buffer<std::uint32_t>& table);
+
+/// Returns checksum_rows of the expanded `packed`.
+std::uint64_t checksum_packed_rows(StateId first_state, const PackedRows& packed);
+
+}  // namespace dfamin::verify

@@ -1,0 +1,62 @@
+"""A fault in code that the verifier shares with the producer of the result must not yield a result."""
+
+import re
+
+import local_cluster
+import pytest
+from local_cluster import PROJECT_DIRECTORY, CommandRunner
+from mutant_binary import MUTANT_VARIABLE, Mutant, build_mutant_binary
+
+LOCAL_MUTANTS = [
+    Mutant("unpacked_target", "automaton/unpack_rows.cpp", "if (has_labels) table[",
+           "if (has_labels && row == 7) targets[row * stride + 5] ^= 1;", r"out\.dfa: digest is"),
+    Mutant("decoded_target", "automaton/row_codec.cpp", "require(packed.patch_targets.size() ==",
+           "packed.patch_targets.back() /= 2;", "the stored input has checksum|and its members"),
+    Mutant("packed_label", "automaton/packed_rows.cpp", "packed.references.resize(rows.get_row_count());",
+           "packed.labels[0] ^= 1;", "the stored input has checksum"),
+    Mutant("decoded_record", "base/record_codec.cpp", "return std::move(words)",
+           "if (word_count == 1) std::ranges::replace(words, 5000U, 4999U);", "wrong numbering"),
+    Mutant("written_state_map", "automaton/part_writer.cpp", "digest_ += digest_state_map(",
+           "const_cast<StateId&>(entries[0]) ^= 1;", r"out\.map: digest is"),
+]
+CLUSTER_MUTANTS = [
+    Mutant("swapped_keys", "shard/lookup.cpp", "return values;",
+           "if (auto* key = std::ranges::find(values, 5000U); key + 1 < values.end() && key[1] == 5001) "
+           "std::swap(key[0], key[1]);", "a lookup"),
+    Mutant("changed_message", "collective/local_communicator.cpp", "return delivery;",
+           "for (Bytes& message : delivery.messages) "
+           "if (message.size() == sizeof(std::uint64_t) * 3) message[0] ^= std::byte{1};",
+           "an exchange delivered other messages"),
+]
+
+
+@pytest.fixture(scope="module")
+def mutant_binary(tmp_path_factory):
+    return build_mutant_binary(LOCAL_MUTANTS + CLUSTER_MUTANTS, tmp_path_factory.mktemp("mutants"))
+
+
+def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monkeypatch, tmp_path):
+    """One test, because each test process would build the binary again."""
+    monkeypatch.setattr(local_cluster, "BINARY", mutant_binary)
+    arguments = ["minimize", small_input, "-o", tmp_path / "out.dfa", "--state-map", tmp_path / "out.map"]
+    for mutant in LOCAL_MUTANTS:
+        monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
+        process = CommandRunner().run(*arguments, exit_code=None)
+        assert process.returncode > 0 and re.search(mutant.expected_error, process.stderr), mutant.name
+        assert not list(tmp_path.iterdir())
+
+    for mutant in CLUSTER_MUTANTS:
+        monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
+        cluster = start_cluster(2)
+        status = cluster.run_json("submit", "job", small_input, "--workers", 2, "--wait", exit_code=None)
+        assert status["state"] == "failed" and re.search(mutant.expected_error, status["error"]), mutant.name
+
+    monkeypatch.setenv(MUTANT_VARIABLE, "none")
+    CommandRunner().run(*arguments)
+
+
+def test_every_shared_header_is_documented():
+    page = (PROJECT_DIRECTORY / "docs/verification.md").read_text()
+    headers = {header for path in (PROJECT_DIRECTORY / "src/verify").rglob("*.*")
+               for header in re.findall(r'#include "((?!verify/).*)"', path.read_text())}
+    assert headers and {header for header in headers if f"`{header}`" not in page} == set()
