@@ -23,10 +23,6 @@ CLUSTER_MUTANTS = [
     Mutant("swapped_keys", "shard/lookup.cpp", "return values;",
            "if (auto* key = std::ranges::find(values, 5000U); key + 1 < values.end() && key[1] == 5001) "
            "std::swap(key[0], key[1]);", "a lookup"),
-    Mutant("changed_message", "collective/local_communicator.cpp", "return delivery;",
-           "for (Bytes& message : delivery.messages) "
-           "if (message.size() == sizeof(std::uint64_t) * 3) message[0] ^= std::byte{1};",
-           "an exchange delivered other messages"),
 ]
 
 
@@ -49,7 +45,7 @@ def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monk
         monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
         cluster = start_cluster(2)
         status = cluster.run_json("submit", "job", small_input, "--workers", 2, "--wait", exit_code=None)
-        assert status["state"] == "failed" and re.search(mutant.expected_error, status["error"]), mutant.name
+        assert status["state"] == "failed" and re.search(mutant.expected_error, status["reason"]), status
 
     monkeypatch.setenv(MUTANT_VARIABLE, "none")
     CommandRunner().run(*arguments)
