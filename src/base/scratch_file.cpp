@@ -62,8 +62,20 @@ Bytes ScratchRecord::read_bytes() const {
   return bytes;
 }
 
+const std::byte* ScratchWindow::read_range(const ScratchRecord& record, std::size_t first, std::size_t end) {
+  if (&record != record_ || first < offset_ || end > offset_ + pages_.size()) {
+    record_ = nullptr;  // The read may throw.
+    offset_ = first / kPageBytes * kPageBytes;
+    pages_.clear();
+    pages_.resize(std::min(count_pages(end) * kPageBytes, record.get_size()) - offset_);
+    record.read_pages(first / kPageBytes, pages_);
+    record_ = &record;
+  }
+  return &pages_[first - offset_];
+}
+
 std::optional<ScratchRecord> ScratchWriter::append_record(ByteSpan bytes) {
-  if (space_ == nullptr) return std::nullopt;
+  if (!accepts_records()) return std::nullopt;
   try {
     write_bytes(bytes);
   } catch (const std::system_error& error) {

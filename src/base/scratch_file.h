@@ -62,6 +62,20 @@ class ScratchRecord {
   Buffer<std::uint64_t> page_checksums_;
 };
 
+/// Holds the pages of a record that were read last, so that neighboring ranges take one read. The records
+/// must keep their addresses for as long as the window is in use.
+class ScratchWindow {
+ public:
+  /// Returns the bytes [`first`, `end`) of `record`, which are valid until the next call. Throws
+  /// ScratchError.
+  const std::byte* read_range(const ScratchRecord& record, std::size_t first, std::size_t end);
+
+ private:
+  const ScratchRecord* record_ = nullptr;
+  std::size_t offset_ = 0;
+  Bytes pages_;
+};
+
 /// Appends records to one file, which it creates on demand. Not thread-safe.
 class ScratchWriter {
  public:
@@ -72,6 +86,9 @@ class ScratchWriter {
   /// Returns nothing if there is no scratch space, or if it is full or fails, and so do all later calls. The
   /// caller then keeps `bytes` in memory.
   std::optional<ScratchRecord> append_record(ByteSpan bytes);
+
+  /// If false, append_record returns nothing.
+  bool accepts_records() const { return space_ != nullptr; }
 
  private:
   void write_bytes(ByteSpan bytes);

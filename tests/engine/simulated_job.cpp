@@ -58,10 +58,11 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
   const Rank crashing_rank = random_() % rank_shards.size();
   const std::uint64_t seed = random_();
   has_shared_memory_ = seed % 5 < 2;
-  const ExecutionProfile profile{.shares_memory = has_shared_memory_,
-                                 .compresses_segments = store_.is_remote(),
-                                 .is_resumable = operation_limit != 0 || seed % 7 >= 2,
-                                 .indexes_result = store_.is_remote()};
+  const ExecutionProfile profile{
+      .shares_memory = has_shared_memory_,
+      .compresses_segments = store_.is_remote(),
+      .is_resumable = operation_limit != 0 || reports_until_damage_ >= 0 || seed % 7 >= 2,
+      .indexes_result = store_.is_remote()};
   try {
     run_in_process(rank_shards.size(), [&](Communicator& inner) {
       const Rank rank = inner.get_rank();
@@ -81,8 +82,22 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
     });
   } catch (const SimulatedCrash&) {
     return checkpoint_.progress.phase == Phase::kDone;
+  } catch (const ScratchError&) {
+    ++scratch_error_count_;
+    for (const std::size_t shard : rank_shards) caches_[shard] = create_shard_cache();
+    return false;
   }
   return true;
+}
+
+void SimulatedJob::report_progress(const Progress& /*progress*/) {
+  if (reports_until_damage_-- != 0) return;
+  std::error_code error;  // Other ranks delete files meanwhile.
+  for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path() / "scratch", error)) {
+    const std::uintmax_t size = entry.file_size(error);
+    if (!error) std::filesystem::resize_file(entry, 0, error);
+    if (!error) std::filesystem::resize_file(entry, size, error);
+  }
 }
 
 void SimulatedJob::change_membership() {

@@ -22,6 +22,10 @@ class SimulatedJob final : private ProgressSink {
   /// Loses, restarts or brings back a random shard. The others keep their caches.
   void change_membership();
 
+  /// Overwrites all scratch files with zeros after this many more reports of progress.
+  void schedule_scratch_damage(std::int64_t report_count) { reports_until_damage_ = report_count; }
+  std::uint32_t get_scratch_error_count() const { return scratch_error_count_; }
+
   const Checkpoint& get_checkpoint() const { return checkpoint_; }
   /// The collective operations of the last epoch.
   std::uint64_t get_operation_count() const { return operation_count_; }
@@ -31,7 +35,7 @@ class SimulatedJob final : private ProgressSink {
   std::vector<StateId> load_state_map();
 
  private:
-  void report_progress(const Progress& /*progress*/) override {}
+  void report_progress(const Progress& progress) override;
   bool poll_checkpoint_timer() override { return random_() % 3 == 0; }
   void commit_checkpoint(const Checkpoint& checkpoint) override;
 
@@ -42,6 +46,8 @@ class SimulatedJob final : private ProgressSink {
   ScratchSpace scratch_space_{directory_.get_path() / "scratch"};
   std::vector<std::shared_ptr<ShardCache>> caches_;  ///< By shard. Null for a vacant one.
   std::vector<Weight> shard_weights_;
+  std::atomic<std::int64_t> reports_until_damage_ = -1;
+  std::uint32_t scratch_error_count_ = 0;
   bool has_shared_memory_ = false;
   std::uint64_t operation_count_ = 0;
 };

@@ -101,6 +101,7 @@ void EpochRun::start_ranks(GroupRegistry& groups) {
         directory / fmt::format("{}.{}.{}.trace.csv", job_.name, job_.revision, node_.config.address.id),
         *group_);
   }
+  if (attempt_.has_damaged_scratch.exchange(false)) attempt_.caches.clear();
   attempt_.caches.resize(rank_count);
   for (Rank index = 0; index < rank_count; ++index) {
     if (!attempt_.caches[index]) attempt_.caches[index] = create_shard_cache();
@@ -139,7 +140,7 @@ void EpochRun::run_rank(Rank local_index) {
     attempt_.caches[local_index].reset();  // It may be half built.
     throw;
   } catch (const ScratchError&) {
-    attempt_.caches[local_index].reset();
+    attempt_.has_damaged_scratch = true;
     throw;
   }
 }

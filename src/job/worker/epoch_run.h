@@ -16,6 +16,7 @@ struct AttemptState {
   JobId job_id = 0;
   std::uint32_t attempt = 0;
   std::vector<std::shared_ptr<ShardCache>> caches;  ///< By local rank.
+  std::atomic<bool> has_damaged_scratch = false;    ///< The next epoch trusts none of `caches`.
   UsageMeter usage_meter;
 };
 

@@ -1,125 +1,148 @@
 #include "refine/hashing/digit_exchange.h"
 
-#include <numeric>
-
-#include "refine/bitmap.h"
 #include "refine/sort.h"
 
 namespace dfamin {
 namespace {
 
-constexpr std::size_t kDigitsPerByte = 8 / kDigitBits;
+/// Consecutive states of one chunk.
+struct StateRange {
+  StateId get_end() const { return first + count; }
 
-std::size_t round_up_to_bytes(std::size_t digit_count) {
-  return (digit_count + kDigitsPerByte - 1) / kDigitsPerByte * kDigitsPerByte;
+  StateId first;
+  StateId count;
+};
+
+/// Ascending ranges for each rank or index.
+using Requests = std::vector<Buffer<StateRange>>;
+
+/// Appends `range`, or extends the last of `ranges` by it. Requires that it starts no earlier than that one.
+void merge_range(StateRange range, unsigned chunk_bits, Buffer<StateRange>& ranges) {
+  if (ranges.empty() || range.first > ranges.back().get_end() ||
+      (range.first ^ ranges.back().first) >> chunk_bits != 0)
+    return ranges.push_back(range);
+  ranges.back().count = std::max(ranges.back().count, range.get_end() - ranges.back().first);
 }
 
-Buffer<StateId> list_distinct_targets(const Shard& shard, const EdgeIndex& edges) {
-  Buffer<std::uint64_t> pairs;
-  edges.list_targets(0, shard.shape.state_count, pairs);
-  Buffer<StateId> targets(pairs.size());
-  std::ranges::transform(pairs, targets.begin(), get_high);
-  return targets;
+Buffer<StateRange> list_targets(const Shard& shard, const EdgeIndex& edges) {
+  Buffer<StateRange> ranges;
+  edges.for_each_run(0, shard.shape.state_count, [&](StateId target, EdgeIndex::Run) {
+    merge_range({target, 1}, shard.chunk_bits, ranges);
+  });
+  return ranges;
 }
 
-/// For each distinct target of each index, returns the index of its digit in the concatenated messages.
-std::vector<Buffer<std::uint32_t>> assign_slots(const Shard& shard, std::span<const EdgeIndex> indexes) {
-  std::vector<Buffer<std::uint32_t>> slots;  // They hold the targets at first.
-  Buffer<StateId> targets;
-  for (const EdgeIndex& edges : indexes)
-    targets.append(slots.emplace_back(list_distinct_targets(shard, edges)));
-  if (indexes.size() > 1) sort_distinct_keys(targets);
+Buffer<StateRange> unite_requests(const Requests& requests, unsigned chunk_bits) {
+  if (requests.size() == 1) return requests[0];
+  Buffer<std::uint64_t> keys;
+  for (const Buffer<StateRange>& request : requests) {
+    for (const StateRange range : request) keys.push_back(pack_pair(range.first, range.count));
+  }
+  sort_keys(keys);
+  Buffer<StateRange> ranges;
+  for (const std::uint64_t key : keys) merge_range({get_high(key), get_low(key)}, chunk_bits, ranges);
+  return ranges;
+}
 
-  Buffer<std::uint32_t> next_slots(shard.rank_count, 0);
-  for (const StateId target : targets) ++next_slots[shard.placement.locate_state(target).rank];
-  std::transform_exclusive_scan(next_slots.begin(), next_slots.end(), next_slots.begin(), 0U, std::plus<>(),
-                                round_up_to_bytes);
-  std::vector<std::size_t> cursors(slots.size());
-  for (const StateId target : targets) {
-    const std::uint32_t slot = next_slots[shard.placement.locate_state(target).rank]++;
-    for (std::size_t index = 0; index < slots.size(); ++index) {
-      if (cursors[index] < slots[index].size() && slots[index][cursors[index]] == target)
-        slots[index][cursors[index]++] = slot;
+/// Collective. Requests the union of `requests`, each range from the rank `get_source(owner)`. Returns the
+/// hop that serves `requests` from the concatenated replies, and replaces `requests` by those that have
+/// arrived.
+std::vector<DigitSelection> forward_requests(const Shard& shard, Requests& requests,
+                                             absl::FunctionRef<Rank(Rank)> get_source) {
+  const Buffer<StateRange> ranges = unite_requests(requests, shard.chunk_bits);
+  Buffer<Rank> sources(shard.rank_count);
+  for (Rank owner = 0; owner < shard.rank_count; ++owner) sources[owner] = get_source(owner);
+  const auto find_source = [&](StateRange range) {
+    return sources[shard.placement.locate_state(range.first).rank];
+  };
+
+  Outbox<StateRange> outbox(shard.rank_count);
+  Buffer<std::uint32_t> range_offsets(ranges.size());  // In digits, from the start of the reply.
+  Buffer<std::uint32_t> reply_offsets(shard.rank_count, 0);
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    const Rank source = find_source(ranges[index]);
+    outbox[source].push_back(ranges[index]);
+    range_offsets[index] = std::exchange(reply_offsets[source], reply_offsets[source] + ranges[index].count);
+  }
+  std::uint32_t digit_count = 0;
+  for (std::uint32_t& offset : reply_offsets)
+    digit_count += count_digit_bytes(std::exchange(offset, digit_count)) * kDigitsPerByte;
+
+  std::vector<DigitSelection> hop;
+  for (Buffer<StateRange>& request : requests) {
+    DigitSelection& selection = hop.emplace_back();
+    const StateRange* outer = ranges.begin();
+    for (const StateRange range : std::exchange(request, {})) {
+      if (outer->get_end() <= range.first && (++outer)->get_end() <= range.first)
+        outer = std::ranges::upper_bound(ranges, range.first, {}, &StateRange::get_end);
+      selection.add_range(reply_offsets[find_source(range)] + range_offsets[outer - ranges.begin()] +
+                              (range.first - outer->first),
+                          range.count);
     }
   }
-  return slots;
+  requests = exchange_records(shard.communicator, outbox).messages;
+  return hop;
+}
+
+/// Collective. Relays pay if an owner would otherwise send three times as much as any rank receives: each of
+/// their two exchanges costs about what a rank receives.
+bool are_relays_profitable(const Shard& shard, const Requests& requests) {
+  constexpr std::uint64_t kMinImbalance = 3;
+  if (shard.profile.shares_memory) return false;
+  Outbox<std::uint64_t> digit_counts(shard.rank_count, {0});
+  using Load = std::array<std::uint64_t, 2>;
+  Load load{};
+  auto& [received_count, sent_count] = load;
+  for (const Buffer<StateRange>& request : requests) {
+    for (const StateRange range : request) {
+      const Rank owner = shard.placement.locate_state(range.first).rank;
+      if (owner != shard.rank) digit_counts[owner][0] += range.count;
+      received_count += range.count;
+    }
+  }
+  for (const auto& message : exchange_records(shard.communicator, digit_counts).messages)
+    sent_count += message[0];
+  load = all_reduce_value(shard.communicator, load, [](Load left, Load right) {
+    return Load{std::max(left[0], right[0]), std::max(left[1], right[1])};
+  });
+  return sent_count > kMinImbalance * received_count;
+}
+
+/// Returns the rank through which the group of this rank gets the digits of `owner`: the owner itself if it
+/// is in the group.
+Rank find_relay(const Shard& shard, Rank owner) {
+  const Rank group_size = 1U << std::bit_width(shard.rank_count) / 2;
+  const Rank first_rank = shard.rank / group_size * group_size;
+  return first_rank + owner % group_size % (shard.rank_count - first_rank);
 }
 
 }  // namespace
 
-DigitExchange::DigitExchange(const Shard& shard, std::span<const EdgeIndex> indexes,
-                             const Subscriptions& subscriptions, std::span<const Position> positions,
-                             std::uint64_t seed)
-    : shard_(shard), sent_positions_(shard.rank_count) {
-  for (LocalIndex index{}; index < shard.local_state_count; ++index) {
-    if (subscriptions.get_in_degree(index) == 0) continue;
-    for (const Rank subscriber : subscriptions.get_subscribers(index))
-      sent_positions_[subscriber].push_back(positions[index]);
+DigitExchange::DigitExchange(const Shard& shard, std::span<const EdgeIndex> indexes)
+    : communicator_(shard.communicator) {
+  // Requests travel against the digits, so the hops are found in reverse.
+  Requests requests;
+  for (const EdgeIndex& edges : indexes) requests.push_back(list_targets(shard, edges));
+  if (are_relays_profitable(shard, requests))
+    hops_.push_back(forward_requests(shard, requests, [&](Rank owner) { return find_relay(shard, owner); }));
+  hops_.push_back(forward_requests(shard, requests, std::identity()));
+  hops_.emplace_back();
+  for (Buffer<StateRange>& request : requests) {
+    DigitSelection& selection = hops_.back().emplace_back();
+    for (const StateRange range : std::exchange(request, {}))
+      selection.add_range(shard.placement.locate_state(range.first).index, range.count);
   }
-  for (Buffer<Position>& sent : sent_positions_) {
-    while (sent.size() % kDigitsPerByte != 0) sent.push_back(Position{});
-  }
-  const std::vector<Buffer<std::uint32_t>> slots = assign_slots(shard, indexes);
-  for (std::size_t index = 0; index < indexes.size(); ++index) add_runs(indexes[index], slots[index], seed);
+  std::ranges::reverse(hops_);
 }
 
-void DigitExchange::add_runs(const EdgeIndex& edges, std::span<const std::uint32_t> slots,
-                             std::uint64_t seed) {
-  Buffer<DigitSum> set_weights;
-  for (const SymbolSet& set : edges.get_symbol_sets()) {
-    DigitSum weight = 0;
-    for_each_bit(set.mask, set.first_symbol,
-                 [&](std::size_t symbol) { weight += get_digit_weight(seed, symbol); });
-    set_weights.push_back(weight);
+std::vector<Bytes> DigitExchange::exchange_digits(Bytes digits) const {
+  for (auto hop = hops_.begin();;) {
+    digits.append(std::array<std::byte, DigitSelection::kPaddingBytes>{});
+    std::vector<Bytes> messages;
+    for (const DigitSelection& selection : *hop) messages.push_back(selection.copy_digits(digits.data()));
+    if (++hop == hops_.end()) return messages;
+    digits = concatenate_messages(communicator_.exchange_bytes(std::move(messages), 0, {}).messages);
   }
-  const EdgeIndex::EntryFormat format = edges.get_format();
-  const unsigned chunk_bits = shard_.chunk_bits;
-  Buffer<std::size_t> counts(edges.get_chunk_starts().size(), 0);
-  edges.for_each_partition([&](std::span<const EdgeIndex::Entry> entries) {
-    for (const EdgeIndex::Entry entry : entries) ++counts[format.get_position(entry) >> chunk_bits];
-  });
-  for (const std::size_t count : counts) runs_.emplace_back(count);
-  const std::span<DigitRuns> chunks = std::span(runs_).last(counts.size());
-
-  std::size_t target_count = 0;
-  edges.for_each_partition([&](std::span<const EdgeIndex::Entry> entries) {
-    EdgeIndex::Entry previous = entries.empty() ? 0 : ~entries[0];
-    for (const EdgeIndex::Entry entry : entries) {
-      target_count +=
-          static_cast<std::size_t>(!format.has_same_target(entry, std::exchange(previous, entry)));
-      const std::uint32_t position = format.get_position(entry);
-      chunks[position >> chunk_bits].add_run(slots[target_count - 1], position % (1U << chunk_bits),
-                                             EdgeIndex::EntryFormat::get_length(entry),
-                                             set_weights[format.get_symbol_set(entry)]);
-    }
-  });
-}
-
-void DigitExchange::sum_target_digits(std::span<const TraceWord> words, Visitor visit) const {
-  const Buffer<std::uint32_t> digits = exchange_digits(words);
-  const std::size_t chunk_size = std::size_t{1} << shard_.chunk_bits;
-  std::array<DigitSum, (1U << kMaxChunkBits) + 1> sums;
-  for (std::size_t chunk = 0; chunk < runs_.size(); ++chunk) {
-    runs_[chunk].sum_digits(digits, {sums.data(), chunk_size + 1});
-    visit(Position(chunk * chunk_size), {sums.data(), chunk_size});
-  }
-}
-
-Buffer<std::uint32_t> DigitExchange::exchange_digits(std::span<const TraceWord> words) const {
-  std::vector<Bytes> messages;
-  for (const Buffer<Position>& sent : sent_positions_) {
-    const Position* position = sent.data();
-    for (std::byte& digits : messages.emplace_back(sent.size() / kDigitsPerByte)) {
-      std::uint32_t bits = 0;
-      for (unsigned shift = 0; shift < 8; shift += kDigitBits)
-        bits |= (words[*position++] & kDigitMask) << shift;
-      digits = static_cast<std::byte>(bits);
-    }
-  }
-  Bytes digits =
-      concatenate_messages(shard_.communicator.exchange_bytes(std::move(messages), 0, {}).messages);
-  while (digits.size() % sizeof(std::uint32_t) != 0) digits.push_back({});
-  return std::move(digits).reinterpret_as<std::uint32_t>();
 }
 
 }  // namespace dfamin

@@ -1,33 +1,31 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include "refine/hashing/digit_runs.h"
-#include "refine/index/subscriptions.h"
+#include "refine/hashing/digit_selection.h"
+#include "refine/index/edge_index.h"
 
 namespace dfamin {
 
-/// The communication of hash rounds. Both ends of a link know its subscriptions in ascending order, so a
-/// message is nothing but their digits.
+/// The communication of hash rounds. Each rank requests the ranges of its targets once. Both ends of a link
+/// then know them in ascending order, so a message is nothing but their digits.
+///
+/// The owners of popular targets would send the same digits to hundreds of ranks. If that makes them the
+/// bottleneck, the ranks form groups of about the square root of their number. An owner then sends a digit
+/// once to each group, where a *relay* passes it on. That takes a second exchange, but both are balanced and
+/// have few messages.
 class DigitExchange {
  public:
-  using Visitor = absl::FunctionRef<void(Position first_position, std::span<const DigitSum> sums)>;
+  /// Collective.
+  DigitExchange(const Shard& shard, std::span<const EdgeIndex> indexes);
 
-  /// `positions` gives the position of each local state in `indexes`.
-  DigitExchange(const Shard& shard, std::span<const EdgeIndex> indexes, const Subscriptions& subscriptions,
-                std::span<const Position> positions, std::uint64_t seed);
-
-  /// Collective. Sends the last digit of each of `words`, which are indexed by position. Then calls `visit`
-  /// with the sums of each chunk.
-  void sum_target_digits(std::span<const TraceWord> words, Visitor visit) const;
+  /// Collective. `digits` has the packed digits of the local states. Returns, for each index, the packed
+  /// digits of its distinct targets in ascending order.
+  std::vector<Bytes> exchange_digits(Bytes digits) const;
 
  private:
-  void add_runs(const EdgeIndex& edges, std::span<const std::uint32_t> slots, std::uint64_t seed);
-  Buffer<std::uint32_t> exchange_digits(std::span<const TraceWord> words) const;
-
-  const Shard& shard_;
-  std::vector<Buffer<Position>> sent_positions_;  ///< By subscriber. Padded to whole bytes.
-  std::vector<DigitRuns> runs_;                   ///< By chunk, in the order of positions.
+  Communicator& communicator_;
+  /// A hop cuts the digits that a rank holds into a message for each rank, or in the last hop, for each
+  /// index.
+  std::vector<std::vector<DigitSelection>> hops_;
 };
 
 }  // namespace dfamin

@@ -1,6 +1,7 @@
 #include "refine/hashing/hash_rounds.h"
 
 #include "refine/hashing/digit_exchange.h"
+#include "refine/hashing/digit_sums.h"
 #include "refine/hashing/pass_gain.h"
 #include "refine/weights.h"
 #include "shard/shard_io.h"
@@ -15,17 +16,16 @@ constexpr std::uint64_t kMinGainPerState = 3;
 /// The write of a pass has this many rounds of the next one to become durable.
 constexpr std::uint32_t kCommitDelay = 3;
 
-/// Returns the position of each local state.
-IndexedBuffer<LocalIndex, Position> list_positions(const Shard& shard, std::span<const EdgeIndex> indexes) {
-  IndexedBuffer<LocalIndex, Position> positions(shard.local_state_count);
-  Position position{};
-  for (const EdgeIndex& edges : indexes) {
-    for (std::size_t offset = 0; offset < edges.get_position_count(); ++offset, ++position) {
-      if (const StateId state = edges.get_state(offset); state != kNoState)
-        positions[shard.placement.locate_state(state).index] = position;
-    }
+/// Returns the last digit of each of `words`, packed. Their number is a multiple of kDigitsPerByte.
+Bytes pack_last_digits(std::span<const TraceWord> words) {
+  Bytes digits(words.size() / kDigitsPerByte);
+  const TraceWord* word = words.data();
+  for (std::byte& byte : digits) {
+    std::uint32_t bits = 0;
+    for (unsigned shift = 0; shift < 8; shift += kDigitBits) bits |= (*word++ & kDigitMask) << shift;
+    byte = static_cast<std::byte>(bits);
   }
-  return positions;
+  return digits;
 }
 
 class HashRounds {
@@ -36,24 +36,29 @@ class HashRounds {
         shard_(context.shard),
         subscriptions_(subscriptions),
         traces_(context.checkpoint.quotient.traces),
-        positions_(list_positions(shard_, indexes)),
-        exchange_(shard_, indexes, subscriptions, positions_, traces_.seed),
-        histories_(shard_.chunks.size() << shard_.chunk_bits, 0),
-        words_(histories_.size(), 0),
+        exchange_(shard_, indexes),
+        histories_(shard_.local_state_count),
+        words_(count_digit_bytes(histories_.size()) * kDigitsPerByte, 0),
         hashes_(shard_.local_state_count, 0),
         writer_(shard_.store, Retention::kScratch) {
+    for (const EdgeIndex& edges : indexes) digit_sums_.emplace_back(shard_, edges, traces_.seed);
     context.input.for_each_label(shard_, [&](LocalIndex index, Label label) {
-      histories_[positions_[index]] = start_history(traces_.seed, label);
+      histories_[index] = start_history(traces_.seed, label);
     });
   }
 
   IndexedBuffer<LocalIndex, std::uint64_t> run_passes() {
     context_.report_phase(Phase::kRounds);
     const std::uint32_t saved_count = traces_.pass_count;
+    const std::span<const TraceWord> words(words_.data(), hashes_.size());
     std::uint32_t pass = 0;
     for (bool has_next = true; has_next; ++pass) {
-      const Buffer<TraceWord> words = pass < saved_count ? restore_pass(pass) : compute_pass(pass);
-      if (pass >= saved_count) start_write(words);
+      if (pass < saved_count) {
+        restore_pass(pass);
+      } else {
+        compute_pass(pass);
+        start_write(words);
+      }
       has_next = pass + 1 < saved_count || is_next_pass_profitable(pass, words);
       std::ranges::transform(hashes_, words, hashes_.begin(), extend_trace_hash);
     }
@@ -69,39 +74,45 @@ class HashRounds {
                              kMinGainPerState * shard_.shape.state_count);
   }
 
-  /// Returns the words by local index, as restore_pass does.
-  Buffer<TraceWord> compute_pass(std::uint32_t pass) {
+  void compute_pass(std::uint32_t pass) {
     for (std::uint32_t round = 0; round < kHashRoundsPerPass; ++round) {
       shard_.report_step({"hashing"});
-      exchange_.sum_target_digits(words_, [&](Position first, std::span<const DigitSum> sums) {
-        append_digits(&histories_[first], &words_[first], sums.data(), sums.size());
-      });
+      if (pass + round == 0) {
+        append_digits(histories_.data(), words_.data(), Buffer<DigitSum>(histories_.size(), 0).data(),
+                      histories_.size());
+      } else {
+        compute_round();
+      }
       context_.sink.report_progress({Phase::kRounds, pass * kHashRoundsPerPass + round + 1});
       if (round + 1 == kCommitDelay) commit_pass();
     }
-    Buffer<TraceWord> words(positions_.size());
-    std::ranges::transform(positions_, words.begin(), [&](Position position) { return words_[position]; });
-    return words;
+  }
+
+  void compute_round() {
+    const std::vector<Bytes> target_digits = exchange_.exchange_digits(pack_last_digits(words_));
+    for (std::size_t index = 0; index < digit_sums_.size(); ++index) {
+      digit_sums_[index].sum_digits(
+          target_digits[index], [&](LocalIndex first, std::span<const DigitSum> sums) {
+            append_digits(&histories_[first], &words_[first], sums.data(), sums.size());
+          });
+    }
   }
 
   static void append_digits(std::uint32_t* __restrict histories, TraceWord* __restrict words,
                             const DigitSum* __restrict sums, std::size_t count) {
-    for (std::size_t position = 0; position < count; ++position) {
-      const std::uint32_t digit = compute_digit(histories[position], sums[position]);
-      histories[position] = extend_history(histories[position], digit);
-      words[position] = words[position] << kDigitBits | digit;
+    for (std::size_t index = 0; index < count; ++index) {
+      const std::uint32_t digit = compute_digit(histories[index], sums[index]);
+      histories[index] = extend_history(histories[index], digit);
+      words[index] = words[index] << kDigitBits | digit;
     }
   }
 
-  Buffer<TraceWord> restore_pass(std::uint32_t pass) {
-    Buffer<TraceWord> words = read_column<TraceWord>(shard_, traces_.passes[pass]);
-    for (LocalIndex index{}; index < words.size(); ++index) {
-      words_[positions_[index]] = words[index];
-      std::uint32_t& history = histories_[positions_[index]];
+  void restore_pass(std::uint32_t pass) {
+    std::ranges::copy(read_column<TraceWord>(shard_, traces_.passes[pass]), words_.begin());
+    for (LocalIndex index{}; index < histories_.size(); ++index) {
       for (std::uint32_t round = 0; round < kHashRoundsPerPass; ++round)
-        history = extend_history(history, get_digit(words[index], round));
+        histories_[index] = extend_history(histories_[index], get_digit(words_[index], round));
     }
-    return words;
   }
 
   void start_write(std::span<const TraceWord> words) {
@@ -120,10 +131,10 @@ class HashRounds {
   const Shard& shard_;
   const Subscriptions& subscriptions_;
   TraceCertificate& traces_;
-  IndexedBuffer<LocalIndex, Position> positions_;
   DigitExchange exchange_;
-  IndexedBuffer<Position, std::uint32_t> histories_;
-  IndexedBuffer<Position, TraceWord> words_;         ///< The last kHashRoundsPerPass digits.
+  std::vector<DigitSums> digit_sums_;  ///< By index.
+  IndexedBuffer<LocalIndex, std::uint32_t> histories_;
+  IndexedBuffer<LocalIndex, TraceWord> words_;       ///< The last kHashRoundsPerPass digits. Padded.
   IndexedBuffer<LocalIndex, std::uint64_t> hashes_;  ///< Of the finished passes.
   DatasetWriter writer_;
   bool is_writing_ = false;

@@ -1,104 +1,55 @@
 #include "refine/index/edge_index.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include <numeric>
-#include <stdexcept>
-
 #include "refine/bitmap.h"
-#include "refine/sort.h"
+#include "refine/index/symbol_set_ids.h"
 
 namespace dfamin {
 namespace {
 
-using Entry = EdgeIndex::Entry;
-constexpr std::size_t kEntriesPerLine = 8;
+constexpr unsigned kMinSetBits = 15;
+constexpr unsigned kMaxSetBits = 20;
 
-/// A stable counting sort by `digit_bits` bits, which start `skipped_bits` below the top. Sets `offsets` to
-/// the start of each digit in `sorted`, followed by the end.
-void sort_by_digit(std::span<const PagedBuckets::Page> pages, unsigned skipped_bits, unsigned digit_bits,
-                   Entry* sorted, Buffer<std::uint32_t>& offsets) {
-  const auto get_digit = [=](Entry entry) { return entry << skipped_bits >> (64 - digit_bits); };
-  offsets.assign((std::size_t{1} << digit_bits) + 1, 0);
-  std::uint32_t* cursors = offsets.data() + 1;
-  const Entry* destination = sorted;
-  for (std::size_t page = 0; page < pages.size(); ++page) {
-    const PagedBuckets::Page next_page = pages[std::min(page + 1, pages.size() - 1)];
-    std::size_t index = 0;
-    for (const Entry entry : pages[page]) {
-      if (index % kEntriesPerLine == 0 && index < next_page.size()) {
-        __builtin_prefetch(&next_page[index]);
-        __builtin_prefetch(destination + index, 1);
-      }
-      ++index;
-      ++cursors[get_digit(entry)];
+/// The bits of an entry that its symbol set and its target share.
+unsigned count_free_bits(unsigned position_bits) { return 64 - RunFormat::kPositionShift - position_bits; }
+
+/// Appends the sort keys of `runs` to the buckets of their partitions.
+void append_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, RunFormat format,
+                 unsigned target_bits, SymbolSetIds& set_ids, PagedBuckets& buckets) {
+  const auto append_run = [&](const EdgeRun& run, std::uint32_t set_id) __attribute__((always_inline)) {
+    const auto append_key = [&](std::uint32_t first, std::uint32_t length) __attribute__((always_inline)) {
+      buckets.append_value(
+          run.target >> target_bits,
+          IndexPartition::make_sort_key(run.target, target_bits,
+                                        format.pack_run(base_position + first, length, set_id)));
+    };
+    std::uint32_t first = run.first_position;
+    for (; run.end_position - first > RunFormat::kMaxLength; first += RunFormat::kMaxLength)
+      append_key(first, RunFormat::kMaxLength);
+    append_key(first, run.end_position - first);
+  };
+  for (const EdgeRun& run : runs) {
+    if (const std::uint32_t set_id = set_ids.intern_set(run.mask, run.first_symbol);
+        set_id != SymbolSetIds::kNoId) [[likely]] {
+      append_run(run, set_id);
+    } else {
+      for_each_bit(run.mask, run.first_symbol, [&](std::size_t symbol) { append_run(run, symbol); });
     }
-    destination += index;
-  }
-  std::exclusive_scan(cursors, offsets.end(), cursors, 0U);
-  for (const PagedBuckets::Page page : pages) {
-    for (const Entry entry : page) sorted[cursors[get_digit(entry)]++] = entry;
   }
 }
 
 }  // namespace
 
-/// Numbers the sets of several symbols.
-class EdgeIndex::SymbolSetIds {
- public:
-  static constexpr std::uint32_t kNoId = std::numeric_limits<std::uint32_t>::max();
-
-  SymbolSetIds(Buffer<SymbolSet>& sets, std::uint32_t max_id) : sets_(sets), max_id_(max_id) {}
-
-  /// Returns kNoId for a new set if there are too many.
-  std::uint32_t intern_set(SymbolMask mask, std::uint16_t first_symbol) {
-    CacheSlot& slot = cache_[hash_to_slot(mask + first_symbol, kCacheBits)];
-    if (slot.mask != mask || slot.first_symbol != first_symbol)
-      slot = {mask, first_symbol, find_or_add_set(mask, first_symbol)};
-    return slot.id;
-  }
-
- private:
-  static constexpr unsigned kCacheBits = 9;
-  /// So many sets are probably random, and a small one then costs more than an entry for each symbol.
-  static constexpr std::uint32_t kMaxSmallSetId = (1U << 15) - 1;
-  static constexpr int kMinLargeSetSize = 10;
-  struct CacheSlot {
-    SymbolMask mask;
-    std::uint16_t first_symbol;
-    std::uint32_t id;
-  };
-
-  [[gnu::noinline]] std::uint32_t find_or_add_set(SymbolMask mask, std::uint16_t first_symbol) {
-    if (const auto found = ids_.find({mask, first_symbol}); found != ids_.end()) return found->second;
-    if (sets_.size() > (std::popcount(mask) < kMinLargeSetSize ? kMaxSmallSetId : max_id_)) return kNoId;
-    sets_.push_back({mask, first_symbol});
-    return ids_[{mask, first_symbol}] = sets_.size() - 1;
-  }
-
-  Buffer<SymbolSet>& sets_;
-  std::uint32_t max_id_;
-  absl::flat_hash_map<std::pair<SymbolMask, std::uint16_t>, std::uint32_t> ids_;
-  std::array<CacheSlot, 1U << kCacheBits> cache_{};
-};
-
 EdgeIndex::EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk> chunks)
-    : chunk_bits_(shard.chunk_bits) {
+    : chunk_bits_(shard.chunk_bits), position_bits_(std::bit_width((chunks.size() << chunk_bits_) - 1)) {
   constexpr int kMinPartitionBits = 4;
   constexpr int kMaxPartitionBits = 10;
   constexpr std::size_t kPatchesPerPartition = 8192;
-  constexpr int kMinSetBits = 15;
-  constexpr int kMaxSetBits = 20;
-  const auto position_bits = static_cast<int>(std::bit_width((chunks.size() << shard.chunk_bits) - 1));
-  const int free_bits = 64 - int{kLengthBits} - position_bits;
   const auto state_bits = static_cast<int>(std::bit_width(shard.shape.state_count));
   const int partition_bits = std::clamp(
       static_cast<int>(std::bit_width(chunks.size() * input.get_patches_per_chunk() / kPatchesPerPartition)),
       kMinPartitionBits, kMaxPartitionBits);
-  target_bits_ = std::clamp(state_bits - partition_bits, 1, free_bits - kMinSetBits);
-  const unsigned set_bits = std::min<unsigned>(kMaxSetBits, free_bits - target_bits_);
-  format_ = {64 - target_bits_, set_bits + kLengthBits,
-             static_cast<std::uint32_t>((std::uint64_t{1} << position_bits) - 1), (1U << set_bits) - 1};
+  target_bits_ = std::min<unsigned>(std::max(state_bits - partition_bits, 1),
+                                    count_free_bits(position_bits_) - kMinSetBits);
   row_order_.reserve(chunks.size() << chunk_bits_);
   for (const Chunk& chunk : chunks) {
     shard.report_step({"ordering rows", chunk_starts_.size(), chunks.size()});
@@ -107,164 +58,119 @@ EdgeIndex::EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk
   }
 }
 
-void EdgeIndex::build_entries(const Shard& shard, InputRows& input) {
+void EdgeIndex::build_entries(const Shard& shard, InputRows& input, MemoryLimits limits) {
+  // A slot is a cache line or two in memory, and a small part of a page on disk.
+  constexpr std::size_t kEntriesPerSlot = 12;
+  constexpr std::size_t kEntriesPerSpilledSlot = 64;
   if (entry_count_ != 0) return;
-  input.release_memory(shard, 4 * sizeof(Entry) * shard.chunks.size() * input.get_patches_per_chunk());
   // An earlier call may have ended in an exception.
-  partitions_.assign(((shard.shape.state_count - 1) >> target_bits_) + 1, {});
-  symbol_sets_.clear();
-  for (std::uint32_t symbol = 0; symbol < shard.shape.symbol_count; ++symbol) {
-    symbol_sets_.push_back({SymbolMask{1} << (symbol % kSymbolsPerMask), symbol - symbol % kSymbolsPerMask});
-  }
+  partitions_.clear();
+  memory_bytes_ = 0;
 
-  SymbolSetIds set_ids(symbol_sets_, format_.set_mask);
-  PagedBuckets buckets(partitions_.size(), chunk_starts_.size() * input.get_patches_per_chunk());
+  PagedBuckets buckets = list_runs(shard, input, limits.unsorted_bytes);
+  format_ = RunFormat(position_bits_, std::bit_width(symbol_sets_.size() - 1));
+  // A slot for each target costs 4 bytes a state on every rank, so more ranks need more entries to justify
+  // it.
+  const std::size_t min_direct_count = (std::size_t{std::min(shard.rank_count, 4U)} << target_bits_) * 4 / 5;
+  const IndexPartition::Layout layout{format_, target_bits_, min_direct_count, kEntriesPerSlot};
+  const IndexPartition::Layout spilled_layout{format_, target_bits_, SIZE_MAX, kEntriesPerSpilledSlot};
+  ScratchWriter writer(shard.memory.scratch_space, "index");
+  Buffer<std::uint64_t> buffer;
+  partitions_.reserve(buckets.get_bucket_count());
+  for (std::size_t index = 0; index < buckets.get_bucket_count(); ++index) {
+    const bool spills = memory_bytes_ >= limits.index_bytes;
+    shard.report_step(
+        {spills ? "sorting edges to disk" : "sorting edges", index, buckets.get_bucket_count()});
+    IndexPartition& partition =
+        partitions_.emplace_back(buckets.take_content(index), spills ? spilled_layout : layout, buffer);
+    if (spills) partition.spill_entries(writer);
+    memory_bytes_ += partition.get_memory_bytes();
+  }
+  for (const IndexPartition& partition : partitions_) entry_count_ += partition.get_entry_count();
+}
+
+PagedBuckets EdgeIndex::list_runs(const Shard& shard, InputRows& input, std::uint64_t max_memory_bytes) {
+  // The final format differs only in having fewer bits for the symbol set.
+  const RunFormat format(position_bits_,
+                         std::min(kMaxSetBits, count_free_bits(position_bits_) - target_bits_));
+  SymbolSetIds set_ids(shard.shape.symbol_count, format.set_mask);
+  PagedBuckets buckets(((shard.shape.state_count - 1) >> target_bits_) + 1,
+                       std::min(chunk_starts_.size() * input.get_patches_per_chunk(),
+                                max_memory_bytes / sizeof(PagedBuckets::Value)));
+  ScratchWriter writer(shard.memory.scratch_space, "runs");
   for (std::size_t chunk = 0; chunk < chunk_starts_.size(); ++chunk) {
     shard.report_step({"listing edges", chunk, chunk_starts_.size()});
     const auto base_position = static_cast<std::uint32_t>(chunk << chunk_bits_);
     const LocalIndex first_index = shard.placement.locate_state(chunk_starts_[chunk]).index;
     find_edge_runs(input.unpack_chunk(shard.chunks[first_index >> chunk_bits_]),
-                   std::span(row_order_).subspan(base_position),
-                   [&](std::span<const EdgeRun> runs) { add_runs(runs, base_position, set_ids, buckets); });
+                   std::span(row_order_).subspan(base_position), [&](std::span<const EdgeRun> runs) {
+                     append_runs(runs, base_position, format, target_bits_, set_ids, buckets);
+                   });
+    if (buckets.get_memory_bytes() > max_memory_bytes) buckets.spill_values(writer);
   }
-  Partition scratch;
-  for (std::size_t index = 0; index < partitions_.size(); ++index) {
-    shard.report_step({"sorting edges", index, partitions_.size()});
-    partitions_[index] = sort_partition(buckets.take_pages(index), scratch);
-  }
-  for (const Partition& partition : partitions_) entry_count_ += partition.entries.size();
+  symbol_sets_ = set_ids.take_sets();
+  return buckets;
 }
 
-void EdgeIndex::add_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, SymbolSetIds& set_ids,
-                         PagedBuckets& buckets) const {
-  const unsigned target_bits = target_bits_;
-  const unsigned position_shift = format_.position_shift;
-  const auto add_entries = [&](const EdgeRun& run, Entry set_id) __attribute__((always_inline)) {
-    const std::size_t partition = run.target >> target_bits;
-    Entry entry = Entry{run.target} << (64 - target_bits) |
-                  Entry{base_position + run.first_position} << position_shift | set_id << kLengthBits;
-    std::uint32_t length = run.end_position - run.first_position;
-    for (; length > kMaxLength; length -= kMaxLength, entry += Entry{kMaxLength} << position_shift)
-      buckets.append_value(partition, entry | (kMaxLength - 1));
-    buckets.append_value(partition, entry | (length - 1));
-  };
-  for (const EdgeRun& run : runs) {
-    const std::uint32_t set_id = (run.mask & (run.mask - 1)) == 0
-                                     ? run.first_symbol + std::countr_zero(run.mask)
-                                     : set_ids.intern_set(run.mask, run.first_symbol);
-    if (set_id != SymbolSetIds::kNoId) [[likely]] {
-      add_entries(run, set_id);
-    } else {
-      for_each_bit(run.mask, run.first_symbol, [&](std::size_t symbol) { add_entries(run, symbol); });
+std::uint64_t EdgeIndex::search_in_memory(std::span<const StateId> targets,
+                                          IndexPartition::Search* searches) const {
+  constexpr std::size_t kLineBytes = 64;
+  constexpr std::size_t kMaxPrefetchedBytes = 10 * kLineBytes;
+  for (const StateId target : targets)
+    partitions_[target >> target_bits_].prefetch_slot(get_relative_target(target));
+  std::uint64_t spilled_mask = 0;
+  std::array<IndexPartition::Search*, kMaxLookupCount> unfinished;
+  std::size_t unfinished_count = 0;
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    const IndexPartition& partition = partitions_[targets[index] >> target_bits_];
+    if (partition.is_spilled()) [[unlikely]] {
+      spilled_mask |= std::uint64_t{1} << index;
+      continue;
+    }
+    IndexPartition::Search& search = searches[index] =
+        partition.start_search(get_relative_target(targets[index]), window_);
+    __builtin_prefetch((search.first + search.count / 2).bytes);
+    if (search.key_mask == 0) {  // All entries of the slot are those of the target.
+      const std::size_t size = std::min(search.count * search.first.entry_bytes, kMaxPrefetchedBytes);
+      __builtin_prefetch(search.first.bytes);
+      __builtin_prefetch(search.first.bytes + size);
+      for (std::size_t offset = kLineBytes; offset + kLineBytes < size; offset += kLineBytes)
+        __builtin_prefetch(search.first.bytes + offset);
+      search.count = std::min(search.count, 1U);
+    }
+    unfinished[unfinished_count] = &search;
+    unfinished_count += static_cast<std::size_t>(search.count > 1);
+  }
+  while (unfinished_count != 0) {
+    for (IndexPartition::Search* search : std::span(unfinished).first(std::exchange(unfinished_count, 0))) {
+      search->halve_range();
+      __builtin_prefetch((search->first + search->count / 2).bytes);
+      unfinished[unfinished_count] = search;
+      unfinished_count += static_cast<std::size_t>(search->count > 1);
     }
   }
+  return spilled_mask;
 }
 
-EdgeIndex::Partition EdgeIndex::sort_partition(std::span<const PagedBuckets::Page> pages,
-                                               Partition& scratch) const {
-  constexpr std::size_t kEntriesPerSlot = 6;
-  std::size_t entry_count = 0;
-  for (const PagedBuckets::Page page : pages) entry_count += page.size();
-  if (entry_count > std::numeric_limits<std::uint32_t>::max()) {
-    throw std::length_error("an edge index partition has 2^32 entries or more; use more threads or nodes");
-  }
-  // A slot for each target saves the search, and is worth more memory.
-  const bool is_direct = (entry_count + entry_count / 4) >> target_bits_ != 0;
-  const unsigned directory_bits =
-      is_direct ? target_bits_ : std::max<unsigned>(std::bit_width(entry_count / kEntriesPerSlot), 1);
-  Partition partition{.entries = Buffer<Entry>(entry_count),
-                      .directory_shift = target_bits_ - directory_bits};
-
-  PagedBuckets::Page presorted;
-  if (partition.directory_shift != 0) {
-    scratch.entries.clear();
-    if (entry_count >> partition.directory_shift != 0) {
-      scratch.entries.resize(entry_count);
-      sort_by_digit(pages, directory_bits, partition.directory_shift, scratch.entries.data(),
-                    scratch.directory);
-    } else {
-      for (const PagedBuckets::Page page : pages) scratch.entries.append(page);
-      sort_keys(scratch.entries);
-    }
-    presorted = scratch.entries;
-    pages = {&presorted, 1};
-  }
-  sort_by_digit(pages, 0, directory_bits, partition.entries.data(), partition.directory);
-  return partition;
+IndexPartition::Search EdgeIndex::search_on_disk(StateId target) const {
+  IndexPartition::Search search =
+      partitions_[target >> target_bits_].start_search(get_relative_target(target), window_);
+  while (search.count > 1) search.halve_range();
+  return search;
 }
 
-void EdgeIndex::find_entries(std::span<const Change> changes, std::span<const Entry>* ranges) const {
-  constexpr std::size_t kMaxPrefetchedCount = 96;
-  struct Search {
-    const Entry* first;
-    Entry key;
-    std::uint32_t count;
-    std::uint32_t index;
-  };
-  for (const Change& change : changes) __builtin_prefetch(find_slot(change.state));
-  std::array<Search, kMaxLookupCount> searches;
-  std::size_t search_count = 0;
-  for (std::uint32_t index = 0; index < changes.size(); ++index) {
-    const StateId target = changes[index].state;
-    const Partition& partition = partitions_[target >> target_bits_];
-    const std::uint32_t* slot = find_slot(target);
-    const Entry* first = partition.entries.data() + slot[0];
-    const std::uint32_t count = slot[1] - slot[0];
-    ranges[index] = {first, count};
-    __builtin_prefetch(first + count / 2);
-    if (partition.directory_shift != 0) {
-      searches[search_count] = {first, Entry{target} << format_.target_shift, count, index};
-      search_count += static_cast<std::size_t>(count > 1);
-    } else if (count > kEntriesPerLine) {
-      for (std::size_t offset = 0;
-           offset < std::min<std::size_t>(count + kEntriesPerLine - 1, kMaxPrefetchedCount);
-           offset += kEntriesPerLine)
-        __builtin_prefetch(first + offset, 0, 0);
-    }
-  }
-  // The binary searches advance in lockstep and without branches.
-  while (search_count != 0) {
-    for (Search search : std::span(searches).first(std::exchange(search_count, 0))) {
-      const std::uint32_t half = search.count / 2;
-      search.first += select_value(search.first[half - 1] < search.key, half, 0U);
-      search.count -= half;
-      __builtin_prefetch(search.first + search.count / 2);
-      ranges[search.index] = {search.first, std::to_address(ranges[search.index].end())};
-      searches[search_count] = search;
-      search_count += static_cast<std::size_t>(search.count > 1);
-    }
-  }
-}
-
-std::span<const EdgeIndex::Entry> EdgeIndex::select_entries(StateId partition_index, StateId first_target,
-                                                            StateId end_target) const {
-  const Buffer<Entry>& entries = partitions_[partition_index].entries;
-  const auto project = std::bind_front(&EdgeIndex::get_target, this, partition_index);
-  return {std::ranges::lower_bound(entries, first_target, {}, project),
-          std::ranges::lower_bound(entries, end_target, {}, project)};
-}
-
-void EdgeIndex::list_targets(StateId first_target, StateId end_target, Buffer<std::uint64_t>& targets) const {
-  const EntryFormat format = format_;
-  for (StateId index = first_target >> target_bits_; index <= (end_target - 1) >> target_bits_; ++index) {
-    const auto get_target = [base = index << target_bits_, format](Entry entry) -> StateId {
-      return base | entry >> format.target_shift;
-    };
-    const std::span<const Entry> range = select_entries(index, first_target, end_target);
-    std::size_t count = targets.size();
-    targets.resize(count + range.size());
-    std::uint64_t* const output = targets.data();
-    StateId previous = kNoState;
-    std::uint64_t degree = 0;
-    for (const Entry entry : range) {
-      const bool is_new = get_target(entry) != std::exchange(previous, get_target(entry));
-      count += static_cast<std::size_t>(is_new);
-      degree =
-          select_value<std::uint64_t>(is_new, 0, degree) +
-          EntryFormat::get_length(entry) * std::popcount(symbol_sets_[format.get_symbol_set(entry)].mask);
-      output[count - 1] = pack_pair(previous, std::min<std::uint64_t>(degree, UINT32_MAX));
-    }
-    targets.resize(count);
+void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeIndex> indexes) {
+  // A patch causes up to two runs.
+  input.release_memory(shard,
+                       2 * sizeof(PagedBuckets::Value) * shard.chunks.size() * input.get_patches_per_chunk());
+  const std::uint64_t round_bytes = kRoundBytesPerState * shard.local_state_count;
+  std::uint64_t used_bytes = input.get_memory_bytes() + round_bytes;
+  for (EdgeIndex& edges : indexes) {
+    // The unsorted runs borrow the memory of the rounds, and the index grows as they are released.
+    const std::uint64_t spare_bytes = shard.memory.get_spare_bytes(used_bytes);
+    edges.build_entries(shard, input,
+                        {.unsorted_bytes = round_bytes / 2 + spare_bytes / 2, .index_bytes = spare_bytes});
+    used_bytes += edges.get_memory_bytes();
   }
 }
 

@@ -5,88 +5,65 @@
 
 #include "refine/blocks.h"
 #include "refine/index/edge_runs.h"
-#include "refine/index/paged_buckets.h"
+#include "refine/index/index_partition.h"
 
 namespace dfamin {
 
 /// The transitions of some chunks, as runs (edge_runs.h) sorted by target. Independent of the
-/// placement, so that it outlives an epoch.
+/// placement, so that it outlives an epoch. Not thread-safe, not even for reading.
 ///
-/// A run is one 64-bit entry: the low bits of its target, its first position, its length and its symbol
-/// set. The high bits of the target select one of up to about 1,024 partitions. Each partition is sorted by
-/// itself, in the cache, and has a directory in proportion to its size.
+/// The high bits of a target select an IndexPartition. Each is sorted by itself, in the cache. Those that do
+/// not fit the rank's memory are in a scratch file, and reading them throws ScratchError. A visitor must not
+/// read the index that calls it.
 class EdgeIndex {
  public:
-  using Entry = std::uint64_t;
+  using Run = IndexedRun;
 
-  /// Small enough for a hot loop to keep in registers.
-  struct EntryFormat {
-    std::uint32_t get_position(Entry entry) const { return (entry >> position_shift) & position_mask; }
-    std::uint32_t get_symbol_set(Entry entry) const { return (entry >> kLengthBits) & set_mask; }
-    static std::uint32_t get_length(Entry entry) { return (entry & (kMaxLength - 1)) + 1; }
-
-    /// Requires that `entry` is in the partition of `target`.
-    bool has_target(Entry entry, StateId target) const {
-      return (entry ^ Entry{target} << target_shift) < Entry{1} << target_shift;
-    }
-
-    /// Requires that both are in one partition.
-    bool has_same_target(Entry left, Entry right) const { return (left ^ right) >> target_shift == 0; }
-
-    /// No entry of `target` is greater.
-    Entry get_last_entry(StateId target) const { return ((Entry{target} + 1) << target_shift) - 1; }
-
-    unsigned target_shift;
-    unsigned position_shift;
-    std::uint32_t position_mask;
-    std::uint32_t set_mask;
+  struct MemoryLimits {
+    std::uint64_t unsorted_bytes;  ///< For the runs during the construction.
+    std::uint64_t index_bytes;     ///< For the result. The directories stay in memory even beyond it.
   };
 
   /// Only orders the rows. The members that concern entries or symbol sets require build_entries.
   EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk> chunks);
 
   /// Has no effect the second time.
-  void build_entries(const Shard& shard, InputRows& input);
+  void build_entries(const Shard& shard, InputRows& input, MemoryLimits limits);
 
   /// Chunk i of this list has the positions from i * chunk size on.
   std::span<const StateId> get_chunk_starts() const { return chunk_starts_; }
   std::size_t get_position_count() const { return chunk_starts_.size() << chunk_bits_; }
+  /// For each used position, the offset of its state in the chunk.
+  std::span<const std::uint16_t> get_row_order() const { return row_order_; }
   /// Returns kNoState for the unused positions of the automaton's last chunk.
   StateId get_state(std::size_t position) const {
     return position < row_order_.size() ? chunk_starts_[position >> chunk_bits_] + row_order_[position]
                                         : kNoState;
   }
-  EntryFormat get_format() const { return format_; }
   std::span<const SymbolSet> get_symbol_sets() const { return symbol_sets_; }
   std::uint64_t get_entry_count() const { return entry_count_; }
+  std::uint64_t get_memory_bytes() const { return memory_bytes_; }
 
-  static constexpr std::size_t kMaxLookupCount = 64;
-
-  /// For the state of each of up to kMaxLookupCount `changes`, sets the element of `ranges` to a range that
-  /// starts with all its entries, and prefetches them. The cache misses of the lookups overlap.
-  void find_entries(std::span<const Change> changes, std::span<const Entry>* ranges) const;
-
-  /// The transitions on a set of symbols from the states at the positions [`first`, `end`).
-  struct Run {
-    std::uint32_t first;
-    std::uint32_t end;
-    std::uint32_t symbol_set;  ///< An index into get_symbol_sets.
-  };
-
-  /// Calls `visit(target, run)` for each run into the `state` of each of `targets`.
+  /// Calls `visit(target, run)` for each run into the `state` of each of `targets`. A spilled index is
+  /// fastest if they ascend.
   template <typename Target, typename Visit>
   void for_each_run(std::span<const Target> targets, Visit visit) const {
-    std::array<Change, kMaxLookupCount> changes;
-    std::array<std::span<const Entry>, kMaxLookupCount> ranges;
+    const RunFormat format = format_;
+    std::array<StateId, kMaxLookupCount> states;
+    std::array<IndexPartition::Search, kMaxLookupCount> searches;
     for (std::size_t count = 0; !targets.empty(); targets = targets.subspan(count)) {
       count = std::min(targets.size(), kMaxLookupCount);
-      for (std::size_t index = 0; index < count; ++index) changes[index].state = targets[index].state;
-      find_entries(std::span(changes).first(count), ranges.data());
+      for (std::size_t index = 0; index < count; ++index) states[index] = targets[index].state;
+      const std::uint64_t spilled_mask = search_in_memory(std::span(states).first(count), searches.data());
       for (std::size_t index = 0; index < count; ++index) {
-        for (const Entry entry : ranges[index]) {
-          if (!format_.has_target(entry, targets[index].state)) break;
-          visit(targets[index], get_run(entry));
-        }
+        if ((spilled_mask >> index & 1) != 0) [[unlikely]]
+          searches[index] = search_on_disk(states[index]);
+        if (!searches[index].is_found()) continue;
+        EntryPointer entry = searches[index].first;
+        do {
+          visit(targets[index], format.get_run(entry));
+          entry = entry + 1;
+        } while (!entry.starts_target());
       }
     }
   }
@@ -95,61 +72,53 @@ class EdgeIndex {
   /// target.
   template <typename Visit>
   void for_each_run(StateId first_target, StateId end_target, Visit visit) const {
-    for (StateId index = first_target >> target_bits_; index <= (end_target - 1) >> target_bits_; ++index) {
-      for (const Entry entry : select_entries(index, first_target, end_target))
-        visit(get_target(index, entry), get_run(entry));
+    const std::uint64_t size = std::uint64_t{1} << target_bits_;
+    for (std::uint64_t base = first_target / size * size; base < end_target; base += size) {
+      partitions_[base / size].visit_targets(
+          std::max<StateId>(first_target, base) - base, std::min(end_target - base, size), window_,
+          [&](EntryPointer entries, std::span<const StateId> targets) {
+            const RunFormat format = format_;
+            for (std::size_t index = 0; index < targets.size(); ++index)
+              visit(static_cast<StateId>(base + targets[index]), format.get_run(entries + index));
+          });
     }
   }
 
-  /// Appends `pack_pair(target, in_degree)` for each distinct target in [first_target, end_target), in
-  /// ascending order. The in-degree counts the transitions of this index, up to 2^32 - 1.
-  void list_targets(StateId first_target, StateId end_target, Buffer<std::uint64_t>& targets) const;
-
-  /// Calls `visit` with the entries of each partition. Together they ascend by target.
-  void for_each_partition(auto visit) const {
-    for (const Partition& partition : partitions_) visit(std::span<const Entry>(partition.entries));
+  /// The fastest sweep: visits all entries in ascending order of target, in the format of get_format.
+  void for_each_entry_block(IndexPartition::EntryVisitor visit) const {
+    for (const IndexPartition& partition : partitions_) partition.visit_entries(window_, visit);
   }
+  RunFormat get_format() const { return format_; }
 
  private:
-  static constexpr unsigned kLengthBits = 7;
-  static constexpr std::uint32_t kMaxLength = 1U << kLengthBits;
+  static constexpr std::size_t kMaxLookupCount = 64;
 
-  struct Partition {
-    Buffer<Entry> entries;
-    Buffer<std::uint32_t> directory;  ///< Offsets into `entries`, by the leading bits of the entry.
-    unsigned directory_shift = 0;     ///< The target bits that the directory does not resolve.
-  };
-  class SymbolSetIds;
-
-  StateId get_target(StateId partition_index, Entry entry) const {
-    return partition_index << target_bits_ | entry >> format_.target_shift;
-  }
-  Run get_run(Entry entry) const {
-    const std::uint32_t first = format_.get_position(entry);
-    return {first, first + EntryFormat::get_length(entry), format_.get_symbol_set(entry)};
-  }
-  std::span<const Entry> select_entries(StateId partition_index, StateId first_target,
-                                        StateId end_target) const;
-  const std::uint32_t* find_slot(StateId target) const {
-    const Partition& partition = partitions_[target >> target_bits_];
-    return &partition.directory[(target & ((StateId{1} << target_bits_) - 1)) >> partition.directory_shift];
-  }
-  void add_runs(std::span<const EdgeRun> runs, std::uint32_t base_position, SymbolSetIds& set_ids,
-                PagedBuckets& buckets) const;
-  Partition sort_partition(std::span<const PagedBuckets::Page> pages, Partition& scratch) const;
+  /// Completes a search for each of `targets`, with overlapping cache misses. Returns a mask of those that it
+  /// skipped because their partition is spilled.
+  std::uint64_t search_in_memory(std::span<const StateId> targets, IndexPartition::Search* searches) const;
+  IndexPartition::Search search_on_disk(StateId target) const;
+  StateId get_relative_target(StateId target) const { return target & ((StateId{1} << target_bits_) - 1); }
+  /// Returns the sort keys of each partition, and sets `symbol_sets_`.
+  PagedBuckets list_runs(const Shard& shard, InputRows& input, std::uint64_t max_memory_bytes);
 
   unsigned chunk_bits_;
+  unsigned position_bits_;
   unsigned target_bits_ = 0;
-  EntryFormat format_{};
+  RunFormat format_;
   std::uint64_t entry_count_ = 0;
-  std::vector<Partition> partitions_;
+  std::uint64_t memory_bytes_ = 0;
+  std::vector<IndexPartition> partitions_;
   Buffer<StateId> chunk_starts_;
-  Buffer<std::uint16_t> row_order_;  ///< For each position, the offset of its state in the chunk.
-  Buffer<SymbolSet> symbol_sets_;    ///< Starts with the single symbols.
+  Buffer<std::uint16_t> row_order_;
+  Buffer<SymbolSet> symbol_sets_;  ///< Starts with the single symbols.
+  mutable ScratchWindow window_;
 };
 
 /// Makes `indexes` cover exactly the chunks of `shard`: drops each index that has a chunk of another rank,
 /// and adds one for the chunks that are then missing.
 void update_edge_indexes(const Shard& shard, InputRows& input, std::vector<EdgeIndex>& indexes);
+
+/// Builds the entries that `indexes` lack, and spills those that would leave the rounds too little memory.
+void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeIndex> indexes);
 
 }  // namespace dfamin

@@ -1,11 +1,25 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <vector>
 
-#include "base/buffer.h"
+#include "base/scratch_file.h"
 
 namespace dfamin {
+
+/// The values of one of PagedBuckets, in the order in which they were appended.
+struct BucketContent {
+  using Page = std::span<const std::uint64_t>;
+
+  std::size_t count_values() const;
+  /// Throws ScratchError.
+  void for_each_page(absl::FunctionRef<void(Page)> visit) const;
+
+  std::vector<ScratchRecord> spilled_pages;
+  std::vector<Page> pages;
+};
 
 /// Append-only lists of 64-bit values whose sizes are not known in advance. Growing arrays would copy the
 /// values and leave their old memory fragmented. Here a list is a sequence of small pages, which a group of
@@ -13,7 +27,6 @@ namespace dfamin {
 class PagedBuckets {
  public:
   using Value = std::uint64_t;
-  using Page = std::span<const Value>;
 
   /// `estimated_count` is for all buckets together, and affects only the page size.
   PagedBuckets(std::size_t bucket_count, std::size_t estimated_count);
@@ -26,9 +39,14 @@ class PagedBuckets {
     *cursor.next++ = value;
   }
 
-  /// Returns the values of `bucket`. Must be called for each bucket in ascending order, and invalidates the
-  /// pages of the earlier ones.
-  std::vector<Page> take_pages(std::size_t bucket);
+  std::size_t get_bucket_count() const { return contents_.size(); }
+  std::size_t get_memory_bytes() const;
+
+  /// Moves all values to `writer`. If it refuses any, no memory is released.
+  void spill_values(ScratchWriter& writer);
+
+  /// Must be called for each bucket in ascending order, and invalidates the content of the earlier ones.
+  BucketContent take_content(std::size_t bucket);
 
  private:
   struct Cursor {
@@ -41,11 +59,13 @@ class PagedBuckets {
   };
 
   void add_page(std::size_t bucket);
+  /// Shortens the last page of `bucket` to its values.
+  void close_page(std::size_t bucket);
 
   std::size_t page_size_;
   std::size_t group_size_;
   std::vector<Cursor> cursors_;
-  std::vector<std::vector<Page>> pages_;  ///< By bucket.
+  std::vector<BucketContent> contents_;  ///< By bucket.
   std::vector<Group> groups_;
 };
 

@@ -1,97 +1,150 @@
+// A message is a sequence of requests. A request has the local index of a group, as the zigzag varint of its
+// difference from the one before, a 16-bit mask, and a varint in-degree for each bit of the mask.
 #include "refine/index/subscriptions.h"
 
-#include "refine/sort.h"
+#include <numeric>
+
+#include "base/varint.h"
+#include "refine/bitmap.h"
 
 namespace dfamin {
 namespace {
 
-std::uint32_t add_degrees(std::uint64_t left, std::uint64_t right) {
-  return std::min<std::uint64_t>(left + right, UINT32_MAX);
-}
+constexpr unsigned kMaxGroupBits = 4;
 
-/// Combines the results of several calls of EdgeIndex::list_targets.
-void merge_targets(Buffer<std::uint64_t>& targets) {
-  sort_keys(targets);
-  std::size_t count = 0;
-  for (const std::uint64_t target : targets) {
-    const bool is_repeated = count != 0 && get_high(targets[count - 1]) == get_high(target);
-    const std::uint32_t degree = is_repeated ? get_low(targets[--count]) : 0;
-    targets[count++] = pack_pair(get_high(target), add_degrees(degree, get_low(target)));
+/// Turns the transitions into ascending targets into a message for each owner.
+class RequestEncoder {
+ public:
+  RequestEncoder(const Shard& shard, unsigned group_bits)
+      : placement_(shard.placement),
+        group_bits_(group_bits),
+        messages_(shard.rank_count),
+        last_groups_(shard.rank_count, 0) {}
+
+  void add_targets(const EdgeIndex& edges, std::span<const std::uint8_t> set_sizes, StateId first_target,
+                   StateId end_target) {
+    edges.for_each_run(first_target, end_target, [&](StateId target, EdgeIndex::Run run) {
+      if ((target ^ first_state_) >> group_bits_ != 0) start_group(target);
+      in_degrees_[target - first_state_] += (run.end - run.first) * set_sizes[run.symbol_set];
+    });
+    start_group(0);
   }
-  targets.resize(count);
+
+  std::vector<Bytes> take_messages() { return std::move(messages_); }
+
+ private:
+  static constexpr std::size_t kGroupSize = 1U << kMaxGroupBits;
+
+  /// Encodes the request of the current group, if it has one.
+  [[gnu::noinline]] void start_group(StateId next_target) {
+    const StateLocation owner =
+        placement_.locate_state(std::exchange(first_state_, next_target >> group_bits_ << group_bits_));
+    std::uint16_t mask = 0;
+    for (std::size_t bit = 0; bit < kGroupSize; ++bit)
+      mask |= static_cast<unsigned>(in_degrees_[bit] != 0) << bit;
+    if (mask == 0) return;
+    Bytes& message = messages_[owner.rank];
+    const std::size_t size = message.size();
+    message.resize(size + (1 + kGroupSize) * kMaxVarint32Size + sizeof mask);
+    const std::uint32_t group = owner.index >> group_bits_;
+    std::byte* end =
+        write_varint(encode_zigzag(group - std::exchange(last_groups_[owner.rank], group)), &message[size]);
+    end = std::ranges::copy(std::as_bytes(std::span(&mask, 1)), end).out;
+    for_each_bit(mask, 0, [&](std::size_t bit) {
+      end = write_varint(std::min<std::uint64_t>(std::exchange(in_degrees_[bit], 0), UINT32_MAX), end);
+    });
+    message.resize(end - message.data());
+  }
+
+  const Placement& placement_;
+  unsigned group_bits_;
+  StateId first_state_ = 0;  ///< Of the current group.
+  std::array<std::uint64_t, kGroupSize> in_degrees_{};
+  std::vector<Bytes> messages_;
+  Buffer<std::uint32_t> last_groups_;  ///< By owner.
+};
+
+Buffer<std::uint8_t> list_set_sizes(const EdgeIndex& edges) {
+  Buffer<std::uint8_t> sizes;
+  for (const SymbolSet& set : edges.get_symbol_sets()) sizes.push_back(std::popcount(set.mask));
+  return sizes;
 }
 
 }  // namespace
 
 Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> indexes,
                              std::uint32_t batch_record_count)
-    : in_degrees_(shard.local_state_count, 0) {
+    : group_bits_(std::min(shard.chunk_bits, kMaxGroupBits)), in_degrees_(shard.local_state_count, 0) {
+  // An entry causes at most a quarter of the bytes that a batch allows for a record.
+  constexpr std::uint64_t kEntriesPerRecord = 4;
   std::uint64_t entry_count = 0;
-  for (const EdgeIndex& index : indexes) entry_count += index.get_entry_count();
+  std::vector<Buffer<std::uint8_t>> set_sizes;
+  for (const EdgeIndex& edges : indexes) {
+    entry_count += edges.get_entry_count();
+    set_sizes.push_back(list_set_sizes(edges));
+  }
   const std::uint64_t entries_per_chunk =
       all_reduce_value(shard.communicator, entry_count) / shard.placement.get_chunk_count() + 1;
 
-  if (shard.rank_count == 1)
-    lists_.push_back({1, {0}});
-  else
-    lists_.reserve(shard.local_state_count);
-  Outbox<Request> outbox(shard.rank_count);
-  Buffer<std::uint64_t> targets;
+  group_offsets_.reserve((shard.local_state_count >> group_bits_) + 2);
   StateId first_target = 0;
+  std::uint64_t owned_count = 0;
   for (const ChunkBatch& batch :
-       plan_batches(shard, 0, 2 * std::uint64_t{batch_record_count} / entries_per_chunk)) {
+       plan_batches(shard, 0, kEntriesPerRecord * batch_record_count / entries_per_chunk)) {
     const auto end_target = static_cast<StateId>(
         std::min<std::uint64_t>(std::uint64_t{batch.end_chunk} << shard.chunk_bits, shard.shape.state_count));
     shard.report_step({"exchanging targets", first_target, shard.shape.state_count});
-    targets.clear();
-    for (const EdgeIndex& index : indexes) index.list_targets(first_target, end_target, targets);
-    if (indexes.size() > 1) merge_targets(targets);
-    for (const std::uint64_t target : targets) {
-      const StateLocation owner = shard.placement.locate_state(get_high(target));
-      outbox[owner.rank].push_back({owner.index, get_low(target)});
-    }
-    const Delivery<Request> requests = exchange_records(shard.communicator, outbox);
-    add_in_degrees(requests.messages);
-    StateId state_count = 0;
-    for (const Chunk& chunk : batch.owned_chunks) state_count += chunk.state_count;
-    if (shard.rank_count > 1) append_states(state_count, requests.messages);
+    RequestEncoder encoder(shard, group_bits_);
+    for (std::size_t index = 0; index < indexes.size(); ++index)
+      encoder.add_targets(indexes[index], set_sizes[index], first_target, end_target);
+    for (const Chunk& chunk : batch.owned_chunks) owned_count += chunk.state_count;
+    append_groups((owned_count + (1U << group_bits_) - 1) >> group_bits_,
+                  shard.communicator.exchange_bytes(encoder.take_messages(), 0, {}).messages);
     first_target = end_target;
   }
 }
 
-void Subscriptions::add_in_degrees(std::span<const Buffer<Request>> requests) {
-  for (const Buffer<Request>& message : requests) {
-    for (const auto [index, in_degree] : message)
-      in_degrees_[index] = add_degrees(in_degrees_[index], in_degree);
+/// A counting sort of the requests in `messages`, which name only new groups below `end_group`.
+void Subscriptions::append_groups(std::size_t end_group, std::span<const Bytes> messages) {
+  struct Request {
+    std::uint32_t group;  ///< Relative to the first new one.
+    Subscription subscription;
+  };
+  const std::size_t first_group = group_offsets_.size() - 1;
+  Buffer<Request> requests;
+  Buffer<std::uint32_t> counts(end_group - first_group, 0);
+  for (std::size_t rank = 0; rank < messages.size(); ++rank) {
+    std::uint32_t group = 0;
+    for (ByteReader reader(messages[rank]); !reader.get_remaining().empty();) {
+      group += decode_zigzag(read_varint(reader));
+      const auto mask = reader.read_value<std::uint16_t>();
+      for_each_bit(mask, group << group_bits_, [&](std::size_t index) {
+        std::uint32_t& in_degree = in_degrees_[LocalIndex(index)];
+        in_degree = std::min<std::uint64_t>(in_degree + read_varint(reader), UINT32_MAX);
+      });
+      requests.push_back(
+          {static_cast<std::uint32_t>(group - first_group), {static_cast<CompactRank>(rank), mask}});
+      ++counts[group - first_group];
+    }
   }
-}
 
-/// A counting sort of `requests`, which name only the next `state_count` states.
-void Subscriptions::append_states(StateId state_count, std::span<const Buffer<Request>> requests) {
-  const std::size_t first_index = lists_.size();
-  Buffer<CompactRank> counts(state_count, 0);
-  for (const Buffer<Request>& request : requests) {
-    for (const auto [index, in_degree] : request) ++counts[index - first_index];
-  }
-  std::uint64_t offset = long_lists_.size();
-  for (const CompactRank count : counts) {
-    List list{count, {}};
-    list.set_offset(offset);
-    offset += select_value<std::uint64_t>(list.is_inline(), 0, count);
-    lists_.push_back(list);
-  }
-  long_lists_.resize(offset);
-  for (std::size_t rank = requests.size(); rank-- > 0;) {
-    for (const auto [index, in_degree] : requests[rank]) {
-      List& list = lists_[index];
-      (list.is_inline() ? list.ranks.data()
-                        : &long_lists_[list.get_offset()])[--counts[index - first_index]] = rank;
+  for (std::uint32_t& count : counts)
+    group_offsets_.push_back(group_offsets_.back() + std::exchange(count, 0));
+  subscriptions_.resize(group_offsets_.back());
+  std::fill(subscriptions_.begin() + group_offsets_[first_group], subscriptions_.end(), Subscription{});
+  for (const auto [group, request] : requests) {
+    Subscription* list = &subscriptions_[group_offsets_[first_group + group]];
+    // A rank sends a request for each of its indexes. Merging them leaves unused elements without a mask.
+    if (counts[group] != 0 && list[counts[group] - 1].rank == request.rank) {
+      list[counts[group] - 1].mask |= request.mask;
+    } else {
+      list[counts[group]++] = request;
     }
   }
 }
 
 Subscriptions build_subscriptions(const RefineContext& context, std::span<EdgeIndex> indexes) {
-  for (EdgeIndex& edges : indexes) edges.build_entries(context.shard, context.input);
+  build_edge_entries(context.shard, context.input, indexes);
   return {context.shard, indexes, context.options.batch_record_count};
 }
 

@@ -11,48 +11,45 @@ static_assert(kMaxRankCount <= std::numeric_limits<CompactRank>::max());
 
 /// For each state of this rank, the ranks that have a transition into it. A state's change is sent once to
 /// each of them, however many transitions there are.
+///
+/// A rank that subscribes to a state mostly subscribes to its neighbors too. So a subscription is a rank and
+/// a mask over a *group* of 16 consecutive states.
 class Subscriptions {
  public:
   /// Collective.
   Subscriptions(const Shard& shard, std::span<const EdgeIndex> indexes, std::uint32_t batch_record_count);
 
-  std::span<const CompactRank> get_subscribers(LocalIndex index) const {
-    const List& list = lists_[lists_.size() == 1 ? 0 : index];
-    return {list.is_inline() ? list.ranks.data() : &long_lists_[list.get_offset()], list.count};
-  }
-
-  /// Calls `visit(rank)` for each subscriber of a state.
+  /// Calls `visit(rank)` once for each subscriber of a state.
   void for_each_subscriber(LocalIndex index, auto visit) const {
-    for (const Rank rank : get_subscribers(index)) visit(rank);
+    for (const Subscription subscription : get_subscriptions(index >> group_bits_)) {
+      if ((subscription.mask >> get_bit(index) & 1) != 0) visit(Rank{subscription.rank});
+    }
   }
 
   /// The transitions into a state, also those from unreachable states, up to 2^32 - 1.
   std::uint32_t get_in_degree(LocalIndex index) const { return in_degrees_[index]; }
 
-  /// Prefetches what get_subscribers reads. Requires several ranks.
-  void prefetch_list(LocalIndex index) const { __builtin_prefetch(&lists_[index]); }
+  /// Prefetches what for_each_subscriber reads.
+  void prefetch_list(LocalIndex index) const {
+    __builtin_prefetch(get_subscriptions(index >> group_bits_).data());
+  }
 
  private:
-  struct List {
-    bool is_inline() const { return count <= ranks.size(); }
-    std::uint64_t get_offset() const { return std::bit_cast<std::uint64_t>(*this) >> kCountBits; }
-    void set_offset(std::uint64_t offset) { *this = std::bit_cast<List>(offset << kCountBits | count); }
-
-    static constexpr unsigned kCountBits = std::numeric_limits<CompactRank>::digits;
-    CompactRank count;
-    std::array<CompactRank, 3> ranks;  ///< Or, if they do not fit, their offset in `long_lists_`.
+  struct Subscription {
+    CompactRank rank;
+    std::uint16_t mask;
   };
 
-  struct Request {
-    LocalIndex index;
-    std::uint32_t in_degree;
-  };
+  unsigned get_bit(LocalIndex index) const { return index & ((1U << group_bits_) - 1); }
+  std::span<const Subscription> get_subscriptions(std::size_t group) const {
+    return {subscriptions_.data() + group_offsets_[group], subscriptions_.data() + group_offsets_[group + 1]};
+  }
 
-  void add_in_degrees(std::span<const Buffer<Request>> requests);
-  void append_states(StateId state_count, std::span<const Buffer<Request>> requests);
+  void append_groups(std::size_t end_group, std::span<const Bytes> messages);
 
-  Buffer<List> lists_;  ///< By local index. A single rank has one list for all states.
-  Buffer<CompactRank> long_lists_;
+  unsigned group_bits_;  ///< A group is smaller if the chunks are.
+  Buffer<std::uint64_t> group_offsets_{0};
+  Buffer<Subscription> subscriptions_;
   IndexedBuffer<LocalIndex, std::uint32_t> in_degrees_;
 };
 

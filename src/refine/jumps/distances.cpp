@@ -159,13 +159,13 @@ class DistanceSolver {
       if (get_high(value) == 0) continue;
       const Offer offer{shard.get_state(index), 1 + get_slack(index, value), get_high(value) - 1,
                         get_low(value)};
-      for (const Rank rank : scope_.subscriptions.get_subscribers(index)) {
+      scope_.subscriptions.for_each_subscriber(index, [&](Rank rank) {
         if (rank == shard.rank) {
           local_offers_.push_back(offer);
         } else {
           relaxation_.send_offer(rank, offer);
         }
-      }
+      });
       if (!shortcuts_) continue;
       shortcuts_->for_each_shortcut(index, get_high(value), [&](StateId ancestor, std::uint32_t distance) {
         relaxation_.send_offer(shard.placement.locate_state(ancestor).rank,

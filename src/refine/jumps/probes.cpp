@@ -17,8 +17,9 @@ template <typename Visit>
 void visit_runs(const JumpScope& scope, std::span<const LocalIndex> targets, Visit visit) {
   Outbox<Change> outbox(scope.shard.rank_count);
   for (const LocalIndex index : targets) {
-    for (const Rank rank : scope.subscriptions.get_subscribers(index))
+    scope.subscriptions.for_each_subscriber(index, [&](Rank rank) {
       outbox[rank].push_back({scope.partition[index].state, scope.partition[index].block});
+    });
   }
   for (const Buffer<Change>& message : exchange_records(scope.shard.communicator, outbox).messages) {
     for (const EdgeIndex& edges : scope.indexes)

@@ -118,15 +118,12 @@ std::size_t Propagator::distribute_changes(std::span<const Change> changes, Outb
     return context_.shard.placement.locate_state(change.state).index;
   };
   for (const Change change : changes) subscriptions_->prefetch_list(get_index(change));
-  std::array<std::span<const CompactRank>, kGroupSize> subscribers;
   std::size_t copy_count = 0;
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    subscribers[index] = subscriptions_->get_subscribers(get_index(changes[index]));
-    __builtin_prefetch(subscribers[index].data());
-    copy_count += subscribers[index].size();
-  }
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    for (const Rank rank : subscribers[index]) outbox[rank].push_back(changes[index]);
+  for (const Change change : changes) {
+    subscriptions_->for_each_subscriber(get_index(change), [&](Rank rank) {
+      outbox[rank].push_back(change);
+      ++copy_count;
+    });
   }
   return copy_count;
 }

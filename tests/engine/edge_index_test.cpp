@@ -1,0 +1,131 @@
+#include "refine/index/edge_index.h"
+
+#include <gtest/gtest.h>
+
+#include "automaton/stored_automaton.h"
+#include "base/memory_store.h"
+#include "collective/in_process.h"
+#include "generate/generator.h"
+#include "refine/bitmap.h"
+#include "refine/hashing/digit_exchange.h"
+#include "refine/sort.h"
+#include "tests/engine/faulty_communicator.h"
+#include "tests/support/temporary_directory.h"
+
+namespace dfamin {
+namespace {
+
+Automaton generate_input(const std::string& family) {
+  return make_generator({.family = family, .state_count = 20000})->generate_automaton();
+}
+
+/// Calls `check_index(shard, edges, communicator)` on each rank.
+void index_on_ranks(const Automaton& input, Rank rank_count, const RankMemory& memory, auto check_index) {
+  MemoryStore store;
+  const Dataset dataset = store_automaton(store, input).rows;
+  const Placement placement(input.shape, rank_count);
+  run_in_process(rank_count, [&](Communicator& inner) {
+    FaultyCommunicator communicator(inner, {});
+    Shard shard(communicator, store, placement);
+    shard.memory = memory;
+    InputRows rows;
+    rows.load_chunks(shard, shard.rank == 0 ? dataset : Dataset());
+    std::vector<EdgeIndex> indexes;
+    update_edge_indexes(shard, rows, indexes);
+    build_edge_entries(shard, rows, indexes);
+    check_index(shard, indexes.at(0), communicator);
+  });
+}
+
+/// Expects that looking up all states finds each transition of `shard` once.
+void expect_all_transitions(const Automaton& input, const Shard& shard, const EdgeIndex& edges) {
+  Buffer<Change> targets;
+  for (StateId state = 0; state < input.shape.state_count; ++state) targets.push_back({.state = state});
+  DenseRows rows = input.rows;
+  std::size_t wrong_count = 0;
+  edges.for_each_run<Change>(targets, [&](Change target, EdgeIndex::Run run) {
+    const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
+    for (std::uint32_t position = run.first; position < run.end; ++position) {
+      for_each_bit(symbols.mask, symbols.first_symbol, [&](std::size_t symbol) {
+        if (std::exchange(rows.get_row(edges.get_state(position))[symbol], kNoState) != target.state)
+          ++wrong_count;
+      });
+    }
+  });
+  EXPECT_EQ(wrong_count, 0);
+  EXPECT_EQ(std::ranges::count(rows.targets, kNoState), shard.local_state_count * input.shape.symbol_count);
+}
+
+class EdgeIndexTest : public testing::Test {
+ public:
+  /// Returns the bytes in memory per entry.
+  double check_index(const Automaton& input, Rank rank_count, std::uint64_t budget_bytes) {
+    std::atomic<std::uint64_t> byte_count = 0;
+    std::atomic<std::uint64_t> entry_count = 0;
+    index_on_ranks(input, rank_count, {budget_bytes, &space},
+                   [&](const Shard& shard, const EdgeIndex& edges, auto&) {
+                     expect_all_transitions(input, shard, edges);
+                     byte_count += edges.get_memory_bytes();
+                     entry_count += edges.get_entry_count();
+                   });
+    return static_cast<double>(byte_count) / static_cast<double>(entry_count);
+  }
+
+  TemporaryDirectory directory;
+  ScratchSpace space{directory.get_path() / "scratch"};
+};
+
+TEST_F(EdgeIndexTest, FindsEachTransitionInMemoryAndOnDisk) {
+  for (const char* family : {"ids", "sink", "random"}) {
+    const Automaton input = generate_input(family);
+    for (const Rank rank_count : {1, 5, 40}) {
+      SCOPED_TRACE(testing::Message() << family << " on " << rank_count << " ranks");
+      EXPECT_LT(check_index(input, rank_count, UINT64_MAX), 7);
+      EXPECT_LT(check_index(input, rank_count, 1), 1.2);
+    }
+  }
+}
+
+TEST_F(EdgeIndexTest, StaysInMemoryIfTheDiskIsFull) {
+  space.begin_epoch(std::filesystem::space(directory.get_path()).capacity);
+  EXPECT_GE(check_index(generate_input("ids"), 2, 1), 4);
+  EXPECT_TRUE(space.has_refused_write());
+}
+
+Bytes pack_digits_of(std::span<const StateId> states) {
+  Bytes digits(count_digit_bytes(states.size()), std::byte{});
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    digits[index / kDigitsPerByte] |= static_cast<std::byte>(mix_bits(states[index]) & kDigitMask)
+                                      << index % kDigitsPerByte * kDigitBits;
+  }
+  return digits;
+}
+
+void expect_digits_in_exchanges(const Automaton& input, std::uint64_t exchange_count) {
+  constexpr Rank kRankCount = 19;  // The last group of relays is incomplete.
+  index_on_ranks(
+      input, kRankCount, {}, [&](const Shard& shard, const EdgeIndex& edges, const auto& communicator) {
+        Buffer<StateId> states;
+        Buffer<StateId> targets;
+        for (LocalIndex index{}; index < shard.local_state_count; ++index) {
+          states.push_back(shard.get_state(index));
+          targets.append(input.rows.get_row(states.back()));
+        }
+        sort_distinct_keys(targets);
+        const DigitExchange exchange(shard, {&edges, 1});
+        const std::uint64_t old_count = communicator.get_operation_count();
+        EXPECT_TRUE(exchange.exchange_digits(pack_digits_of(states)).at(0) == pack_digits_of(targets));
+        EXPECT_EQ(communicator.get_operation_count() - old_count, exchange_count);
+      });
+}
+
+TEST(DigitExchange, UsesRelaysOnlyIfFewRanksOwnMostTargets) {
+  Automaton input = generate_input("random");
+  expect_digits_in_exchanges(input, 1);
+  for (std::size_t index = 0; index < input.rows.targets.size(); ++index)
+    input.rows.targets[index] %= index % 200 == 0 ? 500 : 3;
+  expect_digits_in_exchanges(input, 2);
+}
+
+}  // namespace
+}  // namespace dfamin
