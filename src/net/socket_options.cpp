@@ -25,9 +25,9 @@ std::string get_congestion_control(int descriptor) {
   return name.data();
 }
 
-void set_congestion_control(int descriptor, std::string_view name) {
-  if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) != 0)
-    throw std::system_error(errno, std::generic_category(), "setsockopt TCP_CONGESTION");
+/// The choice affects only the speed, so a refusal is no error. A route with `congctl lock` refuses any.
+void try_set_congestion_control(int descriptor, std::string_view name) {
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
 }
 
 /// Asio leaves descriptors inheritable, and a child process would keep the port and the connections open.
@@ -48,12 +48,12 @@ void configure_connected_socket(asio::ip::tcp::socket& socket, std::chrono::mill
 
 void disable_pacing(int descriptor) {
   // Reno is the one that every kernel allows every user.
-  if (get_congestion_control(descriptor).starts_with("bbr")) set_congestion_control(descriptor, "reno");
+  if (get_congestion_control(descriptor).starts_with("bbr")) try_set_congestion_control(descriptor, "reno");
 }
 
 void restore_congestion_control(asio::ip::tcp::socket& socket) {
   asio::ip::tcp::socket new_socket(socket.get_executor(), socket.local_endpoint().protocol());
-  set_congestion_control(socket.native_handle(), get_congestion_control(new_socket.native_handle()));
+  try_set_congestion_control(socket.native_handle(), get_congestion_control(new_socket.native_handle()));
 }
 
 asio::ip::tcp::socket move_socket(asio::ip::tcp::socket socket, const asio::any_io_executor& executor) {
