@@ -1,8 +1,10 @@
 #include "base/process.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -44,6 +46,28 @@ pid_t start_dependent_process(char* const* arguments, char* const* environment) 
   _exit(kExecFailureExitCode);
 }
 
+/// Starts a process in a session of its own, without input.
+pid_t start_session(const std::vector<std::string>& arguments, char* const* environment,
+                    int output_descriptor) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, output_descriptor, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  pid_t process_id = 0;
+  const int error = posix_spawn(&process_id, arguments.front().c_str(), &actions, &attributes,
+                                make_pointer_array(arguments).data(), environment);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0)
+    throw std::system_error(error, std::generic_category(), "cannot start " + arguments.front());
+  return process_id;
+}
+
 }  // namespace
 
 void raise_thread_priority() { setpriority(PRIO_PROCESS, 0, kRaisedNiceValue); }
@@ -80,24 +104,19 @@ bool ChildProcess::has_exited() {
 }
 
 pid_t start_detached_process(const std::vector<std::string>& arguments, const fs::path& log_file) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND,
-                                   kPrivateFileMode);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  pid_t process_id = 0;
-  const int error = posix_spawn(&process_id, arguments.front().c_str(), &actions, &attributes,
-                                make_pointer_array(arguments).data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0)
-    throw std::system_error(error, std::generic_category(), "cannot start " + arguments.front());
-  return process_id;
+  const File log(log_file, O_WRONLY | O_CREAT | O_APPEND, kPrivateFileMode);
+  return start_session(arguments, environ, log.get_descriptor());
+}
+
+std::string read_process_output(const std::vector<std::string>& arguments) {
+  const int descriptor = memfd_create("output", MFD_CLOEXEC);
+  if (descriptor < 0) throw_file_error("start", arguments.front());
+  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  waitpid(start_session(arguments, make_pointer_array({}).data(), descriptor), nullptr, 0);
+  std::string output(lseek(descriptor, 0, SEEK_END), '\0');
+  if (pread(descriptor, output.data(), output.size(), 0) != std::ssize(output))
+    throw_file_error("read the output of", arguments.front());
+  return output;
 }
 
 File lock_file(const fs::path& path) {

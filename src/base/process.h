@@ -41,6 +41,9 @@ class ChildProcess {
 pid_t start_detached_process(const std::vector<std::string>& arguments,
                              const std::filesystem::path& log_file);
 
+/// Runs a process with an empty environment until it exits, and returns its standard output and error.
+std::string read_process_output(const std::vector<std::string>& arguments);
+
 /// Creates and locks `path` until the file is closed or the process ends. Throws if another process holds it.
 File lock_file(const std::filesystem::path& path);
 

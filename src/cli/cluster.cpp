@@ -1,14 +1,15 @@
-// dfamin cluster up, down, init, status, add, remove and recover.
+// dfamin cluster up, down, init, bootstrap, status, wait, add, remove and recover.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 
-#include "base/process.h"
+#include "cli/cluster_status.h"
 #include "cli/commands.h"
 #include "client/api_client.h"
-#include "cluster/membership/cluster_view.h"
+#include "cluster/provisioning/bootstrap.h"
 #include "cluster/provisioning/cluster_admin.h"
 #include "cluster/provisioning/local_cluster.h"
+#include "etcd/supervisor/etcd_command.h"
 
 namespace dfamin {
 namespace {
@@ -38,6 +39,12 @@ struct ClusterArguments {
   NodeSettings get_node_settings() const {
     return {thread_count, std::uint64_t{memory_limit_mib} << 20, data_root};
   }
+
+  ClientConfig load_client() const {
+    if (!directory.empty()) return load_client_config(ClusterDirectory(directory).get_client_config_file());
+    if (config_file.empty()) throw InvalidInputError("--config, --directory or DFAMIN_CONFIG is required");
+    return load_client_config(config_file);
+  }
 };
 
 /// Whether `node` accepts jobs, knows the voters and sees all of `nodes` alive.
@@ -48,17 +55,14 @@ bool is_node_ready(ClientConfig client, const NodeConfig& node,
   const std::size_t alive_count = std::ranges::count_if(status.at("nodes"), [&](const json& entry) {
     return nodes.contains(entry.at("id")) && (entry.at("healthy") || entry.at("removed"));
   });
-  const bool has_voter = std::ranges::any_of(status.at("nodes"),
-                                             [](const json& entry) { return entry.at("voter").get<bool>(); });
-  return status.at("connected") && has_voter && !status.at("coordinator").is_null() &&
-         alive_count == nodes.size();
+  return accepts_jobs(status) && alive_count == nodes.size();
 } catch (const UnavailableError&) {
   return false;
 }
 
 void start_nodes(const ClusterDirectory& directory, const std::map<NodeId, NodeConfig>& nodes,
                  const ClusterArguments& arguments) {
-  find_executable(nodes.begin()->second.etcd_binary);
+  find_etcd_program(nodes.begin()->second.etcd_binary);
   const ClientConfig client = load_client_config(directory.get_client_config_file());
   start_local_nodes(
       directory, nodes, fs::read_symlink("/proc/self/exe"),
@@ -110,65 +114,19 @@ void initialize_cluster(const ClusterArguments& arguments) {
              "Copy each node directory to its host, and run 'dfamin node --config node.toml' there.\n");
 }
 
-/// Prefers the answer of a node that has a quorum and is not on standby.
-json fetch_cluster_status(const ClientConfig& config) {
-  ApiClient client(config, {.timeout = 5s});
-  json status = client.get_cluster_status();
-  // A node of the first release knows no versions, and takes upgraded nodes for down.
-  constexpr std::size_t kMaxProbeCount = 10;
-  const std::size_t probe_count = std::min(kMaxProbeCount, config.endpoints.size());
-  for (std::size_t index = 0; index < probe_count && !status.contains("version"); ++index) {
-    ClientConfig single = config;
-    single.endpoints = {config.endpoints[index * config.endpoints.size() / probe_count]};
-    try {
-      json other = ApiClient(single, {.timeout = 0ms}).get_cluster_status();
-      if (other.contains("version") && other.at("connected")) return other;
-    } catch (const UnavailableError&) {
-      continue;
-    }
-  }
-  const auto is_standby = [](const json& node) { return node.value("standby", false); };
-  if (status.at("connected") && std::ranges::none_of(status.at("nodes"), is_standby)) return status;
-  try {
-    client.list_jobs();  // Moves on to such a node, which then also gets the next request.
-  } catch (const UnavailableError&) {
-    // The next answer says that there is none.
-  }
-  json other = client.get_cluster_status();
-  return other.contains("version") || !status.at("connected") ? other : status;
+void bootstrap_from_majority(const ClusterArguments& arguments) {
+  bootstrap_cluster(ClusterDirectory(arguments.directory),
+                    std::chrono::seconds(arguments.start_timeout_seconds));
+  fmt::print(stderr, "The cluster has formed. Absent nodes join it when they start.\n");
 }
 
-void print_cluster_table(const json& status) {
-  constexpr std::string_view kRowFormat = "{:>4}  {:<24} {:<12} {:<8} {:<9} {}\n";
-  fmt::print(kRowFormat, "ID", "HOST", "ZONE", "VERSION", "STATE", "ROLES");
-  std::uint64_t unrecoverable_count = 0;
-  for (const json& node : status.at("nodes")) {
-    fmt::print(kRowFormat, node.at("id").get<NodeId>(), node.value("host", ""), node.value("zone", ""),
-               node.value("version", node.at("healthy") ? kFirstVersion : "?"),
-               node.value("state", node.at("healthy") ? "healthy" : "down"),
-               fmt::format("{}{}", node.at("voter") ? "voter " : "",
-                           node.at("id") == status.at("coordinator") ? "coordinator" : ""));
-    unrecoverable_count += node.value("unrecoverable_fragment_count", std::uint64_t{0});
-  }
-  fmt::print("fully_redundant: {}\n", status.at("fully_redundant").get<bool>());
-  if (unrecoverable_count > 0) fmt::print("unrecoverable_fragment_count: {}\n", unrecoverable_count);
-  for (const std::string& problem : status.value("problems", std::vector<std::string>()))
-    fmt::print("{}\n", problem);
+void print_status(const ClusterArguments& arguments) {
+  print_cluster_status(arguments.load_client(), arguments.print_json);
 }
 
-void print_cluster_status(const ClusterArguments& arguments) {
-  if (arguments.directory.empty() && arguments.config_file.empty())
-    throw InvalidInputError("--config, --directory or DFAMIN_CONFIG is required");
-  const fs::path config_file = arguments.directory.empty()
-                                   ? fs::path(arguments.config_file)
-                                   : ClusterDirectory(arguments.directory).get_client_config_file();
-  const json status = fetch_cluster_status(load_client_config(config_file));
-  if (arguments.print_json) {
-    fmt::print("{}\n", status.dump(2));
-  } else {
-    print_cluster_table(status);
-  }
-  if (!status.at("connected")) throw UnavailableError("no node that answered has an etcd quorum");
+void wait_for_nodes(const ClusterArguments& arguments) {
+  wait_for_cluster(arguments.load_client(), arguments.node_count,
+                   std::chrono::seconds(arguments.start_timeout_seconds));
 }
 
 void add_node(const ClusterArguments& arguments) {
@@ -238,27 +196,38 @@ void add_cluster_commands(CLI::App& app) {
   CLI::App* down = add_command("down", "Stop the nodes on this machine and keep their data", stop_cluster);
   CLI::App* init =
       add_command("init", "Write configuration and credentials for real machines", initialize_cluster);
-  CLI::App* status = add_command("status", "List the nodes and the coordinator", print_cluster_status);
+  CLI::App* bootstrap = add_command("bootstrap", "Form a new cluster although some initial voters are absent",
+                                    bootstrap_from_majority);
+  CLI::App* status = add_command("status", "List the nodes and the coordinator", print_status);
+  CLI::App* wait =
+      add_command("wait", "Wait until jobs are accepted and enough nodes are healthy", wait_for_nodes);
   CLI::App* add = add_command("add", "Add a node to a running cluster", add_node);
   CLI::App* remove =
       add_command("remove", "Move a node's duties and data to the others, for good", remove_node);
   CLI::App* recover =
       add_command("recover", "Rebuild etcd from one node after most voters were destroyed", recover_cluster);
 
-  for (CLI::App* command : {up, down, init, status, add, remove}) {
+  for (CLI::App* command : {up, down, init, bootstrap, status, wait, add, remove}) {
     command->add_option("--directory", arguments->directory, "The cluster's directory")
-        ->required(command != status);
+        ->required(command != status && command != wait);
   }
   for (CLI::App* command : {up, init, add}) add_resource_options(*command, *arguments);
   for (CLI::App* command : {init, add})
     command->add_option("--data-directory", arguments->data_root,
-                        "Node I stores its data in node-I below this path on its host");
+                        "Node I writes only to node-I and node-I.run below this path on its host");
   for (CLI::App* command : {status, add}) command->add_flag("--json", arguments->print_json, "Print JSON");
+  for (CLI::App* command : {status, wait})
+    command->add_option("--config", arguments->config_file, "client.toml")->envname("DFAMIN_CONFIG");
+  for (CLI::App* command : {up, bootstrap, wait}) {
+    command->add_option("--timeout", arguments->start_timeout_seconds, "Seconds to wait")
+        ->capture_default_str();
+  }
 
   up->add_option("--nodes", arguments->node_count, "Number of nodes")->check(CLI::Range(1, kMaxNodeCount));
-  up->add_option("--timeout", arguments->start_timeout_seconds, "Seconds to wait")->capture_default_str();
   init->add_option("--hosts", arguments->hosts_file, "File with one HOST[:PORT] [ZONE] per node")->required();
-  status->add_option("--config", arguments->config_file, "client.toml")->envname("DFAMIN_CONFIG");
+  wait->add_option("--min-nodes", arguments->node_count, "Number of nodes that must be healthy")
+      ->check(CLI::Range(1, kMaxNodeCount))
+      ->required();
   add->add_option("HOST", arguments->host, "HOST[:PORT]; omit it to start one more local node");
   add->add_option("ZONE", arguments->zone, "The node's zone");
   remove->add_option("NODE", arguments->node_id, "The node's ID")->required();

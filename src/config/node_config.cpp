@@ -137,6 +137,7 @@ NodeConfig load_node_config(const fs::path& file) {
   read_resources(reader, config);
   read_paths(reader, config);
   read_seeds(reader, config);
+  config.initial_hosts = reader.read_array<std::string>("initial_hosts");
   reader.reject_unknown_keys();
   return config;
 }
@@ -167,6 +168,7 @@ void save_node_config(const NodeConfig& config, const fs::path& file) {
   table.insert("upload_expiry_seconds", config.upload_expiry.count());
   table.insert("repair_delay_seconds", config.repair_delay.count());
   table.insert("disk_reserve_mib", static_cast<std::int64_t>(config.disk_reserve_bytes >> kMebibyteShift));
+  table.insert("initial_hosts", make_toml_array(config.initial_hosts));
   table.insert("initial_voters", make_toml_array(config.initial_voters));
   table.insert("seeds", make_seed_array(config.seeds));
   write_config_file(std::move(table), file);

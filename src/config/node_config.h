@@ -74,8 +74,9 @@ struct NodeConfig {
   /// The free disk space that fragments leave to etcd and logs.
   std::uint64_t disk_reserve_bytes = std::uint64_t{1} << 30;
 
-  std::vector<NodeId> initial_voters;  ///< The nodes that create the etcd cluster. All are in `seeds`.
-  std::vector<NodeAddress> seeds;      ///< Nodes to ask for the current voters.
+  std::vector<std::string> initial_hosts;  ///< By node ID, to name the nodes that never register.
+  std::vector<NodeId> initial_voters;      ///< The nodes that create the etcd cluster. All are in `seeds`.
+  std::vector<NodeAddress> seeds;          ///< Nodes to ask for the current voters.
 
   std::vector<NodeAddress> get_initial_voter_addresses() const;
 };

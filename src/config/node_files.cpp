@@ -1,5 +1,7 @@
 #include "config/node_files.h"
 
+#include <fmt/core.h>
+
 #include "base/format_version.h"
 #include "base/process.h"
 
@@ -20,12 +22,15 @@ void create_private_directory(const fs::path& directory) {
   sync_directory(directory / "..");
 }
 
-File lock_node_directories(const NodeConfig& config) {
+File lock_node_directories(const NodeConfig& config) try {
   const NodeFiles files(config);
   create_private_directory(config.runtime_directory);
   create_private_directory(config.data_directory);
   create_private_directory(files.state.parent_path());
   return lock_file(files.lock);
+} catch (const std::system_error& error) {
+  throw std::runtime_error(fmt::format("{}: data_directory and runtime_directory must be writable: {}",
+                                       config.file.string(), error.what()));
 }
 
 void write_state_file(const fs::path& file, nlohmann::json object) {

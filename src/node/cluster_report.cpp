@@ -1,36 +1,35 @@
 #include "node/cluster_report.h"
 
-#include <fmt/format.h>
-
 #include "etcd/client/etcd_admin.h"
-#include "node/audit_record.h"
+#include "etcd/supervisor/local_member.h"
+#include "node/cluster_problems.h"
 
 namespace dfamin {
 namespace {
 
 using nlohmann::json;
 
-constexpr std::size_t kMaxNamedCount = 10;
-
 /// Without a quorum the leases in the view are out of date, and only a reply shows that a node runs.
 std::string_view get_node_state(const NodeInfo& node, bool is_connected, bool has_replied) {
   if (node.removed) return "removed";
   if (!is_connected) return has_replied ? "no-quorum" : "silent";
+  if (node.incarnation == 0) return "never-started";
   if (!node.alive) return node.standby ? "standby" : "down";
   return has_replied ? "healthy" : "silent";
 }
 
 nlohmann::json describe_node(const NodeInfo& node) {
-  return {{"id", node.address.id},
-          {"healthy", node.is_healthy()},
-          {"host", node.address.host},
-          {"zone", node.zone},
-          {"version", node.version},
-          {"standby", node.standby},
-          {"removed", node.removed},
-          {"voter", node.voter},
-          {"thread_count", node.thread_count},
-          {"memory_limit_bytes", node.memory_limit_bytes}};
+  json description{{"id", node.address.id},
+                   {"healthy", node.is_healthy()},
+                   {"host", node.address.host},
+                   {"zone", node.zone},
+                   {"standby", node.standby},
+                   {"removed", node.removed},
+                   {"voter", node.voter},
+                   {"thread_count", node.thread_count},
+                   {"memory_limit_bytes", node.memory_limit_bytes}};
+  if (!node.version.empty()) description["version"] = node.version;
+  return description;
 }
 
 nlohmann::json describe_status(const NodeStatus& status) {
@@ -57,6 +56,26 @@ ClusterView make_disconnected_view(ClusterView view, const NodeConfig& config) {
   return view;
 }
 
+void add_unregistered_nodes(const NodeConfig& config, ClusterView& view) {
+  std::vector<NodeAddress> addresses = view.pending_nodes;
+  for (NodeId node_id = 0; node_id < config.initial_hosts.size(); ++node_id)
+    addresses.push_back({node_id, config.initial_hosts[node_id]});
+  for (const NodeAddress& address : addresses) {
+    if (!view.removed_nodes.contains(address.id)) view.nodes.try_emplace(address.id, NodeInfo{address});
+  }
+}
+
+/// Of this node, and of the voters that have replied with one of `statuses`.
+std::vector<VoterReport> fetch_reports(const NodeContext& context, const ClusterView& view,
+                                       const std::map<NodeId, NodeStatus>& statuses) {
+  std::vector<NodeAddress> addresses;
+  for (const auto& [node_id, node] : view.nodes) {
+    if (node_id == context.config.address.id || (node.voter && statuses.contains(node_id)))
+      addresses.push_back(node.address);
+  }
+  return fetch_voter_reports(context.transport, addresses);
+}
+
 /// A lease outlasts the quorum by seconds. Silent voters may also just be busy, so etcd decides.
 bool has_lost_quorum(const NodeContext& context, const ClusterView& view,
                      const std::map<NodeId, NodeStatus>& statuses) {
@@ -70,71 +89,6 @@ bool has_lost_quorum(const NodeContext& context, const ClusterView& view,
   } catch (const UnavailableError&) {
     return true;
   }
-}
-
-std::string join_names(std::vector<std::string> names) {
-  const std::size_t omitted_count = names.size() - std::min(names.size(), kMaxNamedCount);
-  names.resize(names.size() - omitted_count);
-  return fmt::format("{}{}", fmt::join(names, ", "),
-                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
-}
-
-/// Adds a sentence that names the `nodes` for which `predicate` holds, if there are any.
-void add_node_problem(json& problems, const json& nodes, std::string_view subject, std::string_view remedy,
-                      const std::function<bool(const json&)>& predicate) {
-  std::vector<std::string> names;
-  for (const json& node : nodes) {
-    if (predicate(node))
-      names.push_back(fmt::format("node {} ({})", node.at("id").dump(), node.value("host", "")));
-  }
-  if (!names.empty())
-    problems.push_back(fmt::format("{}: {}. {}", subject, join_names(std::move(names)), remedy));
-}
-
-json list_quorum_problems(const json& nodes) {
-  const auto is_voter = [](const json& node) { return node.at("voter").get<bool>(); };
-  const auto is_silent = [](const json& node) { return node.at("state") == "silent"; };
-  const std::size_t voter_count = std::ranges::count_if(nodes, is_voter);
-  json problems = json::array({fmt::format(
-      "No quorum: this node cannot reach a majority of the voters{}. Unless they run elsewhere, "
-      "jobs are stalled.",
-      voter_count > 0 ? fmt::format(" (at least {} of {})", voter_count / 2 + 1, voter_count) : "")});
-  add_node_problem(
-      problems, nodes, "Silent voters",
-      "Start or reconnect them, and the jobs resume by themselves. If they cannot return, follow "
-      "\"When voters are gone for good\" in docs/operations.md.",
-      [&](const json& node) { return is_silent(node) && is_voter(node); });
-  add_node_problem(problems, nodes, "Other silent nodes", "Start or reconnect them.",
-                   [&](const json& node) { return is_silent(node) && !is_voter(node); });
-  return problems;
-}
-
-json list_node_problems(const json& nodes) {
-  json problems = json::array();
-  add_node_problem(problems, nodes, "Down",
-                   "Restart them, or run `dfamin cluster remove` for those that cannot return.",
-                   [](const json& node) { return node.at("state") == "down"; });
-  add_node_problem(problems, nodes, "No reply within a second", "They are overloaded, or have just failed.",
-                   [](const json& node) { return node.at("state") == "silent"; });
-  add_node_problem(problems, nodes, "Disk full", "Delete finished jobs.",
-                   [](const json& node) { return node.value("disk_full", false); });
-  return problems;
-}
-
-/// Also adds one problem for each distinct explanation.
-json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit, json& problems) {
-  json jobs = json::array();
-  std::map<std::string, std::vector<std::string>> names_by_reason;
-  for (const auto& [name, job] : snapshot.jobs) {
-    const Readability readability = audit.get_readability(*job);
-    if (readability == Readability::kReadable) continue;
-    jobs.push_back({{"name", name}, {"data_status", describe_readability(readability)}});
-    names_by_reason[explain_readability(*job, readability)].push_back(name);
-  }
-  for (const auto& [reason, names] : names_by_reason)
-    problems.push_back(
-        fmt::format("{} {}: {}.", names.size() == 1 ? "Job" : "Jobs", join_names(names), reason));
-  return jobs;
 }
 
 }  // namespace
@@ -153,7 +107,10 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   json nodes = json::array();
   bool is_fully_redundant = is_connected && !statuses.empty() && audit.unreadable_jobs.empty() &&
                             audit.fault_digest == compute_fault_digest(view, statuses);
-  for (const auto& [node_id, node] : view.nodes) {
+  if (is_connected) add_unregistered_nodes(context.config, view);
+  for (auto& [node_id, node] : view.nodes) {
+    // Only equal programs connect, whereas a node's record may be missing or out of date.
+    if (statuses.contains(node_id) && !is_connected) node.version = context.config.program_version;
     json& description = nodes.emplace_back(describe_node(node));
     if (statuses.contains(node_id)) description.update(describe_status(statuses.at(node_id)));
     description["state"] = get_node_state(node, is_connected, statuses.contains(node_id));
@@ -162,7 +119,8 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
     // While voters move, the quorum may still depend on one rack.
     is_fully_redundant &= node.voter == view.desired_voters.contains(node_id);
   }
-  json problems = is_connected ? list_node_problems(nodes) : list_quorum_problems(nodes);
+  json problems = is_connected ? list_node_problems(nodes)
+                               : list_quorum_problems(nodes, fetch_reports(context, view, statuses));
   json unreadable_jobs =
       is_connected ? list_unreadable_jobs(*context.mirror.get_snapshot(), audit, problems) : json();
   return {{"connected", is_connected},

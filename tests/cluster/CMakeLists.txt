@@ -2,6 +2,7 @@ dfamin_add_test(cluster
   SOURCES
     configuration_test.cpp
     etcd_client_test.cpp
+    etcd_command_test.cpp
     etcd_gateway_test.cpp
     membership_test.cpp
     mirror_test.cpp

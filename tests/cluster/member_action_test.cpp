@@ -47,6 +47,27 @@ TEST(MemberActionTest, EmptyDirectoriesAloneCreateNoCluster) {
   EXPECT_EQ(choose_kind(observation), kWait);
 }
 
+TEST(MemberActionTest, BootstrapRequestNeedsAMajorityOfWhichAllAreNew) {
+  MemberObservation observation = observe_voters(DiskState::kEmpty);
+  observation.self = observation.peers.front();
+  observation.peers.erase(observation.peers.begin());
+  EXPECT_EQ(choose_kind(observation), kWait);
+  observation.self.is_bootstrap_requested = true;
+  EXPECT_EQ(choose_kind(observation), kBootstrap);
+  observation.peers[0].has_joined = true;
+  EXPECT_EQ(choose_kind(observation), kWait);
+  observation.peers.clear();
+  EXPECT_EQ(choose_kind(observation), kWait);
+}
+
+TEST(MemberActionTest, FirstVoterAndARequestedOneNeverBothGenerateAToken) {
+  MemberObservation observation = observe_voters(DiskState::kEmpty);
+  observation.peers[0].is_bootstrap_requested = true;
+  EXPECT_EQ(choose_kind(observation), kWait);
+  std::swap(observation.self, observation.peers[0]);
+  EXPECT_EQ(choose_kind(observation), kWait);
+}
+
 TEST(MemberActionTest, LateBootstrapMemberAdoptsTheTokenOnlyIfItHasNeverRun) {
   MemberObservation observation = observe_voters(DiskState::kEmpty);
   observation.peers[0].has_leader = true;

@@ -12,10 +12,7 @@
 
 namespace dfamin {
 
-/// The version of a node or cluster that has recorded none.
-inline constexpr const char* kFirstVersion = "0.1.0";
-
-/// A node that has registered at least once.
+/// A node that has registered at least once, or an absent initial voter, whose `incarnation` is 0.
 struct NodeInfo {
   NodeAddress address;
   std::string zone;
@@ -23,7 +20,7 @@ struct NodeInfo {
   std::uint64_t memory_limit_bytes = 0;
   /// Random for each process. A node that only lost its lease returns with the same value.
   std::uint64_t incarnation = 0;
-  std::string version = kFirstVersion;  ///< Of the program.
+  std::string version;  ///< Of the program. Empty if the node has recorded none.
   /// The process holds its lease and has the cluster's version. A removed node may be alive: it then serves
   /// reads until it is drained.
   bool alive = false;
@@ -54,10 +51,11 @@ struct Coordinator {
 /// The membership at one etcd revision.
 struct ClusterView {
   Revision revision = 0;  ///< 0 until the node has reached etcd.
-  std::string version;    ///< Of the cluster. Empty while `revision` is 0.
+  std::string version;    ///< Of the cluster. Empty until one is recorded.
   Revision version_revision = 0;
   std::map<NodeId, NodeInfo> nodes;
   std::vector<NodeAddress> pending_nodes;  ///< Added by an operator, and not started yet.
+  std::set<NodeId> removed_nodes;          ///< Includes those that never registered.
   std::optional<Coordinator> coordinator;
   std::set<NodeId> desired_voters;  ///< The coordinator's choice; these nodes join etcd.
   Revision voters_revision = 0;     ///< Of the last change to the current or the desired voters.

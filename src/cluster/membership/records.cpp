@@ -20,7 +20,7 @@ bool ClusterView::is_healthy(NodeId node_id) const {
 
 ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
                         const ClusterView& previous) {
-  ClusterView view{.revision = revision, .version = kFirstVersion};
+  ClusterView view{.revision = revision};
   if (const auto entry = entries.find(kVersionKey); entry != entries.end()) {
     view.version = entry->second.value;
     view.version_revision = entry->second.mod_revision;
@@ -37,6 +37,7 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
   for (const auto& [key, entry] : entries) {
     if (key.starts_with(kPendingPrefix) && key != kVersionKey)
       view.pending_nodes.push_back(json::parse(entry.value));
+    if (key.starts_with(kRemovedPrefix)) view.removed_nodes.insert(parse_node_key(key));
     if (!key.starts_with(kNodePrefix)) continue;
     const NodeId node_id = parse_node_key(key);
     const auto known = previous.nodes.find(node_id);
@@ -59,6 +60,12 @@ ClusterView fetch_view(EtcdClient& etcd) {
   MirrorSnapshot::Entries entries;
   for (const KeyValue& entry : result.entries) entries.emplace(entry.key, entry);
   return decode_view(entries, result.revision);
+}
+
+void register_absent_voter(EtcdClient& etcd, const NodeAddress& address) {
+  const std::string key = make_node_key(kNodePrefix, address.id);
+  etcd.commit_transaction(
+      {{compare_create_revision(key, 0)}, {make_put(key, json(NodeInfo{address}).dump())}});
 }
 
 VoterRecord get_voter_record(const ClusterView& view) {

@@ -15,8 +15,7 @@ inline constexpr const char* kPendingPrefix = "mirrored/cluster/v1/pending/";  /
 inline constexpr const char* kCoordinatorKey =
     "mirrored/cluster/v1/coordinator";                                   // NodeId; under the node's lease.
 inline constexpr const char* kVotersKey = "mirrored/cluster/v1/voters";  // VoterRecord.
-/// The cluster's version. A node of kFirstVersion fails to decode a view with this key, and so never
-/// registers.
+/// The cluster's version. It is no pending node, despite its prefix.
 inline constexpr const char* kVersionKey = "mirrored/cluster/v1/pending/version";
 
 inline constexpr const char* kDrainedPrefix = "cluster/v1/drained/";  // Empty.
@@ -32,9 +31,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeInfo, address, zone, thread_
                                                 incarnation, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterRecord, current, desired)
 
-/// Each running node has an empty key under its lease. The prefix hides it from the nodes of kFirstVersion.
+/// Each running node has an empty key under its lease.
 inline std::string get_lease_prefix(const std::string& version) {
-  return kViewPrefix + (version == kFirstVersion ? "alive/" : "alive-" + version + "/");
+  return kViewPrefix + ("alive-" + version + "/");
 }
 
 inline std::string make_node_key(const std::string& prefix, NodeId node_id) {
@@ -47,6 +46,9 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
                         const ClusterView& previous = {});
 /// A linearizable read.
 ClusterView fetch_view(EtcdClient& etcd);
+
+/// Gives an initial voter a record unless it has one, so that it is down and gets replaced like any other.
+void register_absent_voter(EtcdClient& etcd, const NodeAddress& address);
 
 VoterRecord get_voter_record(const ClusterView& view);
 

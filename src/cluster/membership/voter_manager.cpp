@@ -30,7 +30,10 @@ void VoterManager::manage_voters() {
     const std::optional<NodeAddress> address =
         find_member_address(member.peer_url, *view, context_.config.seeds);
     if (!address) throw UnavailableError(fmt::format("no node has the etcd member {}", member.peer_url));
-    if (!view->nodes.contains(address->id)) return register_absent_bootstrap_member(*address);
+    if (!view->nodes.contains(address->id)) {
+      if (Clock::now() >= start_time_ + replacement_delay_) register_absent_voter(context_.etcd, *address);
+      return;
+    }
     states.push_back(
         {address->id, member.is_learner,
          member.is_learner ? is_learner_recent(member.id, *view) : view->nodes.at(address->id).alive});
@@ -63,14 +66,6 @@ void VoterManager::manage_voters() {
 bool VoterManager::is_learner_recent(std::uint64_t member_id, const ClusterView& view) {
   if (std::exchange(learner_id_, member_id) != member_id) learner_start_time_ = Clock::now();
   return Clock::now() < learner_start_time_ + availability_.get_join_timeout(view);
-}
-
-/// An initial voter that fails before it has registered gets a record, so that it is replaced like any other.
-void VoterManager::register_absent_bootstrap_member(const NodeAddress& address) {
-  if (Clock::now() < start_time_ + replacement_delay_) return;
-  const std::string key = make_node_key(kNodePrefix, address.id);
-  context_.etcd.commit_transaction(
-      {{compare_create_revision(key, 0)}, {make_put(key, nlohmann::json(NodeInfo{address}).dump())}});
 }
 
 }  // namespace dfamin

@@ -16,7 +16,6 @@ class VoterManager {
   void manage_voters();
 
  private:
-  void register_absent_bootstrap_member(const NodeAddress& address);
   bool is_learner_recent(std::uint64_t member_id, const ClusterView& view);
 
   const MembershipContext context_;

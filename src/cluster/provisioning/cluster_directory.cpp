@@ -128,6 +128,7 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
   config.tokens = {{generate_token(kClientTokenBytes)}, {generate_token(kClientTokenBytes)}};
   config.failure_timeout =
       std::max(config.failure_timeout, std::chrono::seconds(hosts.size() / kNodesPerTimeoutSecond));
+  for (const HostEntry& entry : hosts) config.initial_hosts.push_back(entry.host);
   for (const NodeId voter : select_voters(candidates)) {
     config.initial_voters.push_back(voter);
     config.seeds.push_back(addresses[voter]);
@@ -160,6 +161,7 @@ NodeAddress ClusterDirectory::create_node(NodeId node_id, const HostEntry& host,
   config.tokens = existing.tokens;
   config.failure_timeout = existing.failure_timeout;
   config.upload_expiry = existing.upload_expiry;
+  config.initial_hosts = existing.initial_hosts;
   config.seeds = seeds;
   PortAllocator ports;
   for (const auto& [other_id, other] : nodes) {
@@ -187,7 +189,10 @@ void ClusterDirectory::write_node(NodeConfig config, const NodeSettings& setting
   config.listen_host = choose_listen_host(config.address.host);
   config.thread_count = settings.thread_count;
   config.memory_limit_bytes = settings.memory_limit_bytes;
-  if (!settings.data_root.empty()) config.data_directory = settings.data_root / directory.filename();
+  if (!settings.data_root.empty()) {
+    config.data_directory = settings.data_root / directory.filename();
+    config.runtime_directory = config.data_directory.string() + ".run";
+  }
 
   const CertifiedKey authority{read_file(get_operator_credentials().ca_file),
                                read_file(get_authority_key_file(path_))};

@@ -12,7 +12,7 @@ namespace dfamin {
 struct NodeSettings {
   unsigned thread_count = 0;
   std::uint64_t memory_limit_bytes = 0;
-  /// If set, node I keeps its data in `data_root`/node-I instead of data/ beside its node.toml.
+  /// If set, node I uses node-I and node-I.run below `data_root`, and writes nothing beside its node.toml.
   std::filesystem::path data_root;
 };
 

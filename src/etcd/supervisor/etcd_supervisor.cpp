@@ -1,5 +1,6 @@
 #include "etcd/supervisor/etcd_supervisor.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "config/credentials.h"
@@ -54,6 +55,9 @@ void EtcdSupervisor::supervise_member() {
     return;
   }
   const VoterReport self = member_.get_report();
+  const absl::Cleanup clear_request = [&] {
+    if (self.is_bootstrap_requested) member_.clear_bootstrap_request();
+  };
   if (self.is_running) return monitor_member(self);
   next_scrub_time_ = {};
   unanswered_count_.reset();

@@ -13,63 +13,27 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnownMember, address, member_id, is_learner)
 namespace {
 
 constexpr MethodId kGetVoterReportMethod = 201;
+constexpr MethodId kRequestBootstrapMethod = 203;
 constexpr unsigned kMaxEtcdThreadCount = 4;
 constexpr std::chrono::milliseconds kReportTimeout{1500};
 
-/// A member's name is its peer URL without the characters that etcd's --initial-cluster syntax reserves.
-std::string get_member_name(std::string peer_url) {
-  std::ranges::replace_if(
-      peer_url,
-      [](unsigned char character) {
-        return std::isalnum(character) == 0 && character != '.' && character != '-';
-      },
-      '_');
-  return peer_url;
-}
-
-std::string format_initial_cluster(const std::vector<EtcdMember>& members) {
-  std::vector<std::string> assignments(members.size());
-  std::ranges::transform(members, assignments.begin(), [](const EtcdMember& member) {
-    return get_member_name(member.peer_url) + "=" + member.peer_url;
-  });
-  return fmt::format("--initial-cluster={}", fmt::join(assignments, ","));
-}
-
-std::vector<std::string> make_etcd_arguments(const NodeConfig& config) {
-  NodeAddress listen_address = config.address;
-  listen_address.host =
-      config.listen_host == kAllAddresses ? "0.0.0.0" : config.listen_host;  // Go adds IPv6.
-  std::vector<std::string> arguments{
-      "--name=" + get_member_name(config.address.get_etcd_peer_url()),
-      "--data-dir=" + NodeFiles(config).etcd_directory.string(),
-      "--listen-client-urls=" + listen_address.get_etcd_client_url(),
-      "--listen-peer-urls=" + listen_address.get_etcd_peer_url(),
-      "--advertise-client-urls=" + config.address.get_etcd_client_url(),
-      "--initial-advertise-peer-urls=" + config.address.get_etcd_peer_url(),
-      // The CA signs only nodes, so matching a peer's source address by reverse DNS would add nothing.
-      "--experimental-peer-skip-client-san-verification",
-      "--pre-vote",
-      // The check refuses a learner while any voter is down. plan_member_removal protects the quorum instead.
-      "--strict-reconfig-check=false",
-      "--auto-compaction-retention=5m",
-      "--snapshot-count=10000",
-      "--max-wals=2",
-      fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
-      fmt::format("--max-txn-ops={}", 2 * kMaxTransactionOperations),
-      fmt::format("--max-request-bytes={}", kMaxTransactionBytes),
-      "--logger=zap",
-      "--log-level=error",
-  };
-  for (const char* prefix : {"--", "--peer-"}) {
-    arguments.push_back(fmt::format("{}client-cert-auth", prefix));
-    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, config.credentials.ca_file.string()));
-    arguments.push_back(fmt::format("{}cert-file={}", prefix, config.credentials.certificate_file.string()));
-    arguments.push_back(fmt::format("{}key-file={}", prefix, config.credentials.key_file.string()));
-  }
-  return arguments;
-}
-
 }  // namespace
+
+std::vector<VoterReport> fetch_voter_reports(Transport& transport, const std::vector<NodeAddress>& nodes) {
+  std::vector<NodeId> peers;
+  for (const NodeAddress& node : nodes) {
+    transport.set_peer_address(node.id, node.get_peer_address());
+    peers.push_back(node.id);
+  }
+  std::vector<VoterReport> reports;
+  for (auto& reply : call_peers<VoterReport>(transport, peers, kGetVoterReportMethod, {}, kReportTimeout))
+    reports.push_back(std::move(reply.second));
+  return reports;
+}
+
+void request_bootstrap(Transport& transport, NodeId node_id) {
+  call_peers<bool>(transport, {node_id}, kRequestBootstrapMethod, {}, kReportTimeout);
+}
 
 std::vector<KnownMember> get_initial_members(const NodeConfig& config) {
   std::vector<KnownMember> members;
@@ -80,7 +44,7 @@ std::vector<KnownMember> get_initial_members(const NodeConfig& config) {
 LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport)
     : config_(config),
       files_(config),
-      etcd_binary_(find_executable(config.etcd_binary)),
+      program_(find_etcd_program(config.etcd_binary)),
       transport_(transport),
       report_{.node_id = config.address.id,
               .incarnation = incarnation,
@@ -95,28 +59,28 @@ LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Tr
     }
   }
   serve_calls(transport, kGetVoterReportMethod, [this] { return get_report(); });
+  serve_calls(transport, kRequestBootstrapMethod, [this] { return is_bootstrap_requested_ = true; });
 }
 
-LocalMember::~LocalMember() { transport_.unregister_handler(kGetVoterReportMethod); }
+LocalMember::~LocalMember() {
+  transport_.unregister_handler(kGetVoterReportMethod);
+  transport_.unregister_handler(kRequestBootstrapMethod);
+}
 
 VoterReport LocalMember::get_report() const {
   const std::lock_guard lock(mutex_);
   VoterReport report = report_;
   report.has_joined = std::filesystem::exists(files_.joined_marker) || std::filesystem::exists(files_.state);
+  report.is_bootstrap_requested = is_bootstrap_requested_;
   return report;
 }
 
 std::vector<VoterReport> LocalMember::collect_peer_reports(const std::vector<KnownMember>& members) {
-  std::vector<NodeId> peers;
+  std::vector<NodeAddress> peers;
   for (const KnownMember& member : members) {
-    if (member.address.id == config_.address.id) continue;
-    transport_.set_peer_address(member.address.id, member.address.get_peer_address());
-    peers.push_back(member.address.id);
+    if (member.address.id != config_.address.id) peers.push_back(member.address);
   }
-  std::vector<VoterReport> reports;
-  for (auto& reply : call_peers<VoterReport>(transport_, peers, kGetVoterReportMethod, {}, kReportTimeout))
-    reports.push_back(std::move(reply.second));
-  return reports;
+  return fetch_voter_reports(transport_, peers);
 }
 
 void LocalMember::start_as_bootstrap_member(const std::string& token,
@@ -196,8 +160,7 @@ void LocalMember::create_directory() {
 }
 
 void LocalMember::start_process(std::vector<std::string> extra_arguments) {
-  std::vector<std::string> arguments = make_etcd_arguments(config_);
-  arguments.insert(arguments.begin(), etcd_binary_);
+  std::vector<std::string> arguments = make_etcd_command(program_, config_);
   std::ranges::move(extra_arguments, std::back_inserter(arguments));
   // ETCD_* variables of the operator's shell must not reach etcd. More Go threads would only spin.
   process_.emplace(arguments,

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "base/process.h"
 #include "config/node_files.h"
-#include "etcd/client/etcd_admin.h"
+#include "etcd/supervisor/etcd_command.h"
 #include "etcd/supervisor/start_gate.h"
 
 namespace dfamin {
@@ -13,7 +14,7 @@ namespace dfamin {
 /// Calls must not overlap. The process dies with the thread that started it.
 class LocalMember {
  public:
-  /// Throws InvalidInputError if the etcd binary is missing.
+  /// Throws as find_etcd_program does.
   LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport);
   ~LocalMember();
 
@@ -37,6 +38,7 @@ class LocalMember {
   void mark_intact();
   void record_leader(bool has_leader);
   void record_members(const std::vector<KnownMember>& members);
+  void clear_bootstrap_request() { is_bootstrap_requested_ = false; }
 
  private:
   void create_directory();
@@ -45,12 +47,19 @@ class LocalMember {
 
   const NodeConfig& config_;
   const NodeFiles files_;
-  const std::filesystem::path etcd_binary_;
+  const EtcdProgram program_;
   Transport& transport_;
   std::optional<ChildProcess> process_;
+  std::atomic<bool> is_bootstrap_requested_ = false;
   mutable std::mutex mutex_;  // Guards report_.
   VoterReport report_;
 };
+
+/// Returns the reports of the `nodes` that answer, in the order of their IDs.
+std::vector<VoterReport> fetch_voter_reports(Transport& transport, const std::vector<NodeAddress>& nodes);
+
+/// Sets VoterReport::is_bootstrap_requested on a node, if that answers.
+void request_bootstrap(Transport& transport, NodeId node_id);
 
 std::vector<KnownMember> get_initial_members(const NodeConfig& config);
 

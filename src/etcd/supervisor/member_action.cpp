@@ -12,28 +12,46 @@ using enum MemberAction::Kind;
 /// After this many exits in a row, the member's directory counts as damaged.
 constexpr unsigned kMaxExitCount = 3;
 
-/// The first bootstrap member generates the token, and the others adopt it.
-MemberAction choose_empty_member_action(const MemberObservation& observation) {
+bool is_cluster_new(const MemberObservation& observation) {
+  const std::size_t voter_count = observation.bootstrap_members.size();
+  const std::size_t required_count =
+      observation.self.is_bootstrap_requested ? voter_count / 2 + 1 : voter_count;
+  return observation.peers.size() + 1 >= required_count && is_voter_new(observation.self) &&
+         std::ranges::all_of(observation.peers, is_voter_new);
+}
+
+/// The first initial voter that answers generates the token, and the others adopt it.
+std::optional<MemberAction> choose_bootstrap_action(const MemberObservation& observation) {
   const VoterReport& self = observation.self;
-  const std::vector<NodeId>& voters = observation.bootstrap_members;
-  if (!voters.empty()) {
-    const bool is_new = is_cluster_new(self, observation.peers, voters.size());
-    for (const VoterReport& peer : observation.peers) {
-      // The others may have formed their quorum first. A process that they counted has never voted.
-      const bool is_late = observation.exit_count == 0 &&
-                           std::ranges::count(peer.bootstrap_incarnations, self.incarnation) > 0;
-      if (!peer.bootstrap_token.empty() && (is_new || is_late)) return {kBootstrap, {}, peer.bootstrap_token};
-    }
-    if (is_new && self.node_id == voters.front()) return {kBootstrap};
+  if (observation.bootstrap_members.empty()) return std::nullopt;
+  const bool is_new = is_cluster_new(observation);
+  for (const VoterReport& peer : observation.peers) {
+    // The others may have formed their quorum first. A process that they counted has never voted.
+    const bool is_counted =
+        observation.exit_count == 0 && std::ranges::count(peer.bootstrap_incarnations, self.incarnation) > 0;
+    if (!peer.bootstrap_token.empty() && (is_new || is_counted))
+      return MemberAction{kBootstrap, {}, peer.bootstrap_token};
   }
+  // A peer with the operator's request may have looked for this node just before it started.
+  const auto may_generate_token = [&](const VoterReport& peer) {
+    return peer.node_id < self.node_id || peer.is_bootstrap_requested;
+  };
+  if (!is_new || std::ranges::any_of(observation.peers, may_generate_token)) return std::nullopt;
+  return MemberAction{kBootstrap};
+}
+
+MemberAction choose_empty_member_action(const MemberObservation& observation) {
+  if (const std::optional<MemberAction> action = choose_bootstrap_action(observation)) return *action;
+  const std::vector<NodeId>& voters = observation.bootstrap_members;
   const ClusterState& cluster = observation.cluster;
   if (cluster.is_known && !cluster.is_desired_voter) return {kStayOut};
   if (cluster.has_lost_voter)
     return {kWait, "the coordinator first removes the lost voters, for which a new member would wait"};
   if (cluster.is_known) return {kJoin};
-  if (self.has_joined || voters.empty())
+  if (observation.self.has_joined || voters.empty())
     return {kWait, "its directory is empty in an existing cluster, so it needs a quorum of the voters"};
-  return {kWait, fmt::format("creating the cluster needs all of the nodes {}", fmt::join(voters, ", "))};
+  return {kWait, fmt::format("creating the cluster needs all of the nodes {}, or `dfamin cluster bootstrap`",
+                             fmt::join(voters, ", "))};
 }
 
 }  // namespace

@@ -53,12 +53,9 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
   return std::nullopt;
 }
 
-bool is_cluster_new(const VoterReport& self, const std::vector<VoterReport>& peers, std::size_t voter_count) {
+bool is_voter_new(const VoterReport& report) {
   // A new member writes its initial configuration in term 1. Every elected leader has a later term.
-  const auto is_new = [](const VoterReport& report) {
-    return !report.has_joined && !report.has_leader && report.log.position.term <= 1;
-  };
-  return peers.size() + 1 == voter_count && is_new(self) && std::ranges::all_of(peers, is_new);
+  return !report.has_joined && !report.has_leader && report.log.position.term <= 1;
 }
 
 const VoterReport& find_newest_report(const VoterReport& self, const std::vector<VoterReport>& peers) {

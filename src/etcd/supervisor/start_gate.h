@@ -40,6 +40,8 @@ struct VoterReport {
   std::vector<KnownMember> members;
   std::string bootstrap_token;  ///< Set if the member took part in creating the cluster.
   std::vector<std::uint64_t> bootstrap_incarnations;  ///< The processes for which the token was generated.
+  /// The operator vouches that the absent initial voters are new. Lasts for one decision of this node.
+  bool is_bootstrap_requested = false;
 };
 
 /// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.
@@ -54,9 +56,9 @@ struct VoterReport {
 std::optional<std::string> find_start_obstacle(const VoterReport& self,
                                                const std::vector<VoterReport>& peers);
 
-/// Whether all `voter_count` initial voters have answered, and none has ever been part of a working cluster.
-/// An empty disk alone does not prove a first start.
-bool is_cluster_new(const VoterReport& self, const std::vector<VoterReport>& peers, std::size_t voter_count);
+/// Whether the node shows no sign of a working cluster. A reinstalled machine shows none either, so only all
+/// initial voters together prove a first start.
+bool is_voter_new(const VoterReport& report);
 
 /// Returns the report with the most recent member list.
 const VoterReport& find_newest_report(const VoterReport& self, const std::vector<VoterReport>& peers);

@@ -1,0 +1,64 @@
+#include "cluster/provisioning/bootstrap.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/clock.h"
+#include "cluster/membership/records.h"
+#include "etcd/supervisor/local_member.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{200};
+constexpr NodeId kOperatorId = std::numeric_limits<NodeId>::max() - 1;
+
+std::vector<NodeAddress> list_absent_voters(const NodeConfig& config,
+                                            const std::vector<VoterReport>& reports) {
+  std::vector<NodeAddress> voters = config.get_initial_voter_addresses();
+  std::erase_if(voters, [&](const NodeAddress& voter) {
+    return std::ranges::count(reports, voter.id, &VoterReport::node_id) > 0;
+  });
+  return voters;
+}
+
+std::string describe_obstacle(const NodeConfig& config, const std::vector<VoterReport>& reports) {
+  const std::size_t voter_count = config.initial_voters.size();
+  if (2 * reports.size() > voter_count) return "etcd has no quorum; see the logs of the initial voters";
+  std::vector<std::string> names;
+  for (const NodeAddress& voter : list_absent_voters(config, reports))
+    names.push_back(fmt::format("node {} ({}, port {})", voter.id, voter.host, voter.peer_port));
+  return fmt::format("it needs {} of the {} initial voters, but no dfamin {} answers as {}",
+                     voter_count / 2 + 1, voter_count, config.program_version, fmt::join(names, ", "));
+}
+
+}  // namespace
+
+void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout) {
+  const auto deadline = Clock::now() + timeout;
+  const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
+  const NodeConfig& config = nodes.begin()->second;
+  if (config.initial_voters.empty()) return;  // See replace_seeds.
+  const TransportCredentials credentials = directory.get_operator_credentials();
+  Transport transport({.node_id = kOperatorId, .credentials = credentials});
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const std::vector<VoterReport> reports =
+        fetch_voter_reports(transport, config.get_initial_voter_addresses());
+    if (const auto voter = std::ranges::find_if(reports, &VoterReport::has_leader); voter != reports.end()) {
+      // The coordinator would otherwise wait for the absent voters before it accepts jobs.
+      EtcdClient etcd({{nodes.at(voter->node_id).address.get_etcd_client_url()}, credentials});
+      for (const NodeAddress& address : list_absent_voters(config, reports))
+        register_absent_voter(etcd, address);
+      return;
+    }
+    const auto waiting_voter = std::ranges::find(reports, false, &VoterReport::is_running);
+    if (waiting_voter != reports.end()) request_bootstrap(transport, waiting_voter->node_id);
+    if (Clock::now() > deadline) {
+      throw UnavailableError(fmt::format("the cluster has not formed after {} s: {}", timeout.count(),
+                                         describe_obstacle(config, reports)));
+    }
+  }
+}
+
+}  // namespace dfamin

@@ -1,0 +1,87 @@
+#include "etcd/supervisor/etcd_command.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "base/process.h"
+#include "config/node_files.h"
+
+namespace dfamin {
+namespace {
+
+/// etcd 3.3 has no learners, without which a voter cannot be replaced safely.
+constexpr unsigned kMinMinorVersion = 4;
+
+/// A member's name is its peer URL without the characters that etcd's --initial-cluster syntax reserves.
+std::string get_member_name(std::string peer_url) {
+  std::ranges::replace_if(
+      peer_url,
+      [](unsigned char character) {
+        return std::isalnum(character) == 0 && character != '.' && character != '-';
+      },
+      '_');
+  return peer_url;
+}
+
+}  // namespace
+
+EtcdProgram find_etcd_program(const std::filesystem::path& etcd_binary) {
+  EtcdProgram program{find_executable(etcd_binary)};
+  const std::string output = read_process_output({program.path, "--version"});
+  const std::string first_line = output.substr(0, output.find('\n'));
+  const std::vector<std::string> fields = absl::StrSplit(first_line, '.');
+  if (fields.size() < 2 || fields[0] != "etcd Version: 3" ||
+      !absl::SimpleAtoi(fields[1], &program.minor_version) || program.minor_version < kMinMinorVersion) {
+    throw InvalidInputError(
+        fmt::format("etcd_binary: `{} --version` prints '{}', expected etcd 3.{} or a later 3.x",
+                    program.path.string(), first_line, kMinMinorVersion));
+  }
+  return program;
+}
+
+std::string format_initial_cluster(const std::vector<EtcdMember>& members) {
+  std::vector<std::string> assignments(members.size());
+  std::ranges::transform(members, assignments.begin(), [](const EtcdMember& member) {
+    return get_member_name(member.peer_url) + "=" + member.peer_url;
+  });
+  return fmt::format("--initial-cluster={}", fmt::join(assignments, ","));
+}
+
+std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config) {
+  NodeAddress listen_address = config.address;
+  listen_address.host =
+      config.listen_host == kAllAddresses ? "0.0.0.0" : config.listen_host;  // Go adds IPv6.
+  std::vector<std::string> arguments{
+      program.path,
+      "--name=" + get_member_name(config.address.get_etcd_peer_url()),
+      "--data-dir=" + NodeFiles(config).etcd_directory.string(),
+      "--listen-client-urls=" + listen_address.get_etcd_client_url(),
+      "--listen-peer-urls=" + listen_address.get_etcd_peer_url(),
+      "--advertise-client-urls=" + config.address.get_etcd_client_url(),
+      "--initial-advertise-peer-urls=" + config.address.get_etcd_peer_url(),
+      // The CA signs only nodes, so matching a peer's source address by reverse DNS would add nothing.
+      program.minor_version < 6 ? "--experimental-peer-skip-client-san-verification"
+                                : "--peer-skip-client-san-verification",
+      "--pre-vote",
+      // The check refuses a learner while any voter is down. plan_member_removal protects the quorum instead.
+      "--strict-reconfig-check=false",
+      "--auto-compaction-retention=5m",
+      "--snapshot-count=10000",
+      "--max-wals=2",
+      fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
+      fmt::format("--max-txn-ops={}", 2 * kMaxTransactionOperations),
+      fmt::format("--max-request-bytes={}", kMaxTransactionBytes),
+      "--logger=zap",
+      "--log-level=error",
+  };
+  for (const char* prefix : {"--", "--peer-"}) {
+    arguments.push_back(fmt::format("{}client-cert-auth", prefix));
+    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, config.credentials.ca_file.string()));
+    arguments.push_back(fmt::format("{}cert-file={}", prefix, config.credentials.certificate_file.string()));
+    arguments.push_back(fmt::format("{}key-file={}", prefix, config.credentials.key_file.string()));
+  }
+  return arguments;
+}
+
+}  // namespace dfamin

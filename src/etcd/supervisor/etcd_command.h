@@ -1,0 +1,23 @@
+// The command line of an etcd member.
+#pragma once
+
+#include "config/node_config.h"
+#include "etcd/client/etcd_admin.h"
+
+namespace dfamin {
+
+struct EtcdProgram {
+  std::filesystem::path path;
+  unsigned minor_version = 0;  ///< The major version is 3.
+};
+
+/// Throws InvalidInputError if `etcd_binary` is missing, or is not an etcd of a usable version.
+EtcdProgram find_etcd_program(const std::filesystem::path& etcd_binary);
+
+/// Returns the path and the arguments that every start of the node's member needs.
+std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config);
+
+/// Returns the argument that lists `members`, for a start with an empty directory.
+std::string format_initial_cluster(const std::vector<EtcdMember>& members);
+
+}  // namespace dfamin

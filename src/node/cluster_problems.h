@@ -1,0 +1,21 @@
+// The `problems` of a cluster's status: sentences that name what is wrong, and its remedy. `nodes` is the
+// array of that status.
+#pragma once
+
+#include "etcd/supervisor/start_gate.h"
+#include "job/records/job_mirror.h"
+#include "node/audit_record.h"
+
+namespace dfamin {
+
+/// For a node without a quorum. `reports` are those of the nodes that reply.
+nlohmann::json list_quorum_problems(const nlohmann::json& nodes, const std::vector<VoterReport>& reports);
+
+/// For a node with a quorum.
+nlohmann::json list_node_problems(const nlohmann::json& nodes);
+
+/// Also adds one of `problems` for each distinct explanation.
+nlohmann::json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit,
+                                    nlohmann::json& problems);
+
+}  // namespace dfamin
