@@ -4,6 +4,7 @@ import json
 import os
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from local_cluster import BINARY, PROJECT_DIRECTORY, TIMEOUT_SECONDS, run_program
@@ -50,6 +51,28 @@ def test_nightly_run_refuses_a_zeroed_part_until_it_is_restored(cluster, job_nam
 
     (parts / "part-2.dfa").write_bytes(content)
     assert run_nightly(cluster, parts, digest, output, job_name) == 0
+
+
+def test_nightly_run_waits_for_the_parts_of_other_machines(cluster, job_name, parts, digest, tmp_path):
+    output = tmp_path / "minimal.dfa"
+    with ThreadPoolExecutor() as executor:
+        exit_code = executor.submit(run_nightly, cluster, "--uploaded", digest, output, job_name)
+        for part in parts.iterdir():
+            assert not wait([exit_code], timeout=1.2).done
+            cluster.run("upload", job_name, part)
+    assert exit_code.result() == 0
+    assert cluster.run_json("info", output)["state_count"] == 7
+
+
+def test_nightly_run_keeps_the_last_dated_jobs(start_cluster, parts, digest, tmp_path):
+    cluster = start_cluster(1)
+    for name in ("nightly-2020-01-02", "nightly-2020-01-01", "nightly-test"):
+        cluster.run("submit", name, parts, "--wait")
+
+    assert run_nightly(cluster, parts, digest, tmp_path / "minimal.dfa", NIGHTLY_KEPT_JOB_COUNT="2") == 0
+
+    older, latest, undated = sorted(job["name"] for job in cluster.run_json("jobs"))
+    assert (older, undated) == ("nightly-2020-01-02", "nightly-test") and latest.endswith(digest)
 
 
 def test_nightly_run_ends_at_its_deadline(cluster, parts, digest, tmp_path):
