@@ -10,9 +10,9 @@ import signal
 import tempfile
 from pathlib import Path
 
+from earlier_releases import RELEASE_DIRECTORY
 from local_cluster import LocalCluster, run_program, wait_until
 
-RELEASE_DIRECTORY = Path(__file__).with_name("releases")
 NODE_COUNT = 3
 CENTURY_SECONDS = 100 * 365 * 24 * 3600
 INPUTS = {

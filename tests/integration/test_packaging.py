@@ -14,6 +14,7 @@ def check_installation(prefix):
     result = run_program(binary, "minimize", "a.dfa", "-o", "b.dfa", "--json", cwd=prefix)
     assert json.loads(result)["minimal_state_count"] == json.loads(expected)["minimal_state_count"]
     assert "User=dfamin" in (prefix / "lib/systemd/system/dfamin.service").read_text()
+    assert "--job" in run_program(prefix / "share/doc/dfamin/bench/summarize_trace.py", "--help")
     check_library(prefix, json.loads(result))
 
 

@@ -2,7 +2,6 @@
 
 import errno
 import json
-import os
 import shutil
 import socket
 import subprocess
@@ -10,10 +9,9 @@ import tomllib
 from contextlib import ExitStack, contextmanager
 
 import pytest
+from earlier_releases import MISSING_BINARY_MESSAGE, RELEASE_DIRECTORY, RELEASES, find_release_binary
 from local_cluster import BINARY, LocalCluster, run_program, wait_until
-from make_release_fixture import INPUTS, NODE_COUNT, RELEASE_DIRECTORY, hash_download
-
-PREVIOUS_BINARY = os.environ.get("DFAMIN_PREVIOUS_BINARY")
+from make_release_fixture import INPUTS, NODE_COUNT, hash_download
 
 
 def read_version(binary):
@@ -73,11 +71,10 @@ def list_node_states(cluster, node_id):
         report = json.loads(cluster.send_request("GET", "/v1/cluster", node_id=node_id).body)
     except OSError:
         return None
-    return [(node["version"], node["healthy"], node["standby"]) for node in report["nodes"]]
+    return [(node.get("version"), node["healthy"], node["standby"]) for node in report["nodes"]]
 
 
-@pytest.mark.parametrize("release", sorted(path.name.removesuffix(".tar.xz")
-                                           for path in RELEASE_DIRECTORY.iterdir()))
+@pytest.mark.parametrize("release", RELEASES)
 def test_jobs_of_a_release_continue(tmp_path, release):
     with restore_cluster(tmp_path, release) as cluster:
         cluster.start_nodes()
@@ -112,41 +109,61 @@ def test_input_without_a_recorded_hash_is_not_taken_for_another(tmp_path):
         assert status["input_digest"] == cluster.run_json("info", *parts)["digest"]
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY, reason="DFAMIN_PREVIOUS_BINARY names no program of a release")
-def test_nodes_of_two_versions_do_not_work_together(tmp_path):
-    old_version, new_version = read_version(PREVIOUS_BINARY), read_version(BINARY)
-    with restore_cluster(tmp_path, old_version) as cluster, ExitStack() as stack:
-        processes: dict[int, subprocess.Popen] = {}
+class MixedCluster:
+    """Runs each node of a recorded cluster with the program of its release, or with this one."""
 
-        def restart_node(node_id, binary):
-            if node_id in processes:
-                processes[node_id].terminate()
-                processes[node_id].wait()
-            config_file = cluster.directory / f"node-{node_id}/node.toml"
-            command = [binary, "node", "--config", config_file]
-            processes[node_id] = stack.enter_context(subprocess.Popen(command))
-            stack.callback(processes[node_id].kill)
+    def __init__(self, stack, directory, release):
+        self.old_binary = find_release_binary(release) or pytest.skip(MISSING_BINARY_MESSAGE)
+        self.cluster = stack.enter_context(restore_cluster(directory, release))
+        self._stack = stack
+        self._processes: dict[int, subprocess.Popen] = {}
 
-        def wait_for_states(*expected):
-            wait_until(lambda: list_node_states(cluster, 0) == list(expected))
+    def restart_node(self, node_id, binary):
+        if node_id in self._processes:
+            self._processes[node_id].terminate()
+            self._processes[node_id].wait()
+        command = [binary, "node", "--config", self.cluster.directory / f"node-{node_id}/node.toml"]
+        self._processes[node_id] = self._stack.enter_context(subprocess.Popen(command))
+        self._stack.callback(self._processes[node_id].kill)
 
+    def wait_for_states(self, *expected):
+        wait_until(lambda: list_node_states(self.cluster, 0) == list(expected))
+
+
+@pytest.mark.parametrize("release", RELEASES[1:])  # The nodes of the first release must all stop first.
+def test_upgraded_nodes_are_on_standby_until_the_last_old_node_stops(tmp_path, release):
+    version = read_version(BINARY)
+    old, standby, new = (release, True, False), (version, False, True), (version, True, False)
+    with ExitStack() as stack:
+        nodes = MixedCluster(stack, tmp_path, release)
         for node_id in range(NODE_COUNT):
-            restart_node(node_id, PREVIOUS_BINARY)
-        cluster.run("status", "complete")
-        old, standby, new = (old_version, True, False), (new_version, False, True), (new_version, True, False)
-        restart_node(0, BINARY)
-        wait_for_states(standby, old, old)
+            nodes.restart_node(node_id, nodes.old_binary)
+        nodes.cluster.run("status", "complete")
+        nodes.restart_node(0, BINARY)
+        nodes.wait_for_states(standby, old, old)
         for _ in range(5):  # The first answer comes from a random node.
-            table = cluster.run("cluster", "status", exit_code=None).stdout
-            assert [row.split()[2] for row in table.splitlines()[1:4]] == [new_version, *[old_version] * 2]
-        assert cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
-        restart_node(1, BINARY)
-        wait_for_states(standby, standby, old)
-        restart_node(2, BINARY)
-        wait_for_states(new, new, new)
+            table = nodes.cluster.run("cluster", "status", exit_code=None).stdout
+            assert [row.split()[2] for row in table.splitlines()[1:4]] == [version, release, release]
+        assert nodes.cluster.send_request("DELETE", "/v1/jobs/complete").status == 503
+        nodes.restart_node(1, BINARY)
+        nodes.wait_for_states(standby, standby, old)
+        nodes.restart_node(2, BINARY)
+        nodes.wait_for_states(new, new, new)
+        check_recorded_jobs(nodes.cluster)
 
-        restart_node(2, PREVIOUS_BINARY)
-        check_recorded_jobs(cluster)
-        wait_for_states(new, new, (new_version, False, False))
-        restart_node(2, BINARY)
-        wait_for_states(new, new, new)
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_old_node_in_an_upgraded_cluster_gets_no_work(tmp_path, release):
+    new = (read_version(BINARY), True, False)
+    with ExitStack() as stack:
+        nodes = MixedCluster(stack, tmp_path, release)
+        for node_id in range(NODE_COUNT):
+            nodes.restart_node(node_id, BINARY)
+        nodes.wait_for_states(new, new, new)
+        nodes.restart_node(2, nodes.old_binary)
+        check_recorded_jobs(nodes.cluster)
+        # A node of the first release never registers.
+        old = (read_version(BINARY), False, False) if release == RELEASES[0] else (release, False, True)
+        nodes.wait_for_states(new, new, old)
+        nodes.restart_node(2, BINARY)
+        nodes.wait_for_states(new, new, new)

@@ -3,7 +3,6 @@
 import fcntl
 import hashlib
 import json
-import os
 import re
 import subprocess
 from array import array
@@ -12,11 +11,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from earlier_releases import PREVIOUS_BINARY
 from local_cluster import BINARY, CommandRunner, run_program
 
 from .oracle import HEADER, UNREACHABLE, minimize_table, slice_result
 
-PREVIOUS_BINARY = os.environ.get("DFAMIN_PREVIOUS_BINARY")
 # The oracle needs about a minute at these limits.
 MAX_ORACLE_STATE_COUNT = 500_000
 MAX_ORACLE_TRANSITION_COUNT = 8_000_000

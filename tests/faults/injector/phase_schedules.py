@@ -21,6 +21,12 @@ PHASE_WORKLOADS = (
 PHASE_TRIGGERS = (("jump", 0.3), ("jump", 0.3), ("reachability", 1), ("output", 0.1), ("verification", 0.4))
 HASH_WORKLOAD = "ids --states 8400000 --symbols 4 --reduction 4"
 HASH_TRIGGERS = (("rounds", 0.6), ("commit", 0), ("jump", 2), ("output", 0.5), ("verification", 2))
+OUTPUT_SCHEDULE = Schedule(
+    15, 3, tuple(FaultStep(fault, "one", role, "output", delay_seconds=delay)
+                 for fault, role, delay in (("kill", "committer", 0), ("kill", "worker", 0.02),
+                                            ("power_loss", "committer", 0), ("kill", "committer", 0.05))),
+    workloads=PHASE_WORKLOADS[-1:], cluster_options=ClusterOptions(writes_traces=True),
+    trigger_timeout_seconds=60)
 
 
 def generate_step(generator: random.Random, trigger: str, max_delay_seconds: float) -> FaultStep:

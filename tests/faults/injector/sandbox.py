@@ -6,9 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
 from local_cluster import BINARY
-
-from ..clients.workloads import PREVIOUS_BINARY
 
 UNSHARE_COMMAND = ("unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc")
 STATE_DIRECTORY = Path("/run")  # A private tmpfs. `ip netns` keeps its files here too.
@@ -51,7 +50,7 @@ def initialize_sandbox() -> None:
 def install_previous_release() -> None:
     """Every node and client that starts in the sandbox from now on runs the previous release."""
     if not PREVIOUS_BINARY:
-        raise RuntimeError("DFAMIN_PREVIOUS_BINARY names no program of a release")
+        raise RuntimeError(MISSING_BINARY_MESSAGE)
     run_tool("mount", "--bind", PREVIOUS_BINARY, BINARY)
 
 
