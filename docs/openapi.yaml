@@ -397,8 +397,8 @@ components:
               healthy: {type: boolean, description: The node holds its lease and is not removed.}
               state:
                 description: A `silent` node did not reply within a second. A `down` node has lost its lease.
-                enum: [healthy, silent, down, no-quorum, standby, removed]
-              version: {type: string, description: "Of the program, when the node last registered."}
+                enum: [healthy, silent, down, never-started, no-quorum, standby, removed]
+              version: {type: string, description: "Of the program, when the node last registered. Absent if unknown."}
               standby: {type: boolean, description: The node runs another version than the cluster.}
               removed: {type: boolean}
               voter: {type: boolean, description: The node runs an etcd member.}
