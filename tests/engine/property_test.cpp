@@ -237,24 +237,32 @@ TEST(EngineProperty, ResumesTheReachabilitySearch) {
   EXPECT_GE(resumed_search_count, kSearchCount / 2);
 }
 
-TEST(EngineProperty, AutomaticJumpsDependOnNeitherRanksNorCrashes) {
-  std::uint64_t jump_count = 0;
+TEST(EngineProperty, ResumesAutomaticJumpsWithTheSameNumbering) {
+  std::uint64_t resumed_before_jump_count = 0;
+  std::uint64_t resumed_after_jump_count = 0;
   for_each_seed(kCaseCount / 40, [&](RandomEngine& random) {
     const Automaton input = make_deep_automaton(random, 4000);
     SimulatedJob without_jumps(input, 1, random());
     without_jumps.run_epoch({.jump_mode = JumpMode::kOff});
     SimulatedJob undisturbed(input, 1, random());
-    undisturbed.run_epoch({});
-    jump_count += undisturbed.get_checkpoint().quotient.jumps.size();
+    undisturbed.run_epoch({.jump_mode = JumpMode::kAutomatic});
+    const Checkpoint& expected = undisturbed.get_checkpoint();
 
     SimulatedJob job(input, choose_rank_count(random), random());
-    for (std::uint64_t limit = 100; !job.run_epoch({}, limit + random() % limit); limit += limit / 4)
+    for (std::uint64_t limit = 100;
+         !job.run_epoch({.jump_mode = JumpMode::kAutomatic}, limit + random() % limit); limit += limit / 4) {
+      const Checkpoint& checkpoint = job.get_checkpoint();
+      if (checkpoint.progress.phase == Phase::kRounds) {
+        resumed_before_jump_count += checkpoint.quotient.jumps.size() < expected.quotient.jumps.size();
+        resumed_after_jump_count += !checkpoint.quotient.jumps.empty();
+      }
       job.change_membership();
+    }
     EXPECT_EQ(job.get_checkpoint().digest, without_jumps.get_checkpoint().digest);
-    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
-              undisturbed.get_checkpoint().progress.numbering_digest);
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
   });
-  EXPECT_GT(jump_count, 0);
+  EXPECT_GT(resumed_before_jump_count, 0);
+  EXPECT_GE(resumed_after_jump_count, kCaseCount / 1000);  // Most jumps leave too few rounds for a crash.
 }
 
 }  // namespace
