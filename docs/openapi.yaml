@@ -327,7 +327,7 @@ components:
         phase_bytes_sent: {type: object, additionalProperties: {$ref: "#/components/schemas/PerNode"}}
         round: {type: integer, description: Refinement rounds executed.}
         committed_round: {type: integer, description: Never decreases within an attempt.}
-        attempt: {type: integer, description: "1, unless a verification failed."}
+        attempt: {type: integer, description: "1, unless a verification failed or a checkpoint was discarded."}
         recovery_count: {type: integer}
         recoveries:
           type: array

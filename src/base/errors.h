@@ -24,6 +24,12 @@ class UnavailableError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The holders of a segment that a job has computed have answered that too few of its fragments remain.
+class LostSegmentError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
+
 /// A blocking operation was interrupted because its epoch ended or another rank failed.
 class AbortedError : public std::runtime_error {
  public:

@@ -16,6 +16,8 @@ namespace {
 constexpr std::int64_t kMinCreditBytes = 1 << 20;
 /// Bounds the delay until a measurement sees what C libraries have allocated without a report.
 constexpr std::int64_t kMaxCreditBytes = 128 << 20;
+/// Concurrent transfers reserve at most the limit divided by this.
+constexpr std::uint64_t kTransferMemoryDivisor = 16;
 
 constinit MemoryBudget process_budget;
 constinit std::atomic<unsigned> job_thread_count = 0;
@@ -57,12 +59,21 @@ bool MemoryBudget::begin_allocation(std::uint64_t size, std::uint64_t percent) {
   credit_bytes_ =
       std::clamp(static_cast<std::int64_t>(job_limit_bytes - total_bytes), kMinCreditBytes, kMaxCreditBytes);
   if (total_bytes <= limit_bytes_ * percent / 100) return true;
-  record_shortage({size, total_bytes - charged_bytes, limit_bytes_});
+  record_shortage({size, total_bytes - charged_bytes, limit_bytes_, transfer_bytes_ != 0});
   return false;
 }
 
 void MemoryBudget::finish_allocation(std::uint64_t size) {
   if (limit_bytes_ != 0) pending_bytes_ -= std::min(size, limit_bytes_);
+}
+
+bool MemoryBudget::try_begin_transfer(std::uint64_t size) {
+  const TransferMode mode = transfer_mode_;
+  const bool fits = limit_bytes_ == 0 || transfer_bytes_ + size <= limit_bytes_ / kTransferMemoryDivisor;
+  if (mode == TransferMode::kPaused || (transfer_bytes_ != 0 && (mode == TransferMode::kSerial || !fits)))
+    return false;
+  transfer_bytes_ += size;
+  return true;
 }
 
 void MemoryBudget::record_failure(std::uint64_t size) {

@@ -30,7 +30,11 @@ struct MemoryShortage {
   std::uint64_t requested_bytes = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t limit_bytes = 0;  ///< 0 if the kernel refused the allocation.
+  bool had_transfers = false;     ///< Transfers held some of `used_bytes`.
 };
+
+/// How many uploads and downloads of clients may use the memory of a node at once.
+enum class TransferMode : std::uint8_t { kConcurrent, kSerial, kPaused };
 
 std::string describe_shortage(const MemoryShortage& shortage);
 
@@ -47,6 +51,12 @@ class MemoryBudget {
   bool begin_allocation(std::uint64_t size, std::uint64_t percent);
   void finish_allocation(std::uint64_t size);
 
+  void set_transfer_mode(TransferMode mode) { transfer_mode_ = mode; }
+  /// Reserves `size` bytes for a transfer, or returns false if it has to wait. One thread at a time may call
+  /// it.
+  bool try_begin_transfer(std::uint64_t size);
+  void finish_transfer(std::uint64_t size) { transfer_bytes_ -= size; }
+
   /// Records that the kernel refused `size` bytes.
   void record_failure(std::uint64_t size);
 
@@ -61,6 +71,8 @@ class MemoryBudget {
   HeapOperations heap_;
   std::atomic<std::int64_t> credit_bytes_ = 0;
   std::atomic<std::uint64_t> pending_bytes_ = 0;  ///< Announced, and perhaps not yet visible to `heap_`.
+  std::atomic<TransferMode> transfer_mode_ = TransferMode::kConcurrent;
+  std::atomic<std::uint64_t> transfer_bytes_ = 0;
   std::mutex measurement_mutex_;
   mutable std::mutex shortage_mutex_;  ///< Guards `shortage_`.
   std::optional<MemoryShortage> shortage_;

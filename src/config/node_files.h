@@ -21,6 +21,7 @@ struct NodeFiles {
         seal_identity(config.runtime_directory / "seal.json"),
         lock(config.runtime_directory / "lock"),
         joined_marker(config.runtime_directory / "joined"),
+        oom_kill_marker(config.runtime_directory / "computing"),
         recovery_marker(config.runtime_directory / "recover") {}
 
   std::filesystem::path state;  ///< See VoterDiscovery.
@@ -30,6 +31,7 @@ struct NodeFiles {
   std::filesystem::path seal_identity;    ///< See disk_seal.h.
   std::filesystem::path lock;             ///< Held by the node's process.
   std::filesystem::path joined_marker;    ///< The node has reached etcd, so it never creates a cluster.
+  std::filesystem::path oom_kill_marker;  ///< See OomKillMarker.
   std::filesystem::path recovery_marker;  ///< The operator has made this node the only voter.
 };
 

@@ -13,9 +13,17 @@ MetricSample make_sample(std::string name, std::string help, auto value) {
   return {std::move(name), std::move(help), static_cast<double>(value)};
 }
 
-void add_job_counts(const JobSnapshot& snapshot, std::vector<MetricSample>& samples) {
+/// Only the progress, which is not mirrored, shows whether a stalled job has resumed.
+JobState read_job_state(EtcdClient& etcd, const Job& mirrored) {
+  if (mirrored.record.state != JobState::kStalled || !mirrored.record.has_epoch())
+    return mirrored.record.state;
+  return find_job(etcd, mirrored.name).value_or(mirrored).get_state();
+}
+
+void add_job_counts(EtcdClient& etcd, const JobSnapshot& snapshot, std::vector<MetricSample>& samples) {
   std::array<std::size_t, static_cast<std::size_t>(JobState::kCancelled) + 1> counts{};
-  for (const auto& [name, job] : snapshot.jobs) ++counts.at(static_cast<std::size_t>(job->record.state));
+  for (const auto& [name, job] : snapshot.jobs)
+    ++counts.at(static_cast<std::size_t>(read_job_state(etcd, *job)));
   for (std::size_t state = 0; state < counts.size(); ++state) {
     samples.push_back(
         make_sample(fmt::format("jobs{{state=\"{}\"}}", get_state_name(static_cast<JobState>(state))),
@@ -67,7 +75,7 @@ std::vector<MetricSample> collect_cluster_metrics(const NodeContext& node) {
                   std::ranges::count_if(view->nodes, is_down)),
       make_sample("unreadable_jobs", "Jobs whose input or result is unreachable or lost.",
                   std::ranges::count_if(snapshot->jobs, is_unreadable))};
-  add_job_counts(*snapshot, samples);
+  add_job_counts(node.etcd, *snapshot, samples);
   samples.push_back(make_sample("last_success_timestamp_seconds", "When a job last completed, or 0.",
                                 snapshot->last_success_time));
   if (!node.is_coordinator()) return samples;

@@ -25,7 +25,7 @@ bool ConnectionTable::add_connection(int descriptor) {
 
 void ConnectionTable::remove_connection(int descriptor) {
   const std::scoped_lock lock(mutex_);
-  if (const auto node = entries_.extract(descriptor)) reserved_bytes_ -= node.mapped().reserved_bytes;
+  if (const auto node = entries_.extract(descriptor)) release_memory(node.mapped());
 }
 
 void ConnectionTable::set_state(int descriptor, ConnectionState state, Clock::time_point deadline) {
@@ -34,15 +34,14 @@ void ConnectionTable::set_state(int descriptor, ConnectionState state, Clock::ti
   if (found == entries_.end()) return;
   found->second.state = state;
   found->second.deadline = deadline;
-  if (state != ConnectionState::kBusy) reserved_bytes_ -= std::exchange(found->second.reserved_bytes, 0);
+  if (state != ConnectionState::kBusy) release_memory(found->second);
 }
 
 bool ConnectionTable::reserve_memory(int descriptor, std::size_t size) {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(descriptor);
   if (found == entries_.end() || size > kTransferMemoryBytes - reserved_bytes_) return false;
-  const std::uint64_t share_bytes = get_process_budget().get_limit_bytes() / kTransferMemoryDivisor;
-  if (share_bytes != 0 && reserved_bytes_ != 0 && reserved_bytes_ + size > share_bytes) return false;
+  if (!get_process_budget().try_begin_transfer(size)) return false;
   found->second.reserved_bytes += size;
   reserved_bytes_ += size;
   return true;
@@ -54,6 +53,11 @@ void ConnectionTable::close_expired_connections() {
   for (const auto& [descriptor, entry] : entries_) {
     if (entry.deadline < now) shutdown(descriptor, SHUT_RDWR);
   }
+}
+
+void ConnectionTable::release_memory(Entry& entry) {
+  get_process_budget().finish_transfer(entry.reserved_bytes);
+  reserved_bytes_ -= std::exchange(entry.reserved_bytes, 0);
 }
 
 }  // namespace dfamin

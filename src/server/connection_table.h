@@ -37,6 +37,8 @@ class ConnectionTable {
     std::size_t reserved_bytes = 0;
   };
 
+  void release_memory(Entry& entry);
+
   std::mutex mutex_;  ///< Guards all members below.
   std::map<int, Entry> entries_;
   std::size_t reserved_bytes_ = 0;

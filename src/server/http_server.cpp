@@ -160,7 +160,8 @@ class Connection {
     const bool is_large = handler.request_class == RequestClass::kTransfer || size > kMaxSmallBodySize;
     if (is_large &&
         !context_.connections.reserve_memory(descriptor_, std::max(size, kMinTransferReservation))) {
-      throw HttpError(http_status::kTooManyRequests, "the node has too many transfers in progress");
+      throw HttpError(http_status::kTooManyRequests,
+                      "the node has too many transfers in progress, or a job needs its memory");
     }
     return handler;
   }

@@ -14,10 +14,8 @@ inline constexpr std::size_t kMaxSmallBodySize = 64 << 10;
 /// Of the JSON list of finished parts, which has one receipt per uploaded segment.
 inline constexpr std::size_t kMaxPartListSize = 64 << 20;
 
-/// The memory of all larger request bodies and of all result responses.
+/// The memory of all larger request bodies and of all result responses. MemoryBudget may allow less.
 inline constexpr std::size_t kTransferMemoryBytes = 256 << 20;
-/// Concurrent transfers also get at most `memory_limit_mib` divided by this.
-inline constexpr std::size_t kTransferMemoryDivisor = 16;
 /// A transfer reserves at least this much of it.
 inline constexpr std::size_t kMinTransferReservation = 4 << 20;
 

@@ -23,54 +23,55 @@ constexpr std::uint64_t kChunksPerRun = 8;
 constexpr std::uint64_t kMinCycleCount = 40;
 
 /// Returns the shard of each run.
-std::vector<Rank> deal_runs(std::uint64_t chunk_count, std::span<const Weight> weights) {
-  const std::uint64_t total_weight = std::accumulate(weights.begin(), weights.end(), std::uint64_t{0});
+std::vector<Rank> deal_runs(std::uint64_t chunk_count, std::span<const MemoryShare> shares) {
+  const std::uint64_t total_share = std::accumulate(shares.begin(), shares.end(), std::uint64_t{0});
   const std::uint64_t cycle_count =
-      std::max(chunk_count * kFullWeight / (kChunksPerRun * total_weight), kMinCycleCount);
+      std::max(chunk_count * kFullShare / (kChunksPerRun * total_share), kMinCycleCount);
   std::vector<Rank> run_shards;
   for (std::uint64_t cycle = 0; cycle < cycle_count && run_shards.size() < chunk_count; ++cycle) {
     // Each cycle starts at another shard, so that a periodic input does not send its hot chunks to one rank.
-    const std::uint64_t rotation = mix_bits(cycle) % weights.size();
-    for (std::uint64_t offset = 0; offset < weights.size() && run_shards.size() < chunk_count; ++offset) {
-      const Rank shard = (rotation + offset) % weights.size();
-      if ((cycle + shard) * weights[shard] % kFullWeight < weights[shard]) run_shards.push_back(shard);
+    const std::uint64_t rotation = mix_bits(cycle) % shares.size();
+    for (std::uint64_t offset = 0; offset < shares.size() && run_shards.size() < chunk_count; ++offset) {
+      const Rank shard = (rotation + offset) % shares.size();
+      if ((cycle + shard) * shares[shard] % kFullShare < shares[shard]) run_shards.push_back(shard);
     }
   }
   return run_shards;
 }
 
-Rank find_substitute(std::uint64_t run, std::span<const Rank> shard_ranks, std::span<const Weight> weights) {
+Rank find_substitute(std::uint64_t run, std::span<const Rank> shard_ranks,
+                     std::span<const MemoryShare> shares) {
   for (std::uint64_t probe = 1;; ++probe) {
     const std::uint64_t hash = mix_bits(probe << 32 | run);
     const Rank shard = hash % shard_ranks.size();
-    if (shard_ranks[shard] != kNoRank && (hash >> 32) % kFullWeight < weights[shard])
-      return shard_ranks[shard];
+    if (shard_ranks[shard] != kNoRank && (hash >> 32) % kFullShare < shares[shard]) return shard_ranks[shard];
   }
 }
 
 }  // namespace
 
-Placement::Placement(const Shape& shape, std::span<const Rank> shard_ranks, std::vector<Weight> shard_weights)
+Placement::Placement(const Shape& shape, std::span<const Rank> shard_ranks,
+                     std::vector<MemoryShare> shard_shares)
     : shape_(shape), chunk_bits_(dfamin::get_chunk_bits(shape)) {
   const std::size_t rank_count = shard_ranks.size() - std::ranges::count(shard_ranks, kNoRank);
   if (rank_count == 0 || rank_count > kMaxRankCount) {
     throw std::invalid_argument(fmt::format("rank_count is {}, expected 1 to {}", rank_count, kMaxRankCount));
   }
-  shard_weights.resize(shard_ranks.size(), kFullWeight);
-  std::vector<Weight> rank_weights(rank_count);
+  shard_shares.resize(shard_ranks.size(), kFullShare);
+  std::vector<MemoryShare> rank_shares(rank_count);
   for (std::size_t shard = 0; shard < shard_ranks.size(); ++shard) {
-    if (shard_ranks[shard] != kNoRank) rank_weights.at(shard_ranks[shard]) = shard_weights[shard];
+    if (shard_ranks[shard] != kNoRank) rank_shares.at(shard_ranks[shard]) = shard_shares[shard];
   }
-  shares_ = RankShares(rank_weights);
+  shares_ = RankShares(rank_shares);
 
   std::vector<std::uint32_t> chunk_counts(rank_count);
   chunk_locations_.resize(((shape.state_count - 1) >> chunk_bits_) + 1);
   const std::uint64_t chunk_count = chunk_locations_.size();
-  const std::vector<Rank> run_shards = deal_runs(chunk_count, shard_weights);
+  const std::vector<Rank> run_shards = deal_runs(chunk_count, shard_shares);
   for (std::uint64_t chunk = 0; chunk < chunk_count; ++chunk) {
     const std::uint64_t run = chunk * run_shards.size() / chunk_count;
     Rank rank = shard_ranks[run_shards[run]];
-    if (rank == kNoRank) rank = find_substitute(run, shard_ranks, shard_weights);
+    if (rank == kNoRank) rank = find_substitute(run, shard_ranks, shard_shares);
     chunk_locations_[chunk] = {rank, LocalIndex(chunk_counts[rank]++ << chunk_bits_)};
   }
   max_owned_count_ = std::ranges::max(chunk_counts);

@@ -27,12 +27,13 @@ struct StateLocation {
 /// Short runs of chunks are dealt to shards in cycles, and a job starts with one shard per rank. When a rank
 /// is lost its shard becomes vacant, and the chunks of vacant shards are spread over all others by hashing.
 /// So a survivor keeps every chunk that it had, and the lost work spreads over all survivors. A shard
-/// of less than full weight skips some of the cycles.
+/// with less than a full share skips some of the cycles.
 class Placement {
  public:
   /// `shard_ranks[s]` is the rank of shard s, or kNoRank if it is vacant. Each rank occurs exactly once.
-  /// `shard_weights` includes the vacant shards. If it is empty, all weights are full.
-  Placement(const Shape& shape, std::span<const Rank> shard_ranks, std::vector<Weight> shard_weights = {});
+  /// `shard_shares` includes the vacant shards. If it is empty, all shares are full.
+  Placement(const Shape& shape, std::span<const Rank> shard_ranks,
+            std::vector<MemoryShare> shard_shares = {});
   /// Assigns shard r to rank r.
   Placement(const Shape& shape, Rank rank_count);
 

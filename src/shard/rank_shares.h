@@ -8,18 +8,18 @@
 
 namespace dfamin {
 
-/// The speed of a rank, from 1 to kFullWeight. Its share of the work is proportional to it.
-using Weight = std::uint8_t;
-inline constexpr Weight kFullWeight = 16;
+/// From 1 to kFullShare. A rank holds states and blocks in proportion to it.
+using MemoryShare = std::uint8_t;
+inline constexpr MemoryShare kFullShare = 16;
 
 /// Divides the numbers of `bit_count` bits, at most 32, into one range per rank, in proportion to the ranks'
-/// weights. The ranges ascend with the rank.
+/// shares. The ranges ascend with the rank.
 class RankShares {
  public:
   RankShares() = default;
-  explicit RankShares(std::span<const Weight> weights) {
-    for (const Weight weight : weights) {
-      slot_ranks_.insert(slot_ranks_.end(), weight, static_cast<std::uint16_t>(get_rank_count()));
+  explicit RankShares(std::span<const MemoryShare> shares) {
+    for (const MemoryShare share : shares) {
+      slot_ranks_.insert(slot_ranks_.end(), share, static_cast<std::uint16_t>(get_rank_count()));
       first_slots_.push_back(slot_ranks_.size());
     }
   }
@@ -34,7 +34,7 @@ class RankShares {
   }
 
  private:
-  std::vector<std::uint16_t> slot_ranks_;  ///< Each rank, repeated as often as its weight.
+  std::vector<std::uint16_t> slot_ranks_;  ///< Each rank, repeated as often as its share.
   std::vector<std::uint64_t> first_slots_{0};
 };
 

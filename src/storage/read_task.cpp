@@ -24,6 +24,7 @@ constexpr std::size_t kMaxCallsPerHolder = 2;
 constexpr std::uint64_t kMaxReconstructionBytes = 128 << 20;
 constexpr Clock::duration kMinHedgeDelay = 250ms;
 constexpr Clock::duration kRetryInterval = 250ms;
+constexpr Clock::duration kLossCheckInterval = 2s;
 
 class ReadTask {
  public:
@@ -54,6 +55,7 @@ class ReadTask {
   struct PlannedRead : RangeRead {
     using RangeRead::RangeRead;
     bool is_blocked = false;  ///< Too many of its sources have failed.
+    bool has_been_blocked = false;
     std::uint64_t reconstruction_bytes = 0;
   };
   struct Fetch {
@@ -106,6 +108,7 @@ class ReadTask {
         read.select_sources([&](NodeId node) { return get_holder(node).health; },
                             mode_ == ReadMode::kPersistent ? HolderHealth::kStalled : HolderHealth::kSlow);
     read.is_blocked = selected.empty();
+    read.has_been_blocked |= read.is_blocked;
     if (read.is_blocked) handle_blocked_read(read);
     if (selected.size() > 1 && read.reconstruction_bytes == 0) {
       if (reconstruction_bytes_ >= kMaxReconstructionBytes) {
@@ -228,6 +231,7 @@ class ReadTask {
     view_ = context_.tracker.get_view();
     if (mode_ == ReadMode::kPersistent) mark_overdue_calls();
     update_health();
+    check_for_loss();
     if (Clock::now() - retry_time_ < kRetryInterval) return;
     retry_time_ = Clock::now();
     for (PlannedRead& read : reads_) {
@@ -235,6 +239,15 @@ class ReadTask {
       read.refresh_sources(*view_->placement, node_);
       plan_read(read);
     }
+  }
+
+  void check_for_loss() {
+    if (!session_.check_unreadable_segment ||
+        Clock::now() < std::max(progress_time_, loss_check_time_) + kLossCheckInterval)
+      return;
+    const auto read = std::ranges::find(reads_, false, &PlannedRead::is_complete);
+    if (read->has_been_blocked) session_.check_unreadable_segment(read->get_range().fragment.segment);
+    loss_check_time_ = Clock::now();
   }
 
   void update_health() {
@@ -302,6 +315,7 @@ class ReadTask {
   bool has_deferred_reads_ = false;
   Clock::time_point progress_time_ = Clock::now();
   Clock::time_point retry_time_ = Clock::now();
+  Clock::time_point loss_check_time_{};
   std::optional<std::string> last_error_;
 
   std::mutex mutex_;  ///< Guards `replies_`, the only member that callbacks use.

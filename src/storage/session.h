@@ -3,9 +3,10 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <stop_token>
 
-#include "base/errors.h"
+#include "base/segment_store.h"
 
 namespace dfamin::storage {
 
@@ -17,6 +18,9 @@ struct Session {
   std::stop_source abort_source;
   std::atomic<std::uint64_t> bytes_sent = 0;
   std::atomic<std::uint64_t> bytes_received = 0;
+  /// If set, a read that makes no progress calls it now and then with a segment that it cannot read. An
+  /// exception ends the read.
+  std::function<void(const SegmentRef&)> check_unreadable_segment;
 
   static AbortedError make_aborted_error() { return AbortedError("storage operation was aborted"); }
   void throw_if_aborted() const {

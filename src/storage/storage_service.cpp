@@ -1,5 +1,7 @@
 #include "storage/storage_service.h"
 
+#include <fmt/core.h>
+
 #include "storage/repairer.h"
 #include "storage/segment_probe.h"
 
@@ -11,7 +13,9 @@ constexpr std::uint64_t kFullDiskThreshold = 16 << 20;
 
 class ClusterStore : public JobStore {
  public:
-  ClusterStore(storage::StorageNode& node, std::uint64_t job_id) : node_(node), job_id_(job_id) {}
+  ClusterStore(storage::StorageNode& node, std::uint64_t job_id) : node_(node), job_id_(job_id) {
+    session_->check_unreadable_segment = std::bind_front(&ClusterStore::require_not_lost, this);
+  }
 
   std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
     return node_.writer.put_segment(session_, {job_id_, retention}, std::move(content));
@@ -32,6 +36,19 @@ class ClusterStore : public JobStore {
   std::uint64_t get_bytes_received() const override { return session_->bytes_received; }
 
  private:
+  /// Lost input cannot be computed again, and is left to the audit.
+  void require_not_lost(const SegmentRef& segment) {
+    const storage::Locator locator = storage::get_locator(segment);
+    try {
+      if (locator.retention == Retention::kInput || probe_segments({&segment, 1}) != Readability::kLost)
+        return;
+    } catch (const UnavailableError&) {
+      return;
+    }
+    throw LostSegmentError(fmt::format("segment {:016x} of job {} is lost: fewer than {} fragments remain",
+                                       locator.segment_id, job_id_, locator.data_count));
+  }
+
   storage::StorageNode& node_;
   const std::uint64_t job_id_;
   const std::shared_ptr<storage::Session> session_ = std::make_shared<storage::Session>();

@@ -55,6 +55,21 @@ TEST_F(MemoryBudgetTest, CountsAllocationsThatAreInProgress) {
   EXPECT_TRUE(allocate(500));
 }
 
+TEST_F(MemoryBudgetTest, LimitsTransfersByTheirModeAndNotesThemInAShortage) {
+  ASSERT_TRUE(budget_.try_begin_transfer(30 * kMebibyte));
+  EXPECT_FALSE(budget_.try_begin_transfer(40 * kMebibyte));
+  ASSERT_TRUE(budget_.try_begin_transfer(10 * kMebibyte));
+  EXPECT_FALSE(allocate(900));
+  EXPECT_TRUE(budget_.get_shortage().value_or(MemoryShortage{}).had_transfers);
+  budget_.set_transfer_mode(TransferMode::kSerial);
+  EXPECT_FALSE(budget_.try_begin_transfer(1));
+  budget_.finish_transfer(40 * kMebibyte);
+  ASSERT_TRUE(budget_.try_begin_transfer(1));
+  budget_.finish_transfer(1);
+  budget_.set_transfer_mode(TransferMode::kPaused);
+  EXPECT_FALSE(budget_.try_begin_transfer(1));
+}
+
 TEST_F(MemoryBudgetTest, RecoversFromAnAbsurdRequest) {
   EXPECT_FALSE(allocate(UINT64_MAX / kMebibyte));
   budget_.clear_shortage();

@@ -41,7 +41,7 @@ SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_
   checkpoint_.input_checksum = checksum_rows(0, input.rows);
   std::ranges::generate(caches_, create_shard_cache);
   for (Rank shard = 0; seed % 2 == 1 && shard < rank_count; ++shard)
-    shard_weights_.push_back(1 + mix_bits(seed + shard) % kFullWeight);
+    shard_shares_.push_back(1 + mix_bits(seed + shard) % kFullShare);
 }
 
 bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operation_limit) {
@@ -54,7 +54,7 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
   std::vector<Rank> shard_ranks(caches_.size(), kNoRank);
   for (Rank rank = 0; rank < rank_shards.size(); ++rank) shard_ranks[rank_shards[rank]] = rank;
 
-  const Placement placement(checkpoint_.input.shape, shard_ranks, shard_weights_);
+  const Placement placement(checkpoint_.input.shape, shard_ranks, shard_shares_);
   const Rank crashing_rank = random_() % rank_shards.size();
   const std::uint64_t seed = random_();
   has_shared_memory_ = seed % 5 < 2;

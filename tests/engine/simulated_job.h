@@ -45,9 +45,9 @@ class SimulatedJob final : private ProgressSink {
   TemporaryDirectory directory_;
   ScratchSpace scratch_space_{directory_.get_path() / "scratch"};
   std::vector<std::shared_ptr<ShardCache>> caches_;  ///< By shard. Null for a vacant one.
-  std::vector<Weight> shard_weights_;
   std::atomic<std::int64_t> reports_until_damage_ = -1;
   std::uint32_t scratch_error_count_ = 0;
+  std::vector<MemoryShare> shard_shares_;
   bool has_shared_memory_ = false;
   std::uint64_t operation_count_ = 0;
 };

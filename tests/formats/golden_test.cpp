@@ -180,7 +180,10 @@ TEST_F(GoldenTest, PlacementLog) {
   }
 }
 
-/// Within a version, a JSON record may gain fields that have defaults. It never loses one.
+const std::set<std::string> kDroppedFields{"/memory/loss_count", "/memory/loss_checkpoint"};
+
+/// Within a version, a JSON record may gain fields that have defaults. It loses only those of
+/// `kDroppedFields`.
 template <typename Record>
 void check_json_record(const std::string& name, const Record& sample) {
   const std::string encoded = encode_record(sample);
@@ -192,7 +195,7 @@ void check_json_record(const std::string& name, const Record& sample) {
     json fields = decode_record(std::string(view_as_text(golden)));
     fields.erase("version");
     for (const json& change : json::diff(fields, fields.get<Record>()))
-      EXPECT_EQ(change["op"], "add") << name << change;
+      EXPECT_TRUE(change["op"] == "add" || kDroppedFields.contains(change["path"])) << name << change;
   }
 }
 

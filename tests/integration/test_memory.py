@@ -58,6 +58,18 @@ def test_small_nodes_stay_within_their_limit_and_number_blocks_alike(start_small
             assert read_process_bytes(cluster.get_process_id(node_id), "VmHWM") <= limit_mib * MEBIBYTE
 
 
+def test_smaller_node_gets_a_smaller_share(start_small_cluster, tmp_path):
+    cluster = start_small_cluster(3, 320)
+    cluster.stop_nodes()
+    config_file = cluster.directory / "node-2/node.toml"
+    config_file.write_text(config_file.read_text().replace("limit_mib = 320", "limit_mib = 128"))
+    cluster.start_nodes()
+    path = tmp_path / "input.dfa"
+    expected = cluster.run_json("generate", "ids", "--states", 1_000_000, "-o", path)
+    status = cluster.run_json("submit", "unequal", path, "--wait")
+    assert status["minimal_state_count"] == expected["minimal_state_count"]
+
+
 def test_job_that_cannot_fit_fails_with_the_figures_and_the_queue_moves_on(start_small_cluster, tmp_path):
     # The estimate is small, but the buffers of 64 ranks for rows of 4,096 symbols are not.
     cluster = start_small_cluster(1, 100, thread_count=64)
@@ -65,6 +77,7 @@ def test_job_that_cannot_fit_fails_with_the_figures_and_the_queue_moves_on(start
     cluster.run("submit", "next", write_table(tmp_path / "next.dfa", [(0, 1), (1, 0)]), "--wait")
     message = cluster.run("wait", "wide", exit_code=1).stderr
     assert re.search(r"failed.* more than the cluster's 22 MB .* in use.* memory_limit_mib 100", message)
+    cluster.run("download", "next", "-o", tmp_path / "result.dfa")  # Transfers are no longer paused.
 
 
 def test_job_that_clearly_cannot_fit_is_refused_at_its_first_part(start_small_cluster, tmp_path):

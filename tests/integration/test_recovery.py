@@ -10,6 +10,7 @@ import pytest
 from local_cluster import wait_until
 
 RESULT_FIELDS = ("digest", "numbering_digest", "minimal_state_count", "round")
+SCRATCH_RETENTION = 1  # In the names of the files that hold checkpoints and logs.
 
 
 @pytest.fixture(scope="module")
@@ -105,6 +106,20 @@ def test_replaced_node_changes_nothing_when_it_wakes(start_cluster, deep_input, 
         final_status = assert_recovers(cluster, status, expected_result)
     wait_until(lambda: cluster.run_json("cluster", "status")["nodes"][node_id]["healthy"])
     assert cluster.run_json("status", "deep") == final_status
+
+
+def test_job_recomputes_a_lost_checkpoint(start_cluster, deep_input, expected_result):
+    cluster = start_cluster(3)
+    start_deep_job(cluster, deep_input)
+    cluster.stop_nodes()
+    for path in cluster.directory.glob(f"node-*/data/fragments/*-{SCRATCH_RETENTION}-*.pack"):
+        path.unlink()
+    cluster.start_nodes()
+    status = cluster.run_json("wait", "deep")
+    assert {field: status[field] for field in RESULT_FIELDS} == expected_result
+    assert status["attempt"] == 2
+    assert status["recoveries"][-1]["resumed_from_round"] == 0
+    assert {entry["resumed_from_round"] for entry in status["recoveries"] if "lost:" in entry["cause"]} == {0}
 
 
 def test_status_and_wait_name_the_missing_quorum(start_cluster, small_input):

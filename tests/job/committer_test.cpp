@@ -71,12 +71,15 @@ TEST_F(CommitterTest, FailedVerificationGetsOneNewAttemptFromTheStart) {
 }
 
 TEST_F(CommitterTest, DiscardedCheckpointRestoresTheFirstSeedAndTheRetry) {
-  Committer committer = make_committer(start_epoch({.attempt = 2, .rejection_count = 1}));
-  commit_round(committer, 9);
+  Committer old_committer = make_committer(start_epoch());
+  commit_round(old_committer, 9);
+  Committer committer =
+      make_committer(start_epoch({.attempt = 2, .rejection_count = 1, .recoveries = {{9}}}));
   committer.discard_checkpoint(UnsupportedVersionError("checkpoint has format version 1"));
   const Job job = wait_for_state(JobState::kQueued);
   EXPECT_EQ(job.record.attempt, 3);
   EXPECT_EQ(job.record.rejection_count, 0);
+  EXPECT_EQ(job.record.recoveries.at(0).resumed_from_round, 0);
   EXPECT_EQ(job.progress.checkpoint, SegmentRef{});
 }
 

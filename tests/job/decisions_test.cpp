@@ -11,9 +11,12 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
+constexpr double kUnixTime = 1e9;
+
 Job make_job(JobId job_id, JobState state = JobState::kQueued) {
   return {.name = "job-" + std::to_string(job_id),
           .id = job_id,
+          .revision = 100,
           .record = {.state = state,
                      .specification = {.shape = {1000, 64},
                                        .memory_bytes = kGibibyte,
@@ -43,8 +46,25 @@ class FaultResponseTest : public testing::Test {
 
   /// Returns the delay until the next epoch, in seconds.
   double inject_fault(FaultKind kind) {
-    const FaultResponse response = respond_to_fault(job_, retry_, {kind, {}, "the cause"}, view_, /*now=*/0);
+    return apply_response(
+        respond_to_fault(job_, retry_, {kind, {}, "the cause"}, view_, /*now=*/0, kUnixTime));
+  }
+
+  /// Returns the delay until the next epoch, or -1 if the kill is ignored.
+  double report_oom_kill(const OomKill& kill) {
+    const std::optional response =
+        respond_to_oom_kill(job_, retry_, {{2, std::nullopt}, {3, WorkerReport{.oom_kill = kill}}},
+                            /*plan_bytes=*/7 * kGibibyte, /*now=*/0, kUnixTime);
+    return response ? apply_response(*response) : -1;
+  }
+
+  void commit_checkpoint(Phase phase, std::uint32_t round) {
+    job_.progress.record_commit({{.size = ++commit_count_}, round, phase}, job_.revision);
+  }
+
+  double apply_response(const FaultResponse& response) {
     job_.record = response.record;
+    if (response.discards_checkpoint) job_ = discard_lost_checkpoint(job_);
     retry_ = response.retry;
     return job_.record.has_epoch() ? 0 : retry_.retry_time;
   }
@@ -62,6 +82,7 @@ class FaultResponseTest : public testing::Test {
   ClusterView view_ = make_view(20);
   Job job_ = make_job(1);
   RetryState retry_;
+  std::uint64_t commit_count_ = 0;
 };
 
 TEST(StartupTest, WaitsUntilAllNodesHaveJoinedOrJoiningPauses) {
@@ -133,13 +154,17 @@ TEST_F(FaultResponseTest, FifthInternalErrorAtOneCheckpointFailsTheJob) {
 TEST_F(FaultResponseTest, ShortageBringsMoreNodesAndSmallerBatchesUntilTheJobFails) {
   std::vector<std::size_t> worker_counts;
   std::vector<std::uint64_t> batch_mebibytes;
+  std::vector<TransferMode> transfer_modes;
   while (!job_.record.has_ended() && start_epoch()) {
+    transfer_modes.push_back(job_.record.memory.transfer_mode);
     worker_counts.push_back(job_.record.plan.participants.size());
     batch_mebibytes.push_back(job_.record.plan.batch_bytes >> 20);
     inject_fault(FaultKind::kMemoryShortage);
   }
-  EXPECT_THAT(worker_counts, ElementsAre(1, 4, 16, 20));
-  EXPECT_THAT(batch_mebibytes, ElementsAre(512, 128, 32, 8));
+  EXPECT_THAT(worker_counts, ElementsAre(1, 4, 16, 20, 20));
+  EXPECT_THAT(batch_mebibytes, ElementsAre(512, 128, 32, 8, 8));
+  using enum TransferMode;
+  EXPECT_THAT(transfer_modes, ElementsAre(kConcurrent, kSerial, kSerial, kSerial, kPaused));
   EXPECT_EQ(job_.record.state, JobState::kFailed);
   EXPECT_EQ(job_.record.reason,
             "job does not fit: it needs more than the cluster's 145 GB of usable memory; the cause");
@@ -147,7 +172,7 @@ TEST_F(FaultResponseTest, ShortageBringsMoreNodesAndSmallerBatchesUntilTheJobFai
 
 TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
   view_.nodes[7].alive = false;
-  repeat_fault(FaultKind::kMemoryShortage, 3);
+  repeat_fault(FaultKind::kMemoryShortage, 4);
   inject_fault(FaultKind::kMemoryShortage);
   EXPECT_FALSE(job_.record.has_ended());
   EXPECT_FALSE(start_epoch());
@@ -157,24 +182,78 @@ TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
   EXPECT_EQ(job_.record.plan.participants.size(), 20);
 }
 
-TEST_F(FaultResponseTest, JobThatKeepsLosingNodesPausesEverLongerButNeverFails) {
-  EXPECT_THAT(repeat_fault(FaultKind::kLost, 10), ElementsAre(0, 0, 0, 4, 16, 64, 256, 1024, 3600, 3600));
-  // A new coordinator knows only the stored record.
-  retry_ = {};
-  job_.record = decode_record(encode_record(job_.record)).get<JobRecord>();
-  EXPECT_THAT(repeat_fault(FaultKind::kLost, 1), ElementsAre(3600));
-  ++job_.progress.checkpoint.size;
-  EXPECT_THAT(repeat_fault(FaultKind::kLost, 1), ElementsAre(0));
+TEST_F(FaultResponseTest, ShortageDuringTransfersNeverFailsTheJob) {
+  repeat_fault(FaultKind::kMemoryContention, 10);
+  EXPECT_EQ(job_.record.state, JobState::kRunning);
 }
 
-TEST_F(FaultResponseTest, NewCoordinatorContinuesThePauseAfterLosses) {
-  repeat_fault(FaultKind::kLost, 4);
-  inject_fault(FaultKind::kLost);
+TEST_F(FaultResponseTest, SmallNodeThatCannotHoldItsShareIsLeftOut) {
+  view_.nodes[0].memory_limit_bytes = kGibibyte;
+  repeat_fault(FaultKind::kMemoryShortage, 4);
+  EXPECT_THAT(job_.record.plan.get_node_ids(), testing::Contains(0));
+  repeat_fault(FaultKind::kMemoryShortage, 1);
+  EXPECT_THAT(job_.record.plan.get_node_ids(), testing::Not(testing::Contains(0)));
+}
+
+TEST_F(FaultResponseTest, LostNodesNeitherPauseTheJobNorShrinkItsBatches) {
+  const std::uint64_t batch_bytes = job_.record.plan.batch_bytes;
+  EXPECT_THAT(repeat_fault(FaultKind::kLost, 100), testing::Each(0));
+  EXPECT_EQ(job_.record.plan.batch_bytes, batch_bytes);
+}
+
+TEST_F(FaultResponseTest, EachOomKillOfTheJobPausesItOnce) {
+  EXPECT_EQ(report_oom_kill({.job_id = 2, .epoch = 1}), -1);
+  std::vector<double> delays;
+  for (const Revision epoch : {1, 1, 2, 3, 4, 5}) delays.push_back(report_oom_kill({job_.id, epoch}));
+  EXPECT_THAT(delays, ElementsAre(1, -1, 4, 16, 60, 60));
+  EXPECT_THAT(job_.record.reason, HasSubstr("the kernel killed node 3 for lack of memory"));
+  ASSERT_TRUE(start_epoch());
+  EXPECT_GT(job_.record.plan.participants.size(), 1);
+}
+
+TEST_F(FaultResponseTest, NewCoordinatorWaitsOnlyForTheRestOfAPause) {
+  for (const Revision epoch : {1, 2, 3}) report_oom_kill({job_.id, epoch});
+  job_.record = decode_record(encode_record(job_.record)).get<JobRecord>();
   const JobSnapshot snapshot = make_snapshot({job_});
-  const RetryStates retries = update_retry_states(snapshot, {{/*deleted job*/ 9, {}}}, 100);
+  const RetryStates retries = update_retry_states(snapshot, {{/*deleted job*/ 9, {}}}, 100, kUnixTime + 10);
   EXPECT_EQ(retries.size(), 1);
-  EXPECT_EQ(get_id(select_next_job(snapshot, update_retry_states(snapshot, retries, 115), 115)), 0);
-  EXPECT_EQ(get_id(select_next_job(snapshot, update_retry_states(snapshot, retries, 116), 116)), 1);
+  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 105)), 0);
+  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 106)), 1);
+}
+
+TEST_F(FaultResponseTest, JobThatHasResumedKeepsItsQueuePositionAfterAPreemption) {
+  repeat_fault(FaultKind::kTransientError, 3);
+  EXPECT_EQ(job_.get_state(), JobState::kStalled);
+  commit_checkpoint(Phase::kRounds, 1);
+  EXPECT_EQ(job_.get_state(), JobState::kRunning);
+  job_.record = requeue_job(job_.record, "urgent");
+  const JobSnapshot snapshot = make_snapshot({job_, make_job(2)});
+  RetryStates retries = update_retry_states(snapshot, {{job_.id, retry_}}, 100, kUnixTime);
+  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 100)), 1);
+  retry_ = retries[job_.id];
+  ASSERT_TRUE(start_epoch());
+  EXPECT_EQ(job_.record.state, JobState::kRunning);
+}
+
+TEST_F(FaultResponseTest, LostCheckpointsGiveWayToThoseOfEarlierPhasesInOneNewAttempt) {
+  job_.record.rejection_count = 1;
+  job_.record.add_recovery({.resumed_from_round = 3});
+  commit_checkpoint(Phase::kReachability, 0);
+  for (const std::uint32_t round : {3, 8}) commit_checkpoint(Phase::kRounds, round);
+  commit_checkpoint(Phase::kOutput, 9);
+  job_.record.add_recovery({.resumed_from_round = 9});
+  std::vector<Phase> phases;
+  for (int index = 0; index < 6; ++index) {
+    EXPECT_THAT(repeat_fault(FaultKind::kLostSegment, 1), ElementsAre(0));
+    const CheckpointRef checkpoint = job_.progress.get_resume_checkpoint();
+    phases.push_back(checkpoint.phase);
+    EXPECT_EQ(job_.record.recoveries[1].resumed_from_round, checkpoint.round);
+  }
+  using enum Phase;
+  EXPECT_THAT(phases, ElementsAre(kOutput, kRounds, kRounds, kReachability, kReachability, kLoad));
+  EXPECT_EQ(job_.record.recoveries[0].resumed_from_round, 3);
+  EXPECT_EQ(job_.record.attempt, 2);
+  EXPECT_EQ(job_.record.rejection_count, 1);
 }
 
 TEST_F(FaultResponseTest, RecoveryNamesTheCommittedRound) {

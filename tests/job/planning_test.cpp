@@ -1,18 +1,13 @@
 #include <gmock/gmock.h>
 
-#include "api/job_service.h"
 #include "job/scheduler/exclusion_list.h"
-#include "job/scheduler/weighting.h"
 #include "shard/placement.h"
 #include "tests/job/test_view.h"
 
 namespace dfamin {
 namespace {
 
-using testing::AllOf;
 using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::ThrowsMessage;
 
 constexpr JobSpecification kLargeJob{.shape = {2'000'000'000, 64}, .memory_bytes = 1000 * kGibibyte};
 
@@ -58,28 +53,26 @@ TEST(PlanningTest, SurvivorsKeepTheirShardsAndARestartedNodeGetsNone) {
   EXPECT_THAT(plan_on_healthy_nodes(job, view, first_plan).get_shard_ranks(), ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
-TEST(PlanningTest, OnlyClearlySlowNodesGetLessWeightAndKeepItAfterALoss) {
-  ClusterView view = make_view(6);
-  const JobSpecification job{.shape = {1'000'000, 64}, .requested_worker_count = 6};
-  EpochPlan plan = plan_on_healthy_nodes(job, view);
-  const std::vector<NodeId> nodes = plan.get_node_ids();
-  assign_weights(plan, {{nodes[0], 90}, {nodes[1], 100}, {nodes[2], 100}, {nodes[3], 300}});
-  EXPECT_TRUE(plan.shard_weights.empty());
-  assign_weights(plan, {{nodes[0], 100}, {nodes[1], 50}, {nodes[2], 0}, {nodes[3], 100}, {nodes[4], 300}});
-  EXPECT_THAT(plan.shard_weights, ElementsAre(16, 16, 5, 5, 1, 1, 16, 16, 16, 16, 16, 16));
-  view.nodes[nodes[0]].alive = false;
-  EXPECT_EQ(plan_on_healthy_nodes(job, view, plan).shard_weights, plan.shard_weights);
+TEST(PlanningTest, SmallerNodeGetsASmallerShareOnlyIfTheJobNeedsThat) {
+  ClusterView view = make_view(3);
+  view.nodes[2].memory_limit_bytes = 4 * kGibibyte;
+  JobSpecification job{.shape = {1'000'000, 64}, .memory_bytes = 9 * kGibibyte, .requested_worker_count = 3};
+  EXPECT_TRUE(plan_on_healthy_nodes(job, view).shard_shares.empty());
+  job.memory_bytes = 13 * kGibibyte;
+  const EpochPlan plan = plan_on_healthy_nodes(job, view);
+  EXPECT_THAT(plan.get_node_ids(), ElementsAre(1, 2, 0));
+  EXPECT_THAT(plan.shard_shares, ElementsAre(16, 16, 7, 7, 16, 16));
+  view.nodes[2].alive = false;
+  EXPECT_EQ(plan_on_healthy_nodes(job, view, plan).shard_shares, plan.shard_shares);
 }
 
-TEST(PlanningTest, WeightsGiveWayToMemory) {
-  const ClusterView view = make_view(2);
-  JobSpecification job{.shape = {1'000'000, 64}, .requested_worker_count = 2};
-  EpochPlan plan = plan_on_healthy_nodes(job, view);
-  plan.shard_weights = {16, 16, 8, 8};
-  job.memory_bytes = get_usable_memory(view, plan.get_node_ids()) / 100 * 74;
-  EXPECT_EQ(plan_on_healthy_nodes(job, view, plan).shard_weights, plan.shard_weights);
-  job.memory_bytes = job.memory_bytes / 74 * 76;
-  EXPECT_TRUE(plan_on_healthy_nodes(job, view, plan).shard_weights.empty());
+TEST(PlanningTest, NodeWithoutMemoryForAShareIsLeftOut) {
+  ClusterView view = make_view(3);
+  view.nodes[1].memory_limit_bytes = 1 << 20;
+  view.nodes[2].memory_limit_bytes = 128 << 20;
+  EXPECT_THAT(
+      plan_on_healthy_nodes({.shape = {1'000'000, 64}, .memory_bytes = kGibibyte}, view).get_node_ids(),
+      ElementsAre(0));
 }
 
 TEST(PlanningTest, RecordOfAThousandNodesStaysSmallAfterManyRecoveries) {
@@ -91,44 +84,11 @@ TEST(PlanningTest, RecordOfAThousandNodesStaysSmallAfterManyRecoveries) {
   EXPECT_LT(encode_record(record).size(), kMaxTransactionBytes / 10);
 }
 
-TEST(AdmissionTest, KeepsSlackAndNamesTheFigures) {
-  ClusterView view = make_view(10);
-  EXPECT_NO_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte));
-  EXPECT_THAT(
-      [&] {
-        require_capacity({62 * kGibibyte, kGibibyte}, view, 3 * kGibibyte);
-      },
-      ThrowsMessage<JobRefusedError>(AllOf(HasSubstr("of memory on 9 nodes"), HasSubstr("of disk"))));
-  EXPECT_THROW(require_capacity({kGibibyte, kGibibyte}, view, 2 * kGibibyte), JobRefusedError);
-
-  view.nodes[8].alive = view.nodes[9].alive = false;
-  EXPECT_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte), UnavailableError);
-}
-
-TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
-  for (const NodeId node_count : {16, 400}) {
-    const Shape shape{5'000'000 * node_count, 64};
-    const std::uint64_t transition_count = std::uint64_t{shape.state_count} * shape.symbol_count;
-    const ResourceEstimate estimate =
-        estimate_resources(shape, /*patch_count=*/transition_count, transition_count * sizeof(StateId));
-    EXPECT_NO_THROW(require_capacity(estimate, make_view(node_count), node_count * 10 * kGibibyte));
-  }
-}
-
 TEST(PlanningTest, WideRowsGetTheNodesThatTheirSearchMayNeed) {
   ClusterView view = make_view(3);
   for (auto& [node_id, node] : view.nodes) node.memory_limit_bytes = kGibibyte / 2;
   EXPECT_EQ(plan_on_healthy_nodes({.shape = {40'000, 64}}, view).participants.size(), 1);
   EXPECT_EQ(plan_on_healthy_nodes({.shape = {40'000, 4096}}, view).participants.size(), 2);
-}
-
-TEST(AdmissionTest, RefusesAShapeOnlyIfNoNodesCanStillMakeItFit) {
-  ClusterView view = make_view(10);
-  for (NodeId node_id = 1; node_id < 10; ++node_id) view.nodes[node_id].alive = false;
-  EXPECT_NO_THROW(require_capacity_for_shape({100'000'000, 64}, view, 3));
-  EXPECT_THAT([&] { require_capacity_for_shape(kLargeJob.shape, view, 3); },
-              ThrowsMessage<JobRefusedError>(HasSubstr("at most 72.3 GB of memory on 10 nodes")));
-  EXPECT_NO_THROW(require_capacity_for_shape(kLargeJob.shape, view, 400));
 }
 
 TEST(ExclusionListTest, RestartsStopEndingTheExclusionOfAFlappingNode) {

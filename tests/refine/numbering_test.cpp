@@ -12,9 +12,9 @@ namespace dfamin {
 namespace {
 
 RankShares make_unequal_shares(Rank rank_count) {
-  std::vector<Weight> weights;
-  for (Rank rank = 0; rank < rank_count; ++rank) weights.push_back(1 + rank * 7 % kFullWeight);
-  return RankShares(weights);
+  std::vector<MemoryShare> shares;
+  for (Rank rank = 0; rank < rank_count; ++rank) shares.push_back(1 + rank * 7 % kFullShare);
+  return RankShares(shares);
 }
 
 TEST(BlockLayout, IsABijectionUpToTheStateLimit) {

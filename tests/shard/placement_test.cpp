@@ -38,11 +38,11 @@ TEST(Placement, KeepsTheChunksOfSurvivorsAndSpreadsTheOthers) {
   EXPECT_LT(std::ranges::max(adopted_counts), 1.05 * std::ranges::min(adopted_counts));
 }
 
-TEST(Placement, DividesChunksAndHashesByWeightAlsoAfterALoss) {
-  const std::vector<Weight> weights{16, 7, 16, 1, 12};
-  const Placement before(kLargestShape, std::vector<Rank>{0, 1, 2, 3, 4}, weights);
+TEST(Placement, DividesChunksAndHashesByShareAlsoAfterALoss) {
+  const std::vector<MemoryShare> shares{16, 7, 16, 1, 12};
+  const Placement before(kLargestShape, std::vector<Rank>{0, 1, 2, 3, 4}, shares);
   const std::vector<Rank> shard_ranks{0, 1, kNoRank, 2, 3};
-  const Placement after(kLargestShape, shard_ranks, weights);
+  const Placement after(kLargestShape, shard_ranks, shares);
   std::vector<double> counts_before(5);
   std::vector<double> counts_after(4);
   for (std::uint32_t chunk = 0; chunk < before.get_chunk_count(); ++chunk) {
@@ -54,11 +54,11 @@ TEST(Placement, DividesChunksAndHashesByWeightAlsoAfterALoss) {
   }
   for (const Rank shard : {0, 1, 3, 4}) {
     const Rank rank = shard_ranks[shard];
-    EXPECT_NEAR(counts_before[shard] / before.get_chunk_count(), weights[shard] / 52.0, 0.001);
-    EXPECT_NEAR(counts_after[rank] / before.get_chunk_count(), weights[shard] / 36.0, 0.005);
+    EXPECT_NEAR(counts_before[shard] / before.get_chunk_count(), shares[shard] / 52.0, 0.001);
+    EXPECT_NEAR(counts_after[rank] / before.get_chunk_count(), shares[shard] / 36.0, 0.005);
     const std::uint64_t first_value = after.get_shares().get_first_value(rank, 32);
     const std::uint64_t end_value = after.get_shares().get_first_value(rank + 1, 32);
-    EXPECT_NEAR(end_value - first_value, 0x1p32 * weights[shard] / 36, 1);
+    EXPECT_NEAR(end_value - first_value, 0x1p32 * shares[shard] / 36, 1);
     EXPECT_EQ(after.get_shares().find_owner(first_value, 32), rank);
     EXPECT_EQ(after.get_shares().find_owner(end_value - 1, 32), rank);
   }

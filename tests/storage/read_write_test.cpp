@@ -168,6 +168,22 @@ TEST(ReadWriteTest, DeletedJobFreesSpaceAndBecomesUnreadable) {
   EXPECT_THROW(stored.expect_readable(*cluster.open_store(0)), UnavailableError);
 }
 
+TEST(ReadWriteTest, ComputedSegmentIsLostOnlyOnceAllHoldersHaveAnswered) {
+  StorageCluster cluster(3, kOptionsWithoutTimeout);
+  const SegmentRange range{
+      cluster.open_store(0)->put_segment(make_random_bytes(100, 1), Retention::kScratch).get(), 0, 100};
+  for (const NodeId node : {0, 1, 2}) {
+    cluster.stop_node(node);
+    std::filesystem::remove_all(cluster.get_directory(node));
+  }
+  for (const NodeId node : {0, 1}) cluster.start_node(node);
+  const std::shared_ptr<JobStore> store = cluster.open_store(0);
+  auto read = std::async(std::launch::async, [&] { store->read_ranges({&range, 1}); });
+  EXPECT_EQ(read.wait_for(3s), std::future_status::timeout);
+  cluster.start_node(2);
+  EXPECT_THROW(read.get(), LostSegmentError);
+}
+
 TEST(ReadWriteTest, RejectsInvalidRangesAndRequests) {
   StorageCluster cluster(2);
   const std::shared_ptr<JobStore> store = cluster.open_store(0);

@@ -10,7 +10,8 @@
 namespace dfamin {
 namespace {
 
-constexpr FormatVersion kRecordFormat{"job record", 2, 1};  // Version 2 adds fields that have defaults.
+/// Later versions add fields that have defaults, and ignore some that only guided the scheduler.
+constexpr FormatVersion kRecordFormat{"job record", 3, 1};
 constexpr std::size_t kMaxRecoveryEntries = 64;
 constexpr std::size_t kMaxMessageLength = 400;
 
@@ -49,7 +50,15 @@ void JobRecord::add_recovery(Recovery recovery) {
   ++recovery_count;
 }
 
-void JobRecord::stall_job(const std::string& stall_reason, const std::string& interruption_cause) {
+void JobRecord::correct_recoveries(std::uint32_t discarded_round, std::uint32_t round) {
+  for (auto entry = recoveries.rbegin();
+       entry != recoveries.rend() && entry->resumed_from_round == discarded_round; ++entry)
+    entry->resumed_from_round = round;
+}
+
+void JobRecord::stall_job(const std::string& stall_reason, const std::string& interruption_cause,
+                          double retry_time) {
+  retry_at = retry_time;
   state = JobState::kStalled;
   reason = truncate_message(stall_reason);
   interruption = truncate_message(interruption_cause);
@@ -61,6 +70,27 @@ void JobRecord::end_job(JobState final_state, const std::string& final_reason) {
   reason = truncate_message(final_reason);
   plan = {};
   finished_at = get_unix_time();
+}
+
+CheckpointRef ProgressRecord::get_resume_checkpoint() const {
+  if (checkpoint.size == 0 && !fallback_checkpoints.empty()) return fallback_checkpoints.back();
+  return {checkpoint, committed_round, checkpoint_phase};
+}
+
+void ProgressRecord::record_commit(const CheckpointRef& committed, Revision epoch) {
+  const CheckpointRef previous = get_resume_checkpoint();
+  std::erase_if(fallback_checkpoints,
+                [&](const CheckpointRef& entry) { return entry.phase >= previous.phase; });
+  if (previous.segment.size != 0 && previous.phase < committed.phase)
+    fallback_checkpoints.push_back(previous);
+  checkpoint = committed.segment;
+  committed_round = committed.round;
+  checkpoint_phase = committed.phase;
+  checkpoint_epoch = epoch;
+}
+
+ProgressRecord ProgressRecord::make_next_attempt() const {
+  return {.advanced_at = advanced_at, .phase_seconds = phase_seconds};
 }
 
 std::string truncate_message(const std::string& message) {

@@ -9,6 +9,7 @@
 
 #include "api/jump_mode.h"
 #include "api/upload_types.h"
+#include "base/memory_budget.h"
 #include "checkpoint/checkpoint.h"
 #include "etcd/client/etcd_client.h"
 #include "shard/rank_shares.h"
@@ -45,10 +46,14 @@ struct Participant {
 struct EpochPlan {
   std::vector<Participant> participants;  ///< Empty if the job is not computing.
   Rank shard_count = 0;                   ///< Includes the vacant shards of lost participants.
-  std::uint64_t batch_bytes = 0;      ///< A rank's memory for one batch of records, or 0 for the defaults.
-  std::vector<Weight> shard_weights;  ///< Empty if all are full.
+  std::uint64_t batch_bytes = 0;       ///< A rank's memory for one batch of records, or 0 for the defaults.
+  std::uint64_t full_share_bytes = 0;  ///< The memory of a thread with a full share. See MemoryLayout.
+  std::vector<MemoryShare> shard_shares;  ///< Empty if all are full.
 
   std::vector<NodeId> get_node_ids() const;
+  MemoryShare get_share(const Participant& participant) const {
+    return shard_shares.empty() ? kFullShare : shard_shares.at(participant.first_shard);
+  }
   /// Returns the argument of Placement.
   std::vector<Rank> get_shard_ranks() const;
 };
@@ -85,9 +90,11 @@ struct MemoryHistory {
   std::uint32_t reduction_count = 0;  ///< How often the batches were made smaller.
   std::uint64_t exhausted_bytes = 0;  ///< The usable memory of the latest epoch that may have lacked memory.
   std::uint64_t required_bytes = 0;   ///< Less is known not to suffice.
-  /// The epochs that lost a node since `loss_checkpoint` was committed. The job may have got them killed.
-  std::uint32_t loss_count = 0;
-  SegmentRef loss_checkpoint;
+  /// Nodes with at most this much memory for a thread are left out, because one could not hold its share.
+  std::uint64_t insufficient_thread_bytes = 0;
+  TransferMode transfer_mode = TransferMode::kConcurrent;  ///< Of all nodes, while the job has an epoch.
+  std::uint32_t oom_kill_count = 0;  ///< Of the epochs in which the kernel killed a node for lack of memory.
+  Revision oom_kill_epoch = 0;       ///< The latest of them.
 };
 
 /// Changes only with the state or the epoch, so that all nodes can mirror it.
@@ -99,6 +106,7 @@ struct JobRecord {
   std::uint32_t rejection_count = 0;  ///< Of attempts that failed verification. Selects the seed.
   EpochPlan plan;
   MemoryHistory memory;
+  double retry_at = 0;               ///< Until then, a stalled job gets no epoch.
   std::string interruption;          ///< Why the last epoch ended, until the next one starts.
   std::vector<Recovery> recoveries;  ///< The latest ones.
   std::uint32_t recovery_count = 0;
@@ -123,7 +131,10 @@ struct JobRecord {
     return std::max(specification.memory_bytes, memory.required_bytes);
   }
   void add_recovery(Recovery recovery);
-  void stall_job(const std::string& stall_reason, const std::string& interruption_cause);
+  /// The latest recoveries could not resume from `discarded_round`, so the job resumes from `round`.
+  void correct_recoveries(std::uint32_t discarded_round, std::uint32_t round);
+  void stall_job(const std::string& stall_reason, const std::string& interruption_cause,
+                 double retry_time = 0);
   void end_job(JobState final_state, const std::string& final_reason = {});
 };
 
@@ -149,11 +160,27 @@ struct StepRecord {
   std::uint64_t exchange_count = 0;  ///< Since the step began, or else the round or phase.
 };
 
+struct CheckpointRef {
+  SegmentRef segment;  ///< Of size 0 for the input.
+  std::uint32_t round = 0;
+  Phase phase = Phase::kLoad;
+};
+
 /// Written by the node of rank 0 about twice a second, and watched by nobody.
 struct ProgressRecord {
+  /// Returns the checkpoint from which the next epoch resumes.
+  CheckpointRef get_resume_checkpoint() const;
+  void record_commit(const CheckpointRef& committed, Revision epoch);
+  /// Returns the record of a new attempt, which keeps only the times.
+  ProgressRecord make_next_attempt() const;
+
   SegmentRef checkpoint;  ///< Of size 0 until the attempt has committed one.
   std::uint32_t committed_round = 0;
   Revision checkpoint_epoch = 0;  ///< The epoch that committed `checkpoint`.
+  Phase checkpoint_phase = Phase::kLoad;
+  /// The last checkpoint of each earlier phase, in case a later one is lost. They may be of an earlier
+  /// attempt with the same seed.
+  std::vector<CheckpointRef> fallback_checkpoints;
 
   // The remaining fields are for display only.
   double committed_at = 0;  ///< When the engine last produced a checkpoint.
@@ -168,6 +195,13 @@ struct ProgressRecord {
 
 /// The records of one job at one etcd revision.
 struct Job {
+  /// A job that stalled on errors retries in new epochs, and runs again once one of them commits. Its record
+  /// cannot say so, because a change would end that epoch.
+  JobState get_state() const {
+    const bool has_resumed = record.state == JobState::kStalled && progress.checkpoint_epoch == revision;
+    return has_resumed ? JobState::kRunning : record.state;
+  }
+
   /// Requires that the job has started. Returns the end of the time that `progress.phase_seconds` can cover.
   double get_last_activity_time() const {
     return std::max({progress.advanced_at, record.started_at,
@@ -197,24 +231,28 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Progress, phase, round, block_count, numbering_digest,
                                                 reached_state_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochPlan, participants, shard_count, batch_bytes,
-                                                shard_weights)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemoryHistory, reduction_count, exhausted_bytes, required_bytes,
-                                   loss_count, loss_checkpoint)
+                                                full_share_bytes, shard_shares)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemoryHistory, reduction_count, exhausted_bytes,
+                                                required_bytes, insufficient_thread_bytes, transfer_mode,
+                                                oom_kill_count, oom_kill_epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointRef, segment, round, phase)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial_checkpoint, input_checksum,
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
                                                 requested_worker_count, jump_mode, priority, queue_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specification, attempt,
-                                                rejection_count, plan, memory, interruption, recoveries,
-                                                recovery_count, result, result_version, minimal_shape,
-                                                reachable_state_count, digest, created_at, submitted_at,
-                                                started_at, finished_at, excluded_nodes, requeued_seconds)
+                                                rejection_count, plan, memory, retry_at, interruption,
+                                                recoveries, recovery_count, result, result_version,
+                                                minimal_shape, reachable_state_count, digest, created_at,
+                                                submitted_at, started_at, finished_at, excluded_nodes,
+                                                requeued_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
                                                 phase_bytes_sent, slow_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, name, fraction, seconds_left, exchange_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProgressRecord, checkpoint, committed_round, checkpoint_epoch,
-                                                current, phase_seconds, blocks_by_round, usage, committed_at,
+                                                checkpoint_phase, fallback_checkpoints, current,
+                                                phase_seconds, blocks_by_round, usage, committed_at,
                                                 advanced_at, step, seconds_left)
 
 /// Returns the JSON text of `fields` with a format version.

@@ -69,8 +69,6 @@ nlohmann::json find_queue_position(const Job& job, const JobSnapshot& snapshot) 
 nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double now) {
   const JobRecord& record = job.record;
   const ProgressRecord& progress = job.progress;
-  // A job that stalled on errors retries in new epochs, and runs again once one of them commits.
-  const bool has_resumed = record.state == JobState::kStalled && progress.checkpoint_epoch == job.revision;
   const std::string& reason = record.state == JobState::kUploading ? job.upload_error : record.reason;
   const bool is_complete = record.state == JobState::kComplete;
   const bool has_started = record.started_at > 0;
@@ -84,8 +82,8 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
       {"name", job.name},
       {"job_id", job.id},
       {"revision", std::max(job.revision, job.progress_revision)},
-      {"state", get_state_name(has_resumed ? JobState::kRunning : record.state)},
-      {"reason", include_if(!reason.empty() && !has_resumed, reason)},
+      {"state", get_state_name(job.get_state())},
+      {"reason", include_if(!reason.empty() && job.get_state() == record.state, reason)},
       {"refused_input", include_if(!job.refused_input.empty(), job.refused_input)},
       {"priority", record.specification.priority},
       {"queue_position", find_queue_position(job, snapshot)},

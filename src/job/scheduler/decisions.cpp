@@ -21,51 +21,54 @@ constexpr int kMaxInternalErrorCount = 5;
 
 constexpr std::uint32_t kMaxBatchReductionCount = 3;
 
-/// Nodes that fail together can cause this many recoveries from one checkpoint.
-constexpr std::uint32_t kToleratedLossCount = 3;
-constexpr double kLossRetryFactor = 4;
-constexpr double kMaxLossRetrySeconds = 3600;
-/// A job may have got the previous coordinator killed too. But an operator may have restarted the nodes with
-/// a lower limit, and should not wait for long.
-constexpr double kMaxInheritedRetrySeconds = 300;
+/// A segment that was missing once may be of an epoch's uncommitted work, or have been moving between nodes.
+constexpr int kMaxLostSegmentCount = 2;
 
-double get_loss_retry_seconds(const MemoryHistory& history) {
-  if (history.loss_count <= kToleratedLossCount) return 0;
-  return std::min(std::pow(kLossRetryFactor, history.loss_count - kToleratedLossCount), kMaxLossRetrySeconds);
+constexpr double kOomKillRetryFactor = 4;
+constexpr double kMaxRetrySeconds = 60;
+
+void pause_job(FaultResponse& response, const std::string& reason, const std::string& cause, double seconds,
+               double now, double unix_time) {
+  response.retry.retry_time = now + seconds;
+  response.record.stall_job(reason, cause, unix_time + seconds);
 }
 
-void ask_for_more_memory(JobRecord& record, const ClusterView& view) {
-  record.memory.exhausted_bytes = get_usable_memory(view, record.plan.get_node_ids());
-  record.memory.reduction_count = std::min(record.memory.reduction_count + 1, kMaxBatchReductionCount);
+void ask_for_more_memory(MemoryHistory& memory, std::uint64_t exhausted_bytes) {
+  memory.exhausted_bytes = exhausted_bytes;
+  memory.reduction_count = std::min(memory.reduction_count + 1, kMaxBatchReductionCount);
+  memory.transfer_mode = std::max(memory.transfer_mode, TransferMode::kSerial);
 }
 
+/// Returns the usable memory of the cluster's nodes, healthy or not, whose threads have over `thread_bytes`.
+std::uint64_t get_memory_of_larger_nodes(const ClusterView& view, std::uint64_t thread_bytes) {
+  std::vector<NodeId> node_ids = list_member_ids(view);
+  std::erase_if(node_ids,
+                [&](NodeId node_id) { return get_thread_memory(view.nodes.at(node_id)) <= thread_bytes; });
+  return get_usable_memory(view, node_ids);
+}
+
+/// Applies the first remedy that is left.
 void respond_to_shortage(JobRecord& record, const Fault& fault, const ClusterView& view) {
-  const bool had_smallest_batches = record.memory.reduction_count == kMaxBatchReductionCount;
-  ask_for_more_memory(record, view);
+  MemoryHistory& memory = record.memory;
+  const bool had_smallest_batches = memory.reduction_count == kMaxBatchReductionCount;
+  ask_for_more_memory(memory, get_plan_memory(record.plan, view));
   if (!had_smallest_batches) return;
-  record.memory.required_bytes = record.memory.exhausted_bytes + 1;
-  const std::vector<NodeId> workers = record.plan.get_node_ids();
-  const bool had_all_nodes = std::ranges::all_of(view.nodes, [&](const auto& entry) {
-    return entry.second.removed || std::ranges::count(workers, entry.first) > 0;
-  });
-  if (!had_all_nodes) return;
+  if (std::exchange(memory.transfer_mode, TransferMode::kPaused) != TransferMode::kPaused ||
+      fault.kind == FaultKind::kMemoryContention)
+    return;
+  // A rank has buffers that do not shrink with its share.
+  const std::uint64_t thread_bytes = get_thread_memory(view.nodes.at(fault.reporter));
+  if (get_memory_of_larger_nodes(view, thread_bytes + thread_bytes / kFullShare) >=
+      record.specification.memory_bytes) {
+    memory.insufficient_thread_bytes = thread_bytes;
+    memory.required_bytes = 0;
+    return;
+  }
+  memory.required_bytes = memory.exhausted_bytes + 1;
+  if (get_memory_of_larger_nodes(view, memory.insufficient_thread_bytes) >= memory.required_bytes) return;
   record.end_job(JobState::kFailed,
                  fmt::format("job does not fit: it needs more than the cluster's {} of usable memory; {}",
-                             format_bytes(record.memory.exhausted_bytes), fault.cause));
-}
-
-/// Returns the seconds for which the job stalls.
-double respond_to_loss(JobRecord& record, const Fault& fault, const ClusterView& view) {
-  const std::uint32_t loss_count = ++record.memory.loss_count;
-  const double seconds = get_loss_retry_seconds(record.memory);
-  if (seconds == 0) return 0;
-  ask_for_more_memory(record, view);
-  record.stall_job(
-      fmt::format("lost nodes {} times without progress, and pauses for {}; if they were killed for "
-                  "lack of memory, lower their memory_limit_mib: {}",
-                  loss_count, format_duration(seconds), fault.cause),
-      fault.cause);
-  return seconds;
+                             format_bytes(memory.exhausted_bytes), fault.cause));
 }
 
 }  // namespace
@@ -80,14 +83,15 @@ StartupState advance_startup(StartupState state, const ClusterView& view, double
           healthy_count > 0 && (is_complete || now > state.last_join_time + kJoinPauseSeconds)};
 }
 
-RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now) {
+RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now,
+                                double unix_time) {
   RetryStates states;
   for (const auto& [name, job] : snapshot.jobs) {
-    const double seconds =
-        job->record.state == JobState::kStalled ? get_loss_retry_seconds(job->record.memory) : 0;
-    states[job->id] = retries.contains(job->id)
-                          ? retries.at(job->id)
-                          : RetryState{.retry_time = now + std::min(seconds, kMaxInheritedRetrySeconds)};
+    if (job->record.state != JobState::kRunning && job->record.state != JobState::kStalled) continue;
+    // The limit is for a clock that differs from that of the previous coordinator.
+    const double seconds = std::clamp(job->record.retry_at - unix_time, 0.0, kMaxRetrySeconds);
+    states[job->id] =
+        retries.contains(job->id) ? retries.at(job->id) : RetryState{.retry_time = now + seconds};
   }
   return states;
 }
@@ -128,24 +132,60 @@ JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name) 
 }
 
 FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, const ClusterView& view,
-                               double now) {
-  JobRecord record = job.record;
-  if (retry.checkpoint != job.progress.checkpoint) retry = {job.progress.checkpoint};
-  if (std::exchange(record.memory.loss_checkpoint, job.progress.checkpoint) != job.progress.checkpoint)
-    record.memory.loss_count = 0;
+                               double now, double unix_time) {
+  const SegmentRef checkpoint = job.progress.get_resume_checkpoint().segment;
+  if (retry.checkpoint != checkpoint) retry = {checkpoint};
   if (fault.kind == FaultKind::kInternalError) ++retry.internal_error_count;
+  if (fault.kind == FaultKind::kLostSegment) ++retry.lost_segment_count;
   const bool is_error = fault.kind == FaultKind::kTransientError || fault.kind == FaultKind::kInternalError;
-  if (fault.kind == FaultKind::kMemoryShortage) {
-    respond_to_shortage(record, fault, view);
-  } else if (fault.kind == FaultKind::kLost) {
-    retry.retry_time = now + respond_to_loss(record, fault, view);
+  if (is_error) ++retry.error_count;
+
+  FaultResponse response{job.record, retry};
+  if (fault.kind == FaultKind::kMemoryShortage || fault.kind == FaultKind::kMemoryContention) {
+    respond_to_shortage(response.record, fault, view);
+  } else if (fault.kind == FaultKind::kLostSegment && retry.lost_segment_count >= kMaxLostSegmentCount) {
+    response.record.stall_job(fault.cause, fault.cause);
+    response.retry = {};
+    response.discards_checkpoint = true;
   } else if (retry.internal_error_count >= kMaxInternalErrorCount) {
-    record.end_job(JobState::kFailed, fault.cause);
-  } else if (is_error && ++retry.error_count > 1) {
-    retry.retry_time = now + std::min(std::ldexp(0.5, retry.error_count), kMaxErrorRetrySeconds);
-    record.stall_job(fault.cause, fault.cause);
+    response.record.end_job(JobState::kFailed, fault.cause);
+  } else if (is_error && retry.error_count > 1) {
+    pause_job(response, fault.cause, fault.cause,
+              std::min(std::ldexp(0.5, retry.error_count), kMaxErrorRetrySeconds), now, unix_time);
   }
-  return {record, retry};
+  return response;
+}
+
+Job discard_lost_checkpoint(Job job) {
+  const CheckpointRef lost = job.progress.get_resume_checkpoint();
+  std::vector<CheckpointRef> fallbacks = job.progress.fallback_checkpoints;
+  std::erase_if(fallbacks, [&](const CheckpointRef& fallback) { return fallback.segment == lost.segment; });
+  if (job.progress.checkpoint.size != 0) ++job.record.attempt;
+  job.progress = job.progress.make_next_attempt();
+  job.progress.fallback_checkpoints = std::move(fallbacks);
+  job.record.correct_recoveries(lost.round, job.progress.get_resume_checkpoint().round);
+  return job;
+}
+
+std::optional<FaultResponse> respond_to_oom_kill(const Job& job, RetryState retry, const Probes& probes,
+                                                 std::uint64_t plan_bytes, double now, double unix_time) {
+  FaultResponse response{job.record, retry};
+  MemoryHistory& memory = response.record.memory;
+  std::string cause;
+  for (const auto& [node_id, report] : probes) {
+    const OomKill kill = report ? report->oom_kill.value_or(OomKill{}) : OomKill{};
+    if (kill.job_id != job.id || kill.epoch <= memory.oom_kill_epoch) continue;
+    memory.oom_kill_epoch = kill.epoch;
+    cause = fmt::format("the kernel killed node {} for lack of memory", node_id);
+  }
+  if (cause.empty()) return std::nullopt;
+  ask_for_more_memory(memory, plan_bytes);
+  const double seconds = std::min(std::pow(kOomKillRetryFactor, memory.oom_kill_count++), kMaxRetrySeconds);
+  pause_job(
+      response,
+      fmt::format("{}: lower its memory_limit_mib; the job pauses for {}", cause, format_duration(seconds)),
+      cause, seconds, now, unix_time);
+  return response;
 }
 
 std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
@@ -179,17 +219,19 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
   JobRecord record = job.record;
   record.plan = std::move(plan);
   record.interruption.clear();
+  record.retry_at = 0;
   if (record.started_at == 0) {
     record.started_at = unix_time;
   } else if (record.state == JobState::kQueued) {
     record.requeued_seconds += std::max(0.0, unix_time - job.get_last_activity_time());
   }
-  if (retry.error_count < 2) {  // Otherwise it stays stalled until the new epoch commits.
+  // A job that stalled on errors stays stalled until the new epoch commits.
+  if (record.state != JobState::kStalled || retry.error_count < 2) {
     record.state = JobState::kRunning;
     record.reason.clear();
   }
   if (!interruption.empty()) {
-    record.add_recovery({job.progress.committed_round,
+    record.add_recovery({job.progress.get_resume_checkpoint().round,
                          std::string(get_phase_name(job.progress.current.phase)), interruption, unix_time});
   }
   return record;

@@ -21,13 +21,15 @@ struct RetryState {
   SegmentRef checkpoint;
   int error_count = 0;
   int internal_error_count = 0;
+  int lost_segment_count = 0;
   double retry_time = 0;
 };
 using RetryStates = std::map<JobId, RetryState>;
 
-/// Returns a state for each job of `snapshot`: that in `retries`, or else the one with which a new
-/// coordinator starts.
-RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now);
+/// Returns a state for each running or stalled job of `snapshot`: that in `retries`, or else the one with
+/// which a new coordinator continues the pause in its record.
+RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now,
+                                double unix_time);
 
 /// Returns the queued or stalled job that gets the next epoch, or null.
 const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now);
@@ -44,16 +46,27 @@ JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name);
 struct FaultResponse {
   JobRecord record;  ///< If it still has an epoch, a new one replaces that at once.
   RetryState retry;
+  bool discards_checkpoint = false;  ///< See discard_lost_checkpoint.
 };
 
-/// After a memory shortage the job gets smaller batches and more nodes. It fails only if the smallest batches
-/// do not fit on all nodes of the cluster, so that lost nodes never fail it. A job that loses nodes again and
-/// again without a commit may be getting them killed: it gets the same remedy, and ever longer pauses.
+/// After a memory shortage the job gets smaller batches and more nodes, and transfers slow down. It fails
+/// only if the smallest batches do not fit on all nodes of the cluster while transfers are paused, so that
+/// neither lost nodes nor other clients fail it.
 FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, const ClusterView& view,
-                               double now);
+                               double now, double unix_time);
+
+/// Returns `job` without the checkpoint from which it would resume. If that undoes commits, it is in a new
+/// attempt with the same seed.
+Job discard_lost_checkpoint(Job job);
 
 /// The probes before an epoch. A node that did not answer has no report.
 using Probes = std::map<NodeId, std::optional<WorkerReport>>;
+
+/// Returns nothing unless one of `probes` shows that the kernel has killed a node of `job` for lack of
+/// memory. The job then gets more memory than `plan_bytes` and smaller batches, after a pause that grows with
+/// each kill.
+std::optional<FaultResponse> respond_to_oom_kill(const Job& job, RetryState retry, const Probes& probes,
+                                                 std::uint64_t plan_bytes, double now, double unix_time);
 
 /// Returns the healthy nodes that have not failed a probe. Leaves out those that are not `eligible_nodes` or
 /// decline work, unless the job needs their memory.

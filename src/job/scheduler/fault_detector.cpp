@@ -52,6 +52,21 @@ std::string describe_nodes(std::span<const NodeId> node_ids) {
                      listed.size() < node_ids.size() ? ", ..." : "");
 }
 
+FaultKind get_fault_kind(ErrorKind kind) {
+  switch (kind) {
+    case ErrorKind::kTransient:
+      return FaultKind::kTransientError;
+    case ErrorKind::kMemoryShortage:
+      return FaultKind::kMemoryShortage;
+    case ErrorKind::kMemoryContention:
+      return FaultKind::kMemoryContention;
+    case ErrorKind::kLostSegment:
+      return FaultKind::kLostSegment;
+    default:
+      return FaultKind::kInternalError;
+  }
+}
+
 }  // namespace
 
 FaultDetector::FaultDetector(Revision epoch, const EpochPlan& plan, double poll_interval_seconds)
@@ -184,10 +199,11 @@ std::optional<Fault> FaultDetector::detect_error() const {
   for (const auto& [node_id, member] : members_) {
     const EpochError& error = member.report.error;
     if (error.message.empty()) continue;
-    const std::string cause = fmt::format("node {}: {}", node_id, error.message);
-    if (error.exceeds_memory_limit) return Fault{FaultKind::kMemoryShortage, {}, cause};
-    return error.is_transient ? Fault{FaultKind::kTransientError, {node_id}, cause}
-                              : Fault{FaultKind::kInternalError, {}, cause};
+    Fault fault{.kind = get_fault_kind(error.kind),
+                .cause = fmt::format("node {}: {}", node_id, error.message),
+                .reporter = node_id};
+    if (error.kind == ErrorKind::kTransient) fault.suspects = {node_id};
+    return fault;
   }
   return std::nullopt;
 }

@@ -11,14 +11,17 @@
 namespace dfamin {
 
 enum class FaultKind : std::uint8_t {
-  kLost,            ///< The process has ended, or is silent and has lost its lease.
-  kUnreachable,     ///< The node holds its lease but does not answer the coordinator.
-  kPartitioned,     ///< Many nodes, but a minority, fell silent together.
-  kCutOff,          ///< The node lacks a link to another participant or to etcd.
-  kSlow,            ///< The node is slow or flaps. The epoch could finish, but much later.
-  kTransientError,  ///< See EpochError.
+  kLost,         ///< The process has ended, or is silent and has lost its lease.
+  kUnreachable,  ///< The node holds its lease but does not answer the coordinator.
+  kPartitioned,  ///< Many nodes, but a minority, fell silent together.
+  kCutOff,       ///< The node lacks a link to another participant or to etcd.
+  kSlow,         ///< The node is slow or flaps. The epoch could finish, but much later.
+  // See ErrorKind.
+  kTransientError,
   kInternalError,
-  kMemoryShortage,  ///< The epoch would exceed the memory_limit_mib of a node.
+  kMemoryShortage,
+  kMemoryContention,
+  kLostSegment,
 };
 
 struct Fault {
@@ -27,6 +30,7 @@ struct Fault {
   std::string cause;
   /// Of a broken link, whose first end is the only suspect.
   std::optional<NodeId> other_end;
+  NodeId reporter = 0;  ///< Of an error.
 };
 
 class FaultDetector {

@@ -5,7 +5,7 @@
 #include "cluster/membership/eviction.h"
 #include "job/records/job_table.h"
 #include "job/scheduler/link_survey.h"
-#include "job/scheduler/weighting.h"
+#include "job/scheduler/planning.h"
 
 namespace dfamin {
 namespace {
@@ -29,7 +29,7 @@ void Scheduler::schedule_jobs() {
   if (!startup_.has_started || !update_term(*view)) return;
   const auto snapshot = node_.mirror.get_snapshot();
   if (snapshot->revision < term_.required_mirror_revision) return;
-  term_.retries = update_retry_states(*snapshot, term_.retries, get_clock_seconds());
+  term_.retries = update_retry_states(*snapshot, term_.retries, get_clock_seconds(), get_unix_time());
   if (const Job* job = snapshot->find_job_with_epoch()) {
     if (!term_.monitor || term_.monitor->get_epoch() != job->revision) {
       term_.monitor = std::make_unique<EpochMonitor>(node_.transport, *job);
@@ -84,11 +84,26 @@ void Scheduler::supervise_epoch(const Job& mirrored_job, const ClusterView& view
   if (fault->kind == FaultKind::kSlow && !plan_epoch(job->record, view, select_eligible_nodes(view))) return;
 
   RetryState& retry = term_.retries[job->id];
-  FaultResponse response = respond_to_fault(*job, retry, *fault, view, get_clock_seconds());
+  FaultResponse response = respond_to_fault(*job, retry, *fault, view, get_clock_seconds(), get_unix_time());
   retry = response.retry;
   job->record = std::move(response.record);
+  if (response.discards_checkpoint) return discard_checkpoint(*job);
   if (job->record.has_epoch()) return start_epoch(*job, truncate_message(fault->cause));
   write_record(*job, [&] { return job->record; });
+}
+
+void Scheduler::discard_checkpoint(Job job) {
+  const SegmentRef lost = job.progress.get_resume_checkpoint().segment;
+  UpdateOutcome outcome = UpdateOutcome::kProgressChanged;
+  while (outcome == UpdateOutcome::kProgressChanged && job.progress.get_resume_checkpoint().segment == lost) {
+    Job next = discard_lost_checkpoint(job);
+    outcome = update_job(node_.etcd, job,
+                         {std::move(next.record), std::move(next.progress), {term_.coordinator.get_fence()}});
+  }
+  if (outcome != UpdateOutcome::kApplied) return;
+  term_.required_mirror_revision = job.revision;
+  spdlog::warn("event=checkpoint_discarded job={} attempt={} error=\"{}\"", job.name, job.record.attempt,
+               job.record.reason);
 }
 
 std::vector<NodeId> Scheduler::exclude_suspects(const Fault& fault, const EpochPlan& plan) {
@@ -108,7 +123,8 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
                                         select_eligible_nodes(*node_.membership.get_view()).size()) {
     term_.exclusions.clear_exclusions(get_clock_seconds());
   }
-  std::optional<EpochPlan> plan = plan_on_reachable_nodes(job);
+  Probes probes;
+  const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job, probes);
   const auto view = node_.membership.get_view();
   RetryState& retry = term_.retries[job.id];
   if (term_.exclusions.is_majority_unreachable(*view, get_clock_seconds())) {
@@ -116,12 +132,12 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
     worker_.decline_work(kResignationDuration);
     return node_.membership.resign_coordinator(kResignationDuration);
   }
-  // In a recovery the nodes are still busy, and the survivors keep their weights.
-  if (plan && !job.record.has_epoch()) {
-    assign_weights(*plan, measure_speeds(node_.transport, *plan, job.record.specification.shape));
-    drop_unaffordable_weights(*plan, job.record, *view);
-  }
   if (plan) {
+    if (const auto response = respond_to_oom_kill(job, retry, probes, get_plan_memory(*plan, *view),
+                                                  get_clock_seconds(), get_unix_time())) {
+      retry = response->retry;
+      return write_record(job, [&] { return response->record; });
+    }
     job.record.excluded_nodes = list_excluded_nodes(job, *plan, *view, select_eligible_nodes(*view));
     return write_record(job, [&] { return begin_epoch(job, *plan, retry, interruption, get_unix_time()); });
   }
@@ -135,9 +151,8 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
   task_.request_run();
 }
 
-std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job) {
+std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job, Probes& probes) {
   std::map<NodeId, WorkerReport> reports;
-  Probes probes;
   for (;;) {
     const auto view = node_.membership.get_view();
     const std::set<NodeId> candidates =

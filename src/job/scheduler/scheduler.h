@@ -32,6 +32,8 @@ class Scheduler {
   bool update_term(const ClusterView& view);
   void preempt_job(Job job, const Job& urgent_job);
   void supervise_epoch(const Job& mirrored_job, const ClusterView& view);
+  /// Writes the record of `job`, and drops its checkpoint unless it has just committed another.
+  void discard_checkpoint(Job job);
   /// Returns the excluded nodes.
   std::vector<NodeId> exclude_suspects(const Fault& fault, const EpochPlan& plan);
   std::set<NodeId> select_eligible_nodes(const ClusterView& view) const {
@@ -39,7 +41,8 @@ class Scheduler {
   }
   /// Stalls the job if the nodes lack memory. `interruption` is the cause of the recovery, or empty.
   void start_epoch(Job job, const std::string& interruption);
-  std::optional<EpochPlan> plan_on_reachable_nodes(const Job& job);
+  /// Adds the nodes that it has asked to `probes`.
+  std::optional<EpochPlan> plan_on_reachable_nodes(const Job& job, Probes& probes);
   /// Writes the result of `make_record`, which may be called again when `job.progress` has advanced. Does
   /// nothing if the record was changed by someone else or the term has ended.
   void write_record(Job& job, const std::function<JobRecord()>& make_record);

@@ -37,6 +37,7 @@ Committer::Committer(EtcdClient& etcd, SegmentStore& store, const Job& job)
       store_(store),
       name_(job.name),
       epoch_record_(job.record),
+      resumed_round_(job.progress.get_resume_checkpoint().round),
       pending_{job.progress},
       job_(job),
       checkpoint_writer_(store, Retention::kScratch),
@@ -118,6 +119,7 @@ void Committer::discard_checkpoint(const UnsupportedVersionError& error) {
   spdlog::warn("event=checkpoint_discarded job={} attempt={} error=\"{}\"", name_, record.attempt,
                error.what());
   record.rejection_count = 0;
+  record.correct_recoveries(resumed_round_, 0);
   end_attempt(std::move(record));
 }
 
@@ -137,17 +139,11 @@ void Committer::end_attempt(JobRecord record) {
 EpochError Committer::get_error() const {
   const std::lock_guard lock(mutex_);
   if (get_clock_seconds() < publish_time_ + kWriteFailureTimeoutSeconds) return {};
-  return {write_error_, /*is_transient=*/true};
+  return {write_error_, ErrorKind::kTransient};
 }
 
 void Committer::set_usage(UsageSummary usage) {
-  const EpochPlan& plan = epoch_record_.plan;
-  usage.workers = plan.get_node_ids();
-  for (const Participant& participant : plan.participants) {
-    if (!plan.shard_weights.empty() && plan.shard_weights.at(participant.first_shard) < kFullWeight &&
-        std::ranges::count(usage.slow_nodes, participant.node) == 0)
-      usage.slow_nodes.push_back(participant.node);
-  }
+  usage.workers = epoch_record_.plan.get_node_ids();
   pending_.progress.usage = std::move(usage);
 }
 
@@ -175,26 +171,22 @@ void Committer::publish_if_due() {
 void Committer::write_records(PendingWrite write) {
   if (write.checkpoint && write.checkpoint != stored_checkpoint_) {
     const Checkpoint& checkpoint = *write.checkpoint;
-    stored_segment_ = write.final_record
-                          ? write_result_manifest(
-                                store_, {checkpoint.digest, checkpoint.row_index, checkpoint.state_map_index})
-                          : checkpoint_writer_.write_slices(encode_checkpoint(checkpoint));
+    const SegmentRef segment = write.final_record
+                                   ? write_result_manifest(store_, {checkpoint.digest, checkpoint.row_index,
+                                                                    checkpoint.state_map_index})
+                                   : checkpoint_writer_.write_slices(encode_checkpoint(checkpoint));
     stored_checkpoint_ = write.checkpoint;
+    const Progress committed = checkpoint.get_reported_progress();
+    const std::lock_guard lock(mutex_);
+    pending_.progress.record_commit({segment, committed.round, committed.phase}, job_.revision);
+    write.progress = pending_.progress;
   }
-  ProgressRecord progress = std::move(write.progress);
   if (write.final_record && write.final_record->attempt != epoch_record_.attempt) {
-    ProgressRecord times;
-    times.advanced_at = progress.advanced_at;
-    times.phase_seconds = progress.phase_seconds;
-    progress = std::move(times);
-  } else if (stored_checkpoint_) {
-    progress.checkpoint = stored_segment_;
-    progress.committed_round = stored_checkpoint_->get_reported_progress().round;
-    progress.checkpoint_epoch = job_.revision;
-    if (write.final_record && write.final_record->state == JobState::kComplete)
-      write.final_record->result = stored_segment_;
+    write.progress = write.progress.make_next_attempt();
+  } else if (write.final_record && write.final_record->state == JobState::kComplete) {
+    write.final_record->result = write.progress.checkpoint;
   }
-  const UpdateOutcome outcome = update_job(etcd_, job_, {write.final_record, std::move(progress)});
+  const UpdateOutcome outcome = update_job(etcd_, job_, {write.final_record, std::move(write.progress)});
   if (outcome == UpdateOutcome::kFenced) {
     spdlog::info("event=commit_fenced job={} epoch={}", name_, job_.revision);
     is_epoch_over_ = true;

@@ -41,7 +41,7 @@ class Committer {
 
  private:
   struct PendingWrite {
-    ProgressRecord progress;  ///< Names the checkpoint from which the epoch resumed.
+    ProgressRecord progress;  ///< Names the latest checkpoint that is stored.
     std::shared_ptr<const Checkpoint> checkpoint;
     std::optional<JobRecord> final_record;
   };
@@ -58,6 +58,7 @@ class Committer {
   SegmentStore& store_;
   const std::string name_;
   const JobRecord epoch_record_;
+  const std::uint32_t resumed_round_;
 
   mutable std::mutex mutex_;  ///< Guards this group of members.
   PendingWrite pending_;
@@ -70,7 +71,6 @@ class Committer {
   Job job_;
   SliceWriter checkpoint_writer_;
   std::shared_ptr<const Checkpoint> stored_checkpoint_;
-  SegmentRef stored_segment_;
   bool is_epoch_over_ = false;
 
   PeriodicTask task_;

@@ -1,13 +1,40 @@
 #include "job/worker/epoch_run.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include "base/memory_budget.h"
 #include "collective/collectives.h"
+#include "config/node_files.h"
 #include "engine/resources.h"
 #include "job/records/manifests.h"
 #include "job/scheduler/planning.h"
-#include "job/worker/speed_probe.h"
 
 namespace dfamin {
+namespace {
+
+/// Leases, etcd and the transport get the processor first, so that a busy node is not taken for a dead one.
+void lower_thread_priority() {
+  constexpr int kRankNiceIncrement = 5;
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kRankNiceIncrement);
+}
+
+ErrorKind classify_error(const std::exception& error) {
+  if (dynamic_cast<const LostSegmentError*>(&error) != nullptr) return ErrorKind::kLostSegment;
+  const bool is_transient = dynamic_cast<const UnavailableError*>(&error) != nullptr ||
+                            dynamic_cast<const UnsupportedVersionError*>(&error) != nullptr ||
+                            dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
+                            dynamic_cast<const std::system_error*>(&error) != nullptr;
+  return is_transient ? ErrorKind::kTransient : ErrorKind::kInternal;
+}
+
+ErrorKind classify_shortage(const MemoryShortage& shortage, const ScratchSpace& scratch_space) {
+  // A refusal by the kernel or by the disk says nothing about whether the job fits the cluster.
+  if (shortage.limit_bytes == 0 || scratch_space.has_refused_write()) return ErrorKind::kTransient;
+  return shortage.had_transfers ? ErrorKind::kMemoryContention : ErrorKind::kMemoryShortage;
+}
+
+}  // namespace
 
 class EpochRun::RankSink : public ProgressSink {
  public:
@@ -42,9 +69,10 @@ EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, Atte
     : node_(node),
       job_(std::move(job)),
       attempt_(attempt),
+      oom_kill_marker_(NodeFiles(node.config).oom_kill_marker, {job_.id, job_.revision}),
       scratch_space_(scratch_space),
       placement_(job_.record.specification.shape, job_.record.plan.get_shard_ranks(),
-                 job_.record.plan.shard_weights),
+                 job_.record.plan.shard_shares),
       store_(node.storage.open_store(job_.id)),
       health_probe_(node.transport, job_.record.plan.get_node_ids(),
                     node.membership.get_view()->get_healthy_node_ids()) {
@@ -74,11 +102,9 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
 
   const std::lock_guard lock(mutex_);
   report.error = error_.message.empty() && committer_ ? committer_->get_error() : error_;
-  // A shortage on any thread is the cause of whatever error followed it. Without a scratch disk, it
-  // says nothing about whether the job fits.
+  // A shortage on any thread is the cause of whatever error followed it.
   if (const std::optional<MemoryShortage> shortage = get_process_budget().get_shortage())
-    report.error = {describe_shortage(*shortage), /*is_transient=*/true,
-                    shortage->limit_bytes != 0 && !scratch_space_.has_refused_write()};
+    report.error = {describe_shortage(*shortage), classify_shortage(*shortage, scratch_space_)};
   if (committer_) committer_->report_usage(request.usage, progress.operation_count);
 }
 
@@ -102,6 +128,8 @@ void EpochRun::start_ranks(GroupRegistry& groups) {
         *group_);
   }
   if (attempt_.has_damaged_scratch.exchange(false)) attempt_.caches.clear();
+  const std::uint32_t reduction_count = job_.record.memory.reduction_count;
+  if (std::exchange(attempt_.reduction_count, reduction_count) != reduction_count) attempt_.caches.clear();
   attempt_.caches.resize(rank_count);
   for (Rank index = 0; index < rank_count; ++index) {
     if (!attempt_.caches[index]) attempt_.caches[index] = create_shard_cache();
@@ -120,8 +148,9 @@ void EpochRun::run_rank(Rank local_index) {
   std::optional<TracingCommunicator> tracer;
   if (trace_) tracer.emplace(communicator, *trace_, sink.get_progress());
   Shard shard(tracer ? *tracer : communicator, *store_, placement_, get_cluster_profile(communicator));
-  shard.memory = {get_job_memory(node_.config.memory_limit_bytes) / group_->get_local_rank_count(),
-                  &scratch_space_};
+  shard.memory = {
+      get_memory_budget(job_.record, node_.config.memory_limit_bytes) / group_->get_local_rank_count(),
+      &scratch_space_};
   if (is_root) shard.report_step = std::bind_front(&Committer::report_step, committer_.get());
   RefineOptions options{.seed = job_.record.rejection_count + 1,
                         .jump_mode = job_.record.specification.jump_mode};
@@ -153,12 +182,13 @@ std::optional<Checkpoint> EpochRun::start_committer() {
     const std::lock_guard lock(mutex_);
     committer_ = std::make_unique<Committer>(node_.etcd, *store_, *job);
   }
-  if (job->progress.checkpoint.size == 0) {
+  const SegmentRef checkpoint = job->progress.get_resume_checkpoint().segment;
+  if (checkpoint.size == 0) {
     InputManifest input = read_input_manifest(*store_, job->record.specification.initial_checkpoint);
     return Checkpoint{.input = std::move(input.automaton), .input_checksum = input.checksum};
   }
   try {
-    return decode_checkpoint(read_slices(*store_, job->progress.checkpoint));
+    return decode_checkpoint(read_slices(*store_, checkpoint));
   } catch (const UnsupportedVersionError& error) {
     committer_->discard_checkpoint(error);
     return std::nullopt;
@@ -169,14 +199,10 @@ void EpochRun::catch_errors(const std::function<void()>& function) {
   try {
     function();
   } catch (const AbortedError& error) {
-    abort_ranks({error.what(), /*is_transient=*/true});
+    abort_ranks({error.what(), ErrorKind::kTransient});
   } catch (const std::exception& error) {
     spdlog::error("event=rank_failed job={} epoch={} error=\"{}\"", job_.name, job_.revision, error.what());
-    const bool is_transient = dynamic_cast<const UnavailableError*>(&error) != nullptr ||
-                              dynamic_cast<const UnsupportedVersionError*>(&error) != nullptr ||
-                              dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
-                              dynamic_cast<const std::system_error*>(&error) != nullptr;
-    abort_ranks({error.what(), is_transient});
+    abort_ranks({error.what(), classify_error(error)});
   }
 }
 

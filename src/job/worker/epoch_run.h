@@ -8,6 +8,7 @@
 #include "job/worker/collective_trace.h"
 #include "job/worker/committer.h"
 #include "job/worker/health_probe.h"
+#include "job/worker/oom_kill_marker.h"
 
 namespace dfamin {
 
@@ -15,6 +16,7 @@ namespace dfamin {
 struct AttemptState {
   JobId job_id = 0;
   std::uint32_t attempt = 0;
+  std::uint32_t reduction_count = 0;  ///< See MemoryHistory. `caches` were built for its budget.
   std::vector<std::shared_ptr<ShardCache>> caches;  ///< By local rank.
   std::atomic<bool> has_damaged_scratch = false;    ///< The next epoch trusts none of `caches`.
   UsageMeter usage_meter;
@@ -50,6 +52,7 @@ class EpochRun {
   NodeContext node_;
   const Job job_;
   AttemptState& attempt_;
+  const OomKillMarker oom_kill_marker_;
   ScratchSpace& scratch_space_;
   const Placement placement_;
   const std::shared_ptr<JobStore> store_;

@@ -1,5 +1,6 @@
 #include "job/worker/worker.h"
 
+#include "config/node_files.h"
 #include "job/scheduler/link_survey.h"
 
 namespace dfamin {
@@ -7,6 +8,7 @@ namespace dfamin {
 Worker::Worker(const NodeContext& node, GroupRegistry& groups)
     : node_(node),
       groups_(groups),
+      oom_kill_(take_oom_kill(NodeFiles(node.config).oom_kill_marker)),
       task_("worker", std::chrono::seconds(1), [this] { follow_epoch(); }),
       subscription_(node.mirror.subscribe([this](const JobSnapshot&) { task_.request_run(); })) {
   register_survey_handlers(node_.transport);
@@ -28,6 +30,9 @@ void Worker::follow_epoch() {
 
   const auto snapshot = node_.mirror.get_snapshot();
   const Job* job = snapshot->find_job_with_epoch();
+  // Also on a node that does not compute, whose transfers send fragments to those that do.
+  get_process_budget().set_transfer_mode(job == nullptr ? TransferMode::kConcurrent
+                                                        : job->record.memory.transfer_mode);
   if (job == nullptr || !is_participant(*job)) return attempt_.reset();
   if (!attempt_ || attempt_->job_id != job->id || attempt_->attempt != job->record.attempt) {
     attempt_.emplace();
@@ -52,6 +57,7 @@ WorkerReport Worker::make_report(const ReportRequest& request) const {
   if (request.epoch == 0) {
     report.declines_work = node_.storage.get_status().is_disk_full || Clock::now() < decline_deadline_.load();
     report.stalled_peers = node_.transport.list_stalled_peers();
+    report.oom_kill = oom_kill_;
   }
   const std::lock_guard lock(mutex_);
   if (run_ && run_->get_epoch() == request.epoch) run_->complete_report(request, report);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "job/worker/epoch_run.h"
-#include "job/worker/speed_probe.h"
 
 namespace dfamin {
 
@@ -21,7 +20,7 @@ class Worker {
 
   NodeContext node_;
   GroupRegistry& groups_;
-  SpeedProbe speed_probe_{node_.transport, node_.config.thread_count};
+  const std::optional<OomKill> oom_kill_;
   std::atomic<Clock::time_point> decline_deadline_{};
   ScratchSpace scratch_space_{node_.config.data_directory / "scratch"};
   std::optional<AttemptState> attempt_;  ///< Only `task_` and `run_` use it.

@@ -14,20 +14,11 @@ inline constexpr MethodId kPingMethod = 300;          ///< Empty request and rep
 inline constexpr MethodId kWorkerReportMethod = 301;  ///< ReportRequest to WorkerReport.
 inline constexpr MethodId kNodeStatusMethod = 302;    ///< Empty request to NodeStatus.
 inline constexpr MethodId kSurveyMethod = 303;        ///< Node IDs to the unreachable ones among them.
-inline constexpr MethodId kSpeedMethod = 304;         ///< SpeedRequest to a number. See SpeedProbe.
-
-/// The default period of a cgroup's processor quota. Speeds are measured over multiples of it.
-inline constexpr std::chrono::milliseconds kQuotaPeriod{100};
 
 /// Of the monotonic clock.
 inline double get_clock_seconds() {
   return std::chrono::duration<double>(Clock::now().time_since_epoch()).count();
 }
-
-struct SpeedRequest {
-  std::chrono::milliseconds duration{};
-  std::uint64_t table_bytes = 0;  ///< For each thread. At least 8.
-};
 
 struct ReportRequest {
   Revision epoch = 0;  ///< 0 for the probe before an epoch.
@@ -43,18 +34,32 @@ struct ActivityCounters {
   std::uint64_t collective_bytes_received = 0;
 };
 
+enum class ErrorKind : std::uint8_t {
+  kInternal,
+  kTransient,         ///< Storage, etcd or the kernel's memory was unavailable.
+  kMemoryShortage,    ///< The job would exceed memory_limit_mib.
+  kMemoryContention,  ///< The job and the transfers of clients together would.
+  kLostSegment,       ///< See LostSegmentError.
+};
+
 struct EpochError {
-  std::string message;        ///< Empty if there is no error.
-  bool is_transient = false;  ///< Storage, etcd or memory was unavailable.
-  bool exceeds_memory_limit = false;
+  std::string message;  ///< Empty if there is no error.
+  ErrorKind kind = ErrorKind::kInternal;
+};
+
+/// The epoch in which the kernel killed a node for lack of memory.
+struct OomKill {
+  JobId job_id = 0;
+  Revision epoch = 0;
 };
 
 struct WorkerReport {
   std::uint64_t incarnation = 0;
   Revision mirror_revision = 0;
-  // The next two fields are set only for a probe.
+  // The next three fields are set only for a probe.
   bool declines_work = false;  ///< Its disk is full, or it reaches few nodes.
   std::set<NodeId> stalled_peers;
+  std::optional<OomKill> oom_kill;  ///< Of the previous process of this node.
   bool has_joined = false;  ///< The node runs the requested epoch. Otherwise the fields below are unset.
 
   EpochError error;

@@ -1,0 +1,147 @@
+#include "job/scheduler/capacity.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "api/job_service.h"
+#include "base/memory_budget.h"
+#include "base/units.h"
+
+namespace dfamin {
+namespace {
+
+/// The code, stacks, connections and storage buffers of a node.
+constexpr std::uint64_t kNodeOverheadBytes = 64 << 20;
+/// Erasure coding multiplies the bytes by up to 2.25, and a tenth of the disks may be unreachable.
+constexpr std::uint64_t kDiskBytesPerStoredPercent = 250;
+constexpr std::uint64_t kSlackDivisor = 10;
+/// From this size on, etcd and the coordinator take much of a core, and every exchange would wait for their
+/// nodes.
+constexpr std::size_t kLargeClusterNodeCount = 128;
+
+/// Returns a layout for each size of thread, from the most even one on.
+std::vector<MemoryLayout> list_layouts(const ClusterView& view, std::span<const NodeId> node_ids) {
+  std::set<std::uint64_t> thread_sizes;
+  for (const NodeId node_id : node_ids) thread_sizes.insert(get_thread_memory(view.nodes.at(node_id)));
+  thread_sizes.erase(0);
+  std::vector<MemoryLayout> layouts(thread_sizes.size());
+  std::ranges::transform(thread_sizes, layouts.begin(),
+                         [](std::uint64_t size) { return MemoryLayout{size}; });
+  for (const NodeId node_id : node_ids) {
+    const NodeInfo& node = view.nodes.at(node_id);
+    const unsigned thread_count = count_computing_threads(view, node_id);
+    for (MemoryLayout& layout : layouts) {
+      const std::uint64_t bytes =
+          layout.full_share_bytes / kFullShare * layout.get_share(node) * thread_count;
+      layout.total_bytes += bytes;
+      layout.max_node_bytes = std::max(layout.max_node_bytes, bytes);
+    }
+  }
+  return layouts;
+}
+
+std::string describe_misfit(const ResourceEstimate& estimate, std::uint64_t memory_bytes,
+                            std::size_t node_count) {
+  return fmt::format("it needs {} of memory and {} of disk; the cluster has {} of memory on {} nodes",
+                     format_bytes(estimate.memory_bytes),
+                     format_bytes(get_coded_size(estimate.storage_bytes)), format_bytes(memory_bytes),
+                     node_count);
+}
+
+}  // namespace
+
+std::uint64_t get_job_memory(std::uint64_t memory_limit_bytes) {
+  return std::max(memory_limit_bytes / 100 * kJobMemoryPercent, kNodeOverheadBytes) - kNodeOverheadBytes;
+}
+
+std::uint64_t get_thread_memory(const NodeInfo& node) {
+  return get_job_memory(node.memory_limit_bytes) / node.thread_count;
+}
+
+unsigned count_computing_threads(const ClusterView& view, NodeId node_id) {
+  const NodeInfo& node = view.nodes.at(node_id);
+  const bool reserves_thread = node.thread_count > 1 && view.nodes.size() >= kLargeClusterNodeCount &&
+                               (node.voter || view.is_coordinator(node_id));
+  return reserves_thread ? node.thread_count - 1 : node.thread_count;
+}
+
+MemoryShare MemoryLayout::get_share(const NodeInfo& node) const {
+  const std::uint64_t thread_bytes = get_thread_memory(node);
+  return thread_bytes >= full_share_bytes ? kFullShare : thread_bytes * kFullShare / full_share_bytes;
+}
+
+MemoryLayout choose_layout(const ClusterView& view, std::span<const NodeId> node_ids,
+                           std::uint64_t memory_bytes) {
+  MemoryLayout largest;
+  for (const MemoryLayout& layout : list_layouts(view, node_ids)) {
+    if (layout.total_bytes >= memory_bytes) return layout;
+    if (layout.total_bytes > largest.total_bytes) largest = layout;
+  }
+  return largest;
+}
+
+std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId> node_ids) {
+  return choose_layout(view, node_ids, UINT64_MAX).total_bytes;
+}
+
+std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const NodeId> node_ids) {
+  std::uint64_t bytes = 0;
+  for (const MemoryLayout& layout : list_layouts(view, node_ids)) {
+    const std::uint64_t slack_bytes = std::max(layout.total_bytes / kSlackDivisor, layout.max_node_bytes);
+    bytes = std::max(
+        {bytes, layout.total_bytes - slack_bytes, std::min(layout.total_bytes, 2 * layout.max_node_bytes)});
+  }
+  return bytes;
+}
+
+std::uint64_t get_coded_size(std::uint64_t stored_bytes) {
+  return stored_bytes * kDiskBytesPerStoredPercent / 100;
+}
+
+std::vector<NodeId> list_member_ids(const ClusterView& view) {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, node] : view.nodes) {
+    if (!node.removed) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
+void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
+                      std::uint64_t free_disk_bytes) {
+  const std::vector<NodeId> member_ids = list_member_ids(view);
+  const std::vector<NodeId> healthy_ids = view.get_healthy_node_ids();
+  const std::uint64_t admissible_bytes = get_admissible_memory(view, member_ids);
+  const std::uint64_t memory_bytes = std::min(admissible_bytes, get_usable_memory(view, healthy_ids));
+  const std::uint64_t disk_bytes = get_coded_size(estimate.storage_bytes);
+  if (estimate.memory_bytes <= memory_bytes && disk_bytes <= free_disk_bytes) return;
+  const std::string message =
+      fmt::format("job does not fit: {}, with slack for failures, and {} of free disk",
+                  describe_misfit(estimate, memory_bytes, healthy_ids.size()), format_bytes(free_disk_bytes));
+  if (estimate.memory_bytes <= admissible_bytes &&
+      disk_bytes * healthy_ids.size() / member_ids.size() <= free_disk_bytes)
+    throw UnavailableError(message + ", while other nodes are down");
+  throw JobRefusedError(message);
+}
+
+void require_capacity_for_shape(const Shape& shape, ClusterView view, std::size_t min_node_count) {
+  if (view.nodes.empty()) return;
+  const NodeInfo largest = std::ranges::max_element(view.nodes, {}, [](const auto& entry) {
+                             return entry.second.memory_limit_bytes;
+                           })->second;
+  const std::size_t id_count =
+      std::max<std::size_t>(min_node_count, view.nodes.rbegin()->first + 1) + view.pending_nodes.size();
+  for (NodeId node_id = 0; node_id < id_count; ++node_id) {
+    view.nodes.try_emplace(node_id, NodeInfo{.thread_count = largest.thread_count,
+                                             .memory_limit_bytes = largest.memory_limit_bytes});
+  }
+  const std::vector<NodeId> node_ids = list_member_ids(view);
+  const std::uint64_t memory_bytes = get_admissible_memory(view, node_ids);
+  const ResourceEstimate estimate = estimate_resources(shape, /*patch_count=*/0, /*input_bytes=*/0);
+  if (estimate.memory_bytes <= memory_bytes) return;
+  throw JobRefusedError(fmt::format("job does not fit: for its {} states alone {}, with slack for failures",
+                                    format_count(shape.state_count),
+                                    describe_misfit(estimate, memory_bytes, node_ids.size())));
+}
+
+}  // namespace dfamin

@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "api/job_service.h"
+#include "tests/job/test_view.h"
+
+namespace dfamin {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr Shape kLargeShape{2'000'000'000, 64};
+
+TEST(AdmissionTest, KeepsSlackAndNamesTheFigures) {
+  ClusterView view = make_view(10);
+  EXPECT_NO_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte));
+  EXPECT_THAT(
+      [&] {
+        require_capacity({62 * kGibibyte, kGibibyte}, view, 3 * kGibibyte);
+      },
+      ThrowsMessage<JobRefusedError>(AllOf(HasSubstr("of memory on 10 nodes"), HasSubstr("of disk"))));
+  EXPECT_THROW(require_capacity({kGibibyte, kGibibyte}, view, 2 * kGibibyte), JobRefusedError);
+
+  view.nodes[8].alive = view.nodes[9].alive = false;
+  EXPECT_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte), UnavailableError);
+}
+
+TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
+  for (const NodeId node_count : {16, 400}) {
+    const Shape shape{5'000'000 * node_count, 64};
+    const std::uint64_t transition_count = std::uint64_t{shape.state_count} * shape.symbol_count;
+    const ResourceEstimate estimate =
+        estimate_resources(shape, /*patch_count=*/transition_count, transition_count * sizeof(StateId));
+    EXPECT_NO_THROW(require_capacity(estimate, make_view(node_count), node_count * 10 * kGibibyte));
+  }
+}
+
+TEST(AdmissionTest, RefusesAShapeOnlyIfNoNodesCanStillMakeItFit) {
+  ClusterView view = make_view(10);
+  for (NodeId node_id = 1; node_id < 10; ++node_id) view.nodes[node_id].alive = false;
+  EXPECT_NO_THROW(require_capacity_for_shape({100'000'000, 64}, view, 3));
+  EXPECT_THAT([&] { require_capacity_for_shape(kLargeShape, view, 3); },
+              ThrowsMessage<JobRefusedError>(HasSubstr("has 65.1 GB of memory on 10 nodes")));
+  EXPECT_NO_THROW(require_capacity_for_shape(kLargeShape, view, 400));
+}
+
+class UnequalNodesTest : public testing::TestWithParam<unsigned> {};
+
+TEST_P(UnequalNodesTest, AnotherNodeNeverHurtsAndWhatIsAdmittedHasAPlan) {
+  std::mt19937_64 random(GetParam());
+  for (int cluster_index = 0; cluster_index < 100; ++cluster_index) {
+    ClusterView view;
+    std::uint64_t admissible_bytes = 0;
+    for (NodeId node_id = 0; node_id < 25; ++node_id) {
+      view.nodes[node_id] = {.thread_count = 1U << random() % 4,
+                             .memory_limit_bytes = random() % (kGibibyte << random() % 8),
+                             .alive = true};
+      const std::uint64_t earlier_bytes =
+          std::exchange(admissible_bytes, get_admissible_memory(view, list_member_ids(view)));
+      ASSERT_GE(admissible_bytes, earlier_bytes);
+      if (admissible_bytes == 0) continue;
+      ASSERT_NO_THROW(require_capacity({.memory_bytes = admissible_bytes}, view, 0));
+      const EpochPlan plan =
+          plan_on_healthy_nodes({.shape = {1'000'000, 64}, .memory_bytes = admissible_bytes}, view);
+      ASSERT_GE(get_plan_memory(plan, view), admissible_bytes);
+      for (const Participant& participant : plan.participants) {
+        ASSERT_LE(plan.full_share_bytes / kFullShare * plan.get_share(participant),
+                  get_thread_memory(view.nodes.at(participant.node)));
+      }
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnequalNodesTest, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace dfamin
