@@ -67,6 +67,10 @@ class Buffer {
   void reserve(std::size_t new_capacity) {
     if (new_capacity > capacity()) reallocate(new_capacity);
   }
+  void shrink_to_fit() {
+    if (empty()) *this = {};
+    if (size() != capacity()) reallocate(size());
+  }
   void resize(std::size_t new_size) {
     if (new_size > capacity()) reallocate(std::max(new_size, 2 * size()));
     end_ = begin_ + new_size;

@@ -8,7 +8,7 @@ namespace {
 
 /// Raise it with any change to the fields or to the meaning of what they name. A job that has a checkpoint of
 /// another version recomputes from its input.
-constexpr FormatVersion kCheckpointFormat{"checkpoint", 4};
+constexpr FormatVersion kCheckpointFormat{"checkpoint", 5};
 
 /// Calls `visit` on every field but the jumps, in the stored order.
 void visit_fields(auto& checkpoint, auto visit) {
@@ -21,6 +21,7 @@ void visit_fields(auto& checkpoint, auto visit) {
              quotient.output.rows, quotient.state_map, quotient.lineage, quotient.search_depths,
              checkpoint.output_chunk_count, checkpoint.verification_progress, checkpoint.digest,
              checkpoint.row_index, checkpoint.state_map_index);
+  visit(checkpoint.batch_schedule);
   visit_each(quotient.traces.seed, quotient.traces.pass_count);
   std::apply(visit_each, quotient.traces.passes);
 }

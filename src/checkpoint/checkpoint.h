@@ -18,16 +18,22 @@ struct Progress {
   std::uint64_t reached_state_count = 0;
 };
 
-/// The (state, block) changes of some ranks in some rounds.
+/// The (state, block, size class) updates of some ranks in some rounds.
 struct LogSegment {
   SegmentRef segment;
-  std::uint64_t first_state = 0;  ///< Of the first change. Its owner probably owns the other states too.
+  std::uint64_t first_state = 0;  ///< A state of the writer. Its owner replays the segment.
 };
 
 /// When the next jump is considered. A function of the input alone.
 struct JumpSchedule {
   std::uint32_t next_check_round = 0;
   std::array<std::uint32_t, 2> earliest_rounds{};  ///< Indexed by JumpRule.
+};
+
+/// When the next round batch may start. A function of the input alone.
+struct BatchSchedule {
+  std::uint32_t next_round = 0;
+  std::uint32_t backoff_round_count = 0;  ///< The plain rounds that followed the last batch, if it failed.
 };
 
 /// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.
@@ -50,6 +56,7 @@ struct Checkpoint {
   std::vector<SegmentRef> log_indexes;  ///< Segments that list the LogSegments of older rounds.
   std::vector<StateId> block_counts;    ///< After each finished round.
   JumpSchedule jump_schedule;
+  BatchSchedule batch_schedule;
   Quotient quotient;                     ///< Filled in as the phases finish.
   std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.
   Bytes verification_progress;

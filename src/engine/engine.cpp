@@ -25,6 +25,7 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
       .progress = checkpoint.progress,
       .block_counts = checkpoint.block_counts,
       .jump_schedule = checkpoint.jump_schedule,
+      .batch_schedule = checkpoint.batch_schedule,
       .quotient = {.output = {checkpoint.quotient.output.shape}, .jumps = checkpoint.quotient.jumps},
       .output_chunk_count = checkpoint.output_chunk_count,
       .verification_progress = checkpoint.verification_progress};

@@ -7,24 +7,17 @@
 
 namespace dfamin {
 
-/// Orders the blocks, and assigns them to ranks.
-///
-/// Groups of consecutive blocks are dealt to buckets, whose count depends only on the state count. Blocks
-/// are ordered by (bucket, block), and a rank owns consecutive buckets. The rank of a new block in the global
-/// order is therefore its local rank plus a prefix sum over the ranks, whatever their count.
-class BlockLayout {
+/// Orders the blocks. Groups of consecutive blocks are assigned to buckets cyclically, and blocks are ordered
+/// by (bucket, block). The bucket count depends only on the state count.
+class BlockOrder {
  public:
-  BlockLayout(StateId state_count, const RankShares& shares) : shares_(shares) {
+  explicit BlockOrder(StateId state_count) {
     constexpr unsigned kMaxGroupBits = 6;
     constexpr unsigned kMaxBucketBits = 18;
     const unsigned block_bits = std::bit_width(state_count);
     group_bits_ = std::min(kMaxGroupBits, block_bits / 4);
     bucket_bits_ = std::min(kMaxBucketBits, (block_bits - group_bits_) * 3 / 4);
     layer_bits_ = block_bits - group_bits_ - bucket_bits_;
-    layer_count_ = ((state_count - 1) >> (group_bits_ + bucket_bits_)) + 1;
-    for (Rank rank = 0; rank <= shares.get_rank_count(); ++rank) {
-      first_buckets_.push_back(shares.get_first_value(rank, bucket_bits_));
-    }
   }
 
   /// A bijection whose results sort in the global order.
@@ -36,14 +29,46 @@ class BlockLayout {
   /// The inverse of get_order.
   BlockId get_block(std::uint32_t order) const {
     const std::uint32_t layer = keep_bits(order >> group_bits_, layer_bits_);
-    const std::uint32_t group =
-        keep_bits((order >> (group_bits_ + layer_bits_)) * kInverseMultiplier, bucket_bits_);
+    const std::uint32_t group = keep_bits(get_order_bucket(order) * kInverseMultiplier, bucket_bits_);
     return BlockId((layer << bucket_bits_ | group) << group_bits_ | keep_bits(order, group_bits_));
   }
 
-  Rank get_order_owner(std::uint32_t order) const {
-    return get_bucket_owner(order >> (group_bits_ + layer_bits_));
+  unsigned get_bucket_bits() const { return bucket_bits_; }
+  std::uint32_t get_order_bucket(std::uint32_t order) const { return order >> (group_bits_ + layer_bits_); }
+
+ private:
+  friend class BlockLayout;
+
+  // The groups of one round are consecutive. The multiplication scatters them over the ranks.
+  static constexpr std::uint32_t kMultiplier = 0x278DD;
+  static constexpr std::uint32_t kInverseMultiplier = 0xB96C1F75;
+  static_assert(kMultiplier * kInverseMultiplier == 1);
+
+  static std::uint32_t keep_bits(std::uint32_t value, unsigned bits) { return value & ((1U << bits) - 1); }
+  std::uint32_t get_bucket(BlockId block) const {
+    return keep_bits((block >> group_bits_) * kMultiplier, bucket_bits_);
   }
+  std::uint32_t get_layer(BlockId block) const { return block >> (group_bits_ + bucket_bits_); }
+
+  unsigned group_bits_ = 0;
+  unsigned bucket_bits_ = 0;
+  unsigned layer_bits_ = 0;  ///< A layer has one group in each bucket.
+};
+
+/// Assigns the blocks to ranks. A rank owns consecutive buckets. The rank of a new block in the global order
+/// is therefore its local rank plus a prefix sum over the ranks, whatever their count.
+class BlockLayout : public BlockOrder {
+ public:
+  BlockLayout(StateId state_count, const RankShares& shares)
+      : BlockOrder(state_count),
+        shares_(shares),
+        layer_count_(((state_count - 1) >> (group_bits_ + bucket_bits_)) + 1) {
+    for (Rank rank = 0; rank <= shares.get_rank_count(); ++rank) {
+      first_buckets_.push_back(shares.get_first_value(rank, bucket_bits_));
+    }
+  }
+
+  Rank get_order_owner(std::uint32_t order) const { return get_bucket_owner(get_order_bucket(order)); }
 
   /// Returns the owner of `block`, and its index in the owner's per-block arrays.
   StateLocation locate_block(BlockId block) const {
@@ -57,24 +82,11 @@ class BlockLayout {
   std::size_t get_slot_count(Rank rank) const { return layer_count_ * get_bucket_count(rank) << group_bits_; }
 
  private:
-  // The groups of one round are consecutive. The multiplication scatters them over the ranks.
-  static constexpr std::uint32_t kMultiplier = 0x278DD;
-  static constexpr std::uint32_t kInverseMultiplier = 0xB96C1F75;
-  static_assert(kMultiplier * kInverseMultiplier == 1);
-
-  static std::uint32_t keep_bits(std::uint32_t value, unsigned bits) { return value & ((1U << bits) - 1); }
-  std::uint32_t get_bucket(BlockId block) const {
-    return keep_bits((block >> group_bits_) * kMultiplier, bucket_bits_);
-  }
-  std::uint32_t get_layer(BlockId block) const { return block >> (group_bits_ + bucket_bits_); }
   Rank get_bucket_owner(std::uint64_t bucket) const { return shares_.find_owner(bucket, bucket_bits_); }
   std::uint32_t get_bucket_count(Rank rank) const { return first_buckets_[rank + 1] - first_buckets_[rank]; }
 
   RankShares shares_;
-  unsigned group_bits_ = 0;
-  unsigned bucket_bits_ = 0;
-  unsigned layer_bits_ = 0;  ///< A layer has one group in each bucket.
-  std::size_t layer_count_ = 0;
+  std::size_t layer_count_;
   std::vector<std::uint32_t> first_buckets_;  ///< By rank.
 };
 

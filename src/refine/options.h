@@ -9,15 +9,19 @@ namespace dfamin {
 
 inline constexpr std::uint32_t kFirstSeed = 1;
 
-/// No option changes the result. Only `seed`, `jump_mode` and `min_hashed_state_count` change the block
+/// No option changes the result. Only those up to `heavy_block_size` change the block
 /// numbering; the limits exist so that tests reach every path with small automata.
 struct RefineOptions {
-  std::uint32_t seed = kFirstSeed;             ///< Of draw_weight: the number of the attempt.
+  std::uint32_t seed = kFirstSeed;             ///< Of draw_hash_coefficient: the number of the attempt.
   std::array<unsigned char, 32> input_hash{};  ///< run_engine sets it, unless `seed` is kFirstSeed.
   JumpMode jump_mode = JumpMode::kAutomatic;
   /// Smaller inputs get no hash rounds: they run on few machines, where those gain little
   /// (journal/hash-rounds.md).
   std::uint32_t min_hashed_state_count = 1U << 23;
+  /// Smaller inputs get no round batches, for the same reason (journal/round-batches.md).
+  std::uint32_t min_batched_state_count = 1U << 23;
+  /// The keys of a block that was born with at least this many members may be spread over all ranks.
+  std::uint32_t heavy_block_size = 1U << 14;
   /// A rank sends about this many records in one exchange, at most.
   std::uint32_t batch_record_count = 6U << 20;
   std::uint64_t verification_batch_bytes = 0;  ///< See VerificationTask::batch_bytes.
@@ -25,8 +29,6 @@ struct RefineOptions {
   /// The second one bounds the bitmap by 32 bytes for each state of the rank.
   std::uint32_t max_bitmap_state_count = 1U << 26;
   std::uint32_t max_bitmap_rank_count = 256;
-  /// The keys of a block that was born with at least this many members may be spread over all ranks.
-  std::uint32_t heavy_block_size = 1U << 14;
   /// Heavy blocks are spread in rounds in which a rank has more of their keys than this for one owner.
   std::uint32_t spread_key_count = 8192;
   /// A round takes the tree path if the last one touched at most this many states per rank. 0 disables it.

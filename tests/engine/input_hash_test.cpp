@@ -5,7 +5,7 @@
 #include <set>
 
 #include "collective/in_process.h"
-#include "refine/weights.h"
+#include "refine/hash_coefficients.h"
 #include "tests/engine/simulated_job.h"
 
 namespace dfamin {
@@ -37,11 +37,11 @@ TEST(InputHashTest, DependsOnTheAutomatonAlone) {
 
 TEST(InputHashTest, EveryByteChangesTheWeightsOfARetry) {
   RefineOptions options{.seed = kFirstSeed + 1};
-  std::set weights = {draw_weight(options, 0)};
+  std::set coefficients = {draw_hash_coefficient(options, 0)};
   for (unsigned char& byte : options.input_hash) {
     ++byte;
-    EXPECT_TRUE(weights.insert(draw_weight(options, 0)).second);
-    EXPECT_TRUE(weights.insert(draw_weight(options, 1)).second);
+    EXPECT_TRUE(coefficients.insert(draw_hash_coefficient(options, 0)).second);
+    EXPECT_TRUE(coefficients.insert(draw_hash_coefficient(options, 1)).second);
   }
 }
 

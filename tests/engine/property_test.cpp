@@ -17,13 +17,24 @@ constexpr std::uint64_t kCaseCount = 200;  // Sanitizer builds are ten times slo
 
 Rank choose_rank_count(RandomEngine& random) { return 1 + random() % 7; }
 
-/// Limits small enough that batches, spreading and both forms of a round occur.
-RefineOptions choose_options(RandomEngine& random, JumpMode jump_mode) {
-  return {.jump_mode = jump_mode,
-          .batch_record_count = 64U << random() % 6,
-          .heavy_block_size = 2U << random() % 7,
-          .spread_key_count = 1U << random() % 6,
-          .narrow_state_count = (1U << random() % 8) - 1};
+/// Options that decide the numbering. Half of the cases have round batches.
+RefineOptions choose_numbering(RandomEngine& random, JumpMode jump_mode) {
+  RefineOptions options{.jump_mode = jump_mode};
+  if (random() % 2 == 0) {
+    options.min_batched_state_count = 0;
+    options.heavy_block_size = 2U << random() % 12;
+  }
+  return options;
+}
+
+/// Adds limits that do not change the numbering, and are small enough that slices, spreading and every form
+/// of a round occur.
+RefineOptions choose_limits(RandomEngine& random, RefineOptions options) {
+  if (options.min_batched_state_count != 0) options.heavy_block_size = 2U << random() % 7;
+  options.batch_record_count = 8U << random() % 9;
+  options.spread_key_count = 1U << random() % 6;
+  options.narrow_state_count = (1U << random() % 8) - 1;
+  return options;
 }
 
 void expect_minimal_output(SimulatedJob& job, const MooreResult& expected) {
@@ -32,23 +43,27 @@ void expect_minimal_output(SimulatedJob& job, const MooreResult& expected) {
 }
 
 /// Checks the result, and that the numbering equals that of one rank with the default limits.
-Checkpoint check_automaton(const Automaton& input, JumpMode jump_mode, RandomEngine& random) {
+Checkpoint check_automaton(const Automaton& input, const RefineOptions& options, RandomEngine& random) {
   const MooreResult expected = minimize_with_moore(input);
   SimulatedJob single(input, 1, random());
-  single.run_epoch({.jump_mode = jump_mode});
+  single.run_epoch(options);
   expect_minimal_output(single, expected);
-  if (jump_mode == JumpMode::kOff) {
+  if (options.jump_mode == JumpMode::kOff) {
     const std::uint32_t last_round = single.get_checkpoint().progress.round - 1;
     EXPECT_TRUE(last_round == expected.round_count || last_round == expected.round_count + 1);
   }
 
   SimulatedJob job(input, choose_rank_count(random), random());
-  job.run_epoch(choose_options(random, jump_mode));
+  job.run_epoch(choose_limits(random, options));
   expect_minimal_output(job, expected);
   EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
             single.get_checkpoint().progress.numbering_digest);
   EXPECT_EQ(job.get_checkpoint().digest, single.get_checkpoint().digest);
   return job.get_checkpoint();
+}
+
+Checkpoint check_automaton(const Automaton& input, JumpMode jump_mode, RandomEngine& random) {
+  return check_automaton(input, choose_numbering(random, jump_mode), random);
 }
 
 /// The seeds start at the value of --gtest_random_seed, which is 0 by default.
@@ -89,9 +104,10 @@ TEST(EngineProperty, MinimizesAutomataWithMostlyUnreachableStates) {
 TEST(EngineProperty, ResumesGatherRoundsWithTheSameNumbering) {
   for_each_seed(kCaseCount / 20, [](RandomEngine& random) {
     const Automaton input = make_dense_automaton(random, 300);
-    const Checkpoint expected = check_automaton(input, JumpMode::kOff, random);
+    const RefineOptions options = choose_numbering(random, JumpMode::kOff);
+    const Checkpoint expected = check_automaton(input, options, random);
     SimulatedJob job(input, choose_rank_count(random), random());
-    for (std::uint64_t limit = 8; !job.run_epoch(choose_options(random, JumpMode::kOff), limit);
+    for (std::uint64_t limit = 8; !job.run_epoch(choose_limits(random, options), limit);
          limit += 1 + limit / 4) {
       job.change_membership();
     }
@@ -103,16 +119,15 @@ TEST(EngineProperty, ResumesGatherRoundsWithTheSameNumbering) {
 TEST(EngineProperty, ResumesHashRoundsWithTheSameNumbering) {
   std::set<std::uint32_t> pass_counts;
   const auto check_resumption = [&](const Automaton& input, RandomEngine& random) {
-    const JumpMode jump_mode = random() % 2 == 0 ? JumpMode::kOff : JumpMode::kForced;
+    RefineOptions options = choose_numbering(random, random() % 2 == 0 ? JumpMode::kOff : JumpMode::kForced);
+    options.min_hashed_state_count = 0;
     SimulatedJob single(input, 1, random());
-    single.run_epoch({.jump_mode = jump_mode, .min_hashed_state_count = 0});
+    single.run_epoch(options);
     pass_counts.insert(single.get_checkpoint().quotient.traces.pass_count);
 
     SimulatedJob job(input, choose_rank_count(random), random());
-    for (std::uint64_t limit = 8;; limit += 1 + limit / 4) {
-      RefineOptions options = choose_options(random, jump_mode);
-      options.min_hashed_state_count = 0;
-      if (job.run_epoch(options, limit)) break;
+    for (std::uint64_t limit = 8; !job.run_epoch(choose_limits(random, options), limit);
+         limit += 1 + limit / 4) {
       job.change_membership();
     }
     expect_minimal_output(job, minimize_with_moore(input));
@@ -154,13 +169,54 @@ TEST(EngineProperty, MinimizesDeepAutomataWithoutJumps) {
   });
 }
 
+TEST(EngineProperty, BatchesRunTheSameRoundsOnAnyRanksAndAfterCrashes) {
+  std::uint64_t renumbered_case_count = 0;
+  for_each_seed(kCaseCount / 10, [&](RandomEngine& random) {
+    const Automaton input = random() % 4 == 0 ? make_chain_of_hot_states(random, 50 + random() % 200)
+                                              : make_deep_automaton(random, 400);
+    SimulatedJob plain(input, 1, random());
+    plain.run_epoch({.jump_mode = JumpMode::kOff});
+    const RefineOptions options{
+        .jump_mode = JumpMode::kOff, .min_batched_state_count = 0, .heavy_block_size = 2U << random() % 12};
+    SimulatedJob single(input, 1, random());
+    single.run_epoch(options);
+    const std::uint64_t expected_digest = single.get_checkpoint().progress.numbering_digest;
+    renumbered_case_count += expected_digest != plain.get_checkpoint().progress.numbering_digest;
+
+    SimulatedJob job(input, choose_rank_count(random), random());
+    for (std::uint64_t limit = 60; !job.run_epoch(choose_limits(random, options), limit + random() % limit);
+         limit += limit / 4)
+      job.change_membership();
+    EXPECT_EQ(job.get_checkpoint().block_counts, plain.get_checkpoint().block_counts);
+    EXPECT_EQ(job.get_checkpoint().digest, plain.get_checkpoint().digest);
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected_digest);
+  });
+  // Otherwise the digests would not show where the batches end.
+  EXPECT_GT(renumbered_case_count, kCaseCount / 40);
+}
+
+Automaton make_chain(StateId last_state) {
+  std::string chain;
+  for (StateId state = 1; state <= last_state; ++state) chain += "0: " + std::to_string(state) + " / ";
+  return parse_automaton(chain + "1: " + std::to_string(last_state));
+}
+
+TEST(EngineProperty, BatchesSaveAlmostTwoExchangesInEachRoundOfAChain) {
+  constexpr StateId kRoundCount = 600;
+  const auto count_operations = [](std::uint32_t min_batched_state_count) {
+    SimulatedJob job(make_chain(kRoundCount), 4, 1);
+    job.run_epoch({.jump_mode = JumpMode::kOff,
+                   .min_batched_state_count = min_batched_state_count,
+                   .narrow_state_count = 0});
+    return job.get_operation_count();
+  };
+  EXPECT_GT(count_operations(kNoState), count_operations(0) + 1.8 * kRoundCount);
+}
+
 /// Returns the fewest rounds that jobs on a chain commit within 1,000 operations. An exchange round takes
 /// three and a tree round two. A third of the rounds end in a checkpoint.
 std::uint32_t count_committed_rounds(std::uint32_t narrow_state_count) {
-  constexpr StateId kLastState = 600;
-  std::string chain;
-  for (StateId state = 1; state <= kLastState; ++state) chain += "0: " + std::to_string(state) + " / ";
-  const Automaton input = parse_automaton(chain + "1: " + std::to_string(kLastState));
+  const Automaton input = make_chain(600);
   std::vector<std::uint32_t> round_counts;
   for_each_seed(20, [&](RandomEngine& random) {
     SimulatedJob job(input, 2 + random() % 6, random());
@@ -202,13 +258,14 @@ TEST(EngineProperty, ResumesAfterCrashesWithTheSameNumbering) {
   for_each_seed(kCaseCount / 2, [&](RandomEngine& random) {
     const Automaton input =
         random() % 4 == 0 ? make_shallow_automaton(random, 150) : make_deep_automaton(random, 50);
-    const JumpMode jump_mode = random() % 3 == 0 ? JumpMode::kOff : JumpMode::kForced;
+    const RefineOptions options =
+        choose_numbering(random, random() % 3 == 0 ? JumpMode::kOff : JumpMode::kForced);
     SimulatedJob undisturbed(input, 2, random());
-    undisturbed.run_epoch({.jump_mode = jump_mode});
+    undisturbed.run_epoch(options);
 
     SimulatedJob job(input, choose_rank_count(random), random());
     for (std::uint64_t limit = undisturbed.get_operation_count() / 2;
-         !job.run_epoch(choose_options(random, jump_mode), 1 + random() % limit); limit += limit / 8) {
+         !job.run_epoch(choose_limits(random, options), 1 + random() % limit); limit += limit / 8) {
       resumed_phases.insert(job.get_checkpoint().progress.phase);
       job.change_membership();
     }

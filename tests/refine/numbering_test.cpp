@@ -1,12 +1,14 @@
 // The cases of block numbering that small automata do not reach.
+#include "refine/rounds/numbering.h"
+
 #include <gtest/gtest.h>
 
 #include <map>
 #include <random>
 #include <set>
 
-#include "refine/rounds/key_codec.h"
-#include "refine/rounds/splitter.h"
+#include "refine/block_layout.h"
+#include "refine/rounds/dictionary_codec.h"
 
 namespace dfamin {
 namespace {
@@ -32,7 +34,7 @@ TEST(BlockLayout, IsABijectionUpToTheStateLimit) {
   }
 }
 
-TEST(KeyCombiner, KeepsTheCountOfEachSubblockAcrossRoundsWithAStaleTable) {
+TEST(KeyCombiner, KeepsTheSizeOfEachSubblockAcrossRoundsWithAStaleTable) {
   std::mt19937 random(1);
   KeyCombiner combiner;
   for (const std::uint32_t subblock_count : {50'000, 10, 3000, 50'000}) {
@@ -43,21 +45,20 @@ TEST(KeyCombiner, KeepsTheCountOfEachSubblockAcrossRoundsWithAStaleTable) {
       key = {subblock / 64, {subblock % 64 / 4, subblock % 4, 0}, 1 + subblock % 3};
     }
     Buffer<std::uint32_t> indexes(keys.size());
-    combiner.clear_keys(keys.size());
     for (std::size_t first = 0; first < keys.size(); first += KeyCombiner::kMaxBatchSize)
       combiner.add_keys(std::span(keys).subspan(first, KeyCombiner::kMaxBatchSize), &indexes[first]);
 
-    Buffer<Key> combined = combiner.get_keys();
+    Buffer<Key> combined = combiner.take_keys();
     EXPECT_LT(combined.size(), keys.size());
     for (std::size_t index = 0; index < keys.size(); ++index) {
       ASSERT_TRUE(combined[indexes[index]].has_same_subblock(keys[index]));
-      combined[indexes[index]].count -= keys[index].count;
+      combined[indexes[index]].weighted_size -= keys[index].weighted_size;
     }
-    EXPECT_EQ(std::ranges::count(combined, 0U, &Key::count), combined.size());
+    EXPECT_EQ(std::ranges::count(combined, 0U, &Key::weighted_size), combined.size());
   }
 }
 
-TEST(KeyCodec, RestoresTheKeysAndSendsRepeatedFingerprintsOnce) {
+TEST(DictionaryCodec, RestoresTheKeysAndSendsRepeatedFingerprintsOnce) {
   std::mt19937 random(3);
   for (const std::uint32_t fingerprint_count : {1, 20, 50'000}) {
     Buffer<Key> keys(100'000);
@@ -66,32 +67,28 @@ TEST(KeyCodec, RestoresTheKeysAndSendsRepeatedFingerprintsOnce) {
       const std::uint32_t choice = random() % fingerprint_count;
       keys[index] = {index, {choice, choice % 20 * 0x85EBCA6B, choice % 2}, 1};
     }
-    const Bytes encoded = encode_keys(keys);
-    EXPECT_TRUE(decode_keys(encoded).reinterpret_as<std::byte>() == Bytes(std::as_bytes(std::span(keys))));
+    const Bytes encoded = encode_with_dictionary(keys);
+    Buffer<Key> decoded;
+    decode_with_dictionary(encoded, decoded);
+    EXPECT_TRUE(std::move(decoded).reinterpret_as<std::byte>() == Bytes(std::as_bytes(std::span(keys))));
     if (fingerprint_count <= 20) {
       EXPECT_LT(encoded.size(), 2 * keys.size());
     }
-    EXPECT_THROW(decode_keys(std::span(encoded).first(encoded.size() - 1)), CorruptDataError);
+    EXPECT_THROW(decode_with_dictionary(std::span(encoded).first(encoded.size() - 1), decoded),
+                 CorruptDataError);
   }
-  EXPECT_TRUE(decode_keys(encode_keys({})).empty());
 }
 
-TEST(Splitter, SeparatesHeavyKeysThatAgreeInTheirFirst64Bits) {
-  Splitter splitter(2, /*lists_holders=*/true);
-  const std::vector<Buffer<Key>> messages{{Key{0, {5, 6, 9}, 1}, Key{0, {5, 6, 3}, 2}},
-                                          {Key{0, {5, 6, 9}, 4}}};
-  const auto [numbering, assignments] = splitter.split_blocks(messages, [](std::span<const Tally> tallies) {
-    EXPECT_EQ(tallies.size(), 1);
-    EXPECT_EQ(tallies[0].subblock_count, 2);
-    EXPECT_EQ(tallies[0].largest_subblock_size, 5);
-    return Numbering{.decisions = {NumberingDecision{0, 0}}};
-  });
-  EXPECT_EQ(assignments[0][1].offset_plus_one, 1);
-  EXPECT_EQ(assignments[0][0].offset_plus_one, 2);
-  EXPECT_EQ(assignments[1][0].offset_plus_one, 2);
+TEST(KeyGrouper, SeparatesHeavyKeysThatAgreeInTheirFirst64Bits) {
+  const KeyGroups groups =
+      KeyGrouper().group_keys({{Key{0, {5, 6, 9}, 1}, Key{0, {5, 6, 3}, 2}}, {Key{0, {5, 6, 9}, 4}}});
+  ASSERT_EQ(groups.tallies.size(), 1);
+  EXPECT_EQ(groups.tallies[0].subblock_count, 2);
+  EXPECT_EQ(groups.tallies[0].largest_subblock_size, 5);
+  EXPECT_EQ(groups.key_subblocks, (Buffer<std::uint32_t>{1, 0, 1}));
 }
 
-TEST(Splitter, NumbersManyKeysInAscendingOrderWhateverTheirDistribution) {
+TEST(KeyGrouper, SortsManyKeysWhateverTheirDistribution) {
   std::mt19937 random(2);
   const auto draw_word = [&] { return static_cast<std::uint32_t>(random()); };
   const std::vector<std::function<Key()>> distributions{
@@ -117,47 +114,35 @@ TEST(Splitter, NumbersManyKeysInAscendingOrderWhateverTheirDistribution) {
     StateId subblock_count = 0;
     for (auto& [subblock, offset] : expected_offsets) offset = subblock_count++;
 
-    Splitter splitter(2, /*lists_holders=*/true);
-    const Split split = splitter.split_blocks(messages, [](std::span<const Tally> tallies) {
-      Numbering numbering;
-      for (const Tally& tally : tallies) {
-        numbering.decisions.push_back({numbering.new_block_count, 0});
-        numbering.new_block_count += tally.subblock_count;
-      }
-      return numbering;
-    });
-    for (Rank source = 0; source < messages.size(); ++source) {
-      for (std::size_t index = 0; index < messages[source].size(); ++index) {
-        const Key& key = messages[source][index];
-        ASSERT_EQ(split.assignments[source][index].offset_plus_one - 1,
-                  expected_offsets.at({key.order, key.fingerprint}));
-      }
-    }
+    const KeyGroups groups = KeyGrouper().group_keys(messages);
+    const std::uint32_t* subblock = groups.key_subblocks.data();
+    for (const Key& key : messages | std::views::join)
+      ASSERT_EQ(*subblock++, expected_offsets.at({key.order, key.fingerprint}));
   }
 }
 
-TEST(NumberSubblocks, MovesASmallerRemainderOfABlockAbove2To31) {
-  StateId size = 4'000'000'000;
+TEST(Numbering, MovesASmallerRemainderOfABlockAbove2To31) {
   const Buffer<Tally> tallies{{0, 2, 10, 6}, {0, 1, 2'500'000'000, 2'500'000'000}};
-  const Numbering numbering = number_subblocks(tallies, BlockLayout(kMaxStateCount, make_unequal_shares(2)),
-                                               [&](BlockId) -> StateId& { return size; });
-  EXPECT_EQ(size, 2'500'000'000);
+  Buffer<NumberingDecision> decisions(tallies.size());
+  Numbering numbering{.heavy_block_size = 100};
+  const Numbering::Outcome outcome = numbering.number_block(4'000'000'000, tallies, decisions.data());
+  EXPECT_EQ(outcome.retained_size, 2'500'000'000);
+  EXPECT_EQ(outcome.remainder_size, 1'499'999'990);
+  EXPECT_EQ(outcome.remainder_assignment.child_index, 1);
+  EXPECT_EQ(outcome.remainder_assignment.get_block(), 0);
   EXPECT_EQ(numbering.new_block_count, 3);
-  EXPECT_EQ(numbering.renumbered_count, 1'500'000'000);
-  ASSERT_EQ(numbering.remainder_moves.size(), 1);
-  EXPECT_EQ(numbering.remainder_moves[0].size, 1'499'999'990);
-  EXPECT_EQ(numbering.decisions[0].first_offset, 1);
-  EXPECT_EQ(numbering.decisions[1].has_retained_subblock, 1);
-  EXPECT_EQ(numbering.decisions[1].earlier_child_count, 3);
+  EXPECT_EQ(numbering.renumbered_size, 1'500'000'000);
+  EXPECT_EQ(decisions[0].earlier_child_count, 1);
+  EXPECT_EQ(decisions[1].has_retained_subblock, 1);
+  EXPECT_EQ(decisions[1].earlier_child_count, 3);
 }
 
-TEST(NumberSubblocks, MovesARemainderOnlyIfASubblockExceedsItByMoreThanTheBias) {
+TEST(Numbering, MovesARemainderOnlyIfASubblockExceedsItByMoreThanTheBias) {
   for (const StateId excess : {kRemainderBias, kRemainderBias + 1}) {
-    StateId size = 20 + excess;
     const Buffer<Tally> tallies{{0, 1, 10 + excess, 10 + excess}};
-    number_subblocks(tallies, BlockLayout(100, make_unequal_shares(1)),
-                     [&](BlockId) -> StateId& { return size; });
-    EXPECT_EQ(size, excess == kRemainderBias ? 10 : 10 + excess);
+    NumberingDecision decision{};
+    EXPECT_EQ(Numbering{.heavy_block_size = 100}.number_block(20 + excess, tallies, &decision).retained_size,
+              excess == kRemainderBias ? 10 : 10 + excess);
   }
 }
 

@@ -1,15 +1,15 @@
 #include "refine/hashing/hash_rounds.h"
 
+#include "refine/hash_coefficients.h"
 #include "refine/hashing/digit_exchange.h"
 #include "refine/hashing/digit_sums.h"
 #include "refine/hashing/pass_gain.h"
-#include "refine/weights.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
 namespace {
 
-/// Fingerprints use the lower indexes of draw_weight.
+/// Fingerprints use the lower indexes of draw_hash_coefficient.
 constexpr std::uint64_t kSeedIndex = std::uint64_t{1} << 30;
 /// Gains fall from pass to pass. Below this one, the next pass costs more than the rounds that it saves.
 constexpr std::uint64_t kMinGainPerState = 3;
@@ -145,7 +145,7 @@ class HashRounds {
 IndexedBuffer<LocalIndex, std::uint64_t> run_hash_rounds(const RefineContext& context,
                                                          std::span<const EdgeIndex> indexes,
                                                          const Subscriptions& subscriptions) {
-  context.checkpoint.quotient.traces.seed = draw_weight(context.options, kSeedIndex);
+  context.checkpoint.quotient.traces.seed = draw_hash_coefficient(context.options, kSeedIndex);
   return HashRounds(context, indexes, subscriptions).run_passes();
 }
 

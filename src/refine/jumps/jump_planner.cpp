@@ -102,13 +102,12 @@ std::array<JumpRule, 2> order_rules(const JumpScope& scope) {
 
 }  // namespace
 
-bool JumpPlanner::is_check_due() const {
+std::uint32_t JumpPlanner::get_next_check_round() const {
   const Checkpoint& checkpoint = context_.checkpoint;
   const std::uint32_t first_round =
       checkpoint.quotient.traces.pass_count == 0 ? kCheckInterval : kFirstCheckAfterHashing;
-  return context_.options.jump_mode != JumpMode::kOff &&
-         checkpoint.progress.round >=
-             std::max(checkpoint.jump_schedule.next_check_round, is_forced() ? 1 : first_round);
+  if (context_.options.jump_mode == JumpMode::kOff) return std::numeric_limits<std::uint32_t>::max();
+  return std::max(checkpoint.jump_schedule.next_check_round, is_forced() ? 1 : first_round);
 }
 
 void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {

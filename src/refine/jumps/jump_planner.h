@@ -23,7 +23,9 @@ class JumpPlanner {
   explicit JumpPlanner(const RefineContext& context) : context_(context) {}
 
   /// Whether to call consider_jump in the current round. Equal on all ranks.
-  bool is_check_due() const;
+  bool is_check_due() const { return context_.checkpoint.progress.round >= get_next_check_round(); }
+  /// No check is due before this round.
+  std::uint32_t get_next_check_round() const;
 
   /// Collective. If a jump is likely to save many rounds, adds its values to the fingerprints and its
   /// certificate to the checkpoint.

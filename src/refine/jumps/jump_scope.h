@@ -1,9 +1,11 @@
 #pragma once
 
+#include "refine/bitmap.h"
 #include "refine/block_layout.h"
 #include "refine/context.h"
 #include "refine/index/subscriptions.h"
 #include "refine/partition.h"
+#include "refine/sort.h"
 #include "shard/lookup.h"
 
 namespace dfamin {

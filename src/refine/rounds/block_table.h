@@ -11,13 +11,18 @@ struct BlockMemberCount {
   std::uint32_t count_and_rank;  ///< Packed by BlockTable::announce_members.
 };
 
-/// What a rank knows about the blocks that it owns: their sizes, and which ranks hold their members.
+/// What a rank knows about the blocks that it owns: their weighted sizes, and which ranks hold their members.
 /// Blocks that are born with one member are never entered.
 class BlockTable {
  public:
   BlockTable(const Shard& shard, const BlockLayout& layout);
 
   StateId& get_size(BlockId block) { return sizes_[layout_.locate_block(block).index]; }
+  /// `block` may have another owner.
+  void prefetch_size(BlockId block) const {
+    __builtin_prefetch(
+        sizes_.data() + std::min<std::size_t>(layout_.locate_block(block).index, sizes_.size()), 1);
+  }
   /// Indexed as by BlockLayout::locate_block.
   std::span<const StateId> get_sizes() const { return sizes_; }
 
@@ -25,9 +30,9 @@ class BlockTable {
   /// A superset of the ranks that hold members of `block`, without repetitions.
   std::span<const CompactRank> get_holders(BlockId block) const;
 
-  /// Appends to `member_counts` that `holder` has `count` members of `block`.
-  void announce_members(BlockId block, Rank holder, StateId count,
-                        Buffer<BlockMemberCount>& member_counts) const {
+  /// Appends to the message for the owner of `block` that `holder` has members of weighted size `count`.
+  void announce_members(BlockId block, Rank holder, StateId count, Outbox<BlockMemberCount>& outbox) const {
+    Buffer<BlockMemberCount>& member_counts = outbox[layout_.locate_block(block).rank];
     const StateId max_count = kNoState >> rank_bits_;
     if (rank_bits_ == 0 && !member_counts.empty() && member_counts.back().block == block) {
       member_counts.back().count_and_rank += count;

@@ -3,179 +3,219 @@
 #include <array>
 #include <numeric>
 
+#include "refine/hash_coefficients.h"
 #include "refine/sort.h"
-#include "refine/weights.h"
 #include "shard/lookup.h"
 
 namespace dfamin {
 namespace {
 
-constexpr std::uint32_t kValueWeightCount = 3;
-/// With one mark per this many positions, scanning all positions costs less than visiting the marks.
-constexpr std::size_t kMaxDenseMarkSpacing = 8;
-
-StateFingerprint truncate_fingerprint(Uint128 sum, std::size_t position) {
-  return {static_cast<std::uint64_t>(sum >> 64), static_cast<std::uint32_t>(sum >> 32),
-          static_cast<Position>(position)};
-}
+constexpr std::uint32_t kValueCoefficientCount = 3;
+/// With one run per this many positions, scanning all positions costs less than marking the ends of runs.
+constexpr std::size_t kMaxDenseRunSpacing = 3;
+constexpr std::size_t kWordBits = Bitmap::kWordBits;
 
 }  // namespace
 
+/// Collects drained states for a Visitor.
+class Fingerprints::StateBatch {
+ public:
+  explicit StateBatch(Visitor visit) : visit_(visit) {}
+
+  StateFingerprint* get_start() { return states_.data(); }
+
+  /// `end` follows the collected states. Returns where up to kWordBits more can be written.
+  StateFingerprint* make_room(StateFingerprint* end) {
+    if (end <= states_.end() - kWordBits) return end;
+    flush_states(end);
+    return states_.data();
+  }
+
+  void flush_states(const StateFingerprint* end) const { visit_({states_.data(), end}); }
+
+ private:
+  Visitor visit_;
+  std::array<StateFingerprint, kMaxBatchSize> states_;
+};
+
 Fingerprints::Fingerprints(const Shard& shard, const RefineOptions& options,
                            const SplittableStates& tracked_states)
-    : symbol_weights_(shard.shape.symbol_count + kValueWeightCount),
-      differences_(((shard.chunks.size() << shard.chunk_bits) / Bitmap::kWordBits + 1) * Bitmap::kWordBits,
-                   0),
-      tracked_states_(tracked_states) {
-  for (std::size_t index = 0; index < symbol_weights_.size(); ++index)
-    symbol_weights_[index] = draw_weight(options, index);
+    : position_count_(((shard.chunks.size() << shard.chunk_bits) / kWordBits + 1) * kWordBits),
+      tracked_states_(tracked_states),
+      symbol_coefficients_(shard.shape.symbol_count + kValueCoefficientCount),
+      marks_(position_count_),
+      marked_words_(position_count_ / kWordBits) {
+  for (std::size_t index = 0; index < symbol_coefficients_.size(); ++index)
+    symbol_coefficients_[index] = draw_hash_coefficient(options, index);
 }
 
 void Fingerprints::attach_indexes(std::span<const EdgeIndex> indexes) {
   indexes_ = indexes;
   for (const EdgeIndex& edges : indexes) {
     for (const SymbolSet& set : edges.get_symbol_sets()) {
-      Uint128 weight = 0;
+      Uint128 coefficient = 0;
       for_each_bit(set.mask, set.first_symbol,
-                   [&](std::size_t symbol) { weight += symbol_weights_[symbol]; });
-      set_weights_.push_back(weight);
+                   [&](std::size_t symbol) { coefficient += symbol_coefficients_[symbol]; });
+      set_coefficients_.push_back(coefficient);
     }
   }
 }
 
-bool Fingerprints::is_dense() const { return marks_.size() * kMaxDenseMarkSpacing >= differences_.size(); }
+void Fingerprints::add_changes(std::span<const ChildChange> changes) { add_to_predecessors(changes); }
+void Fingerprints::add_changes(std::span<const SpeculativeChange> changes) { add_to_predecessors(changes); }
 
-void Fingerprints::add_to_state(std::uint32_t position, Uint128 term) {
-  differences_[position] += term;
-  differences_[position + 1] -= term;
-  if (!is_dense()) marks_.append(std::array{position, position + 1});
+void Fingerprints::add_row(Position position, std::span<const StateId> child_indexes) {
+  add_to_state(position, std::inner_product(child_indexes.begin(), child_indexes.end(),
+                                            symbol_coefficients_.begin(), Uint128{0}));
 }
 
-void Fingerprints::add_row(Position position, std::span<const BlockId> new_blocks) {
-  add_to_state(position,
-               std::inner_product(new_blocks.begin(), new_blocks.end(), symbol_weights_.begin(), Uint128{0}));
-}
-
-void Fingerprints::add_value(Position position, std::uint64_t value, Label label) {
-  const auto weights = std::span(symbol_weights_).last(kValueWeightCount);
+void Fingerprints::add_value(Position position, std::uint64_t value) {
+  add_to_state(position, hash_label_and_trace(0, value));
   // Callers visit the chunks in order, but not the positions within them.
   prefetch_to_l2(differences_.data() +
-                 std::min<std::size_t>(position + (std::size_t{1} << kMaxChunkBits), differences_.size()));
-  add_to_state(position, weights[0] * label + weights[1] * get_high(value) + weights[2] * get_low(value));
+                 std::min<std::size_t>(position + (std::size_t{1} << kMaxChunkBits), position_count_));
 }
 
-void Fingerprints::add_changes(std::span<const Change> changes) {
-  const Uint128* weights = set_weights_.data();
+Uint128 Fingerprints::hash_label_and_trace(Label label, std::uint64_t trace_hash) const {
+  const auto coefficients = std::span(symbol_coefficients_).last(kValueCoefficientCount);
+  return coefficients[0] * label + coefficients[1] * get_high(trace_hash) +
+         coefficients[2] * get_low(trace_hash);
+}
+
+template <typename StateChange>
+void Fingerprints::add_to_predecessors(std::span<const StateChange> changes) {
+  if (changes.empty()) return;
+  std::array<ChangedRun, 2 * kMaxBatchSize> runs;
+  ChangedRun* end = runs.data();
+  const Uint128* coefficients = set_coefficients_.data();
   std::uint32_t first_position = 0;
   for (const EdgeIndex& edges : indexes_) {
-    add_index_changes(edges, first_position, weights, changes);
-    weights += edges.get_symbol_sets().size();
+    edges.for_each_run(changes,
+                       [&, coefficients, first_position](const StateChange& change, EdgeIndex::Run run) {
+                         *end++ = {first_position + run.first, first_position + run.end,
+                                   &coefficients[run.symbol_set], change.get_value()};
+                         if (end == runs.end()) add_runs({runs.data(), std::exchange(end, runs.data())});
+                       });
+    coefficients += edges.get_symbol_sets().size();
     first_position += edges.get_position_count();
   }
+  add_runs({runs.data(), end});
 }
 
-/// Collects the runs that lead from a tracked state to a changed one, and adds them in batches.
-void Fingerprints::add_index_changes(const EdgeIndex& edges, std::uint32_t first_position,
-                                     const Uint128* weights, std::span<const Change> changes) {
-  std::array<ChangedRun, 2 * kMaxBatchSize> batch;
-  const auto add_batch = [&](ChangedRun* end) {
-    // The test is a cache miss of its own, so it pays only if many states are untracked.
-    if (tracked_states_.get_count() < differences_.size() / 4 * 3)
-      end = remove_untracked_runs({batch.data(), end});
-    if (is_dense()) return add_runs<false>({batch.data(), end}, weights);
-    add_runs<true>({batch.data(), end}, weights);
-  };
-  ChangedRun* end = batch.data();
-  edges.for_each_run(changes, [&](Change change, EdgeIndex::Run run) {
-    *end++ = {first_position + run.first, first_position + run.end, run.symbol_set, change.block};
-    if (end == batch.end()) add_batch(std::exchange(end, batch.data()));
-  });
-  add_batch(end);
-}
-
-/// Returns the new end of `batch`.
-Fingerprints::ChangedRun* Fingerprints::remove_untracked_runs(std::span<ChangedRun> batch) const {
-  ChangedRun* end = batch.data();
-  for (const ChangedRun run : batch) {
+std::span<Fingerprints::ChangedRun> Fingerprints::remove_untracked_runs(std::span<ChangedRun> runs) const {
+  ChangedRun* end = runs.data();
+  for (const ChangedRun run : runs) {
     *end = run;
     end += static_cast<std::size_t>(
         tracked_states_.get_bitmap().may_have_set_bit(run.first, run.end - run.first));
   }
-  return end;
+  return {runs.data(), end};
 }
 
-template <bool kMarksPositions>
-[[gnu::noinline]] void Fingerprints::add_runs(std::span<const ChangedRun> batch, const Uint128* weights) {
+[[gnu::noinline]] void Fingerprints::add_runs(std::span<ChangedRun> runs) {
   constexpr std::size_t kDistance = 32;
+  // The test is a cache miss of its own, so it pays only if many states are untracked.
+  if (tracked_states_.get_count() < position_count_ / 4 * 3) runs = remove_untracked_runs(runs);
+  allocate_differences();
   Uint128* differences = differences_.data();
   // GCC removes calls of a function that only prefetches, unless it is inlined first.
   const auto prefetch_run = [&](std::size_t index) __attribute__((always_inline)) {
-    __builtin_prefetch(&differences[batch[index].first], 1);
-    __builtin_prefetch(&differences[batch[index].end], 1);
+    __builtin_prefetch(&differences[runs[index].first], 1);
+    __builtin_prefetch(&differences[runs[index].end], 1);
   };
-  for (std::size_t index = 0; index < std::min(kDistance, batch.size()); ++index) prefetch_run(index);
-  marks_.resize(marks_.size() + 2 * batch.size());
-  std::uint32_t* mark = marks_.end() - 2 * batch.size();
-  const auto add_term = [&](std::uint32_t position, Uint128 term) {
-    if constexpr (kMarksPositions) {
-      *mark = position;
-      mark += static_cast<std::size_t>(static_cast<std::uint64_t>(differences[position]) == 0);
-    }
-    differences[position] += term;
-  };
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    if (index + kDistance < batch.size()) prefetch_run(index + kDistance);
-    const ChangedRun run = batch[index];
-    const Uint128 term = weights[run.symbol_set] * run.block;
-    add_term(run.first, term);
-    add_term(run.end, -term);
+  for (std::size_t index = 0; index < std::min(kDistance, runs.size()); ++index) prefetch_run(index);
+  added_run_count_ += runs.size();
+  const bool marks_positions = !is_dense();
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    if (index + kDistance < runs.size()) prefetch_run(index + kDistance);
+    const ChangedRun run = runs[index];
+    const Uint128 term = *run.coefficient * run.value;
+    differences[run.first] += term;
+    differences[run.end] -= term;
+    if (!marks_positions) continue;
+    mark_position(run.first);
+    mark_position(run.end);
   }
-  marks_.resize(mark - marks_.data());
 }
+
+void Fingerprints::add_to_state(std::uint32_t position, Uint128 term) {
+  allocate_differences();
+  differences_[position] += term;
+  differences_[position + 1] -= term;
+  ++added_run_count_;
+  mark_position(position);
+  mark_position(position + 1);
+}
+
+void Fingerprints::allocate_differences() {
+  if (differences_.empty()) differences_.assign(position_count_, 0);
+}
+
+inline void Fingerprints::mark_position(std::uint32_t position) {
+  marks_.set_bit(position);
+  marked_words_.set_bit(position / kWordBits);
+}
+
+bool Fingerprints::is_dense() const { return added_run_count_ * kMaxDenseRunSpacing >= position_count_; }
 
 void Fingerprints::drain_states(Visitor visit) {
+  if (added_run_count_ == 0) return;
+  StateBatch batch(visit);
   if (is_dense()) {
-    drain_all_positions(visit);
+    drain_all_positions(batch);
+    marks_ = Bitmap(position_count_);
+    marked_words_ = Bitmap(position_count_ / kWordBits);
   } else {
-    drain_marked_positions(visit);
+    drain_marked_positions(batch);
   }
-  marks_.clear();
+  added_run_count_ = 0;
 }
 
-void Fingerprints::drain_marked_positions(Visitor visit) {
-  sort_distinct_keys(marks_);
-  std::array<StateFingerprint, kMaxBatchSize> batch;
-  StateFingerprint* end = batch.data();
+/// Lists the marks in groups, so that the cache misses of a group overlap.
+void Fingerprints::drain_marked_positions(StateBatch& batch) {
+  std::array<std::uint32_t, 4 * kWordBits> marks;
+  std::size_t mark_count = 0;
+  StateFingerprint* end = batch.get_start();
   Uint128 sum = 0;
-  for (std::size_t index = 0; index < marks_.size(); ++index) {
-    __builtin_prefetch(&differences_[marks_[std::min(index + 2 * kPrefetchDistance, marks_.size() - 1)]], 1);
-    sum += std::exchange(differences_[marks_[index]], 0);
-    if (sum == 0) continue;  // As it is at the last mark.
-    tracked_states_.get_bitmap().for_each_set_bit(marks_[index], marks_[index + 1],
-                                                  [&](std::size_t position) {
-                                                    *end++ = truncate_fingerprint(sum, position);
-                                                    if (end == batch.end())
-                                                      visit({batch.data(), std::exchange(end, batch.data())});
-                                                  });
-  }
-  visit({batch.data(), end});
+  std::uint32_t previous_mark = 0;
+  const auto drain_marks = [&] {
+    for (const std::uint32_t mark : std::span(marks).first(std::exchange(mark_count, 0))) {
+      if (sum != 0) {
+        tracked_states_.get_bitmap().for_each_set_bit(previous_mark, mark, [&](std::size_t position) {
+          *end = StateFingerprint::truncate_sum(sum, position);
+          end = batch.make_room(end + 1);
+        });
+      }
+      sum += std::exchange(differences_[mark], 0);
+      previous_mark = mark;
+    }
+  };
+  marked_words_.for_each_set_bit(0, position_count_ / kWordBits, [&](std::size_t word) {
+    marked_words_.get_word(word / kWordBits) = 0;
+    for_each_bit(std::exchange(marks_.get_word(word), 0), word * kWordBits, [&](std::size_t position) {
+      __builtin_prefetch(&differences_[position], 1);
+      marks[mark_count++] = position;
+    });
+    if (mark_count > marks.size() - kWordBits) drain_marks();
+  });
+  drain_marks();
+  batch.flush_states(end);
 }
 
-void Fingerprints::drain_all_positions(Visitor visit) {
-  std::array<StateFingerprint, kMaxBatchSize> batch;
-  StateFingerprint* end = batch.data();
+void Fingerprints::drain_all_positions(StateBatch& batch) {
+  StateFingerprint* end = batch.get_start();
   Uint128* difference = differences_.data();
   Uint128 sum = 0;
-  for (std::size_t first = 0; first < differences_.size(); first += Bitmap::kWordBits) {
-    std::uint64_t tracked_bits = tracked_states_.get_bitmap().get_word(first / Bitmap::kWordBits);
-    for (std::size_t position = first; position < first + Bitmap::kWordBits; ++position, tracked_bits >>= 1) {
+  for (std::size_t first = 0; first < position_count_; first += kWordBits) {
+    std::uint64_t tracked_bits = tracked_states_.get_bitmap().get_word(first / kWordBits);
+    for (std::size_t position = first; position < first + kWordBits; ++position, tracked_bits >>= 1) {
       sum += std::exchange(*difference++, 0);
-      *end = truncate_fingerprint(sum, position);
+      *end = StateFingerprint::truncate_sum(sum, position);
       end += static_cast<std::uint64_t>(sum != 0) & tracked_bits;
     }
-    if (end > batch.end() - Bitmap::kWordBits) visit({batch.data(), std::exchange(end, batch.data())});
+    end = batch.make_room(end);
   }
-  visit({batch.data(), end});
+  batch.flush_states(end);
 }
 
 }  // namespace dfamin

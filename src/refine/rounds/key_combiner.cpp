@@ -19,13 +19,6 @@ std::uint32_t encode_entry(std::uint32_t hash, std::uint32_t key_index) {
 
 }  // namespace
 
-void KeyCombiner::clear_keys(std::size_t max_key_count) {
-  previous_key_count_ = std::max(keys_.size(), std::exchange(taken_key_count_, 0));
-  keys_.clear();
-  // Pages that are never written cost nothing, whereas growing leaves the old copies behind.
-  keys_.reserve(max_key_count);
-}
-
 void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexes) {
   // A narrow round uses a prefix of the table, which stays in the cache.
   const unsigned table_bits = std::clamp<unsigned>(
@@ -56,7 +49,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   for (std::uint32_t index = 0; index < batch.size(); ++index) {
     Key& key = keys[key_indexes[index]];
     const bool is_hit = key.has_same_subblock(batch[index]);
-    key.count += select_value(is_hit, batch[index].count, 0U);
+    key.weighted_size += select_value(is_hit, batch[index].weighted_size, 0U);
     misses[miss_count] = index;
     miss_count += static_cast<std::size_t>(!is_hit);
   }
@@ -65,7 +58,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   for (const std::uint32_t index : std::span(misses).first(miss_count)) {
     std::uint32_t key_index = get_entry(index) - encode_entry(hashes[index], 0);
     if (key_index - old_count < key_count - old_count && keys[key_index].has_same_subblock(batch[index])) {
-      keys[key_index].count += batch[index].count;
+      keys[key_index].weighted_size += batch[index].weighted_size;
     } else {
       key_index = key_count++;
       keys[key_index] = batch[index];
@@ -77,7 +70,8 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
 }
 
 Buffer<Key> KeyCombiner::take_keys() {
-  taken_key_count_ = keys_.size();
+  previous_key_count_ = keys_.size();
+  keys_.shrink_to_fit();
   return std::move(keys_);
 }
 

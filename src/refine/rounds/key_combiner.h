@@ -6,18 +6,14 @@
 
 namespace dfamin {
 
-/// Some members of one block with one fingerprint.
-///
-/// A collision merges states, which verification rejects. A job has fewer than 2^33 subblocks in split
-/// blocks. One in a light block has under 2^14 siblings, so 64 bits collide in under 2^-18 of the largest
-/// jobs. A heavy block has 78 bits, and the under 2^63 pairs of states collide in under 2^-15 of them.
+/// Some members of one block with one fingerprint. docs/algorithm.md bounds the probability of a collision.
 struct Key {
   std::uint32_t order;  ///< BlockLayout::get_order of the block.
   /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.
   std::array<std::uint32_t, 3> fingerprint;
-  StateId count;  ///< The sum of their weights.
+  StateId weighted_size;
 
-  bool is_heavy() const { return fingerprint[2] != 0; }
+  bool is_heavy() const { return fingerprint[2] % 2 != 0; }
   /// Compares the block and the fingerprint, without a branch.
   bool has_same_subblock(const Key& other) const {
     std::array<std::uint64_t, 2> left{};
@@ -28,19 +24,16 @@ struct Key {
   }
 };
 
-/// Adds up the counts of most keys that have the same block and fingerprint.
+/// Adds up the sizes of most keys that have the same block and fingerprint.
 class KeyCombiner {
  public:
   static constexpr std::size_t kMaxBatchSize = 256;
 
-  /// Starts a round, which adds at most `max_key_count` keys.
-  void clear_keys(std::size_t max_key_count);
-
-  /// Adds 1 to kMaxBatchSize keys, and sets `key_indexes[i]` to the index of `batch[i]` in get_keys.
+  /// Adds 1 to kMaxBatchSize keys, and sets `key_indexes[i]` to the index of `batch[i]` in take_keys.
   void add_keys(std::span<const Key> batch, std::uint32_t* key_indexes);
 
-  const Buffer<Key>& get_keys() const { return keys_; }
-  /// Ends the round.
+  std::size_t get_key_count() const { return keys_.size(); }
+  /// Returns the keys since the last call.
   Buffer<Key> take_keys();
 
  private:
@@ -49,7 +42,6 @@ class KeyCombiner {
   /// is checked against the key, so the table needs no clearing.
   Buffer<std::uint32_t> table_;
   std::size_t previous_key_count_ = 0;
-  std::size_t taken_key_count_ = 0;
 };
 
 }  // namespace dfamin

@@ -1,26 +1,42 @@
 #pragma once
 
-#include "refine/block_layout.h"
-#include "refine/partition.h"
 #include "refine/rounds/fingerprints.h"
-#include "refine/rounds/key_combiner.h"
+#include "refine/rounds/rank_partition.h"
 
 namespace dfamin {
 
-/// The keys of one rank in one round. Most equal keys are combined; their receiver combines the rest.
+/// The keys of one rank in one round, in pages, so that a wide round can free them one by one. Most equal
+/// keys of a page are combined; their receiver combines the rest.
 struct RoundKeys {
-  /// Replaces the keys with those of the states that `fingerprints` has touched, and resets it.
-  void collect_keys(Fingerprints& fingerprints, std::span<const BlockMembership> members,
-                    const BlockLayout& layout);
+  std::vector<Buffer<Key>> key_pages;
+  std::vector<Buffer<TouchedState>> state_pages;  ///< Each refers to the keys of the same page.
+  StateId key_count = 0;
+  StateId touched_count = 0;
+};
 
-  const Buffer<Key>& get_keys() const { return combiner_.get_keys(); }
+class KeyCollector {
+ public:
+  /// May change the key of each of some states before equal keys are combined.
+  using KeyEditor = absl::FunctionRef<void(std::span<const StateFingerprint>, std::span<Key>)>;
 
-  Buffer<Key> take_keys() { return combiner_.take_keys(); }
+  KeyCollector(const RankPartition& partition, const RefineOptions& options);
 
-  Buffer<TouchedState> touched_states;
+  /// Requires at most Fingerprints::kMaxBatchSize `states`.
+  void add_states(
+      std::span<const StateFingerprint> states, KeyEditor edit_keys = [](auto, auto) {});
+
+  /// Returns the keys since the last call.
+  RoundKeys take_keys();
 
  private:
+  void close_page();
+
+  const RankPartition& partition_;
+  std::size_t max_page_key_count_;
+  std::size_t max_page_state_count_;
   KeyCombiner combiner_;
+  Buffer<TouchedState> touched_states_;  ///< Of the open page.
+  RoundKeys keys_;
 };
 
 }  // namespace dfamin

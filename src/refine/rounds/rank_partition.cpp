@@ -5,6 +5,8 @@
 namespace dfamin {
 namespace {
 
+constexpr std::size_t kUpdateGroupSize = 2048;
+
 /// Positions and local indexes differ by a permutation within each chunk, which hides a scan from the
 /// hardware prefetcher.
 [[gnu::always_inline]] inline void prefetch_next_chunk(const Shard& shard, const auto& values,
@@ -12,162 +14,220 @@ namespace {
   prefetch_to_l2(values.data() + std::min(index + (std::size_t{1} << shard.chunk_bits), values.size()));
 }
 
+/// Returns the in-degree that adds 1 to the weighted size of a state. A state with the mean in-degree has
+/// size 1, and so can be recognized as alone in its block.
+std::uint64_t get_degree_per_size(const Shape& shape) {
+  constexpr std::uint64_t kMeanDegreesPerSize = 4;
+  // The sum of all sizes must fit a StateId.
+  const std::uint64_t min_mean_degrees = shape.state_count / (kNoState - shape.state_count) + 1;
+  return shape.symbol_count * std::max(kMeanDegreesPerSize, min_mean_degrees) + 1;
+}
+
 }  // namespace
 
-RankPartition::RankPartition(const Shard& shard, std::span<const EdgeIndex> indexes, Partition partition,
-                             StateId block_count, StateId heavy_block_size)
-    : shard_(shard),
-      layout_(shard.shape.state_count, shard.placement.get_shares()),
-      block_table_(shard, layout_),
-      positions_(shard.local_state_count),
-      splittable_states_(shard.chunks.size() << shard.chunk_bits),
-      next_block_(block_count) {
-  members_.reserve(shard.chunks.size() << shard.chunk_bits);
-  origins_.reserve(members_.capacity());
-  const auto append_member = [&](const Member& member) {
-    members_.push_back(BlockMembership{member.block, member.size_class, member.weight});
-    origins_.push_back({member.state, member.parent_block});
-  };
-  for (const EdgeIndex& edges : indexes) {
-    for (std::size_t offset = 0; offset < edges.get_position_count(); ++offset) {
-      const StateId state = edges.get_state(offset);
-      if (state == kNoState) {
-        append_member({});
-        continue;
-      }
-      const LocalIndex index = shard.placement.locate_state(state).index;
-      positions_[index] = Position(members_.size());
-      append_member(partition[index]);
-      prefetch_next_chunk(shard, partition, index);
-    }
-  }
+RankPartition::RankPartition(const RefineContext& context, std::span<const EdgeIndex> indexes,
+                             const Subscriptions* subscriptions, Partition partition)
+    : shard_(context.shard),
+      batch_record_count_(context.options.batch_record_count),
+      layout_(shard_.shape.state_count, shard_.placement.get_shares()),
+      block_table_(shard_, layout_),
+      chunk_positions_(shard_.chunks.size()),
+      position_offsets_(shard_.local_state_count),
+      splittable_states_(shard_.chunks.size() << shard_.chunk_bits),
+      member_index_(shard_.chunks.size() << shard_.chunk_bits) {
+  members_.reserve(shard_.chunks.size() << shard_.chunk_bits);
+  parent_blocks_.reserve(members_.capacity());
+  for (const EdgeIndex& edges : indexes) append_members(edges, subscriptions, partition);
   partition = {};
-  count_blocks(heavy_block_size);
+  count_blocks();
 }
 
-PendingMessages RankPartition::list_changes(BlockId first_block) const {
-  PendingMessages pending;
+void RankPartition::append_members(const EdgeIndex& edges, const Subscriptions* subscriptions,
+                                   const Partition& partition) {
+  for (const StateId first_state : edges.get_chunk_starts()) {
+    chunk_positions_[shard_.placement.locate_state(first_state).index >> shard_.chunk_bits] =
+        Position(chunk_starts_.size() << shard_.chunk_bits);
+    chunk_starts_.push_back(first_state);
+  }
+  const std::uint64_t degree_per_size = get_degree_per_size(shard_.shape);
+  const std::uint32_t offset_mask = (1U << shard_.chunk_bits) - 1;
+  for (std::size_t offset = 0; offset < edges.get_position_count(); ++offset) {
+    const StateId state = edges.get_state(offset);
+    Member member;
+    std::uint64_t in_degree = 0;
+    if (state != kNoState) {
+      const LocalIndex index = shard_.placement.locate_state(state).index;
+      position_offsets_[index] = offset & offset_mask;
+      member = partition[index];
+      prefetch_next_chunk(shard_, partition, index);
+      if (subscriptions != nullptr) in_degree = subscriptions->get_in_degree(index);
+    }
+    BlockMembership membership{member.block, 1, state & offset_mask, member.size_class, 0};
+    if (in_degree >= degree_per_size) membership.set_weighted_size(1 + in_degree / degree_per_size);
+    if (can_split(member.size_class)) splittable_states_.insert_state(Position(members_.size()));
+    members_.push_back(membership);
+    parent_blocks_.push_back(member.parent_block);
+  }
+}
+
+/// Collective. Fills the block table.
+void RankPartition::count_blocks() {
+  // The root block has all states at first, and needs no sorting.
+  const auto needs_sorting = [](BlockMembership member) {
+    return member.block != kRootBlock && member.size_class != SizeClass::kLeaf;
+  };
+  Buffer<std::uint64_t> pairs;
+  pairs.reserve(std::ranges::count_if(members_, needs_sorting) + 1);
+  StateId root_size = 0;
+  for (const BlockMembership member : members_) {
+    root_size += member.block == kRootBlock ? member.get_weighted_size() : 0;
+    if (needs_sorting(member)) pairs.push_back(pack_pair(member.block, member.get_weighted_size()));
+  }
+  if (root_size != 0) pairs.push_back(pack_pair(kRootBlock, root_size));
+  sort_keys(pairs);
+
+  Outbox<BlockMemberCount> member_counts(shard_.rank_count);
+  for (std::size_t first = 0, end = 0; first < pairs.size(); first = end) {
+    StateId size = 0;
+    for (; end < pairs.size() && get_high(pairs[end]) == get_high(pairs[first]); ++end)
+      size += get_low(pairs[end]);
+    block_table_.announce_members(BlockId(get_high(pairs[first])), shard_.rank, size, member_counts);
+  }
+  pairs = {};
+  block_table_.add_unsorted_blocks(exchange_records(shard_.communicator, member_counts).messages);
+}
+
+// The children of a block are consecutive, so a child index is the distance from the lowest of them.
+Buffer<ChildChange> RankPartition::list_changes(BlockId first_block) const {
+  Buffer<StateId> states;
   Buffer<StateId> blocks;
-  Buffer<StateId> parents;
-  for (Position position{}; position < members_.size(); ++position) {
-    const BlockId block = members_[position].block;
-    if (block == kNoBlock || block < first_block) continue;
-    pending.changes.push_back({get_state(position), block});
-    blocks.push_back(block);
-    parents.push_back(origins_[position].parent_block);
-  }
-  const Buffer<StateId> first_siblings = find_first_siblings(blocks, parents);
-  pending.child_changes = pending.changes;
-  for (std::size_t index = 0; index < blocks.size(); ++index)
-    pending.child_changes[index].block = BlockId(blocks[index] - first_siblings[index] + 1);
-  return pending;
-}
-
-/// Collective. For each of `parents`, returns the lowest of the `blocks` that any rank pairs with it.
-Buffer<StateId> RankPartition::find_first_siblings(std::span<const StateId> blocks,
-                                                   std::span<const StateId> parents) const {
-  const LookupPlan plan(shard_.rank_count, parents,
-                        [&](StateId block) { return layout_.locate_block(BlockId(block)); });
-  const Buffer<StateId> minimums = plan.find_minimums(blocks);
-  auto outbox = plan.make_messages([&](StateId slot, std::uint32_t request) {
-    return std::array{slot, minimums[request]};
-  });
+  const auto for_each_batch = [&](auto visit) {
+    for (const std::span<const Chunk> chunks :
+         plan_balanced_batches(shard_, batch_record_count_ >> shard_.chunk_bits)) {
+      Buffer<StateId> parents;
+      states.clear();
+      blocks.clear();
+      for (const Chunk& chunk : chunks) {
+        for (StateId offset = 0; offset < chunk.state_count; ++offset) {
+          const Position position = get_local_position(chunk.first_index.add_offset(offset));
+          const BlockId block = members_[position].block;
+          if (block == kNoBlock || block < first_block) continue;
+          states.push_back(chunk.first_state + offset);
+          blocks.push_back(block);
+          parents.push_back(parent_blocks_[position]);
+        }
+      }
+      visit(LookupPlan(shard_.rank_count, parents,
+                       [&](StateId block) { return layout_.locate_block(BlockId(block)); }));
+    }
+  };
   Buffer<StateId> first_children(layout_.get_slot_count(shard_.rank), kNoBlock);
-  for (const auto& message : exchange_records(shard_.communicator, outbox).messages) {
-    for (const auto& [slot, child] : message) first_children[slot] = std::min(first_children[slot], child);
-  }
-  Buffer<StateId> first_siblings;
-  plan.fetch_values<StateId>(shard_.communicator, first_children, first_siblings);
-  return first_siblings;
+  for_each_batch([&](const LookupPlan& plan) {
+    const Buffer<StateId> minimums = plan.find_minimums(blocks);
+    auto outbox = plan.make_messages([&](StateId slot, std::uint32_t request) {
+      return std::array{slot, minimums[request]};
+    });
+    for (const auto& message : exchange_records(shard_.communicator, outbox).messages) {
+      for (const auto& [slot, child] : message) first_children[slot] = std::min(first_children[slot], child);
+    }
+  });
+  Buffer<ChildChange> changes;
+  for_each_batch([&](const LookupPlan& plan) {
+    Buffer<StateId> first_siblings;
+    plan.fetch_values<StateId>(shard_.communicator, first_children, first_siblings);
+    for (std::size_t index = 0; index < states.size(); ++index)
+      changes.push_back({states[index], blocks[index] - first_siblings[index] + 1});
+  });
+  return changes;
 }
 
 Partition RankPartition::copy_partition() const {
-  Partition partition(positions_.size());
-  std::ranges::transform(positions_, partition.begin(), [&](Position position) {
+  Partition partition(position_offsets_.size());
+  for (LocalIndex index{}; index < partition.size(); ++index) {
+    const Position position = get_local_position(index);
     prefetch_next_chunk(shard_, members_, position);
-    prefetch_next_chunk(shard_, origins_, position);
+    prefetch_next_chunk(shard_, parent_blocks_, position);
     const BlockMembership member = members_[position];
-    return Member{get_state(position), member.block, origins_[position].parent_block, member.size_class,
-                  member.weight};
-  });
+    partition[index] = {get_state(position), member.block, parent_blocks_[position], member.size_class};
+  }
   return partition;
 }
 
+Buffer<TouchedState> RankPartition::find_remainders(std::span<const RemainderMove> moves,
+                                                    std::span<const Buffer<TouchedState>> touched_lists) {
+  Buffer<BlockId> blocks(moves.size());
+  std::ranges::transform(moves, blocks.begin(), &RemainderMove::block);
+  return member_index_.find_remainders(members_, touched_lists, blocks);
+}
+
+void RankPartition::move_remainders(std::span<const RemainderMove> moves,
+                                    std::span<const Buffer<TouchedState>> touched_lists,
+                                    ChangeVisitor visit) {
+  Buffer<TouchedState> remainders = find_remainders(moves, touched_lists);
+  Buffer<Assignment> assignments(moves.size());
+  std::ranges::transform(moves, assignments.begin(), &RemainderMove::assignment);
+  apply_assignments(remainders, assignments, visit);
+}
+
 void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
-                                      PendingMessages& pending) {
+                                      ChangeVisitor visit) {
   std::size_t count = 0;
   for (const TouchedState state : states) {
     const Assignment assignment = assignments[state.key_index];
     states[count] = state;
-    count += static_cast<std::size_t>(assignment.offset_plus_one != 0) |
+    count += static_cast<std::size_t>(assignment.has_new_block()) |
              static_cast<std::size_t>(!can_split(assignment.size_class));
   }
-  pending.changes.reserve(pending.changes.size() + count);
-  pending.child_changes.reserve(pending.changes.capacity());
-  for (std::size_t index = 0; index < count; ++index) {
-    const Position later_position = states[std::min(index + kPrefetchDistance, count - 1)].position;
-    __builtin_prefetch(&members_[later_position], 1);
-    __builtin_prefetch(&origins_[later_position], 1);
+  for (std::size_t first = 0; first < count; first += kUpdateGroupSize) {
+    const std::span<TouchedState> group = states.subspan(first, std::min(kUpdateGroupSize, count - first));
+    if (shard_.profile.compresses_segments) sort_by_state(group);
+    update_members(group, assignments, visit);
+  }
+}
+
+/// Ascending states compress best. Requires at most kUpdateGroupSize `states`.
+void RankPartition::sort_by_state(std::span<TouchedState> states) const {
+  std::array<TouchedState, kUpdateGroupSize> unsorted;
+  std::array<std::uint64_t, kUpdateGroupSize> pairs;
+  for (std::uint32_t index = 0; index < states.size(); ++index) {
+    unsorted[index] = states[index];
+    pairs[index] = pack_pair(get_state(states[index].position), index);
+  }
+  sort_keys(std::span(pairs).first(states.size()));
+  for (std::size_t index = 0; index < states.size(); ++index) states[index] = unsorted[get_low(pairs[index])];
+}
+
+/// Requires at most kUpdateGroupSize `states`, each with a new block or alone in its old one.
+void RankPartition::update_members(std::span<const TouchedState> states,
+                                   std::span<const Assignment> assignments, ChangeVisitor visit) {
+  std::array<MemberUpdate, kUpdateGroupSize> updates;
+  std::array<ChildChange, kUpdateGroupSize> changes;
+  std::size_t update_count = 0;
+  std::size_t change_count = 0;
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    const TouchedState later_state = states[std::min(index + kPrefetchDistance, states.size() - 1)];
+    __builtin_prefetch(&members_[later_state.position], 1);
+    __builtin_prefetch(&parent_blocks_[later_state.position], 1);
+    __builtin_prefetch(&assignments[later_state.key_index]);
     const Position position = states[index].position;
     const Assignment assignment = assignments[states[index].key_index];
-    BlockMembership& member = members_[position];
+    BlockMembership member = members_[position];
+    if (!can_split(member.size_class)) continue;  // Since an earlier round of the same batch.
+    const StateId state = get_state(position);
     member.size_class = assignment.size_class;
-    if (assignment.offset_plus_one != 0) {
-      origins_[position].parent_block = std::exchange(member.block, BlockId(assignment.offset_plus_one - 1));
-      pending.changes.push_back({get_state(position), member.block});
-      pending.child_changes.push_back({get_state(position), BlockId(assignment.child_index)});
+    if (assignment.has_new_block()) {
+      parent_blocks_[position] = std::exchange(member.block, assignment.get_block());
+      changes[change_count++] = {state, assignment.child_index};
     }
-    if (can_split(member.size_class)) {
+    members_[position] = member;
+    updates[update_count++] = {state, member.block, assignment.size_class};
+    if (can_split(assignment.size_class)) {
       member_index_.add_member(member.block, position);
     } else {
       splittable_states_.erase_state(position);
     }
   }
-}
-
-/// Fills the block table and the size classes, and lists the states that can split.
-void RankPartition::count_blocks(StateId heavy_block_size) {
-  // Block 0 has all states at first, and needs no sorting.
-  Buffer<std::uint64_t> pairs;
-  StateId root_count = 0;
-  for (Position position{}; position < members_.size(); ++position) {
-    const BlockId block = members_[position].block;
-    root_count += block == 0 ? members_[position].weight : 0;
-    if (block != 0 && block != kNoBlock) pairs.push_back(pack_pair(block, position));
-  }
-  sort_keys(pairs);
-
-  Buffer<StateId> blocks;
-  Outbox<BlockMemberCount> member_counts(shard_.rank_count);
-  const auto announce_block = [&](BlockId block, StateId count) {
-    blocks.push_back(block);
-    block_table_.announce_members(block, shard_.rank, count, member_counts[layout_.locate_block(block).rank]);
-  };
-  if (root_count != 0) announce_block(kRootBlock, root_count);
-  for (std::size_t first = 0, end = 0; first < pairs.size(); first = end) {
-    StateId size = 0;
-    for (; end < pairs.size() && get_high(pairs[end]) == get_high(pairs[first]); ++end)
-      size += members_[Position(get_low(pairs[end]))].weight;
-    announce_block(BlockId(get_high(pairs[first])), size);
-  }
-  block_table_.add_unsorted_blocks(exchange_records(shard_.communicator, member_counts).messages);
-  const Buffer<StateId> sizes =
-      look_up_values(shard_.communicator, block_table_.get_sizes(), blocks,
-                     [&](StateId block) { return layout_.locate_block(BlockId(block)); });
-
-  const auto classify_member = [&](Position position, StateId size) {
-    members_[position].size_class =
-        std::max(classify_new_block(size, heavy_block_size), SizeClass::kSingleton);
-    if (size > 1) splittable_states_.insert_state(position);
-  };
-  for (Position position{}; position < members_.size(); ++position) {
-    if (members_[position].block == 0) classify_member(position, sizes[0]);
-  }
-  std::size_t block_index = 0;
-  for (const std::uint64_t pair : pairs) {
-    if (blocks[block_index] != get_high(pair)) ++block_index;
-    classify_member(Position(get_low(pair)), sizes[block_index]);
-  }
+  visit({updates.data(), update_count}, {changes.data(), change_count});
 }
 
 }  // namespace dfamin

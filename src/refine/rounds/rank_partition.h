@@ -1,67 +1,78 @@
 #pragma once
 
-#include "refine/rounds/round_plan.h"
-#include "refine/rounds/splitter.h"
+#include "refine/partition.h"
+#include "refine/rounds/block_table.h"
+#include "refine/rounds/member_index.h"
+#include "refine/rounds/numbering.h"
+#include "refine/rounds/splittable_states.h"
+#include "refine/rounds/state_changes.h"
 
 namespace dfamin {
 
-/// One rank's share of the partition while the rounds run: the block of each of its states, and the size of
-/// each block that it owns.
+/// One rank's share of the partition while the rounds run: the block of each of its states, in 14 bytes, and
+/// the size of each block that it owns.
 class RankPartition {
  public:
-  /// Collective. Computes the sizes and size classes of the `block_count` blocks of `partition`.
-  RankPartition(const Shard& shard, std::span<const EdgeIndex> indexes, Partition partition,
-                StateId block_count, StateId heavy_block_size);
+  /// Receives some of the effects of apply_assignments.
+  using ChangeVisitor = absl::FunctionRef<void(std::span<const MemberUpdate>, std::span<const ChildChange>)>;
+
+  /// Collective. Without `subscriptions`, which supply the in-degrees, every state has weighted size 1.
+  RankPartition(const RefineContext& context, std::span<const EdgeIndex> indexes,
+                const Subscriptions* subscriptions, Partition partition);
 
   const BlockLayout& get_layout() const { return layout_; }
   BlockTable& get_block_table() { return block_table_; }
   const IndexedBuffer<Position, BlockMembership>& get_members() const { return members_; }
-  StateId get_state(Position position) const { return origins_[position].state; }
   const SplittableStates& get_splittable_states() const { return splittable_states_; }
-  Position get_position(StateId state) const {
-    return positions_[shard_.placement.locate_state(state).index];
+
+  StateId get_state(Position position) const {
+    return chunk_starts_[position >> shard_.chunk_bits] + members_[position].state_offset;
   }
-  /// The number of the next new block, which is the block count.
-  BlockId get_next_block() const { return next_block_; }
+  Position get_local_position(LocalIndex index) const {
+    return chunk_positions_[index >> shard_.chunk_bits].add_offset(position_offsets_[index]);
+  }
+  Position get_position(StateId state) const {
+    return get_local_position(shard_.placement.locate_state(state).index);
+  }
 
   /// Collective. Returns the members of the blocks from `first_block` on.
-  PendingMessages list_changes(BlockId first_block) const;
+  Buffer<ChildChange> list_changes(BlockId first_block) const;
   Partition copy_partition() const;
 
-  /// Returns the local members of `blocks` that are not among `touched_states`, with the index of the block
-  /// as `key_index`. Must precede the round's calls of apply_assignments.
-  Buffer<TouchedState> find_remainders(std::span<const TouchedState> touched_states,
-                                       std::span<const BlockId> blocks) {
-    return member_index_.find_remainders(members_, touched_states, blocks);
-  }
+  /// Returns the local states that `moves` affect, with the index of the move as `key_index`: the members
+  /// that are in none of `touched_lists`. Must precede the round's calls of apply_assignments.
+  Buffer<TouchedState> find_remainders(std::span<const RemainderMove> moves,
+                                       std::span<const Buffer<TouchedState>> touched_lists);
 
-  /// Gives each of `states` the assignment `assignments[key_index]`, whose offset counts from block 0, and
-  /// appends to the changes of `pending`. Overwrites `states`.
+  /// Combines find_remainders and apply_assignments.
+  void move_remainders(std::span<const RemainderMove> moves,
+                       std::span<const Buffer<TouchedState>> touched_lists, ChangeVisitor visit);
+
+  /// Gives each of `states` the assignment `assignments[key_index]`. Overwrites `states`.
   void apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
-                         PendingMessages& pending);
+                         ChangeVisitor visit);
 
-  void finish_round(StateId new_block_count) { next_block_ = next_block_.add_offset(new_block_count); }
+  /// Frees what can be rebuilt.
+  void release_memory() { member_index_.release_memory(); }
 
  private:
-  /// The fields of a Member that are not in BlockMembership.
-  struct Origin {
-    StateId state;
-    BlockId parent_block;
-  };
-
-  void count_blocks(StateId heavy_block_size);
-  Buffer<StateId> find_first_siblings(std::span<const StateId> blocks,
-                                      std::span<const StateId> parents) const;
+  void append_members(const EdgeIndex& edges, const Subscriptions* subscriptions, const Partition& partition);
+  void count_blocks();
+  void sort_by_state(std::span<TouchedState> states) const;
+  void update_members(std::span<const TouchedState> states, std::span<const Assignment> assignments,
+                      ChangeVisitor visit);
 
   const Shard& shard_;
+  std::uint32_t batch_record_count_;
   BlockLayout layout_;
   BlockTable block_table_;
   IndexedBuffer<Position, BlockMembership> members_;
-  IndexedBuffer<Position, Origin> origins_;
-  IndexedBuffer<LocalIndex, Position> positions_;
+  IndexedBuffer<Position, BlockId> parent_blocks_;
+  Buffer<StateId> chunk_starts_;      ///< The first state of each chunk, in the order of the positions.
+  Buffer<Position> chunk_positions_;  ///< The first position of each of Shard::chunks.
+  IndexedBuffer<LocalIndex, std::uint16_t> position_offsets_;  ///< From the first position of the chunk.
   SplittableStates splittable_states_;
   MemberIndex member_index_;
-  BlockId next_block_;
 };
 
 }  // namespace dfamin

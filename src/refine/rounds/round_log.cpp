@@ -1,12 +1,16 @@
 #include "refine/rounds/round_log.h"
 
-#include "base/record_codec.h"
+#include "refine/rounds/sections.h"
+#include "refine/sort.h"
 
 namespace dfamin {
 namespace {
 
 /// A segment costs a message to each machine of a stripe, so ranks with fewer changes share one.
-constexpr std::uint64_t kMinSegmentChangeCount = 1U << 17;
+constexpr std::uint64_t kMinSegmentUpdateCount = 1U << 17;
+constexpr std::size_t kSectionUpdateCount = 1U << 14;
+/// A rank stores this many bytes without waiting for a cut.
+constexpr std::size_t kFullSegmentBytes = 8 << 20;
 /// The checkpoint is rewritten at each commit, so a list of more segments moves to an index segment.
 constexpr std::size_t kMaxListedSegmentCount = 64;
 
@@ -14,23 +18,6 @@ enum PiggybackFlag : std::uint32_t { kCutRequested = 1, kWriteInProgress = 2 };
 
 bool is_pending(const std::future<SegmentRef>& write) {
   return write.valid() && write.wait_for(std::chrono::seconds(0)) == std::future_status::timeout;
-}
-
-template <Serializable Record>
-std::future<SegmentRef> put_records(SegmentStore& store, std::span<const Record> records) {
-  return store.put_segment(encode_records(records), Retention::kScratch);
-}
-
-/// Collective. Returns the records that `piggyback` has delivered, or else those that `send_records` returns.
-template <Serializable Record>
-Buffer<Record> receive_records(const Piggyback& piggyback, auto send_records) {
-  if (!piggyback.is_delivered) return send_records();
-  Outbox<Record> messages(piggyback.messages.size());
-  for (Rank source = 0; source < messages.size(); ++source) {
-    ByteReader reader(piggyback.messages[source]);
-    read_section(reader, messages[source]);
-  }
-  return concatenate_messages(std::move(messages));
 }
 
 std::vector<SharedBytes> read_segments(SegmentStore& store, std::span<const SegmentRef> segments) {
@@ -55,134 +42,153 @@ Buffer<SegmentRef> assign_segments(const RefineContext& context) {
   return std::move(exchange_records(shard.communicator, outbox).messages[0]);
 }
 
-void replay_change(Member& member, BlockId block) {
-  if (block > member.block) {
-    member.parent_block = std::exchange(member.block, block);
+/// A state's block only increases, and within one block its size class only decreases.
+void replay_update(Member& member, const MemberUpdate& update) {
+  if (update.block > member.block) {
+    member.parent_block = std::exchange(member.block, update.block);
+    member.size_class = update.size_class;
+  } else if (update.block == member.block) {
+    member.size_class = std::min(member.size_class, update.size_class);
   } else {
-    member.parent_block = std::max(member.parent_block, block);
+    member.parent_block = std::max(member.parent_block, update.block);
   }
 }
 
 }  // namespace
 
-// The messages are the changes of a cut while it regroups, and then its reports.
+void RoundLog::append_updates(std::span<const MemberUpdate> updates) {
+  for (const MemberUpdate& update : updates) digest_ += mix_bits(pack_pair(update.state, update.block));
+  if (!context_.shard.profile.is_resumable) return;
+  updates_.append(updates);
+  if (updates_.size() >= kSectionUpdateCount) encode_updates();
+  if (sections_.size() >= kFullSegmentBytes) writes_.push_back(start_write(std::move(sections_)));
+}
+
+// The messages are the sections of a cut while it regroups, and then its reports.
 Piggyback RoundLog::prepare_piggyback() {
   const Shard& shard = context_.shard;
-  Piggyback piggyback{.messages = std::vector<Bytes>(cut_ ? shard.rank_count : 0)};
-  if (cut_ && (!cut_->regrouped_changes.empty() || is_pending(cut_->changes) || is_pending(cut_->index))) {
-    for (Rank rank = 0; rank < cut_->regrouped_changes.size(); ++rank) {
-      if (!cut_->regrouped_changes[rank].empty())
-        append_section(piggyback.messages[rank], cut_->regrouped_changes[rank]);
-    }
+  if (cut_ && !cut_->regrouped_sections.empty()) return {kWriteInProgress, cut_->regrouped_sections};
+  Piggyback piggyback{.messages = std::vector<Bytes>(shard.rank_count)};
+  if (cut_ && (is_pending(cut_->index) || std::ranges::any_of(cut_->writes, is_pending))) {
     piggyback.flags = kWriteInProgress;
     return piggyback;
   }
-  if (cut_) append_section(piggyback.messages[0], Buffer<CutReport>{wait_for_report()});
+  if (cut_) piggyback.messages[0] = wait_for_report();
   if (shard.profile.is_resumable && shard.rank == 0 && context_.sink.poll_checkpoint_timer())
     piggyback.flags = kCutRequested;
   return piggyback;
 }
 
-void RoundLog::append_round(const RoundResult& result, const Piggyback& piggyback) {
-  const PendingMessages& pending = result.pending;
-  const std::uint64_t round_hash = mix_bits(context_.checkpoint.progress.round);
-  for (const Change& change : pending.changes)
-    digest_ += mix_bits(pack_pair(change.state, change.block) ^ round_hash);
-  has_rounds_ = true;
-  if (!context_.shard.profile.is_resumable) return;
-  if (!pending.all_changes) {
-    changes_.append(pending.changes);
-    total_change_count_ += result.totals.renumbered_count;
-  } else if (context_.shard.rank == mix_bits(cut_count_) % context_.shard.rank_count) {
-    changes_.append(*pending.all_changes);
-  }
+void RoundLog::receive_piggyback(Piggyback piggyback) {
   is_cut_requested_ = is_cut_requested_ || (piggyback.flags & kCutRequested) != 0;
-  if (cut_ && (piggyback.flags & kWriteInProgress) == 0) commit_cut(piggyback);
-  if (cut_) {
-    finish_regrouping(piggyback);
-  } else if (is_cut_requested_) {
-    start_cut();
+  if (!cut_) return;
+  if ((piggyback.flags & kWriteInProgress) == 0) {
+    commit_cut(piggyback.is_delivered ? std::move(piggyback.messages) : gather_reports());
+  } else if (!cut_->regrouped_sections.empty()) {
+    write_regrouped_sections(piggyback.is_delivered ? std::move(piggyback.messages) : regroup_sections());
   }
 }
 
+void RoundLog::finish_rounds(std::uint64_t update_count) {
+  has_rounds_ = true;
+  update_count_ += update_count;
+  if (is_cut_requested_ && !cut_) start_cut();
+}
+
 void RoundLog::flush_rounds() {
-  if (cut_) commit_cut({});
+  const auto finish_cut = [&] {
+    if (!cut_->regrouped_sections.empty()) write_regrouped_sections(regroup_sections());
+    commit_cut(gather_reports());
+  };
+  if (cut_) finish_cut();
   if (!has_rounds_) return;
   start_cut();
-  commit_cut({});
+  finish_cut();
+}
+
+void RoundLog::encode_updates() {
+  if (!updates_.empty()) append_section(sections_, updates_);
+  updates_.clear();
+}
+
+std::future<SegmentRef> RoundLog::start_write(Bytes content) const {
+  return context_.shard.store.put_segment(std::move(content), Retention::kScratch);
 }
 
 void RoundLog::start_cut() {
   const Shard& shard = context_.shard;
-  Cut& cut = cut_.emplace(Cut{.report = {.digest = std::exchange(digest_, 0)},
-                              .is_sparse = total_change_count_ < kMinSegmentChangeCount / 32});
-  if (const std::optional<Rank> writing_rank = choose_writing_rank()) {
-    cut.regrouped_changes.resize(shard.rank_count);
-    cut.regrouped_changes[*writing_rank].swap(changes_);
-  } else {
-    write_changes(std::exchange(changes_, {}));
+  encode_updates();
+  Cut& cut = cut_.emplace(Cut{.digest = std::exchange(digest_, 0),
+                              .is_sparse = update_count_ < kMinSegmentUpdateCount / 32,
+                              .writes = std::exchange(writes_, {})});
+  // If there are few changes, one rank of each group writes those of the group, a different one each time.
+  if (const Rank group_size = choose_group_size(); group_size > 1) {
+    const Rank rotation = mix_bits(cut_count_) % group_size;
+    cut.regrouped_sections.resize(shard.rank_count);
+    if (sections_.size() <= kFullSegmentBytes / group_size)
+      cut.regrouped_sections[(shard.rank - shard.rank % group_size + rotation) % shard.rank_count].swap(
+          sections_);
   }
+  if (!sections_.empty()) cut.writes.push_back(start_write(std::move(sections_)));
   if (shard.rank == 0) {
     cut.checkpoint = context_.checkpoint;
-    if (cut.checkpoint.log.size() > kMaxListedSegmentCount) {
-      cut.index = put_records<LogSegment>(shard.store, cut.checkpoint.log);
-    }
+    if (cut.checkpoint.log.size() > kMaxListedSegmentCount)
+      cut.index = start_write(encode_records(cut.checkpoint.log));
   }
   ++cut_count_;
-  total_change_count_ = 0;
+  update_count_ = 0;
   has_rounds_ = false;
   is_cut_requested_ = false;
 }
 
-/// If there are few changes, one rank of each group writes those of the group, a different one each time.
-std::optional<Rank> RoundLog::choose_writing_rank() const {
-  const Shard& shard = context_.shard;
-  if (total_change_count_ == 0) return std::nullopt;
-  const std::uint64_t group_size = std::min<std::uint64_t>(
-      kMinSegmentChangeCount * shard.rank_count / total_change_count_, shard.rank_count);
-  if (group_size <= 1) return std::nullopt;
-  const std::uint64_t rotation = mix_bits(cut_count_) % group_size;
-  return (shard.rank - shard.rank % group_size + rotation) % shard.rank_count;
+Rank RoundLog::choose_group_size() const {
+  const std::uint64_t rank_count = context_.shard.rank_count;
+  if (update_count_ == 0 || !context_.shard.profile.is_resumable) return 1;
+  return std::min(kMinSegmentUpdateCount * rank_count / update_count_, rank_count);
 }
 
-void RoundLog::finish_regrouping(const Piggyback& piggyback) {
-  if (cut_->regrouped_changes.empty()) return;
-  Outbox<Change> outbox = std::exchange(cut_->regrouped_changes, {});
-  write_changes(receive_records<Change>(piggyback, [&] {
-    return concatenate_messages(
-        exchange_records(context_.shard.communicator, outbox, {.is_sparse = cut_->is_sparse}).messages);
-  }));
+std::vector<Bytes> RoundLog::regroup_sections() {
+  return context_.shard.communicator
+      .exchange_bytes(cut_->regrouped_sections, 0, {.is_sparse = cut_->is_sparse})
+      .messages;
 }
 
-void RoundLog::write_changes(std::span<const Change> changes) {
-  if (changes.empty()) return;
-  cut_->report.segment.first_state = changes[0].state;
-  cut_->changes = put_records(context_.shard.store, changes);
+void RoundLog::write_regrouped_sections(std::vector<Bytes> messages) {
+  cut_->regrouped_sections.clear();
+  Bytes sections = concatenate_messages(std::move(messages));
+  if (!sections.empty()) cut_->writes.push_back(start_write(std::move(sections)));
 }
 
-const CutReport& RoundLog::wait_for_report() {
-  if (cut_->changes.valid()) cut_->report.segment.segment = cut_->changes.get();
-  return cut_->report;
+/// Returns the digest and the segments of this rank.
+Bytes RoundLog::wait_for_report() {
+  const std::vector<Chunk>& chunks = context_.shard.chunks;
+  for (std::future<SegmentRef>& write : std::exchange(cut_->writes, {}))
+    cut_->segments.push_back(
+        {write.get(), chunks.empty() ? 0 : chunks[mix_bits(++segment_count_) % chunks.size()].first_state});
+  ByteWriter writer;
+  writer.write_value(cut_->digest);
+  writer.write_array(cut_->segments);
+  return writer.take_bytes();
 }
 
-void RoundLog::commit_cut(const Piggyback& piggyback) {
-  const Buffer<CutReport> reports = receive_records<CutReport>(piggyback, [&] {
-    finish_regrouping(piggyback);
-    return gather_records<CutReport>(context_.shard.communicator, {&wait_for_report(), 1});
-  });
+std::vector<Bytes> RoundLog::gather_reports() {
+  return context_.shard.communicator.gather_bytes(wait_for_report());
+}
+
+void RoundLog::commit_cut(std::span<const Bytes> reports) {
   Cut cut = std::move(*cut_);
   cut_.reset();
   if (context_.shard.rank != 0) return;
-  assert(reports.size() == context_.shard.rank_count);
 
   Checkpoint& current = context_.checkpoint;
   if (cut.index.valid()) {
     current.log_indexes.push_back(cut.index.get());
     current.log.clear();
   }
-  for (const CutReport& report : reports) {
-    if (report.segment.segment.size != 0) current.log.push_back(report.segment);
-    current.progress.numbering_digest += report.digest;
+  for (const Bytes& report : reports) {
+    ByteReader reader(report);
+    current.progress.numbering_digest += reader.read_value<std::uint64_t>();
+    std::ranges::copy(reader.read_array<Buffer<LogSegment>>(), std::back_inserter(current.log));
   }
   cut.checkpoint.log = current.log;
   cut.checkpoint.log_indexes = current.log_indexes;
@@ -191,24 +197,30 @@ void RoundLog::commit_cut(const Piggyback& piggyback) {
 }
 
 void replay_log(const RefineContext& context, Partition& partition) {
+  constexpr std::uint64_t kEncodedUpdateBytes = 4;
   context.shard.report_step({"replaying the log"});
   const Shard& shard = context.shard;
-  std::vector<SharedBytes> segments = read_segments(shard.store, assign_segments(context));
-  Outbox<Change> outbox(shard.rank_count);
+  const Buffer<SegmentRef> segments = assign_segments(context);
+  const SegmentRef* end = segments.begin();
   for (bool has_more = true; has_more;) {
-    for (std::size_t count = 0; !segments.empty() && count < context.options.batch_record_count;
-         segments.pop_back()) {
-      const Buffer<Change> changes = decode_records(segments.back().bytes).reinterpret_as<Change>();
-      for (const Change& change : changes)
-        outbox[shard.placement.locate_state(change.state).rank].push_back(change);
-      count += changes.size();
-    }
-    const Delivery<Change> delivery =
-        exchange_records(shard.communicator, outbox, {.summary = {segments.empty() ? 0U : 1U}});
-    for (const Buffer<Change>& message : delivery.messages) {
-      for (const Change& change : message) {
-        replay_change(partition[shard.placement.locate_state(change.state).index], change.block);
+    const SegmentRef* first = end;
+    for (std::uint64_t size = 0;
+         end != segments.end() && size < kEncodedUpdateBytes * context.options.batch_record_count; ++end)
+      size += end->size;
+    Outbox<MemberUpdate> outbox(shard.rank_count);
+    Buffer<MemberUpdate> updates;
+    for (const SharedBytes& segment : read_segments(shard.store, {first, end})) {
+      for (ByteReader reader(segment.bytes); !reader.get_remaining().empty();) {
+        read_section(reader, updates);
+        for (const MemberUpdate& update : updates)
+          outbox[shard.placement.locate_state(update.state).rank].push_back(update);
       }
+    }
+    const Delivery<MemberUpdate> delivery =
+        exchange_records(shard.communicator, outbox, {.summary = {end == segments.end() ? 0U : 1U}});
+    for (const Buffer<MemberUpdate>& message : delivery.messages) {
+      for (const MemberUpdate& update : message)
+        replay_update(partition[shard.placement.locate_state(update.state).index], update);
     }
     has_more = sum_summaries(delivery.summaries, 0) != 0;
   }

@@ -3,68 +3,95 @@
 #include <future>
 #include <optional>
 
+#include "base/hash.h"
 #include "refine/context.h"
 #include "refine/partition.h"
-#include "refine/rounds/piggyback.h"
-#include "refine/rounds/round_plan.h"
+#include "refine/rounds/state_changes.h"
 
 namespace dfamin {
 
-struct CutReport {
-  LogSegment segment;  ///< Of size 0 if the rank wrote none.
-  std::uint64_t digest;
+/// Traffic of the log that travels in an exchange of a round, and so costs no operation of its own.
+struct Piggyback {
+  static constexpr unsigned kFlagBits = 2;
+
+  /// Records that an exchange has delivered `messages`. The low bits of counter `index` of `summaries` are
+  /// the flags of each rank.
+  void record_delivery(std::span<const Summary> summaries, std::size_t index) {
+    for (const Summary& summary : summaries) flags |= summary[index] % (1U << kFlagBits);
+    is_delivered = true;
+  }
+
+  std::uint32_t flags = 0;      ///< Every round replaces them with their OR over all ranks.
+  std::vector<Bytes> messages;  ///< By destination.
+  bool is_delivered = false;    ///< `messages` are now the received ones, by source. A round may leave them.
 };
 
-/// Makes the changes of the rounds durable, off the critical path.
+/// Makes the updates of the rounds durable, off the critical path.
 ///
-/// When rank 0's timer is due, all ranks *cut* the log after the same round and start to store their changes
-/// since the last cut. Rounds go on meanwhile. After the first round in which no rank is still writing, rank
-/// 0 collects the segments and commits the checkpoint of the cut. All of this rides on the rounds where it
-/// can.
+/// When rank 0's timer is due, all ranks *cut* the log after the same round and start to store their updates
+/// since the last cut. Rounds go on meanwhile. Once no rank is still writing, rank 0 collects the segments
+/// and commits the checkpoint of the cut.
 class RoundLog {
  public:
   explicit RoundLog(const RefineContext& context) : context_(context) {}
 
-  /// Returns what the next round should carry.
+  void append_updates(std::span<const MemberUpdate> updates);
+
+  /// For `updates` that all ranks have. One of them logs them, so that a cut needs no exchange to regroup.
+  void append_shared_updates(std::span<const MemberUpdate> updates) {
+    if (context_.shard.rank == mix_bits(cut_count_) % context_.shard.rank_count) append_updates(updates);
+  }
+
+  /// Returns what the next exchange should carry.
   Piggyback prepare_piggyback();
+  /// Collective. Follows each call of prepare_piggyback.
+  void receive_piggyback(Piggyback piggyback);
 
-  /// Collective. Logs the round that carried `piggyback`, which `context.checkpoint` has just counted.
-  void append_round(const RoundResult& result, const Piggyback& piggyback);
+  /// Call it on all ranks when `context.checkpoint` has counted the rounds of all updates so far.
+  /// `update_count` estimates the updates of all ranks since the last call, except for shared ones.
+  void finish_rounds(std::uint64_t update_count);
 
-  /// Collective. Waits until all rounds are durable, and commits them.
+  /// Collective. Waits until all finished rounds are durable, and commits them.
   void flush_rounds();
 
  private:
   struct Cut {
     Checkpoint checkpoint;  ///< On rank 0.
-    CutReport report{};
-    /// Not empty on any rank while the changes are on their way to the ranks that write them.
-    Outbox<Change> regrouped_changes;
+    std::uint64_t digest = 0;
+    /// Not empty on any rank while the sections are on their way to the ranks that write them.
+    std::vector<Bytes> regrouped_sections;
     bool is_sparse = false;
-    std::future<SegmentRef> changes;
-    std::future<SegmentRef> index;  ///< On rank 0: a segment that replaces the unindexed subblock of the log.
+    std::vector<std::future<SegmentRef>> writes;
+    std::vector<LogSegment> segments;  ///< The finished writes.
+    std::future<SegmentRef> index;     ///< On rank 0: a segment that replaces Checkpoint::log.
   };
 
+  void encode_updates();
+  std::future<SegmentRef> start_write(Bytes content) const;
   void start_cut();
-  void commit_cut(const Piggyback& piggyback);
-  std::optional<Rank> choose_writing_rank() const;
-  void finish_regrouping(const Piggyback& piggyback);
-  void write_changes(std::span<const Change> changes);
-  const CutReport& wait_for_report();
+  Rank choose_group_size() const;
+  std::vector<Bytes> regroup_sections();
+  void write_regrouped_sections(std::vector<Bytes> messages);
+  Bytes wait_for_report();
+  std::vector<Bytes> gather_reports();
+  void commit_cut(std::span<const Bytes> reports);
 
   const RefineContext& context_;
   std::optional<Cut> cut_;
   std::uint64_t cut_count_ = 0;
-  // Since the last cut:
-  Buffer<Change> changes_;
+  std::uint64_t segment_count_ = 0;
+  // Since the last cut. Updates move through the first three in order.
+  Buffer<MemberUpdate> updates_;
+  Bytes sections_;
+  std::vector<std::future<SegmentRef>> writes_;
   std::uint64_t digest_ = 0;
-  std::uint64_t total_change_count_ = 0;  ///< Of all ranks, except from `all_changes`.
+  std::uint64_t update_count_ = 0;
   bool has_rounds_ = false;
   bool is_cut_requested_ = false;
 };
 
 /// Collective. Applies the log of `context.checkpoint` to `partition`, in which all reachable states have
-/// block 0. Blocks only increase, so the order of the changes does not matter.
+/// block 0. The order of the updates does not matter.
 void replay_log(const RefineContext& context, Partition& partition);
 
 }  // namespace dfamin

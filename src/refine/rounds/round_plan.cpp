@@ -19,7 +19,6 @@ bool is_converging_quickly(const Checkpoint& checkpoint, StateId reachable_count
 /// An input whose rows have nothing in common is usually stable after a few plain Moore rounds, which
 /// together cost less than its edge index (journal/moore-or-hopcroft.md).
 bool is_gather_profitable(const RefineContext& context, const RoundTotals& totals, StateId reachable_count) {
-  constexpr std::uint32_t kLastGatherRound = 4;
   constexpr std::uint32_t kMinPatchesPerRow = 24;
   constexpr std::uint64_t kMaxRowsPerChange = 8;
   // Even sparse labels reach most states within two rounds. Only lookups in place are cheap enough to risk
@@ -34,22 +33,14 @@ bool is_gather_profitable(const RefineContext& context, const RoundTotals& total
   return progress.round <= kLastGatherRound && context.options.jump_mode != JumpMode::kForced &&
          is_converging_quickly(context.checkpoint, reachable_count) &&
          patches_per_row >= std::max(kMinPatchesPerRow, context.shard.shape.symbol_count / 2) &&
-         (progress.round == 0 || row_count <= max_rows_per_change * totals.renumbered_count);
+         (progress.round == 0 || row_count <= max_rows_per_change * totals.renumbered_size);
 }
 
-/// Rank 0 receives about 16 bytes per touched state, and every node forwards 3 or 4 bytes per change to all
-/// its children. At these limits, either takes less than half as long as a small exchange on hundreds of
-/// machines.
 bool is_tree_profitable(const RefineContext& context, const RoundTotals& totals) {
-  constexpr std::uint64_t kMaxTouchedCount = 32768;
-  constexpr StateId kMaxRenumberedCount = 8192;
-  constexpr StateId kMaxSplitBlockCount = 1024;  // Their sizes travel down too.
   const std::uint64_t rank_count = context.shard.rank_count;
-  return rank_count > 1 &&
-         totals.touched_count <=
-             std::min(context.options.narrow_state_count * rank_count, kMaxTouchedCount) &&
-         totals.max_rank_touched_count <= kMaxTreeRankTouchedCount &&
-         totals.renumbered_count <= kMaxRenumberedCount && totals.split_block_count <= kMaxSplitBlockCount;
+  return rank_count > 1 && fits_tree_round(totals) &&
+         totals.touched_count <= context.options.narrow_state_count * rank_count &&
+         totals.max_rank_touched_count <= kMaxTreeRankTouchedCount;
 }
 
 bool is_spreading_profitable(const RefineContext& context, const RoundTotals& totals) {
@@ -61,13 +52,33 @@ bool is_spreading_profitable(const RefineContext& context, const RoundTotals& to
          totals.heavy_key_count > limit * std::max<Rank>(context.shard.rank_count / 64, 6);
 }
 
+bool may_exceed_exchange(const RefineContext& context, const RoundTotals& totals) {
+  const Placement& placement = context.shard.placement;
+  const std::uint64_t max_state_count = std::uint64_t{placement.get_max_owned_count()}
+                                        << placement.get_chunk_bits();
+  return std::min<std::uint64_t>(totals.max_rank_touched_count, max_state_count) >
+         context.options.batch_record_count;
+}
+
 }  // namespace
+
+// Rank 0 receives about 16 bytes per touched state, and every node forwards 3 or 4 bytes per change to all
+// its children. At these limits, either takes less than half as long as a small exchange on hundreds of
+// machines.
+bool fits_tree_round(const RoundTotals& totals) {
+  constexpr StateId kMaxTouchedCount = 32768;
+  constexpr StateId kMaxRenumberedSize = 8192;
+  constexpr StateId kMaxSplitBlockCount = 1024;  // Their sizes travel down too.
+  return totals.touched_count <= kMaxTouchedCount && totals.renumbered_size <= kMaxRenumberedSize &&
+         totals.split_block_count <= kMaxSplitBlockCount;
+}
 
 RoundPlan choose_round_plan(const RefineContext& context, const RoundTotals& totals,
                             StateId reachable_count) {
   return {.gathers_changes = is_gather_profitable(context, totals, reachable_count),
           .uses_tree = is_tree_profitable(context, totals),
-          .spreads_heavy_keys = is_spreading_profitable(context, totals)};
+          .spreads_heavy_keys = is_spreading_profitable(context, totals),
+          .counts_keys_first = may_exceed_exchange(context, totals)};
 }
 
 }  // namespace dfamin

@@ -5,15 +5,18 @@
 
 #include "refine/context.h"
 #include "refine/rounds/block_table.h"
+#include "refine/rounds/state_changes.h"
 
 namespace dfamin {
 
 /// Equal on all ranks.
 struct RoundTotals {
-  StateId split_block_count = 0;  ///< Exact up to 65,535, and at least that otherwise.
+  // Functions of the input alone:
+  StateId split_block_count = 0;
   StateId new_block_count = 0;
-  StateId renumbered_count = 0;
+  StateId renumbered_size = 0;  ///< The weighted size of the new blocks.
   StateId touched_count = 0;
+  // Dependent on the ranks:
   StateId max_rank_touched_count = kNoState;  ///< kNoState before the first round of an epoch.
   StateId heavy_key_count = 0;
   StateId max_link_heavy_key_count = 0;  ///< The most heavy keys that one rank had for one owner.
@@ -21,14 +24,11 @@ struct RoundTotals {
 
 /// What a round leaves for the propagation step of the next.
 struct PendingMessages {
-  Buffer<Change> changes;  ///< Of this rank's states.
-  /// The same states with Assignment::child_index in place of the block. Fingerprints need only that, because
-  /// the members of a block agree on the old blocks of their targets.
-  Buffer<Change> child_changes;
+  Buffer<ChildChange> changes;  ///< Of this rank's states.
   /// The changes of all ranks, if all ranks know them. Nothing is then left to send.
-  std::optional<Buffer<Change>> all_changes;
-  Buffer<Change> all_child_changes;        ///< Corresponds to `all_changes`.
-  Outbox<BlockMemberCount> member_counts;  ///< For the owners of the new blocks.
+  std::optional<Buffer<ChildChange>> all_changes;
+  /// For the owners of the new blocks. Each outbox fits an exchange.
+  std::vector<Outbox<BlockMemberCount>> member_counts;
 };
 
 struct RoundResult {
@@ -43,10 +43,17 @@ struct RoundPlan {
   bool uses_tree = false;
   /// The fingerprint range of heavy blocks is divided among all ranks. An overloaded owner also causes that.
   bool spreads_heavy_keys = false;
+  /// The keys probably exceed one exchange, so the ranks count them before they send any.
+  bool counts_keys_first = false;
 };
 
 /// The limit of RoundPlan::uses_tree.
 inline constexpr StateId kMaxTreeRankTouchedCount = 1024;
+/// The limit of RoundPlan::gathers_changes.
+inline constexpr std::uint32_t kLastGatherRound = 4;
+
+/// Whether a round like that of `totals` is small enough for the tree, given enough ranks.
+bool fits_tree_round(const RoundTotals& totals);
 
 /// Plans round `context.checkpoint.progress.round` from the `totals` of the one before. Equal on all ranks.
 RoundPlan choose_round_plan(const RefineContext& context, const RoundTotals& totals, StateId reachable_count);

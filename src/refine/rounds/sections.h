@@ -6,8 +6,7 @@
 
 namespace dfamin {
 
-template <Serializable Record>
-void append_section(Bytes& message, const Buffer<Record>& records) {
+void append_section(Bytes& message, const std::ranges::contiguous_range auto& records) {
   if (records.empty()) return append_varint(message, 0);
   append_sized_bytes(message, encode_records(records));
 }

@@ -1,5 +1,7 @@
 #include "refine/rounds/tree_round.h"
 
+#include "refine/rounds/sections.h"
+
 namespace dfamin {
 namespace {
 
@@ -54,17 +56,17 @@ struct TreeRound::Outcome {
   }
 
   RoundTotals totals;
-  Buffer<Change> changes;         ///< Of touched states.
+  Buffer<Change> changes;         ///< Of touched states, until list_remainders adds the others.
   Buffer<StateId> new_sizes;      ///< By offset.
   Buffer<StateId> child_indexes;  ///< By offset.
   Buffer<BlockSize> shrunk_blocks;
   Buffer<RemainderMove> remainder_moves;
-  Buffer<StateId> singletons;  ///< States that are now alone in their old block.
+  Buffer<Change> singletons;  ///< States that are now alone in their old block.
 };
 
 std::optional<RoundResult> TreeRound::split_blocks(const RoundKeys& keys, Piggyback& piggyback) {
-  const Requests requests(shard_.communicator.gather_bytes(encode_request(keys, piggyback.flags)));
-  if (cached_sizes_.size() > kMaxCachedSizeCount || cached_next_block_ != partition_.get_next_block())
+  Requests requests(shard_.communicator.gather_bytes(encode_request(keys, piggyback.flags)));
+  if (cached_sizes_.size() > kMaxCachedSizeCount || cached_next_block_ != scope_.get_next_block())
     cached_sizes_.clear();
 
   while (true) {
@@ -82,27 +84,33 @@ std::optional<RoundResult> TreeRound::split_blocks(const RoundKeys& keys, Piggyb
     piggyback.flags = read_varint(reader);
     Outcome outcome{.totals = reader.read_value<RoundTotals>()};
     outcome.for_each_array([&](auto& array) { read_section(reader, array); });
-    PendingMessages pending = apply_outcome(keys, outcome);
-    cached_next_block_ = partition_.get_next_block().add_offset(outcome.totals.new_block_count);
+    if (!outcome.remainder_moves.empty()) list_remainders(keys, outcome);
+    PendingMessages pending = apply_outcome(outcome);
+    cached_next_block_ = scope_.get_next_block().add_offset(outcome.totals.new_block_count);
     return RoundResult{outcome.totals, std::move(pending)};
   }
 }
 
 Bytes TreeRound::encode_request(const RoundKeys& keys, std::uint32_t flags) const {
   Bytes message;
-  if (keys.touched_states.empty() && flags == 0) return message;
+  if (keys.touched_count == 0 && flags == 0) return message;
   append_varint(message, flags);
-  append_varint(message, keys.touched_states.size());
-  if (keys.touched_states.size() > kMaxTreeRankTouchedCount) return message;
+  append_varint(message, keys.touched_count);
+  if (keys.touched_count > kMaxTreeRankTouchedCount) return message;
   Buffer<KeyedState> states;
-  for (const TouchedState& state : keys.touched_states)
-    states.push_back({partition_.get_state(state.position), state.key_index});
-  append_section(message, keys.get_keys());
+  Buffer<Key> all_keys;
+  for (std::size_t page = 0; page < keys.key_pages.size(); ++page) {
+    const std::uint32_t first_key = all_keys.size();
+    for (const TouchedState& state : keys.state_pages[page])
+      states.push_back({partition_.get_state(state.position), first_key + state.key_index});
+    all_keys.append(keys.key_pages[page]);
+  }
+  append_section(message, all_keys);
   append_section(message, states);
   return message;
 }
 
-Bytes TreeRound::encode_reply(const Requests& requests) {
+Bytes TreeRound::encode_reply(Requests& requests) {
   if (requests.totals.max_rank_touched_count > kMaxTreeRankTouchedCount) return start_reply(Reply::kOverflow);
   if (const Buffer<BlockId> blocks = find_uncached_blocks(requests); !blocks.empty()) {
     Bytes message = start_reply(Reply::kSizeQuery);
@@ -141,106 +149,109 @@ void TreeRound::fetch_sizes(std::span<const BlockId> blocks) {
   }
 }
 
-TreeRound::Outcome TreeRound::decide_round(const Requests& requests) {
-  Buffer<BlockSize> old_sizes;
-  const auto get_size = [&](BlockId block) -> StateId& {
-    StateId& size = cached_sizes_.at(block);
-    old_sizes.push_back({block, size});
-    return size;
+TreeRound::Outcome TreeRound::decide_round(Requests& requests) {
+  const BlockId next_block = scope_.get_next_block();
+  const KeyGroups groups = scope_.grouper.group_keys(std::move(requests.keys));
+  Outcome outcome{.totals = requests.totals};
+  Numbering numbering{scope_.options.heavy_block_size};
+  Buffer<NumberingDecision> decisions(groups.tallies.size());
+  const auto add_block = [&](Assignment assignment, StateId size) {
+    outcome.new_sizes.resize(numbering.new_block_count);
+    outcome.child_indexes.resize(numbering.new_block_count);
+    outcome.new_sizes[assignment.get_block()] = size;
+    outcome.child_indexes[assignment.get_block()] = assignment.child_index;
+    if (size > 1) cached_sizes_[next_block + assignment.get_block()] = size;
   };
-  auto [numbering, assignments] = splitter_.split_blocks(requests.keys, [&](std::span<const Tally> tallies) {
-    return number_subblocks(tallies, partition_.get_layout(), get_size);
-  });
-  Outcome outcome{.totals = requests.totals, .remainder_moves = std::move(numbering.remainder_moves)};
+  for (std::size_t index = 0; index < decisions.size(); ++index) {
+    const BlockId block = partition_.get_layout().get_block(groups.tallies[index].order);
+    const StateId old_size = cached_sizes_.at(block);
+    const auto [size, remainder_size, assignment] =
+        numbering.number_block(old_size, {&groups.tallies[index], 1}, &decisions[index]);
+    cached_sizes_[block] = size;
+    if (size != old_size) outcome.shrunk_blocks.push_back({block, size});
+    if (!assignment.has_new_block()) continue;
+    outcome.remainder_moves.push_back({block, assignment.add_base(next_block)});
+    add_block(assignment, remainder_size);
+  }
   outcome.totals.split_block_count = numbering.split_block_count;
   outcome.totals.new_block_count = numbering.new_block_count;
-  outcome.totals.renumbered_count = numbering.renumbered_count;
-  for (const BlockSize& old : old_sizes) {
-    const StateId size = cached_sizes_.at(old.block);
-    if (size != old.size) outcome.shrunk_blocks.push_back({old.block, size});
-  }
+  outcome.totals.renumbered_size = numbering.renumbered_size;
 
-  outcome.new_sizes.assign(numbering.new_block_count, 0);
-  outcome.child_indexes.assign(numbering.new_block_count, 1);
-  for (const RemainderMove& move : outcome.remainder_moves) outcome.new_sizes[move.offset] = move.size;
+  const Buffer<Assignment> assignments = assign_subblocks(groups, decisions, numbering.heavy_block_size);
+  for (std::size_t subblock = 0; subblock < assignments.size(); ++subblock) {
+    if (assignments[subblock].has_new_block())
+      add_block(assignments[subblock], groups.subblocks[subblock].weighted_size);
+  }
   Buffer<std::uint64_t> pairs;
-  for (Rank source = 0; source < assignments.size(); ++source) {
-    for (std::size_t index = 0; index < assignments[source].size(); ++index) {
-      if (const StateId offset_plus_one = assignments[source][index].offset_plus_one)
-        outcome.new_sizes[offset_plus_one - 1] += requests.keys[source][index].count;
-    }
-    for (const KeyedState& keyed : requests.states[source]) {
-      const Assignment assignment = assignments[source][keyed.key_index];
-      if (assignment.offset_plus_one != 0) {
-        outcome.child_indexes[assignment.offset_plus_one - 1] = assignment.child_index;
-        pairs.push_back(pack_pair(partition_.get_next_block() + assignment.offset_plus_one - 1, keyed.state));
-      } else if (!can_split(assignment.size_class)) {
-        outcome.singletons.push_back(keyed.state);
+  groups.for_each_source([&](Rank source, std::span<const std::uint32_t> key_subblocks) {
+    for (const auto [state, key_index] : requests.states[source]) {
+      const std::uint32_t subblock = key_subblocks[key_index];
+      if (assignments[subblock].has_new_block()) {
+        pairs.push_back(pack_pair(next_block + assignments[subblock].get_block(), state));
+      } else if (!can_split(assignments[subblock].size_class)) {
+        outcome.singletons.push_back(
+            {state, partition_.get_layout().get_block(groups.subblocks[subblock].order)});
       }
     }
-  }
+  });
   // In this order, the block of a change takes one bit.
   sort_keys(pairs);
   for (const std::uint64_t pair : pairs) outcome.changes.push_back({get_low(pair), BlockId(get_high(pair))});
-  for (StateId offset = 0; offset < outcome.new_sizes.size(); ++offset) {
-    if (outcome.new_sizes[offset] > 1)
-      cached_sizes_[partition_.get_next_block() + offset] = outcome.new_sizes[offset];
-  }
   return outcome;
 }
 
-PendingMessages TreeRound::apply_outcome(const RoundKeys& keys, Outcome& outcome) {
-  if (!outcome.remainder_moves.empty()) {
-    Buffer<BlockId> blocks(outcome.remainder_moves.size());
-    std::ranges::transform(outcome.remainder_moves, blocks.begin(), &RemainderMove::block);
-    Buffer<Change> moved;
-    for (const TouchedState& state : partition_.find_remainders(keys.touched_states, blocks)) {
-      moved.push_back(
-          {partition_.get_state(state.position),
-           partition_.get_next_block().add_offset(outcome.remainder_moves[state.key_index].offset)});
-    }
-    outcome.changes.append(all_gather_records<Change>(shard_.communicator, moved));
-  }
+/// Collective. Adds the members of the renumbered remainders to the changes of `outcome`.
+void TreeRound::list_remainders(const RoundKeys& keys, Outcome& outcome) {
+  Buffer<Change> changes;
+  for (const auto [position, move] : partition_.find_remainders(outcome.remainder_moves, keys.state_pages))
+    changes.push_back({partition_.get_state(position), outcome.remainder_moves[move].assignment.get_block()});
+  outcome.changes.append(all_gather_records<Change>(shard_.communicator, changes));
+}
+
+PendingMessages TreeRound::apply_outcome(const Outcome& outcome) {
   Buffer<TouchedState> states;
   Buffer<Assignment> assignments;
-  const auto assign_if_local = [&](StateId state, Assignment assignment) {
-    if (shard_.placement.locate_state(state).rank != shard_.rank) return;
-    states.push_back({partition_.get_position(state), static_cast<std::uint32_t>(assignments.size())});
-    assignments.push_back(assignment.add_base(partition_.get_next_block()));
+  Buffer<MemberUpdate> updates;
+  const auto add_update = [&](Change change, SizeClass size_class, StateId child_index) {
+    updates.push_back({change.state, change.block, size_class});
+    if (shard_.placement.locate_state(change.state).rank != shard_.rank) return;
+    states.push_back({partition_.get_position(change.state), static_cast<std::uint32_t>(assignments.size())});
+    assignments.push_back({change.block - child_index, size_class, child_index});
   };
-  PendingMessages pending;
-  for (const StateId state : outcome.singletons) assign_if_local(state, {0, SizeClass::kSingleton});
-  for (const Change& change : outcome.changes) {
-    const StateId offset = change.block - partition_.get_next_block();
-    assign_if_local(change.state,
-                    {offset + 1, classify_new_block(outcome.new_sizes[offset], options_.heavy_block_size),
-                     outcome.child_indexes[offset]});
-    pending.all_child_changes.push_back({change.state, BlockId(outcome.child_indexes[offset])});
+  PendingMessages pending{.all_changes = Buffer<ChildChange>()};
+  for (const Change singleton : outcome.singletons) add_update(singleton, SizeClass::kSingleton, 0);
+  for (const Change change : outcome.changes) {
+    const StateId offset = change.block - scope_.get_next_block();
+    add_update(change, classify_new_block(outcome.new_sizes[offset], scope_.options.heavy_block_size),
+               outcome.child_indexes[offset]);
+    pending.all_changes->push_back({change.state, outcome.child_indexes[offset]});
   }
-  partition_.apply_assignments(states, assignments, pending);
+  partition_.apply_assignments(
+      states, assignments,
+      [&](auto /*updates*/, std::span<const ChildChange> changes) { pending.changes.append(changes); });
+  scope_.log.append_shared_updates(updates);
   enter_blocks(outcome);
-  pending.all_changes = std::move(outcome.changes);
   return pending;
 }
 
 /// Keeps the block table current, so that the next round can be an exchange round.
 void TreeRound::enter_blocks(const Outcome& outcome) {
+  BlockTable& block_table = partition_.get_block_table();
   const auto is_owned = [&](BlockId block) {
     return partition_.get_layout().locate_block(block).rank == shard_.rank;
   };
   for (const BlockSize& shrunk : outcome.shrunk_blocks) {
-    if (is_owned(shrunk.block)) partition_.get_block_table().get_size(shrunk.block) = shrunk.size;
+    if (is_owned(shrunk.block)) block_table.get_size(shrunk.block) = shrunk.size;
   }
-  Buffer<BlockMemberCount> member_counts;
+  Outbox<BlockMemberCount> member_counts(shard_.rank_count);
   Buffer<StateId> sizes = outcome.new_sizes;  // Only the sum of a block's counts matters.
   for (const Change& change : outcome.changes) {
-    const StateId offset = change.block - partition_.get_next_block();
+    const StateId offset = change.block - scope_.get_next_block();
     if (outcome.new_sizes[offset] == 1 || !is_owned(change.block)) continue;
-    partition_.get_block_table().announce_members(change.block,
-                                                  shard_.placement.locate_state(change.state).rank,
-                                                  std::exchange(sizes[offset], 0), member_counts);
+    block_table.announce_members(change.block, shard_.placement.locate_state(change.state).rank,
+                                 std::exchange(sizes[offset], 0), member_counts);
   }
-  partition_.get_block_table().add_unsorted_blocks({&member_counts, 1});
+  block_table.add_unsorted_blocks({&member_counts[shard_.rank], 1});
 }
 
 }  // namespace dfamin

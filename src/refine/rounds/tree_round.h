@@ -7,16 +7,14 @@
 
 #include <optional>
 
-#include "refine/rounds/piggyback.h"
-#include "refine/rounds/rank_partition.h"
-#include "refine/rounds/round_plan.h"
+#include "refine/rounds/round_scope.h"
 
 namespace dfamin {
 
 class TreeRound {
  public:
-  TreeRound(const RefineContext& context, RankPartition& partition, Splitter& splitter)
-      : shard_(context.shard), options_(context.options), partition_(partition), splitter_(splitter) {}
+  explicit TreeRound(const RoundScope& scope)
+      : scope_(scope), shard_(scope.shard), partition_(scope.partition) {}
 
   /// Collective. Splits by `keys`, and applies the assignments. Delivers only the flags of `piggyback`.
   /// Returns nothing, and has no effect, if some rank has touched too many states.
@@ -27,17 +25,17 @@ class TreeRound {
   struct Outcome;
 
   Bytes encode_request(const RoundKeys& keys, std::uint32_t flags) const;
-  Bytes encode_reply(const Requests& requests);
+  Bytes encode_reply(Requests& requests);
   Buffer<BlockId> find_uncached_blocks(const Requests& requests) const;
   void fetch_sizes(std::span<const BlockId> blocks);
-  Outcome decide_round(const Requests& requests);
-  PendingMessages apply_outcome(const RoundKeys& keys, Outcome& outcome);
+  Outcome decide_round(Requests& requests);
+  void list_remainders(const RoundKeys& keys, Outcome& outcome);
+  PendingMessages apply_outcome(const Outcome& outcome);
   void enter_blocks(const Outcome& outcome);
 
+  const RoundScope& scope_;
   const Shard& shard_;
-  const RefineOptions& options_;
   RankPartition& partition_;
-  Splitter& splitter_;
   absl::flat_hash_map<StateId, StateId> cached_sizes_;  ///< On rank 0, by block.
   /// The cache is stale if a round of another form has since added blocks.
   BlockId cached_next_block_ = kRootBlock;

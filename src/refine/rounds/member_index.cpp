@@ -1,8 +1,6 @@
-#include "refine/partition.h"
+#include "refine/rounds/member_index.h"
 
 #include <absl/container/flat_hash_map.h>
-
-#include "refine/bitmap.h"
 
 namespace dfamin {
 namespace {
@@ -14,9 +12,34 @@ constexpr std::size_t kMinMovedSpacing = 40;
 constexpr std::size_t kMembersPerLine = 64 / sizeof(BlockMembership);
 constexpr std::size_t kScanPrefetchDistance = 512;
 
-Buffer<TouchedState> scan_remainders(std::span<const BlockMembership> members,
-                                     std::span<const TouchedState> touched_states,
-                                     std::span<const BlockId> blocks) {
+}  // namespace
+
+Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembership> members,
+                                                  std::span<const Buffer<TouchedState>> touched_lists,
+                                                  std::span<const BlockId> blocks) {
+  const bool is_list_durable = std::exchange(moved_count_, 0) * kMinMovedSpacing < members.size();
+  if (blocks.empty()) return {};
+  std::size_t touched_count = 0;
+  for (const Buffer<TouchedState>& states : touched_lists) {
+    for (const TouchedState state : states) is_touched_.set_bit(state.position);
+    touched_count += states.size();
+  }
+  const bool scans_members = 2 * touched_count >= members.size() ||
+                             (!is_list_durable && touched_count * kMaxScannedSpacing >= members.size());
+  if (scans_members) {
+    Buffer<TouchedState> remainders = scan_remainders(members, blocks);
+    is_touched_ = Bitmap(members.size());
+    return remainders;
+  }
+  Buffer<TouchedState> remainders = look_up_remainders(members, blocks);
+  for (const Buffer<TouchedState>& states : touched_lists) {
+    for (const TouchedState state : states) is_touched_.get_word(state.position / Bitmap::kWordBits) = 0;
+  }
+  return remainders;
+}
+
+Buffer<TouchedState> MemberIndex::scan_remainders(std::span<const BlockMembership> members,
+                                                  std::span<const BlockId> blocks) const {
   const unsigned filter_bits = std::min<unsigned>(std::bit_width(blocks.size()) + 4, 32);
   Bitmap filter(std::size_t{1} << filter_bits);
   absl::flat_hash_map<StateId, std::uint32_t> block_indexes(blocks.size());
@@ -24,18 +47,16 @@ Buffer<TouchedState> scan_remainders(std::span<const BlockMembership> members,
     filter.set_bit(hash_to_slot(blocks[index], filter_bits));
     block_indexes.emplace(blocks[index], index);
   }
-  Bitmap is_touched(members.size());
-  for (const TouchedState& state : touched_states) is_touched.set_bit(state.position);
-  is_touched.get_word(members.size() / Bitmap::kWordBits) |= ~std::uint64_t{0}
-                                                             << members.size() % Bitmap::kWordBits;
-
   Buffer<TouchedState> remainders;
   std::array<Position, Bitmap::kWordBits> candidates{};
   for (std::size_t first = 0; first < members.size(); first += Bitmap::kWordBits) {
-    std::size_t count = 0;
     for (std::size_t offset = 0; offset < Bitmap::kWordBits; offset += kMembersPerLine)
       __builtin_prefetch(&members[std::min(first + kScanPrefetchDistance + offset, members.size() - 1)]);
-    for_each_bit(~is_touched.get_word(first / Bitmap::kWordBits), first, [&](std::size_t position) {
+    std::uint64_t untouched_bits = ~is_touched_.get_word(first / Bitmap::kWordBits);
+    if (members.size() - first < Bitmap::kWordBits)
+      untouched_bits &= (std::uint64_t{1} << (members.size() - first)) - 1;
+    std::size_t count = 0;
+    for_each_bit(untouched_bits, first, [&](std::size_t position) {
       candidates[count] = Position(position);
       count += static_cast<std::size_t>(filter.test_bit(hash_to_slot(members[position].block, filter_bits)));
     });
@@ -47,15 +68,8 @@ Buffer<TouchedState> scan_remainders(std::span<const BlockMembership> members,
   return remainders;
 }
 
-}  // namespace
-
-Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembership> members,
-                                                  std::span<const TouchedState> touched_states,
-                                                  std::span<const BlockId> blocks) {
-  const bool is_list_durable = std::exchange(moved_count_, 0) * kMinMovedSpacing < members.size();
-  if (blocks.empty()) return {};
-  if (!is_list_durable && touched_states.size() * kMaxScannedSpacing >= members.size())
-    return scan_remainders(members, touched_states, blocks);
+Buffer<TouchedState> MemberIndex::look_up_remainders(std::span<const BlockMembership> members,
+                                                     std::span<const BlockId> blocks) {
   sort_entries(members);
   // In ascending order, consecutive binary searches share their cache lines.
   Buffer<std::uint64_t> indexed_blocks(blocks.size());
@@ -64,15 +78,16 @@ Buffer<TouchedState> MemberIndex::find_remainders(std::span<const BlockMembershi
   sort_keys(indexed_blocks);
   Buffer<std::uint64_t> indexed_positions;
   for (const std::uint64_t pair : indexed_blocks) {
-    for (const std::uint64_t entry : find_entries(members, BlockId(get_high(pair))))
-      indexed_positions.push_back(pack_pair(get_low(entry), get_low(pair)));
+    for (const std::uint64_t entry : find_entries(members, BlockId(get_high(pair)))) {
+      if (!is_touched_.test_bit(get_low(entry)))
+        indexed_positions.push_back(pack_pair(get_low(entry), get_low(pair)));
+    }
   }
   sort_keys(indexed_positions);
-  Buffer<TouchedState> remainders;
-  for (const std::uint64_t pair : indexed_positions) {
-    if (!std::ranges::binary_search(touched_states, get_high(pair), {}, &TouchedState::position))
-      remainders.push_back({Position(get_high(pair)), get_low(pair)});
-  }
+  Buffer<TouchedState> remainders(indexed_positions.size());
+  std::ranges::transform(indexed_positions, remainders.begin(), [](std::uint64_t pair) {
+    return TouchedState{Position(get_high(pair)), get_low(pair)};
+  });
   return remainders;
 }
 

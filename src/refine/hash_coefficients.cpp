@@ -1,11 +1,11 @@
-#include "refine/weights.h"
+#include "refine/hash_coefficients.h"
 
 #include "automaton/sha256.h"
 #include "base/serialization.h"
 
 namespace dfamin {
 
-Uint128 draw_weight(const RefineOptions& options, std::uint64_t index) {
+Uint128 draw_hash_coefficient(const RefineOptions& options, std::uint64_t index) {
   if (options.seed == kFirstSeed) {
     const std::uint64_t counter = (std::uint64_t{kFirstSeed} << 32) + 2 * (index + 1);
     return Uint128{mix_bits(mix_bits(counter))} << 64 | mix_bits(mix_bits(counter + 1));

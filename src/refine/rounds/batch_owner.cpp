@@ -1,0 +1,144 @@
+#include "refine/rounds/batch_owner.h"
+
+#include "shard/lookup.h"
+
+namespace dfamin {
+namespace {
+
+BlockId get_listed_block(Assignment assignment) {
+  return can_split(assignment.size_class) ? assignment.get_block() : kNoBlock;
+}
+
+}  // namespace
+
+BatchOwner::BatchOwner(const RoundScope& scope)
+    : scope_(scope),
+      key_nodes_(scope.shard.rank_count),
+      numbering_{scope.options.heavy_block_size},
+      next_block_(scope.get_next_block()),
+      replies_{Outbox<Assignment>(scope.shard.rank_count),
+               Outbox<StepRemainderMove>(scope.shard.rank_count)} {}
+
+void BatchOwner::for_each_holder(const Node& node, auto visit) const {
+  if (node.last_holder == kNoLink) {
+    const BlockId old_block = scope_.partition.get_layout().get_block(node.order);
+    std::ranges::for_each(scope_.partition.get_block_table().get_holders(old_block), visit);
+  }
+  for (std::uint32_t link = node.last_holder; link != kNoLink; link = holders_[link].previous)
+    visit(holders_[link].rank);
+}
+
+void BatchOwner::split_blocks(StepKeys keys) {
+  Outbox<Key> messages = find_nodes(std::move(keys));
+  const Buffer<std::uint64_t> touched_nodes = order_nodes(messages);
+  const KeyGroups groups = scope_.grouper.group_keys(std::move(messages));
+
+  // The subblocks inherit the block of their node before its remainder may get a new one.
+  const std::uint32_t first_node = nodes_.size();
+  for (const Subblock subblock : groups.subblocks) {
+    const Node& parent = nodes_[get_low(touched_nodes[subblock.order])];
+    nodes_.push_back({parent.order, parent.block, subblock.weighted_size, kNoLink, kNoLink});
+  }
+  numbering_ = {numbering_.heavy_block_size};
+  Buffer<NumberingDecision> decisions(touched_nodes.size());
+  for (std::size_t index = 0; index < decisions.size(); ++index)
+    number_node(get_low(touched_nodes[index]), groups.tallies[index], decisions[index]);
+  const Buffer<Assignment> assignments = assign_subblocks(groups, decisions, numbering_.heavy_block_size);
+  for (std::size_t index = 0; index < assignments.size(); ++index) {
+    if (assignments[index].has_new_block())
+      nodes_[first_node + index].block = get_listed_block(assignments[index]);
+  }
+  record_keys(groups, assignments, first_node);
+  end_blocks_.push_back(next_block_ += numbering_.new_block_count);
+}
+
+/// Returns all `keys` by source, with the index of their node as Key::order.
+Outbox<Key> BatchOwner::find_nodes(StepKeys keys) {
+  BlockTable& block_table = scope_.partition.get_block_table();
+  const std::size_t first_root = nodes_.size();
+  for (Rank source = 0; source < key_nodes_.size(); ++source) {
+    for (Key& key : keys.first_keys[source]) {
+      const auto [entry, is_new] = root_nodes_.try_emplace(key.order, nodes_.size());
+      if (is_new)
+        nodes_.push_back(
+            {key.order, scope_.partition.get_layout().get_block(key.order), 0, kNoLink, kNoLink});
+      key.order = entry->second;
+    }
+    for (Key& key : keys.linked_keys[source]) key.order = key_nodes_[source][key.order];
+    keys.first_keys[source].append(std::exchange(keys.linked_keys[source], {}));
+  }
+  // In a loop of their own, the cache misses overlap.
+  for (Node& root : std::span(nodes_).subspan(first_root))
+    root.weighted_size = block_table.get_size(root.block);
+  return std::move(keys.first_keys);
+}
+
+/// Returns the nodes of `keys` as ascending (order, node) pairs, and sets Key::order to the index of the
+/// pair. The nodes of one old block are created in the same sequence on any number of ranks.
+Buffer<std::uint64_t> BatchOwner::order_nodes(Outbox<Key>& keys) {
+  Buffer<std::uint64_t> pairs;
+  for (const Key& key : keys | std::views::join) {
+    Node& node = nodes_[key.order];
+    if (std::exchange(node.step_order, 0) == kNoLink) pairs.push_back(pack_pair(node.order, key.order));
+  }
+  sort_keys(pairs);
+  for (std::uint32_t index = 0; index < pairs.size(); ++index)
+    nodes_[get_low(pairs[index])].step_order = index;
+  for (Key& key : keys | std::views::join) key.order = nodes_[key.order].step_order;
+  for (const std::uint64_t pair : pairs) nodes_[get_low(pair)].step_order = kNoLink;
+  return pairs;
+}
+
+void BatchOwner::number_node(std::uint32_t node_index, const Tally& tally, NumberingDecision& decision) {
+  Node& node = nodes_[node_index];
+  const Numbering::Outcome outcome = numbering_.number_block(node.weighted_size, {&tally, 1}, &decision);
+  decision.base += next_block_;
+  node.weighted_size = outcome.remainder_size;
+  if (!outcome.remainder_assignment.has_new_block()) return;
+  const StepRemainderMove move{static_cast<std::uint32_t>(end_blocks_.size()),
+                               {node.block, outcome.remainder_assignment.add_base(next_block_)}};
+  for_each_holder(node, [&](Rank holder) { replies_.moves[holder].push_back(move); });
+  node.block = get_listed_block(move.move.assignment);
+}
+
+void BatchOwner::record_keys(const KeyGroups& groups, std::span<const Assignment> assignments,
+                             std::uint32_t first_node) {
+  groups.for_each_source([&](Rank source, std::span<const std::uint32_t> subblocks) {
+    for (const std::uint32_t subblock : subblocks) {
+      replies_.assignments[source].push_back(assignments[subblock]);
+      key_nodes_[source].push_back(first_node + subblock);
+      Node& node = nodes_[first_node + subblock];
+      if (node.block == kNoBlock ||
+          (node.last_holder != kNoLink && holders_[node.last_holder].rank == source))
+        continue;
+      holders_.push_back({source, std::exchange(node.last_holder, holders_.size())});
+    }
+  });
+}
+
+BatchReplies BatchOwner::take_replies() {
+  key_nodes_.clear();
+  if (next_block_ == scope_.get_next_block()) end_blocks_.clear();  // Keeps the messages empty.
+  replies_.end_blocks.assign(scope_.shard.rank_count, end_blocks_);
+  return std::move(replies_);
+}
+
+Outbox<BlockMemberCount> BatchOwner::announce_blocks(absl::FunctionRef<BlockId(BlockId)> resolve_block) {
+  BlockTable& block_table = scope_.partition.get_block_table();
+  Outbox<BlockMemberCount> outbox(scope_.shard.rank_count);
+  for (const Node& node : nodes_) {
+    if (node.weighted_size == 0 || node.block == kNoBlock) continue;
+    if (node.block < scope_.get_next_block()) {
+      block_table.get_size(node.block) = node.weighted_size;
+      continue;
+    }
+    const BlockId block = resolve_block(node.block);
+    StateId size = node.weighted_size;
+    for_each_holder(node, [&](Rank holder) {
+      block_table.announce_members(block, holder, std::exchange(size, 0), outbox);
+    });
+  }
+  return outbox;
+}
+
+}  // namespace dfamin

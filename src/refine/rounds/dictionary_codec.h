@@ -1,0 +1,17 @@
+// The form in which records with fingerprints cross the network. Many blocks split alike, so a message holds
+// most of its distinct fingerprints only once.
+#pragma once
+
+#include "refine/rounds/key_combiner.h"
+#include "refine/rounds/state_changes.h"
+
+namespace dfamin {
+
+Bytes encode_with_dictionary(const Buffer<Key>& keys);
+Bytes encode_with_dictionary(const Buffer<SpeculativeChange>& changes);
+
+/// The inverses of encode_with_dictionary. They throw CorruptDataError.
+void decode_with_dictionary(ByteSpan encoded, Buffer<Key>& keys);
+void decode_with_dictionary(ByteSpan encoded, Buffer<SpeculativeChange>& changes);
+
+}  // namespace dfamin

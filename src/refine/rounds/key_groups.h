@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "refine/rounds/key_combiner.h"
+
+namespace dfamin {
+
+/// The touched members of one block that have one fingerprint.
+struct Subblock {
+  std::uint32_t order;
+  StateId weighted_size;
+};
+
+/// The subblocks of one block in one range of fingerprints. The sizes are weighted.
+struct Tally {
+  std::uint32_t order;
+  StateId subblock_count;
+  StateId touched_size;
+  StateId largest_subblock_size;
+};
+
+/// What a rank keeps of the keys that it received in one exchange.
+struct KeyGroups {
+  /// Calls `visit(source, key_subblocks)` for each source rank.
+  void for_each_source(auto visit) const {
+    const std::uint32_t* first = key_subblocks.data();
+    for (Rank source = 0; source < key_counts.size(); first += key_counts[source++])
+      visit(source, std::span(first, key_counts[source]));
+  }
+
+  Buffer<std::uint32_t> key_counts;     ///< By source rank.
+  Buffer<std::uint32_t> key_subblocks;  ///< For each key of the concatenated messages, its subblock.
+  Buffer<Subblock> subblocks;           ///< Ascending by order, then by fingerprint.
+  Buffer<Tally> tallies;                ///< One per block, ascending by order.
+  Buffer<std::uint32_t> heavy_tallies;  ///< The indexes of the tallies of heavy blocks, ascending.
+};
+
+class KeyGrouper {
+ public:
+  /// `messages` are indexed by source rank.
+  KeyGroups group_keys(std::vector<Buffer<Key>> messages);
+
+ private:
+  KeyGroups combine_and_find_subblocks(std::vector<Buffer<Key>> messages);
+
+  bool expects_equal_keys_ = true;
+  KeyCombiner combiner_;
+};
+
+}  // namespace dfamin

@@ -1,0 +1,78 @@
+#include "refine/rounds/numbering.h"
+
+#include "refine/sort.h"
+#include "shard/lookup.h"
+
+namespace dfamin {
+namespace {
+
+/// Assignment::size_class for a new block and for a retained subblock: of one member, light, and heavy.
+constexpr std::array<std::array<SizeClass, 3>, 2> kSizeClasses{
+    {{SizeClass::kLeaf, SizeClass::kLight, SizeClass::kHeavy},
+     {SizeClass::kSingleton, SizeClass::kLight, SizeClass::kLight}}};
+
+}  // namespace
+
+Numbering::Outcome Numbering::number_block(StateId weighted_size, std::span<const Tally> tallies,
+                                           NumberingDecision* decisions) {
+  StateId remainder_size = weighted_size;
+  const Tally* largest = tallies.data();
+  for (const Tally& tally : tallies) {
+    assert(tally.touched_size <= remainder_size);
+    remainder_size -= tally.touched_size;
+    if (tally.largest_subblock_size > largest->largest_subblock_size) largest = &tally;
+  }
+  const auto has_remainder = static_cast<std::uint32_t>(remainder_size != 0);
+  const auto has_retained_subblock = static_cast<std::uint32_t>(
+      largest->largest_subblock_size > std::uint64_t{remainder_size} + has_remainder * kRemainderBias);
+  const StateId retained_size =
+      select_value(has_retained_subblock != 0, largest->largest_subblock_size, remainder_size);
+  const Assignment remainder_assignment{new_block_count - 1,
+                                        classify_new_block(remainder_size, heavy_block_size),
+                                        has_remainder & has_retained_subblock};
+  StateId child_count = remainder_assignment.child_index;
+  for (const Tally& tally : tallies) {
+    const std::uint32_t retained_count = &tally == largest ? has_retained_subblock : 0;
+    *decisions++ = {remainder_assignment.base, child_count, retained_count};
+    child_count += tally.subblock_count - retained_count;
+  }
+  new_block_count += child_count;
+  renumbered_size += weighted_size - retained_size;
+  split_block_count += static_cast<StateId>(child_count != 0);
+  return {retained_size, remainder_size, remainder_assignment};
+}
+
+// Most blocks have one or two subblocks. Nested loops would mispredict once per block, so this one is flat.
+Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,
+                                    StateId heavy_block_size) {
+  const std::span<const Subblock> subblocks = groups.subblocks;
+  Buffer<Assignment> assignments(subblocks.size());
+  std::size_t tally = 0;
+  StateId numbered_count = 0;  // In this tally, as is the following.
+  std::uint32_t retained_count = 0;
+  for (std::size_t index = 0; index < subblocks.size(); ++index) {
+    const auto [order, size] = subblocks[index];
+    const bool is_first = order != subblocks[std::max<std::size_t>(index, 1) - 1].order;
+    tally += static_cast<std::size_t>(is_first);
+    const NumberingDecision decision = decisions[tally];
+    retained_count = select_value(is_first, 0U, retained_count);
+    const std::uint32_t is_retained = select_value(size == groups.tallies[tally].largest_subblock_size,
+                                                   decision.has_retained_subblock - retained_count, 0U);
+    retained_count += is_retained;
+    numbered_count = select_value(is_first, 0U, numbered_count) + 1 - is_retained;
+    const std::size_t size_level = select_value<std::size_t>(size > 1, size < heavy_block_size ? 1 : 2, 0);
+    assignments[index] = {decision.base * (1 - is_retained), kSizeClasses[is_retained][size_level],
+                          (decision.earlier_child_count + numbered_count) * (1 - is_retained)};
+  }
+  return assignments;
+}
+
+Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<const Assignment> subblock_assignments) {
+  Outbox<Assignment> assignments(groups.key_counts.size());
+  groups.for_each_source([&](Rank source, std::span<const std::uint32_t> subblocks) {
+    gather_values(subblock_assignments, subblocks, std::identity{}, assignments[source]);
+  });
+  return assignments;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,74 @@
+// Numbers subblocks. Has no communication: all forms of a round use it.
+//
+// The subblocks of a block are its untouched remainder, then one per distinct fingerprint in ascending order.
+// The first largest one retains the block's number, so a state is renumbered at most 32 + kRemainderBias
+// times. The others are numbered consecutively, in the order of BlockLayout.
+//
+// All sizes are weighted. Almost all states have weighted size 1. One with very many predecessors has more,
+// because renumbering it would touch them all. Size 1 therefore implies a single member, but a hot state that
+// is alone has a greater size.
+#pragma once
+
+#include "collective/collectives.h"
+#include "refine/rounds/key_groups.h"
+
+namespace dfamin {
+
+/// A remainder counts as larger by this much. No key names its states, so renumbering it costs a search, and
+/// in a tree round an exchange. A larger bias renumbers hot targets more often (journal/small-rounds.md).
+inline constexpr StateId kRemainderBias = 2;
+
+/// The answer to a key.
+struct Assignment {
+  bool has_new_block() const { return child_index != 0; }
+  /// Requires has_new_block.
+  BlockId get_block() const { return BlockId(base + child_index); }
+  Assignment add_base(StateId offset) const { return {base + offset, size_class, child_index}; }
+
+  /// Equal for the new blocks of one old block, and so compresses well. Modulo 2^32, and until add_base
+  /// relative to the first new block of one rank.
+  StateId base;
+  /// Of the new block. If there is none, kSingleton or else kLight, which stands for no change.
+  SizeClass size_class;
+  StateId child_index;  ///< From 1, among the new blocks of the old one. 0 if the states keep their block.
+};
+
+/// The untouched remainder of `block` becomes a new block.
+struct RemainderMove {
+  BlockId block;
+  Assignment assignment;
+};
+
+/// How to number the subblocks of a Tally.
+struct NumberingDecision {
+  StateId base;                         ///< Assignment::base.
+  StateId earlier_child_count;          ///< The new blocks of this block that precede these subblocks.
+  std::uint32_t has_retained_subblock;  ///< Whether the first largest of them keeps the block's number.
+};
+
+/// The counts of the blocks that one rank has numbered so far.
+struct Numbering {
+  struct Outcome {
+    StateId retained_size;
+    StateId remainder_size;
+    Assignment remainder_assignment;
+  };
+
+  /// Numbers the next block, of `weighted_size`. Its `tallies` ascend by fingerprint range. Writes one of
+  /// `decisions` for each.
+  Outcome number_block(StateId weighted_size, std::span<const Tally> tallies, NumberingDecision* decisions);
+
+  StateId heavy_block_size;
+  StateId split_block_count = 0;
+  StateId new_block_count = 0;
+  StateId renumbered_size = 0;  ///< Of all new blocks.
+};
+
+/// Returns the assignment of each subblock of `groups`. `decisions` has an element for each tally.
+Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,
+                                    StateId heavy_block_size);
+
+/// Returns the assignment of each key of `groups`, in the shape of the messages.
+Outbox<Assignment> assign_keys(const KeyGroups& groups, std::span<const Assignment> subblock_assignments);
+
+}  // namespace dfamin

@@ -1,0 +1,118 @@
+#include "refine/rounds/owner_numbering.h"
+
+#include <numeric>
+
+#include "refine/rounds/key_routes.h"
+#include "shard/lookup.h"
+
+namespace dfamin {
+namespace {
+
+/// The tallies of the spread blocks that this rank owns, from all ranks.
+class SpreadTallies {
+ public:
+  SpreadTallies() = default;
+
+  /// Collective.
+  SpreadTallies(const RoundScope& scope, std::span<const KeyGroups> slices) {
+    const Rank rank_count = scope.shard.rank_count;
+    Outbox<Tally> outbox(rank_count);
+    for (const KeyGroups& slice : slices) {
+      for (const std::uint32_t index : slice.heavy_tallies) {
+        const Tally& tally = slice.tallies[index];
+        outbox[scope.partition.get_layout().get_order_owner(tally.order)].push_back(tally);
+      }
+    }
+    const Outbox<Tally> messages = exchange_records(scope.shard.communicator, outbox).messages;
+    for (Rank source = 0; source < rank_count; ++source) {
+      NumberingDecision* decision = decisions_.emplace_back(messages[source].size()).data();
+      for (const Tally& tally : messages[source])
+        entries_.push_back({tally, get_receiver_range(tally.order, source, rank_count), decision++});
+    }
+    // Stable, because the slices of one range arrive in ascending order.
+    std::ranges::stable_sort(entries_, {},
+                             [](const Entry& entry) { return pack_pair(entry.tally.order, entry.range); });
+  }
+
+  /// Calls `number_block(tallies, decisions)` for each remaining block before `end_order`.
+  void number_blocks(std::uint64_t end_order, auto number_block) {
+    while (next_entry_ < entries_.size() && entries_[next_entry_].tally.order < end_order) {
+      const Entry* first = &entries_[next_entry_];
+      Buffer<Tally> tallies;
+      for (; next_entry_ < entries_.size() && entries_[next_entry_].tally.order == first->tally.order;
+           ++next_entry_)
+        tallies.push_back(entries_[next_entry_].tally);
+      Buffer<NumberingDecision> decisions(tallies.size());
+      number_block(tallies, decisions.data());
+      for (const NumberingDecision& decision : decisions) *first++->decision = decision;
+    }
+  }
+
+  /// Collective. Completes the decisions of `result` with those of the other owners.
+  void return_decisions(const RoundScope& scope, std::span<const KeyGroups> slices, OwnerNumbering& result) {
+    const Delivery<NumberingDecision> delivery = exchange_records(
+        scope.shard.communicator, decisions_, {.summary = {result.numbering.new_block_count}});
+    Buffer<StateId> first_offsets(delivery.summaries.size());
+    std::transform_exclusive_scan(delivery.summaries.begin(), delivery.summaries.end(), first_offsets.begin(),
+                                  StateId{0}, std::plus<>(),
+                                  [](const Summary& summary) { return summary[0]; });
+    Buffer<std::size_t> cursors(first_offsets.size(), 0);
+    for (std::size_t slice = 0; slice < slices.size(); ++slice) {
+      for (const std::uint32_t index : slices[slice].heavy_tallies) {
+        const Rank owner = scope.partition.get_layout().get_order_owner(slices[slice].tallies[index].order);
+        NumberingDecision& decision = result.decisions[slice][index];
+        decision = delivery.messages[owner][cursors[owner]++];
+        decision.base += first_offsets[owner] - first_offsets[scope.shard.rank];
+      }
+    }
+  }
+
+ private:
+  struct Entry {
+    Tally tally;
+    Rank range;
+    NumberingDecision* decision;  ///< In `decisions_`.
+  };
+
+  Buffer<Entry> entries_;  ///< Ascending by block order, then by fingerprint.
+  std::size_t next_entry_ = 0;
+  Outbox<NumberingDecision> decisions_;
+};
+
+}  // namespace
+
+OwnerNumbering number_owned_blocks(const RoundScope& scope, std::span<const KeyGroups> slices,
+                                   bool is_spread) {
+  const BlockLayout& layout = scope.partition.get_layout();
+  BlockTable& block_table = scope.partition.get_block_table();
+  OwnerNumbering result{.numbering = {scope.options.heavy_block_size}};
+  const auto number_block = [&](std::span<const Tally> tallies, NumberingDecision* decisions) {
+    const BlockId block = layout.get_block(tallies[0].order);
+    StateId& size = block_table.get_size(block);
+    const Numbering::Outcome outcome = result.numbering.number_block(size, tallies, decisions);
+    size = outcome.retained_size;
+    if (outcome.remainder_assignment.has_new_block())
+      result.remainder_moves.push_back({{block, outcome.remainder_assignment}, outcome.remainder_size});
+  };
+  SpreadTallies spread_tallies = is_spread ? SpreadTallies(scope, slices) : SpreadTallies();
+  for (const KeyGroups& slice : slices) {
+    const std::span<const Tally> tallies = slice.tallies;
+    Buffer<NumberingDecision>& decisions = result.decisions.emplace_back(tallies.size());
+    const std::uint32_t* next_spread = is_spread ? slice.heavy_tallies.begin() : slice.heavy_tallies.end();
+    for (std::size_t index = 0; index < tallies.size(); ++index) {
+      if (next_spread != slice.heavy_tallies.end() && *next_spread == index) {
+        ++next_spread;
+        continue;
+      }
+      block_table.prefetch_size(
+          layout.get_block(tallies[std::min(index + kPrefetchDistance, tallies.size() - 1)].order));
+      spread_tallies.number_blocks(tallies[index].order, number_block);
+      number_block(tallies.subspan(index, 1), &decisions[index]);
+    }
+  }
+  spread_tallies.number_blocks(std::numeric_limits<std::uint64_t>::max(), number_block);
+  if (is_spread) spread_tallies.return_decisions(scope, slices, result);
+  return result;
+}
+
+}  // namespace dfamin

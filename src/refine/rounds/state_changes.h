@@ -1,0 +1,34 @@
+// The forms in which a round reports what happened to a state.
+#pragma once
+
+#include <array>
+
+#include "refine/blocks.h"
+
+namespace dfamin {
+
+/// For the log: a state got a new block, or learned that it is alone in its old one.
+struct MemberUpdate {
+  StateId state;
+  BlockId block;
+  SizeClass size_class;
+};
+
+/// For the predecessors of a state that got a new block. They need only Assignment::child_index, because the
+/// members of a block agree on the old blocks of their targets.
+struct ChildChange {
+  std::uint64_t get_value() const { return child_index; }
+
+  StateId state;
+  StateId child_index;
+};
+
+/// Takes the place of a ChildChange within a round batch, where the new blocks are not known yet.
+struct SpeculativeChange {
+  std::uint64_t get_value() const { return std::bit_cast<std::uint64_t>(fingerprint_hash); }
+
+  StateId state;
+  std::array<std::uint32_t, 2> fingerprint_hash;
+};
+
+}  // namespace dfamin
