@@ -151,10 +151,11 @@ TEST(EngineProperty, ResumesAfterDamageToScratchFilesWithTheSameNumbering) {
   std::uint32_t error_count = 0;
   for_each_seed(kCaseCount / 10, [&](RandomEngine& random) {
     const Automaton input = make_shallow_automaton(random, 300);
-    const Checkpoint expected = check_automaton(input, JumpMode::kOff, random);
+    const RefineOptions options = choose_numbering(random, JumpMode::kOff);
+    const Checkpoint expected = check_automaton(input, options, random);
     SimulatedJob job(input, choose_rank_count(random), random());
     job.schedule_scratch_damage(static_cast<std::int64_t>(random() % 60));
-    while (!job.run_epoch(choose_options(random, JumpMode::kOff)))
+    while (!job.run_epoch(choose_limits(random, options)))
       ASSERT_EQ(job.get_scratch_error_count(), 1);
     EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
     EXPECT_EQ(job.get_checkpoint().digest, expected.digest);
