@@ -54,7 +54,6 @@ BenchmarkCase parse_case(const std::string& text) {
   parser.add_option("--halvings", parsed.halving_count);
   parser.add_option("--pause", parsed.pause_milliseconds);
   parser.add_option("--radix", parsed.routing.radix);
-  parser.add_option("--relay-group", parsed.routing.relay_group_size);
   parser.add_option("--fan-out", parsed.routing.fan_out);
   parser.add_option("--direct", parsed.routing.direct_threshold)->transform(size_units);
   parser.add_option("--scatter", parsed.routing.scatter_threshold)->transform(size_units);

@@ -33,7 +33,6 @@ struct RoutingOptions {
   std::optional<std::size_t>
       scatter_threshold;                 ///< Broadcasts of this size or more scatter, then all-gather.
   std::optional<std::uint32_t> fan_out;  ///< Of the tree; at least 1.
-  std::optional<std::uint32_t> relay_group_size;  ///< Routes exchanges through relays.
 };
 
 struct GroupProgress {

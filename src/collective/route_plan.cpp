@@ -55,28 +55,6 @@ RoutePlan plan_bruck_route(MemberIndex self, std::uint32_t node_count, std::uint
   return plan;
 }
 
-RoutePlan plan_relay_route(MemberIndex self, std::uint32_t node_count, std::uint32_t group_size) {
-  RoutePlan plan{
-      .pattern = Pattern::kBruck, .self = self, .next_hops = std::vector(node_count, RoutePlan::kNoRoute)};
-  const MemberIndex relay = self - self % group_size;
-  const auto get_group_size = [&](MemberIndex first) { return std::min(group_size, node_count - first); };
-  if (self != relay) {
-    std::ranges::fill(plan.next_hops, add_send(plan, relay, self, 1));
-    plan.sources.push_back(relay);
-    return plan;
-  }
-  const MemberIndex group_end = relay + get_group_size(relay);
-  for (MemberIndex member = relay + 1; member < group_end; ++member) plan.sources.push_back(member);
-  for (MemberIndex peer = 0; peer < node_count; peer += group_size) {
-    if (peer != relay)
-      std::fill_n(&plan.next_hops[peer], get_group_size(peer), add_send(plan, peer, relay, group_end - relay));
-  }
-  for (const PlannedSend& send : plan.sends) plan.sources.push_back(send.peer);
-  for (MemberIndex member = relay + 1; member < group_end; ++member)
-    plan.next_hops[member] = add_send(plan, member, (member + 1) % node_count, node_count - 1);
-  return plan;
-}
-
 RoutePlan plan_tree_route(Pattern pattern, MemberIndex self, std::uint32_t node_count,
                           std::uint32_t fan_out) {
   std::optional<MemberIndex> parent;

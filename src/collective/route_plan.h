@@ -41,10 +41,6 @@ struct RoutePlan {
 /// forwards a payload by digit k of its remaining cyclic distance. Requires `radix` >= 2.
 RoutePlan plan_bruck_route(MemberIndex self, std::uint32_t node_count, std::uint32_t radix);
 
-/// Ranges of `group_size` nodes each have a relay, their first node. A payload goes to the sender's relay, the
-/// destination's relay and the destination.
-RoutePlan plan_relay_route(MemberIndex self, std::uint32_t node_count, std::uint32_t group_size);
-
 /// A tree with root 0 in which each subtree is a range of nodes. Requires `fan_out` >= 1.
 RoutePlan plan_tree_route(Pattern pattern, MemberIndex self, std::uint32_t node_count, std::uint32_t fan_out);
 

@@ -149,9 +149,7 @@ void Router::choose_routes_locked() {
 const RoutePlan& Router::get_plan_locked(Pattern pattern) {
   const bool is_bruck = pattern == Pattern::kBruck;
   const auto [entry, is_new] = plans_.try_emplace({pattern, is_bruck ? radix_ : fan_out_});
-  if (is_new && is_bruck && options_.relay_group_size) {
-    entry->second = plan_relay_route(self_, nodes_.size(), *options_.relay_group_size);
-  } else if (is_new) {
+  if (is_new) {
     entry->second = is_bruck ? plan_bruck_route(self_, nodes_.size(), radix_)
                              : plan_tree_route(pattern, self_, nodes_.size(), fan_out_);
   }
