@@ -21,6 +21,7 @@ constexpr std::uint64_t kTransferMemoryDivisor = 16;
 
 constinit MemoryBudget process_budget;
 constinit std::atomic<unsigned> job_thread_count = 0;
+constinit std::atomic<bool> has_recent_job = false;
 constinit thread_local bool is_job_thread = false;
 
 }  // namespace
@@ -80,6 +81,10 @@ void MemoryBudget::record_failure(std::uint64_t size) {
   record_shortage({size, limit_bytes_ != 0 ? heap_.measure_usage() : get_resident_bytes()});
 }
 
+void MemoryBudget::purge_free_memory() const {
+  if (limit_bytes_ != 0) heap_.purge_free_memory();
+}
+
 std::optional<MemoryShortage> MemoryBudget::get_shortage() const {
   const std::lock_guard lock(shortage_mutex_);
   return shortage_;
@@ -104,10 +109,15 @@ JobThreadScope::JobThreadScope() {
 
 JobThreadScope::~JobThreadScope() {
   is_job_thread = false;
+  has_recent_job = true;
   --job_thread_count;
 }
 
 bool can_refuse_allocation() { return is_job_thread && std::uncaught_exceptions() == 0; }
+
+void purge_idle_memory() {
+  if (job_thread_count == 0 && !has_recent_job.exchange(false)) process_budget.purge_free_memory();
+}
 
 void require_memory(std::uint64_t size) {
   if (size < kMinCreditBytes / 16 || job_thread_count == 0) return;

@@ -60,6 +60,9 @@ class MemoryBudget {
   /// Records that the kernel refused `size` bytes.
   void record_failure(std::uint64_t size);
 
+  /// Returns freed memory to the kernel. Does nothing without a limit.
+  void purge_free_memory() const;
+
   /// Returns the first shortage since clear_shortage.
   std::optional<MemoryShortage> get_shortage() const;
   void clear_shortage();
@@ -93,6 +96,11 @@ class JobThreadScope {
 
 /// Whether the calling thread has a JobThreadScope and is not unwinding its stack.
 bool can_refuse_allocation();
+
+/// Purges the process's freed memory, unless a JobThreadScope has existed since the previous call. A virtual
+/// machine pauses while its host takes pages back, and all nodes of a job would wait for each such pause. See
+/// journal/machine-pauses.md.
+void purge_idle_memory();
 
 /// For a thread that allocates `size` bytes at the request of a peer. Throws std::bad_alloc if some thread
 /// has a JobThreadScope and the allocation would exceed kNodeMemoryPercent.

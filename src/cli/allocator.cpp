@@ -113,6 +113,8 @@ extern "C" void* reallocarray(void* memory, std::size_t count, std::size_t eleme
 
 void dfamin::enforce_memory_limit(std::uint64_t limit_bytes) {
   get_process_budget().set_limit(limit_bytes, {measure_usage, purge_free_memory});
+  ssize_t no_decay = -1;
+  mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &no_decay, sizeof no_decay);
   std::size_t size = sizeof(void*);
   mallctl("arena.0.extent_hooks", &default_hooks, &size, nullptr, 0);
   static extent_hooks_t hooks = *default_hooks;

@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/memory_budget.h"
+#include "base/periodic_task.h"
 #include "base/resource_limits.h"
 #include "cli/allocator.h"
 #include "cli/commands.h"
@@ -20,6 +22,7 @@ void run_node(const std::string& config_file) {
 
   NodeConfig config = load_node_config(config_file);
   enforce_memory_limit(config.memory_limit_bytes);
+  const PeriodicTask idle_purge("purging idle memory", std::chrono::seconds(30), purge_idle_memory);
   const Node node(std::move(config));
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);

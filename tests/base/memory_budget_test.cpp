@@ -48,6 +48,19 @@ TEST_F(MemoryBudgetTest, PurgesRetainedMemoryOnlyWhenItIsInTheWay) {
   EXPECT_EQ(free_bytes, 0);
 }
 
+TEST_F(MemoryBudgetTest, PurgesIdleMemoryOnlyAfterAnIntervalWithoutAJob) {
+  get_process_budget().set_limit(1000 * kMebibyte, {[] { return free_bytes; }, [] { free_bytes = 0; }});
+  free_bytes = kMebibyte;
+  {
+    const JobThreadScope job_thread;
+    purge_idle_memory();
+  }
+  purge_idle_memory();
+  EXPECT_EQ(free_bytes, kMebibyte);
+  purge_idle_memory();
+  EXPECT_EQ(free_bytes, 0);
+}
+
 TEST_F(MemoryBudgetTest, CountsAllocationsThatAreInProgress) {
   EXPECT_TRUE(budget_.begin_allocation(500 * kMebibyte, kJobMemoryPercent));
   EXPECT_FALSE(allocate(500));
