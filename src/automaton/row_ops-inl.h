@@ -84,7 +84,10 @@ HWY_INLINE void copy_values(const StateId* source, std::size_t count, StateId* d
 HWY_INLINE void fill_values(StateId* values, std::uint32_t count, SymbolMask mask, StateId value) {
   visit_vectors(count, [&](auto tag, std::size_t index) HWY_ATTR {
     const auto bits = std::bit_cast<std::array<std::uint8_t, sizeof mask>>(mask >> index);
-    simd::BlendedStore(simd::Set(tag, value), simd::LoadMaskBits(tag, bits.data()), tag, values + index);
+    // Unlike a masked store, a whole one is forwarded to later loads.
+    simd::StoreU(simd::IfThenElse(simd::LoadMaskBits(tag, bits.data()), simd::Set(tag, value),
+                                  simd::LoadU(tag, values + index)),
+                 tag, values + index);
   });
 }
 

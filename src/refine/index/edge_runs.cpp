@@ -30,15 +30,17 @@ HWY_INLINE void append_runs(const DenseRows& rows, std::span<const std::uint16_t
                                   ? get_full_mask(width)
                                   : find_differences(targets, get_targets(end_position), width);
     const auto find_group = [&](int symbol) HWY_ATTR {
-      return find_value(targets, width, targets[symbol]) &
-             find_value(first_positions.data(), width, first_positions[symbol]);
+      const SymbolMask symbols = closed & find_value(targets, width, targets[symbol]);
+      // If this branch is predicted, the next group does not wait for the comparisons of this one.
+      if ((symbols & (symbols - 1)) == 0) return SymbolMask{1} << symbol;
+      return symbols & find_value(first_positions.data(), kSymbolsPerMask, first_positions[symbol]);
     };
     for_each_group(closed, find_group, [&](int symbol, SymbolMask group) {
       *run++ = {group, targets[symbol], first_symbol, static_cast<std::uint16_t>(first_positions[symbol]),
                 static_cast<std::uint16_t>(end_position)};
     });
     if (run >= runs.data() + kBatchSize) visit({runs.data(), std::exchange(run, runs.data())});
-    fill_values(first_positions.data(), width, closed, end_position);
+    fill_values(first_positions.data(), kSymbolsPerMask, closed, end_position);
   }
   visit({runs.data(), run});
 }
