@@ -22,6 +22,13 @@ struct ExchangeOptions {
   Summary summary{};
   /// The caller expects a few KiB from all ranks together. Affects only the route. Equal on all ranks.
   bool is_sparse = false;
+  /// Only the ranks of Communicator::get_node_ranks take part, and nothing crosses the network.
+  bool is_node_local = false;
+};
+
+struct RankRange {
+  Rank first = 0;
+  Rank count = 0;
 };
 
 template <typename Record>
@@ -39,6 +46,9 @@ class Communicator {
 
   virtual Rank get_rank() const = 0;
   virtual Rank get_rank_count() const = 0;
+
+  /// The ranks that share a network link with this one, itself included.
+  virtual RankRange get_node_ranks() const { return {get_rank(), 1}; }
 
   /// Sends `messages[r]`, which may be empty, to each rank r. Also a barrier. If `word_count` is not 0, each
   /// message is an array of records of that many 32-bit words, and crosses the network in the form of

@@ -19,8 +19,16 @@ class NetworkCommunicator final : public LocalCommunicator {
   NetworkCommunicator(NodeAggregator& node, Rank local_index)
       : LocalCommunicator(node.get_local_ranks(), local_index), node_(node) {}
 
+  RankRange get_node_ranks() const override {
+    return {node_.get_local_ranks().first_rank, node_.get_local_ranks().get_local_rank_count()};
+  }
+
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {
+    if (options.is_node_local) {
+      operation_ = Operation::kLocalExchange;
+      return LocalCommunicator::exchange_bytes(std::move(messages), word_count, options);
+    }
     const bool is_encoded = word_count != 0;
     if (is_encoded) encode_remote_messages(messages, word_count);
     operation_ = options.is_sparse ? Operation::kSparseExchange : Operation::kExchange;
@@ -56,9 +64,10 @@ class NetworkCommunicator final : public LocalCommunicator {
   }
 
  private:
-  enum class Operation : std::uint8_t { kExchange, kSparseExchange, kGather, kBroadcast };
+  enum class Operation : std::uint8_t { kExchange, kSparseExchange, kLocalExchange, kGather, kBroadcast };
 
   void complete_operation(std::span<RankSlot> slots) override {
+    if (operation_ == Operation::kLocalExchange) return LocalCommunicator::complete_operation(slots);
     if (operation_ == Operation::kGather) return node_.start_gather(slots);
     if (operation_ == Operation::kBroadcast) return node_.start_broadcast(slots[0].message);
     node_.start_exchange(slots, operation_ == Operation::kSparseExchange);

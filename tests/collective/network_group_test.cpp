@@ -67,6 +67,20 @@ TEST_F(NetworkGroupTest, ReportsLateNodeAndBuffersItsMessages) {
   EXPECT_THAT(progress.awaited_nodes, IsEmpty());
 }
 
+TEST_F(NetworkGroupTest, ExchangesWithinANodeWithoutTheOthers) {
+  const auto group = create_group(1);
+  run_local_ranks(*group, [](Communicator& communicator) {
+    ASSERT_THAT(communicator.get_node_ranks(), testing::FieldsAre(3, 2));
+    const Rank self = communicator.get_rank();
+    const Rank peer = self == 3 ? 4 : 3;
+    std::vector<Bytes> messages(communicator.get_rank_count());
+    messages[peer] = {static_cast<std::byte>(self)};
+    EXPECT_THAT(communicator.exchange_bytes(messages, 0, {.is_node_local = true}).messages[peer],
+                ElementsAre(static_cast<std::byte>(peer)));
+  });
+  EXPECT_EQ(group->get_progress().operation_count, 0);
+}
+
 TEST_F(NetworkGroupTest, MeasuresTheNetworkWhileItExchanges) {
   std::vector<std::unique_ptr<NetworkGroup>> groups;
   for (NodeId node = 0; node < 3; ++node) groups.push_back(create_group(node));

@@ -102,7 +102,7 @@ Bytes pack_digits_of(std::span<const StateId> states) {
 }
 
 void expect_digits_in_exchanges(const Automaton& input, std::uint64_t exchange_count) {
-  constexpr Rank kRankCount = 19;  // The last group of relays is incomplete.
+  constexpr Rank kRankCount = 27;  // Nine nodes, and an incomplete last group of relays.
   index_on_ranks(
       input, kRankCount, {}, [&](const Shard& shard, const EdgeIndex& edges, const auto& communicator) {
         Buffer<StateId> states;
@@ -121,10 +121,10 @@ void expect_digits_in_exchanges(const Automaton& input, std::uint64_t exchange_c
 
 TEST(DigitExchange, UsesRelaysOnlyIfFewRanksOwnMostTargets) {
   Automaton input = generate_input("random");
-  expect_digits_in_exchanges(input, 1);
+  expect_digits_in_exchanges(input, 2);
   for (std::size_t index = 0; index < input.rows.targets.size(); ++index)
     input.rows.targets[index] %= index % 200 == 0 ? 500 : 3;
-  expect_digits_in_exchanges(input, 2);
+  expect_digits_in_exchanges(input, 3);
 }
 
 }  // namespace

@@ -26,6 +26,11 @@ class FaultyCommunicator final : public Communicator {
   std::uint64_t get_received_bytes() const { return received_bytes_; }
   Rank get_rank() const override { return inner_.get_rank(); }
   Rank get_rank_count() const override { return inner_.get_rank_count(); }
+  /// Pretends that nodes have three ranks each, where that is possible.
+  RankRange get_node_ranks() const override {
+    const Rank count = get_rank_count() % 3 == 0 ? 3 : 1;
+    return {get_rank() / count * count, count};
+  }
   Delivery<std::byte> exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                      const ExchangeOptions& options) override {
     Delivery<std::byte> delivery = count_operation().exchange_bytes(std::move(messages), word_count, options);

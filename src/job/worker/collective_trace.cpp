@@ -82,6 +82,8 @@ auto TracingCommunicator::trace_call(std::string_view kind, const auto& call) {
 
 Delivery<std::byte> TracingCommunicator::exchange_bytes(std::vector<Bytes> messages, std::uint32_t word_count,
                                                         const ExchangeOptions& options) {
+  // All ranks must trace the same operations.
+  if (options.is_node_local) return communicator_.exchange_bytes(std::move(messages), word_count, options);
   return trace_call(options.is_sparse ? "sparse" : "exchange",
                     [&] { return communicator_.exchange_bytes(std::move(messages), word_count, options); });
 }

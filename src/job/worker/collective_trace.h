@@ -70,6 +70,7 @@ class TracingCommunicator final : public Communicator {
                                      const ExchangeOptions& options) override;
   std::vector<Bytes> gather_bytes(Bytes message) override;
   Bytes broadcast_bytes(Bytes message) override;
+  RankRange get_node_ranks() const override { return communicator_.get_node_ranks(); }
   bool has_shared_memory() const override { return communicator_.has_shared_memory(); }
   void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
     communicator_.visit_shared_memory(memory, visit);

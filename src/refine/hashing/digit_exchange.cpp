@@ -48,6 +48,7 @@ Buffer<StateRange> unite_requests(const Requests& requests, unsigned chunk_bits)
 /// hop that serves `requests` from the concatenated replies, and replaces `requests` by those that have
 /// arrived.
 std::vector<DigitSelection> forward_requests(const Shard& shard, Requests& requests,
+                                             const ExchangeOptions& options,
                                              absl::FunctionRef<Rank(Rank)> get_source) {
   const Buffer<StateRange> ranges = unite_requests(requests, shard.chunk_bits);
   Buffer<Rank> sources(shard.rank_count);
@@ -80,7 +81,7 @@ std::vector<DigitSelection> forward_requests(const Shard& shard, Requests& reque
                           range.count);
     }
   }
-  requests = exchange_records(shard.communicator, outbox).messages;
+  requests = exchange_records(shard.communicator, outbox, options).messages;
   return hop;
 }
 
@@ -108,12 +109,15 @@ bool are_relays_profitable(const Shard& shard, const Requests& requests) {
   return sent_count > kMinImbalance * received_count;
 }
 
-/// Returns the rank through which the group of this rank gets the digits of `owner`: the owner itself if it
-/// is in the group.
-Rank find_relay(const Shard& shard, Rank owner) {
-  const Rank group_size = 1U << std::bit_width(shard.rank_count) / 2;
-  const Rank first_rank = shard.rank / group_size * group_size;
-  return first_rank + owner % group_size % (shard.rank_count - first_rank);
+RankRange get_relay_group(const Shard& shard) {
+  const Rank size = 1U << std::bit_width(shard.rank_count) / 2;
+  const Rank first = shard.rank / size * size;
+  return {first, std::min(size, shard.rank_count - first)};
+}
+
+/// Returns the rank through which `group` gets the digits of `owner`: the owner itself if it is a member.
+Rank find_relay(RankRange group, Rank owner) {
+  return group.first + (owner + group.count - group.first % group.count) % group.count;
 }
 
 }  // namespace
@@ -123,12 +127,18 @@ DigitExchange::DigitExchange(const Shard& shard, std::span<const EdgeIndex> inde
   // Requests travel against the digits, so the hops are found in reverse.
   Requests requests;
   for (const EdgeIndex& edges : indexes) requests.push_back(list_targets(shard, edges));
-  if (are_relays_profitable(shard, requests))
-    hops_.push_back(forward_requests(shard, requests, [&](Rank owner) { return find_relay(shard, owner); }));
-  hops_.push_back(forward_requests(shard, requests, std::identity()));
   hops_.emplace_back();
+  const auto add_hop = [&](const ExchangeOptions& options, auto get_source) {
+    hops_.back().selections = forward_requests(shard, requests, options, get_source);
+    hops_.push_back({.options = options});
+  };
+  const bool uses_relays = are_relays_profitable(shard, requests);
+  if (const RankRange node = communicator_.get_node_ranks(); node.count > 1 && !shard.profile.shares_memory)
+    add_hop({.is_node_local = true}, std::bind_front(find_relay, node));
+  if (uses_relays) add_hop({}, std::bind_front(find_relay, get_relay_group(shard)));
+  add_hop({}, std::identity());
   for (Buffer<StateRange>& request : requests) {
-    DigitSelection& selection = hops_.back().emplace_back();
+    DigitSelection& selection = hops_.back().selections.emplace_back();
     for (const StateRange range : std::exchange(request, {}))
       selection.add_range(shard.placement.locate_state(range.first).index, range.count);
   }
@@ -136,12 +146,14 @@ DigitExchange::DigitExchange(const Shard& shard, std::span<const EdgeIndex> inde
 }
 
 std::vector<Bytes> DigitExchange::exchange_digits(Bytes digits) const {
-  for (auto hop = hops_.begin();;) {
+  for (auto hop = hops_.begin();; ++hop) {
     digits.append(std::array<std::byte, DigitSelection::kPaddingBytes>{});
     std::vector<Bytes> messages;
-    for (const DigitSelection& selection : *hop) messages.push_back(selection.copy_digits(digits.data()));
-    if (++hop == hops_.end()) return messages;
-    digits = concatenate_messages(communicator_.exchange_bytes(std::move(messages), 0, {}).messages);
+    for (const DigitSelection& selection : hop->selections)
+      messages.push_back(selection.copy_digits(digits.data()));
+    if (hop + 1 == hops_.end()) return messages;
+    digits =
+        concatenate_messages(communicator_.exchange_bytes(std::move(messages), 0, hop->options).messages);
   }
 }
 

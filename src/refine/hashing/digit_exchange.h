@@ -6,7 +6,8 @@
 namespace dfamin {
 
 /// The communication of hash rounds. Each rank requests the ranges of its targets once. Both ends of a link
-/// then know them in ascending order, so a message is nothing but their digits.
+/// then know them in ascending order, so a message is nothing but their digits. The ranks of a node
+/// share many targets, so each of them fetches the digits of some owners for all.
 ///
 /// The owners of popular targets would send the same digits to hundreds of ranks. If that makes them the
 /// bottleneck, the ranks form groups of about the square root of their number. An owner then sends a digit
@@ -14,6 +15,12 @@ namespace dfamin {
 /// have few messages.
 class DigitExchange {
  public:
+  /// Cuts the digits that a rank holds into a message for each rank, or in the last hop, for each index.
+  struct Hop {
+    std::vector<DigitSelection> selections;
+    ExchangeOptions options;
+  };
+
   /// Collective.
   DigitExchange(const Shard& shard, std::span<const EdgeIndex> indexes);
 
@@ -23,9 +30,7 @@ class DigitExchange {
 
  private:
   Communicator& communicator_;
-  /// A hop cuts the digits that a rank holds into a message for each rank, or in the last hop, for each
-  /// index.
-  std::vector<std::vector<DigitSelection>> hops_;
+  std::vector<Hop> hops_;
 };
 
 }  // namespace dfamin
