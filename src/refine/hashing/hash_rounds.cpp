@@ -115,14 +115,18 @@ class HashRounds {
     }
   }
 
+  /// Handing the segments to remote storage takes as long as several rounds.
   void start_write(std::span<const TraceWord> words) {
-    append_column(shard_, std::as_bytes(words), sizeof(TraceWord), writer_);
-    is_writing_ = true;
+    pending_write_ = std::async(shard_.store.is_remote() ? std::launch::async : std::launch::deferred,
+                                [this, records = Bytes(std::as_bytes(words))] {
+                                  append_column(shard_, records, sizeof(TraceWord), writer_);
+                                });
   }
 
   /// Waits for the last start_write, if any.
   void commit_pass() {
-    if (!std::exchange(is_writing_, false)) return;
+    if (!pending_write_.valid()) return;
+    pending_write_.get();
     collect_segments(shard_, writer_, traces_.passes[traces_.pass_count++]);
     context_.commit_checkpoint();
   }
@@ -137,7 +141,7 @@ class HashRounds {
   IndexedBuffer<LocalIndex, TraceWord> words_;       ///< The last kHashRoundsPerPass digits. Padded.
   IndexedBuffer<LocalIndex, std::uint64_t> hashes_;  ///< Of the finished passes.
   DatasetWriter writer_;
-  bool is_writing_ = false;
+  std::future<void> pending_write_;  ///< Last, because its destructor waits for the use of `writer_`.
 };
 
 }  // namespace
