@@ -320,7 +320,8 @@ components:
           type: object
           additionalProperties: {type: number}
         elapsed_seconds: {type: number, description: "From `created_at` to `finished_at`, or to now."}
-        seconds_left: {type: [number, "null"], description: An estimate; in the phase rounds only of that phase.}
+        seconds_left: {type: [number, "null"], description: An estimate for the whole job.}
+        reference_job: {type: [string, "null"], description: The earlier job with which the estimate compares.}
         last_progress_at: {type: [number, "null"], description: "Of the last step, exchange or uploaded segment."}
         last_checkpoint_at: {type: [number, "null"]}
         uploaded_state_count: {type: integer, description: "Only while the job is uploading, and not in lists."}

@@ -15,6 +15,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The input or result of a job cannot be read. `dfamin cluster status` names it.
+      - alert: DfaminJobFailed
+        expr: time() - max(dfamin_last_failure_timestamp_seconds > 0) < 12 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: A job has failed in the last 12 hours. Find it with `dfamin jobs`.
       - alert: DfaminJobWithoutProgress
         expr: time() - max by (name) (dfamin_job_last_progress_timestamp_seconds) > 15 * 60
         labels: {severity: critical}
@@ -26,8 +31,10 @@ groups:
         annotations:
           summary: Job {{ $labels.name }} is unfinished four hours after its upload began.
       - alert: DfaminNoRecentSuccess
-        # Nodes forget a deleted job when they restart, so the rule takes the maximum over time.
-        expr: time() - max(max_over_time(dfamin_last_success_timestamp_seconds[2d])) > 26 * 3600
+        # The maximum over time serves a cluster that is rebuilt each night. A new one gets 26 hours.
+        expr: >-
+          time() - max(max_over_time(dfamin_last_success_timestamp_seconds[2d])) > 26 * 3600
+          and count(last_over_time(dfamin_connected[2d] offset 26h))
         labels: {severity: critical}
         annotations:
           summary: No job has completed for 26 hours.

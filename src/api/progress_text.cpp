@@ -53,7 +53,9 @@ std::string describe_position(const json& status) {
     const double count = get_number(status, "uploaded_state_count");
     if (count == 0) return "no rows have arrived";
     return describe_state_share(status, "uploaded_state_count", "have arrived") +
-           (count == get_number(status, "state_count") ? ", not yet submitted" : "");
+           (count == get_number(status, "state_count") && status.at("reason").is_null()
+                ? ", not yet submitted"
+                : "");
   }
   std::vector<std::string> items;
   if (get_number(status, "reached_state_count") > 0)
@@ -69,14 +71,14 @@ std::string describe_position(const json& status) {
 }
 
 std::string describe_time_left(const json& status) {
-  if (const double seconds = get_number(status, "seconds_left"); seconds > 0) {
-    return status.at("phase") == "rounds"
-               ? fmt::format("up to {} of rounds, at their present rate", format_duration(seconds))
-               : "about " + format_duration(seconds);
-  }
+  const bool has_reference = !status.value("reference_job", json()).is_null();
+  const std::string reference = format_field(status, "reference_job");
+  if (const double seconds = get_number(status, "seconds_left"); seconds > 0)
+    return "about " + format_duration(seconds) + (has_reference ? ", judging by job " + reference : "");
   if (status.at("state") != "running") return "unknown until the job runs";
+  if (has_reference) return "unknown: it is slower than job " + reference;
   return find_phase_index(format_field(status, "phase")) <= static_cast<int>(Phase::kRounds)
-             ? "unknown: it depends on the number of rounds"
+             ? "unknown: no job of a similar size has completed"
              : "unknown until this step advances";
 }
 
@@ -97,7 +99,7 @@ LabeledTexts list_node_warnings(const json& status) {
   LabeledTexts warnings;
   for (const char* name : {"slow_nodes", "excluded_nodes"}) {
     if (const auto node_ids = status.value(name, std::vector<int>()); !node_ids.empty())
-      warnings.emplace_back(name, fmt::to_string(fmt::join(node_ids, ", ")));
+      warnings.emplace_back(name, fmt::format("node {}", fmt::join(node_ids, ", node ")));
   }
   return warnings;
 }

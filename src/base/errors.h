@@ -1,6 +1,7 @@
 // The exception types that callers tell apart. Any other failure is a std::exception.
 #pragma once
 
+#include <memory>
 #include <new>
 #include <stdexcept>
 
@@ -39,11 +40,12 @@ class AbortedError : public std::runtime_error {
 /// A std::bad_alloc whose message says what needed how much memory.
 class OutOfMemoryError : public std::bad_alloc {
  public:
-  explicit OutOfMemoryError(const std::string& message) : message_(message) {}
-  const char* what() const noexcept override { return message_.what(); }
+  explicit OutOfMemoryError(const std::string& message)
+      : message_(std::make_shared<const std::string>(message)) {}
+  const char* what() const noexcept override { return message_->c_str(); }
 
  private:
-  std::runtime_error message_;  ///< Unlike a string, it is copied without an allocation.
+  std::shared_ptr<const std::string> message_;  ///< Shared, so that a copy allocates nothing.
 };
 
 /// The output is not the minimal automaton of the input.

@@ -31,6 +31,14 @@ void add_job_counts(EtcdClient& etcd, const JobSnapshot& snapshot, std::vector<M
   }
 }
 
+double find_last_end_time(const JobSnapshot& snapshot, JobState state) {
+  double time = 0;
+  for (const JobSummary& summary : snapshot.history) {
+    if (summary.state == state) time = std::max(time, summary.finished_at);
+  }
+  return time;
+}
+
 void add_job_progress(const Job& job, std::vector<MetricSample>& samples) {
   samples.insert(
       samples.end(),
@@ -77,7 +85,9 @@ std::vector<MetricSample> collect_cluster_metrics(const NodeContext& node) {
                   std::ranges::count_if(snapshot->jobs, is_unreadable))};
   add_job_counts(node.etcd, *snapshot, samples);
   samples.push_back(make_sample("last_success_timestamp_seconds", "When a job last completed, or 0.",
-                                snapshot->last_success_time));
+                                find_last_end_time(*snapshot, JobState::kComplete)));
+  samples.push_back(make_sample("last_failure_timestamp_seconds", "When a job last failed, or 0.",
+                                find_last_end_time(*snapshot, JobState::kFailed)));
   if (!node.is_coordinator()) return samples;
   for (const auto& [name, job] : snapshot->jobs) {
     if (!job->record.has_ended()) add_unfinished_job(node.etcd, *job, samples);

@@ -56,11 +56,7 @@ HttpResponse make_error_response(const std::exception& error) {
   if (status == http_status::kInternalServerError) spdlog::error("HTTP request failed: {}", error.what());
   const std::string body =
       nlohmann::json{{"error", error.what()}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  HttpResponse response{status, "application/json", Bytes(view_as_bytes(body))};
-  if (status == http_status::kUnauthorized) {
-    response.headers.emplace_back("WWW-Authenticate", "Basic realm=\"dfamin\"");
-  }
-  return response;
+  return {status, "application/json", Bytes(view_as_bytes(body))};
 }
 
 std::string format_response_header(const HttpResponse& response, bool keep_alive) {
@@ -104,6 +100,9 @@ class Connection {
     } catch (const std::exception& error) {
       refusal = make_error_response(error);
     }
+    // A browser would hide a challenge from the script of the status page, and block it with a login dialog.
+    if (refusal.status == http_status::kUnauthorized && !is_script_request_)
+      refusal.headers.emplace_back("WWW-Authenticate", "Basic realm=\"dfamin\"");
     co_await refuse_request(refusal);
   }
 
@@ -113,6 +112,8 @@ class Connection {
     HeaderParser parser;
     co_await read_header(parser);
     const auto& request = parser.get();
+    is_script_request_ =
+        request.count("X-Requested-With") > 0 && request.count(http::field::authorization) > 0;
     RequestHandler handler = admit_request(parser);
     if (boost::beast::iequals(request[http::field::expect], "100-continue"))
       co_await write_bytes(view_as_bytes(kContinue));
@@ -244,6 +245,7 @@ class Connection {
   ServerContext& context_;
   const int descriptor_;
   asio::ssl::stream<tcp::socket> stream_;
+  bool is_script_request_ = false;  ///< Whether the latest request came from the page, with credentials.
   boost::beast::flat_buffer buffer_{kMaxHeaderSize};
 };
 

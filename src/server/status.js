@@ -21,20 +21,30 @@ function updateNode(node, source) {
   sources.forEach((child, index) => index < children.length ? updateNode(children[index], child) : node.append(child));
 }
 
+function explainHttpStatus(status) {
+  return status === 401 ? "its token is no longer valid. Reload it, and enter the current token."
+                        : `its node answers with HTTP status ${status}. Try another node.`;
+}
+
 async function refreshPage() {
-  let isCurrent = false;
+  let problem = null;
   try {
     // Not `location.href`, which may contain the credentials.
     const response = await fetch(location.origin + "/" + location.search,
-                                 {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
-    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    const page = new DOMParser().parseFromString(await response.text(), "text/html");
-    updateNode(document.querySelector("main"), page.querySelector("main"));
-    isCurrent = true;
+                                 {headers: {"X-Requested-With": "fetch"}, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    if (response.ok) {
+      const page = new DOMParser().parseFromString(await response.text(), "text/html");
+      updateNode(document.querySelector("main"), page.querySelector("main"));
+    } else {
+      problem = explainHttpStatus(response.status);
+    }
   } catch (error) {
     console.warn("cannot refresh the page:", error);
+    problem = "its node does not answer. Try another node.";
   }
-  document.getElementById("stale").hidden = isCurrent;
+  const banner = document.getElementById("stale");
+  banner.hidden = problem === null;
+  if (problem !== null) banner.textContent = `This page is out of date: ${problem}`;
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 

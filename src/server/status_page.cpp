@@ -21,9 +21,14 @@ constexpr std::size_t kMaxRecoveryRowCount = 5;
 
 Markup render_state(const std::string& state) { return format_markup("<span class='{0}'>{0}</span>", state); }
 
+bool has_refusal(const json& job) {
+  return format_field(job, "refused_input") != "-" ||
+         (job.at("state") == "uploading" && !job.at("reason").is_null());
+}
+
 Markup render_job_state(const json& job) {
-  const bool is_readable = format_field(job, "data_status") == "-";
-  return format_markup("<span class='{}'>{}</span>", is_readable ? format_field(job, "state") : "failed",
+  const bool is_usable = format_field(job, "data_status") == "-" && !has_refusal(job);
+  return format_markup("<span class='{}'>{}</span>", is_usable ? format_field(job, "state") : "failed",
                        format_job_state(job));
 }
 
@@ -35,7 +40,7 @@ Markup render_row(const Cells&... cells) {
 Markup render_table(std::initializer_list<std::string_view> headings, const Markup& rows) {
   Markup header;
   for (const std::string_view heading : headings) header += format_markup("<th>{}</th>", heading);
-  return format_markup("<table><tr>{}</tr>{}</table>", header, rows);
+  return format_markup("<div class='scroll'><table><tr>{}</tr>{}</table></div>", header, rows);
 }
 
 Markup render_omitted_count(std::size_t total_count, std::size_t shown_count, std::string_view command) {
@@ -44,11 +49,12 @@ Markup render_omitted_count(std::size_t total_count, std::size_t shown_count, st
                        command);
 }
 
-/// Puts the jobs that have started first, then the other unfinished ones, then the rest; newer before older.
+/// Puts the jobs that have started first, then the queued ones, then the rest; newer before older. An upload
+/// is among the rest, because it may be abandoned.
 void sort_jobs(json& jobs) {
   std::reverse(jobs.begin(), jobs.end());
   std::ranges::stable_sort(jobs.get_ref<json::array_t&>(), {}, [](const json& job) {
-    return std::pair(has_job_ended(job), job.at("state") == "uploading" || job.at("state") == "queued");
+    return std::pair(has_job_ended(job) || job.at("state") == "uploading", job.at("state") == "queued");
   });
 }
 
@@ -82,10 +88,15 @@ Markup render_phase_times(const json& job) {
   return rows;
 }
 
-Markup render_reason(const json& job) {
-  if (job.at("reason").is_null()) return {};
-  return format_markup("<p class='{}'>{}</p>", job.at("state") == "stalled" ? "stalled" : "failed",
-                       format_field(job, "reason"));
+Markup render_reasons(const json& job) {
+  Markup lines;
+  if (!job.at("reason").is_null()) {
+    lines += format_markup("<p class='{}'>{}</p>", job.at("state") == "stalled" ? "stalled" : "failed",
+                           format_field(job, "reason"));
+  }
+  if (const std::string refusal = format_field(job, "refused_input"); refusal != "-")
+    lines += format_markup("<p class='failed'><span class='label'>Refused input:</span> {}</p>", refusal);
+  return lines;
 }
 
 Markup render_progress(const json& job) {
@@ -117,7 +128,10 @@ Markup render_job_details(const json& job) {
                                                              {"Committed round", "committed_round"},
                                                              {"Recoveries", "recovery_count"},
                                                              {"Attempt", "attempt"},
-                                                             {"Digest", "digest"}};
+                                                             {"Submitted", "submitted_at"},
+                                                             {"Finished", "finished_at"},
+                                                             {"Input digest", "input_digest"},
+                                                             {"Result digest", "digest"}};
   Markup rows = render_row("Phase", format_field(job, "phase"));
   rows += render_row("Elapsed", format_elapsed_time(job));
   for (const auto& [label, name] : kFields) rows += render_row(label, format_field(job, name));
@@ -125,7 +139,7 @@ Markup render_job_details(const json& job) {
       "<section id='job'><h2>{}: {}</h2>{}{}<div class='columns'><div><h3>Details</h3><table>{}</table></div>"
       "<div class='plot'><h3>Blocks by round</h3>{}</div>"
       "<div><h3>Time per phase</h3><table>{}</table></div></div>{}</section>",
-      format_field(job, "name"), render_job_state(job), render_reason(job), render_progress(job), rows,
+      format_field(job, "name"), render_job_state(job), render_reasons(job), render_progress(job), rows,
       render_block_plot(job.at("blocks_by_round").get<BlockHistory>()), render_phase_times(job),
       render_recoveries(job));
 }
@@ -138,10 +152,10 @@ Markup render_upload(const json& job, const std::vector<PartRange>& parts) {
   }
   const bool has_gap = !parts.empty() && first_missing_state < parts.front().shape.state_count;
   return format_markup(
-      "<section id='job'><h2>{}: {}</h2><progress value='{}'></progress>{}<p>Complete parts: {}. "
+      "<section id='job'><h2>{}: {}</h2>{}<progress value='{}'></progress>{}<p>Complete parts: {}. "
       "{}</p></section>",
-      format_field(job, "name"), render_job_state(job), estimate_fraction(job), render_progress(job),
-      format_count(parts.size()),
+      format_field(job, "name"), render_job_state(job), render_reasons(job), estimate_fraction(job),
+      render_progress(job), format_count(parts.size()),
       has_gap ? fmt::format("The first state outside them is {}.", format_count(first_missing_state)) : "");
 }
 
@@ -178,6 +192,12 @@ double get_cpu_load(const json& node) {
   return load.is_number() ? load.get<double>() : 0;
 }
 
+/// The limit is unknown, and 0, until the serving node has had a quorum.
+std::string format_usage(const json& node, const char* usage_name, const char* limit_name) {
+  const bool has_limit = node.value(limit_name, 0.0) > 0;
+  return format_field(node, usage_name) + (has_limit ? " / " + format_field(node, limit_name) : "");
+}
+
 /// Lists the unhealthy nodes and then the busiest ones, unless all fit.
 Markup render_node_table(json::array_t nodes, const json& coordinator) {
   const Markup footer = render_omitted_count(nodes.size(), kMaxNodeRowCount, "dfamin cluster status");
@@ -193,9 +213,8 @@ Markup render_node_table(json::array_t nodes, const json& coordinator) {
         fmt::format("{}{}{}", node.at("id").dump(), node.at("id") == coordinator ? ", coordinator" : "",
                     node.value("voter", false) ? ", voter" : ""),
         format_field(node, "host"), format_field(node, "zone"), render_state(format_field(node, "state")),
-        format_field(node, "cpu_load") + " / " + format_field(node, "thread_count"),
-        format_field(node, "resident_bytes") + " / " + format_field(node, "memory_limit_bytes"),
-        format_field(node, "stored_bytes"),
+        format_usage(node, "cpu_load", "thread_count"),
+        format_usage(node, "resident_bytes", "memory_limit_bytes"), format_field(node, "stored_bytes"),
         node.value("disk_full", false) ? "full" : format_field(node, "free_disk_bytes"));
   }
   Markup table =
@@ -246,7 +265,7 @@ std::string render_status_page(JobService& service, const std::string& selected_
              "<meta name='viewport' content='width=device-width, initial-scale=1'>"
              "<link rel='stylesheet' href='/status.css'><script src='/status.js' defer></script>"
              "<noscript><meta http-equiv='refresh' content='5'></noscript></head><body><h1>dfamin</h1>"
-             "<p id='stale' hidden>This page is out of date: its node does not answer. Try another node.</p>"
+             "<p id='stale' hidden></p>"
              "<main>{}{}{}</main></body></html>",
              render_summary(cluster), jobs, render_nodes(cluster))
       .source;

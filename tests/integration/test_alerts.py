@@ -14,6 +14,7 @@ HEALTHY_SERIES = {
     'dfamin_job_last_progress_timestamp_seconds{name="nightly"}': "0+60x1800",
     'dfamin_job_age_seconds{name="nightly"}': "600x1800",
     "dfamin_last_success_timestamp_seconds": "0x1000 60000x400 0x400",
+    "dfamin_last_failure_timestamp_seconds": "0x10 600x1790",
     "dfamin_down_nodes": "0x1795 1x5",
     "dfamin_fully_redundant": "1x1790 0x10",
 }
@@ -21,16 +22,22 @@ FAULTS = {
     "DfaminNoQuorum": {"dfamin_connected": "1x1700 0x100"},
     "DfaminJobUnreadable": {"dfamin_unreadable_jobs": "0x1700 1x100"},
     "DfaminJobWithoutProgress": {'dfamin_job_last_progress_timestamp_seconds{name="nightly"}': "100000x1800"},
+    "DfaminJobFailed": {"dfamin_last_failure_timestamp_seconds": "0x1700 102000x100"},
     "DfaminJobLate": {'dfamin_job_age_seconds{name="nightly"}': "0+60x1800"},
     "DfaminNoRecentSuccess": {"dfamin_last_success_timestamp_seconds": "60x1800"},
     "DfaminNodesDown": {"dfamin_down_nodes": "0x1700 3x100"},
     "DfaminNotRedundant": {"dfamin_fully_redundant": "1x1600 0x200"},
 }
+NEVER_SUCCESSFUL_SERIES = HEALTHY_SERIES | {"dfamin_last_success_timestamp_seconds": "0x1800"}
+NEW_CLUSTER_SERIES = {"dfamin_connected": "_x1700 1x100",
+                      "dfamin_last_success_timestamp_seconds": "_x1700 0x100",
+                      "dfamin_last_failure_timestamp_seconds": "_x1700 0x100"}
 
 
-@pytest.mark.parametrize("alert", [None, *FAULTS])
-def test_each_fault_fires_only_its_alert(alert, tmp_path):
-    series = HEALTHY_SERIES | FAULTS.get(alert, {})
+@pytest.mark.parametrize("alert, series", [
+    (None, HEALTHY_SERIES), (None, NEW_CLUSTER_SERIES), ("DfaminNoRecentSuccess", NEVER_SUCCESSFUL_SERIES),
+    *((alert, HEALTHY_SERIES | series) for alert, series in FAULTS.items())])
+def test_each_fault_fires_only_its_alert(alert, series, tmp_path):
     expected_samples = [{"labels": f'{{alertname="{alert}"}}', "value": 1}] if alert else []
     test_file = tmp_path / "test.yml"
     test_file.write_text(yaml.safe_dump({"rule_files": [str(RULES_FILE)], "tests": [{

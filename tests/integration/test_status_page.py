@@ -1,6 +1,7 @@
 """The status page in headless Chromium."""
 
 import os
+import time
 
 from browser import open_page
 from local_cluster import wait_until
@@ -16,7 +17,9 @@ def test_page_shows_jobs_and_nodes(cluster, complete_job, tmp_path):
 
     assert f'<h2>{name}: <span class="complete">complete</span></h2>' in source
     assert f'<a href="/?job={name}">' in source
-    assert f"<td>{complete_job['digest']}</td>" in source
+    assert f"<td>Result digest</td><td>{complete_job['digest']}</td>" in source
+    assert f"<td>Input digest</td><td>{complete_job['input_digest']}</td>" in source
+    assert time.strftime("<td>Finished</td><td>%F %T UTC", time.gmtime(complete_job["finished_at"])) in source
     assert source.count("<progress") == len(complete_job["phase_seconds"])
     assert len(source.split('points="')[1].split('"')[0].split()) == len(complete_job["blocks_by_round"]) > 1
     assert "of 3 nodes healthy" in source
@@ -26,21 +29,39 @@ def test_refresh_keeps_scroll_positions_and_selection_and_marks_a_stale_page(sta
                                                                              tmp_path):
     cluster = start_cluster(1)
     digest = cluster.run_json("submit", "nightly-2031-04-05", small_input, "--wait")["digest"]
-    read_position = "[scrollY, document.getElementById('jobs').scrollLeft, getSelection()].join()"
+    read_position = "[scrollY, document.querySelector('#jobs .scroll').scrollLeft, getSelection()].join()"
     with open_page(cluster, "/?job=nightly-2031-04-05", tmp_path) as page:
         page.set_viewport(390, 400)
         assert page.evaluate_script("document.documentElement.scrollWidth") <= 390
         assert page.evaluate_script("document.querySelector('#jobs a').getClientRects().length") == 1
-        page.evaluate_script("scrollTo(0, 200); document.getElementById('jobs').scrollLeft = 50;"
+        page.evaluate_script("scrollTo(0, 200); document.querySelector('#jobs .scroll').scrollLeft = 50;"
                              "getSelection().selectAllChildren(document.querySelector('#job tr:last-child "
                              "td:last-child')); document.documentElement.style.overflowAnchor = 'none'")
         cluster.run("upload", "second", small_input)
         wait_until(lambda: "Jobs: 2" in page.get_text())
         assert page.evaluate_script(read_position) == f"200,50,{digest}"
+        assert page.evaluate_script("document.querySelector('#jobs a').getBoundingClientRect().left") >= 0
         assert "out of date" not in page.get_text()
 
         cluster.stop_nodes()
         wait_until(lambda: "This page is out of date" in page.get_text())
+
+
+def test_page_tells_a_replaced_token_from_a_silent_node(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    with open_page(cluster, "/", tmp_path) as page:
+        config_file, token = cluster.directory / "node-0/node.toml", cluster.load_config()["token"]
+        config_file.write_text(config_file.read_text().replace(token, token[::-1]))
+        wait_until(lambda: "out of date" in page.get_text())
+        assert "its token is no longer valid" in page.get_text()
+
+
+def test_refused_submit_shows_its_reason_below_newer_jobs(cluster, job_name, small_input):
+    cluster.run("submit", job_name, small_input, "--expect-input-digest", "0" * 16, exit_code=2)
+    cluster.run("submit", f"{job_name}-newer", small_input, "--wait")
+    page = cluster.send_request("GET", f"/?job={job_name}").body.decode()
+    assert "uploading, refused" in page and f"expected {'0' * 16}" in page
+    assert page.index(f">{job_name}-newer</a>") < page.index(f">{job_name}</a>")
 
 
 def test_page_shows_the_parts_of_an_uploading_job(cluster, job_name, tmp_path):
@@ -77,3 +98,12 @@ def test_page_allows_no_inline_script_and_reflects_no_query(cluster):
     assert response.headers["Content-Security-Policy"].startswith(
         "default-src 'none'; style-src 'self'; script-src 'self';")
     assert response.status == 200 and b"reflected" not in response.body
+
+
+def test_time_left_refers_to_a_similar_job_that_was_deleted(start_cluster, tmp_path):
+    cluster, path = start_cluster(1), tmp_path / "deep.dfa"
+    cluster.run("generate", "layered", "--states", 1_000_000, "--symbols", 2, "--depth", 500_000, "-o", path)
+    cluster.run("submit", "yesterday", path, "--wait")
+    cluster.run("delete", "yesterday")
+    cluster.run("submit", "today", path, "--jumps", "off")
+    wait_until(lambda: b"job yesterday" in cluster.send_request("GET", "/").body)

@@ -4,6 +4,7 @@
 
 #include "api/progress_text.h"
 #include "job/scheduler/decisions.h"
+#include "job/scheduler/quorum_watch.h"
 #include "job/worker/progress_meter.h"
 
 namespace dfamin {
@@ -54,7 +55,7 @@ TEST(JobStatusTest, TimeAfterAPreemptionCountsAsQueued) {
 
 TEST(JobStatusTest, HashRoundsAndJumpsShowProgressButNoEstimate) {
   Job job = make_running_job();
-  ProgressMeter meter(job.progress, /*state_count=*/2000, /*now=*/0);
+  ProgressMeter meter(job.progress, /*now=*/0);
   meter.record_step({"hashing"}, 1);
   EXPECT_EQ(describe_position(describe_job(job, {})), "round 7, hashing");
 
@@ -67,23 +68,56 @@ TEST(JobStatusTest, HashRoundsAndJumpsShowProgressButNoEstimate) {
   EXPECT_EQ(job.progress.phase_seconds["rounds"], 15 + 4);
   const json status = describe_job(job, {});
   EXPECT_EQ(describe_position(status), "round 8, 1.2k blocks, jump, exchange 57");
-  EXPECT_EQ(describe_time_left(status), "unknown: it depends on the number of rounds");
+  EXPECT_EQ(describe_time_left(status), "unknown: no job of a similar size has completed");
 }
 
-TEST(JobStatusTest, ManySmallRoundsGiveAnUpperBound) {
+TEST(JobStatusTest, EstimateScalesTheLatestSimilarJobUntilItIsFarExceeded) {
+  const JobSummary similar{"similar",          JobState::kComplete,
+                           /*finished_at=*/20, /*transition_count=*/2000,
+                           /*worker_count=*/1, {{"load", 10}, {"rounds", 20}, {"verification", 5}}};
+  const JobSnapshot snapshot{.history = {{"older", JobState::kComplete, 10, 4000, 1},
+                                         similar,
+                                         {"smaller", JobState::kComplete, 30, 1999, 1},
+                                         {"more-workers", JobState::kComplete, 30, 4000, 3},
+                                         {"failed", JobState::kFailed, 30, 4000, 1}}};
+  const auto describe_after_rounds = [&](double seconds) {
+    return describe_time_left(describe_job(make_running_job(), snapshot, /*now=*/1020 + seconds));
+  };
+  EXPECT_EQ(describe_after_rounds(15), "about 35.0 s, judging by job similar");
+  EXPECT_EQ(describe_after_rounds(50), "about 10.0 s, judging by job similar");
+  EXPECT_EQ(describe_after_rounds(80), "unknown: it is slower than job similar");
+}
+
+TEST(JobStatusTest, TimeWithNeitherProgressNorAWriteIsAnOutage) {
   Job job = make_running_job();
-  ProgressMeter meter(job.progress, /*state_count=*/2000, /*now=*/0);
-  meter.record_progress({Phase::kRounds, 300, 400}, 1);
-  meter.record_progress({Phase::kRounds, 400, 500}, 11);
-  EXPECT_EQ(describe_time_left(describe_job(job, {}, job.progress.advanced_at)),
-            "up to 2 min 30 s of rounds, at their present rate");
-  meter.record_progress({Phase::kOutput, 401, 500}, 12);
-  EXPECT_TRUE(describe_job(job, {})["seconds_left"].is_null());
+  ProgressMeter meter(job.progress, /*now=*/0);
+  for (int now = 1; now <= 10; ++now) meter.record_write(now);
+  meter.record_write(40);
+  meter.record_progress({Phase::kRounds, 8}, 41);
+  meter.record_progress({Phase::kRounds, 9}, 61);
+  EXPECT_EQ(json(job.progress.phase_seconds), json({{"load", 5}, {"rounds", 15 + 11}, {"outage", 30 + 20}}));
+}
+
+TEST(JobStatusTest, CauseNamesALossOfTheQuorumOnlyOnEvidence) {
+  constexpr Revision kEpoch = 5;
+  ClusterView view;
+  for (NodeId node_id = 0; node_id < 3; ++node_id) view.nodes[node_id] = {.alive = true, .voter = true};
+  view.nodes[0].alive = false;
+  QuorumWatch watch;
+  watch.record_connection(false, /*now=*/0);
+  watch.record_connection(true, /*now=*/1);
+  EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/2), "fault");
+  watch.record_connection(false, /*now=*/3);
+  EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/5), "the quorum was lost; fault");
+  EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/60), "fault");
+  view.nodes[1].registration_revision = kEpoch + 1;
+  EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/60),
+            "most voters were down or had no quorum; fault");
 }
 
 TEST(JobStatusTest, EstimateExtrapolatesTheSweepsAndExpires) {
   Job job = make_running_job();
-  ProgressMeter meter(job.progress, /*state_count=*/2000, /*now=*/0);
+  ProgressMeter meter(job.progress, /*now=*/0);
   meter.record_progress({Phase::kVerification, 8, 1200}, 0);
   const auto describe_after = [&](double seconds) {
     return describe_job(job, {}, job.progress.advanced_at + seconds);

@@ -41,14 +41,13 @@ void JobMirror::decode_jobs(const MirrorSnapshot& mirror) {
   const auto previous = get_snapshot();
   for (const auto& [name, job] : previous->jobs) decoded_jobs[job->revision] = job;
 
-  JobSnapshot snapshot{.revision = mirror.get_revision(), .last_success_time = previous->last_success_time};
+  JobSnapshot snapshot{.revision = mirror.get_revision()};
   for (const auto& [key, entry] : mirror.get_entries()) {
+    if (key.starts_with(kHistoryPrefix)) snapshot.history.push_back(decode_record(entry.value));
     if (!key.starts_with(kRecordPrefix)) continue;
     auto& job = decoded_jobs[entry.mod_revision];
     if (!job) job = std::make_shared<Job>(decode_job(entry));
     snapshot.jobs[job->name] = job;
-    if (job->record.state == JobState::kComplete)
-      snapshot.last_success_time = std::max(snapshot.last_success_time, job->record.finished_at);
   }
   snapshots_.publish_value(std::make_shared<const JobSnapshot>(std::move(snapshot)));
   const std::lock_guard lock(mutex_);

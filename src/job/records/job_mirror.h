@@ -8,7 +8,7 @@
 
 #include "base/clock.h"
 #include "cluster/membership/membership.h"
-#include "job/records/job_record.h"
+#include "job/records/job_history.h"
 
 namespace dfamin {
 
@@ -16,8 +16,7 @@ namespace dfamin {
 struct JobSnapshot {
   Revision revision = 0;
   std::map<std::string, std::shared_ptr<const Job>> jobs;
-  /// The latest `finished_at` of a complete job that this process has seen, even if it was deleted since.
-  double last_success_time = 0;
+  std::vector<JobSummary> history;
 
   /// Both return null if there is no such job. At most one job has an epoch.
   const Job* find_job(const std::string& name) const;

@@ -47,6 +47,17 @@ nlohmann::json count_down(double seconds_left, double elapsed_seconds) {
   return include_if(seconds_left > elapsed_seconds, seconds_left - elapsed_seconds);
 }
 
+/// Without a similar job, only the last phases have an estimate, from their own rate.
+TimeEstimate estimate_time_left(const Job& job, const JobSnapshot& snapshot,
+                                const std::map<std::string, double>& phase_seconds, double idle_seconds) {
+  if (!job.record.has_epoch()) return {};
+  TimeEstimate estimate =
+      estimate_from_history(snapshot.history, job, phase_seconds).value_or(TimeEstimate{});
+  if (estimate.seconds_left <= 0 && is_progress_current(job) && job.progress.seconds_left > idle_seconds)
+    return {.seconds_left = job.progress.seconds_left - idle_seconds};
+  return estimate;
+}
+
 nlohmann::json describe_step(const StepRecord& step, double idle_seconds) {
   return {{"name", include_if(!step.name.empty(), step.name)},
           {"fraction", include_if(step.fraction >= 0, step.fraction)},
@@ -78,6 +89,7 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
   double elapsed_seconds = 0;
   for (const auto& entry : phase_seconds) elapsed_seconds += entry.second;
   const double idle_seconds = std::max(0.0, now - progress.advanced_at);
+  const TimeEstimate estimate = estimate_time_left(job, snapshot, phase_seconds, idle_seconds);
   return {
       {"name", job.name},
       {"job_id", job.id},
@@ -91,7 +103,8 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
       {"step", include_if(is_progress_current(job), describe_step(progress.step, idle_seconds))},
       {"phase_seconds", phase_seconds},
       {"elapsed_seconds", elapsed_seconds},
-      {"seconds_left", include_if(is_progress_current(job), count_down(progress.seconds_left, idle_seconds))},
+      {"seconds_left", include_if(estimate.seconds_left > 0, estimate.seconds_left)},
+      {"reference_job", include_if(!estimate.reference_name.empty(), estimate.reference_name)},
       {"last_progress_at", include_if(progress.advanced_at > 0, progress.advanced_at)},
       {"last_checkpoint_at", include_if(progress.committed_at > 0, progress.committed_at)},
       {"phase_bytes_sent", progress.usage.phase_bytes_sent},

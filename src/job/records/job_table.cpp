@@ -6,6 +6,7 @@
 
 #include "api/job_name.h"
 #include "api/job_service.h"
+#include "job/records/job_history.h"
 
 namespace dfamin {
 namespace {
@@ -112,6 +113,11 @@ UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
   if (update.record) transaction.on_success.push_back(make_put(keys.record, encode_record(*update.record)));
   if (update.progress) {
     transaction.on_success.push_back(make_put(keys.progress, encode_record(*update.progress)));
+  }
+  if (update.record) {
+    if (auto operation =
+            make_history_update(job.name, *update.record, update.progress.value_or(job.progress)))
+      transaction.on_success.push_back(std::move(*operation));
   }
 
   const TransactionResult result = etcd.commit_transaction(transaction);

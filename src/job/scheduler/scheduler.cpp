@@ -23,6 +23,7 @@ Scheduler::Scheduler(const NodeContext& node, Worker& worker)
 
 void Scheduler::schedule_jobs() {
   const auto view = node_.membership.get_view();
+  quorum_watch_.record_connection(node_.membership.is_connected(), get_clock_seconds());
   startup_ = advance_startup(startup_, *view, get_clock_seconds());
   if (node_.mirror.get_snapshot()->find_job_with_epoch() != nullptr)
     coordinator_watch_.check_coordinator(*view);
@@ -68,8 +69,9 @@ void Scheduler::preempt_job(Job job, const Job& urgent_job) {
 }
 
 void Scheduler::supervise_epoch(const Job& mirrored_job, const ClusterView& view) {
-  const std::optional<Fault> fault = term_.monitor->check_participants(view);
+  std::optional<Fault> fault = term_.monitor->check_participants(view);
   if (!fault) return;
+  fault->cause = quorum_watch_.explain_fault(fault->cause, mirrored_job.revision, view, get_clock_seconds());
   std::optional<Job> job = find_job(node_.etcd, mirrored_job.name);
   // Storage would wait for these nodes until their leases expire.
   if (fault->kind == FaultKind::kPartitioned) mark_nodes_down(node_.etcd, view, fault->suspects);

@@ -5,6 +5,7 @@
 #include "job/scheduler/decisions.h"
 #include "job/scheduler/epoch_monitor.h"
 #include "job/scheduler/exclusion_list.h"
+#include "job/scheduler/quorum_watch.h"
 #include "job/worker/worker.h"
 
 namespace dfamin {
@@ -52,6 +53,7 @@ class Scheduler {
   // Only `task_` uses these.
   Term term_;
   StartupState startup_;
+  QuorumWatch quorum_watch_;
   CoordinatorWatch coordinator_watch_{node_};
 
   PeriodicTask task_;

@@ -158,6 +158,7 @@ void Committer::publish_if_due() {
     write_records(std::move(write));
     lock.lock();
     publish_time_ = get_clock_seconds();
+    meter_.record_write(publish_time_);
     write_error_.clear();
   } catch (const AbortedError&) {
     is_epoch_over_ = true;

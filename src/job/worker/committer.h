@@ -63,7 +63,7 @@ class Committer {
   mutable std::mutex mutex_;  ///< Guards this group of members.
   PendingWrite pending_;
   double checkpoint_clock_ = get_clock_seconds();
-  ProgressMeter meter_{pending_.progress, epoch_record_.specification.shape.state_count, checkpoint_clock_};
+  ProgressMeter meter_{pending_.progress, checkpoint_clock_};
   double publish_time_ = checkpoint_clock_;  ///< Of the last successful write.
   std::string write_error_;
 

@@ -4,9 +4,8 @@ namespace dfamin {
 namespace {
 
 constexpr std::uint64_t kSeriesSpacingDivisor = 8;
-/// Before this round, a single round or jump can do most of the remaining work.
-constexpr std::uint32_t kFirstSteadyRound = 256;
-constexpr double kRateWindowSeconds = 3;
+/// The record is normally written twice a second.
+constexpr double kMinOutageSeconds = 5;
 
 /// Keeps the latest point, and before it points whose rounds grow geometrically: at most about 200.
 void add_series_point(std::vector<std::array<std::uint64_t, 2>>& series, const Progress& progress) {
@@ -20,8 +19,7 @@ void add_series_point(std::vector<std::array<std::uint64_t, 2>>& series, const P
 
 }  // namespace
 
-ProgressMeter::ProgressMeter(ProgressRecord& record, StateId state_count, double now)
-    : record_(record), state_count_(state_count), counted_time_(now) {
+ProgressMeter::ProgressMeter(ProgressRecord& record, double now) : record_(record), counted_time_(now) {
   record_.step = {};
   record_.seconds_left = -1;
 }
@@ -30,9 +28,7 @@ void ProgressMeter::record_progress(const Progress& progress, double now) {
   count_time(now);
   if (progress.phase != record_.current.phase || progress.round != record_.current.round)
     begin_step("", -1, now);
-  if (record_.current.phase == Phase::kRounds && progress.phase != Phase::kRounds) record_.seconds_left = -1;
   record_.current = progress;
-  if (progress.phase == Phase::kRounds && progress.round >= kFirstSteadyRound) estimate_rounds(now);
   add_series_point(record_.blocks_by_round, progress);
 }
 
@@ -62,7 +58,23 @@ void ProgressMeter::record_operation_count(std::uint64_t operation_count, double
   record_.step.exchange_count = operation_count - step_start_count_;
 }
 
+void ProgressMeter::record_write(double now) {
+  count_outage(now);
+  write_time_ = now;
+}
+
+void ProgressMeter::count_outage(double now) {
+  const double seconds = now - std::max(counted_time_, write_time_.value_or(now));
+  if (seconds < kMinOutageSeconds) return;
+  record_.phase_seconds["outage"] += seconds;
+  record_.advanced_at += seconds;
+  counted_time_ += seconds;
+  step_start_time_ += seconds;
+  write_time_ = now;
+}
+
 void ProgressMeter::count_time(double now) {
+  count_outage(now);
   const double seconds = now - std::exchange(counted_time_, now);
   if (const Phase phase = record_.current.phase; phase != Phase::kDone)
     record_.phase_seconds[std::string(get_phase_name(phase))] += seconds;
@@ -70,18 +82,6 @@ void ProgressMeter::count_time(double now) {
     if (*seconds_left > 0) *seconds_left = std::max(0.0, *seconds_left - seconds);
   }
   record_.advanced_at = get_unix_time();
-}
-
-/// The rounds end at the latest when every state has its own block.
-void ProgressMeter::estimate_rounds(double now) {
-  const std::uint64_t block_count = record_.current.block_count;
-  if (window_block_count_ != 0) {
-    if (now < window_start_time_ + kRateWindowSeconds || block_count <= window_block_count_) return;
-    record_.seconds_left = (now - window_start_time_) * static_cast<double>(state_count_ - block_count) /
-                           static_cast<double>(block_count - window_block_count_);
-  }
-  window_start_time_ = now;
-  window_block_count_ = block_count;
 }
 
 void ProgressMeter::begin_step(std::string_view name, double fraction, double now) {

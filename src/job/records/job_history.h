@@ -1,0 +1,38 @@
+// What the cluster remembers of ended jobs after they are deleted: the latest failure, and for each power of
+// two of the transition count the latest success. That bounds it at 45 small keys.
+#pragma once
+
+#include <optional>
+
+#include "job/records/job_record.h"
+
+namespace dfamin {
+
+inline constexpr const char* kHistoryPrefix = "mirrored/job-history/";
+
+struct JobSummary {
+  std::string name;
+  JobState state = JobState::kComplete;
+  double finished_at = 0;
+  std::uint64_t transition_count = 0;
+  std::size_t worker_count = 0;
+  std::map<std::string, double> phase_seconds;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSummary, name, state, finished_at, transition_count,
+                                                worker_count, phase_seconds)
+
+/// Returns the operation that adds a job to the history, if `record` is complete or failed.
+std::optional<Operation> make_history_update(const std::string& name, const JobRecord& record,
+                                             const ProgressRecord& progress);
+
+struct TimeEstimate {
+  std::string reference_name;
+  double seconds_left = -1;  ///< Negative if the job has fallen too far behind the reference.
+};
+
+/// Compares `job`, which has an epoch and has spent `phase_seconds`, with the latest complete job that had
+/// half to twice its transitions and workers. Returns nothing if there is none.
+std::optional<TimeEstimate> estimate_from_history(std::span<const JobSummary> history, const Job& job,
+                                                  const std::map<std::string, double>& phase_seconds);
+
+}  // namespace dfamin

@@ -1,0 +1,31 @@
+#include "job/scheduler/quorum_watch.h"
+
+namespace dfamin {
+namespace {
+
+/// Covers an election and the detection of a silent node.
+constexpr double kMaxDetectionSeconds = 15;
+
+}  // namespace
+
+void QuorumWatch::record_connection(bool is_connected, double now) {
+  has_connected_ |= is_connected;
+  if (has_connected_ && !is_connected) disconnected_time_ = now;
+}
+
+std::string QuorumWatch::explain_fault(const std::string& cause, Revision epoch, const ClusterView& view,
+                                       double now) const {
+  if (disconnected_time_ && now < *disconnected_time_ + kMaxDetectionSeconds)
+    return "the quorum was lost; " + cause;
+  // A coordinator that was restarted itself has seen nothing.
+  std::size_t voter_count = 0;
+  std::size_t failed_count = 0;
+  for (const auto& [node_id, node] : view.nodes) {
+    if (!node.voter) continue;
+    ++voter_count;
+    if (!node.alive || node.registration_revision > epoch) ++failed_count;
+  }
+  return 2 * failed_count > voter_count ? "most voters were down or had no quorum; " + cause : cause;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/membership/cluster_view.h"
+
+namespace dfamin {
+
+/// Recognizes a loss of the quorum afterwards. No fault is detected while it lasts, and the first one that a
+/// coordinator then finds would blame a single node.
+class QuorumWatch {
+ public:
+  /// `now` is of the monotonic clock.
+  void record_connection(bool is_connected, double now);
+
+  /// Returns `cause`, of a fault in `epoch`, preceded by the loss of the quorum if there is evidence of one.
+  std::string explain_fault(const std::string& cause, Revision epoch, const ClusterView& view,
+                            double now) const;
+
+ private:
+  bool has_connected_ = false;
+  std::optional<double> disconnected_time_;  ///< The latest, not counting the start of this process.
+};
+
+}  // namespace dfamin
