@@ -17,10 +17,12 @@ void visit_fields(auto& checkpoint, auto visit) {
   auto& progress = checkpoint.progress;
   visit_each(checkpoint.input.shape, checkpoint.input.rows, checkpoint.input_checksum, progress.phase,
              progress.round, progress.block_count, progress.numbering_digest, checkpoint.log,
-             checkpoint.log_indexes, checkpoint.block_counts, checkpoint.jump_schedule, quotient.output.shape,
-             quotient.output.rows, quotient.state_map, quotient.lineage, quotient.search_depths,
-             checkpoint.output_chunk_count, checkpoint.verification_progress, checkpoint.digest,
-             checkpoint.row_index, checkpoint.state_map_index);
+             checkpoint.log_indexes, checkpoint.block_counts, checkpoint.next_jump_check_round,
+             quotient.output.shape, quotient.output.rows, quotient.state_map, quotient.lineage,
+             quotient.search_depths, checkpoint.output_chunk_count, checkpoint.verification_progress,
+             checkpoint.digest, checkpoint.row_index, checkpoint.state_map_index);
+  auto& jump_progress = checkpoint.jump_progress;
+  visit_each(jump_progress.depths, jump_progress.has_exact_depths, jump_progress.values);
   visit(checkpoint.batch_schedule);
   visit_each(quotient.traces.seed, quotient.traces.pass_count);
   std::apply(visit_each, quotient.traces.passes);

@@ -24,10 +24,11 @@ struct LogSegment {
   std::uint64_t first_state = 0;  ///< A state of the writer. Its owner replays the segment.
 };
 
-/// When the next jump is considered. A function of the input alone.
-struct JumpSchedule {
-  std::uint32_t next_check_round = 0;
-  std::array<std::uint32_t, 2> earliest_rounds{};  ///< Indexed by JumpRule.
+/// What the jumps have computed beyond their certificates. It saves time, and changes no block number.
+struct JumpProgress {
+  Dataset depths;  ///< For each state, an upper bound on its distance from the start. May be empty.
+  std::uint32_t has_exact_depths = 0;
+  Dataset values;  ///< For each state, a lower bound on its value in the jump of this round. May be empty.
 };
 
 /// When the next round batch may start. A function of the input alone.
@@ -53,9 +54,10 @@ struct Checkpoint {
 
   Progress progress;
   std::vector<LogSegment> log;
-  std::vector<SegmentRef> log_indexes;  ///< Segments that list the LogSegments of older rounds.
-  std::vector<StateId> block_counts;    ///< After each finished round.
-  JumpSchedule jump_schedule;
+  std::vector<SegmentRef> log_indexes;      ///< Segments that list the LogSegments of older rounds.
+  std::vector<StateId> block_counts;        ///< After each finished round.
+  std::uint32_t next_jump_check_round = 0;  ///< A function of the input alone.
+  JumpProgress jump_progress;
   BatchSchedule batch_schedule;
   Quotient quotient;                     ///< Filled in as the phases finish.
   std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.

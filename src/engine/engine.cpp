@@ -24,11 +24,12 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
       .input_checksum = checkpoint.input_checksum,
       .progress = checkpoint.progress,
       .block_counts = checkpoint.block_counts,
-      .jump_schedule = checkpoint.jump_schedule,
+      .next_jump_check_round = checkpoint.next_jump_check_round,
       .batch_schedule = checkpoint.batch_schedule,
       .quotient = {.output = {checkpoint.quotient.output.shape}, .jumps = checkpoint.quotient.jumps},
       .output_chunk_count = checkpoint.output_chunk_count,
       .verification_progress = checkpoint.verification_progress};
+  shared.jump_progress.has_exact_depths = checkpoint.jump_progress.has_exact_depths;
   for (JumpCertificate& jump : shared.quotient.jumps) jump.records.clear();
   shared.quotient.traces = {checkpoint.quotient.traces.seed, checkpoint.quotient.traces.pass_count};
   const Bytes encoded = shard.communicator.broadcast_bytes(encode_checkpoint(shared));

@@ -15,6 +15,9 @@ struct RefineOptions {
   std::uint32_t seed = kFirstSeed;             ///< Of draw_hash_coefficient: the number of the attempt.
   std::array<unsigned char, 32> input_hash{};  ///< run_engine sets it, unless `seed` is kFirstSeed.
   JumpMode jump_mode = JumpMode::kAutomatic;
+  /// The plain rounds that justify a jump. See jumps/jump_schedule.h for this and the next.
+  std::uint32_t rounds_per_jump = 1024;
+  std::uint32_t min_early_jump_state_count = 1U << 26;
   /// Smaller inputs get no hash rounds: they run on few machines, where those gain little
   /// (journal/hash-rounds.md).
   std::uint32_t min_hashed_state_count = 1U << 23;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "generate/generator.h"
+#include "refine/jumps/distance_equation.h"
 #include "tests/engine/simulated_job.h"
 
 namespace dfamin {
@@ -15,6 +16,8 @@ constexpr StateId kDepth = 4000;
 constexpr std::uint32_t kMaxRoundCount = 100;
 /// Plain rounds, or a solver that takes one exchange a level, need at least kDepth operations.
 constexpr std::uint64_t kMaxOperationCount = 3000;
+/// Scales the schedule down to small inputs.
+constexpr RefineOptions kEagerOptions{.rounds_per_jump = 64, .min_early_jump_state_count = 0};
 
 Automaton allocate_rows(StateId state_count, std::uint32_t symbol_count) {
   return {{state_count, symbol_count, 0},
@@ -39,9 +42,9 @@ Automaton shuffle_states(const Automaton& input, RandomEngine& random) {
 /// Returns the checkpoint of a job, which must equal that of a job on one rank.
 Checkpoint check_short_job(const Automaton& input, StateId minimal_state_count) {
   SimulatedJob single(input, 1, 1);
-  single.run_epoch({});
+  single.run_epoch(kEagerOptions);
   SimulatedJob job(input, kRankCount, 2);
-  job.run_epoch({});
+  job.run_epoch(kEagerOptions);
   const Checkpoint& result = job.get_checkpoint();
   EXPECT_EQ(result.progress.block_count, minimal_state_count);
   EXPECT_EQ(result.progress.numbering_digest, single.get_checkpoint().progress.numbering_digest);
@@ -134,8 +137,90 @@ TEST(Jumps, AreNotAttemptedOnLayersWithRandomEdges) {
       make_generator({.family = "layered", .state_count = 12'000, .symbol_count = 16, .depth = 600})
           ->generate_automaton(),
       2, 1);
-  job.run_epoch({});
+  job.run_epoch(kEagerOptions);
   EXPECT_TRUE(job.get_checkpoint().quotient.jumps.empty());
+}
+
+TEST(Jumps, AreNotDueForAFewHundredRounds) {
+  for (const double reduction : {1.03, 5.0}) {
+    SimulatedJob job(
+        make_generator({.family = "ids", .state_count = 100'000, .symbol_count = 16, .reduction = reduction})
+            ->generate_automaton(),
+        1, 1);
+    job.run_epoch({});
+    EXPECT_GT(job.get_checkpoint().progress.round, kMaxRoundCount);
+    EXPECT_TRUE(job.get_checkpoint().quotient.jumps.empty()) << "reduction " << reduction;
+  }
+}
+
+// Layers of two states pass the probes, but defeat both rules.
+TEST(Jumps, WaitTwiceAsLongAfterEachFailure) {
+  SimulatedJob job(make_generator({.family = "layered",
+                                   .state_count = 2 * kDepth,
+                                   .symbol_count = 2,
+                                   .reduction = 1,
+                                   .depth = kDepth})
+                       ->generate_automaton(),
+                   1, 1);
+  job.run_epoch(kEagerOptions);
+  const Checkpoint& result = job.get_checkpoint();
+  ASSERT_GE(result.quotient.jumps.size(), 3);
+  EXPECT_LE(result.quotient.jumps.size(),
+            2 + std::bit_width(result.progress.round / kEagerOptions.rounds_per_jump));
+}
+
+// A counter that counts up and down, times a toggle. Only the start has a label.
+TEST(Jumps, FollowAFrontThatMovesAwayFromTheStart) {
+  Automaton counter = allocate_rows(2 * kDepth, 3);
+  for (StateId state = 0; state < 2 * kDepth; ++state) {
+    std::ranges::copy(
+        std::array{state + 2 < 2 * kDepth ? state + 2 : state, state >= 2 ? state - 2 : state, state ^ 1},
+        counter.rows.get_row(state).begin());
+  }
+  counter.rows.labels[0] = 1;
+  RandomEngine random(1);
+  check_short_job(counter, counter.shape.state_count);
+  check_short_job(shuffle_states(counter, random), counter.shape.state_count);
+}
+
+TEST(Jumps, GiveTheDeeperSourceTheGreaterTag) {
+  for (const std::uint32_t max_depth : {1024U, 70'000U, kNoState - 2}) {
+    for (const std::uint32_t depth : {0U, 1023U, max_depth - 1}) {
+      for (const BlockId block : {BlockId(0), BlockId(61'000), BlockId(kNoState - 2)}) {
+        EXPECT_GT(make_source_tag(block, depth, 0, max_depth), 0);
+        EXPECT_LT(make_source_tag(block, depth, 0, max_depth),
+                  make_source_tag(kRootBlock, depth + 1, 0, max_depth));
+        EXPECT_LT(make_source_tag(block, depth, 0, max_depth),
+                  make_source_tag(block, depth + 1, 0, max_depth));
+      }
+    }
+  }
+}
+
+TEST(Jumps, ContinueFromSavedDepthsAndValues) {
+  const Automaton input = make_generator({.family = "mixed",
+                                          .state_count = 12'000,
+                                          .symbol_count = 8,
+                                          .depth = 1000,
+                                          .numbering = StateNumbering::kHashed})
+                              ->generate_automaton();
+  SimulatedJob undisturbed(input, 1, 1);
+  undisturbed.run_epoch(kEagerOptions);
+  std::uint64_t partial_depth_count = 0;
+  std::uint64_t value_count = 0;
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SimulatedJob job(input, kRankCount, seed);
+    for (std::uint64_t limit = 40; !job.run_epoch(kEagerOptions, limit); limit += 4) {
+      const JumpProgress& progress = job.get_checkpoint().jump_progress;
+      partial_depth_count += !progress.depths.empty() && progress.has_exact_depths == 0;
+      value_count += !progress.values.empty();
+      if (!progress.values.empty()) job.change_membership();
+    }
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
+              undisturbed.get_checkpoint().progress.numbering_digest);
+  }
+  EXPECT_GT(partial_depth_count, 0);
+  EXPECT_GT(value_count, 0);
 }
 
 TEST(Jumps, CrashRepeatsOnlyTheInterruptedJump) {
@@ -144,18 +229,18 @@ TEST(Jumps, CrashRepeatsOnlyTheInterruptedJump) {
       make_generator({.family = "literal", .state_count = 3000, .symbol_count = 4, .depth = 1000})
           ->generate_automaton();
   SimulatedJob undisturbed(input, 1, 1);
-  undisturbed.run_epoch({});
+  undisturbed.run_epoch(kEagerOptions);
   const Checkpoint& expected = undisturbed.get_checkpoint();
   ASSERT_EQ(expected.quotient.jumps.size(), 1);
 
   std::uint64_t interrupted_count = 0;
   for (std::uint64_t limit = 1;; limit += kLimitSpacing) {
     SimulatedJob job(input, kRankCount, limit);
-    if (job.run_epoch({}, limit)) break;
+    if (job.run_epoch(kEagerOptions, limit)) break;
     if (job.get_checkpoint().progress.round != expected.quotient.jumps[0].round) continue;
     ++interrupted_count;
     job.change_membership();
-    ASSERT_TRUE(job.run_epoch({}));
+    ASSERT_TRUE(job.run_epoch(kEagerOptions));
     EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest)
         << "limit " << limit;
   }

@@ -35,7 +35,7 @@ void expect_valid_depths(const Automaton& input, std::span<const std::uint32_t> 
   is_proved[input.shape.start_state] = depths[input.shape.start_state] == 0;
   for (StateId state = 0; state < depths.size(); ++state) {
     if (!is_reachable[state]) continue;
-    EXPECT_LT(depths[state], depths.size());
+    EXPECT_LT(depths[state], 3 * depths.size());  // Trees may skip depths.
     for (const StateId target : input.rows.get_row(state)) {
       if (depths[state] < depths[target]) is_proved[target] = true;
     }
@@ -133,6 +133,34 @@ TEST(ReachabilityTest, TakesFewOperationsOnDeepAutomata) {
       EXPECT_LT(check_search(input, kRankCount, shares_memory, options), kMaxOperationCount)
           << name << ", shares_memory " << shares_memory;
     }
+  }
+}
+
+TEST(ReachabilityTest, PassesTheLevelsOfARuleSetWithOneForest) {
+  for (const auto numbering : {StateNumbering::kInterleaved, StateNumbering::kHashed}) {
+    const Automaton input =
+        make_generator({.family = "ids", .state_count = 100'000, .symbol_count = 8, .numbering = numbering})
+            ->generate_automaton();
+    EXPECT_LT(check_search(input, kRankCount, /*shares_memory=*/false, {}), 160);
+  }
+}
+
+// Each row is a patch on the one before it, which is unreachable. Most targets are inherited or replaced.
+TEST(ReachabilityTest, FollowsLongChainsOfReferences) {
+  constexpr StateId kStateCount = 40'000;
+  RandomEngine random(4);
+  for (const std::uint32_t symbol_count : {8U, 64U, 70U}) {
+    std::vector<StateId> row(symbol_count, 0);
+    Automaton input{{kStateCount, symbol_count, 0}, {symbol_count, Buffer<Label>(kStateCount, 0)}};
+    for (StateId state = 0; state < kStateCount; ++state) {
+      if (state % 2 == 0)
+        std::ranges::replace_if(
+            row, [](StateId target) { return target % 2 == 1; }, 0);
+      row[random() % symbol_count] = (state + 2) % kStateCount;
+      input.rows.targets.append(row);
+    }
+    for (const bool shares_memory : {false, true})
+      check_search(input, 3, shares_memory, {.jump_mode = JumpMode::kForced});
   }
 }
 

@@ -1,24 +1,6 @@
 #include "refine/index/forward_edges.h"
 
 namespace dfamin {
-namespace {
-
-constexpr std::uint32_t kNoBase = std::numeric_limits<std::uint32_t>::max();
-
-/// Whether a row has so many distinct targets that it is worth deriving from another.
-bool is_wide_row(std::size_t target_count, std::size_t symbol_count) {
-  return target_count > std::max<std::size_t>(kSymbolsPerMask, symbol_count / 4);
-}
-
-bool inherits_targets(const PackedRows& packed, std::size_t row) {
-  return packed.references[row] != row && !packed.is_literal(row);
-}
-
-std::span<const StateId> select_patches(const PackedRows& packed, std::size_t row, const StateId* targets) {
-  return {targets + packed.patch_offsets[row], targets + packed.patch_offsets[row + 1]};
-}
-
-}  // namespace
 
 void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, StateFilter is_selected,
                   absl::FunctionRef<void(LocalIndex, std::span<const StateId>)> visit) {
@@ -33,94 +15,111 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
 }
 
 ForwardEdges::ForwardEdges(const RefineContext& context)
-    : context_(context), rows_(context.shard.local_state_count, Row{}) {
-  Buffer<StateId> targets;
-  PackedRows layout;
-  DenseRows unpacked;
+    : chunk_bits_(context.shard.chunk_bits),
+      symbol_count_(context.shard.shape.symbol_count),
+      rows_(context.shard.local_state_count) {
+  PackedRows packed;
   for (const Chunk& chunk : context.shard.chunks) {
-    targets.clear();
     const ByteSpan piece = context.input.get_first_piece(chunk);
-    const StateId* stored_targets =
-        piece.empty() ? nullptr : find_stored_targets(piece, context.shard.shape.symbol_count, layout);
-    if (stored_targets == nullptr ||
-        add_stored_rows(chunk.first_index, layout, stored_targets) < chunk.state_count) {
-      context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& packed) {
-        copy_missing_rows(chunk.first_index.add_offset(first_state - chunk.first_state), packed, unpacked,
-                          targets);
-      });
+    chunks_.push_back({piece.empty() ? nullptr : find_stored_targets(piece, symbol_count_, packed)});
+    if (chunks_.back().targets != nullptr && packed.get_row_count() == chunk.state_count &&
+        !add_rows(chunk, packed))
+      continue;
+    bool is_one_piece = false;
+    context.input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) {
+      is_one_piece = rows.get_row_count() == chunk.state_count;
+      if (is_one_piece) copy_patches(chunk, rows);
+    });
+    if (is_one_piece) continue;
+    pack_rows(context.input.unpack_chunk(chunk), packed);
+    chunks_.back().targets = nullptr;
+    copy_patches(chunk, packed);
+  }
+}
+
+bool ForwardEdges::add_rows(const Chunk& chunk, const PackedRows& packed) {
+  bool has_references = false;
+  for (StateId row = 0; row < chunk.state_count; ++row) {
+    const std::uint32_t first_patch = packed.patch_offsets[row];
+    rows_[chunk.first_index.add_offset(row)] = {
+        first_patch, static_cast<std::uint16_t>(packed.patch_offsets[row + 1] - first_patch),
+        static_cast<std::uint16_t>(row - packed.references[row])};
+    has_references |= packed.references[row] != row;
+  }
+  return has_references;
+}
+
+void ForwardEdges::copy_patches(const Chunk& chunk, const PackedRows& packed) {
+  ChunkPatches& patches = chunks_.back();
+  if (patches.targets == nullptr) {
+    patches.copied_targets = packed.patch_targets;
+    patches.targets = patches.copied_targets.data();
+  }
+  if (!add_rows(chunk, packed)) return;
+  patches.symbols = packed.patch_symbols;
+  patches.symbol_sets = packed.symbol_sets;
+  flatten_long_chains(chunk);
+}
+
+/// Bounds the time of collect_patches, by giving a few rows their inherited patches. Each of them heads a
+/// chain of its own with several times as many patches, which bounds the memory too.
+void ForwardEdges::flatten_long_chains(const Chunk& chunk) {
+  constexpr std::uint32_t kCostPerRow = 2;
+  const std::uint32_t max_cost = 3 * symbol_count_ + 8;
+  ChunkPatches& patches = chunks_.back();
+  Buffer<std::uint32_t> costs(chunk.state_count, 0);
+  Buffer<StateId> new_targets;
+  Buffer<std::uint16_t> new_symbols;
+  // Descending, so that collect_patches meets no flattened row.
+  for (StateId offset = chunk.state_count; offset-- > 0;) {
+    const LocalIndex index = chunk.first_index.add_offset(offset);
+    Row& row = rows_[index];
+    if (row.reference_distance == 0) continue;
+    if (const std::uint32_t cost = costs[offset] + row.patch_count + kCostPerRow; cost <= max_cost) {
+      costs[offset - row.reference_distance] = std::max(costs[offset - row.reference_distance], cost);
+      continue;
     }
-    finish_chunk(targets, stored_targets);
+    const PatchList list = collect_patches(index, [](LocalIndex) { return false; });
+    row = {static_cast<std::uint32_t>(patches.symbols.size() + new_symbols.size()),
+           static_cast<std::uint16_t>(list.targets.size()), 0};
+    new_targets.append(list.targets);
+    new_symbols.append(list.symbols);
   }
+  if (new_targets.empty()) return;
+  const auto concatenate = []<typename Value>(std::span<const Value> first, const Buffer<Value>& second) {
+    Buffer<Value> values(first.size() + second.size());
+    std::ranges::copy(second, std::ranges::copy(first, values.begin()).out);
+    return values;
+  };
+  patches.copied_targets = concatenate({patches.targets, patches.symbols.size()}, new_targets);
+  patches.targets = patches.copied_targets.data();
+  patches.symbols = concatenate({patches.symbols.data(), patches.symbols.size()}, new_symbols);
 }
 
-ForwardEdges::Row ForwardEdges::copy_row(std::span<const StateId> row, Buffer<StateId>& targets) {
-  const std::size_t offset = targets.size();
-  append_distinct_targets(row, targets);
-  return make_row(std::span(targets).subspan(offset), kCopied, offset);
-}
-
-ForwardEdges::Row ForwardEdges::add_wide_row(std::span<const StateId> row, std::uint32_t& base_offset,
-                                             Buffer<StateId>& targets) {
-  constexpr std::size_t kMinSymbolsPerWord = 8;
-  const auto offset = static_cast<std::uint32_t>(targets.size());
-  if (base_offset != kNoBase) {
-    targets.append(std::array{base_offset, static_cast<std::uint32_t>(row.size())});
-    for (std::uint32_t symbol = 0; symbol < row.size(); ++symbol) {
-      if (row[symbol] != targets[base_offset + symbol]) targets.append(std::array{symbol, row[symbol]});
+ForwardEdges::PatchList ForwardEdges::collect_patches(LocalIndex index, StateFilter is_covered) const {
+  thread_local std::array<StateId, kMaxSymbolCount + 1> target_memory;
+  thread_local std::array<std::uint16_t, kMaxSymbolCount + 1> symbol_memory;
+  StateId* const targets = target_memory.data();
+  std::uint16_t* const symbols = symbol_memory.data();
+  std::array<SymbolMask, kMaxSymbolCount / kSymbolsPerMask> defined_masks;
+  std::fill_n(defined_masks.begin(), (symbol_count_ - 1) / kSymbolsPerMask + 1, 0);
+  const ChunkPatches& patches = chunks_[index >> chunk_bits_];
+  std::size_t count = 0;
+  for (Row row = rows_[index];; row = rows_[index]) {
+    for (std::uint32_t patch = row.first_patch; patch < row.first_patch + row.patch_count; ++patch) {
+      const std::uint16_t symbol = patches.symbols[patch];
+      const SymbolSet set = symbol < symbol_count_
+                                ? SymbolSet{SymbolMask{1} << symbol % kSymbolsPerMask, symbol}
+                                : patches.symbol_sets[symbol - symbol_count_];
+      SymbolMask& defined_mask = defined_masks[set.first_symbol / kSymbolsPerMask];
+      targets[count] = patches.targets[patch];
+      symbols[count] = symbol;
+      count += static_cast<std::size_t>((set.mask & ~defined_mask) != 0);
+      defined_mask |= set.mask;
     }
-    const std::span<const StateId> words = std::span(targets).subspan(offset);
-    if (words.size() * kMinSymbolsPerWord <= row.size()) return make_row(words, kDerived, offset);
-    targets.resize(offset);
+    index = LocalIndex(index - row.reference_distance);
+    if (row.reference_distance == 0 || is_covered(index)) return {{targets, count}, {symbols, count}};
   }
-  base_offset = offset;
-  targets.append(row);
-  return make_row(row, kCopied, offset);
-}
-
-std::span<const StateId> ForwardEdges::derive_row(const StateId* copied_targets, Row row) {
-  thread_local std::array<StateId, kMaxSymbolCount> targets;
-  const StateId* words = copied_targets + row.offset_or_target;
-  std::copy_n(copied_targets + words[0], words[1], targets.begin());
-  for (std::size_t word = 2; word < row.count; word += 2) targets[words[word]] = words[word + 1];
-  return std::span(targets).first(words[1]);
-}
-
-StateId ForwardEdges::add_stored_rows(LocalIndex first_index, const PackedRows& packed,
-                                      const StateId* stored_targets) {
-  StateId added_count = 0;
-  for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
-    if (inherits_targets(packed, row)) continue;
-    rows_[first_index + row] =
-        make_row(select_patches(packed, row, stored_targets), kStored, packed.patch_offsets[row]);
-    ++added_count;
-  }
-  return added_count;
-}
-
-void ForwardEdges::copy_missing_rows(LocalIndex first_index, const PackedRows& packed, DenseRows& unpacked,
-                                     Buffer<StateId>& targets) {
-  bool is_unpacked = false;
-  Buffer<std::uint32_t> base_offsets(packed.get_row_count(), kNoBase);
-  for (std::size_t row = 0; row < packed.get_row_count(); ++row) {
-    if (rows_[first_index + row].count != 0) continue;
-    const bool inherits = inherits_targets(packed, row);
-    if (inherits && !std::exchange(is_unpacked, true)) unpack_rows(packed, unpacked);
-    Row& added = rows_[first_index + row];
-    added = copy_row(
-        inherits ? unpacked.get_row(row) : select_patches(packed, row, packed.patch_targets.data()), targets);
-    if (inherits && is_wide_row(added.count, packed.symbol_count)) {
-      targets.resize(added.offset_or_target);
-      // Rows with one reference share a base, even if the reference itself has none.
-      std::uint32_t& reference_base = base_offsets[packed.references[row]];
-      base_offsets[row] = reference_base;
-      added = add_wide_row(unpacked.get_row(row), base_offsets[row], targets);
-      if (reference_base == kNoBase) reference_base = base_offsets[row];
-    }
-  }
-}
-
-void ForwardEdges::finish_chunk(std::span<const StateId> copied_targets, const StateId* stored_targets) {
-  chunk_bases_.push_back({copied_targets_.emplace_back(copied_targets).data(), stored_targets});
 }
 
 }  // namespace dfamin

@@ -14,67 +14,71 @@ using StateFilter = absl::FunctionRef<bool(LocalIndex)>;
 void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, StateFilter is_selected,
                   absl::FunctionRef<void(LocalIndex, std::span<const StateId>)> visit);
 
-/// Appends the targets of `row` to `targets`, without the repetitions within each 64 symbols unless those
-/// look random.
-void append_distinct_targets(std::span<const StateId> row, Buffer<StateId>& targets);
-
-// GCC drops a call of a function that only prefetches.
-[[gnu::always_inline]] inline void prefetch_targets(std::span<const StateId> targets) {
-  for (std::size_t offset = 0; offset < targets.size(); offset += 16) __builtin_prefetch(&targets[offset]);
-  __builtin_prefetch(&targets.back());
-}
-
-/// The targets, with few repetitions, of the states of this rank, for searches that ignore symbols.
+/// The targets of the states of this rank, for searches that ignore symbols.
+///
+/// The rows stay in the form of patches (automaton/packed_rows.h), at 8 bytes a state and 6 a patch. A search
+/// seldom needs the inherited targets of a row: they are also targets of its reference, and so are of no
+/// interest if that state is *covered*, which means that the search makes at least as good an offer from it.
 class ForwardEdges {
  public:
-  /// Refers to the stored targets of `context.input` where it can. Their order and
-  /// repetitions depend on how the rows were packed.
+  /// Refers to the stored targets of `context.input` where it can.
   explicit ForwardEdges(const RefineContext& context);
 
-  /// The result is valid until the calling thread's next call.
-  std::span<const StateId> get_targets(LocalIndex index) const {
-    const Row& row = rows_[index];
-    if (row.count == 1) return {&row.offset_or_target, 1};
-    const auto& bases = chunk_bases_[index >> context_.shard.chunk_bits];
-    if (row.source == kDerived) [[unlikely]]
-      return derive_row(bases[kCopied], row);
-    return {bases[row.source] + row.offset_or_target, row.count};
+  /// Returns the targets of a state, without those that it inherits from or through a state for which
+  /// `is_covered(index)` holds. Their order and repetitions depend on how the rows were packed, and their
+  /// number is at most `symbol_count`. The result is valid until the calling thread's next call.
+  template <typename IsCovered>
+  std::span<const StateId> get_targets(LocalIndex index, IsCovered is_covered) const {
+    const std::uint32_t distance = rows_[index].reference_distance;
+    if (distance == 0 || is_covered(LocalIndex(index - distance))) return get_patch_targets(index);
+    return collect_patches(index, is_covered).targets;
   }
 
-  /// Prefetches what get_targets reads.
-  void prefetch_row(LocalIndex index) const { __builtin_prefetch(&rows_[index]); }
+  std::span<const StateId> get_targets(LocalIndex index) const {
+    return get_targets(index, [](LocalIndex) { return false; });
+  }
+
+  // GCC drops a call of a function that only prefetches. prefetch_targets reads what prefetch_row prefetches.
+  [[gnu::always_inline]] void prefetch_row(LocalIndex index) const { __builtin_prefetch(&rows_[index]); }
+  [[gnu::always_inline]] void prefetch_targets(LocalIndex index) const {
+    const std::span<const StateId> targets = get_patch_targets(index);
+    for (std::size_t offset = 0; offset < targets.size(); offset += 16) __builtin_prefetch(&targets[offset]);
+    __builtin_prefetch(targets.data() + targets.size());
+  }
 
  private:
-  /// A *derived* row is stored among the copied targets as the offset and size of a full row, and pairs of a
-  /// symbol and a target that differ from it. So a wide alphabet does not multiply the memory.
-  enum Source : std::uint16_t { kCopied, kStored, kDerived };
-
   struct Row {
-    std::uint16_t count = 0;  ///< Of words.
-    Source source = kCopied;
-    /// Into the targets of the chunk. A single target is stored here, so a step along a path is one cache
-    /// miss.
-    StateId offset_or_target = 0;
+    std::uint32_t first_patch;  ///< In its chunk.
+    std::uint16_t patch_count;
+    std::uint16_t reference_distance;  ///< 0 if the row has no reference.
   };
 
-  static Row make_row(std::span<const StateId> targets, Source source, std::uint32_t offset) {
-    return {static_cast<std::uint16_t>(targets.size()), source, targets.size() == 1 ? targets[0] : offset};
-  }
-  static Row copy_row(std::span<const StateId> row, Buffer<StateId>& targets);
-  /// Returns `row` relative to the full row at `base_offset`, or as a full row that then becomes
-  /// `base_offset`.
-  static Row add_wide_row(std::span<const StateId> row, std::uint32_t& base_offset, Buffer<StateId>& targets);
-  static std::span<const StateId> derive_row(const StateId* copied_targets, Row row);
-  /// Returns the number of rows that `stored_targets` defines without a reference.
-  StateId add_stored_rows(LocalIndex first_index, const PackedRows& packed, const StateId* stored_targets);
-  void copy_missing_rows(LocalIndex first_index, const PackedRows& packed, DenseRows& unpacked,
-                         Buffer<StateId>& targets);
-  void finish_chunk(std::span<const StateId> copied_targets, const StateId* stored_targets);
+  /// Of several patches with one symbol, the first one of the row, or else of the nearest reference, counts.
+  struct ChunkPatches {
+    const StateId* targets = nullptr;  ///< In the stored rows, or in `copied_targets`.
+    Buffer<StateId> copied_targets;
+    Buffer<std::uint16_t> symbols;  ///< As in PackedRows. Empty if no row has a reference.
+    Buffer<SymbolSet> symbol_sets;
+  };
 
-  const RefineContext& context_;
-  std::vector<Buffer<StateId>> copied_targets_;             ///< By chunk.
-  std::vector<std::array<const StateId*, 2>> chunk_bases_;  ///< By chunk and Source.
-  Buffer<Row> rows_;                                        ///< By local index.
+  struct PatchList {
+    std::span<const StateId> targets;
+    std::span<const std::uint16_t> symbols;
+  };
+
+  std::span<const StateId> get_patch_targets(LocalIndex index) const {
+    return {chunks_[index >> chunk_bits_].targets + rows_[index].first_patch, rows_[index].patch_count};
+  }
+  PatchList collect_patches(LocalIndex index, StateFilter is_covered) const;
+  /// Returns whether some row has a reference.
+  bool add_rows(const Chunk& chunk, const PackedRows& packed);
+  void copy_patches(const Chunk& chunk, const PackedRows& packed);
+  void flatten_long_chains(const Chunk& chunk);
+
+  unsigned chunk_bits_;
+  std::uint32_t symbol_count_;
+  std::vector<ChunkPatches> chunks_;
+  IndexedBuffer<LocalIndex, Row> rows_;
 };
 
 }  // namespace dfamin

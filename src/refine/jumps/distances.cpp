@@ -1,5 +1,6 @@
 #include "refine/jumps/distances.h"
 
+#include "refine/index/forward_edges.h"
 #include "refine/jumps/relaxation.h"
 #include "refine/jumps/shortcuts.h"
 
@@ -12,75 +13,6 @@ constexpr std::uint32_t kMinShortcutLength = 32;
 
 constexpr std::uint32_t kMinHotInDegree = 64;
 
-struct BlockDepth {
-  std::uint32_t depth = kNoState;
-  std::uint32_t is_active : 1 = 0;
-  std::uint32_t is_source : 31 = 0;
-};
-
-/// Collective. Returns, for each owned block, the least depth that any rank has for it in `pairs` of (block,
-/// depth), or kNoState.
-Buffer<std::uint32_t> reduce_depths(const JumpScope& scope, Buffer<std::uint64_t> pairs) {
-  struct Report {
-    LocalIndex slot;
-    std::uint32_t depth;
-  };
-  sort_keys(pairs);
-  Outbox<Report> outbox(scope.shard.rank_count);
-  for (std::size_t index = 0; index < pairs.size(); ++index) {
-    if (index != 0 && get_high(pairs[index]) == get_high(pairs[index - 1])) continue;
-    const StateLocation owner = scope.layout.locate_block(BlockId(get_high(pairs[index])));
-    outbox[owner.rank].push_back({owner.index, get_low(pairs[index])});
-  }
-  Buffer<std::uint32_t> depths(scope.block_sizes.size(), kNoState);
-  for (const Buffer<Report>& message : exchange_records(scope.shard.communicator, outbox).messages) {
-    for (const Report report : message) depths[report.slot] = std::min(depths[report.slot], report.depth);
-  }
-  return depths;
-}
-
-/// Of two sources on one path, the deeper one has the greater tag, because it knows more. Equal tags can only
-/// delay a split.
-std::uint32_t make_tag(BlockId block, std::uint32_t depth) {
-  constexpr unsigned kBlockBits = 22;
-  return depth << kBlockBits | (block % ((1U << kBlockBits) - 1) + 1);
-}
-
-/// Collective. Returns the records with the values that the states have without any transition.
-Buffer<JumpRecord> choose_parameters(const JumpScope& scope, const StateDepths& depths) {
-  Buffer<std::uint64_t> members;
-  Buffer<std::uint64_t> departures;
-  for (LocalIndex index{}; index < scope.partition.size(); ++index) {
-    const Member& member = scope.partition[index];
-    if (member.size_class != SizeClass::kLeaf)
-      members.push_back(pack_pair(member.block, depths.get_depth(index)));
-    if (scope.is_newest(member.block))
-      departures.push_back(pack_pair(member.parent_block, depths.get_depth(index)));
-  }
-  const Buffer<std::uint32_t> member_depths = reduce_depths(scope, std::move(members));
-  const Buffer<std::uint32_t> departure_depths = reduce_depths(scope, std::move(departures));
-  Buffer<BlockDepth> blocks(member_depths.size());
-  for (std::size_t slot = 0; slot < blocks.size(); ++slot) {
-    // If the shallow members have left, the block that kept its number is the one that marks a chain's end.
-    blocks[slot] = {member_depths[slot], scope.block_sizes[slot] > 1,
-                    departure_depths[slot] < member_depths[slot]};
-  }
-  blocks = scope.look_up_blocks<BlockDepth>(blocks, {});
-
-  Buffer<JumpRecord> records(blocks.size(), JumpRecord{});
-  for (LocalIndex index{}; index < records.size(); ++index) {
-    const BlockId block = scope.partition[index].block;
-    const bool is_source = blocks[index].is_source != 0 || scope.is_newest(block);
-    const std::uint32_t depth = blocks[index].is_active != 0 ? blocks[index].depth : depths.get_depth(index);
-    JumpRecord& record = records[index];
-    if (is_source) record.value = pack_pair(depth, make_tag(block, depth));
-    if (blocks[index].is_active == 0) continue;
-    record.parameter = depth;
-    record.source_tag = get_low(record.value);
-  }
-  return records;
-}
-
 /// Sends the values backward along the transitions.
 ///
 /// The *slack* of a value is the depth of its state minus its length. It grows along a transition that leads
@@ -88,43 +20,66 @@ Buffer<JumpRecord> choose_parameters(const JumpScope& scope, const StateDepths& 
 /// is for the predecessors.
 class DistanceSolver {
  public:
-  DistanceSolver(const JumpScope& scope, StateDepths& depths, std::span<JumpRecord> records)
-      : scope_(scope), depths_(depths), records_(records), relaxation_(scope.context, records.size()) {
+  DistanceSolver(const JumpScope& scope, const StateDepths& forest, std::span<const std::uint32_t> parameters,
+                 Buffer<std::uint64_t> values)
+      : scope_(scope),
+        forest_(forest),
+        parameters_(parameters),
+        relaxation_(scope.context, std::move(values), scope.is_resumed) {
+    min_values_.reserve(scope.shard.chunks.size() << scope.shard.chunk_bits);
     for (const EdgeIndex& edges : scope.indexes) {
       for (std::uint32_t position = 0; position < edges.get_position_count(); ++position) {
         const bool is_used = edges.get_state(position) != kNoState;
         min_values_.push_back(
-            pack_pair(is_used ? records[scope.get_source(edges, position)].parameter : kNoState, 0));
+            pack_pair(is_used ? parameters[scope.get_source(edges, position)] : kNoState, 0));
       }
     }
   }
 
   /// Collective.
-  void solve_values() {
-    for (LocalIndex index{}; index < records_.size(); ++index)
-      relaxation_.raise_value(index, records_[index].value);
-    const bool is_forced = scope_.context.options.jump_mode == JumpMode::kForced;
+  Buffer<std::uint64_t> solve_values(Direction direction) && {
+    const RefineContext& context = scope_.context;
+    Dataset& saved_values = context.checkpoint.jump_progress.values;
+    const bool is_forced = context.options.jump_mode == JumpMode::kForced;
+    std::optional<Buffer<StateId>> target_parents;
     for (std::uint64_t step = 1; relaxation_.run_step(std::bind_front(&DistanceSolver::expand_states, this),
                                                       std::bind_front(&DistanceSolver::receive_offers, this));
          ++step) {
-      if (!shortcuts_ &&
-          (is_forced || (step >= kShortcutStep && relaxation_.get_max_length() >= kMinShortcutLength)))
-        shortcuts_.emplace(scope_.shard, depths_.get_parents(), depths_.get_depths(), records_);
+      if (relaxation_.is_save_due()) save_column(context, relaxation_.get_values(), saved_values);
+      if (direction == Direction::kAwayFromStart) {
+        if (!relaxation_.is_forest_due()) continue;
+        if (!target_parents) target_parents = select_target_parents();
+        relaxation_.follow_forest(*target_parents);
+      } else if (!shortcuts_ && (is_forced || (step >= kShortcutStep &&
+                                               relaxation_.get_max_length() >= kMinShortcutLength))) {
+        shortcuts_.emplace(context, forest_.parents, forest_.depths, parameters_);
+      }
     }
-    for (LocalIndex index{}; index < records_.size(); ++index)
-      records_[index].value = relaxation_.get_value(index);
+    saved_values.clear();
+    return relaxation_.take_values();
   }
 
  private:
+  /// Returns the parents of the states that accept any value and have a transition to their parent.
+  Buffer<StateId> select_target_parents() const {
+    Buffer<StateId> parents(parameters_.size(), kNoState);
+    for_each_row(
+        scope_.context, scope_.shard.chunks, [&](LocalIndex index) { return parameters_[index] == 0; },
+        [&](LocalIndex index, std::span<const StateId> row) {
+          if (std::ranges::count(row, forest_.parents[index]) != 0) parents[index] = forest_.parents[index];
+        });
+    return parents;
+  }
+
   std::uint32_t get_slack(LocalIndex index, std::uint64_t value) const {
-    return std::max(depths_.get_depth(index), get_high(value)) - get_high(value);
+    return std::max(forest_.depths[index], get_high(value)) - get_high(value);
   }
 
   /// Two kinds of value rarely are final: one that gained slack, and that of a hot state at the top of many
   /// paths.
   void raise_value(LocalIndex index, std::uint64_t value, bool is_over_back_edge) {
-    if (value <= relaxation_.get_value(index)) return;
-    if (is_over_back_edge || (get_high(value) == records_[index].parameter &&
+    if (value <= relaxation_.get_values()[index]) return;
+    if (is_over_back_edge || (get_high(value) == parameters_[index] &&
                               scope_.subscriptions.get_in_degree(index) >= kMinHotInDegree)) {
       relaxation_.raise_value_lazily(index, value);
     } else {
@@ -141,7 +96,7 @@ class DistanceSolver {
           if (value < min_values[position]) continue;
           const LocalIndex index = scope_.get_source(edges, position);
           raise_value(index, value, get_slack(index, value) >= offer.argument);
-          min_values[position] = relaxation_.get_value(index) + 1;
+          min_values[position] = relaxation_.get_values()[index] + 1;
         }
       });
       min_values += edges.get_position_count();
@@ -155,7 +110,7 @@ class DistanceSolver {
     }
     local_offers_.clear();
     for (const LocalIndex index : indexes) {
-      const std::uint64_t value = relaxation_.get_value(index);
+      const std::uint64_t value = relaxation_.get_values()[index];
       if (get_high(value) == 0) continue;
       const Offer offer{shard.get_state(index), 1 + get_slack(index, value), get_high(value) - 1,
                         get_low(value)};
@@ -181,7 +136,7 @@ class DistanceSolver {
       if (offer.argument != 0) {
         offers[count++] = offer;
       } else if (const LocalIndex index = scope_.shard.placement.locate_state(offer.state).index;
-                 offer.length >= records_[index].parameter) {
+                 offer.length >= parameters_[index]) {
         raise_value(index, offer.get_value(), /*is_over_back_edge=*/false);
       }
     }
@@ -189,8 +144,8 @@ class DistanceSolver {
   }
 
   const JumpScope& scope_;
-  StateDepths& depths_;
-  std::span<JumpRecord> records_;
+  const StateDepths& forest_;
+  std::span<const std::uint32_t> parameters_;
   Relaxation relaxation_;
   /// By Position: a value below which no offer can raise the state. Most offers of a hot target end at this
   /// array, which its runs read sequentially.
@@ -201,9 +156,17 @@ class DistanceSolver {
 
 }  // namespace
 
-Buffer<JumpRecord> compute_distances(const JumpScope& scope, StateDepths& depths) {
-  Buffer<JumpRecord> records = choose_parameters(scope, depths);
-  DistanceSolver(scope, depths, records).solve_values();
+Buffer<JumpRecord> solve_distances(const JumpScope& scope, const StateDepths& depths,
+                                   DistanceEquation equation) {
+  if (auto saved =
+          load_saved_column<std::uint64_t>(scope.shard, scope.context.checkpoint.jump_progress.values))
+    equation.values = *std::move(saved);
+  const Buffer<std::uint64_t> values =
+      DistanceSolver(scope, depths, equation.parameters, std::move(equation.values))
+          .solve_values(equation.direction);
+  Buffer<JumpRecord> records(values.size());
+  for (std::size_t index = 0; index < records.size(); ++index)
+    records[index] = {equation.parameters[index], equation.source_tags[index], values[index]};
   return records;
 }
 

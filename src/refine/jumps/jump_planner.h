@@ -16,29 +16,39 @@ struct JumpRound {
   const Subscriptions& subscriptions;
 };
 
-/// Decides when to jump. Every input of the decision is a function of the automaton and the rounds so far, so
-/// that the numbering depends on no timing, topology or failure.
+/// Makes the jumps of one epoch, when jump_schedule.h calls for them.
 class JumpPlanner {
  public:
-  explicit JumpPlanner(const RefineContext& context) : context_(context) {}
+  explicit JumpPlanner(const RefineContext& context)
+      : context_(context), first_round_(context.checkpoint.progress.round) {}
 
   /// Whether to call consider_jump in the current round. Equal on all ranks.
   bool is_check_due() const { return context_.checkpoint.progress.round >= get_next_check_round(); }
   /// No check is due before this round.
   std::uint32_t get_next_check_round() const;
 
-  /// Collective. If a jump is likely to save many rounds, adds its values to the fingerprints and its
-  /// certificate to the checkpoint.
+  /// Collective. If a jump is due, adds its values to the fingerprints and its certificate to the checkpoint.
   void consider_jump(const JumpRound& round, RoundLog& log);
 
  private:
+  struct Jump {
+    JumpRule rule{};
+    std::uint32_t symbol = 0;
+    Buffer<JumpRecord> records;
+  };
+
   bool is_forced() const { return context_.options.jump_mode == JumpMode::kForced; }
-  StateDepths& get_depths(const JumpScope& scope);
-  bool attempt_jump(const JumpScope& scope, JumpRule rule, const JumpRound& round, RoundLog& log);
+  // These return nothing if a probe shows that the jump would not help.
+  std::optional<Jump> try_forced_jump(const JumpScope& scope, RoundLog& log);
+  std::optional<Jump> try_early_jump(const JumpScope& scope, RoundLog& log) const;
+  std::optional<Jump> try_distance_jump(const JumpScope& scope, RoundLog& log);
+  std::optional<Jump> try_path_hash_jump(const JumpScope& scope, RoundLog& log) const;
+  std::optional<Jump> try_both_rules(const JumpScope& scope, RoundLog& log);
+  void apply_jump(const Jump& jump, const JumpRound& round) const;
 
   const RefineContext& context_;
-  std::optional<StateDepths> depths_;
-  bool depths_use_hubs_ = false;
+  std::uint32_t first_round_;
+  std::optional<StateDepths> exact_depths_;
 };
 
 }  // namespace dfamin

@@ -1,7 +1,7 @@
 #include "refine/jumps/path_hashes.h"
 
 #include "refine/index/forward_edges.h"
-#include "refine/jumps/pointer_jumping.h"
+#include "refine/search/pointer_jumping.h"
 
 namespace dfamin {
 namespace {
@@ -46,20 +46,19 @@ struct HashLink {
 Buffer<JumpRecord> compute_path_hashes(const JumpScope& scope, std::span<const StateId> block_sizes,
                                        std::uint32_t symbol) {
   Buffer<HashLink> links(block_sizes.size());
-  std::ranges::transform(scope.partition, links.begin(), [](const Member& member) {
-    return HashLink{kNoState, 0, member.block};
-  });
+  for (LocalIndex index{}; index < links.size(); ++index)
+    links[index] = {kNoState, 0, scope.partition.get_member(index).block};
   for_each_row(
       scope.context, scope.shard.chunks, [&](LocalIndex index) { return block_sizes[index] > 1; },
       [&](LocalIndex index, std::span<const StateId> row) {
         links[index] = {row[symbol], kPathHashMultiplier, links[index].sum};
       });
-  follow_paths(scope.shard, links);
+  follow_paths(scope.context, links);
 
   Buffer<JumpRecord> records(links.size());
   for (LocalIndex index{}; index < records.size(); ++index) {
     records[index] = {.value = links[index].sum};
-    if (block_sizes[index] > 1) records[index].parameter = scope.partition[index].block;
+    if (block_sizes[index] > 1) records[index].parameter = scope.partition.get_member(index).block;
   }
   return records;
 }

@@ -3,23 +3,14 @@
 namespace dfamin {
 namespace {
 
-Buffer<LocalIndex> list_newest_members(const JumpScope& scope) {
-  Buffer<LocalIndex> members;
-  for (LocalIndex index{}; index < scope.partition.size(); ++index) {
-    if (scope.is_newest(scope.partition[index].block)) members.push_back(index);
-  }
-  return members;
-}
-
 /// Collective. Calls `visit(edges, run, target_block)` for the runs of the local `edges` into the `targets`
 /// of any rank. How transitions form runs depends on the packing of the rows.
 template <typename Visit>
 void visit_runs(const JumpScope& scope, std::span<const LocalIndex> targets, Visit visit) {
   Outbox<Change> outbox(scope.shard.rank_count);
   for (const LocalIndex index : targets) {
-    scope.subscriptions.for_each_subscriber(index, [&](Rank rank) {
-      outbox[rank].push_back({scope.partition[index].state, scope.partition[index].block});
-    });
+    const Change target{scope.shard.get_state(index), scope.partition.get_member(index).block};
+    scope.subscriptions.for_each_subscriber(index, [&](Rank rank) { outbox[rank].push_back(target); });
   }
   for (const Buffer<Change>& message : exchange_records(scope.shard.communicator, outbox).messages) {
     for (const EdgeIndex& edges : scope.indexes)
@@ -70,7 +61,8 @@ std::uint64_t count_slow_states(const JumpScope& scope, std::uint64_t min_round_
   constexpr std::uint32_t kSampleSpacing = 16;
   Buffer<std::uint64_t> members;
   Buffer<std::uint64_t> departures;
-  for (const Member& member : scope.partition) {
+  for (LocalIndex index{}; index < scope.shard.local_state_count; ++index) {
+    const Member member = scope.partition.get_member(index);
     if (member.size_class != SizeClass::kLeaf && mix_bits(member.state) % kSampleSpacing == 0)
       members.push_back(pack_pair(member.block, 1));
     if (scope.is_newest(member.block)) departures.push_back(pack_pair(member.parent_block, 1));
@@ -88,9 +80,9 @@ std::uint64_t count_slow_states(const JumpScope& scope, std::uint64_t min_round_
 
 std::uint64_t count_lost_blocks(const JumpScope& scope) {
   // The high half of a summary is the greatest block of the state's targets, and the low half a hash of all.
-  Buffer<std::uint64_t> summaries(scope.partition.size(), 0);
+  Buffer<std::uint64_t> summaries(scope.shard.local_state_count, 0);
   visit_runs(
-      scope, list_newest_members(scope), [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId block) {
+      scope, scope.list_newest_members(), [&](const EdgeIndex& edges, EdgeIndex::Run run, BlockId block) {
         std::uint32_t hash = 0;
         const SymbolSet symbols = edges.get_symbol_sets()[run.symbol_set];
         for_each_bit(symbols.mask, symbols.first_symbol,
@@ -109,8 +101,9 @@ std::uint64_t count_lost_blocks(const JumpScope& scope) {
   };
   Buffer<Key> keys;
   for (LocalIndex index{}; index < summaries.size(); ++index) {
-    if (summaries[index] != 0 && can_split(scope.partition[index].size_class))
-      keys.push_back({scope.partition[index].block, get_high(summaries[index]), get_low(summaries[index])});
+    if (summaries[index] != 0 && can_split(scope.partition.get_member(index).size_class))
+      keys.push_back(
+          {scope.partition.get_member(index).block, get_high(summaries[index]), get_low(summaries[index])});
   }
   sort_distinct(keys);
   Outbox<Key> outbox(scope.shard.rank_count);
@@ -127,10 +120,10 @@ std::optional<std::uint32_t> find_path_symbol(const JumpScope& scope, std::span<
                                               StateId min_block_size, std::uint32_t path_length) {
   Bitmap is_open(block_sizes.size());
   for (LocalIndex index{}; index < block_sizes.size(); ++index) {
-    if (block_sizes[index] >= min_block_size && !scope.is_newest(scope.partition[index].block))
+    if (block_sizes[index] >= min_block_size && !scope.is_newest(scope.partition.get_member(index).block))
       is_open.set_bit(index);
   }
-  Buffer<LocalIndex> frontier = list_newest_members(scope);
+  Buffer<LocalIndex> frontier = scope.list_newest_members();
   sample_states(scope.shard, frontier);
   Buffer<std::uint64_t> counts(scope.shard.shape.symbol_count);
   for (std::uint32_t symbol = 0; symbol < counts.size(); ++symbol) counts[symbol] = pack_pair(symbol, 0);

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "automaton/certificate.h"
-#include "shard/lookup.h"
+#include "refine/context.h"
 
 namespace dfamin {
 
@@ -11,9 +10,9 @@ namespace dfamin {
 class Shortcuts {
  public:
   /// Collective. Each of `parents` is kNoState or one level shallower than its child. Shortcuts pass only
-  /// through the active states of `records`. All three are by LocalIndex.
-  Shortcuts(const Shard& shard, std::span<const StateId> parents, std::span<const std::uint32_t> depths,
-            std::span<const JumpRecord> records);
+  /// through the states whose element of `parameters` is not JumpRecord::kFixed. All three are by LocalIndex.
+  Shortcuts(const RefineContext& context, std::span<const StateId> parents,
+            std::span<const std::uint32_t> depths, std::span<const std::uint32_t> parameters);
 
   /// Calls `visit(ancestor, distance)` for the shortcuts of a state along which a value of `length` keeps at
   /// least the parameter of each state before the ancestor.
@@ -36,7 +35,7 @@ class Shortcuts {
     std::uint32_t threshold = 0;  ///< The least length that gets through.
   };
 
-  Buffer<std::size_t> offsets_;
+  Buffer<std::uint32_t> offsets_;
   Buffer<Shortcut> shortcuts_;
 };
 

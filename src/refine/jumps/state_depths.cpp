@@ -1,13 +1,12 @@
 #include "refine/jumps/state_depths.h"
 
 #include "refine/jumps/relaxation.h"
+#include "refine/search/offer_cache.h"
+#include "refine/search/parents.h"
+#include "refine/search/pointer_jumping.h"
 
 namespace dfamin {
 namespace {
-
-/// Following the tree costs about this many steps. The search does so at intervals of as many, which
-/// later grow.
-constexpr std::uint64_t kTreeInterval = 64;
 
 /// Collective. Whether the transitions of a sample of the states offer almost no shortcut to `depths`.
 bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_t> depths) {
@@ -37,81 +36,98 @@ bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_
   return all_reduce_value(shard.communicator, balance) >= 0;
 }
 
-/// A lossy record of the greatest length that this rank has offered to each state, for hot targets.
-class OfferCache {
+/// The length of a value is the complement of a depth, so that 0 is infinite.
+constexpr std::uint64_t encode_depth(std::uint32_t depth) { return pack_pair(~depth, 0); }
+constexpr std::uint32_t decode_depth(std::uint64_t value) { return ~get_high(value); }
+
+/// Collective. Each reachable state but the start has a predecessor with a lower key, and the others have
+/// kNoState.
+Buffer<std::uint32_t> read_search_keys(const RefineContext& context) {
+  const Shard& shard = context.shard;
+  if (auto keys = load_saved_column<std::uint32_t>(shard, context.checkpoint.quotient.search_depths))
+    return *std::move(keys);
+  Buffer<std::uint32_t> keys(shard.local_state_count);
+  for (LocalIndex index{}; index < keys.size(); ++index)
+    keys[index] = shard.get_state(index) == shard.shape.start_state ? 0 : shard.get_state(index) + 1;
+  return keys;
+}
+
+/// A breadth-first search by policy iteration. At intervals, it replaces the parents that are no shallower
+/// than their children, and carries the depths down that tree by pointer jumping. The states that it has not
+/// reached by the first interval take their parents from the proof of reachability, so a few intervals
+/// usually suffice.
+class DepthSearch {
  public:
-  /// Returns `states`, without most of those that have had an offer of at least `length`. Has no
-  /// unpredictable branch. The result is valid until the next call.
-  std::span<const StateId> insert_offers(std::span<const StateId> states, std::uint32_t length) {
-    new_states_.resize(states.size());
-    StateId* end = new_states_.data();
-    for (const StateId state : states) {
-      std::uint64_t& slot = slots_[hash_to_slot(state, kSlotBits)];
-      const std::uint64_t offer = pack_pair(state, length);
-      const bool is_new = slot - offer > kNoState - length;
-      slot = select_value(is_new, offer, slot);
-      *end = state;
-      end += static_cast<std::size_t>(is_new);
+  /// The depths of `bounds` are upper bounds, and exceed those of the parents.
+  DepthSearch(const JumpScope& scope, const ForwardEdges& edges, StateDepths bounds)
+      : context_(scope.context),
+        shard_(scope.shard),
+        edges_(edges),
+        relaxation_(context_, encode_depths(std::move(bounds.depths)), scope.is_resumed),
+        cache_(shard_.shape.state_count),
+        parents_(std::move(bounds.parents)),
+        improvers_(parents_.size(), kNoState) {}
+
+  /// Collective.
+  StateDepths find_depths() && {
+    bool is_spanning = false;
+    while (relaxation_.run_step(std::bind_front(&DepthSearch::expand_states, this),
+                                std::bind_front(&DepthSearch::receive_offers, this))) {
+      if (relaxation_.is_save_due())
+        save_column<std::uint32_t>(context_, copy_depths(), context_.checkpoint.jump_progress.depths);
+      if (!relaxation_.is_forest_due()) continue;
+      replace_deep_parents();
+      if (!std::exchange(is_spanning, true)) attach_unreached_states();
+      relaxation_.follow_forest(parents_);
     }
-    return {new_states_.data(), end};
+    replace_deep_parents();
+    return {copy_depths(), std::move(parents_)};
   }
 
  private:
-  static constexpr unsigned kSlotBits = 16;
-
-  Buffer<std::uint64_t> slots_ = Buffer<std::uint64_t>(std::size_t{1} << kSlotBits, 0);
-  Buffer<StateId> new_states_;
-};
-
-/// A breadth-first search that corrects its labels. The length of a value is the complement of a depth, so
-/// that 0 is infinite.
-class DepthSearch {
- public:
-  DepthSearch(const RefineContext& context, const ForwardEdges& edges)
-      : shard_(context.shard),
-        edges_(edges),
-        relaxation_(context, shard_.local_state_count),
-        improvers_(shard_.local_state_count, kNoState) {}
-
-  void lower_depth(LocalIndex index, std::uint32_t depth) {
-    relaxation_.raise_value(index, pack_pair(~depth, 0));
-  }
-
-  /// Collective. Returns whether the search goes on.
-  bool run_step() {
-    return relaxation_.run_step(std::bind_front(&DepthSearch::expand_states, this),
-                                [&](std::span<const Offer> offers) {
-                                  for (const Offer& offer : offers) receive_offer(offer);
-                                });
+  static Buffer<std::uint64_t> encode_depths(Buffer<std::uint32_t> depths) {
+    Buffer<std::uint64_t> values(depths.size());
+    std::ranges::transform(depths, values.begin(), encode_depth);
+    return values;
   }
 
   Buffer<std::uint32_t> copy_depths() const {
     Buffer<std::uint32_t> depths(shard_.local_state_count);
-    for (LocalIndex index{}; index < depths.size(); ++index)
-      depths[index] = ~get_high(relaxation_.get_value(index));
+    std::ranges::transform(relaxation_.get_values(), depths.begin(), decode_depth);
     return depths;
   }
 
-  /// Collective. Carries the depths down the tree of `parents`. From the second call on, first mends that
-  /// tree, which makes this a policy iteration.
-  void follow_tree(std::span<StateId> parents) {
-    Buffer<std::uint32_t> depths = copy_depths();
-    if (std::exchange(records_improvers_, true)) mend_tree(depths, parents);
-    lower_depths(shard_, parents, depths);
-    for (LocalIndex index{}; index < depths.size(); ++index) lower_depth(index, depths[index]);
+  void replace_deep_parents() {
+    const std::span<const std::uint64_t> values = relaxation_.get_values();
+    Worklist worklist(context_);
+    worklist.keep_states([&](LocalIndex index) {
+      return improvers_[index] != kNoState && parents_[index] != kNoState &&
+             parents_[index] != improvers_[index];
+    });
+    worklist.look_up_targets(
+        values, [&](LocalIndex index) { return parents_[index]; },
+        [&](LocalIndex index, std::uint64_t parent_value) {
+          if (parent_value > values[index]) improvers_[index] = kNoState;
+        });
+    for (LocalIndex index{}; index < parents_.size(); ++index) {
+      if (improvers_[index] != kNoState) parents_[index] = std::exchange(improvers_[index], kNoState);
+    }
   }
 
-  /// Collective.
-  void mend_tree(std::span<const std::uint32_t> depths, std::span<StateId> parents) const {
-    replace_deep_parents(shard_, depths, improvers_, parents);
+  void attach_unreached_states() {
+    const Buffer<StateId> parents = build_spanning_tree(context_, edges_, read_search_keys(context_));
+    for (LocalIndex index{}; index < parents.size(); ++index) {
+      if (relaxation_.get_values()[index] == 0) parents_[index] = parents[index];
+    }
   }
 
- private:
-  void receive_offer(const Offer& offer) {
-    const LocalIndex index = shard_.placement.locate_state(offer.state).index;
-    if (offer.get_value() <= relaxation_.get_value(index)) return;
-    relaxation_.raise_value(index, offer.get_value());
-    improvers_[index] = offer.argument;
+  /// The `state` of an offer is a LocalIndex, and its argument is the predecessor.
+  void receive_offers(std::span<const Offer> offers) {
+    for (const Offer& offer : offers) {
+      if (offer.get_value() <= relaxation_.get_values()[offer.state]) continue;
+      relaxation_.raise_value(LocalIndex(offer.state), offer.get_value());
+      improvers_[offer.state] = offer.argument;
+    }
   }
 
   void expand_states(std::span<const LocalIndex> indexes) {
@@ -119,75 +135,83 @@ class DepthSearch {
     for (const LocalIndex index : indexes) edges_.prefetch_row(index);
     for (std::size_t offset = 0; offset < indexes.size(); ++offset) {
       if (offset + kRowPrefetchDistance < indexes.size())
-        prefetch_targets(edges_.get_targets(indexes[offset + kRowPrefetchDistance]));
-      expand_state(indexes[offset], relaxation_.get_value(indexes[offset]));
+        edges_.prefetch_targets(indexes[offset + kRowPrefetchDistance]);
+      expand_state(indexes[offset]);
     }
   }
 
-  void expand_state(LocalIndex index, std::uint64_t value) {
-    Offer offer{kNoState, records_improvers_ ? shard_.get_state(index) : kNoState, get_high(value) - 1, 0};
-    for (const StateId target : cache_.insert_offers(edges_.get_targets(index), offer.length)) {
-      offer.state = target;
-      if (const Rank rank = shard_.placement.locate_state(target).rank; rank == shard_.rank) {
-        receive_offer(offer);
+  void expand_state(LocalIndex index) {
+    const std::span<const std::uint64_t> values = relaxation_.get_values();
+    const std::uint64_t value = values[index];
+    const StateId state = shard_.get_state(index);
+    const auto is_covered = [=](LocalIndex reference) { return values[reference] >= value; };
+    for (const StateId target :
+         cache_.insert_offers(edges_.get_targets(index, is_covered), decode_depth(value), state)) {
+      const StateLocation owner = shard_.placement.locate_state(target);
+      const Offer offer{owner.index, state, get_high(value) - 1, 0};
+      if (owner.rank == shard_.rank) {
+        receive_offers({&offer, 1});
       } else {
-        relaxation_.send_offer(rank, offer);
+        relaxation_.send_offer(owner.rank, offer);
       }
     }
   }
 
+  const RefineContext& context_;
   const Shard& shard_;
   const ForwardEdges& edges_;
   Relaxation relaxation_;
   OfferCache cache_;
-  /// The predecessor whose offer last lowered the depth of each state. Until there is a tree to mend, the
-  /// offers save those bytes.
+  Buffer<StateId> parents_;
+  /// The predecessor that last lowered the depth of each state since replace_deep_parents, or kNoState.
   Buffer<StateId> improvers_;
-  bool records_improvers_ = false;
 };
+
+/// Collective. Returns the saved bounds, or else that of the start alone.
+StateDepths load_depth_bounds(const RefineContext& context, const ForwardEdges& edges) {
+  const Shard& shard = context.shard;
+  if (auto depths = load_saved_column<std::uint32_t>(shard, context.checkpoint.jump_progress.depths)) {
+    Buffer<StateId> parents = build_spanning_tree(context, edges, *depths);
+    return {*std::move(depths), std::move(parents)};
+  }
+  StateDepths bounds{Buffer<std::uint32_t>(shard.local_state_count, kNoState),
+                     Buffer<StateId>(shard.local_state_count, kNoState)};
+  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+  if (start.rank == shard.rank) bounds.depths[start.index] = 0;
+  return bounds;
+}
 
 }  // namespace
 
-StateDepths::StateDepths(const RefineContext& context, std::span<const EdgeIndex> indexes,
-                         Buffer<LocalIndex> roots)
-    : context_(context), roots_(std::move(roots)) {
-  const Shard& shard = context.shard;
+StateDepths compute_exact_depths(const JumpScope& scope) {
+  JumpProgress& progress = scope.context.checkpoint.jump_progress;
+  const ForwardEdges edges(scope.context);
+  StateDepths bounds = load_depth_bounds(scope.context, edges);
+  if (progress.has_exact_depths != 0) return bounds;
+  StateDepths result = DepthSearch(scope, edges, std::move(bounds)).find_depths();
+  if (scope.shard.profile.is_resumable) {
+    progress.has_exact_depths = 1;
+    save_column<std::uint32_t>(scope.context, result.depths, progress.depths);
+  }
+  return result;
+}
+
+std::optional<StateDepths> estimate_depths(const JumpScope& scope, std::uint32_t root_in_degree) {
+  const Shard& shard = scope.shard;
   const bool is_ordered =
-      all_reduce_value(shard.communicator, context.checkpoint.quotient.search_depths.size()) == 0;
-  if (is_ordered && shard.shape.start_state == 0) {
-    parents_ = build_numbering_tree(context, indexes);
-    depths_.assign(shard.local_state_count, kNoState);
-    for (const LocalIndex root : roots_) {
-      (*parents_)[root] = kNoState;
-      depths_[root] = 0;
-    }
-    lower_depths(shard, *parents_, depths_);
-    if (is_breadth_first(context, depths_)) return;
+      all_reduce_value(shard.communicator, scope.context.checkpoint.quotient.search_depths.size()) == 0;
+  if (!is_ordered || shard.shape.start_state != 0) return std::nullopt;
+  StateDepths result{.parents = select_lowest_parents(scope.context)};
+  Buffer<LengthLink> links(shard.local_state_count);
+  for (LocalIndex index{}; index < links.size(); ++index) {
+    if (scope.subscriptions.get_in_degree(index) >= root_in_degree) result.parents[index] = kNoState;
+    links[index] = {result.parents[index], result.parents[index] == kNoState ? 0U : 1U};
   }
-  compute_exact_depths();
-}
-
-std::span<const StateId> StateDepths::get_parents() {
-  if (!parents_) {
-    parents_ = build_reachability_tree(context_, ForwardEdges(context_));
-    replace_deep_parents(context_.shard, depths_, Buffer<StateId>(depths_.size(), kNoState), *parents_);
-  }
-  return *parents_;
-}
-
-void StateDepths::compute_exact_depths() {
-  const ForwardEdges edges(context_);
-  DepthSearch search(context_, edges);
-  for (const LocalIndex root : roots_) search.lower_depth(root, 0);
-  std::uint64_t tree_step = context_.options.jump_mode == JumpMode::kForced ? 1 : kTreeInterval;
-  for (std::uint64_t step = 1; search.run_step(); ++step) {
-    if (step != tree_step) continue;
-    tree_step += std::max(std::min(step, kTreeInterval), step / 2);
-    if (!parents_) parents_ = build_reachability_tree(context_, edges);
-    search.follow_tree(*parents_);
-  }
-  depths_ = search.copy_depths();
-  if (parents_) search.mend_tree(depths_, *parents_);
+  follow_acyclic_paths(scope.context, links);
+  result.depths.resize(links.size());
+  std::ranges::transform(links, result.depths.begin(), &LengthLink::length);
+  if (!is_breadth_first(scope.context, result.depths)) return std::nullopt;
+  return result;
 }
 
 }  // namespace dfamin

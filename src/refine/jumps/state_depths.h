@@ -2,36 +2,29 @@
 
 #include <optional>
 
-#include "refine/jumps/search_tree.h"
+#include "refine/jumps/jump_scope.h"
 
 namespace dfamin {
 
-/// The distance of each state from the nearest *root*: the start, or one of some other states. It does not
-/// depend on the partition, so it serves all jumps of an epoch.
-///
-/// If a sample shows that the states are numbered about breadth-first, these are the depths in the tree of
-/// lowest predecessors. They cost a fraction of the exact ones, and an error can only make a jump less
-/// effective.
-class StateDepths {
- public:
-  /// Collective. `roots` are the local ones, which are reachable.
-  StateDepths(const RefineContext& context, std::span<const EdgeIndex> indexes, Buffer<LocalIndex> roots);
-
-  std::uint32_t get_depth(LocalIndex index) const { return depths_[index]; }
-
-  std::span<const std::uint32_t> get_depths() const { return depths_; }
-
-  /// Collective. Returns for most states a predecessor that is one level shallower, and kNoState for the
-  /// others. They depend on the topology and on timing.
-  std::span<const StateId> get_parents();
-
- private:
-  void compute_exact_depths();
-
-  const RefineContext& context_;
-  Buffer<LocalIndex> roots_;
-  std::optional<Buffer<StateId>> parents_;
-  Buffer<std::uint32_t> depths_;
+/// A spanning forest of the reachable states, by LocalIndex. Unreachable states have kNoState in both arrays.
+struct StateDepths {
+  Buffer<std::uint32_t> depths;  ///< A function of the automaton alone.
+  /// A predecessor that is one level shallower, or kNoState for a root. May depend on the topology and on
+  /// timing.
+  Buffer<StateId> parents;
 };
+
+/// Collective. Returns the distances from the start. Continues from `scope.context.checkpoint`, and saves its
+/// progress there, which requires that all rounds are committed.
+StateDepths compute_exact_depths(const JumpScope& scope);
+
+/// Collective. Returns the depths in the forest of lowest predecessors, which cost a fraction of the exact
+/// ones, if a sample shows that the states are numbered breadth-first. An error can only make a jump less
+/// effective.
+///
+/// A rule such as `A.*B` copies the whole automaton, and the copy lies deeper. Its sources would outrank
+/// those of the original wherever the two still share blocks. So the states with an in-degree of at least
+/// `root_in_degree`, such as the start of a copy, are roots too.
+std::optional<StateDepths> estimate_depths(const JumpScope& scope, std::uint32_t root_in_degree);
 
 }  // namespace dfamin

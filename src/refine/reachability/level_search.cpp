@@ -2,7 +2,9 @@
 
 #include <optional>
 
-#include "refine/reachability/guest_graph.h"
+#include "refine/index/row_sample.h"
+#include "refine/reachability/cluster_search.h"
+#include "refine/reachability/forest_search.h"
 #include "refine/reachability/path_search.h"
 #include "refine/reachability/shared_search.h"
 #include "refine/reachability/state_clusters.h"
@@ -10,22 +12,23 @@
 namespace dfamin {
 namespace {
 
-/// The steps before the first shortcut, in which a shallow automaton ends or widens.
-constexpr std::uint64_t kInitialStepCount = 96;
 /// The steps between two shortcuts, in which the search spreads from the states that the first has visited.
-constexpr std::uint64_t kShortcutInterval = 32;
-/// A shortcut is taken if more steps than this remain at the recent rate. That is below its cost, because the
-/// rate of a rule set keeps falling.
-constexpr std::uint64_t kMinRemainingStepCount = 64;
-/// The same if the ranks share memory, where a step is cheap and a shared bitmap is contended.
-constexpr std::uint64_t kMinSharedStepCount = 1024;
-/// For this many unvisited states on a rank, the bytes of the shortcuts cost as much time as one more step.
-constexpr StateId kStatesPerStep = 1024;
+constexpr std::uint64_t kShortcutInterval = 16;
+/// Half the exchanges of a shortcut. It is priced below its cost, because the rate of a rule set keeps
+/// falling.
+constexpr std::uint64_t kMinShortcutCost = 24;
+/// Paths and clusters wait for this many steps, because they cost more than a forest.
+constexpr std::uint64_t kMinStepsWithoutForest = 112;
+/// The first shortcut waits until the steps have cost this fraction of it, because the rate of a young search
+/// says little.
+constexpr std::uint64_t kCostPerInitialStep = 8;
+/// The cost of a shared bitmap, which is contended, in the cheap steps of ranks that share memory.
+constexpr std::uint64_t kSharedSearchCost = 1024;
 /// Paths take far fewer bytes than clusters, but often leave work for those. So they are skipped if a rank's
 /// unvisited states are fewer than this fraction of a batch.
 constexpr StateId kBatchesPerPathState = 64;
-/// If both shortcuts together leave more than this fraction unvisited, the next ones wait kBackoffFactor
-/// times longer.
+/// A shortcut has failed if it leaves more than this fraction unvisited. If all have, the next ones wait
+/// kBackoffFactor times longer.
 constexpr double kMaxUnvisitedFraction = 0.75;
 constexpr std::uint64_t kBackoffFactor = 64;
 /// A step in which all ranks together send at most this many targets predicts a sparse exchange.
@@ -45,56 +48,93 @@ bool is_mostly_paths(const Shard& shard, const ForwardEdges& edges) {
 
 class LevelSearch {
  public:
-  LevelSearch(const RefineContext& context, const ForwardEdges& edges, std::span<std::uint32_t> depths)
+  LevelSearch(const RefineContext& context, const ForwardEdges& edges, std::span<std::uint32_t> depths,
+              bool is_resumed)
       : context_(context),
         shard_(context.shard),
         is_forced_(context.options.jump_mode == JumpMode::kForced),
-        monitor_(context, depths),
+        is_resumed_(is_resumed),
+        monitor_(context, depths, is_resumed),
         search_(context, edges, depths),
         outbox_(shard_.rank_count) {}
 
   void visit_reachable_states() {
-    if (!run_steps(is_forced_ ? 0 : kInitialStepCount)) return;
-    const std::uint64_t short_interval = is_forced_ ? 1 : kShortcutInterval;
-    for (std::uint64_t interval = short_interval; run_steps_until_slow(interval);) {
-      if (shard_.profile.shares_memory && !is_mostly_paths(shard_, search_.edges)) {
-        return search_shared_memory(context_, search_.edges, search_.state.depths);
-      }
+    if (!run_steps_until_slow(std::max(estimate_shortcut_cost() / kCostPerInitialStep, kShortcutInterval)))
+      return;
+    if (shard_.profile.shares_memory && !is_mostly_paths(shard_, search_.edges))
+      return search_shared_memory(context_, search_.edges, search_.state.depths, is_resumed_);
+    // Selecting parents would send most targets of incompressible rows.
+    const bool uses_forests = (is_forced_ || has_shared_targets(context_)) &&
+                              shard_.placement.get_max_owned_count() < 1U << (31 - shard_.chunk_bits);
+    if (!uses_forests && !run_steps_until_slow(kMinStepsWithoutForest)) return;
+    for (std::uint64_t delay = kShortcutInterval;;) {
       const StateId old_count = monitor_.get_unvisited_count();
-      const StateId rank_share = old_count / shard_.rank_count;
-      // Both shortcuts work better if they know the visited states, which are cheap to send while they are
-      // few.
-      if (search_.known_states.is_exact() && (shard_.shape.state_count - old_count) / 4 < rank_share) {
-        search_.known_states.insert_visited_states(search_.state.is_visited);
-      }
-      if (is_forced_ || rank_share >= context_.options.batch_record_count / kBatchesPerPathState) {
-        visit_long_paths(context_, search_);
-        if (!run_steps_until_slow(short_interval)) return;
-      }
-      guests_.reset();
-      guests_.emplace(context_, search_, assign_cluster_hosts(context_, search_));
-      if (!run_steps(short_interval)) return;
-      if (monitor_.get_unvisited_count() > kMaxUnvisitedFraction * old_count)
-        interval *= is_forced_ ? 2 : kBackoffFactor;
+      if ((uses_forests && !search_with_forests()) || !search_with_paths() || !search_with_clusters()) return;
+      if (has_progressed_since(old_count)) continue;
+      delay = std::min<std::uint64_t>(delay * kBackoffFactor, kNoState);
+      if (!run_steps_until_slow(delay)) return;
     }
   }
 
  private:
-  /// Runs `interval` steps at a time, until their rate leaves enough steps to repay a shortcut. Returns
-  /// whether the search goes on.
-  bool run_steps_until_slow(std::uint64_t interval) {
-    while (true) {
+  // Each function that runs steps returns whether the search goes on.
+
+  /// A forest ends before each long cycle of parents, so there is a new one once the search has entered
+  /// those.
+  bool search_with_forests() {
+    clusters_.reset();
+    const Buffer<StateId> parents = select_hottest_parents(context_, search_.edges);
+    for (unsigned failure_count = 0; failure_count < 2;) {
       const StateId old_count = monitor_.get_unvisited_count();
-      if (!run_steps(interval)) return false;
+      forest_.emplace(context_, search_.state, parents);
+      if (!run_steps_until_slow(kShortcutInterval)) return false;
+      failure_count += has_progressed_since(old_count) ? 0 : 1;
+    }
+    forest_.reset();
+    return true;
+  }
+
+  bool search_with_paths() {
+    const StateId rank_share = monitor_.get_unvisited_count() / shard_.rank_count;
+    // Paths and clusters work better if they know the visited states, which are cheap to send while they are
+    // few.
+    if (search_.known_states.is_exact() &&
+        (shard_.shape.state_count - monitor_.get_unvisited_count()) / 4 < rank_share)
+      search_.known_states.insert_visited_states(search_.state.is_visited);
+    if (!is_forced_ && rank_share < context_.options.batch_record_count / kBatchesPerPathState) return true;
+    visit_long_paths(context_, search_);
+    return run_steps_until_slow(2 * kShortcutInterval);
+  }
+
+  bool search_with_clusters() {
+    clusters_.reset();
+    clusters_.emplace(context_, search_, assign_clusters_to_ranks(context_, search_));
+    return run_steps_until_slow(4 * kShortcutInterval);
+  }
+
+  bool has_progressed_since(StateId unvisited_count) const {
+    return monitor_.get_unvisited_count() <= kMaxUnvisitedFraction * unvisited_count;
+  }
+
+  /// In steps. A shortcut takes a rank about 1 µs a state. An exchange takes 2 ms, and 40 µs for each rank.
+  std::uint64_t estimate_shortcut_cost() const {
+    const StateId states_per_step = 2000 + 40 * shard_.rank_count;
+    return shard_.profile.shares_memory
+               ? kSharedSearchCost
+               : kMinShortcutCost + monitor_.get_unvisited_count() / shard_.rank_count / states_per_step;
+  }
+
+  /// Runs `step_count` steps, and then more until their rate leaves enough steps to repay a shortcut.
+  bool run_steps_until_slow(std::uint64_t step_count) {
+    if (is_forced_) return run_steps(2);
+    for (;; step_count = kShortcutInterval) {
+      const StateId old_count = monitor_.get_unvisited_count();
+      if (!run_steps(step_count)) return false;
       const StateId count = monitor_.get_unvisited_count();
-      const std::uint64_t step_count =
-          shard_.profile.shares_memory ? kMinSharedStepCount
-                                       : kMinRemainingStepCount + count / shard_.rank_count / kStatesPerStep;
-      if (is_forced_ || count > (old_count - count) * step_count / interval) return true;
+      if (count > (old_count - count) * estimate_shortcut_cost() / step_count) return true;
     }
   }
 
-  /// Returns whether the search goes on.
   bool run_steps(std::uint64_t step_count) {
     for (; step_count != 0; --step_count) {
       if (!run_step()) return false;
@@ -112,29 +152,27 @@ class LevelSearch {
     return shard_.shape.state_count / kStatesPerTarget + kMinThreshold;
   }
 
-  /// Returns whether the search goes on.
   bool run_step() {
     SearchState& state = search_.state;
-    if (guests_ && !guests_->search_from_new_states()) guests_.reset();
+    if (clusters_ && !clusters_->search_from_new_states()) clusters_.reset();
     search_.expand_frontier(std::min(context_.options.batch_record_count, get_sharing_threshold()));
-    const auto sent_count = static_cast<std::uint32_t>(search_.remote_targets.size());
     for (const StateId target : search_.remote_targets) {
       const StateLocation owner = shard_.placement.locate_state(target);
       outbox_[owner.rank].push_back(owner.index);
     }
     search_.remote_targets.clear();
+    if (forest_) forest_->announce_roots(outbox_);
+    std::uint32_t sent_count = 0;
+    for (const Buffer<LocalIndex>& message : outbox_) sent_count += message.size();
     Summary summary =
         monitor_.make_summary(state.visited_count, sent_count != 0 || !state.get_frontier().empty());
     summary[kSentCount] = sent_count;
-    summary[kMaxDepth] = sent_count == 0 ? 0 : state.max_depth;
+    summary[kMaxDepth] = state.max_depth > max_depth_ ? state.max_depth : 0;
     const Delivery<LocalIndex> delivery =
         exchange_records(shard_.communicator, outbox_, {.summary = summary, .is_sparse = is_sparse_});
 
-    std::uint32_t depth = 0;
-    for (const Summary& source : delivery.summaries) depth = std::max(depth, source[kMaxDepth] + 1);
-    for (const Buffer<LocalIndex>& message : delivery.messages) {
-      for (const LocalIndex index : message) state.visit_state(index, depth);
-    }
+    for (const Summary& source : delivery.summaries) max_depth_ = std::max(max_depth_, source[kMaxDepth]);
+    for (const Buffer<LocalIndex>& message : delivery.messages) receive_message(message);
     if (!monitor_.finish_step(delivery.summaries)) return false;
     const std::uint64_t total_sent_count = sum_summaries(delivery.summaries, kSentCount);
     is_sparse_ = total_sent_count <= kMaxSparseTargetCount;
@@ -144,21 +182,38 @@ class LevelSearch {
     return true;
   }
 
+  void receive_message(std::span<const LocalIndex> message) {
+    // A tree uses up depths even if most of its states are visited.
+    const bool visits_trees =
+        forest_ && std::uint64_t{max_depth_} + 1 + forest_->get_height() + monitor_.get_unvisited_count() <
+                       kUnvisitedDepth;
+    for (const LocalIndex index : message) {
+      if (index < shard_.local_state_count) {
+        search_.state.visit_state(index, max_depth_ + 1);
+      } else if (visits_trees) {
+        forest_->visit_tree(index, max_depth_ + 1);
+      }
+    }
+  }
+
   const RefineContext& context_;
   const Shard& shard_;
   bool is_forced_;
+  bool is_resumed_;
   SearchMonitor monitor_;
   LocalSearch search_;
-  std::optional<GuestGraph> guests_;
+  std::optional<ForestSearch> forest_;
+  std::optional<ClusterSearch> clusters_;
   Outbox<LocalIndex> outbox_;
+  std::uint32_t max_depth_ = 0;  ///< Of all ranks, before the last exchange.
   bool is_sparse_ = false;
 };
 
 }  // namespace
 
-void search_by_levels(const RefineContext& context, std::span<std::uint32_t> depths) {
+void search_by_levels(const RefineContext& context, std::span<std::uint32_t> depths, bool is_resumed) {
   const ForwardEdges edges(context);
-  LevelSearch(context, edges, depths).visit_reachable_states();
+  LevelSearch(context, edges, depths, is_resumed).visit_reachable_states();
 }
 
 }  // namespace dfamin

@@ -12,7 +12,7 @@ namespace {
   if (frontier.size() <= 2 * kRowPrefetchDistance) return;
   edges.prefetch_row(frontier[2 * kRowPrefetchDistance]);
   __builtin_prefetch(&state.depths[frontier[kRowPrefetchDistance]]);
-  prefetch_targets(edges.get_targets(frontier[kRowPrefetchDistance]));
+  edges.prefetch_targets(frontier[kRowPrefetchDistance]);
 }
 
 }  // namespace
@@ -22,11 +22,12 @@ LocalSearch::LocalSearch(const RefineContext& context, const ForwardEdges& edges
     : shard(context.shard), state(depths), edges(edges), known_states(shard, context.options) {}
 
 void LocalSearch::expand_frontier(std::size_t target_limit) {
+  const auto is_visited = [&](LocalIndex index) { return state.is_visited.test_bit(index); };
   while (!state.get_frontier().empty() && remote_targets.size() < target_limit) {
     if (state.expanded_count == level_end_) sort_wide_frontier();
     prefetch_frontier(state, edges);
     const LocalIndex index = state.queue[state.expanded_count++];
-    for (const StateId target : known_states.insert_states(edges.get_targets(index))) {
+    for (const StateId target : known_states.insert_states(edges.get_targets(index, is_visited))) {
       const StateLocation owner = shard.placement.locate_state(target);
       if (owner.rank == shard.rank) {
         state.visit_state(owner.index, state.depths[index] + 1);

@@ -2,26 +2,10 @@
 
 #include "refine/bitmap.h"
 #include "refine/recent_states.h"
+#include "refine/search/parents.h"
 
 namespace dfamin {
 namespace {
-
-/// Calls `visit` with each target of `chunk` that is greater than one of its sources. The lowest source of a
-/// target has it in a patch.
-template <typename Visit>
-void for_each_proved_state(const RefineContext& context, const Chunk& chunk, Visit visit) {
-  context.input.for_each_piece(chunk, [&](StateId first_state, const PackedRows& rows) {
-    Buffer<StateId> targets(rows.patch_targets.size());
-    std::size_t count = 0;
-    for (StateId row = 0; row < rows.get_row_count(); ++row) {
-      for (std::uint32_t patch = rows.patch_offsets[row]; patch < rows.patch_offsets[row + 1]; ++patch) {
-        targets[count] = rows.patch_targets[patch];
-        count += static_cast<std::size_t>(rows.patch_targets[patch] > first_state + row);
-      }
-    }
-    std::for_each_n(targets.begin(), count, visit);
-  });
-}
 
 /// The first batch is small, because a scrambled numbering fails in it.
 std::vector<ChunkBatch> plan_proof_batches(const RefineContext& context) {
@@ -58,7 +42,8 @@ StateId find_first_unproved_state(const RefineContext& context) {
 
   // Batches ascend, so the states of a batch are decided after it, and a failure ends the pass early.
   for (const ChunkBatch& batch : plan_proof_batches(context)) {
-    for (const Chunk& chunk : batch.owned_chunks) for_each_proved_state(context, chunk, prove_state);
+    for (const Chunk& chunk : batch.owned_chunks)
+      for_each_ascending_edge(context, chunk, [&](StateId, StateId target) { prove_state(target); });
     for (const Buffer<LocalIndex>& message : exchange_records(shard.communicator, outbox).messages) {
       for (const LocalIndex index : message) is_proved.set_bit(index);
     }

@@ -1,7 +1,7 @@
 #include "refine/reachability/path_search.h"
 
+#include "refine/search/pointer_jumping.h"
 #include "refine/sort.h"
-#include "shard/lookup.h"
 
 namespace dfamin {
 namespace {
@@ -36,41 +36,14 @@ Buffer<std::uint32_t> draw_symbols(const RefineContext& context, const SearchSta
   return broadcast_records(shard.communicator, std::move(symbols));
 }
 
-/// A path of `length` transitions to `next`, or none if that is kNoState.
-struct Link {
-  StateId next;
-  std::uint32_t length;
-};
-
-/// Collective. Gives each state a pseudo-random priority, and links it to the first state of higher priority
-/// on its path. That takes about three lookups a state, where doubling to the end would take log2(length).
-/// Any state of a path can then be reached over O(log(length)^2) successors and links.
-Buffer<Link> link_to_higher_priorities(const Shard& shard, std::span<const StateId> successors) {
-  Buffer<Link> links(successors.size());
-  Buffer<LocalIndex> walkers(successors.size());
-  for (LocalIndex index{}; index < successors.size(); ++index) {
-    links[index] = {successors[index], 1};
-    walkers[index] = index;
-  }
-  const auto has_arrived = [&](LocalIndex index) {
-    const StateId state = shard.get_state(index);
-    StateId& next = links[index].next;
-    if (next == state) next = kNoState;
-    return next == kNoState || mix_bits(next) > mix_bits(state);
-  };
-  Buffer<StateId> next_states;
-  for (std::uint32_t step = 0;; ++step) {
-    walkers.resize(std::remove_if(walkers.begin(), walkers.end(), has_arrived) - walkers.begin());
-    // The test costs half as much as a step, so it is made before every other one.
-    if (step % 2 == 0 && all_reduce_value(shard.communicator, walkers.size()) == 0) return links;
-    next_states.resize(walkers.size());
-    std::ranges::transform(walkers, next_states.begin(), [&](LocalIndex index) { return links[index].next; });
-    const Buffer<Link> suffixes = look_up_states<Link>(shard, links, next_states);
-    for (std::size_t walker = 0; walker < walkers.size(); ++walker) {
-      Link& link = links[walkers[walker]];
-      link = {suffixes[walker].next, link.length + suffixes[walker].length};
-    }
-  }
+/// Collective. Links each state to the first one of higher priority on its path. That takes about three
+/// lookups a state, where doubling to the end would take log2(length). Any state of a path can then be
+/// reached over O(log(length)^2) successors and links.
+Buffer<LengthLink> build_links(const RefineContext& context, std::span<const StateId> successors) {
+  Buffer<LengthLink> links(successors.size());
+  for (std::size_t index = 0; index < links.size(); ++index) links[index] = {successors[index], 1};
+  link_to_higher_priorities(context, links);
+  return links;
 }
 
 /// Carries depths along the paths. A state may be visited over a link before its predecessor. The final
@@ -86,7 +59,7 @@ class PathWalk {
 
   /// Collective. Follows the successors and the `links`, if there are any, of the states whose depth fell in
   /// the last call. Returns whether some rank had such a state.
-  bool advance_paths(std::span<const Link> links) {
+  bool advance_paths(std::span<const LengthLink> links) {
     for (const LocalIndex index : sources_) {
       const std::uint64_t depth = state_.depths[index];
       send_arrival(successors_[index], depth + 1);
@@ -134,7 +107,7 @@ bool visit_paths(const RefineContext& context, LocalSearch& search, std::span<co
   for (std::uint32_t length = 0; length < probe_length; ++length) {
     if (!walk.advance_paths({})) return false;
   }
-  const Buffer<Link> links = link_to_higher_priorities(context.shard, successors);
+  const Buffer<LengthLink> links = build_links(context, successors);
   while (walk.advance_paths(links)) {
   }
   // Depths that fell afterwards must not count.

@@ -21,19 +21,19 @@ Buffer<std::uint32_t> list_proved_depths(const Shard& shard, StateId end_state) 
 }
 
 /// Returns nothing if the order of the states proves all of them reachable.
-std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, bool is_finished) {
+std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, Phase committed_phase) {
   const Shard& shard = context.shard;
+  const bool is_finished = committed_phase > Phase::kReachability;
   Dataset& stored_depths = context.checkpoint.quotient.search_depths;
-  std::optional<Buffer<std::uint32_t>> depths;
-  if (all_reduce_value(shard.communicator, stored_depths.size()) != 0) {
-    depths = read_column<std::uint32_t>(shard, stored_depths);
-  } else if (!is_finished) {
+  std::optional<Buffer<std::uint32_t>> depths = load_saved_column<std::uint32_t>(shard, stored_depths);
+  if (!depths && !is_finished) {
     const StateId end_state = find_first_unproved_state(context);
     if (end_state != shard.shape.state_count) depths = list_proved_depths(shard, end_state);
   }
   if (depths && !is_finished) {
     shard.report_step({"searching"});
-    search_by_levels(context, *depths);
+    context.commit_checkpoint();  // Tells the next epoch that the search was interrupted.
+    search_by_levels(context, *depths, /*is_resumed=*/committed_phase == Phase::kReachability);
     stored_depths = write_column<std::uint32_t>(shard, *depths, Retention::kScratch);
   }
   return depths;
@@ -43,12 +43,13 @@ std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, b
 
 Bitmap find_reachable_states(const RefineContext& context) {
   Progress& progress = context.checkpoint.progress;
-  const bool is_finished = progress.phase > Phase::kReachability;
+  const Phase committed_phase = progress.phase;
+  const bool is_finished = committed_phase > Phase::kReachability;
   if (!is_finished) {
     progress.phase = Phase::kReachability;
     context.report_phase(Phase::kReachability);
   }
-  const std::optional<Buffer<std::uint32_t>> depths = find_depths(context, is_finished);
+  const std::optional<Buffer<std::uint32_t>> depths = find_depths(context, committed_phase);
   if (!is_finished) {
     progress.phase = Phase::kRounds;
     context.commit_checkpoint();

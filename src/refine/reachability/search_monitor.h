@@ -1,13 +1,13 @@
 #pragma once
 
-#include "refine/context.h"
+#include "refine/search/saved_progress.h"
 
 namespace dfamin {
 
 /// A search fills an array of depths by LocalIndex, in which this marks a state that is not visited. Each
 /// visited state but the start has a visited predecessor of lower depth, which lets the verifier check
-/// reachability in one pass. Depths need not be shortest, depend on the ranks and on timing, and are below
-/// the number of visited states.
+/// reachability in one pass. Depths need not be shortest, and depend on the ranks and on timing. The greatest
+/// one plus the number of unvisited states is below this value.
 inline constexpr std::uint32_t kUnvisitedDepth = std::numeric_limits<std::uint32_t>::max();
 
 /// Detects the end of a search, reports its progress and saves it. A search runs in *steps*, each with one
@@ -17,8 +17,9 @@ class SearchMonitor {
   /// The counters of a summary that the search itself may use.
   static constexpr std::size_t kFirstFreeCounter = 2;
 
-  SearchMonitor(const RefineContext& context, std::span<const std::uint32_t> depths)
-      : context_(context), depths_(depths) {}
+  /// See SaveTimer for `is_resumed`.
+  SearchMonitor(const RefineContext& context, std::span<const std::uint32_t> depths, bool is_resumed)
+      : context_(context), depths_(depths), save_timer_(context, is_resumed) {}
 
   /// `visited_count` sums to the number of visited states over all ranks. `has_work` is whether this rank has
   /// states to expand or to send.
@@ -33,9 +34,9 @@ class SearchMonitor {
  private:
   const RefineContext& context_;
   std::span<const std::uint32_t> depths_;
+  SaveTimer save_timer_;
   StateId reported_count_ = 0;  ///< The last argument of make_summary.
   StateId visited_count_ = 0;
-  std::uint32_t tick_count_ = 0;  ///< Of the checkpoint timer, since the last checkpoint.
 };
 
 }  // namespace dfamin

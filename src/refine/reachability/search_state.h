@@ -11,7 +11,7 @@ struct Arrival {
   std::uint32_t depth;
 };
 
-/// One rank's visited statesin the search by levels.
+/// One rank's visited states in the search by levels.
 struct SearchState {
   /// Puts the states that `depths` has as visited into the frontier.
   explicit SearchState(std::span<std::uint32_t> depths) : depths(depths), is_visited(depths.size()) {

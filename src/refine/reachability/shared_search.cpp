@@ -19,21 +19,27 @@ struct QueueEntry {
 
 /// What the other ranks access of one rank.
 struct RankMemory {
+  const Shard* shard;
   const ForwardEdges* edges;
   std::uint32_t* depths;
   std::uint64_t* visited_words;  ///< By state. Only that of rank 0 is used.
 };
 
+bool is_visited(std::uint64_t* visited_words, StateId state) {
+  std::uint64_t& word = visited_words[state / Bitmap::kWordBits];
+  return (std::atomic_ref(word).load(std::memory_order_relaxed) >> (state % Bitmap::kWordBits) & 1) != 0;
+}
+
 class SharedSearch {
  public:
-  SharedSearch(const RefineContext& context, const ForwardEdges& edges, std::span<std::uint32_t> depths)
+  SharedSearch(const RefineContext& context, const ForwardEdges& edges, std::span<std::uint32_t> depths,
+               bool is_resumed)
       : shard_(context.shard),
         step_size_(std::min(shard_.shape.state_count / shard_.rank_count / kStepsPerShare + 1,
                             context.options.batch_record_count)),
-        monitor_(context, depths),
-
+        monitor_(context, depths, is_resumed),
         is_visited_(shard_.rank == 0 ? shard_.shape.state_count : 0),
-        own_memory_{&edges, depths.data(), &is_visited_.get_word(0)},
+        own_memory_{&shard_, &edges, depths.data(), &is_visited_.get_word(0)},
         outbox_(shard_.rank_count) {
     access_ranks([&] {
       for (LocalIndex index{}; index < depths.size(); ++index) {
@@ -73,7 +79,10 @@ class SharedSearch {
   }
 
   std::span<const StateId> get_targets(StateLocation location) const {
-    return ranks_[location.rank].edges->get_targets(location.index);
+    const RankMemory& owner = ranks_[location.rank];
+    return owner.edges->get_targets(location.index, [&](LocalIndex index) {
+      return is_visited(ranks_[0].visited_words, owner.shard->get_state(index));
+    });
   }
 
   void expand_states() {
@@ -82,7 +91,8 @@ class SharedSearch {
       if (head_ + 2 * kRowPrefetchDistance < queue_.size()) {
         const StateLocation later = queue_[head_ + 2 * kRowPrefetchDistance].location;
         ranks_[later.rank].edges->prefetch_row(later.index);
-        prefetch_targets(get_targets(queue_[head_ + kRowPrefetchDistance].location));
+        const StateLocation sooner = queue_[head_ + kRowPrefetchDistance].location;
+        ranks_[sooner.rank].edges->prefetch_targets(sooner.index);
       }
       const QueueEntry entry = queue_[head_];
       for (const StateId target : select_unvisited_states(get_targets(entry.location))) {
@@ -101,9 +111,7 @@ class SharedSearch {
     StateId* end = unvisited_states_.data();
     for (const StateId state : states) {
       *end = state;
-      const std::uint64_t word =
-          std::atomic_ref(words[state / Bitmap::kWordBits]).load(std::memory_order_relaxed);
-      end += ~word >> (state % Bitmap::kWordBits) & 1;
+      end += static_cast<std::size_t>(!is_visited(words, state));
     }
     return {unvisited_states_.data(), end};
   }
@@ -139,8 +147,8 @@ class SharedSearch {
 }  // namespace
 
 void search_shared_memory(const RefineContext& context, const ForwardEdges& edges,
-                          std::span<std::uint32_t> depths) {
-  SharedSearch search(context, edges, depths);
+                          std::span<std::uint32_t> depths, bool is_resumed) {
+  SharedSearch search(context, edges, depths, is_resumed);
   while (search.run_step()) {
   }
 }

@@ -11,17 +11,17 @@
 namespace dfamin {
 namespace {
 
-/// The weight of a state is the number of words that its host stores: its targets and this many more.
-constexpr std::uint32_t kWeightPerState = 6;
-/// A host holds this many batches, or its equal share if that is more.
-constexpr std::uint64_t kBatchesPerHost = 4;
-/// A cluster is *heavy* if it has this fraction of a host's capacity. It then joins another only if a large
+/// The size of a state is the number of words of its replica: its targets and this many more.
+constexpr std::uint32_t kWordsPerState = 6;
+/// A rank holds this many batches, or its equal share if that is more.
+constexpr std::uint64_t kBatchesPerRank = 4;
+/// A cluster is *large* if it has this fraction of a rank's capacity. It then joins another only if a large
 /// share of its edges connects them.
-constexpr std::uint64_t kClustersPerHost = 8;
-/// The phases that join heavy clusters sample about this many edges of the lightest one.
-constexpr std::uint64_t kHeavySampleSize = 64;
+constexpr std::uint64_t kClustersPerRank = 8;
+/// The phases that join large clusters sample about this many edges of the smallest one.
+constexpr std::uint64_t kLargeSampleSize = 64;
 constexpr std::uint32_t kMaxPhaseCount = 16;
-/// A phase in which no more light clusters join is their last one. Each join that is left costs the search a
+/// A phase in which no more small clusters join is their last one. Each join that is left costs the search a
 /// step.
 constexpr std::uint64_t kMaxRemainingJoinCount = 16;
 
@@ -42,64 +42,61 @@ class Clustering {
         search_(search),
         members_(search.state.list_unvisited_states()),
         roots_(shard_.local_state_count, kNoState),
-        weights_(shard_.local_state_count, 0),
+        state_sizes_(shard_.local_state_count),
+        sizes_(shard_.local_state_count, 0),
         outbox_(shard_.rank_count) {
-    std::uint64_t weight = 0;
+    std::uint64_t size = 0;
     for (const LocalIndex index : members_) {
       roots_[index] = shard_.get_state(index);
-      weight += weights_[index] = get_own_weight(index);
+      size += sizes_[index] = state_sizes_[index] = kWordsPerState + search.edges.get_targets(index).size();
     }
-    total_weight_ = all_reduce_value(shard_.communicator, weight);
+    total_size_ = all_reduce_value(shard_.communicator, size);
     const std::uint64_t batch_size = context.options.batch_record_count;
-    capacity_ = std::max(kBatchesPerHost * batch_size, total_weight_ / shard_.rank_count + 1);
+    capacity_ = std::max(kBatchesPerRank * batch_size, total_size_ / shard_.rank_count + 1);
     edges_per_state_ = std::max<std::size_t>(1, batch_size / 4 / (members_.size() + 1));
   }
 
   /// Collective.
   void grow_clusters() {
-    if (total_weight_ <= capacity_) return;
-    const std::uint64_t heavy_weight = capacity_ / kClustersPerHost + 1;
+    if (total_size_ <= capacity_) return;
+    const std::uint64_t min_large_size = capacity_ / kClustersPerRank + 1;
     std::uint32_t phase = 0;
     do {
       propose_joins(phase, members_, edges_per_state_);
-    } while (join_clusters(heavy_weight) > kMaxRemainingJoinCount && ++phase < kMaxPhaseCount);
+    } while (join_clusters(min_large_size) > kMaxRemainingJoinCount && ++phase < kMaxPhaseCount);
     do {
       Buffer<LocalIndex> sample;
       for (const LocalIndex index : members_) {
-        if (mix_bits(pack_pair(~phase, shard_.get_state(index))) % heavy_weight <
-            kHeavySampleSize * get_own_weight(index))
+        if (mix_bits(pack_pair(~phase, shard_.get_state(index))) % min_large_size <
+            kLargeSampleSize * state_sizes_[index])
           sample.push_back(index);
       }
       propose_joins(phase, sample, 1);
     } while (join_clusters(std::numeric_limits<std::uint64_t>::max()) != 0 && ++phase < 2 * kMaxPhaseCount);
   }
 
-  /// Collective. Fills one host after the other, so that none gets more than three times its capacity.
-  Buffer<Rank> assign_hosts() {
-    const auto fits_host = [&](LocalIndex index) {
-      return weights_[index] != 0 && weights_[index] <= 2 * capacity_;
+  /// Collective. Fills one rank after the other, so that none gets more than three times its capacity.
+  Buffer<Rank> assign_ranks() {
+    const auto fits_rank = [&](LocalIndex index) {
+      return sizes_[index] != 0 && sizes_[index] <= 2 * capacity_;
     };
-    std::uint64_t own_weight = 0;
-    for (const LocalIndex index : members_) own_weight += fits_host(index) ? weights_[index] : 0;
-    const Buffer<std::uint64_t> rank_weights =
-        all_gather_records<std::uint64_t>(shard_.communicator, {&own_weight, 1});
-    std::uint64_t offset = std::reduce(rank_weights.begin(), rank_weights.begin() + shard_.rank);
-    const std::uint64_t host_count = (total_weight_ + capacity_ - 1) / capacity_;
-    Buffer<Rank> hosts(shard_.local_state_count, kNoRank);
+    std::uint64_t own_size = 0;
+    for (const LocalIndex index : members_) own_size += fits_rank(index) ? sizes_[index] : 0;
+    const Buffer<std::uint64_t> rank_sizes =
+        all_gather_records<std::uint64_t>(shard_.communicator, {&own_size, 1});
+    std::uint64_t offset = std::reduce(rank_sizes.begin(), rank_sizes.begin() + shard_.rank);
+    const std::uint64_t rank_count = (total_size_ + capacity_ - 1) / capacity_;
+    Buffer<Rank> ranks(shard_.local_state_count, kNoRank);
     for (const LocalIndex index : members_) {
-      if (!fits_host(index)) continue;
-      hosts[index] = offset / capacity_ * shard_.rank_count / host_count;
-      offset += weights_[index];
+      if (!fits_rank(index)) continue;
+      ranks[index] = offset / capacity_ * shard_.rank_count / rank_count;
+      offset += sizes_[index];
     }
-    copy_values_of_roots(members_, hosts);
-    return hosts;
+    copy_values_of_roots(members_, ranks);
+    return ranks;
   }
 
  private:
-  std::uint32_t get_own_weight(LocalIndex index) const {
-    return kWeightPerState + search_.edges.get_targets(index).size();
-  }
-
   void send_to_root(StateId root, std::uint32_t value) {
     const StateLocation owner = shard_.placement.locate_state(root);
     outbox_[owner.rank].push_back({owner.index, value});
@@ -119,20 +116,30 @@ class Clustering {
     return changed_count;
   }
 
+  /// Appends up to `max_count` unknown states of `row` to `targets`.
+  void sample_unknown_targets(std::span<const StateId> row, std::uint32_t random_bits, std::size_t max_count,
+                              Buffer<StateId>& targets) const {
+    const std::size_t end_size = targets.size() + max_count;
+    std::size_t edge = random_bits * row.size() >> 32;
+    for (std::size_t count = 0; count < row.size() && targets.size() < end_size; ++count) {
+      edge = edge + 1 == row.size() ? 0 : edge + 1;
+      if (!search_.known_states.contains_state(row[edge])) targets.push_back(row[edge]);
+    }
+  }
+
   /// Collective. For each sampled edge between two clusters, tells the one of lower priority about the other.
   void propose_joins(std::uint32_t phase, std::span<const LocalIndex> sources, std::size_t edges_per_source) {
     Buffer<StateId> source_roots;
     Buffer<StateId> targets;
     for (const LocalIndex index : sources) {
-      const std::span<const StateId> row = search_.edges.get_targets(index);
-      const std::size_t end_size = targets.size() + edges_per_source;
-      std::size_t edge = get_high(mix_bits(pack_pair(phase, index))) * row.size() >> 32;
-      for (std::size_t count = 0; count < row.size() && targets.size() < end_size; ++count) {
-        edge = edge + 1 == row.size() ? 0 : edge + 1;
-        if (search_.known_states.contains_state(row[edge])) continue;
-        source_roots.push_back(roots_[index]);
-        targets.push_back(row[edge]);
+      // Inherited targets take longer to list, and are mostly hot states that are visited.
+      for (const bool skips_inherited : {true, false}) {
+        if (targets.size() != source_roots.size()) break;
+        const std::span<const StateId> row =
+            search_.edges.get_targets(index, [=](LocalIndex) { return skips_inherited; });
+        sample_unknown_targets(row, get_high(mix_bits(pack_pair(phase, index))), edges_per_source, targets);
       }
+      while (source_roots.size() < targets.size()) source_roots.push_back(roots_[index]);
     }
     const Buffer<StateId> target_roots = look_up_states<StateId>(shard_, roots_, targets);
 
@@ -149,12 +156,12 @@ class Clustering {
     }
   }
 
-  /// Collective. Clusters below `weight_limit` accept a proposal. Returns their number on all ranks together.
-  std::uint64_t join_clusters(std::uint64_t weight_limit) {
+  /// Collective. Clusters below `size_limit` accept a proposal. Returns their number on all ranks together.
+  std::uint64_t join_clusters(std::uint64_t size_limit) {
     Buffer<LocalIndex> joined_roots;
     for (const Buffer<RootMessage>& message : exchange_records(shard_.communicator, outbox_).messages) {
       for (const auto [index, neighbour] : message) {
-        if (weights_[index] >= weight_limit || roots_[index] != shard_.get_state(index)) continue;
+        if (sizes_[index] >= size_limit || roots_[index] != shard_.get_state(index)) continue;
         roots_[index] = neighbour;
         joined_roots.push_back(index);
       }
@@ -163,38 +170,38 @@ class Clustering {
     }
     Buffer<LocalIndex> other_members;
     for (const LocalIndex index : members_) {
-      if (weights_[index] == 0) other_members.push_back(index);
+      if (sizes_[index] == 0) other_members.push_back(index);
     }
     copy_values_of_roots(other_members, roots_);
 
-    for (const LocalIndex index : joined_roots)
-      send_to_root(roots_[index], std::exchange(weights_[index], 0));
+    for (const LocalIndex index : joined_roots) send_to_root(roots_[index], std::exchange(sizes_[index], 0));
     const Summary summary{static_cast<std::uint32_t>(joined_roots.size())};
     const Delivery<RootMessage> delivery =
         exchange_records(shard_.communicator, outbox_, {.summary = summary});
     for (const Buffer<RootMessage>& message : delivery.messages) {
-      for (const auto [index, weight] : message) weights_[index] = add_saturating(weights_[index], weight);
+      for (const auto [index, size] : message) sizes_[index] = add_saturating(sizes_[index], size);
     }
     return sum_summaries(delivery.summaries, 0);
   }
 
   const Shard& shard_;
   LocalSearch& search_;
-  Buffer<LocalIndex> members_;     ///< The unvisited states.
-  Buffer<StateId> roots_;          ///< By LocalIndex. kNoState for a visited state.
-  Buffer<std::uint32_t> weights_;  ///< By LocalIndex: that of the cluster for a root, and otherwise 0.
-  std::uint64_t total_weight_ = 0;
-  std::uint64_t capacity_ = 0;       ///< Of a host.
+  Buffer<LocalIndex> members_;         ///< The unvisited states.
+  Buffer<StateId> roots_;              ///< By LocalIndex. kNoState for a visited state.
+  Buffer<std::uint16_t> state_sizes_;  ///< By LocalIndex.
+  Buffer<std::uint32_t> sizes_;        ///< By LocalIndex: that of the cluster for a root, and otherwise 0.
+  std::uint64_t total_size_ = 0;
+  std::uint64_t capacity_ = 0;       ///< Of a rank.
   std::size_t edges_per_state_ = 0;  ///< In the sample of a phase.
   Outbox<RootMessage> outbox_;
 };
 
 }  // namespace
 
-Buffer<Rank> assign_cluster_hosts(const RefineContext& context, LocalSearch& search) {
+Buffer<Rank> assign_clusters_to_ranks(const RefineContext& context, LocalSearch& search) {
   Clustering clustering(context, search);
   clustering.grow_clusters();
-  return clustering.assign_hosts();
+  return clustering.assign_ranks();
 }
 
 }  // namespace dfamin

@@ -34,6 +34,11 @@ class RankPartition {
   Position get_position(StateId state) const {
     return get_local_position(shard_.placement.locate_state(state).index);
   }
+  Member get_member(LocalIndex index) const {
+    const Position position = get_local_position(index);
+    const BlockMembership member = members_[position];
+    return Member{get_state(position), member.block, parent_blocks_[position], member.size_class};
+  }
 
   /// Collective. Returns the members of the blocks from `first_block` on.
   Buffer<ChildChange> list_changes(BlockId first_block) const;

@@ -1,4 +1,4 @@
-#include "refine/reachability/guest_graph.h"
+#include "refine/reachability/cluster_search.h"
 
 namespace dfamin {
 namespace {
@@ -6,7 +6,7 @@ namespace {
 constexpr unsigned kMaxIdleCallCount = 64;
 constexpr std::size_t kRecordHeaderSize = 2;
 
-struct NewGuest {
+struct VisitedState {
   StateId state;
   std::uint32_t depth;
 };
@@ -17,31 +17,31 @@ std::span<const StateId> get_record_targets(const StateId* record) {
 
 }  // namespace
 
-GuestGraph::GuestGraph(const RefineContext& context, LocalSearch& search, Buffer<Rank> hosts)
+ClusterSearch::ClusterSearch(const RefineContext& context, LocalSearch& search, Buffer<Rank> replica_ranks)
     : shard_(context.shard),
       search_(search),
-      hosts_(std::move(hosts)),
+      replica_ranks_(std::move(replica_ranks)),
       first_unsent_(search.state.expanded_count) {
   Outbox<StateId> outbox(shard_.rank_count);
   for (LocalIndex index{};;) {
-    for (std::size_t word_count = 0; index < hosts_.size() && word_count < context.options.batch_record_count;
-         ++index) {
-      if (hosts_[index] == kNoRank) continue;
+    for (std::size_t word_count = 0;
+         index < replica_ranks_.size() && word_count < context.options.batch_record_count; ++index) {
+      if (replica_ranks_[index] == kNoRank) continue;
       const std::span<const StateId> targets = search.list_unknown_targets(index);
-      Buffer<StateId>& records = outbox[hosts_[index]];
+      Buffer<StateId>& records = outbox[replica_ranks_[index]];
       records.push_back(shard_.get_state(index));
       records.push_back(targets.size());
       records.append(targets);
       word_count += kRecordHeaderSize + targets.size();
     }
     Delivery<StateId> delivery =
-        exchange_records(shard_.communicator, outbox, {.summary = {index < hosts_.size() ? 1U : 0U}});
+        exchange_records(shard_.communicator, outbox, {.summary = {index < replica_ranks_.size() ? 1U : 0U}});
     for (Buffer<StateId>& records : delivery.messages) receive_records(std::move(records));
     if (sum_summaries(delivery.summaries, 0) == 0) return;
   }
 }
 
-void GuestGraph::receive_records(Buffer<StateId> records) {
+void ClusterSearch::receive_records(Buffer<StateId> records) {
   for (const StateId* record = records.begin(); record != records.end();
        record += kRecordHeaderSize + record[1]) {
     records_.emplace(record[0], record);
@@ -49,11 +49,11 @@ void GuestGraph::receive_records(Buffer<StateId> records) {
   record_buffers_.push_back(std::move(records));
 }
 
-bool GuestGraph::search_from_new_states() {
+bool ClusterSearch::search_from_new_states() {
   if (!receive_new_states()) return ++idle_call_count_ < kMaxIdleCallCount;
   idle_call_count_ = 0;
   const std::size_t known_count = queue_.size();
-  expand_guests();
+  expand_replicas();
 
   Outbox<Arrival> outbox(shard_.rank_count);
   for (const auto [record, depth] : std::span(queue_).subspan(known_count)) {
@@ -67,38 +67,40 @@ bool GuestGraph::search_from_new_states() {
   return true;
 }
 
-// The hosts learn all visited guests before they search, so they visit none that its owner has visited.
-bool GuestGraph::receive_new_states() {
+// The ranks learn of all visited replicas before they search, so they visit no state that its owner has
+// visited.
+bool ClusterSearch::receive_new_states() {
   const SearchState& state = search_.state;
-  Outbox<NewGuest> outbox(shard_.rank_count);
+  Outbox<VisitedState> outbox(shard_.rank_count);
   std::uint32_t sent_count = 0;
   for (const LocalIndex index :
        std::span(state.queue).subspan(std::exchange(first_unsent_, state.expanded_count))) {
-    if (hosts_[index] == kNoRank) continue;
-    outbox[std::exchange(hosts_[index], kNoRank)].push_back({shard_.get_state(index), state.depths[index]});
+    if (replica_ranks_[index] == kNoRank) continue;
+    outbox[std::exchange(replica_ranks_[index], kNoRank)].push_back(
+        {shard_.get_state(index), state.depths[index]});
     ++sent_count;
   }
-  const Delivery<NewGuest> delivery =
+  const Delivery<VisitedState> delivery =
       exchange_records(shard_.communicator, outbox, {.summary = {sent_count}});
-  for (const Buffer<NewGuest>& guests : delivery.messages) {
-    for (const auto [guest, depth] : guests)
-      queue_.push_back({std::exchange(records_.at(guest), nullptr), depth});
+  for (const Buffer<VisitedState>& message : delivery.messages) {
+    for (const auto [replica, depth] : message)
+      queue_.push_back({std::exchange(records_.at(replica), nullptr), depth});
   }
   return sum_summaries(delivery.summaries, 0) != 0;
 }
 
-void GuestGraph::expand_guests() {
+void ClusterSearch::expand_replicas() {
   constexpr std::size_t kPrefetchDistance = 4;
   for (std::size_t head = 0; head < queue_.size(); ++head) {
     if (head + kPrefetchDistance < queue_.size()) __builtin_prefetch(queue_[head + kPrefetchDistance].record);
     const auto [record, depth] = queue_[head];
     search_.state.max_depth = std::max(search_.state.max_depth, depth);
     for (const StateId target : search_.known_states.insert_states(get_record_targets(record))) {
-      const auto guest = records_.find(target);
-      if (guest == records_.end()) {
+      const auto replica = records_.find(target);
+      if (replica == records_.end()) {
         search_.remote_targets.push_back(target);
-      } else if (guest->second != nullptr) {
-        queue_.push_back({std::exchange(guest->second, nullptr), depth + 1});
+      } else if (replica->second != nullptr) {
+        queue_.push_back({std::exchange(replica->second, nullptr), depth + 1});
       }
     }
   }

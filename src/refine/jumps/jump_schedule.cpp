@@ -1,0 +1,89 @@
+#include "refine/jumps/jump_schedule.h"
+
+#include "refine/jumps/probes.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::uint32_t kMinCheckInterval = 16;
+/// Hash rounds have done the work of the first interval, and two plain rounds supply the sources.
+constexpr std::uint32_t kFirstCheckAfterHashing = 3;
+/// A forecast of the remaining rounds must hold for this fraction of the states.
+constexpr std::uint64_t kSlowShare = 8;
+/// A forecast from the block count alone must hold even if this many states remain in each block.
+constexpr std::uint64_t kMaxRedundancy = 16;
+
+/// In plain rounds.
+std::uint64_t get_price(const RefineOptions& options) { return options.rounds_per_jump / 2; }
+
+/// Returns the number of plain rounds that would have made the blocks of a finished `jump`, at the rate
+/// before it.
+std::uint64_t get_gain(const Checkpoint& checkpoint, const JumpCertificate& jump) {
+  return count_new_blocks(checkpoint, jump.round) / count_new_blocks(checkpoint, jump.round - 1);
+}
+
+/// Returns the number of rounds since the last jump.
+std::uint32_t count_plain_rounds(const Checkpoint& checkpoint) {
+  const std::vector<JumpCertificate>& jumps = checkpoint.quotient.jumps;
+  return jumps.empty() ? checkpoint.get_reported_progress().round
+                       : checkpoint.progress.round - jumps.back().round;
+}
+
+/// Collective. Whether many states are in blocks that would last `round_count` more rounds.
+bool has_slow_blocks(const JumpScope& scope, std::uint64_t round_count) {
+  return count_slow_states(scope, round_count) * kSlowShare >= scope.shard.shape.state_count;
+}
+
+/// Collective. Whether `round_count` more rounds seem to remain. For most inputs, the block count refutes
+/// that without communication.
+bool is_far_from_end(const JumpScope& scope, std::uint64_t round_count) {
+  const Progress progress = scope.context.checkpoint.get_reported_progress();
+  const std::uint64_t extrapolated_count =
+      (scope.shard.shape.state_count - progress.block_count) * progress.round / progress.block_count;
+  return extrapolated_count >= round_count &&
+         (extrapolated_count >= kMaxRedundancy * round_count || has_slow_blocks(scope, round_count));
+}
+
+}  // namespace
+
+std::uint32_t get_first_check_round(const Checkpoint& checkpoint) {
+  return checkpoint.quotient.traces.pass_count == 0 ? kMinCheckInterval : kFirstCheckAfterHashing;
+}
+
+std::uint32_t get_check_interval(const Checkpoint& checkpoint) {
+  return std::max(kMinCheckInterval, count_plain_rounds(checkpoint) / 4);
+}
+
+std::uint64_t count_new_blocks(const Checkpoint& checkpoint, std::uint32_t round) {
+  return checkpoint.block_counts[round] - checkpoint.get_first_block(round);
+}
+
+bool has_failed(const RefineContext& context, const JumpCertificate& jump) {
+  return get_gain(context.checkpoint, jump) < get_price(context.options);
+}
+
+bool is_jump_due(const JumpScope& scope) {
+  const RefineContext& context = scope.context;
+  const Checkpoint& checkpoint = context.checkpoint;
+  const std::vector<JumpCertificate>& jumps = checkpoint.quotient.jumps;
+  const std::uint64_t plain_count = count_plain_rounds(checkpoint);
+  std::uint64_t required_count = context.options.rounds_per_jump;
+  for (const JumpCertificate& jump : jumps) required_count *= has_failed(context, jump) ? 2 : 1;
+  if (plain_count >= required_count) return true;
+
+  // A jump that is expected to gain k times its price waits for a k-th of the rounds.
+  const std::uint64_t required_gain = get_price(context.options) * required_count / plain_count;
+  if (!jumps.empty() && get_gain(checkpoint, jumps.back()) >= required_gain) return true;
+  // A forecast can stay wrong, so it is believed at the first check and once more.
+  return (jumps.empty() || jumps.back().round == get_first_check_round(checkpoint)) &&
+         is_far_from_end(scope, required_gain);
+}
+
+bool is_early_jump_due(const JumpScope& scope) {
+  const RefineContext& context = scope.context;
+  return scope.shard.shape.state_count >= context.options.min_early_jump_state_count &&
+         context.checkpoint.progress.round == get_first_check_round(context.checkpoint) &&
+         has_slow_blocks(scope, get_price(context.options) / 2);
+}
+
+}  // namespace dfamin

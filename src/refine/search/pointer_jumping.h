@@ -1,0 +1,125 @@
+// Evaluates all paths of a graph in which each state has at most one successor.
+//
+// Plain pointer jumping costs log2(length) remote lookups per state. Here most states stop early, at a state
+// that goes on for them, and get its result in the end. That costs about five lookups, and far fewer if most
+// successors are local.
+#pragma once
+
+#include "refine/bitmap.h"
+#include "refine/search/batches.h"
+
+namespace dfamin {
+
+/// Summarizes the path from a state up to, but not including, the state `next`; or up to its end if `next` is
+/// kNoState. `append_path` extends it by the link of `next`. `close_cycle` is called when `next` is the state
+/// itself, and must set `next` to kNoState.
+template <typename Link>
+concept PathLink = Serializable<Link> && requires(Link link) {
+  { link.next } -> std::convertible_to<StateId>;
+  link.append_path(link);
+  link.close_cycle();
+};
+
+/// A path of `length` transitions.
+struct LengthLink {
+  void append_path(const LengthLink& suffix) { *this = {suffix.next, length + suffix.length}; }
+  void close_cycle() { next = kNoState; }
+
+  StateId next;
+  std::uint32_t length;
+};
+
+/// Extends each link until it leaves this rank.
+template <PathLink Link>
+void follow_local_paths(const Shard& shard, Buffer<Link>& links) {
+  Bitmap is_visited(links.size());
+  Bitmap is_finished(links.size());
+  Buffer<LocalIndex> path;
+  for (LocalIndex first{}; first < links.size(); ++first) {
+    LocalIndex index = first;
+    for (; !is_visited.test_bit(index); index = shard.placement.locate_state(links[index].next).index) {
+      is_visited.set_bit(index);
+      if (links[index].next == kNoState ||
+          shard.placement.locate_state(links[index].next).rank != shard.rank) {
+        is_finished.set_bit(index);
+        break;
+      }
+      path.push_back(index);
+    }
+    const LocalIndex* cycle = is_finished.test_bit(index) ? path.end() : std::ranges::find(path, index);
+    if (cycle != path.end()) {
+      for (const LocalIndex* member = cycle + 1; member != path.end(); ++member)
+        links[index].append_path(links[*member]);
+      links[index].close_cycle();
+      is_finished.set_bit(index);
+    }
+    for (; !path.empty(); path.resize(path.size() - 1)) {
+      if (!is_finished.test_bit(path.back())) links[path.back()].append_path(links[index]);
+      index = path.back();
+      is_finished.set_bit(index);
+    }
+  }
+}
+
+struct StepLimit {
+  std::uint32_t max_step_count = kNoState;
+  /// Stop when no state has arrived for three steps. In a forest, that means that all have.
+  bool stops_without_progress = false;
+};
+
+/// Collective. Extends the link of each state by that of its next state, while `continues(state, next)`.
+template <PathLink Link, typename Continues>
+void extend_links(const RefineContext& context, Buffer<Link>& links, Continues continues,
+                  StepLimit limit = {}) {
+  Worklist worklist(context);
+  std::uint64_t last_count = 0;
+  for (std::uint32_t step = 0;; ++step) {
+    worklist.keep_states([&](LocalIndex index) {
+      Link& link = links[index];
+      const StateId state = context.shard.get_state(index);
+      if (link.next == state) link.close_cycle();
+      return link.next != kNoState && continues(state, link.next);
+    });
+    if (step == limit.max_step_count) return;
+    // The test costs half as much as a step, so it is made only before every third one.
+    if (step % 3 == 2) {
+      const std::uint64_t count = worklist.count_states();
+      if (count == 0 || (std::exchange(last_count, count) == count && limit.stops_without_progress)) return;
+    }
+    worklist.look_up_targets<Link>(
+        links, [&](LocalIndex index) -> StateId { return links[index].next; },
+        [&](LocalIndex index, const Link& suffix) { links[index].append_path(suffix); });
+  }
+}
+
+/// Collective. Extends each link to the first state of higher pseudo-random priority on its path. So the
+/// state of highest priority on a cycle closes it, and no other does.
+template <PathLink Link>
+void link_to_higher_priorities(const RefineContext& context, Buffer<Link>& links, StepLimit limit = {}) {
+  extend_links(
+      context, links, [](StateId state, StateId next) { return mix_bits(next) < mix_bits(state); }, limit);
+}
+
+/// Collective. Extends each of `links`, which are by LocalIndex, to the end of its path. A link whose path
+/// enters a cycle may stay unfinished. Takes about log2(length) + 3 steps, in which only a pseudo-random
+/// sample of the states goes far.
+template <PathLink Link>
+void follow_acyclic_paths(const RefineContext& context, Buffer<Link>& links) {
+  constexpr std::uint64_t kSampleSpacing = 8;
+  follow_local_paths(context.shard, links);
+  const auto continues = [](StateId state, StateId next) {
+    return mix_bits(state) % kSampleSpacing == 0 || mix_bits(next) % kSampleSpacing != 0;
+  };
+  extend_links(context, links, continues, {.stops_without_progress = true});
+  extend_links(context, links, [](StateId, StateId) { return true; }, {.max_step_count = 1});
+}
+
+/// Collective. Like follow_acyclic_paths, for any graph and in twice the steps.
+template <PathLink Link>
+void follow_paths(const RefineContext& context, Buffer<Link>& links) {
+  follow_local_paths(context.shard, links);
+  link_to_higher_priorities(context, links);
+  extend_links(context, links, [](StateId, StateId) { return true; });
+}
+
+}  // namespace dfamin

@@ -1,0 +1,52 @@
+// A long search saves one value per state from time to time, and the next epoch continues from those.
+#pragma once
+
+#include "refine/context.h"
+#include "shard/shard_io.h"
+
+namespace dfamin {
+
+/// Decides when to save. An undisturbed search does so seldom. One that was interrupted before does so often,
+/// because the next fault may come as soon.
+class SaveTimer {
+ public:
+  SaveTimer(const RefineContext& context, bool is_resumed)
+      : context_(context),
+        ticks_per_save_((is_resumed ? kResumedTickCount : kUndisturbedTickCount) +
+                        context.shard.local_state_count / kStatesPerTick) {}
+
+  /// Never true on a rank other than 0, which must tell the others. Returning true restarts the interval.
+  bool poll_timer() {
+    const Shard& shard = context_.shard;
+    return shard.profile.is_resumable && shard.rank == 0 && context_.sink.poll_checkpoint_timer() &&
+           ++tick_count_ % ticks_per_save_ == 0;
+  }
+
+ private:
+  // A tick is an interval of ProgressSink::poll_checkpoint_timer. Saving this many states takes a fraction of
+  // one.
+  static constexpr StateId kStatesPerTick = 1U << 20;
+  static constexpr std::uint32_t kUndisturbedTickCount = 8;
+  static constexpr std::uint32_t kResumedTickCount = 2;
+
+  const RefineContext& context_;
+  std::uint32_t ticks_per_save_;
+  std::uint32_t tick_count_ = 0;
+};
+
+/// Collective. Returns nothing if the `column` of rank 0 is empty.
+template <Serializable Value>
+std::optional<Buffer<Value>> load_saved_column(const Shard& shard, const Dataset& column) {
+  if (broadcast_records(shard.communicator, Buffer<std::uint64_t>{column.size()})[0] == 0)
+    return std::nullopt;
+  return read_column<Value>(shard, column);
+}
+
+/// Collective. Stores `values` as `column`, which is a field of `context.checkpoint`, and commits that.
+template <Serializable Value>
+void save_column(const RefineContext& context, std::span<const Value> values, Dataset& column) {
+  column = write_column(context.shard, values, Retention::kScratch);
+  context.commit_checkpoint();
+}
+
+}  // namespace dfamin
