@@ -76,7 +76,7 @@ Nanoseconds per state and round on a busy machine:
 
 Unrolling the scalar loop changed nothing (2.1 ns a run), so we were wrong to suspect store forwarding; it is bound by its 22
 instructions. Ten-byte runs with unpacked digits were as fast as the vector version (1.5 to 1.7 ns), with more memory traffic.
-Streaming the runs alone takes 0.4 ns.
+Streaming the runs alone takes 0.4 ns. The copy was later removed: see [compact-index.md](compact-index.md).
 
 ### When to stop
 - The states that the last two rounds renumbered are a bad signal. `ids` renumbers 2% of them for many rounds, while hot targets

@@ -5,6 +5,7 @@
 namespace dfamin {
 
 std::future<SegmentRef> MemoryStore::put_segment(Bytes content, Retention /*retention*/) {
+  content.shrink_to_fit();
   std::promise<SegmentRef> promise;
   const std::scoped_lock lock(mutex_);
   promise.set_value({.locator = {segments_.size()}, .size = content.size()});
