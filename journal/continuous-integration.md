@@ -18,7 +18,7 @@ Single runs of the pieces, at a load average of 70 to 110 on 32 cores:
 | fuzzers | 3 | 8 |
 
 So the tests mostly wait, and the additions mostly compile. The linters and the sanitizer builds now run beside the tests at the lowest priority. All
-fault schedules passed under the load above, which had their own priority.
+fault schedules passed under the load above, most of which had the same priority as they did.
 
 - The recipe runs first, in the clean checkout, and the release build continues from its files. It thus costs no second build.
 - The released programs are built from the history. Stored binaries would save those minutes, but fit only one distribution and processor.
