@@ -101,9 +101,10 @@ def test_page_allows_no_inline_script_and_reflects_no_query(cluster):
 
 
 def test_time_left_refers_to_a_similar_job_that_was_deleted(start_cluster, tmp_path):
-    cluster, path = start_cluster(1), tmp_path / "deep.dfa"
-    cluster.run("generate", "layered", "--states", 1_000_000, "--symbols", 2, "--depth", 500_000, "-o", path)
+    cluster, path = start_cluster(1), tmp_path / "input.dfa"
+    cluster.run("generate", "random", "--states", 1_000_000, "--symbols", 2, "-o", path)
     cluster.run("submit", "yesterday", path, "--wait")
     cluster.run("delete", "yesterday")
+    cluster.run("generate", "layered", "--states", 1_000_000, "--symbols", 2, "--depth", 500_000, "-o", path)
     cluster.run("submit", "today", path, "--jumps", "off")
     wait_until(lambda: b"job yesterday" in cluster.send_request("GET", "/").body)
