@@ -1,6 +1,6 @@
 #include "base/scratch_file.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 #include <xxhash.h>
 
 namespace dfamin {
@@ -24,7 +24,8 @@ void delete_file(const File* file) {
 
 }  // namespace
 
-ScratchSpace::ScratchSpace(fs::path directory) : directory_(std::move(directory)) {
+ScratchSpace::ScratchSpace(fs::path directory, ScratchObserver observer)
+    : directory_(std::move(directory)), observer_(std::move(observer)) {
   std::error_code ignored;
   fs::remove_all(directory_, ignored);
 }
@@ -79,7 +80,7 @@ std::optional<ScratchRecord> ScratchWriter::append_record(ByteSpan bytes) {
   try {
     write_bytes(bytes);
   } catch (const std::system_error& error) {
-    spdlog::warn("event=scratch_write_refused content={} error=\"{}\"", content_name_, error.what());
+    if (space_->observer_.report_refused_write) space_->observer_.report_refused_write(content_name_, error);
     std::exchange(space_, nullptr)->has_refused_write_ = true;
     return std::nullopt;
   }
@@ -99,7 +100,7 @@ void ScratchWriter::write_bytes(ByteSpan bytes) {
     const fs::path path = directory / fmt::format("{}.{}", content_name_, space_->file_count_++);
     file_ = {std::make_unique<File>(path, O_CREAT | O_TRUNC | O_RDWR, kPrivateFileMode).release(),
              delete_file};
-    spdlog::info("event=scratch_file_created content={} path={}", content_name_, path.string());
+    if (space_->observer_.report_new_file) space_->observer_.report_new_file(content_name_, path);
   }
   file_->write_at(size_, bytes);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -17,11 +18,17 @@ class ScratchError : public UnavailableError {
   using UnavailableError::UnavailableError;
 };
 
+/// Optional callbacks, which run on the thread of a writer.
+struct ScratchObserver {
+  std::function<void(std::string_view content_name, const std::filesystem::path& path)> report_new_file;
+  std::function<void(std::string_view content_name, const std::exception& error)> report_refused_write;
+};
+
 /// A directory that holds nothing but scratch files. Thread-safe. Outlives its writers.
 class ScratchSpace {
  public:
   /// Deletes whatever an earlier process left in `directory`.
-  explicit ScratchSpace(std::filesystem::path directory);
+  explicit ScratchSpace(std::filesystem::path directory, ScratchObserver observer = {});
 
   /// From now on, writes leave `reserved_bytes` of the file system free. Resets has_refused_write.
   void begin_epoch(std::uint64_t reserved_bytes);
@@ -33,6 +40,7 @@ class ScratchSpace {
   friend class ScratchWriter;
 
   std::filesystem::path directory_;
+  ScratchObserver observer_;
   std::atomic<std::uint64_t> reserved_bytes_ = 0;
   std::atomic<std::uint64_t> file_count_ = 0;
   std::atomic<bool> has_refused_write_ = false;
@@ -79,7 +87,7 @@ class ScratchWindow {
 /// Appends records to one file, which it creates on demand. Not thread-safe.
 class ScratchWriter {
  public:
-  /// `space` may be null. `content_name`, such as "rows", appears in the file name and in the log.
+  /// `space` may be null. `content_name`, such as "rows", appears in the file name.
   ScratchWriter(ScratchSpace* space, std::string content_name)
       : space_(space), content_name_(std::move(content_name)) {}
 

@@ -1,7 +1,6 @@
 #include "tests/engine/simulated_job.h"
 
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <thread>
@@ -36,7 +35,6 @@ Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, Rand
 
 SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed)
     : random_(seed), store_(/*is_remote=*/random_() % 4 == 0), caches_(rank_count) {
-  spdlog::set_level(spdlog::level::warn);
   checkpoint_.input = {input.shape, store_in_random_pieces(store_, input, random_)};
   checkpoint_.input_checksum = checksum_rows(0, input.rows);
   std::ranges::generate(caches_, create_shard_cache);

@@ -4,11 +4,23 @@
 #include "job/scheduler/link_survey.h"
 
 namespace dfamin {
+namespace {
+
+void log_scratch_file(std::string_view content_name, const std::filesystem::path& path) {
+  spdlog::info("event=scratch_file_created content={} path={}", content_name, path.string());
+}
+
+void log_refused_write(std::string_view content_name, const std::exception& error) {
+  spdlog::warn("event=scratch_write_refused content={} error=\"{}\"", content_name, error.what());
+}
+
+}  // namespace
 
 Worker::Worker(const NodeContext& node, GroupRegistry& groups)
     : node_(node),
       groups_(groups),
       oom_kill_(take_oom_kill(NodeFiles(node.config).oom_kill_marker)),
+      scratch_space_(node.config.data_directory / "scratch", {log_scratch_file, log_refused_write}),
       task_("worker", std::chrono::seconds(1), [this] { follow_epoch(); }),
       subscription_(node.mirror.subscribe([this](const JobSnapshot&) { task_.request_run(); })) {
   register_survey_handlers(node_.transport);
