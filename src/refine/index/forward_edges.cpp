@@ -20,21 +20,25 @@ ForwardEdges::ForwardEdges(const RefineContext& context)
       rows_(context.shard.local_state_count) {
   PackedRows packed;
   for (const Chunk& chunk : context.shard.chunks) {
-    const ByteSpan piece = context.input.get_first_piece(chunk);
-    chunks_.push_back({piece.empty() ? nullptr : find_stored_targets(piece, symbol_count_, packed)});
-    if (chunks_.back().targets != nullptr && packed.get_row_count() == chunk.state_count &&
-        !add_rows(chunk, packed))
-      continue;
-    bool is_one_piece = false;
-    context.input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) {
-      is_one_piece = rows.get_row_count() == chunk.state_count;
-      if (is_one_piece) copy_patches(chunk, rows);
-    });
-    if (is_one_piece) continue;
-    pack_rows(context.input.unpack_chunk(chunk), packed);
-    chunks_.back().targets = nullptr;
-    copy_patches(chunk, packed);
+    add_chunk(context.input, chunk, packed);
+    if (chunks_.back().symbols.empty()) inline_single_targets(chunk);
   }
+}
+
+/// Overwrites `packed`.
+void ForwardEdges::add_chunk(InputRows& input, const Chunk& chunk, PackedRows& packed) {
+  const ByteSpan piece = input.get_first_piece(chunk);
+  const StateId* stored_targets = piece.empty() ? nullptr : find_stored_targets(piece, symbol_count_, packed);
+  chunks_.push_back({packed.get_row_count() == chunk.state_count ? stored_targets : nullptr});
+  if (chunks_.back().targets != nullptr && !add_rows(chunk, packed)) return;
+  bool is_one_piece = false;
+  input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) {
+    is_one_piece = rows.get_row_count() == chunk.state_count;
+    if (is_one_piece) copy_patches(chunk, rows);
+  });
+  if (is_one_piece) return;
+  pack_rows(input.unpack_chunk(chunk), packed);
+  copy_patches(chunk, packed);
 }
 
 bool ForwardEdges::add_rows(const Chunk& chunk, const PackedRows& packed) {
@@ -58,42 +62,79 @@ void ForwardEdges::copy_patches(const Chunk& chunk, const PackedRows& packed) {
   if (!add_rows(chunk, packed)) return;
   patches.symbols = packed.patch_symbols;
   patches.symbol_sets = packed.symbol_sets;
-  flatten_long_chains(chunk);
+  if (inherits_few_targets(chunk)) {
+    flatten_all_rows(chunk);
+  } else {
+    flatten_long_chains(chunk);
+  }
 }
 
-/// Bounds the time of collect_patches, by giving a few rows their inherited patches. Each of them heads a
-/// chain of its own with several times as many patches, which bounds the memory too.
+/// Whether most of a sample of the rows have a reference, and would take at most twice the memory without.
+bool ForwardEdges::inherits_few_targets(const Chunk& chunk) const {
+  constexpr StateId kSampleSize = 4;
+  std::size_t patch_count = 0;
+  std::size_t target_count = 0;
+  StateId reference_count = 0;
+  for (StateId sample = 1; sample <= kSampleSize; ++sample) {
+    const LocalIndex index = chunk.first_index.add_offset(chunk.state_count * sample / (kSampleSize + 1));
+    patch_count += rows_[index].patch_count;
+    target_count += get_targets(index).size();
+    reference_count += rows_[index].reference_distance != 0 ? 1 : 0;
+  }
+  return 2 * reference_count > kSampleSize &&
+         target_count * sizeof(StateId) <= 2 * patch_count * (sizeof(StateId) + sizeof(std::uint16_t));
+}
+
+/// Gives a row of the last chunk its inherited patches in place of its reference.
+void ForwardEdges::flatten_row(LocalIndex index) {
+  ChunkPatches& patches = chunks_.back();
+  if (patches.copied_targets.empty())
+    patches.copied_targets.append({patches.targets, patches.symbols.size()});
+  const PatchList list = collect_patches(index, [](LocalIndex) { return false; });
+  rows_[index] = {static_cast<std::uint32_t>(patches.symbols.size()),
+                  static_cast<std::uint16_t>(list.targets.size()), 0};
+  patches.symbols.append(list.symbols);
+  patches.copied_targets.append(list.targets);
+  patches.targets = patches.copied_targets.data();
+}
+
+void ForwardEdges::flatten_all_rows(const Chunk& chunk) {
+  ChunkPatches& patches = chunks_.back();
+  const std::size_t old_count = patches.symbols.size();
+  for (StateId row = 0; row < chunk.state_count; ++row) flatten_row(chunk.first_index.add_offset(row));
+  for (Row& row : std::span(rows_).subspan(chunk.first_index, chunk.state_count))
+    row.first_patch -= old_count;
+  patches = {.copied_targets = Buffer<StateId>(std::span(patches.copied_targets).subspan(old_count))};
+  patches.targets = patches.copied_targets.data();
+}
+
+/// Bounds the time of collect_patches. Each flattened row heads a chain of its own with several times as many
+/// patches, which bounds the memory too.
 void ForwardEdges::flatten_long_chains(const Chunk& chunk) {
   constexpr std::uint32_t kCostPerRow = 2;
   const std::uint32_t max_cost = 3 * symbol_count_ + 8;
   ChunkPatches& patches = chunks_.back();
+  const std::size_t old_count = patches.symbols.size();
   Buffer<std::uint32_t> costs(chunk.state_count, 0);
-  Buffer<StateId> new_targets;
-  Buffer<std::uint16_t> new_symbols;
-  // Descending, so that collect_patches meets no flattened row.
   for (StateId offset = chunk.state_count; offset-- > 0;) {
-    const LocalIndex index = chunk.first_index.add_offset(offset);
-    Row& row = rows_[index];
+    const Row row = rows_[chunk.first_index.add_offset(offset)];
     if (row.reference_distance == 0) continue;
     if (const std::uint32_t cost = costs[offset] + row.patch_count + kCostPerRow; cost <= max_cost) {
       costs[offset - row.reference_distance] = std::max(costs[offset - row.reference_distance], cost);
-      continue;
+    } else {
+      flatten_row(chunk.first_index.add_offset(offset));
     }
-    const PatchList list = collect_patches(index, [](LocalIndex) { return false; });
-    row = {static_cast<std::uint32_t>(patches.symbols.size() + new_symbols.size()),
-           static_cast<std::uint16_t>(list.targets.size()), 0};
-    new_targets.append(list.targets);
-    new_symbols.append(list.symbols);
   }
-  if (new_targets.empty()) return;
-  const auto concatenate = []<typename Value>(std::span<const Value> first, const Buffer<Value>& second) {
-    Buffer<Value> values(first.size() + second.size());
-    std::ranges::copy(second, std::ranges::copy(first, values.begin()).out);
-    return values;
-  };
-  patches.copied_targets = concatenate({patches.targets, patches.symbols.size()}, new_targets);
+  if (patches.symbols.size() == old_count) return;
+  patches = ChunkPatches(patches);  // A copy has no spare capacity.
   patches.targets = patches.copied_targets.data();
-  patches.symbols = concatenate({patches.symbols.data(), patches.symbols.size()}, new_symbols);
+}
+
+/// Makes a step along a path cost one cache miss.
+void ForwardEdges::inline_single_targets(const Chunk& chunk) {
+  for (Row& row : std::span(rows_).subspan(chunk.first_index, chunk.state_count)) {
+    if (row.patch_count == 1) row = {chunks_.back().targets[row.first_patch], 0, 0};
+  }
 }
 
 ForwardEdges::PatchList ForwardEdges::collect_patches(LocalIndex index, StateFilter is_covered) const {

@@ -38,6 +38,27 @@ class ForwardEdges {
     return get_targets(index, [](LocalIndex) { return false; });
   }
 
+  static constexpr std::size_t kGroupSize = 32;
+
+  /// Prefetches what get_targets reads for the first kGroupSize `indexes`. Their cache misses overlap.
+  template <typename IsCovered>
+  [[gnu::always_inline]] void prefetch_group(std::span<const LocalIndex> indexes,
+                                             IsCovered is_covered) const {
+    std::array<LocalIndex, kGroupSize> group;
+    std::size_t count = std::min(indexes.size(), kGroupSize);
+    for (std::size_t offset = 0; offset < count; ++offset) prefetch_row(group[offset] = indexes[offset]);
+    for (bool is_inherited = false; count > 1; is_inherited = true) {
+      for (const LocalIndex index : std::span(group).first(std::exchange(count, 0))) {
+        const LocalIndex reference(index - rows_[index].reference_distance);
+        const bool inherits = reference != index && !is_covered(reference);
+        prefetch_targets(index);
+        if (inherits || is_inherited)
+          __builtin_prefetch(chunks_[index >> chunk_bits_].symbols.data() + rows_[index].first_patch);
+        if (inherits) prefetch_row(group[count++] = reference);
+      }
+    }
+  }
+
   // GCC drops a call of a function that only prefetches. prefetch_targets reads what prefetch_row prefetches.
   [[gnu::always_inline]] void prefetch_row(LocalIndex index) const { __builtin_prefetch(&rows_[index]); }
   [[gnu::always_inline]] void prefetch_targets(LocalIndex index) const {
@@ -48,7 +69,7 @@ class ForwardEdges {
 
  private:
   struct Row {
-    std::uint32_t first_patch;  ///< In its chunk.
+    std::uint32_t first_patch;  ///< In its chunk. If the other fields are 0, the only target instead.
     std::uint16_t patch_count;
     std::uint16_t reference_distance;  ///< 0 if the row has no reference.
   };
@@ -67,12 +88,19 @@ class ForwardEdges {
   };
 
   std::span<const StateId> get_patch_targets(LocalIndex index) const {
-    return {chunks_[index >> chunk_bits_].targets + rows_[index].first_patch, rows_[index].patch_count};
+    const Row& row = rows_[index];
+    if ((row.patch_count | row.reference_distance) == 0) return {&row.first_patch, 1};
+    return {chunks_[index >> chunk_bits_].targets + row.first_patch, row.patch_count};
   }
   PatchList collect_patches(LocalIndex index, StateFilter is_covered) const;
+  void add_chunk(InputRows& input, const Chunk& chunk, PackedRows& packed);
   /// Returns whether some row has a reference.
   bool add_rows(const Chunk& chunk, const PackedRows& packed);
   void copy_patches(const Chunk& chunk, const PackedRows& packed);
+  bool inherits_few_targets(const Chunk& chunk) const;
+  void flatten_row(LocalIndex index);
+  void flatten_all_rows(const Chunk& chunk);
+  void inline_single_targets(const Chunk& chunk);
   void flatten_long_chains(const Chunk& chunk);
 
   unsigned chunk_bits_;

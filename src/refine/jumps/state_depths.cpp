@@ -131,22 +131,21 @@ class DepthSearch {
   }
 
   void expand_states(std::span<const LocalIndex> indexes) {
-    constexpr std::size_t kRowPrefetchDistance = 4;
-    for (const LocalIndex index : indexes) edges_.prefetch_row(index);
+    const std::span<const std::uint64_t> values = relaxation_.get_values();
     for (std::size_t offset = 0; offset < indexes.size(); ++offset) {
-      if (offset + kRowPrefetchDistance < indexes.size())
-        edges_.prefetch_targets(indexes[offset + kRowPrefetchDistance]);
-      expand_state(indexes[offset]);
+      // The states of a group have equal values.
+      const auto is_covered = [values, value = values[indexes[offset]]](LocalIndex index) {
+        return values[index] >= value;
+      };
+      if (offset % ForwardEdges::kGroupSize == 0) edges_.prefetch_group(indexes.subspan(offset), is_covered);
+      offer_to_targets(indexes[offset], edges_.get_targets(indexes[offset], is_covered));
     }
   }
 
-  void expand_state(LocalIndex index) {
-    const std::span<const std::uint64_t> values = relaxation_.get_values();
-    const std::uint64_t value = values[index];
+  void offer_to_targets(LocalIndex index, std::span<const StateId> targets) {
+    const std::uint64_t value = relaxation_.get_values()[index];
     const StateId state = shard_.get_state(index);
-    const auto is_covered = [=](LocalIndex reference) { return values[reference] >= value; };
-    for (const StateId target :
-         cache_.insert_offers(edges_.get_targets(index, is_covered), decode_depth(value), state)) {
+    for (const StateId target : cache_.insert_offers(targets, decode_depth(value), state)) {
       const StateLocation owner = shard_.placement.locate_state(target);
       const Offer offer{owner.index, state, get_high(value) - 1, 0};
       if (owner.rank == shard_.rank) {

@@ -3,19 +3,6 @@
 #include "refine/sort.h"
 
 namespace dfamin {
-namespace {
-
-// GCC drops a call of a function that only prefetches.
-[[gnu::always_inline]] inline void prefetch_frontier(const SearchState& state, const ForwardEdges& edges) {
-  constexpr std::size_t kRowPrefetchDistance = 8;
-  const std::span<const LocalIndex> frontier = state.get_frontier();
-  if (frontier.size() <= 2 * kRowPrefetchDistance) return;
-  edges.prefetch_row(frontier[2 * kRowPrefetchDistance]);
-  __builtin_prefetch(&state.depths[frontier[kRowPrefetchDistance]]);
-  edges.prefetch_targets(frontier[kRowPrefetchDistance]);
-}
-
-}  // namespace
 
 LocalSearch::LocalSearch(const RefineContext& context, const ForwardEdges& edges,
                          std::span<std::uint32_t> depths)
@@ -23,9 +10,13 @@ LocalSearch::LocalSearch(const RefineContext& context, const ForwardEdges& edges
 
 void LocalSearch::expand_frontier(std::size_t target_limit) {
   const auto is_visited = [&](LocalIndex index) { return state.is_visited.test_bit(index); };
+  std::size_t prefetched_end = 0;
   while (!state.get_frontier().empty() && remote_targets.size() < target_limit) {
     if (state.expanded_count == level_end_) sort_wide_frontier();
-    prefetch_frontier(state, edges);
+    if (state.expanded_count >= prefetched_end) {
+      edges.prefetch_group(state.get_frontier(), is_visited);
+      prefetched_end = std::min(state.expanded_count + ForwardEdges::kGroupSize, level_end_);
+    }
     const LocalIndex index = state.queue[state.expanded_count++];
     for (const StateId target : known_states.insert_states(edges.get_targets(index, is_visited))) {
       const StateLocation owner = shard.placement.locate_state(target);
