@@ -99,7 +99,8 @@ DistanceEquation make_distance_equation(const JumpScope& scope, std::span<const 
   const bool leads_away = (ranges.max_block_depth < ranges.max_state_depth / 2) != reverses_direction;
   DistanceEquation equation{leads_away ? Direction::kAwayFromStart : Direction::kTowardStart,
                             Buffer<std::uint32_t>(blocks.size(), JumpRecord::kFixed),
-                            Buffer<std::uint32_t>(blocks.size(), 0), Buffer<std::uint64_t>(blocks.size(), 0)};
+                            {},
+                            Buffer<std::uint64_t>(blocks.size(), 0)};
   for (LocalIndex index{}; index < blocks.size(); ++index) {
     const BlockDepth block = blocks[index];
     const BlockId number = scope.partition.get_member(index).block;
@@ -111,7 +112,7 @@ DistanceEquation make_distance_equation(const JumpScope& scope, std::span<const 
     }
     if (block.is_active == 0) continue;
     equation.parameters[index] = length;
-    equation.source_tags[index] = get_low(equation.values[index]);
+    if (equation.values[index] != 0) equation.source_tags.push_back({index, get_low(equation.values[index])});
   }
   return equation;
 }

@@ -24,10 +24,15 @@ enum class Direction {
 
 /// The fields of the JumpRecord of each state, by LocalIndex.
 struct DistanceEquation {
+  struct SourceTag {
+    LocalIndex index;
+    std::uint32_t tag;
+  };
+
   Direction direction{};
   Buffer<std::uint32_t> parameters;
-  Buffer<std::uint32_t> source_tags;
-  Buffer<std::uint64_t> values;  ///< At first, those that the states have without any transition.
+  Buffer<SourceTag> source_tags;  ///< Only those that are not 0.
+  Buffer<std::uint64_t> values;   ///< At first, those that the states have without any transition.
 };
 
 /// Returns a nonzero tag for a source whose depth is from `min_depth` to `max_depth`. Of two sources on one

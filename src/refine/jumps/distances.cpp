@@ -26,14 +26,7 @@ class DistanceSolver {
         forest_(forest),
         parameters_(parameters),
         relaxation_(scope.context, std::move(values), scope.is_resumed) {
-    min_values_.reserve(scope.shard.chunks.size() << scope.shard.chunk_bits);
-    for (const EdgeIndex& edges : scope.indexes) {
-      for (std::uint32_t position = 0; position < edges.get_position_count(); ++position) {
-        const bool is_used = edges.get_state(position) != kNoState;
-        min_values_.push_back(
-            pack_pair(is_used ? parameters[scope.get_source(edges, position)] : kNoState, 0));
-      }
-    }
+    reset_min_values();
   }
 
   /// Collective.
@@ -52,7 +45,9 @@ class DistanceSolver {
         relaxation_.follow_forest(*target_parents);
       } else if (!shortcuts_ && (is_forced || (step >= kShortcutStep &&
                                                relaxation_.get_max_length() >= kMinShortcutLength))) {
+        min_values_ = {};  // The construction reuses their memory.
         shortcuts_.emplace(context, forest_.parents, forest_.depths, parameters_);
+        reset_min_values();
       }
     }
     saved_values.clear();
@@ -60,6 +55,17 @@ class DistanceSolver {
   }
 
  private:
+  void reset_min_values() {
+    min_values_.reserve(scope_.shard.chunks.size() << scope_.shard.chunk_bits);
+    for (const EdgeIndex& edges : scope_.indexes) {
+      for (std::uint32_t position = 0; position < edges.get_position_count(); ++position) {
+        const bool is_used = edges.get_state(position) != kNoState;
+        min_values_.push_back(
+            pack_pair(is_used ? parameters_[scope_.get_source(edges, position)] : kNoState, 0));
+      }
+    }
+  }
+
   /// Returns the parents of the states that accept any value and have a transition to their parent.
   Buffer<StateId> select_target_parents() const {
     Buffer<StateId> parents(parameters_.size(), kNoState);
@@ -166,7 +172,8 @@ Buffer<JumpRecord> solve_distances(const JumpScope& scope, const StateDepths& de
           .solve_values(equation.direction);
   Buffer<JumpRecord> records(values.size());
   for (std::size_t index = 0; index < records.size(); ++index)
-    records[index] = {equation.parameters[index], equation.source_tags[index], values[index]};
+    records[index] = {equation.parameters[index], 0, values[index]};
+  for (const auto [index, tag] : equation.source_tags) records[index].source_tag = tag;
   return records;
 }
 

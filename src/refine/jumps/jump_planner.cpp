@@ -133,6 +133,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope
                   : find_path_symbol(scope, block_sizes, kLargeBlockSize, kProbedPathLength);
   if (!symbol) return std::nullopt;
   log.flush_rounds();  // A crash must repeat the jump alone.
+  scope.shard.report_step({"jump"});
   return Jump{JumpRule::kPathHash, *symbol, compute_path_hashes(scope, block_sizes, *symbol)};
 }
 

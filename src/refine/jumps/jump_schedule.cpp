@@ -79,11 +79,12 @@ bool is_jump_due(const JumpScope& scope) {
          is_far_from_end(scope, required_gain);
 }
 
+// The last blocks of a rule set last about twice as long as the slowest eighth, hence a quarter of the price.
 bool is_early_jump_due(const JumpScope& scope) {
   const RefineContext& context = scope.context;
   return scope.shard.shape.state_count >= context.options.min_early_jump_state_count &&
          context.checkpoint.progress.round == get_first_check_round(context.checkpoint) &&
-         has_slow_blocks(scope, get_price(context.options) / 2);
+         has_slow_blocks(scope, get_price(context.options) / 4);
 }
 
 }  // namespace dfamin

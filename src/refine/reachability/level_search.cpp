@@ -39,11 +39,12 @@ enum StepCounter { kSentCount = SearchMonitor::kFirstFreeCounter, kMaxDepth };
 /// Collective. Whether almost all states have one target. Only pointer doubling visits those in parallel.
 bool is_mostly_paths(const Shard& shard, const ForwardEdges& edges) {
   constexpr StateId kMinStatesPerBranch = 1024;
+  const StateId max_branch_count = shard.shape.state_count / kMinStatesPerBranch;
   StateId branch_count = 0;
-  for (LocalIndex index{}; index < shard.local_state_count; ++index) {
+  for (LocalIndex index{}; index < shard.local_state_count && branch_count <= max_branch_count; ++index) {
     branch_count += static_cast<StateId>(edges.get_targets(index).size() > 1);
   }
-  return all_reduce_value(shard.communicator, branch_count) <= shard.shape.state_count / kMinStatesPerBranch;
+  return all_reduce_value(shard.communicator, branch_count) <= max_branch_count;
 }
 
 class LevelSearch {
@@ -116,12 +117,14 @@ class LevelSearch {
     return monitor_.get_unvisited_count() <= kMaxUnvisitedFraction * unvisited_count;
   }
 
-  /// In steps. A shortcut takes a rank about 1 µs a state. An exchange takes 2 ms, and 40 µs for each rank.
+  /// In steps. A shortcut takes a rank about 1 µs for an unvisited state, and a quarter of that for any
+  /// state. An exchange takes 2 ms, and 40 µs for each rank.
   std::uint64_t estimate_shortcut_cost() const {
-    const StateId states_per_step = 2000 + 40 * shard_.rank_count;
-    return shard_.profile.shares_memory
-               ? kSharedSearchCost
-               : kMinShortcutCost + monitor_.get_unvisited_count() / shard_.rank_count / states_per_step;
+    if (shard_.profile.shares_memory) return kSharedSearchCost;
+    const std::uint64_t work_us =
+        (monitor_.get_unvisited_count() + std::uint64_t{shard_.shape.state_count} / 4) / shard_.rank_count;
+    const std::uint64_t step_us = 2000 + 40 * shard_.rank_count;
+    return kMinShortcutCost + work_us / step_us;
   }
 
   /// Runs `step_count` steps, and then more until their rate leaves enough steps to repay a shortcut.

@@ -115,7 +115,6 @@ class Refinement {
   RoundKeys collect_keys(const RoundPlan& plan) {
     propagator_.deliver_messages(std::move(last_round_.pending), plan);
     if (jump_planner_.is_check_due()) {
-      context_.shard.report_step({"jump"});
       jump_planner_.consider_jump({partition_, fingerprints_, indexes_, propagator_.index_edges()}, log_);
     }
     fingerprints_.drain_states(
