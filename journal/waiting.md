@@ -13,6 +13,8 @@ So the time goes to differences between machines. The same three to five machine
 in most jobs. Replaying two traces with weights chosen in hindsight gives 11 and 15% less; the rest varies within a job.
 
 ## Shares by speed
+The probe has since been deleted (`stalls.md`); its last commit is 1f59b8c.
+
 | option | verdict |
 | --- | --- |
 | fewer ranks on a slow node | Helps under a quota, but not if each core is slow. |

@@ -80,12 +80,15 @@ def test_job_resumes_after_a_node_is_killed(start_cluster, deep_input, expected_
     assert cause in html.unescape(page.body.decode())
 
 
-def test_killed_coordinator_is_replaced_before_its_lease_expires(start_cluster, deep_input, expected_result):
+def test_killed_coordinators_are_replaced_within_their_leases(start_cluster, deep_input, expected_result):
     cluster = start_cluster(3)
     restart_with_setting(cluster, "failure_timeout_seconds", 3600)
-    status = start_deep_job(cluster, deep_input)
-    cluster.signal_node(choose_node(cluster, status, "coordinator"), signal.SIGKILL)
-    assert_recovers(cluster, status, expected_result)
+    for _ in range(cluster.node_count + 1):  # Some node has to depose a second coordinator.
+        status = start_deep_job(cluster, deep_input)
+        cluster.signal_node(choose_node(cluster, status, "coordinator"), signal.SIGKILL)
+        assert_recovers(cluster, status, expected_result)
+        cluster.run("delete", "deep")
+        cluster.start_nodes()
 
 
 def test_job_resumes_after_all_nodes_are_killed(start_cluster, deep_input, expected_result):

@@ -15,7 +15,19 @@ constexpr std::chrono::milliseconds kTurnDuration{300};
 constexpr std::size_t kMinNodeCountForHandover = 64;
 constexpr std::chrono::minutes kHandoverInterval{10};
 
+/// Nodes without an etcd member go first: they have less to do, and their failure does not disturb etcd.
+std::pair<bool, NodeId> get_campaign_order(const ClusterView& view, NodeId node_id) {
+  return {view.nodes.at(node_id).voter, node_id};
+}
+
 }  // namespace
+
+std::optional<NodeId> find_successor(const ClusterView& view) {
+  std::vector<NodeId> candidates = view.get_healthy_node_ids();
+  std::erase_if(candidates, [&](NodeId node_id) { return view.is_coordinator(node_id); });
+  if (candidates.empty()) return std::nullopt;
+  return std::ranges::min(candidates, {}, std::bind_front(get_campaign_order, std::cref(view)));
+}
 
 void Election::advance_election() {
   const NodeId node_id = context_.config.address.id;
@@ -56,10 +68,9 @@ void Election::request_resignation(std::chrono::milliseconds hold_off) {
     resigned_term_ = view->coordinator->fencing_token;
 }
 
-/// Nodes without an etcd member go first: they have less to do, and their failure does not disturb etcd. Each
-/// turn admits twice as many candidates as the previous one, in case many nodes have just failed.
+/// Each turn admits twice as many candidates as the previous one, in case many nodes have just failed.
 Clock::duration Election::get_campaign_delay(const ClusterView& view) const {
-  const auto get_order = [&](NodeId node_id) { return std::pair(view.nodes.at(node_id).voter, node_id); };
+  const auto get_order = std::bind_front(get_campaign_order, std::cref(view));
   const std::vector<NodeId> candidates = view.get_healthy_node_ids();
   if (Clock::now() < hold_off_deadline_.load())
     return (std::bit_width(candidates.size()) + 2) * kTurnDuration;

@@ -7,6 +7,9 @@
 
 namespace dfamin {
 
+/// Returns the node that campaigns first when the term of the coordinator ends.
+std::optional<NodeId> find_successor(const ClusterView& view);
+
 /// The coordinator is the node that created the coordinator key, which lives as long as that node's lease.
 /// Candidates take turns in a fixed order, so a vacancy costs etcd one transaction and not one per node.
 class Election {

@@ -9,7 +9,8 @@ namespace dfamin {
 /// Has no effect if the term of `coordinator` has ended.
 void end_term(EtcdClient& etcd, const Coordinator& coordinator);
 
-/// Makes `node_ids` unhealthy in all views, unless the term of the coordinator of `view` has ended.
+/// Makes `node_ids` unhealthy in all views, unless the term of the coordinator of `view` has ended. If they
+/// include that coordinator, ends its term too.
 void mark_nodes_down(EtcdClient& etcd, const ClusterView& view, std::span<const NodeId> node_ids);
 
 }  // namespace dfamin

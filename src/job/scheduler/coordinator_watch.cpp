@@ -14,6 +14,7 @@ constexpr std::size_t kWatcherCount = 3;
 constexpr auto kPingTimeout = 2s;
 constexpr int kMaxRefusalCount = 3;
 /// A firewall between two nodes also refuses connections, and must not make them depose each other for ever.
+/// So a node that has deposed a live coordinator deposes no other for this long.
 constexpr auto kHoldOffDuration = 10min;
 
 /// The watchers are spread over the node IDs, because neighbours fail together.
@@ -30,7 +31,7 @@ bool is_watcher(const ClusterView& view, NodeId node_id) {
 
 void CoordinatorWatch::check_coordinator(const ClusterView& view) {
   const Clock::time_point now = Clock::now();
-  if (!view.coordinator || now < hold_off_deadline_ || !is_watcher(view, node_.config.address.id)) return;
+  if (!view.coordinator || has_deposed_live_node(view) || !is_watcher(view, node_.config.address.id)) return;
   if (std::exchange(coordinator_, *view.coordinator) != *view.coordinator) {
     refusal_count_ = 0;
   } else if (reply_.wait_for(0s) != std::future_status::ready) {
@@ -47,8 +48,17 @@ void CoordinatorWatch::check_coordinator(const ClusterView& view) {
   reply_ = node_.transport.call_method(coordinator_.node_id, Lane::kControl, kPingMethod, {}, kPingTimeout);
   if (refusal_count_ < kMaxRefusalCount) return;
   spdlog::warn("event=coordinator_deposed node={} cause=\"it refuses connections\"", coordinator_.node_id);
-  end_term(node_.etcd, coordinator_);
-  hold_off_deadline_ = now + kHoldOffDuration;
+  deposed_nodes_[coordinator_.node_id] = {view.nodes.at(coordinator_.node_id), now + kHoldOffDuration};
+  mark_nodes_down(node_.etcd, view, {&coordinator_.node_id, 1});
+}
+
+bool CoordinatorWatch::has_deposed_live_node(const ClusterView& view) const {
+  return std::ranges::any_of(deposed_nodes_, [&](const auto& entry) {
+    const NodeInfo& node = view.nodes.at(entry.first);
+    const auto& [earlier, deadline] = entry.second;
+    return Clock::now() < deadline && node.incarnation == earlier.incarnation &&
+           node.registration_revision != earlier.registration_revision;
+  });
 }
 
 }  // namespace dfamin

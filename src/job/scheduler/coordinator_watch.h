@@ -4,7 +4,7 @@
 
 namespace dfamin {
 
-/// On a few nodes, pings the coordinator and ends its term once its connections are refused. A killed
+/// On a few nodes, pings the coordinator and marks it as down once its connections are refused. A killed
 /// coordinator then costs a fraction of a second instead of its lease, which lasts up to 20 s.
 class CoordinatorWatch {
  public:
@@ -14,12 +14,20 @@ class CoordinatorWatch {
   void check_coordinator(const ClusterView& view);
 
  private:
+  struct DeposedNode {
+    NodeInfo node;  ///< At that time.
+    Clock::time_point hold_off_deadline;
+  };
+
+  /// Whether the process of a coordinator that this node has recently deposed has registered again.
+  bool has_deposed_live_node(const ClusterView& view) const;
+
   NodeContext node_;
   Coordinator coordinator_;  ///< Whom `reply_` and `refusal_count_` concern.
   std::future<Bytes> reply_;
   Clock::time_point ping_time_;
   int refusal_count_ = 0;
-  Clock::time_point hold_off_deadline_;
+  std::map<NodeId, DeposedNode> deposed_nodes_;
 };
 
 }  // namespace dfamin

@@ -41,11 +41,10 @@ EpochMonitor::EpochMonitor(Transport& transport, const Job& job)
       poll_interval_seconds_(choose_poll_interval(job.record.plan)),
       state_(std::make_shared<State>(job, poll_interval_seconds_)) {
   double due_time = check_time_;
-  // The last participant comes first: it is the previous coordinator, if this one has adopted the epoch.
   const std::vector<Participant>& participants = job.record.plan.participants;
-  for (std::size_t index = participants.size(); index-- > 0;) {
+  for (const Participant& participant : participants) {
     due_time += poll_interval_seconds_ / static_cast<double>(participants.size());
-    state_->due_times[participants[index].node] = due_time;
+    state_->due_times[participant.node] = due_time;
   }
 }
 

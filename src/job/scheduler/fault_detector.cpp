@@ -162,8 +162,9 @@ std::optional<Fault> FaultDetector::detect_member_fault(
 }
 
 std::optional<Fault> FaultDetector::detect_silence(const ClusterView& view) const {
-  const auto has_stopped = [](NodeId /*node_id*/, const Member& member) {
-    return member.refusal_count >= kMaxRefusalCount || member.report.incarnation != member.incarnation;
+  const auto has_stopped = [&](NodeId node_id, const Member& member) {
+    return member.refusal_count >= (view.is_healthy(node_id) ? kMaxRefusalCount : 1) ||
+           member.report.incarnation != member.incarnation;
   };
   const auto has_expired = [&](NodeId node_id, const Member& member) {
     return !view.is_healthy(node_id) && get_silence(member) > kSilenceWithoutLeaseSeconds;
