@@ -10,6 +10,7 @@ namespace dfamin {
 void add_generate_command(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_info_command(CLI::App& app);
+void add_estimate_command(CLI::App& app);
 void add_convert_command(CLI::App& app);
 void add_minimize_command(CLI::App& app);
 void add_verify_command(CLI::App& app);

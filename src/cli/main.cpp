@@ -30,6 +30,7 @@ int run_command(int argc, char** argv) {
   dfamin::add_verify_command(app);
   dfamin::add_generate_command(app);
   dfamin::add_info_command(app);
+  dfamin::add_estimate_command(app);
   dfamin::add_convert_command(app);
   dfamin::add_transfer_commands(app);
   dfamin::add_wait_command(app);

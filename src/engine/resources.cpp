@@ -13,8 +13,13 @@ ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_coun
   constexpr std::uint64_t kMemoryPerPatch = 11;
   // The log, the state map, the lineage, search depths and a jump.
   constexpr std::uint64_t kStoragePerState = 56;
-  return {.memory_bytes = input_bytes + kMemoryPerState * shape.state_count + kMemoryPerPatch * patch_count,
-          .storage_bytes = input_bytes + kStoragePerState * shape.state_count};
+  // The unsorted runs of the index, and the index.
+  constexpr std::uint64_t kScratchPerPatch = 20;
+  const std::uint64_t state_bytes = kMemoryPerState * shape.state_count;
+  return {.memory_bytes = state_bytes + patch_count,
+          .storage_bytes = input_bytes + kStoragePerState * shape.state_count,
+          .in_memory_bytes = state_bytes + input_bytes + kMemoryPerPatch * patch_count,
+          .scratch_bytes = input_bytes + kScratchPerPatch * patch_count};
 }
 
 std::uint64_t estimate_search_memory(const Shape& shape) {

@@ -8,8 +8,10 @@ namespace dfamin {
 
 /// For all ranks together, before erasure coding.
 struct ResourceEstimate {
-  std::uint64_t memory_bytes = 0;
-  std::uint64_t storage_bytes = 0;  ///< In addition to the input.
+  std::uint64_t memory_bytes = 0;     ///< The least, with the rows and the index in scratch files.
+  std::uint64_t storage_bytes = 0;    ///< In addition to the input.
+  std::uint64_t in_memory_bytes = 0;  ///< The memory with which it needs no scratch files.
+  std::uint64_t scratch_bytes = 0;    ///< The most that those files take.
 };
 
 /// `patch_count` is the total over the input's PackedRows, and `input_bytes` the size of its segments.

@@ -4,6 +4,7 @@ import random
 import re
 import resource
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -25,6 +26,14 @@ def start_small_cluster(tmp_path):
     yield start
     clusters[0].stop_nodes()
     shutil.rmtree(clusters[0].directory)
+
+
+def restart_with_limit(cluster, node_ids, limit_mib):
+    cluster.stop_nodes()
+    for node_id in node_ids:
+        path = cluster.directory / f"node-{node_id}/node.toml"
+        path.write_text(re.sub(r"limit_mib = \d+", f"limit_mib = {limit_mib}", path.read_text()))
+    cluster.start_nodes()
 
 
 def read_process_bytes(process_id, field):
@@ -60,10 +69,7 @@ def test_small_nodes_stay_within_their_limit_and_number_blocks_alike(start_small
 
 def test_smaller_node_gets_a_smaller_share(start_small_cluster, tmp_path):
     cluster = start_small_cluster(3, 320)
-    cluster.stop_nodes()
-    config_file = cluster.directory / "node-2/node.toml"
-    config_file.write_text(config_file.read_text().replace("limit_mib = 320", "limit_mib = 128"))
-    cluster.start_nodes()
+    restart_with_limit(cluster, [2], 128)
     path = tmp_path / "input.dfa"
     expected = cluster.run_json("generate", "ids", "--states", 1_000_000, "-o", path)
     status = cluster.run_json("submit", "unequal", path, "--wait")
@@ -85,6 +91,44 @@ def test_job_that_clearly_cannot_fit_is_refused_at_its_first_part(start_small_cl
     cluster.run("generate", "random", "--states", 100_000_000, "--part", "0/100000", "-o", tmp_path / "0.dfa")
     assert "does not fit" in cluster.run("upload", "huge", tmp_path / "0.dfa", exit_code=1).stderr
     assert cluster.run_json("jobs") == []
+
+
+def test_estimate_names_the_least_limit_that_accepts_the_job(start_small_cluster, dfamin, tmp_path):
+    parts = [tmp_path / f"{index}.dfa" for index in range(2)]
+    for index, path in enumerate(parts):
+        expected = dfamin.run_json("generate", "ids", "--states", 10**6, "--part", f"{index}/2", "-o", path)
+    options = ("--nodes", 3, "--memory-mib")
+    limit_mib = dfamin.run_json("estimate", *parts, *options, 1)["memory_bytes_per_node"] // MEBIBYTE
+    assert dfamin.run_json("estimate", *parts, *options, limit_mib)["min_node_count"] <= 3
+    assert dfamin.run_json("estimate", *parts, *options, limit_mib - 1)["min_node_count"] > 3
+    sample = dfamin.run_json("estimate", parts[1], *options, 1)
+    assert sample["memory_bytes_per_node"] == pytest.approx(limit_mib * MEBIBYTE, rel=0.1)
+    assert sample["min_node_count"] is None
+
+    cluster = start_small_cluster(3, limit_mib - 1)
+    assert "does not fit" in cluster.run("submit", "tight", *parts, exit_code=1).stderr
+    restart_with_limit(cluster, range(3), limit_mib)
+    status = cluster.run_json("submit", "tight", *parts, "--wait")
+    assert status["minimal_state_count"] == expected["minimal_state_count"]
+
+
+def test_uploads_do_not_fail_a_job_that_barely_fits(start_small_cluster, dfamin, tmp_path):
+    path, other_path = tmp_path / "input.dfa", tmp_path / "other.dfa"
+    expected = dfamin.run_json("generate", "ids", "--states", 10**6, "-o", path)
+    dfamin.run("generate", "random", "--states", 100_000, "-o", other_path)
+    estimate = dfamin.run_json("estimate", path, "--nodes", 2, "--memory-mib", 1)
+    cluster = start_small_cluster(2, estimate["memory_bytes_per_node"] // MEBIBYTE)
+    cluster.run("upload", "tight", path)
+    with ThreadPoolExecutor() as executor:
+        job = executor.submit(cluster.run_json, "submit", "tight", "--wait")
+
+        def repeat_upload(name):
+            while not job.done():
+                cluster.run("upload", name, other_path, "--threads", 1)
+                cluster.run("delete", name)
+
+        list(executor.map(repeat_upload, ["first", "second", "third"]))
+    assert job.result()["minimal_state_count"] == expected["minimal_state_count"]
 
 
 def test_node_runs_further_jobs_after_its_address_space_ran_out(start_small_cluster, small_input, tmp_path):

@@ -45,7 +45,7 @@ std::string describe_misfit(const ResourceEstimate& estimate, std::uint64_t memo
                             std::size_t node_count) {
   return fmt::format("it needs {} of memory and {} of disk; the cluster has {} of memory on {} nodes",
                      format_bytes(estimate.memory_bytes),
-                     format_bytes(get_coded_size(estimate.storage_bytes)), format_bytes(memory_bytes),
+                     format_bytes(get_required_disk(estimate, memory_bytes)), format_bytes(memory_bytes),
                      node_count);
 }
 
@@ -99,6 +99,11 @@ std::uint64_t get_coded_size(std::uint64_t stored_bytes) {
   return stored_bytes * kDiskBytesPerStoredPercent / 100;
 }
 
+std::uint64_t get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes) {
+  return get_coded_size(estimate.storage_bytes) +
+         (memory_bytes < estimate.in_memory_bytes ? estimate.scratch_bytes : 0);
+}
+
 std::vector<NodeId> list_member_ids(const ClusterView& view) {
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, node] : view.nodes) {
@@ -113,7 +118,7 @@ void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
   const std::vector<NodeId> healthy_ids = view.get_healthy_node_ids();
   const std::uint64_t admissible_bytes = get_admissible_memory(view, member_ids);
   const std::uint64_t memory_bytes = std::min(admissible_bytes, get_usable_memory(view, healthy_ids));
-  const std::uint64_t disk_bytes = get_coded_size(estimate.storage_bytes);
+  const std::uint64_t disk_bytes = get_required_disk(estimate, admissible_bytes);
   if (estimate.memory_bytes <= memory_bytes && disk_bytes <= free_disk_bytes) return;
   const std::string message =
       fmt::format("job does not fit: {}, with slack for failures, and {} of free disk",

@@ -43,6 +43,9 @@ std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const Nod
 /// Returns the disk space that `stored_bytes` of segments may take on all nodes together.
 std::uint64_t get_coded_size(std::uint64_t stored_bytes);
 
+/// Returns the free disk space that a job needs on nodes with `memory_bytes`, once its input is stored.
+std::uint64_t get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes);
+
 /// Returns the nodes that are not removed, healthy or not.
 std::vector<NodeId> list_member_ids(const ClusterView& view);
 

@@ -38,7 +38,8 @@ int get_control_load(const ClusterView& view, NodeId node_id) {
 std::uint64_t get_ample_memory(const JobRecord& record) {
   const JobSpecification& job = record.specification;
   // With the headroom of an automatic count, the survivors of a fault can take over the lost shards.
-  const std::uint64_t automatic_bytes = std::max(job.memory_bytes / 2 * 3, estimate_search_memory(job.shape));
+  const std::uint64_t automatic_bytes =
+      std::max(std::max(job.memory_bytes, job.in_memory_bytes) / 2 * 3, estimate_search_memory(job.shape));
   return std::max({record.get_required_memory(), job.requested_worker_count == 0 ? automatic_bytes : 0,
                    kShortageFactor * record.memory.exhausted_bytes});
 }
@@ -60,7 +61,8 @@ std::vector<NodeId> choose_workers(const JobRecord& record, const ClusterView& v
 }
 
 EpochPlan assign_shards(const JobRecord& record, const ClusterView& view, std::vector<NodeId> workers) {
-  const MemoryLayout layout = choose_layout(view, workers, get_ample_memory(record));
+  const MemoryLayout layout =
+      choose_layout(view, workers, std::max(get_ample_memory(record), record.specification.in_memory_bytes));
   std::erase_if(workers, [&](NodeId node_id) { return layout.get_share(view.nodes.at(node_id)) == 0; });
   const std::uint64_t rank_limit =
       std::min<std::uint64_t>(kMaxRankCount - workers.size(),

@@ -56,6 +56,7 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, JobId 
       estimate_resources(specification.shape, patch_count, specification.input_bytes);
   require_capacity(estimate, *view, estimate_free_disk_bytes(poller, *view));
   specification.memory_bytes = estimate.memory_bytes;
+  specification.in_memory_bytes = estimate.in_memory_bytes;
   specification.initial_checkpoint = write_input_manifest(*store, input);
   return specification;
 }

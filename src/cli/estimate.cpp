@@ -1,0 +1,72 @@
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "automaton/input_segment.h"
+#include "cli/local_commands.h"
+#include "job/scheduler/sizing.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::uint64_t kMaxMemoryMib = 1 << 26;
+
+struct EstimateOptions : InputOptions {
+  std::size_t node_count = 0;
+  std::uint64_t memory_mib = 0;
+};
+
+void run_estimate(const EstimateOptions& options) {
+  const Input input = open_input(options.inputs, options.text);
+  const Shape shape = input.parts[0].shape;
+  std::uint64_t row_count = 0;
+  std::uint64_t patch_count = 0;
+  std::uint64_t input_bytes = 0;
+  for (const Part& part : input.parts) {
+    read_input_segments(part, {options.thread_count}, /*compress=*/true, [&](const InputSegment& segment) {
+      row_count += segment.summary.range.row_count;
+      patch_count += segment.summary.patch_count;
+      input_bytes += segment.content.size();
+    });
+  }
+  if (row_count == 0) throw InvalidInputError("the parts have 0 rows, expected a sample of at least 1");
+  const auto extrapolate_count = [&](std::uint64_t count) {
+    return static_cast<std::uint64_t>(static_cast<double>(count) *
+                                      (shape.state_count / static_cast<double>(row_count)));
+  };
+  input_bytes = extrapolate_count(input_bytes);
+  const ClusterSizing sizing =
+      size_cluster(estimate_resources(shape, extrapolate_count(patch_count), input_bytes), input_bytes,
+                   options.node_count, options.memory_mib << 20);
+  const auto encode_count = [](std::optional<std::size_t> count) {
+    return count ? nlohmann::ordered_json(*count) : nlohmann::ordered_json();
+  };
+  nlohmann::ordered_json report = describe_input(input);
+  report.update({{"sampled_state_count", row_count},
+                 {"input_bytes", input_bytes},
+                 {"memory_bytes_per_node", sizing.memory_bytes_per_node},
+                 {"in_memory_bytes_per_node", sizing.in_memory_bytes_per_node},
+                 {"disk_bytes_per_node", sizing.disk_bytes_per_node},
+                 {"min_node_count", encode_count(sizing.min_node_count)},
+                 {"in_memory_node_count", encode_count(sizing.in_memory_node_count)}});
+  print_report(report, options.is_json);
+}
+
+}  // namespace
+
+void add_estimate_command(CLI::App& app) {
+  const auto options = std::make_shared<EstimateOptions>();
+  CLI::App* command =
+      app.add_subcommand("estimate", "From some parts of an automaton, estimate the cluster that it needs");
+  add_input_options(*command, *options, "PART");
+  command->add_option("--nodes", options->node_count, "Nodes of the cluster")
+      ->type_name("N")
+      ->required()
+      ->check(CLI::Range(std::size_t{1}, kMaxSizedNodeCount));
+  command->add_option("--memory-mib", options->memory_mib, "Memory limit of each node")
+      ->type_name("M")
+      ->required()
+      ->check(CLI::Range(std::uint64_t{1}, kMaxMemoryMib));
+  command->callback([options] { run_estimate(*options); });
+}
+
+}  // namespace dfamin

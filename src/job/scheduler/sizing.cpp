@@ -1,0 +1,62 @@
+#include "job/scheduler/sizing.h"
+
+#include <numeric>
+
+#include "cluster/membership/voter_selection.h"
+#include "job/scheduler/capacity.h"
+
+namespace dfamin {
+namespace {
+
+/// Holds any job on one node.
+constexpr std::uint64_t kMaxLimitMib = std::uint64_t{1} << 32;
+
+/// Returns the least value from 1 to `max_value` for which the monotonic `suffices` holds.
+std::optional<std::uint64_t> find_least_value(std::uint64_t max_value, const auto& suffices) {
+  std::uint64_t low = 0;
+  std::uint64_t high = 1;
+  while (!suffices(high)) {
+    if (high == max_value) return std::nullopt;
+    low = std::exchange(high, std::min(2 * high, max_value));
+  }
+  while (high - low > 1) {
+    const std::uint64_t middle = std::midpoint(low, high);
+    (suffices(middle) ? high : low) = middle;
+  }
+  return high;
+}
+
+/// Assumes two threads a node, with which the voters and the coordinator of a large cluster give up the most.
+std::uint64_t get_cluster_memory(std::size_t node_count, std::uint64_t memory_limit_bytes) {
+  ClusterView view{.coordinator = Coordinator{.node_id = kMaxVoterCount}};
+  for (NodeId node_id = 0; node_id < node_count; ++node_id) {
+    view.nodes[node_id] = {
+        .thread_count = 2, .memory_limit_bytes = memory_limit_bytes, .voter = node_id < kMaxVoterCount};
+  }
+  return get_admissible_memory(view, list_member_ids(view));
+}
+
+}  // namespace
+
+ClusterSizing size_cluster(const ResourceEstimate& estimate, std::uint64_t input_bytes,
+                           std::size_t node_count, std::uint64_t memory_limit_bytes) {
+  const auto find_limit = [&](std::uint64_t bytes) {
+    const auto suffices = [&](std::uint64_t limit_mib) {
+      return get_cluster_memory(node_count, limit_mib << 20) >= bytes;
+    };
+    return find_least_value(kMaxLimitMib, suffices).value_or(kMaxLimitMib) << 20;
+  };
+  const auto find_node_count = [&](std::uint64_t bytes) {
+    return find_least_value(kMaxSizedNodeCount, [&](std::size_t count) {
+      return get_cluster_memory(count, memory_limit_bytes) >= bytes;
+    });
+  };
+  const std::uint64_t disk_bytes =
+      get_coded_size(input_bytes) +
+      get_required_disk(estimate, get_cluster_memory(node_count, memory_limit_bytes));
+  return {find_limit(estimate.memory_bytes), find_limit(estimate.in_memory_bytes),
+          (disk_bytes + node_count - 1) / node_count, find_node_count(estimate.memory_bytes),
+          find_node_count(estimate.in_memory_bytes)};
+}
+
+}  // namespace dfamin

@@ -1,0 +1,25 @@
+// The inverse of admission: the smallest cluster of equal nodes that accepts a job.
+#pragma once
+
+#include <optional>
+
+#include "engine/resources.h"
+
+namespace dfamin {
+
+inline constexpr std::size_t kMaxSizedNodeCount = 100'000;
+
+struct ClusterSizing {
+  // For the given node count.
+  std::uint64_t memory_bytes_per_node = 0;     ///< The least memory limit that accepts the job.
+  std::uint64_t in_memory_bytes_per_node = 0;  ///< The least with which it needs no scratch files.
+  std::uint64_t disk_bytes_per_node = 0;       ///< With the given memory limit, the input included.
+  // For the given memory limit. Empty if kMaxSizedNodeCount are too few.
+  std::optional<std::size_t> min_node_count;
+  std::optional<std::size_t> in_memory_node_count;
+};
+
+ClusterSizing size_cluster(const ResourceEstimate& estimate, std::uint64_t input_bytes,
+                           std::size_t node_count, std::uint64_t memory_limit_bytes);
+
+}  // namespace dfamin
