@@ -9,7 +9,7 @@ namespace dfamin {
 
 /// What the rounds need beside the input rows and the edge index: the partition, the fingerprints, the
 /// subscriptions, the keys of a wide round and a batch of messages.
-inline constexpr std::uint64_t kRoundBytesPerState = 80;
+inline constexpr std::uint64_t kRoundBytesPerState = 96;
 
 /// What one rank may use. It may differ between ranks, so it only decides whether data is in memory or in a
 /// scratch file: never a block number, nor the sequence of collective operations.

@@ -23,6 +23,17 @@ std::uint64_t hash_piece(const Piece& piece) {
   return XXH3_64bits_withSeed(piece.encoded.bytes.data(), piece.encoded.bytes.size(), piece.first_state);
 }
 
+std::vector<std::vector<PieceLocation>> locate_in_datasets(const Shard& shard,
+                                                           std::span<const Dataset* const> datasets) {
+  const auto get_rank = [&](std::size_t /*dataset*/, StateId state) {
+    // The last owner rejects a piece beyond the last state, after the collective operations.
+    return shard.placement.locate_state(std::min(state, shard.shape.state_count - 1)).rank;
+  };
+  std::vector<std::vector<PieceLocation>> lists = distribute_pieces(shard, datasets, get_rank);
+  for (const std::vector<PieceLocation>& pieces : lists) require_chunk_coverage(shard, pieces);
+  return lists;
+}
+
 }  // namespace
 
 LoadedPiece::LoadedPiece(Piece piece) : Piece(std::move(piece)), hash(hash_piece(*this)) {}
@@ -80,13 +91,7 @@ void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> p
 }
 
 std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset) {
-  const auto get_rank = [&](std::size_t /*dataset*/, StateId state) {
-    // The last owner rejects a piece beyond the last state, after the collective operations.
-    return shard.placement.locate_state(std::min(state, shard.shape.state_count - 1)).rank;
-  };
-  std::vector<PieceLocation> pieces = std::move(distribute_pieces(shard, std::array{&dataset}, get_rank)[0]);
-  require_chunk_coverage(shard, pieces);
-  return pieces;
+  return std::move(locate_in_datasets(shard, std::array{&dataset})[0]);
 }
 
 std::vector<SharedBytes> read_pieces(SegmentStore& store, std::span<const PieceLocation> pieces) {
@@ -110,14 +115,22 @@ Bytes decode_column_piece(const PieceLocation& piece, ByteSpan encoded, std::siz
   return records;
 }
 
-Bytes read_column_bytes(const Shard& shard, const Dataset& dataset, std::size_t record_size) {
-  const std::vector<PieceLocation> pieces = locate_owned_pieces(shard, dataset);
-  const std::vector<SharedBytes> encoded = read_pieces(shard.store, pieces);
-  Bytes column;
-  column.reserve(shard.local_state_count * record_size);
-  for (std::size_t index = 0; index < pieces.size(); ++index)
-    column.append(decode_column_piece(pieces[index], encoded[index].bytes, record_size));
-  return column;
+std::vector<Bytes> read_columns(const Shard& shard, std::span<const Dataset* const> datasets,
+                                std::size_t record_size) {
+  const std::vector<std::vector<PieceLocation>> lists = locate_in_datasets(shard, datasets);
+  std::vector<PieceLocation> all_pieces;
+  for (const std::vector<PieceLocation>& pieces : lists)
+    all_pieces.insert(all_pieces.end(), pieces.begin(), pieces.end());
+  std::vector<SharedBytes> contents = read_pieces(shard.store, all_pieces);
+  auto content = contents.begin();
+  std::vector<Bytes> columns;
+  for (const std::vector<PieceLocation>& pieces : lists) {
+    Bytes& column = columns.emplace_back();
+    column.reserve(shard.local_state_count * record_size);
+    for (const PieceLocation& piece : pieces)
+      column.append(decode_column_piece(piece, std::exchange(*content++, {}).bytes, record_size));
+  }
+  return columns;
 }
 
 void append_column(const Shard& shard, ByteSpan records, std::size_t record_size, DatasetWriter& writer) {

@@ -54,14 +54,18 @@ void append_column(const Shard& shard, ByteSpan records, std::size_t record_size
 /// Returns the records of a `piece` of a column. Throws CorruptDataError. Not collective.
 Bytes decode_column_piece(const PieceLocation& piece, ByteSpan encoded, std::size_t record_size);
 
-Bytes read_column_bytes(const Shard& shard, const Dataset& dataset, std::size_t record_size);
+/// read_column for several `datasets`, at the latency of one.
+std::vector<Bytes> read_columns(const Shard& shard, std::span<const Dataset* const> datasets,
+                                std::size_t record_size);
+
 Dataset write_column_bytes(const Shard& shard, ByteSpan records, std::size_t record_size,
                            Retention retention);
 
 /// Returns the records of this rank's states, by LocalIndex. Throws CorruptDataError.
 template <Serializable Record>
 Buffer<Record> read_column(const Shard& shard, const Dataset& dataset) {
-  return read_column_bytes(shard, dataset, sizeof(Record)).template reinterpret_as<Record>();
+  return std::move(read_columns(shard, std::array{&dataset}, sizeof(Record))[0])
+      .template reinterpret_as<Record>();
 }
 
 /// Durably stores one record per input state. `records` is indexed by LocalIndex.

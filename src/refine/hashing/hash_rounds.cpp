@@ -49,29 +49,28 @@ class HashRounds {
 
   IndexedBuffer<LocalIndex, std::uint64_t> run_passes() {
     context_.report_phase(Phase::kRounds);
-    const std::uint32_t saved_count = traces_.pass_count;
-    const std::span<const TraceWord> words(words_.data(), hashes_.size());
-    std::uint32_t pass = 0;
-    for (bool has_next = true; has_next; ++pass) {
-      if (pass < saved_count) {
-        restore_pass(pass);
-      } else {
-        compute_pass(pass);
-        start_write(words);
-      }
-      has_next = pass + 1 < saved_count || is_next_pass_profitable(pass, words);
-      std::ranges::transform(hashes_, words, hashes_.begin(), extend_trace_hash);
+    restore_passes();
+    for (std::uint32_t pass = traces_.pass_count; pass == 0 || finish_pass(pass - 1); ++pass) {
+      compute_pass(pass);
+      start_write();
     }
     commit_pass();
     return std::move(hashes_);
   }
 
  private:
-  /// The first pass starts from a single block, of which no sample can be taken.
-  bool is_next_pass_profitable(std::uint32_t pass, std::span<const TraceWord> words) const {
-    return pass + 1 < kMaxHashPassCount &&
-           (pass == 0 || estimate_pass_gain(shard_, subscriptions_, hashes_, words) >=
-                             kMinGainPerState * shard_.shape.state_count);
+  std::span<const TraceWord> get_words() const { return {words_.data(), hashes_.size()}; }
+
+  void extend_hashes() { std::ranges::transform(hashes_, words_, hashes_.begin(), extend_trace_hash); }
+
+  /// Returns whether another pass is profitable.
+  bool finish_pass(std::uint32_t pass) {
+    // The first pass starts from a single block, of which no sample can be taken.
+    const bool has_next = pass + 1 < kMaxHashPassCount &&
+                          (pass == 0 || estimate_pass_gain(shard_, subscriptions_, hashes_, get_words()) >=
+                                            kMinGainPerState * shard_.shape.state_count);
+    extend_hashes();
+    return has_next;
   }
 
   void compute_pass(std::uint32_t pass) {
@@ -107,18 +106,29 @@ class HashRounds {
     }
   }
 
-  void restore_pass(std::uint32_t pass) {
-    std::ranges::copy(read_column<TraceWord>(shard_, traces_.passes[pass]), words_.begin());
-    for (LocalIndex index{}; index < histories_.size(); ++index) {
-      for (std::uint32_t round = 0; round < kHashRoundsPerPass; ++round)
-        histories_[index] = extend_history(histories_[index], get_digit(words_[index], round));
+  /// Reads all saved passes at once. The last of them still needs finish_pass.
+  void restore_passes() {
+    if (traces_.pass_count == 0) return;
+    std::vector<const Dataset*> datasets;
+    for (const Dataset& dataset : std::span(traces_.passes).first(traces_.pass_count))
+      datasets.push_back(&dataset);
+    std::vector<Bytes> columns = read_columns(shard_, datasets, sizeof(TraceWord));
+    for (std::uint32_t pass = 0; pass < columns.size(); ++pass) {
+      if (pass > 0) extend_hashes();
+      std::ranges::copy(std::move(columns[pass]).reinterpret_as<TraceWord>(), words_.begin());
+      for (std::uint32_t round = 0; round < kHashRoundsPerPass; ++round) {
+        std::ranges::transform(histories_, words_, histories_.begin(),
+                               [round](std::uint32_t history, TraceWord word) {
+                                 return extend_history(history, get_digit(word, round));
+                               });
+      }
     }
   }
 
   /// Handing the segments to remote storage takes as long as several rounds.
-  void start_write(std::span<const TraceWord> words) {
+  void start_write() {
     pending_write_ = std::async(shard_.store.is_remote() ? std::launch::async : std::launch::deferred,
-                                [this, records = Bytes(std::as_bytes(words))] {
+                                [this, records = Bytes(std::as_bytes(get_words()))] {
                                   append_column(shard_, records, sizeof(TraceWord), writer_);
                                 });
   }
