@@ -10,7 +10,7 @@
 namespace dfamin {
 namespace {
 
-constexpr FormatVersion kSegmentFormat{"segment", 2};
+constexpr FormatVersion kSegmentFormat{"segment", 3, /*oldest_readable=*/2};
 constexpr std::size_t kFullSegmentBytes = 4 << 20;
 constexpr std::size_t kReadBatchBytes = 16 << 20;
 
@@ -112,7 +112,7 @@ bool SegmentBuilder::is_full() const {
 }
 
 Bytes SegmentBuilder::take_segment() {
-  const DirectoryHeader header{kSegmentFormat.current, static_cast<std::uint32_t>(extent_.piece_count)};
+  const DirectoryHeader header{kSegmentFormat.current, extent_.piece_count};
   Bytes segment;
   segment.reserve(get_directory_size(header.piece_count) + payload_.size());
   segment.append(std::as_bytes(std::span(&header, 1)));

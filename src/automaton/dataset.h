@@ -23,7 +23,8 @@ struct DatasetSegment {
   SegmentRef segment;
   StateId first_state = 0;  ///< Of the first piece.
   StateId end_state = 0;    ///< One past the last state of the last piece.
-  std::uint64_t piece_count = 0;
+  std::uint32_t piece_count = 0;
+  std::uint32_t permuted_piece_count = 0;  ///< Of an uploaded input. See row_set.h.
 };
 
 using Dataset = std::vector<DatasetSegment>;
@@ -34,7 +35,8 @@ struct PieceLocation {
   SegmentRange range;
 };
 
-/// An automaton in a SegmentStore. Its pieces are encoded by encode_rows.
+/// An automaton in a SegmentStore. Its pieces are encoded by encode_rows. Those of the user's input and of
+/// the final output may be permuted instead (row_set.h).
 struct StoredAutomaton {
   Shape shape;
   Dataset rows;

@@ -39,6 +39,24 @@ namespace dfamin {
 
 HWY_EXPORT(checksum_columns);
 
+namespace {
+
+/// Adds up `sum_table(first_state, symbol_count, rows)` over the runs of consecutive `states`.
+std::uint64_t sum_runs(std::span<const StateId> states, std::span<const std::uint32_t> table,
+                       std::uint64_t (*sum_table)(StateId, std::uint32_t, std::span<const std::uint32_t>)) {
+  if (states.empty()) return 0;
+  const std::size_t row_words = table.size() / states.size();
+  std::uint64_t sum = 0;
+  for (std::size_t first = 0, end = 1; first < states.size(); first = end++) {
+    while (end < states.size() && states[end] == states[end - 1] + 1) ++end;
+    sum +=
+        sum_table(states[first], row_words - 1, table.subspan(first * row_words, (end - first) * row_words));
+  }
+  return sum;
+}
+
+}  // namespace
+
 constexpr std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumWeights = [] {
   std::array<std::uint32_t, 1 + kMaxSymbolCount> weights{};
   for (std::size_t index = 0; index < weights.size(); ++index) weights[index] = mix_bits(~index) | 1;
@@ -82,6 +100,14 @@ std::uint64_t checksum_rows(StateId first_state, const DenseRows& rows) {
   const auto weights = std::span(kChecksumWeights).subspan(1, rows.symbol_count);
   return checksum_table(first_state, 0, rows.labels) +
          HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, rows.targets, weights);
+}
+
+std::uint64_t digest_table(std::span<const StateId> states, std::span<const std::uint32_t> table) {
+  return sum_runs(states, table, digest_table);
+}
+
+std::uint64_t checksum_table(std::span<const StateId> states, std::span<const std::uint32_t> table) {
+  return sum_runs(states, table, checksum_table);
 }
 
 std::uint64_t digest_state_map(StateId first_state, std::span<const StateId> output_states) {

@@ -28,6 +28,10 @@ std::uint64_t digest_table(StateId first_state, std::uint32_t symbol_count,
 std::uint64_t checksum_table(StateId first_state, std::uint32_t symbol_count,
                              std::span<const std::uint32_t> table);
 
+/// The same for a `table` with one row for each of any `states`.
+std::uint64_t digest_table(std::span<const StateId> states, std::span<const std::uint32_t> table);
+std::uint64_t checksum_table(std::span<const StateId> states, std::span<const std::uint32_t> table);
+
 /// Odd pseudo-random numbers: one for the label, then one per symbol.
 extern const std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumWeights;
 

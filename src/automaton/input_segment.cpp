@@ -5,13 +5,16 @@
 #include <variant>
 
 #include "automaton/digest.h"
+#include "automaton/piece_sorter.h"
 #include "automaton/row_codec.h"
+#include "automaton/row_set.h"
 #include "base/ordered_pipeline.h"
 
 namespace dfamin {
 namespace {
 
-void add_to_summary(SegmentSummary& summary, const InputPiece& piece) {
+void add_to_summary(SegmentSummary& summary, const InputPiece& piece, ByteSpan encoded) {
+  if (is_permuted_piece(encoded)) ++summary.permuted_piece_count;
   if (summary.piece_count++ == 0) summary.range.first_state = piece.range.first_state;
   summary.range.row_count += piece.range.row_count;
   summary.patch_count += piece.patch_count;
@@ -35,20 +38,15 @@ StoredInput store_part(SegmentStore& store, const Part& part, const ReadOptions&
 
 }  // namespace
 
-void read_input_segments(const Part& part, const ReadOptions& options, bool compress,
+void read_input_segments(const Part& part, const ReadOptions& options,
                          const std::function<void(InputSegment)>& consume) {
   SegmentBuilder builder;
   SegmentSummary summary;
   const auto flush_segment = [&] { consume({std::exchange(summary, {}), builder.take_segment()}); };
-  const auto encode_piece = [compress](const DenseRows& rows, PackedRows& packed, InputPiece& piece) {
-    pack_rows(rows, packed, compress);
-    piece.patch_count = packed.patch_targets.size();
-    piece.encoded = encode_rows(packed, compress);
-  };
-  read_part(part, options, encode_piece, [&](const InputPiece& piece) {
+  read_compressed_pieces(part, options, [&](const InputPiece& piece) {
     if (builder.is_full()) flush_segment();
     builder.add_piece(piece.range.first_state, piece.range.row_count, piece.encoded);
-    add_to_summary(summary, piece);
+    add_to_summary(summary, piece, piece.encoded);
   });
   if (summary.piece_count > 0) flush_segment();
 }
@@ -77,7 +75,7 @@ ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const 
   const RowHasher hasher(key, shape.symbol_count);
   ValidSegment valid;
   SegmentSummary& summary = valid.summary;
-  PackedRows packed;
+  RowSetCodec codec(shape);
   Buffer<std::uint32_t> table;
   for (const Piece& piece : parse_segment({.bytes = content})) {
     const auto require = [&](bool condition, std::string_view reason) {
@@ -86,18 +84,19 @@ ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const 
     const StateRange range{piece.first_state, piece.row_count};
     require(summary.piece_count == 0 || range.first_state == summary.range.get_end_state(), "follows a gap");
     require(range.get_end_state() <= shape.state_count, "ends after state_count");
-    require(range.first_state >> chunk_bits == (range.get_end_state() - 1) >> chunk_bits,
+    require(is_permuted_piece(piece.encoded.bytes) ||
+                range.first_state >> chunk_bits == (range.get_end_state() - 1) >> chunk_bits,
             "crosses a chunk boundary");
-    decode_rows(piece.encoded.bytes, shape.symbol_count, packed);
-    require(packed.get_row_count() == range.row_count, "has another row count than its directory entry");
-    require(std::ranges::max(packed.patch_targets) < shape.state_count,
-            "has a target that is not less than state_count");
-    unpack_table(packed, table);
-    valid.digest += digest_table(range.first_state, shape.symbol_count, table);
-    valid.hash += hasher.hash_table(range.first_state, table);
-    add_to_summary(summary, {.range = range,
-                             .checksum = checksum_table(range.first_state, shape.symbol_count, table),
-                             .patch_count = packed.patch_targets.size()});
+    const auto& [states, rows] = codec.decode_piece(piece);
+    valid.min_state = std::min({valid.min_state, range.first_state, std::ranges::min(states)});
+    valid.max_state = std::max({valid.max_state, range.get_end_state() - 1, std::ranges::max(states)});
+    unpack_table(rows, table);
+    valid.digest += digest_table(states, table);
+    valid.hash += hasher.hash_table(states, table);
+    add_to_summary(
+        summary,
+        {.range = range, .checksum = checksum_table(states, table), .patch_count = rows.patch_targets.size()},
+        piece.encoded.bytes);
   }
   if (summary.piece_count == 0) throw CorruptDataError("segment has no piece");
   return valid;

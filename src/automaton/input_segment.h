@@ -12,7 +12,8 @@ namespace dfamin {
 /// Describes a segment whose pieces cover `range` without gaps.
 struct SegmentSummary {
   StateRange range;
-  std::uint64_t piece_count = 0;
+  std::uint32_t piece_count = 0;
+  std::uint32_t permuted_piece_count = 0;
   std::uint64_t patch_count = 0;
   std::uint64_t checksum = 0;  ///< The transition checksum.
 
@@ -25,9 +26,9 @@ struct InputSegment {
 };
 
 /// Validates `part`, and passes its segments to `consume` in state order, on the calling thread. Within one
-/// release, their bytes depend only on the part's header and rows and on `compress` (see encode_rows).
+/// release, their bytes depend only on the part's header and rows and on `options.sort_memory_bytes`.
 /// Throws InvalidInputError, possibly after the last segment: a part is valid only if this function returns.
-void read_input_segments(const Part& part, const ReadOptions& options, bool compress,
+void read_input_segments(const Part& part, const ReadOptions& options,
                          const std::function<void(InputSegment)>& consume);
 
 struct StoredInput {
@@ -42,6 +43,9 @@ struct ValidSegment {
   SegmentSummary summary;    ///< For comparison with that of the sender.
   std::uint64_t digest = 0;  ///< digest_rows.
   RowHash hash;
+  /// Of the positions and the states of the rows. The states of permuted pieces may be outside of the range.
+  StateId min_state = kNoState;
+  StateId max_state = 0;
 };
 
 /// Decodes an untrusted segment. Throws CorruptDataError unless it is a valid input segment, targets

@@ -12,6 +12,8 @@ struct ReadOptions {
   /// The records of an edge list that is not sorted by source are partitioned in about this much memory, and
   /// beyond that in a file in $TMPDIR.
   std::size_t partition_memory_bytes = std::size_t{512} << 20;
+  /// read_compressed_pieces sorts rows in about this much memory.
+  std::size_t sort_memory_bytes = std::size_t{768} << 20;
 };
 
 /// The rows that a part has in one chunk.
@@ -23,6 +25,7 @@ struct InputPiece {
   std::uint64_t digest = 0;
   std::uint64_t patch_count = 0;
   Bytes encoded;
+  DenseRows rows;
 };
 
 /// Called concurrently, with validated `rows`. `scratch` belongs to the calling thread.

@@ -14,8 +14,6 @@
 namespace dfamin {
 namespace {
 
-enum class Form : std::uint8_t { kPlain = 1, kCompressed = 2 };
-
 [[noreturn]] void reject_rows(std::string_view reason) {
   throw CorruptDataError(fmt::format("encoded rows are invalid: {}", reason));
 }
@@ -166,11 +164,11 @@ void read_into(ByteReader& reader, Buffer<T>& values) {
   if (count > 0) std::memcpy(values.data(), reader.read_bytes(count * sizeof(T)).data(), count * sizeof(T));
 }
 
-Form read_heads(ByteReader& reader, std::uint32_t symbol_count, PackedRows& packed) {
-  const auto form = reader.read_value<Form>();
-  require(form == Form::kPlain || form == Form::kCompressed, "the form is unknown");
+PieceForm read_heads(ByteReader& reader, std::uint32_t symbol_count, PackedRows& packed) {
+  const auto form = reader.read_value<PieceForm>();
+  require(form == PieceForm::kPlain || form == PieceForm::kCompressed, "the form is unknown");
   packed.symbol_count = symbol_count;
-  if (form == Form::kCompressed) {
+  if (form == PieceForm::kCompressed) {
     decompress_labels(reader, packed);
     decompress_references(reader, packed);
   } else {
@@ -195,9 +193,9 @@ PatchList read_plain_patch_list(ByteReader& reader, PackedRows& packed) {
 /// Checks everything but validate_rows.
 PatchList read_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
   ByteReader reader(encoded);
-  const Form form = read_heads(reader, symbol_count, packed);
+  const PieceForm form = read_heads(reader, symbol_count, packed);
   PatchList list;
-  if (form == Form::kCompressed) {
+  if (form == PieceForm::kCompressed) {
     decompress_symbol_sets(reader, packed);
     list.counts = decompress_numbers(reader, packed.get_row_count());
     list.symbols = decompress_symbols(reader, symbol_count, packed.get_row_count() * symbol_count);
@@ -207,7 +205,7 @@ PatchList read_rows(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& pa
   expand_counts(list, packed);
   expand_symbols(list, packed);
   validate_symbols(list, packed);
-  if (form == Form::kCompressed) {
+  if (form == PieceForm::kCompressed) {
     decompress_targets(reader, packed);
   } else {
     reader.read_bytes(reader.get_remaining().size() % sizeof(StateId));
@@ -228,7 +226,7 @@ Bytes encode_rows(const PackedRows& packed, bool compress) {
 
 void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer) {
   const PatchList list = list_patches(packed);
-  writer.write_value(compress ? Form::kCompressed : Form::kPlain);
+  writer.write_value(compress ? PieceForm::kCompressed : PieceForm::kPlain);
   if (compress) {
     compress_labels(packed, writer);
     compress_references(packed, writer);
@@ -242,14 +240,14 @@ void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer) {
     writer.write_array(packed.symbol_sets);
     writer.write_array(list.counts);
     writer.write_array(list.symbols);
-    const std::size_t unaligned_size = sizeof(Form) + std::span(list.symbols).size_bytes();
+    const std::size_t unaligned_size = sizeof(PieceForm) + std::span(list.symbols).size_bytes();
     writer.write_bytes(Bytes(-unaligned_size % sizeof(StateId), std::byte{0}));
     writer.write_array(packed.patch_targets);
   }
 }
 
 const StateId* find_stored_targets(ByteSpan encoded, std::uint32_t symbol_count, PackedRows& packed) {
-  if (ByteReader(encoded).read_value<Form>() != Form::kPlain) return nullptr;
+  if (ByteReader(encoded).read_value<PieceForm>() != PieceForm::kPlain) return nullptr;
   ByteReader reader(encoded);
   read_heads(reader, symbol_count, packed);
   expand_counts(read_plain_patch_list(reader, packed), packed);

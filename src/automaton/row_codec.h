@@ -6,6 +6,13 @@
 
 namespace dfamin {
 
+/// The first byte of a piece of rows. row_set.h codes the permuted form, and this file the others.
+enum class PieceForm : std::uint8_t { kPlain = 1, kCompressed = 2, kPermuted = 3 };
+
+inline bool is_permuted_piece(ByteSpan encoded) {
+  return ByteReader(encoded).read_value<PieceForm>() == PieceForm::kPermuted;
+}
+
 /// With `compress`, minimizes bytes, for disks and networks. Without, minimizes time, for memory.
 Bytes encode_rows(const PackedRows& packed, bool compress);
 void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer);

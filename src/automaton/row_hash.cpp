@@ -30,12 +30,12 @@ HWY_BEFORE_NAMESPACE();
 namespace dfamin::HWY_NAMESPACE {
 
 /// Writes kRowWordCount `words` per row of `table`.
-void reduce_rows(StateId state, std::span<const std::uint32_t> table, std::span<const std::uint32_t> weights,
-                 RowWord* words) {
+void reduce_rows(const StateId* state, std::span<const std::uint32_t> table,
+                 std::span<const std::uint32_t> weights, RowWord* words) {
   const std::size_t column_count = weights.size() / kRowWordCount;
   for (const std::uint32_t* row = table.data(); row != table.data() + table.size(); row += column_count) {
     for (std::uint32_t index = 0; index < kRowWordCount; ++index)
-      *words++ = {state, index, sum_products(&weights[index * column_count], row, column_count)};
+      *words++ = {*state, index, sum_products(&weights[index * column_count], row, column_count)};
     ++state;
   }
 }
@@ -82,9 +82,9 @@ RowHasher::RowHasher(const RowHashKey& key, std::uint32_t symbol_count) : key_(k
   weights_ = encrypt_words(key, counters).reinterpret_as<std::uint32_t>();
 }
 
-RowHash RowHasher::hash_table(StateId first_state, std::span<const std::uint32_t> table) const {
-  Buffer<RowWord> words(table.size() / (weights_.size() / kRowWordCount) * kRowWordCount);
-  HWY_DYNAMIC_DISPATCH(reduce_rows)(first_state, table, weights_, words.data());
+RowHash RowHasher::hash_table(std::span<const StateId> states, std::span<const std::uint32_t> table) const {
+  Buffer<RowWord> words(states.size() * kRowWordCount);
+  HWY_DYNAMIC_DISPATCH(reduce_rows)(states.data(), table, weights_, words.data());
   RowHash hash;
   for (const RowHash& block : encrypt_words(key_, words)) hash += block;
   return hash;

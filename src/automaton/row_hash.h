@@ -32,8 +32,8 @@ class RowHasher {
  public:
   RowHasher(const RowHashKey& key, std::uint32_t symbol_count);
 
-  /// `table` holds rows as in a table part: a label, then `symbol_count` targets.
-  RowHash hash_table(StateId first_state, std::span<const std::uint32_t> table) const;
+  /// `table` holds the row of each of `states` as in a table part: a label, then `symbol_count` targets.
+  RowHash hash_table(std::span<const StateId> states, std::span<const std::uint32_t> table) const;
 
  private:
   RowHashKey key_;

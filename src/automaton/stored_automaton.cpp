@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "automaton/row_codec.h"
+#include "automaton/row_set.h"
 #include "base/record_codec.h"
 
 namespace dfamin {
@@ -30,17 +31,15 @@ StoredAutomaton store_automaton(SegmentStore& store, const Automaton& automaton)
 }
 
 Automaton load_automaton(SegmentStore& store, const StoredAutomaton& stored) {
-  Automaton automaton{stored.shape, {.symbol_count = stored.shape.symbol_count}};
-  PackedRows packed;
-  DenseRows rows;
+  Automaton automaton{stored.shape};
+  automaton.rows.resize_rows(stored.shape.state_count, stored.shape.symbol_count);
+  RowSetCodec codec(stored.shape);
+  std::size_t row_count = 0;
   visit_pieces(store, stored.rows, [&](const Piece& piece) {
-    require_row_count(automaton.rows.get_row_count(), piece.first_state);
-    decode_rows(piece.encoded.bytes, stored.shape.symbol_count, packed);
-    unpack_rows(packed, rows);
-    automaton.rows.labels.append(rows.labels);
-    automaton.rows.targets.append(rows.targets);
+    require_row_count(std::exchange(row_count, row_count + piece.row_count), piece.first_state);
+    scatter_rows(codec.unpack_piece(piece), automaton.rows.labels, automaton.rows.targets);
   });
-  require_row_count(automaton.rows.get_row_count(), stored.shape.state_count);
+  require_row_count(row_count, stored.shape.state_count);
   return automaton;
 }
 

@@ -47,6 +47,12 @@ struct DenseRows {
     return {targets.data() + row * symbol_count, symbol_count};
   }
   std::span<StateId> get_row(std::size_t row) { return {targets.data() + row * symbol_count, symbol_count}; }
+  /// Covers the first 64 targets. The processor's own prefetcher follows a longer row.
+  void prefetch_row(std::size_t row) const {
+    constexpr std::uint32_t kTargetsPerLine = 16;
+    for (std::uint32_t symbol = 0; symbol <= 4 * kTargetsPerLine; symbol += kTargetsPerLine)
+      __builtin_prefetch(&get_row(row)[std::min(symbol, symbol_count - 1)]);
+  }
   DenseRows copy_rows(std::size_t first_row, std::size_t row_count) const {
     return {symbol_count, Buffer<Label>(std::span(labels).subspan(first_row, row_count)),
             Buffer<StateId>(std::span(targets).subspan(first_row * symbol_count, row_count * symbol_count))};

@@ -24,6 +24,11 @@ void visit_fields(auto& checkpoint, auto visit) {
   auto& jump_progress = checkpoint.jump_progress;
   visit_each(jump_progress.depths, jump_progress.has_exact_depths, jump_progress.values);
   visit(checkpoint.batch_schedule);
+  auto& renumbering = checkpoint.renumbering;
+  visit_each(renumbering.stage, renumbering.user_input.shape, renumbering.user_input.rows,
+             renumbering.user_input_checksum, renumbering.user_states, renumbering.internal_output.shape,
+             renumbering.internal_output.rows, renumbering.internal_state_map,
+             renumbering.user_output_states);
   visit_each(quotient.traces.seed, quotient.traces.pass_count);
   std::apply(visit_each, quotient.traces.passes);
 }

@@ -6,6 +6,7 @@
 
 #include "api/phase.h"
 #include "automaton/certificate.h"
+#include "automaton/renumbering.h"
 
 namespace dfamin {
 
@@ -51,6 +52,7 @@ struct Checkpoint {
 
   StoredAutomaton input;
   std::uint64_t input_checksum = 0;  ///< The transition checksum, computed from the user's files.
+  Renumbering renumbering;
 
   Progress progress;
   std::vector<LogSegment> log;

@@ -22,7 +22,7 @@ void run_estimate(const EstimateOptions& options) {
   std::uint64_t patch_count = 0;
   std::uint64_t input_bytes = 0;
   for (const Part& part : input.parts) {
-    read_input_segments(part, {options.thread_count}, /*compress=*/true, [&](const InputSegment& segment) {
+    read_input_segments(part, {options.thread_count}, [&](const InputSegment& segment) {
       row_count += segment.summary.range.row_count;
       patch_count += segment.summary.patch_count;
       input_bytes += segment.content.size();

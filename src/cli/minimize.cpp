@@ -103,7 +103,8 @@ void run_minimize(const MinimizeOptions& options) {
   report.update({{"block_count", result.progress.block_count},
                  {"minimal_state_count", result.quotient.output.shape.state_count},
                  {"digest", format_digest(result.digest)},
-                 {"numbering_digest", format_digest(result.progress.numbering_digest)}});
+                 {"numbering_digest", format_digest(result.progress.numbering_digest)},
+                 {"is_renumbered", result.renumbering.stage == RenumberingStage::kRestored}});
   if (input.is_att()) {
     report["trimmed_state_count"] = count_trimmed_states(load_automaton(store, result.quotient.output));
   }

@@ -73,6 +73,12 @@ std::uint64_t clip_digest(const ResultPiece& piece, StateRange range, std::uint3
   return digest;
 }
 
+bool has_permuted_rows(ApiClient& client, const JobResult& result, StateRange range) {
+  return range.row_count > 0 &&
+         is_permuted_piece(
+             fetch_window(client, result, ResultDataset::kRows, {range.first_state, 1})[0].encoded.bytes);
+}
+
 }  // namespace
 
 JobResult find_job_result(ApiClient& client, const std::string& name,
@@ -108,11 +114,14 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
     map_writer->validate_entries(map_digest);
   }
   std::uint64_t range_digest = digest_shape(result.shape);
-  fetch_pieces(client, result, ResultDataset::kRows, range, [&](const ResultPiece& piece) {
+  const bool is_permuted = has_permuted_rows(client, result, range);
+  const StateRange positions = is_permuted ? extend_to_windows(result.shape, range) : range;
+  fetch_pieces(client, result, ResultDataset::kRows, positions, [&](const ResultPiece& piece) {
     part_writer.add_piece(piece);
-    range_digest += clip_digest(piece, range, result.shape.symbol_count);
-    observe(piece.row_count);
+    range_digest += is_permuted ? piece.digest : clip_digest(piece, range, result.shape.symbol_count);
+    observe(std::uint64_t{piece.row_count} * range.row_count / positions.row_count);
   });
+  range_digest -= part_writer.get_skipped_digest();
   const bool is_whole = range.row_count == result.shape.state_count;
   part_writer.commit_file(is_whole ? result.digest : range_digest);
   if (map_writer) map_writer->commit_file();

@@ -8,6 +8,7 @@
 #include "api/input_check.h"
 #include "automaton/digest.h"
 #include "automaton/input_segment.h"
+#include "base/machine.h"
 
 namespace dfamin {
 namespace {
@@ -37,7 +38,9 @@ class Uploader {
 
   void upload_part(const Part& part, unsigned thread_count) {
     const PartRange range = get_part_range(part);
-    read_input_segments(part, {.thread_count = thread_count}, /*compress=*/true, [&](InputSegment segment) {
+    ReadOptions options{thread_count};
+    options.sort_memory_bytes = std::min(options.sort_memory_bytes, sort_memory_limit_);
+    read_input_segments(part, options, [&](InputSegment segment) {
       if (!parts_.empty() && segment.summary.range == part.range &&
           segment.content.size() <= kMaxSmallPartBytes)
         return add_small_part(range, segment);
@@ -162,6 +165,8 @@ class Uploader {
   ApiClient& client_;
   const std::string& name_;
   const TransferObserver& observe_;
+  /// The rest of the memory is for a node on the same machine.
+  const std::size_t sort_memory_limit_ = get_available_memory_bytes() / 4;
   RowHashKey hash_key_{};
   std::shared_future<UploadSession> session_;  ///< Of the last part that was begun.
   FinishedPart group_;                         ///< The small parts that are not sent yet.

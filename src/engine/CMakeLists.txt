@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_refine dfamin_verify)
+dfamin_add_module(dfamin_refine dfamin_renumber dfamin_verify)

@@ -1,6 +1,7 @@
 #include "engine/engine.h"
 
 #include "engine/input_hash.h"
+#include "engine/renumbering.h"
 #include "engine/result_index.h"
 #include "refine/refine.h"
 #include "verify/verify.h"
@@ -20,8 +21,12 @@ RefineOptions adapt_to_shared_memory(RefineOptions options) {
 /// Gives the other ranks the fields of rank 0's checkpoint that name no segments.
 void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
   Checkpoint shared{
-      .input = {shard.shape},
+      .input = {checkpoint.input.shape},
       .input_checksum = checkpoint.input_checksum,
+      .renumbering = {.stage = checkpoint.renumbering.stage,
+                      .user_input = {shard.shape},
+                      .user_input_checksum = checkpoint.renumbering.user_input_checksum,
+                      .internal_output = {checkpoint.renumbering.internal_output.shape}},
       .progress = checkpoint.progress,
       .block_counts = checkpoint.block_counts,
       .next_jump_check_round = checkpoint.next_jump_check_round,
@@ -36,13 +41,9 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
   if (shard.rank != 0) checkpoint = decode_checkpoint(encoded);
 }
 
-}  // namespace
-
-std::shared_ptr<ShardCache> create_shard_cache() { return std::make_shared<ShardCache>(); }
-
-Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions options, ProgressSink& sink,
-                      ShardCache& cache) {
-  share_checkpoint(shard, checkpoint);
+/// Refines and verifies `checkpoint.input`, which `shard` describes.
+VerifiedResult minimize_input(const Shard& shard, Checkpoint& checkpoint, RefineOptions options,
+                              ProgressSink& sink, ShardCache& cache) {
   if (options.seed != kFirstSeed) options.input_hash = hash_input(shard, checkpoint.input.rows);
   const bool loads_input = checkpoint.progress.phase < Phase::kVerification;
   compute_quotient(shard, checkpoint, shard.profile.shares_memory ? adapt_to_shared_memory(options) : options,
@@ -59,7 +60,20 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
                         save_progress};
   task.batch_bytes = options.verification_batch_bytes;
   if (loads_input) task.take_loaded_input = [&] { return std::exchange(cache, {}).input.take_pieces(); };
-  const VerifiedResult result = verify_quotient(shard, task);
+  return verify_quotient(shard, task);
+}
+
+}  // namespace
+
+std::shared_ptr<ShardCache> create_shard_cache() { return std::make_shared<ShardCache>(); }
+
+Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions options, ProgressSink& sink,
+                      ShardCache& cache) {
+  share_checkpoint(shard, checkpoint);
+  const VerifiedResult result =
+      minimize_with_renumbering(shard, checkpoint, options, sink, [&](const Shard& input_shard) {
+        return minimize_input(input_shard, checkpoint, options, sink, cache);
+      });
   checkpoint.digest = result.digest;
   checkpoint.state_map_digest = result.state_map_digest;
   checkpoint.reachable_state_count = result.reachable_state_count;

@@ -1,4 +1,5 @@
-// The whole computation of one rank: refinement, then verification. Clusters and `dfamin minimize` run it.
+// The whole computation of one rank: renumbering, refinement and verification. Clusters and `dfamin minimize`
+// run it.
 #pragma once
 
 #include <memory>
@@ -14,9 +15,9 @@ namespace dfamin {
 struct ShardCache;
 std::shared_ptr<ShardCache> create_shard_cache();
 
-/// Collective. Continues from `checkpoint`; a new job has a checkpoint with only `input` and
-/// `input_checksum`. Returns the checkpoint of Phase::kDone, which is not passed to `sink`: the caller
-/// records completion. `checkpoint` and the result are used on rank 0 only.
+/// Collective. `shard` has the shape of the user's input. Continues from `checkpoint`; a new job has a
+/// checkpoint with only `input` and `input_checksum`. Returns the checkpoint of Phase::kDone, which is not
+/// passed to `sink`: the caller records completion. `checkpoint` and the result are used on rank 0 only.
 /// Throws VerificationError on every rank, or the errors of the communicator and the store on some.
 Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions options, ProgressSink& sink,
                       ShardCache& cache);

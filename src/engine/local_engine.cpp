@@ -19,7 +19,8 @@ class CallbackSink final : public ProgressSink {
   }
   bool poll_checkpoint_timer() override { return false; }
   void commit_checkpoint(const Checkpoint& checkpoint) override {
-    if (checkpoint.progress.phase == Phase::kVerification && observer_.report_quotient) {
+    if (checkpoint.progress.phase == Phase::kVerification && !checkpoint.renumbering.is_result_internal() &&
+        observer_.report_quotient) {
       std::exchange(observer_.report_quotient, nullptr)(checkpoint);
     }
   }

@@ -20,7 +20,8 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
       range_(range),
       options_(std::move(options)),
       format_(select_output_format(path, options_)),
-      collected_{shape, {.symbol_count = shape.symbol_count}} {
+      collected_{shape, {.symbol_count = shape.symbol_count}},
+      windows_(shape, range, thread_count, std::bind_front(&AutomatonWriter::add_rows, this)) {
   validate_name_count(options_.symbol_names, shape);
   if (!format_) {
     part_writer_.emplace(path, shape, range, thread_count, std::move(part_file));
@@ -46,6 +47,7 @@ void AutomatonWriter::add_rows(StateId row_count, PartWriter::RowProducer produc
 }
 
 void AutomatonWriter::add_piece(const Piece& piece) {
+  if (is_permuted_piece(piece.encoded.bytes)) return windows_.add_piece(piece);
   if (part_writer_) return part_writer_->add_piece(piece);
   PackedRows packed;
   DenseRows rows;

@@ -1,6 +1,7 @@
 // Writes the output file of a command, in any format.
 #pragma once
 
+#include "automaton/output_window.h"
 #include "automaton/part_writer.h"
 #include "interchange/text_format.h"
 
@@ -17,7 +18,10 @@ class AutomatonWriter {
                   std::unique_ptr<AtomicFile> part_file = nullptr);
 
   void add_rows(StateId row_count, PartWriter::RowProducer produce);
+  /// Also accepts the permuted pieces of a WindowAssembler.
   void add_piece(const Piece& piece);
+  /// See WindowAssembler::get_skipped_digest.
+  std::uint64_t get_skipped_digest() const { return windows_.get_skipped_digest(); }
   void sync_rows();
   std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest = std::nullopt);
 
@@ -32,6 +36,7 @@ class AutomatonWriter {
   std::optional<TextFormat> format_;
   std::optional<PartWriter> part_writer_;  ///< Set unless `format_` is.
   Automaton collected_;                    ///< Its rows are those of `range_`.
+  WindowAssembler windows_;
 };
 
 }  // namespace dfamin

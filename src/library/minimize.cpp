@@ -5,7 +5,7 @@
 #include "automaton/digest.h"
 #include "automaton/input_segment.h"
 #include "automaton/part_writer.h"
-#include "automaton/row_codec.h"
+#include "automaton/row_set.h"
 #include "base/machine.h"
 #include "base/memory_store.h"
 #include "base/ordered_pipeline.h"
@@ -52,19 +52,15 @@ Table load_table(SegmentStore& store, const Checkpoint& checkpoint, const Minimi
   const StoredAutomaton& output = checkpoint.quotient.output;
   Table table = allocate_table(output.shape);
   std::uint64_t digest = digest_shape(output.shape);
-  struct Scratch {
-    PackedRows packed;
-    DenseRows rows;
-  };
+  using Scratch = std::optional<RowSetCodec>;
   OrderedPipeline<Scratch, std::uint64_t> pipeline(settings.thread_count,
                                                    [&](std::uint64_t share) { digest += share; });
   visit_pieces(store, output.rows, [&](const Piece& piece) {
     throw_if_stopped(settings);
-    pipeline.submit_task([&, piece](Scratch& scratch) {
-      decode_rows(piece.encoded.bytes, output.shape.symbol_count, scratch.packed);
-      unpack_rows(scratch.packed, scratch.rows);
-      copy_rows_to_table(piece.first_state, scratch.rows, table);
-      return digest_rows(piece.first_state, scratch.rows);
+    pipeline.submit_task([&, piece](Scratch& codec) {
+      const RowSet& set = (codec ? *codec : codec.emplace(output.shape)).unpack_piece(piece);
+      scatter_rows(set, table.labels, table.targets);
+      return digest_table(set.states, set.copy_table());
     });
   });
   pipeline.drain_results();

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "api/jump_mode.h"
+#include "automaton/renumbering.h"
 
 namespace dfamin {
 
@@ -18,6 +19,7 @@ struct RefineOptions {
   /// The plain rounds that justify a jump. See jumps/jump_schedule.h for this and the next.
   std::uint32_t rounds_per_jump = 1024;
   std::uint32_t min_early_jump_state_count = 1U << 26;
+  RenumberingMode renumbering_mode = RenumberingMode::kAutomatic;
   /// Smaller inputs get no hash rounds: they run on few machines, where those gain little
   /// (journal/hash-rounds.md).
   std::uint32_t min_hashed_state_count = 1U << 23;

@@ -38,6 +38,7 @@ class Placement {
   Placement(const Shape& shape, Rank rank_count);
 
   const Shape& get_shape() const { return shape_; }
+  void set_start_state(StateId start_state) { shape_.start_state = start_state; }
   unsigned get_chunk_bits() const { return chunk_bits_; }
   std::uint32_t get_chunk_count() const { return static_cast<std::uint32_t>(chunk_locations_.size()); }
   /// The largest number of chunks that one rank owns.

@@ -23,6 +23,12 @@ Shard::Shard(Communicator& communicator, SegmentStore& store, const Placement& p
   }
 }
 
+Shard::Shard(const Shard& base, SegmentStore& store, const Placement& placement)
+    : Shard(base.communicator, store, placement, base.profile) {
+  memory = base.memory;
+  report_step = base.report_step;
+}
+
 std::vector<std::span<const Chunk>> plan_balanced_batches(const Shard& shard, std::size_t chunks_per_batch) {
   chunks_per_batch = std::max<std::size_t>(chunks_per_batch, 1);
   std::vector<std::span<const Chunk>> batches;

@@ -25,6 +25,8 @@ struct Chunk {
 struct Shard {
   Shard(Communicator& communicator, SegmentStore& store, const Placement& placement,
         const ExecutionProfile& profile = {});
+  /// The share of the rank of `base` in another automaton of the same job.
+  Shard(const Shard& base, SegmentStore& store, const Placement& placement);
 
   StateId get_state(LocalIndex index) const {
     const Chunk& chunk = chunks[index >> chunk_bits];

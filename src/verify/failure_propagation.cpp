@@ -83,6 +83,7 @@ void run_with_failure_propagation(const Shard& shard, const std::function<void(c
   try {
     CheckedCommunicator communicator(shard.communicator);
     Shard checked_shard(communicator, shard.store, shard.placement, shard.profile);
+    checked_shard.memory = shard.memory;
     checked_shard.report_step = shard.report_step;
     run_checks(checked_shard);
     exchange_summaries(communicator, {});

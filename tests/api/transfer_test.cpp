@@ -27,7 +27,8 @@ constexpr unsigned kThreadCount = 2;
 void ignore_progress(StateId /*state_count*/) {}
 
 SegmentReceipt make_receipt(ByteSpan segment) {
-  const auto [summary, digest, hash] = validate_input_segment(segment, kShape, kHashKey);
+  const auto [summary, digest, hash, min_state, max_state] =
+      validate_input_segment(segment, kShape, kHashKey);
   return {summary.range.first_state, summary.range.get_end_state(), digest, hash, "token"};
 }
 
@@ -53,7 +54,7 @@ class TransferTest : public testing::Test {
     }
     result.digest = writer.commit_file();
     parts = open_parts({&input_path, 1});
-    read_input_segments(parts[0], {kThreadCount}, /*compress=*/true,
+    read_input_segments(parts[0], {kThreadCount},
                         [&](InputSegment segment) { segments.push_back(std::move(segment)); });
     for (const InputSegment& segment : segments) {
       std::ranges::transform(parse_segment({nullptr, segment.content}), std::back_inserter(pieces),

@@ -37,9 +37,9 @@ TEST_F(PartFileTest, SegmentsDoNotDependOnLayoutOrRecordOrder) {
   const StateRange range{77, 4500};
   const auto read_segments = [&](const std::string& name, const ReadOptions& options) {
     std::vector<std::pair<SegmentSummary, Bytes>> segments;
-    read_input_segments(
-        open_parts(std::vector{get_path(name)})[0], options, /*compress=*/true,
-        [&](InputSegment segment) { segments.emplace_back(segment.summary, std::move(segment.content)); });
+    read_input_segments(open_parts(std::vector{get_path(name)})[0], options, [&](InputSegment segment) {
+      segments.emplace_back(segment.summary, std::move(segment.content));
+    });
     return segments;
   };
   write_part("a.dfa", make_table(automaton, range));
@@ -63,12 +63,12 @@ TEST_F(PartFileTest, ReadsPartThatEndsAtStateLimit) {
   }
   write_part("a.edges", words);
   std::vector<InputSegment> segments;
-  read_input_segments(open_parts(std::vector{get_path("a.edges")})[0], {}, /*compress=*/true,
+  read_input_segments(open_parts(std::vector{get_path("a.edges")})[0], {},
                       [&](InputSegment segment) { segments.push_back(std::move(segment)); });
   const DenseRows rows{1, Buffer<Label>(range.row_count, 9),
                        Buffer<StateId>(range.row_count, kMaxStateCount - 1)};
   ASSERT_EQ(segments.size(), 1);
-  EXPECT_EQ(segments[0].summary, (SegmentSummary{range, 2, 2, checksum_rows(range.first_state, rows)}));
+  EXPECT_EQ(segments[0].summary, (SegmentSummary{range, 2, 0, 2, checksum_rows(range.first_state, rows)}));
   EXPECT_EQ(validate_input_segment(segments[0].content, shape, {}).summary, segments[0].summary);
 }
 

@@ -10,6 +10,7 @@ namespace dfamin {
 namespace {
 
 constexpr RowHashKey kKey{1, 2};
+constexpr std::array<StateId, 3> kStates{7, 8, 9};
 constexpr std::uint32_t kSymbolCount = 20;
 constexpr std::size_t kRowSize = 1 + kSymbolCount;
 
@@ -22,20 +23,21 @@ std::vector<std::uint32_t> make_table() {
 TEST(RowHashTest, AddsUpOverRanges) {
   const RowHasher hasher(kKey, kSymbolCount);
   const std::vector table = make_table();
-  RowHash sum = hasher.hash_table(8, std::span(table).subspan(kRowSize));
-  sum += hasher.hash_table(7, std::span(table).first(kRowSize));
-  EXPECT_EQ(sum, hasher.hash_table(7, table));
+  RowHash sum = hasher.hash_table(std::span(kStates).subspan(1), std::span(table).subspan(kRowSize));
+  sum += hasher.hash_table(std::span(kStates).first(1), std::span(table).first(kRowSize));
+  EXPECT_EQ(sum, hasher.hash_table(kStates, table));
 }
 
 TEST(RowHashTest, DependsOnTheKeyTheStatesAndEveryValue) {
   const RowHasher hasher(kKey, kSymbolCount);
   std::vector table = make_table();
-  std::set hashes = {hasher.hash_table(7, table).words, hasher.hash_table(8, table).words,
-                     RowHasher(generate_row_hash_key(), kSymbolCount).hash_table(7, table).words,
-                     RowHasher(generate_row_hash_key(), kSymbolCount).hash_table(7, table).words};
+  std::set hashes = {hasher.hash_table(kStates, table).words,
+                     hasher.hash_table(std::array{8U, 7U, 9U}, table).words,
+                     RowHasher(generate_row_hash_key(), kSymbolCount).hash_table(kStates, table).words,
+                     RowHasher(generate_row_hash_key(), kSymbolCount).hash_table(kStates, table).words};
   for (std::uint32_t& value : table) {
     value ^= 1U << 31;
-    hashes.insert(hasher.hash_table(7, table).words);
+    hashes.insert(hasher.hash_table(kStates, table).words);
   }
   EXPECT_EQ(hashes.size(), 4 + table.size());
 }
@@ -44,7 +46,7 @@ TEST(RowHashTest, DependsOnTheKeyTheStatesAndEveryValue) {
 TEST(RowHashTest, HasAFixedValueOnEveryInstructionSet) {
   for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
-    EXPECT_EQ(RowHasher(kKey, kSymbolCount).hash_table(7, make_table()),
+    EXPECT_EQ(RowHasher(kKey, kSymbolCount).hash_table(kStates, make_table()),
               (RowHash{{0x9F13F4EA8718038E, 0x7D5F9DD9F053CD75}}));
   }
   hwy::SetSupportedTargetsForTest(0);

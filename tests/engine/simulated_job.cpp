@@ -7,6 +7,7 @@
 
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
+#include "automaton/row_set.h"
 #include "automaton/stored_automaton.h"
 #include "base/hash.h"
 #include "collective/in_process.h"
@@ -33,8 +34,22 @@ Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, Rand
   return writer.take_segments();
 }
 
+Dataset store_in_permuted_pieces(SegmentStore& store, const Automaton& input, RandomEngine& random) {
+  RowIndexes rows = list_numbers(0, input.shape.state_count);
+  RowSet set(input.shape.symbol_count);
+  set.append_rows(rows, input.rows);
+  std::ranges::shuffle(rows, random);
+  RowSetCodec codec(input.shape);
+  DatasetWriter writer(store, Retention::kInput);
+  for (const std::span<const std::uint32_t> piece : codec.split_into_pieces(rows))
+    writer.add_piece(piece.data() - rows.data(), piece.size(), codec.encode_piece(set, piece));
+  Dataset dataset = writer.take_segments();
+  for (DatasetSegment& segment : dataset) segment.permuted_piece_count = segment.piece_count;
+  return dataset;
+}
+
 SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed)
-    : random_(seed), store_(/*is_remote=*/random_() % 4 == 0), caches_(rank_count) {
+    : shape_(input.shape), random_(seed), store_(/*is_remote=*/random_() % 4 == 0), caches_(rank_count) {
   checkpoint_.input = {input.shape, store_in_random_pieces(store_, input, random_)};
   checkpoint_.input_checksum = checksum_rows(0, input.rows);
   std::ranges::generate(caches_, create_shard_cache);
@@ -52,7 +67,7 @@ bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operati
   std::vector<Rank> shard_ranks(caches_.size(), kNoRank);
   for (Rank rank = 0; rank < rank_shards.size(); ++rank) shard_ranks[rank_shards[rank]] = rank;
 
-  const Placement placement(checkpoint_.input.shape, shard_ranks, shard_shares_);
+  const Placement placement(shape_, shard_ranks, shard_shares_);
   const Rank crashing_rank = random_() % rank_shards.size();
   const std::uint64_t seed = random_();
   has_shared_memory_ = seed % 5 < 2;

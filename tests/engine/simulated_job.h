@@ -11,9 +11,17 @@ namespace dfamin {
 /// Stores `input` in pieces of random sizes, as uploads of unequal parts do.
 Dataset store_in_random_pieces(SegmentStore& store, const Automaton& input, RandomEngine& random);
 
+/// Stores the rows of `input` in a random order, as an uploader may.
+Dataset store_in_permuted_pieces(SegmentStore& store, const Automaton& input, RandomEngine& random);
+
 class SimulatedJob final : private ProgressSink {
  public:
   SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_t seed);
+
+  /// Replaces the stored input, before the first epoch.
+  void store_permuted_input(const Automaton& input) {
+    checkpoint_.input.rows = store_in_permuted_pieces(store_, input, random_);
+  }
 
   /// Runs from the last committed checkpoint. If `operation_limit` is not 0, a rank crashes at that many
   /// collective operations. Returns whether the job finished.
@@ -39,6 +47,7 @@ class SimulatedJob final : private ProgressSink {
   bool poll_checkpoint_timer() override { return random_() % 3 == 0; }
   void commit_checkpoint(const Checkpoint& checkpoint) override;
 
+  Shape shape_;
   RandomEngine random_;
   MemoryStore store_;
   Checkpoint checkpoint_;

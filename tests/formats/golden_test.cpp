@@ -3,6 +3,7 @@
 // file.
 #include <gmock/gmock.h>
 
+#include "automaton/row_set.h"
 #include "automaton/stored_automaton.h"
 #include "base/file.h"
 #include "base/format_version.h"
@@ -130,6 +131,20 @@ TEST_F(GoldenTest, SegmentOfRows) {
   for (const Bytes& golden : read_all_versions("row-segment")) {
     stored.rows[0].segment = store_bytes(golden);
     EXPECT_TRUE(load_automaton(store, stored) == automaton);
+  }
+}
+
+TEST_F(GoldenTest, SegmentOfPermutedRows) {
+  RowSet expected(/*symbol_count=*/3);
+  expected.append_rows(std::array<StateId, 3>{9, 2, 5}, {3, {0, 7, 0}, {1, 8, 1, 1, 8, 4, 6, 6, 6}});
+  RowSetCodec codec({.state_count = 10, .symbol_count = 3});
+  SegmentBuilder builder;
+  builder.add_piece(0, 3, codec.encode_piece(expected, list_numbers(0, 3)));
+  const Bytes encoded = builder.take_segment();
+  read_current_file("permuted-row-segment", read_version(encoded), encoded);
+  for (const Bytes& golden : read_all_versions("permuted-row-segment")) {
+    const RowSet& actual = codec.unpack_piece(parse_segment({.bytes = golden}).at(0));
+    EXPECT_TRUE(actual.states == expected.states && actual.rows == expected.rows);
   }
 }
 

@@ -19,7 +19,8 @@ struct PartRecord {
   std::vector<PartMember> members;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetSegment, segment, first_state, end_state, piece_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_state, end_state, piece_count,
+                                                permuted_piece_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
                                                 is_hashed, digest, hash, members)
 

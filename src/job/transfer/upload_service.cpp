@@ -100,8 +100,7 @@ ValidSegment validate_segment(ByteSpan segment, const PartRange& part, std::uint
   try {
     const ValidSegment valid = validate_input_segment(segment, part.shape, key);
     const SegmentSummary& summary = valid.summary;
-    if (summary.range.first_state < part.first_state ||
-        summary.range.get_end_state() > part.get_end_state()) {
+    if (valid.min_state < part.first_state || valid.max_state >= part.get_end_state()) {
       throw CorruptDataError(fmt::format("rows from state {} exceed the part", summary.range.first_state));
     }
     if (summary.checksum != checksum) {
@@ -167,16 +166,17 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
     require_not_abandoned(job);
     job_id = job.id;
   }
-  const auto [summary, digest, hash] = validate_segment(segment, part, checksum, get_hash_key(name, job_id));
+  const ValidSegment valid = validate_segment(segment, part, checksum, get_hash_key(name, job_id));
+  const SegmentSummary& summary = valid.summary;
   const SegmentRef stored =
       node_.storage.open_store(job_id)->put_segment(std::move(segment), Retention::kInput).get();
-  SegmentReceipt receipt =
-      issue_receipt({{stored, summary.range.first_state, summary.range.get_end_state(), summary.piece_count},
-                     summary.patch_count,
-                     checksum,
-                     digest,
-                     hash},
-                    job_id, part.shape);
+  SegmentReceipt receipt = issue_receipt({{stored, summary.range.first_state, summary.range.get_end_state(),
+                                           summary.piece_count, summary.permuted_piece_count},
+                                          summary.patch_count,
+                                          checksum,
+                                          valid.digest,
+                                          valid.hash},
+                                         job_id, part.shape);
   receipt_log_.add_receipt(name, job_id, part, receipt);
   return receipt;
 }

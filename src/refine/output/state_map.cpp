@@ -3,7 +3,7 @@
 #include "base/record_codec.h"
 #include "refine/bitmap.h"
 #include "refine/block_layout.h"
-#include "refine/output/chunk_scan.h"
+#include "shard/chunk_scan.h"
 #include "shard/lookup.h"
 #include "shard/shard_io.h"
 

@@ -1,0 +1,154 @@
+// Similar rows have long common prefixes, which a comparison sort would scan again and again. This multikey
+// quicksort compares each row of a group with a pivot once, and sorts the *offset-value codes* of their first
+// differences (Conner, 1977). Rows with equal codes form a group with a longer common prefix.
+#include "automaton/row_order.h"
+
+#include <fmt/core.h>
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <numeric>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "automaton/row_order.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace dfamin::HWY_NAMESPACE {
+
+/// Returns the least of the `positions` of the symbols on which the rows differ, or their count if there is
+/// none. The compiler vectorizes it.
+std::uint32_t find_first_difference(const StateId* left, const StateId* right,
+                                    std::span<const std::uint32_t> positions) {
+  std::uint32_t first = positions.size();
+  for (std::size_t symbol = 0; symbol < positions.size(); ++symbol)
+    first = std::min(first, positions[symbol] | -static_cast<std::uint32_t>(left[symbol] == right[symbol]));
+  return first;
+}
+
+}  // namespace dfamin::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dfamin {
+
+HWY_EXPORT(find_first_difference);
+
+namespace {
+
+constexpr unsigned kStateBits = std::numeric_limits<StateId>::digits;
+
+void sort_numbers(std::span<std::uint64_t> numbers) {
+  constexpr std::size_t kMinVectorizedCount = 24;
+  if (numbers.size() < kMinVectorizedCount) return std::sort(numbers.begin(), numbers.end());
+  thread_local const hwy::Sorter sorter;
+  sorter(numbers.data(), numbers.size(), hwy::SortAscending());
+}
+
+}  // namespace
+
+bool PatchCounts::is_sorting_profitable() const {
+  // Renumbering costs about as much as the engine spends on this many patches a row, plus a quarter of what
+  // it spends on the patches that remain. See journal/renumbering.md.
+  constexpr std::uint64_t kFixedCost = 3;
+  return unsorted_count >= kFixedCost * row_count + sorted_count + sorted_count / 4;
+}
+
+RowOrder::RowOrder(Buffer<std::uint32_t> symbols)
+    : symbols_(std::move(symbols)), positions_(symbols_.size()) {
+  for (std::uint32_t position = 0; position < symbols_.size(); ++position)
+    positions_[symbols_[position]] = position;
+}
+
+RowOrder RowOrder::fit_sample(const DenseRows& sample) {
+  std::vector<std::size_t> target_counts;
+  Buffer<std::uint64_t> targets(sample.get_row_count());
+  for (std::uint32_t symbol = 0; symbol < sample.symbol_count; ++symbol) {
+    for (std::size_t row = 0; row < targets.size(); ++row) targets[row] = sample.get_row(row)[symbol];
+    sort_numbers(targets);
+    target_counts.push_back(std::unique(targets.begin(), targets.end()) - targets.begin());
+  }
+  Buffer<std::uint32_t> symbols = list_numbers(0, sample.symbol_count);
+  std::ranges::stable_sort(symbols, {}, [&](std::uint32_t symbol) { return target_counts[symbol]; });
+  return RowOrder(std::move(symbols));
+}
+
+bool RowOrder::is_less(const RowSet& left, std::size_t left_row, const RowSet& right,
+                       std::size_t right_row) const {
+  const StateId* left_targets = left.rows.get_row(left_row).data();
+  const StateId* right_targets = right.rows.get_row(right_row).data();
+  const std::uint32_t position =
+      HWY_DYNAMIC_DISPATCH(find_first_difference)(left_targets, right_targets, positions_);
+  if (position == symbols_.size()) return left.states[left_row] < right.states[right_row];
+  return left_targets[symbols_[position]] < right_targets[symbols_[position]];
+}
+
+RowIndexes RowOrder::sort_rows(const RowSet& set, std::span<const std::uint32_t> indexes) const {
+  constexpr std::size_t kPrefetchDistance = 8;
+  // An entry is an offset of up to twice the symbol count, a value, and an offset into `indexes`.
+  const unsigned index_bits = 64 - kStateBits - std::bit_width(2 * symbols_.size());
+  const std::uint64_t index_mask = (std::uint64_t{1} << index_bits) - 1;
+  if (indexes.size() > index_mask) {
+    throw std::length_error(
+        fmt::format("cannot sort {} rows, expected at most {}", indexes.size(), index_mask));
+  }
+  const auto get_row = [&](std::uint64_t entry) { return indexes[entry & index_mask]; };
+  const auto compute_code = [&](std::uint32_t row, const StateId* pivot) {
+    const StateId* targets = set.rows.get_row(row).data();
+    const std::uint64_t position = HWY_DYNAMIC_DISPATCH(find_first_difference)(targets, pivot, positions_);
+    if (position == symbols_.size()) return position << kStateBits | set.states[row];
+    const std::uint32_t symbol = symbols_[position];
+    const std::uint64_t offset = targets[symbol] < pivot[symbol] ? position : 2 * symbols_.size() - position;
+    return offset << kStateBits | targets[symbol];
+  };
+
+  Buffer<std::uint64_t> entries(indexes.size());
+  std::iota(entries.begin(), entries.end(), 0);
+  std::vector<std::span<std::uint64_t>> groups;
+  if (!entries.empty()) groups.emplace_back(entries);
+  while (!groups.empty()) {
+    const std::span<std::uint64_t> group = groups.back();
+    groups.pop_back();
+    const StateId* pivot = set.rows.get_row(get_row(group[group.size() / 2])).data();
+    for (std::size_t index = 0; index < group.size(); ++index) {
+      if (index + kPrefetchDistance < group.size())
+        set.rows.prefetch_row(get_row(group[index + kPrefetchDistance]));
+      group[index] = compute_code(get_row(group[index]), pivot) << index_bits | (group[index] & index_mask);
+    }
+    sort_numbers(group);
+    for (std::size_t first = 0, end = 0; first < group.size(); first = end) {
+      const std::uint64_t code = group[first] >> index_bits;
+      while (end < group.size() && group[end] >> index_bits == code) ++end;
+      // Only a repeated state gives two copies of the pivot the same code.
+      if (end - first > 1 && code >> kStateBits != symbols_.size())
+        groups.push_back(group.subspan(first, end - first));
+    }
+  }
+  RowIndexes sorted(indexes.size());
+  std::ranges::transform(entries, sorted.begin(), get_row);
+  return sorted;
+}
+
+Splitters Splitters::divide_sample(RowOrder order, const RowSet& sample, std::size_t bucket_count) {
+  const RowIndexes sorted = order.sort_rows(sample);
+  Splitters splitters{std::move(order), RowSet(sample.rows.symbol_count)};
+  for (std::size_t bucket = 1; bucket < bucket_count; ++bucket)
+    splitters.bounds.append_row(sample, sorted[bucket * sorted.size() / bucket_count]);
+  return splitters;
+}
+
+std::vector<RowIndexes> Splitters::assign_buckets(const RowSet& set) const {
+  std::vector<RowIndexes> buckets(get_bucket_count());
+  const RowIndexes bound_rows = list_numbers(0, bounds.get_row_count());
+  for (std::uint32_t row = 0, bucket = 0; row < set.get_row_count(); ++row) {
+    const auto is_lower_bound = [&](std::uint32_t bound) { return !order.is_less(set, row, bounds, bound); };
+    // Rows that an uploader has sorted mostly share the bucket of their predecessor.
+    if ((bucket > 0 && !is_lower_bound(bucket - 1)) || (bucket < bound_rows.size() && is_lower_bound(bucket)))
+      bucket = std::ranges::partition_point(bound_rows, is_lower_bound) - bound_rows.begin();
+    buckets[bucket].push_back(row);
+  }
+  return buckets;
+}
+
+}  // namespace dfamin
+#endif

@@ -1,0 +1,65 @@
+// An order in which similar rows are adjacent, whatever the numbering of the states.
+#pragma once
+
+#include <vector>
+
+#include "automaton/row_set.h"
+
+namespace dfamin {
+
+/// Smaller automata are never sorted: one chunk in kSampleSpacing would be too small a sample.
+inline constexpr StateId kMinSortedStateCount = 1U << 20;
+/// The gain of sorting an automaton is measured on one in this many of its rows.
+inline constexpr StateId kSampleSpacing = 64;
+
+/// The patches that pack_rows gives a sample of rows.
+struct PatchCounts {
+  /// Whether sorting saves more work than it costs. See docs/numbering.md.
+  bool is_sorting_profitable() const;
+
+  std::uint64_t row_count = 0;
+  std::uint64_t unsorted_count = 0;
+  std::uint64_t sorted_count = 0;
+};
+
+/// Orders rows lexicographically by their targets on a list of symbols, and then by their states.
+class RowOrder {
+ public:
+  /// `symbols` is a permutation of all symbols, or empty to order by state alone.
+  explicit RowOrder(Buffer<std::uint32_t> symbols = {});
+
+  /// Symbols with fewer distinct targets in `sample` come first. Their targets depend on little more than the
+  /// long-lived context of a state, such as its flags, so they group the rows that share most targets.
+  /// The result does not depend on the order of the rows.
+  static RowOrder fit_sample(const DenseRows& sample);
+
+  const Buffer<std::uint32_t>& get_symbols() const { return symbols_; }
+
+  bool is_less(const RowSet& left, std::size_t left_row, const RowSet& right, std::size_t right_row) const;
+
+  /// Returns `indexes` in the order of their rows. Requires fewer than 2^30 transitions in those rows.
+  RowIndexes sort_rows(const RowSet& set, std::span<const std::uint32_t> indexes) const;
+  RowIndexes sort_rows(const RowSet& set) const {
+    return sort_rows(set, list_numbers(0, set.get_row_count()));
+  }
+
+ private:
+  Buffer<std::uint32_t> symbols_;
+  Buffer<std::uint32_t> positions_;  ///< Of each symbol in `symbols_`.
+};
+
+/// Divides an order into consecutive ranges, its *buckets*.
+struct Splitters {
+  /// Gives each of `bucket_count` buckets about the same share of the non-empty `sample`.
+  static Splitters divide_sample(RowOrder order, const RowSet& sample, std::size_t bucket_count);
+
+  std::size_t get_bucket_count() const { return bounds.get_row_count() + 1; }
+
+  /// Returns the ascending indexes of the rows of each bucket.
+  std::vector<RowIndexes> assign_buckets(const RowSet& set) const;
+
+  RowOrder order;
+  RowSet bounds;  ///< The least row of each bucket but the first.
+};
+
+}  // namespace dfamin

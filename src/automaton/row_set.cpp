@@ -1,0 +1,151 @@
+// A permuted piece is its form byte, its states, a table of its distinct targets in order of first use, and
+// its rows as encode_rows writes them, with indexes into that table as targets. A scattered target then takes
+// its four bytes once per piece. An uncompressed piece has an empty table, and the targets themselves.
+#include "automaton/row_set.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "automaton/row_codec.h"
+#include "base/hash.h"
+#include "base/record_codec.h"
+
+namespace dfamin {
+namespace {
+
+/// Returns the distinct `targets` in order of first use, and replaces each by its index in the result.
+Buffer<StateId> index_targets(std::span<StateId> targets) {
+  const unsigned slot_bits = std::bit_width(targets.size() * 2 + 1);
+  Buffer<std::uint32_t> slots(std::size_t{1} << slot_bits, kNoState);
+  Buffer<StateId> table;
+  for (StateId& target : targets) {
+    std::uint32_t slot = hash_to_slot(target, slot_bits);
+    while (slots[slot] != kNoState && table[slots[slot]] != target) slot = (slot + 1) & (slots.size() - 1);
+    if (slots[slot] == kNoState) {
+      slots[slot] = table.size();
+      table.push_back(target);
+    }
+    target = slots[slot];
+  }
+  return table;
+}
+
+void require_below(const Piece& piece, std::string_view name, std::span<const StateId> values,
+                   std::size_t limit) {
+  StateId maximum = 0;
+  for (const StateId value : values) maximum = std::max(maximum, value);
+  if (maximum >= limit) {
+    throw CorruptDataError(fmt::format("piece at state {} has the {} {}, expected less than {}",
+                                       piece.first_state, name, maximum, limit));
+  }
+}
+
+}  // namespace
+
+void RowSet::reserve_rows(std::size_t row_count) {
+  states.reserve(row_count);
+  rows.labels.reserve(row_count);
+  rows.targets.reserve(row_count * rows.symbol_count);
+}
+
+void RowSet::append_row(const RowSet& source, std::size_t row) {
+  states.push_back(source.states[row]);
+  rows.labels.push_back(source.rows.labels[row]);
+  rows.targets.append(source.rows.get_row(row));
+}
+
+void RowSet::append_rows(std::span<const StateId> new_states, const DenseRows& new_rows) {
+  states.append(new_states);
+  rows.labels.append(new_rows.labels);
+  rows.targets.append(new_rows.targets);
+}
+
+void RowSet::clear_rows() {
+  states.clear();
+  rows.resize_rows(0, rows.symbol_count);
+}
+
+Buffer<std::uint32_t> list_numbers(std::uint32_t first, std::size_t count) {
+  Buffer<std::uint32_t> numbers(count);
+  std::iota(numbers.begin(), numbers.end(), first);
+  return numbers;
+}
+
+Bytes encode_permuted_piece(PackedRowSet packed, bool compress) {
+  ByteWriter writer;
+  writer.write_value(PieceForm::kPermuted);
+  writer.write_array(encode_records(packed.states));
+  writer.write_array(encode_records(compress ? index_targets(packed.rows.patch_targets) : Buffer<StateId>()));
+  encode_rows(packed.rows, compress, writer);
+  return writer.take_bytes();
+}
+
+std::vector<std::span<const std::uint32_t>> RowSetCodec::split_into_pieces(
+    std::span<const std::uint32_t> indexes) const {
+  std::vector<std::span<const std::uint32_t>> pieces;
+  for (std::size_t count = (indexes.size() + get_max_row_count() - 1) / get_max_row_count(); count > 0;
+       --count) {
+    pieces.push_back(indexes.first(indexes.size() / count));
+    indexes = indexes.subspan(pieces.back().size());
+  }
+  return pieces;
+}
+
+const PackedRowSet& RowSetCodec::pack_piece(const RowSet& set, std::span<const std::uint32_t> indexes) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  dense_.rows.resize_rows(indexes.size(), shape_.symbol_count);
+  packed_.states.resize(indexes.size());
+  for (std::size_t row = 0; row < indexes.size(); ++row) {
+    const std::uint32_t later_index = indexes[std::min(row + kPrefetchDistance, indexes.size() - 1)];
+    set.rows.prefetch_row(later_index);
+    __builtin_prefetch(&set.states[later_index]);
+    __builtin_prefetch(&set.rows.labels[later_index]);
+    packed_.states[row] = set.states[indexes[row]];
+    dense_.rows.labels[row] = set.rows.labels[indexes[row]];
+    std::ranges::copy(set.rows.get_row(indexes[row]), dense_.rows.get_row(row).data());
+  }
+  pack_rows(dense_.rows, packed_.rows, compress_);
+  return packed_;
+}
+
+const PackedRowSet& RowSetCodec::decode_piece(const Piece& piece) {
+  ByteReader reader(piece.encoded.bytes);
+  Buffer<StateId> table;
+  const bool is_permuted = is_permuted_piece(piece.encoded.bytes);
+  if (is_permuted) {
+    reader.read_value<PieceForm>();
+    for (Buffer<StateId>* states : {&packed_.states, &table})
+      *states =
+          decode_records(reader.read_bytes(reader.read_value<std::uint64_t>())).reinterpret_as<StateId>();
+  }
+  decode_rows(reader.get_remaining(), shape_.symbol_count, packed_.rows);
+  if (!is_permuted) packed_.states = list_numbers(piece.first_state, packed_.rows.get_row_count());
+  if (packed_.states.size() != piece.row_count || packed_.rows.get_row_count() != piece.row_count) {
+    throw CorruptDataError(
+        fmt::format("piece at state {} does not have {} rows", piece.first_state, piece.row_count));
+  }
+  if (!table.empty()) {
+    require_below(piece, "target index", packed_.rows.patch_targets, table.size());
+    for (StateId& target : packed_.rows.patch_targets) target = table[target];
+  }
+  require_below(piece, "state", packed_.states, shape_.state_count);
+  require_below(piece, "target", packed_.rows.patch_targets, shape_.state_count);
+  return packed_;
+}
+
+const RowSet& RowSetCodec::unpack_piece(const PackedRowSet& packed) {
+  dense_.states = packed.states;
+  unpack_rows(packed.rows, dense_.rows);
+  return dense_;
+}
+
+void scatter_rows(const RowSet& set, std::span<Label> labels, std::span<StateId> targets) {
+  for (std::size_t row = 0; row < set.get_row_count(); ++row) {
+    const std::size_t state = set.states[row];
+    labels[state] = set.rows.labels[row];
+    std::ranges::copy(set.rows.get_row(row), &targets[state * set.rows.symbol_count]);
+  }
+}
+
+}  // namespace dfamin

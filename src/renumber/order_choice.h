@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+
+#include "automaton/renumbering.h"
+#include "automaton/row_order.h"
+#include "shard/piece_range.h"
+
+namespace dfamin::renumber {
+
+/// Collective. Returns the order by which to renumber the states of `input`, or nothing to keep their
+/// numbers. It sorts a sample and counts the patches that this saves. The result depends only on the
+/// automaton and on `mode`: neither on the stored pieces nor on the ranks. `is_permuted` tells whether any
+/// piece is.
+std::optional<RowOrder> choose_order(const Shard& shard, const PieceRange& input, bool is_permuted,
+                                     RenumberingMode mode);
+
+}  // namespace dfamin::renumber

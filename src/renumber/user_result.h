@@ -1,0 +1,20 @@
+#pragma once
+
+#include "automaton/renumbering.h"
+#include "renumber/context.h"
+
+namespace dfamin::renumber {
+
+/// The result in the user's numbering. Its datasets are set on rank 0 only.
+struct UserResult {
+  StoredAutomaton output;  ///< Has permuted pieces within windows (automaton/output_window.h).
+  Dataset state_map;
+  Dataset user_output_states;  ///< The user's number of each state of the internal output.
+};
+
+/// Collective. Translates the verified `internal_output` and `internal_state_map` of an InternalInput that
+/// has the column `user_states`.
+UserResult store_user_result(const Context& context, const Dataset& user_states,
+                             const StoredAutomaton& internal_output, const Dataset& internal_state_map);
+
+}  // namespace dfamin::renumber

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "shard/shard_io.h"
+
+namespace dfamin {
+
+/// One rank's share of a stored automaton, whose pieces may be permuted (automaton/row_set.h). Unlike the
+/// chunks of a Shard, it is a single range of positions, whose rows have more targets in common.
+class PieceRange {
+ public:
+  using PieceFilter = std::function<bool(const PieceLocation&)>;
+  using BatchVisitor = absl::FunctionRef<void(std::span<const Piece>)>;
+
+  /// Collective. A batch has about `batch_row_count` rows at most. Throws CorruptDataError unless the pieces
+  /// cover each position once.
+  PieceRange(const Shard& shard, const StoredAutomaton& automaton, std::size_t batch_row_count);
+
+  /// Equal on all ranks.
+  std::size_t get_batch_count() const { return batch_ends_.size(); }
+  std::span<const PieceLocation> get_locations() const { return locations_; }
+
+  /// Calls `visit` once per batch, even for an empty one, and reads the next batch meanwhile. Reports the
+  /// step `step_name`. If there is a `filter`, reads only the pieces that it accepts.
+  void visit_batches(std::string_view step_name, BatchVisitor visit,
+                     const PieceFilter& filter = nullptr) const;
+
+ private:
+  std::vector<Piece> read_batch(std::size_t batch, const PieceFilter& filter) const;
+
+  const Shard& shard_;
+  std::vector<PieceLocation> locations_;  ///< Ascending.
+  std::vector<std::size_t> batch_ends_;   ///< Offsets into `locations_`.
+};
+
+}  // namespace dfamin

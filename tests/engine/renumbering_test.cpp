@@ -1,0 +1,192 @@
+#include "verify/renumbering.h"
+
+#include <gmock/gmock.h>
+
+#include "automaton/digest.h"
+#include "automaton/stored_automaton.h"
+#include "base/record_codec.h"
+#include "collective/in_process.h"
+#include "engine/local_engine.h"
+#include "generate/generator.h"
+#include "tests/engine/simulated_job.h"
+#include "tests/support/moore.h"
+
+namespace dfamin {
+namespace {
+
+using testing::HasSubstr;
+
+#ifdef NDEBUG
+constexpr std::uint64_t kCaseCount = 200;
+#else
+constexpr std::uint64_t kCaseCount = 20;  // Sanitizer builds are ten times slower.
+#endif
+
+Automaton make_input(RandomEngine& random) {
+  const std::uint64_t kind = random() % 8;
+  Automaton input = kind == 0  ? make_dense_automaton(random, 100)
+                    : kind < 3 ? make_deep_automaton(random, 20)
+                               : make_shallow_automaton(random, kind == 3 ? 3000 : 100);
+  if (random() % 3 == 0) append_unreachable_states(random, 50, input);
+  return input;
+}
+
+/// Crashes at ever later operations, with other ranks and batch sizes in each epoch.
+void run_with_crashes(SimulatedJob& job, RenumberingMode mode, RandomEngine& random) {
+  const Shape shape = job.get_checkpoint().input.shape;
+  const std::uint32_t min_batch_size = 32 + shape.state_count * shape.symbol_count / 128;
+  for (std::uint64_t limit = 8; !job.run_epoch(
+           {.renumbering_mode = mode, .batch_record_count = min_batch_size << random() % 5}, limit);
+       limit += 1 + limit / 3) {
+    job.change_membership();
+  }
+}
+
+TEST(RenumberingTest, ResultAndBlockNumbersDependOnNeitherRanksNorStorageNorCrashes) {
+  for (std::uint64_t seed = 0; seed < kCaseCount / 2 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomEngine random(seed);
+    const Automaton input = make_input(random);
+    const bool is_sorted = seed % 4 != 0;
+    const RenumberingMode mode = is_sorted ? RenumberingMode::kAlways : RenumberingMode::kAutomatic;
+    SimulatedJob single(input, 1, random());
+    single.run_epoch({.renumbering_mode = mode});
+    SimulatedJob job(input, 1 + random() % 7, random());
+    if (seed % 2 == 0) job.store_permuted_input(input);
+    run_with_crashes(job, mode, random);
+
+    const MooreResult expected = minimize_with_moore(input);
+    const Checkpoint& result = job.get_checkpoint();
+    EXPECT_EQ(result.renumbering.stage, is_sorted ? RenumberingStage::kRestored : RenumberingStage::kCopied);
+    EXPECT_TRUE(job.load_output() == expected.output);
+    EXPECT_EQ(job.load_state_map(), expected.state_map);
+    EXPECT_EQ(result.digest, digest_shape(expected.output.shape) + digest_rows(0, expected.output.rows));
+    EXPECT_EQ(result.reachable_state_count,
+              input.shape.state_count - std::ranges::count(expected.state_map, kNoState));
+    EXPECT_EQ(result.progress.numbering_digest, single.get_checkpoint().progress.numbering_digest);
+  }
+}
+
+/// A finished job whose stored datasets a test replaces.
+class RenumberingCheckTest : public testing::Test {
+ protected:
+  /// Returns the error, or nothing if `checkpoint` passes.
+  std::string verify_checkpoint(const Checkpoint& checkpoint) {
+    const Rank rank_count = 1 + random() % 4;
+    const Placement placement(input.shape, rank_count);
+    const ExecutionProfile profile{.shares_memory = random() % 2 == 0};
+    const RenumberingTask task{checkpoint.renumbering, checkpoint.input, 50 + random() % 200,
+                               100 + random() % 900};
+    try {
+      run_in_process(rank_count, [&](Communicator& communicator) {
+        const Shard shard(communicator, store, placement, profile);
+        if (checkpoint.renumbering.stage == RenumberingStage::kCopied) return verify_copy(shard, task);
+        verify_renumbering(shard, task, checkpoint.quotient.output, checkpoint.quotient.state_map);
+      });
+    } catch (const VerificationError& error) {
+      return error.what();
+    }
+    return {};
+  }
+
+  /// Swaps two different `values`, or overwrites one with another.
+  void mutate_values(std::span<std::uint32_t> values) {
+    std::uint32_t& value = values[random() % values.size()];
+    std::uint32_t* other = &value;
+    while (*other == value) other = &values[random() % values.size()];
+    value = random() % 2 == 0 ? *other : std::exchange(*other, value);
+  }
+
+  void mutate_rows(StoredAutomaton& stored) {
+    Automaton automaton = load_automaton(store, stored);
+    mutate_values(random() % 4 == 0 ? automaton.rows.labels : automaton.rows.targets);
+    stored = store_automaton(store, automaton);
+  }
+
+  void edit_column(Dataset& column, const std::function<void(std::span<StateId>)>& edit) {
+    Buffer<StateId> values = load_column<StateId>(store, column);
+    edit(values);
+    DatasetWriter writer(store, Retention::kScratch);
+    for (StateId state = 0; state < values.size(); ++state)
+      writer.add_piece(state, 1, encode_records(std::span(&values[state], 1)));
+    column = writer.take_segments();
+  }
+
+  RandomEngine random{GTEST_FLAG_GET(random_seed) + 1U};
+  Automaton input = make_generator({.family = "ids",
+                                    .state_count = 600,
+                                    .symbol_count = 20,
+                                    .reduction = 2,
+                                    .numbering = StateNumbering::kHashed})
+                        ->generate_automaton();
+  MemoryStore store;
+  Checkpoint correct = minimize_in_process(store, store_automaton(store, input), checksum_rows(0, input.rows),
+                                           1, {.renumbering_mode = RenumberingMode::kAlways})
+                           .checkpoint;
+};
+
+TEST_F(RenumberingCheckTest, RejectsAWrongValueInAnyDataset) {
+  ASSERT_EQ(verify_checkpoint(correct), "");
+  for (std::uint64_t index = 0; index < kCaseCount; ++index) {
+    Checkpoint mutant = correct;
+    Renumbering& renumbering = mutant.renumbering;
+    if (index % 2 == 0) {
+      mutate_rows(*std::array{&renumbering.user_input, &mutant.input, &renumbering.internal_output,
+                              &mutant.quotient.output}[index / 2 % 4]);
+    } else {
+      edit_column(*std::array{&renumbering.user_states, &renumbering.user_output_states,
+                              &renumbering.internal_state_map, &mutant.quotient.state_map}[index / 2 % 4],
+                  [&](std::span<StateId> values) {
+                    if (index % 3 != 0) return mutate_values(values);
+                    values[random() % values.size()] = kNoState - random() % 2;
+                  });
+    }
+    ASSERT_NE(verify_checkpoint(mutant), "") << index;
+  }
+}
+
+TEST_F(RenumberingCheckTest, RejectsAnIsomorphicOutputInAnotherNumbering) {
+  const StateId state = correct.quotient.output.shape.start_state < 2 ? 2 : 0;
+  const auto swap_states = [&](std::span<StateId> values) {
+    for (StateId& value : values) value ^= static_cast<StateId>(value / 2 == state / 2);
+  };
+  Automaton output = load_automaton(store, correct.quotient.output);
+  swap_states(output.rows.targets);
+  std::ranges::swap_ranges(output.rows.get_row(state), output.rows.get_row(state + 1));
+  std::swap(output.rows.labels[state], output.rows.labels[state + 1]);
+  Checkpoint mutant = correct;
+  mutant.quotient.output = store_automaton(store, output);
+  edit_column(mutant.quotient.state_map, swap_states);
+  edit_column(mutant.renumbering.user_output_states, swap_states);
+  EXPECT_THAT(verify_checkpoint(mutant), HasSubstr("wrong numbering"));
+}
+
+TEST_F(RenumberingCheckTest, RejectsWrongShapesAndLayouts) {
+  std::vector<Checkpoint> mutants(6, correct);
+  mutants[0].input.shape.start_state ^= 1;
+  EXPECT_THAT(verify_checkpoint(mutants[0]), HasSubstr("the start state is"));
+  mutants[1].quotient.output.shape.start_state ^= 1;
+  EXPECT_THAT(verify_checkpoint(mutants[1]), HasSubstr("the start state maps to"));
+  mutants[2].quotient.output.rows.pop_back();
+  EXPECT_THAT(verify_checkpoint(mutants[2]), HasSubstr("a gap or an overlap"));
+  mutants[3].quotient.output.rows.push_back(correct.quotient.output.rows[0]);
+  EXPECT_THAT(verify_checkpoint(mutants[3]), HasSubstr("a gap or an overlap"));
+  mutants[4].quotient.output.rows =
+      store_in_permuted_pieces(store, load_automaton(store, correct.quotient.output), random);
+  EXPECT_THAT(verify_checkpoint(mutants[4]), HasSubstr("several windows"));
+  ++mutants[5].renumbering.user_input_checksum;
+  EXPECT_THAT(verify_checkpoint(mutants[5]), HasSubstr("the stored input has checksum"));
+}
+
+TEST_F(RenumberingCheckTest, RejectsAWrongCopy) {
+  Checkpoint copy = correct;
+  copy.renumbering.stage = RenumberingStage::kCopied;
+  copy.renumbering.user_input.rows = store_in_permuted_pieces(store, input, random);
+  copy.input = store_automaton(store, input);
+  EXPECT_EQ(verify_checkpoint(copy), "");
+  mutate_rows(copy.input);
+  EXPECT_THAT(verify_checkpoint(copy), HasSubstr("the input does not correspond"));
+}
+
+}  // namespace
+}  // namespace dfamin
