@@ -23,8 +23,8 @@ def make_reply(command, start_time, output=None, **fields):
                       **fields}}
 
 
-def make_recovered_status(resumed_from_round, recovery_count=1):
-    return make_status("running", recovery_count=recovery_count,
+def make_recovered_status(resumed_from_round, recovery_count=1, attempt=1):
+    return make_status("running", attempt=attempt, recovery_count=recovery_count,
                        recoveries=[{"resumed_from_round": resumed_from_round}])
 
 
@@ -64,6 +64,8 @@ ALLOWED_EVENTS = {
     "memory_at_the_limit": [{"type": "peak_memory", "node": 1, "peak_mib": 200, "limit_mib": 200}],
     "urgent_job_first": make_overtaking_events(priority=1),
     "new_attempt_after_upgrade": [UPGRADE, make_reply("status", 25, make_status("running", 0, attempt=2))],
+    "recovery_corrected_after_upgrade": [UPGRADE, make_reply("status", 23, make_recovered_status(9)),
+                                         make_reply("status", 25, make_recovered_status(0, attempt=2))],
     "previous_numbering": [UPGRADE, make_reply("status", 50, make_status("complete", numbering_digest="0"))],
     "upload_refused_during_upgrade": [UPGRADE, make_reply("upload", 5, exit_code=2)],
 }
@@ -84,6 +86,8 @@ FORBIDDEN_EVENTS = [
     ("committed_round", [make_reply("status", 25, make_status("running", 4), client="other")]),
     ("resumed_round", [make_reply("status", 25, make_recovered_status(4))]),
     ("resumed_round", [make_reply("status", 25, make_recovered_status(4, recovery_count=100))]),
+    ("resumed_round", [UPGRADE, make_reply("status", 23, make_recovered_status(9)),
+                       make_reply("status", 25, make_recovered_status(0))]),
     ("end_final", [make_reply("status", 35, make_status("running"))]),
     ("end_final", [make_reply("cancel", 35, make_status("cancelled"))]),
     ("early_download", [make_reply("download", 15, files=FILES)]),

@@ -60,6 +60,7 @@ def check_recorded_jobs(cluster):
         status = cluster.run_json("wait", name)
         assert (status["state"], status["digest"]) == ("complete", digest), name
         assert status["attempt"] <= (2 if name == "running" else 1), name
+        assert status["attempt"] == 1 or status["recoveries"][-1]["resumed_from_round"] == 0, name
         output = recorded / f"{name}.dfa"
         cluster.run("download", name, "-o", output)
         assert cluster.run_json("info", output)["digest"] == digest, name

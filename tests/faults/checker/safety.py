@@ -79,15 +79,15 @@ def check_committed_round(job: JobHistory) -> Iterator[str]:
 
 
 def check_recoveries(job: JobHistory) -> Iterator[str]:
-    resumed_rounds = set()
-    for observation in job.observations:
+    # An upgrade may start a new attempt, which corrects the round of the recovery that could not read its
+    # checkpoint. A recovery with a given round belongs at most to the first attempt that reports it.
+    first_attempts: dict[tuple[int, int], int] = {}
+    for observation in sorted(job.observations, key=lambda entry: entry.status["attempt"]):
         recoveries = observation.status["recoveries"]  # Only the latest ones are listed.
         first_index = observation.status["recovery_count"] - len(recoveries)
-        resumed_rounds |= set(enumerate((entry["resumed_from_round"] for entry in recoveries), first_index))
-    for index, resumed_round in sorted(resumed_rounds):
-        # An upgrade may start a new attempt. A recovery belongs at most to the first one that reports it.
-        attempt = min(entry.status["attempt"] for entry in job.observations
-                      if entry.status["recovery_count"] > index)
+        for index, recovery in enumerate(recoveries, first_index):
+            first_attempts.setdefault((index, recovery["resumed_from_round"]), observation.status["attempt"])
+    for (index, resumed_round), attempt in sorted(first_attempts.items()):
         committed_round = max((entry.status["committed_round"] for entry in job.observations
                                if entry.status["recovery_count"] <= index
                                and entry.status["attempt"] == attempt), default=0)
