@@ -28,6 +28,7 @@ def test_all_nodes_trace_the_same_operations(start_cluster, small_input, tmp_pat
     for rows in traces:
         assert start_time < int(rows[0]["end_us"]) / 1e6 < int(rows[-1]["end_us"]) / 1e6 < time.time()
         assert all(int(row["network_us"]) <= int(row["call_us"]) + 1 for row in rows)
+        assert any(row["step"] for row in rows)
         assert 0 < sum(int(row["bytes"]) for row in rows)
     assert int(traces[0][-1]["round"]) == status["round"]
 

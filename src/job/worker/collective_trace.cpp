@@ -28,7 +28,7 @@ CollectiveTrace::CollectiveTrace(const std::filesystem::path& file, const Networ
   file_.open(file);
   if (!file_) spdlog::warn("event=trace_not_writable file=\"{}\"", file.string());
   file_ << "end_us,phase,round,kind,bytes,max_compute_us,compute_us,compute_cpu_us,call_us,call_cpu_us,"
-           "network_us,process_cpu_us\n";
+           "network_us,process_cpu_us,step\n";
 }
 
 void CollectiveTrace::record_call(const Call& call) {
@@ -56,27 +56,29 @@ void CollectiveTrace::write_operation(const Call& last_call, const Operation& op
   const microseconds process_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
   const auto compute_mean = [&](microseconds total) { return total.count() / operation.call_count; };
   file_ << fmt::format(
-      "{},{},{},{},{},{},{},{},{},{},{},{}\n", last_call.exit.wall.count(),
-      get_phase_name(last_call.progress.phase), last_call.progress.round, last_call.kind,
+      "{},{},{},{},{},{},{},{},{},{},{},{},{}\n", last_call.exit.wall.count(),
+      get_phase_name(last_call.position.progress.phase), last_call.position.progress.round, last_call.kind,
       progress.bytes_sent - written_progress_.bytes_sent, operation.max_compute_time.count(),
       compute_mean(operation.total_compute_time), compute_mean(operation.total_compute_cpu_time),
       (last_call.exit.wall - operation.last_entry).count(), compute_mean(operation.total_call_cpu_time),
       duration_cast<microseconds>(progress.total_wait_time - written_progress_.total_wait_time).count(),
-      (process_cpu_time - written_process_cpu_time_).count());
+      (process_cpu_time - written_process_cpu_time_).count(), last_call.position.step_name);
+  if (std::exchange(written_step_name_, last_call.position.step_name) != last_call.position.step_name)
+    file_.flush();
   written_progress_ = progress;
   written_process_cpu_time_ = process_cpu_time;
 }
 
 TracingCommunicator::TracingCommunicator(Communicator& communicator, CollectiveTrace& trace,
-                                         const Progress& progress)
-    : communicator_(communicator), trace_(trace), progress_(progress), previous_return_(read_timestamp()) {}
+                                         const RankPosition& position)
+    : communicator_(communicator), trace_(trace), position_(position), previous_return_(read_timestamp()) {}
 
 auto TracingCommunicator::trace_call(std::string_view kind, const auto& call) {
   const CollectiveTrace::Timestamp entry = read_timestamp();
   auto result = call();
   const CollectiveTrace::Timestamp exit = read_timestamp();
   trace_.record_call(
-      {operation_count_++, kind, progress_, std::exchange(previous_return_, exit), entry, exit});
+      {operation_count_++, kind, position_, std::exchange(previous_return_, exit), entry, exit});
   return result;
 }
 

@@ -12,6 +12,12 @@
 
 namespace dfamin {
 
+/// What a rank has last reported.
+struct RankPosition {
+  Progress progress;
+  std::string step_name;  ///< Empty if there is no Step.
+};
+
 /// Merges the operations of a node's ranks in one epoch. Thread-safe.
 class CollectiveTrace {
  public:
@@ -25,7 +31,7 @@ class CollectiveTrace {
   struct Call {
     std::uint64_t operation_index;
     std::string_view kind;
-    Progress progress;
+    const RankPosition& position;
     Timestamp previous_return;
     Timestamp entry;
     Timestamp exit;
@@ -54,14 +60,15 @@ class CollectiveTrace {
   std::ofstream file_;
   std::map<std::uint64_t, Operation> pending_operations_;
   GroupProgress written_progress_;
+  std::string written_step_name_;
   std::chrono::microseconds written_process_cpu_time_;
 };
 
 /// Forwards to the communicator of one rank, and records its operations.
 class TracingCommunicator final : public Communicator {
  public:
-  /// Must be constructed on the rank's thread. `progress` is read at each operation.
-  TracingCommunicator(Communicator& communicator, CollectiveTrace& trace, const Progress& progress);
+  /// Must be constructed on the rank's thread. `position` is read at each operation.
+  TracingCommunicator(Communicator& communicator, CollectiveTrace& trace, const RankPosition& position);
   ~TracingCommunicator() override { trace_.flush_file(); }
 
   Rank get_rank() const override { return communicator_.get_rank(); }
@@ -81,7 +88,7 @@ class TracingCommunicator final : public Communicator {
 
   Communicator& communicator_;
   CollectiveTrace& trace_;
-  const Progress& progress_;
+  const RankPosition& position_;
   std::uint64_t operation_count_ = 0;
   CollectiveTrace::Timestamp previous_return_;
 };

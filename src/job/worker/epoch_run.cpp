@@ -42,10 +42,17 @@ class EpochRun::RankSink : public ProgressSink {
   RankSink(EpochRun& run, Rank local_index, Committer* committer)
       : run_(run), local_index_(local_index), committer_(committer) {}
 
-  const Progress& get_progress() const { return progress_; }
+  const RankPosition& get_position() const { return position_; }
+
+  void report_step(const Step& step) {
+    position_.step_name = step.name;
+    if (committer_ != nullptr) committer_->report_step(step);
+  }
 
   void report_progress(const Progress& progress) override {
-    if (std::exchange(progress_, progress).phase != progress.phase && local_index_ == 0) {
+    const Progress previous = std::exchange(position_.progress, progress);
+    if (previous.phase != progress.phase || previous.round != progress.round) position_.step_name.clear();
+    if (previous.phase != progress.phase && local_index_ == 0) {
       run_.attempt_.usage_meter.begin_phase(progress.phase, run_.get_bytes_sent());
     }
     if (committer_ != nullptr) committer_->report_progress(progress);
@@ -61,7 +68,7 @@ class EpochRun::RankSink : public ProgressSink {
   EpochRun& run_;
   Rank local_index_;
   Committer* committer_;
-  Progress progress_;
+  RankPosition position_;
 };
 
 EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, AttemptState& attempt,
@@ -146,12 +153,12 @@ void EpochRun::run_rank(Rank local_index) {
 
   RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
   std::optional<TracingCommunicator> tracer;
-  if (trace_) tracer.emplace(communicator, *trace_, sink.get_progress());
+  if (trace_) tracer.emplace(communicator, *trace_, sink.get_position());
   Shard shard(tracer ? *tracer : communicator, *store_, placement_, get_cluster_profile(communicator));
   shard.memory = {
       get_memory_budget(job_.record, node_.config.memory_limit_bytes) / group_->get_local_rank_count(),
       &scratch_space_};
-  if (is_root) shard.report_step = std::bind_front(&Committer::report_step, committer_.get());
+  shard.report_step = std::bind_front(&RankSink::report_step, &sink);
   RefineOptions options{.seed = job_.record.rejection_count + 1,
                         .jump_mode = job_.record.specification.jump_mode};
   if (job_.record.plan.batch_bytes != 0) limit_batch_memory(job_.record.plan.batch_bytes, options);
