@@ -28,7 +28,7 @@ class BlockOrder {
 
   /// The inverse of get_order.
   BlockId get_block(std::uint32_t order) const {
-    const std::uint32_t layer = keep_bits(order >> group_bits_, layer_bits_);
+    const std::uint32_t layer = get_order_layer(order);
     const std::uint32_t group = keep_bits(get_order_bucket(order) * kInverseMultiplier, bucket_bits_);
     return BlockId((layer << bucket_bits_ | group) << group_bits_ | keep_bits(order, group_bits_));
   }
@@ -47,6 +47,9 @@ class BlockOrder {
   static std::uint32_t keep_bits(std::uint32_t value, unsigned bits) { return value & ((1U << bits) - 1); }
   std::uint32_t get_bucket(BlockId block) const {
     return keep_bits((block >> group_bits_) * kMultiplier, bucket_bits_);
+  }
+  std::uint32_t get_order_layer(std::uint32_t order) const {
+    return keep_bits(order >> group_bits_, layer_bits_);
   }
   std::uint32_t get_layer(BlockId block) const { return block >> (group_bits_ + bucket_bits_); }
 
@@ -72,10 +75,16 @@ class BlockLayout : public BlockOrder {
 
   /// Returns the owner of `block`, and its index in the owner's per-block arrays.
   StateLocation locate_block(BlockId block) const {
-    const std::uint32_t bucket = get_bucket(block);
-    const Rank rank = get_bucket_owner(bucket);
-    const std::uint32_t group = get_layer(block) * get_bucket_count(rank) + bucket - first_buckets_[rank];
-    return {rank, LocalIndex(group << group_bits_ | keep_bits(block, group_bits_))};
+    const std::uint32_t order = get_order(block);
+    const Rank rank = get_order_owner(order);
+    return {rank, get_slot(order, rank)};
+  }
+
+  /// Returns the index of the block `order` in the per-block arrays of its `owner`.
+  LocalIndex get_slot(std::uint32_t order, Rank owner) const {
+    const std::uint32_t group =
+        get_order_layer(order) * get_bucket_count(owner) + get_order_bucket(order) - first_buckets_[owner];
+    return LocalIndex(group << group_bits_ | keep_bits(order, group_bits_));
   }
 
   /// The size of the per-block arrays of `rank`.

@@ -1,14 +1,6 @@
 #include "refine/rounds/batch_keys.h"
 
 namespace dfamin {
-namespace {
-
-/// An unused bit of the last word of a fingerprint. It marks a linked key until that is routed.
-constexpr std::uint32_t kLinkFlag = 1U << 31;
-
-bool is_linked(const Key& key) { return (key.fingerprint[2] & kLinkFlag) != 0; }
-
-}  // namespace
 
 BatchKeys::BatchKeys(const RoundScope& scope, IndexedBuffer<Position, std::uint32_t>& last_keys)
     : scope_(scope), last_keys_(last_keys), key_counts_(scope.shard.rank_count, 0) {}
@@ -17,7 +9,7 @@ void BatchKeys::link_keys(std::span<const StateFingerprint> states, std::span<Ke
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const std::uint32_t last_key = last_keys_[states[index].position];
     keys[index].order = select_value(last_key != kNoState, last_key, keys[index].order);
-    keys[index].fingerprint[2] |= select_value(last_key != kNoState, kLinkFlag, 0U);
+    keys[index].fingerprint[2] |= select_value(last_key != kNoState, Key::kLinkFlag, 0U);
   }
 }
 
@@ -37,11 +29,11 @@ StepKeys BatchKeys::route_keys(const RoundKeys& keys) {
     Outbox<Key> outbox(key_counts_.size());
     Route* route = routes_.data() + step.first_key;
     for (Key key : keys.key_pages | std::views::join) {
-      if (is_linked(key) == selects_linked) {
+      if (key.is_linked() == selects_linked) {
         const Rank owner = selects_linked ? routes_[key.order].owner
                                           : scope_.partition.get_layout().get_order_owner(key.order);
         if (selects_linked) key.order = routes_[key.order].index;
-        key.fingerprint[2] &= ~kLinkFlag;
+        key.fingerprint[2] &= ~Key::kLinkFlag;
         outbox[owner].push_back(key);
         *route = {owner, key_counts_[owner]++};
       }

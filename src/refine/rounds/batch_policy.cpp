@@ -10,6 +10,8 @@ constexpr std::uint64_t kStepTouchedDivisor = 32;
 constexpr std::uint64_t kRenumberedDivisor = 64;
 /// Speculative changes are longer than exact ones. Beyond this cost, their bytes outweigh two exchanges.
 constexpr std::uint64_t kStepCostDivisor = 16;
+/// This cost takes about as long as the two exchanges of a restart, which ends the waste.
+constexpr std::uint64_t kWastedCostDivisor = 32;
 /// A batch cannot spread a heavy block, so one owner may receive a key for each of its touched states.
 constexpr std::uint64_t kStepHeavyDivisor = 2048;
 /// A batch holds up to 70 bytes per touched state until it ends, and so needs less memory than a wide round.
@@ -40,7 +42,8 @@ void schedule_next_batch(Checkpoint& checkpoint, const RoundTotals& totals, std:
     schedule.backoff_round_count = std::clamp(2 * schedule.backoff_round_count, 1U, kMaxBackoffRoundCount);
     schedule.next_round = round + schedule.backoff_round_count;
   }
-  const bool is_wide = totals.renumbered_size > state_count / kRenumberedDivisor + kMinLimit;
+  const bool is_wide = totals.renumbered_size > state_count / kRenumberedDivisor + kMinLimit ||
+                       totals.touched_count > state_count / kStepTouchedDivisor + kMinLimit;
   const bool is_tiny = fits_tree_round(totals) && totals.touched_count <= state_count / kTreeTouchedDivisor;
   if (is_wide || is_tiny) schedule.next_round = std::max(schedule.next_round, round + 1);
 }
@@ -53,9 +56,10 @@ StepVerdict BatchBudget::judge_step(const StepCounts& counts) const {
   next.add_step(counts);
   // Speculation may double the cost of plain rounds. The allowance beyond that is the work that the ranks
   // could do during an exchange. Both the count of the ranks and that time grow with the state count.
-  const std::uint64_t allowance = (state_count_ * state_count_ >> 39) + kMinLimit;
+  const std::uint64_t allowance = (state_count_ * state_count_ >> 38) + kMinLimit;
+  const std::uint64_t max_wasted_cost = std::min(next.plain_cost_ + allowance, get_limit(kWastedCostDivisor));
   const bool is_affordable = counts.propagation_cost <= get_limit(kStepCostDivisor) &&
-                             next.totals_.propagation_cost <= 2 * next.plain_cost_ + allowance &&
+                             next.totals_.propagation_cost <= next.plain_cost_ + max_wasted_cost &&
                              next.totals_.touched_count <= get_limit(kBatchTouchedDivisor) &&
                              next.totals_.heavy_count <= get_limit(kBatchHeavyDivisor);
   return is_affordable ? StepVerdict::kContinue : StepVerdict::kFinish;

@@ -18,13 +18,9 @@ class BlockTable {
   BlockTable(const Shard& shard, const BlockLayout& layout);
 
   StateId& get_size(BlockId block) { return sizes_[layout_.locate_block(block).index]; }
-  /// `block` may have another owner.
-  void prefetch_size(BlockId block) const {
-    __builtin_prefetch(
-        sizes_.data() + std::min<std::size_t>(layout_.locate_block(block).index, sizes_.size()), 1);
-  }
   /// Indexed as by BlockLayout::locate_block.
   std::span<const StateId> get_sizes() const { return sizes_; }
+  std::span<StateId> get_sizes() { return sizes_; }
 
   bool lists_holders() const { return rank_bits_ != 0; }
   /// A superset of the ranks that hold members of `block`, without repetitions.

@@ -61,16 +61,16 @@ class ExchangeRound {
 
     RoundTotals& totals = result_.totals;
     totals.max_rank_touched_count = 0;
-    StateId max_key_count = 0;
+    totals.max_rank_key_count = 0;
     for (const Summary& summary :
          exchange_mixed_records(shard_, {keys_.key_count, heavy_key_count, keys_.touched_count}, messages)) {
-      max_key_count = std::max(max_key_count, summary[kKeyCount]);
+      totals.max_rank_key_count = std::max(totals.max_rank_key_count, summary[kKeyCount]);
       totals.heavy_key_count += summary[kHeavyKeyCount];
       totals.max_link_heavy_key_count = std::max(totals.max_link_heavy_key_count, summary[kHeavyKeyCount]);
       totals.touched_count += summary[kTouchedCount];
       totals.max_rank_touched_count = std::max(totals.max_rank_touched_count, summary[kTouchedCount]);
     }
-    routing_ = choose_routing(max_key_count, totals.max_link_heavy_key_count);
+    routing_ = choose_routing(totals.max_rank_key_count, totals.max_link_heavy_key_count);
     if (!plan.counts_keys_first && routing_ == predicted_routing) {
       keys_.key_pages.clear();
       return slices_.push_back(scope_.grouper.group_keys(std::move(messages)));

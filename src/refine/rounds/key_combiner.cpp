@@ -2,7 +2,6 @@
 #include "refine/rounds/key_combiner.h"
 
 #include "refine/sort.h"
-#include "shard/lookup.h"
 
 namespace dfamin {
 namespace {
@@ -30,10 +29,11 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   };
   for (std::size_t index = 0; index < batch.size(); ++index) {
     hashes[index] = hash_to_slot(pack_pair(batch[index].fingerprint[0], batch[index].order), 32);
-    prefetch_to_l2(&get_entry(index));
+    __builtin_prefetch(&get_entry(index));
   }
 
   const std::uint32_t old_count = keys_.size();
+  keys_.reserve(previous_key_count_ + kMaxBatchSize);
   keys_.resize(old_count + batch.size());
   Key* keys = keys_.data();
   keys[old_count] = {.fingerprint = {0, 0, 2}};  // Equal to no key of `batch`.

@@ -8,12 +8,17 @@ namespace dfamin {
 
 /// Some members of one block with one fingerprint. docs/algorithm.md bounds the probability of a collision.
 struct Key {
+  /// An unused bit of the last word of `fingerprint`, for is_linked.
+  static constexpr std::uint32_t kLinkFlag = 1U << 31;
+
   std::uint32_t order;  ///< BlockLayout::get_order of the block.
   /// Most significant word first. The last word is odd in a heavy block and 0 in a light one.
   std::array<std::uint32_t, 3> fingerprint;
   StateId weighted_size;
 
   bool is_heavy() const { return fingerprint[2] % 2 != 0; }
+  /// Whether `order` is the index of an earlier key of the same round batch (batch_keys.h).
+  bool is_linked() const { return (fingerprint[2] & kLinkFlag) != 0; }
   /// Compares the block and the fingerprint, without a branch.
   bool has_same_subblock(const Key& other) const {
     std::array<std::uint64_t, 2> left{};

@@ -27,11 +27,11 @@ void KeyCollector::add_states(std::span<const StateFingerprint> states, KeyEdito
   const std::span<const BlockMembership> members = partition_.get_members();
   for (const StateFingerprint& state : states) prefetch_to_l2(&members[state.position]);
   std::array<Key, kBatchSize> keys;
-  const BlockOrder block_order = partition_.get_layout();
+  // Most keys are duplicates, so only close_page replaces their blocks by orders.
   std::ranges::transform(states, keys.begin(), [&](const StateFingerprint& state) {
     const BlockMembership member = members[state.position];
     const auto is_heavy = static_cast<std::uint32_t>(member.size_class == SizeClass::kHeavy);
-    return Key{block_order.get_order(member.block),
+    return Key{member.block,
                {get_high(state.high), get_low(state.high), (state.low >> kDroppedBitCount | 1) * is_heavy},
                member.get_weighted_size()};
   });
@@ -55,7 +55,9 @@ void KeyCollector::close_page() {
   if (touched_states_.empty()) return;
   keys_.key_count += combiner_.get_key_count();
   keys_.touched_count += touched_states_.size();
-  keys_.key_pages.push_back(combiner_.take_keys());
+  const BlockOrder block_order = partition_.get_layout();
+  for (Key& key : keys_.key_pages.emplace_back(combiner_.take_keys()))
+    key.order = select_value(key.is_linked(), key.order, block_order.get_order(BlockId(key.order)));
   // A narrow round takes a copy, and leaves the large buffer for the next one.
   const bool is_mostly_unused = touched_states_.size() < touched_states_.capacity() / 4;
   keys_.state_pages.push_back(is_mostly_unused ? Buffer(touched_states_) : std::move(touched_states_));

@@ -1,6 +1,5 @@
 #include "refine/rounds/numbering.h"
 
-#include "refine/sort.h"
 #include "shard/lookup.h"
 
 namespace dfamin {
@@ -12,35 +11,6 @@ constexpr std::array<std::array<SizeClass, 3>, 2> kSizeClasses{
      {SizeClass::kSingleton, SizeClass::kLight, SizeClass::kLight}}};
 
 }  // namespace
-
-Numbering::Outcome Numbering::number_block(StateId weighted_size, std::span<const Tally> tallies,
-                                           NumberingDecision* decisions) {
-  StateId remainder_size = weighted_size;
-  const Tally* largest = tallies.data();
-  for (const Tally& tally : tallies) {
-    assert(tally.touched_size <= remainder_size);
-    remainder_size -= tally.touched_size;
-    if (tally.largest_subblock_size > largest->largest_subblock_size) largest = &tally;
-  }
-  const auto has_remainder = static_cast<std::uint32_t>(remainder_size != 0);
-  const auto has_retained_subblock = static_cast<std::uint32_t>(
-      largest->largest_subblock_size > std::uint64_t{remainder_size} + has_remainder * kRemainderBias);
-  const StateId retained_size =
-      select_value(has_retained_subblock != 0, largest->largest_subblock_size, remainder_size);
-  const Assignment remainder_assignment{new_block_count - 1,
-                                        classify_new_block(remainder_size, heavy_block_size),
-                                        has_remainder & has_retained_subblock};
-  StateId child_count = remainder_assignment.child_index;
-  for (const Tally& tally : tallies) {
-    const std::uint32_t retained_count = &tally == largest ? has_retained_subblock : 0;
-    *decisions++ = {remainder_assignment.base, child_count, retained_count};
-    child_count += tally.subblock_count - retained_count;
-  }
-  new_block_count += child_count;
-  renumbered_size += weighted_size - retained_size;
-  split_block_count += static_cast<StateId>(child_count != 0);
-  return {retained_size, remainder_size, remainder_assignment};
-}
 
 // Most blocks have one or two subblocks. Nested loops would mispredict once per block, so this one is flat.
 Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,

@@ -11,6 +11,7 @@
 
 #include "collective/collectives.h"
 #include "refine/rounds/key_groups.h"
+#include "refine/sort.h"
 
 namespace dfamin {
 
@@ -63,6 +64,36 @@ struct Numbering {
   StateId new_block_count = 0;
   StateId renumbered_size = 0;  ///< Of all new blocks.
 };
+
+// Inline, because almost every caller has a single tally, for which the loops disappear.
+inline Numbering::Outcome Numbering::number_block(StateId weighted_size, std::span<const Tally> tallies,
+                                                  NumberingDecision* decisions) {
+  StateId remainder_size = weighted_size;
+  const Tally* largest = tallies.data();
+  for (const Tally& tally : tallies) {
+    assert(tally.touched_size <= remainder_size);
+    remainder_size -= tally.touched_size;
+    if (tally.largest_subblock_size > largest->largest_subblock_size) largest = &tally;
+  }
+  const auto has_remainder = static_cast<std::uint32_t>(remainder_size != 0);
+  const auto has_retained_subblock = static_cast<std::uint32_t>(
+      largest->largest_subblock_size > std::uint64_t{remainder_size} + has_remainder * kRemainderBias);
+  const StateId retained_size =
+      select_value(has_retained_subblock != 0, largest->largest_subblock_size, remainder_size);
+  const Assignment remainder_assignment{new_block_count - 1,
+                                        classify_new_block(remainder_size, heavy_block_size),
+                                        has_remainder & has_retained_subblock};
+  StateId child_count = remainder_assignment.child_index;
+  for (const Tally& tally : tallies) {
+    const std::uint32_t retained_count = &tally == largest ? has_retained_subblock : 0;
+    *decisions++ = {remainder_assignment.base, child_count, retained_count};
+    child_count += tally.subblock_count - retained_count;
+  }
+  new_block_count += child_count;
+  renumbered_size += weighted_size - retained_size;
+  split_block_count += static_cast<StateId>(child_count != 0);
+  return {retained_size, remainder_size, remainder_assignment};
+}
 
 /// Returns the assignment of each subblock of `groups`. `decisions` has an element for each tally.
 Buffer<Assignment> assign_subblocks(const KeyGroups& groups, std::span<const NumberingDecision> decisions,

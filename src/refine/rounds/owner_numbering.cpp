@@ -84,33 +84,40 @@ class SpreadTallies {
 OwnerNumbering number_owned_blocks(const RoundScope& scope, std::span<const KeyGroups> slices,
                                    bool is_spread) {
   const BlockLayout& layout = scope.partition.get_layout();
-  BlockTable& block_table = scope.partition.get_block_table();
+  const std::span<StateId> sizes = scope.partition.get_block_table().get_sizes();
+  const Rank rank = scope.shard.rank;
   OwnerNumbering result{.numbering = {scope.options.heavy_block_size}};
-  const auto number_block = [&](std::span<const Tally> tallies, NumberingDecision* decisions) {
-    const BlockId block = layout.get_block(tallies[0].order);
-    StateId& size = block_table.get_size(block);
+  const auto number_block = [&](StateId& size, std::span<const Tally> tallies, NumberingDecision* decisions) {
     const Numbering::Outcome outcome = result.numbering.number_block(size, tallies, decisions);
     size = outcome.retained_size;
-    if (outcome.remainder_assignment.has_new_block())
-      result.remainder_moves.push_back({{block, outcome.remainder_assignment}, outcome.remainder_size});
+    if (!outcome.remainder_assignment.has_new_block()) return;
+    result.remainder_moves.push_back(
+        {{layout.get_block(tallies[0].order), outcome.remainder_assignment}, outcome.remainder_size});
+  };
+  const auto number_spread_block = [&](std::span<const Tally> tallies, NumberingDecision* decisions) {
+    number_block(sizes[layout.get_slot(tallies[0].order, rank)], tallies, decisions);
   };
   SpreadTallies spread_tallies = is_spread ? SpreadTallies(scope, slices) : SpreadTallies();
   for (const KeyGroups& slice : slices) {
     const std::span<const Tally> tallies = slice.tallies;
     Buffer<NumberingDecision>& decisions = result.decisions.emplace_back(tallies.size());
+    // The slot of a spread block may be that of another owner. It is only prefetched.
+    Buffer<std::uint32_t> slots(tallies.size() + kPrefetchDistance, 0);
+    std::ranges::transform(tallies, slots.begin(), [&](const Tally& tally) {
+      return std::min<std::uint32_t>(layout.get_slot(tally.order, rank), sizes.size());
+    });
     const std::uint32_t* next_spread = is_spread ? slice.heavy_tallies.begin() : slice.heavy_tallies.end();
     for (std::size_t index = 0; index < tallies.size(); ++index) {
       if (next_spread != slice.heavy_tallies.end() && *next_spread == index) {
         ++next_spread;
         continue;
       }
-      block_table.prefetch_size(
-          layout.get_block(tallies[std::min(index + kPrefetchDistance, tallies.size() - 1)].order));
-      spread_tallies.number_blocks(tallies[index].order, number_block);
-      number_block(tallies.subspan(index, 1), &decisions[index]);
+      __builtin_prefetch(sizes.data() + slots[index + kPrefetchDistance], 1);
+      spread_tallies.number_blocks(tallies[index].order, number_spread_block);
+      number_block(sizes[slots[index]], tallies.subspan(index, 1), &decisions[index]);
     }
   }
-  spread_tallies.number_blocks(std::numeric_limits<std::uint64_t>::max(), number_block);
+  spread_tallies.number_blocks(std::numeric_limits<std::uint64_t>::max(), number_spread_block);
   if (is_spread) spread_tallies.return_decisions(scope, slices, result);
   return result;
 }

@@ -56,8 +56,8 @@ bool may_exceed_exchange(const RefineContext& context, const RoundTotals& totals
   const Placement& placement = context.shard.placement;
   const std::uint64_t max_state_count = std::uint64_t{placement.get_max_owned_count()}
                                         << placement.get_chunk_bits();
-  return std::min<std::uint64_t>(totals.max_rank_touched_count, max_state_count) >
-         context.options.batch_record_count;
+  return std::min<std::uint64_t>({totals.max_rank_key_count, totals.max_rank_touched_count,
+                                  max_state_count}) > context.options.batch_record_count;
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ struct RoundTotals {
   StateId touched_count = 0;
   // Dependent on the ranks:
   StateId max_rank_touched_count = kNoState;  ///< kNoState before the first round of an epoch.
+  StateId max_rank_key_count = kNoState;      ///< kNoState except after an exchange round.
   StateId heavy_key_count = 0;
   StateId max_link_heavy_key_count = 0;  ///< The most heavy keys that one rank had for one owner.
 };
