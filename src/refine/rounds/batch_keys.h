@@ -7,22 +7,24 @@ namespace dfamin {
 
 class BatchKeys {
  public:
-  /// `last_keys` has kNoState for each position, and has that again after apply_assignments.
-  BatchKeys(const RoundScope& scope, IndexedBuffer<Position, std::uint32_t>& last_keys);
+  explicit BatchKeys(const RoundScope& scope) : scope_(scope), key_counts_(scope.shard.rank_count, 0) {}
 
-  /// A KeyCollector::KeyEditor. Replaces the block of each state that has sent a key by a link to that key.
-  void link_keys(std::span<const StateFingerprint> states, std::span<Key> keys) const;
-
-  /// Records `keys` as those of the next step, and returns them by owner.
+  /// Records `keys` as those of the next step, and returns them by owner. Links each of their states to its
+  /// key (RankPartition::link_member), so that its next key names this one.
   StepKeys route_keys(const RoundKeys& keys);
 
-  /// Applies the first `moves.size()` steps, and forgets the later ones. `assignments` are by owner, and
-  /// `moves` by step. Both have final numbers. Returns the changes of the last step.
+  /// Removes all links from the partition. No call of route_keys may follow.
+  void restore_blocks();
+
+  /// Requires restore_blocks. Applies the first `moves.size()` steps, and forgets the later ones.
+  /// `assignments` are by owner, and `moves` by step. Both have final numbers. Returns the changes of the
+  /// last step.
   PendingMessages apply_assignments(const Outbox<Assignment>& assignments,
                                     std::span<const Buffer<RemainderMove>> moves);
 
  private:
   struct Route {
+    BlockId old_block;
     Rank owner;
     std::uint32_t index;  ///< See StepKeys::linked_keys.
   };
@@ -33,7 +35,6 @@ class BatchKeys {
   };
 
   const RoundScope& scope_;
-  IndexedBuffer<Position, std::uint32_t>& last_keys_;  ///< Indexes into `routes_`.
   Buffer<Route> routes_;
   Buffer<std::uint32_t> key_counts_;  ///< By owner.
   std::vector<Step> steps_;

@@ -19,7 +19,7 @@ KeyCollector::KeyCollector(const RankPartition& partition, const RefineOptions& 
       max_page_key_count_(std::min(options.batch_record_count, kMaxPageKeyCount)),
       max_page_state_count_(kStatesPerPageKey * max_page_key_count_) {}
 
-void KeyCollector::add_states(std::span<const StateFingerprint> states, KeyEditor edit_keys) {
+void KeyCollector::add_states(std::span<const StateFingerprint> states) {
   if (states.empty()) return;
   if (combiner_.get_key_count() + states.size() > max_page_key_count_ ||
       touched_states_.size() + states.size() > max_page_state_count_)
@@ -32,10 +32,10 @@ void KeyCollector::add_states(std::span<const StateFingerprint> states, KeyEdito
     const BlockMembership member = members[state.position];
     const auto is_heavy = static_cast<std::uint32_t>(member.size_class == SizeClass::kHeavy);
     return Key{member.block,
-               {get_high(state.high), get_low(state.high), (state.low >> kDroppedBitCount | 1) * is_heavy},
+               {get_high(state.high), get_low(state.high),
+                (state.low >> kDroppedBitCount | 1) * is_heavy | member.is_linked * Key::kLinkFlag},
                member.get_weighted_size()};
   });
-  edit_keys(states, {keys.data(), states.size()});
 
   std::array<std::uint32_t, kBatchSize> key_indexes;
   combiner_.add_keys({keys.data(), states.size()}, key_indexes.data());
@@ -49,6 +49,11 @@ void KeyCollector::add_states(std::span<const StateFingerprint> states, KeyEdito
 RoundKeys KeyCollector::take_keys() {
   close_page();
   return std::exchange(keys_, {});
+}
+
+RoundKeys KeyCollector::drain_keys(Fingerprints& fingerprints) {
+  fingerprints.drain_states([this](std::span<const StateFingerprint> states) { add_states(states); });
+  return take_keys();
 }
 
 void KeyCollector::close_page() {

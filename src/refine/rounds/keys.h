@@ -16,17 +16,16 @@ struct RoundKeys {
 
 class KeyCollector {
  public:
-  /// May change the key of each of some states before equal keys are combined.
-  using KeyEditor = absl::FunctionRef<void(std::span<const StateFingerprint>, std::span<Key>)>;
-
   KeyCollector(const RankPartition& partition, const RefineOptions& options);
 
   /// Requires at most Fingerprints::kMaxBatchSize `states`.
-  void add_states(
-      std::span<const StateFingerprint> states, KeyEditor edit_keys = [](auto, auto) {});
+  void add_states(std::span<const StateFingerprint> states);
 
   /// Returns the keys since the last call.
   RoundKeys take_keys();
+
+  /// Returns the keys of the states that `fingerprints` has touched, and resets it.
+  RoundKeys drain_keys(Fingerprints& fingerprints);
 
  private:
   void close_page();

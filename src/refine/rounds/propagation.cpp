@@ -38,17 +38,17 @@ void Propagator::deliver_messages(PendingMessages pending, const RoundPlan& plan
   }
   index_edges();
   if (pending.all_changes) return fingerprints_.add_changes(*pending.all_changes);
-  send_messages(pending.changes, std::move(pending.member_counts));
+  send_messages(std::move(pending.changes), std::move(pending.member_counts));
 }
 
 /// A plain Moore round, in which each state reads the blocks of its targets. The fingerprints equal those
 /// that the edge index gives.
-void Propagator::gather_changes(std::span<const ChildChange> changes) {
+void Propagator::gather_changes(const ChangePages& changes) {
   const Shard& shard = context_.shard;
   const std::size_t symbol_count = shard.shape.symbol_count;
   const DistributedArray<StateId> child_indexes(shard);
   for (const Chunk& chunk : shard.chunks) std::ranges::fill(child_indexes.select_range(chunk), 0);
-  for (const auto [state, child_index] : changes)
+  for (const auto [state, child_index] : changes | std::views::join)
     child_indexes
         .get_memory()[child_indexes.is_shared() ? state : shard.placement.locate_state(state).index] =
         child_index;
@@ -79,22 +79,28 @@ void Propagator::gather_changes(std::span<const ChildChange> changes) {
   }
 }
 
-void Propagator::send_messages(std::span<const ChildChange> changes,
-                               std::vector<Outbox<BlockMemberCount>> member_counts) {
+void Propagator::send_messages(ChangePages changes, std::vector<Outbox<BlockMemberCount>> member_counts) {
   const Shard& shard = context_.shard;
-  if (shard.rank_count == 1) fingerprints_.add_changes(std::exchange(changes, {}));
+  if (shard.rank_count == 1) {
+    for (const Buffer<ChildChange>& page : std::exchange(changes, {})) fingerprints_.add_changes(page);
+  }
+  auto page = changes.begin();
+  std::span<const ChildChange> unsent_changes;  // Of `page`, if some are sent.
   for (bool has_more = true; has_more;) {
     Outbox<ChildChange> change_messages(shard.rank_count);
-    if (!changes.empty()) {
-      changes = distribute_changes(shard, *subscriptions_, changes, context_.options.batch_record_count,
-                                   change_messages);
+    for (std::int64_t copy_budget = context_.options.batch_record_count;
+         page != changes.end() && copy_budget > 0;) {
+      if (unsent_changes.empty()) unsent_changes = *page;
+      unsent_changes =
+          distribute_changes(shard, *subscriptions_, unsent_changes, copy_budget, change_messages);
+      if (unsent_changes.empty()) *page++ = {};
     }
     Outbox<BlockMemberCount> count_messages(shard.rank_count);
     if (!member_counts.empty()) {
       count_messages = std::move(member_counts.back());
       member_counts.pop_back();
     }
-    const Summary summary{changes.empty() && member_counts.empty() ? 0U : 1U};
+    const Summary summary{page == changes.end() && member_counts.empty() ? 0U : 1U};
     has_more = sum_summaries(exchange_mixed_records(shard, summary, change_messages, count_messages), 0) != 0;
     fingerprints_.add_changes(concatenate_messages(std::move(change_messages)));
     for (const Buffer<BlockMemberCount>& message : count_messages)

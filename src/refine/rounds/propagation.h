@@ -7,14 +7,14 @@
 
 namespace dfamin {
 
-/// Appends `changes` to the messages for their subscribers, until about `max_copy_count` copies are made.
-/// Returns the changes that are left. The cache misses of each loop overlap.
+/// Appends `changes` to the messages for their subscribers, and subtracts the copies from `copy_budget`.
+/// Stops once that is spent, and returns the changes that are left. The cache misses of each loop overlap.
 template <typename StateChange>
 std::span<const StateChange> distribute_changes(const Shard& shard, const Subscriptions& subscriptions,
                                                 std::span<const StateChange> changes,
-                                                std::size_t max_copy_count, Outbox<StateChange>& outbox) {
+                                                std::int64_t& copy_budget, Outbox<StateChange>& outbox) {
   std::array<LocalIndex, 64> indexes;
-  for (std::size_t copy_count = 0; !changes.empty() && copy_count < max_copy_count;) {
+  while (!changes.empty() && copy_budget > 0) {
     const std::size_t group_size = std::min(indexes.size(), changes.size());
     for (std::size_t item = 0; item < group_size; ++item) {
       indexes[item] = shard.placement.locate_state(changes[item].state).index;
@@ -23,7 +23,7 @@ std::span<const StateChange> distribute_changes(const Shard& shard, const Subscr
     for (std::size_t item = 0; item < group_size; ++item) {
       subscriptions.for_each_subscriber(indexes[item], [&](Rank rank) {
         outbox[rank].push_back(changes[item]);
-        ++copy_count;
+        --copy_budget;
       });
     }
     changes = changes.subspan(group_size);
@@ -45,9 +45,8 @@ class Propagator {
   void deliver_messages(PendingMessages pending, const RoundPlan& plan);
 
  private:
-  void gather_changes(std::span<const ChildChange> changes);
-  void send_messages(std::span<const ChildChange> changes,
-                     std::vector<Outbox<BlockMemberCount>> member_counts);
+  void gather_changes(const ChangePages& changes);
+  void send_messages(ChangePages changes, std::vector<Outbox<BlockMemberCount>> member_counts);
 
   const RefineContext& context_;
   std::span<EdgeIndex> indexes_;

@@ -62,7 +62,7 @@ void RankPartition::append_members(const EdgeIndex& edges, const Subscriptions* 
       prefetch_next_chunk(shard_, partition, index);
       if (subscriptions != nullptr) in_degree = subscriptions->get_in_degree(index);
     }
-    BlockMembership membership{member.block, 1, state & offset_mask, member.size_class, 0};
+    BlockMembership membership{member.block, 1, state & offset_mask, member.size_class, 0, 0};
     if (in_degree >= degree_per_size) membership.set_weighted_size(1 + in_degree / degree_per_size);
     if (can_split(member.size_class)) splittable_states_.insert_state(Position(members_.size()));
     members_.push_back(membership);
@@ -98,7 +98,7 @@ void RankPartition::count_blocks() {
 }
 
 // The children of a block are consecutive, so a child index is the distance from the lowest of them.
-Buffer<ChildChange> RankPartition::list_changes(BlockId first_block) const {
+ChangePages RankPartition::list_changes(BlockId first_block) const {
   Buffer<StateId> states;
   Buffer<StateId> blocks;
   const auto for_each_batch = [&](auto visit) {
@@ -131,12 +131,13 @@ Buffer<ChildChange> RankPartition::list_changes(BlockId first_block) const {
       for (const auto& [slot, child] : message) first_children[slot] = std::min(first_children[slot], child);
     }
   });
-  Buffer<ChildChange> changes;
+  ChangePages changes;
   for_each_batch([&](const LookupPlan& plan) {
     Buffer<StateId> first_siblings;
     plan.fetch_values<StateId>(shard_.communicator, first_children, first_siblings);
+    Buffer<ChildChange>& page = changes.emplace_back(states.size());
     for (std::size_t index = 0; index < states.size(); ++index)
-      changes.push_back({states[index], blocks[index] - first_siblings[index] + 1});
+      page[index] = {states[index], blocks[index] - first_siblings[index] + 1};
   });
   return changes;
 }
@@ -147,8 +148,7 @@ Partition RankPartition::copy_partition() const {
     const Position position = get_local_position(index);
     prefetch_next_chunk(shard_, members_, position);
     prefetch_next_chunk(shard_, parent_blocks_, position);
-    const BlockMembership member = members_[position];
-    partition[index] = {get_state(position), member.block, parent_blocks_[position], member.size_class};
+    partition[index] = get_member(index);
   }
   return partition;
 }
@@ -171,12 +171,15 @@ void RankPartition::move_remainders(std::span<const RemainderMove> moves,
 
 void RankPartition::apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
                                       ChangeVisitor visit) {
+  // Most touched states stay as they are. These flags fit the cache better than the assignments.
+  Buffer<bool> has_effect(assignments.size());
+  std::ranges::transform(assignments, has_effect.begin(), [](Assignment assignment) {
+    return (assignment.child_index | static_cast<StateId>(!can_split(assignment.size_class))) != 0;
+  });
   std::size_t count = 0;
   for (const TouchedState state : states) {
-    const Assignment assignment = assignments[state.key_index];
     states[count] = state;
-    count += static_cast<std::size_t>(assignment.has_new_block()) |
-             static_cast<std::size_t>(!can_split(assignment.size_class));
+    count += static_cast<std::size_t>(has_effect[state.key_index]);
   }
   for (std::size_t first = 0; first < count; first += kUpdateGroupSize) {
     const std::span<TouchedState> group = states.subspan(first, std::min(kUpdateGroupSize, count - first));

@@ -41,7 +41,7 @@ class RankPartition {
   }
 
   /// Collective. Returns the members of the blocks from `first_block` on.
-  Buffer<ChildChange> list_changes(BlockId first_block) const;
+  ChangePages list_changes(BlockId first_block) const;
   Partition copy_partition() const;
 
   /// Returns the local states that `moves` affect, with the index of the move as `key_index`: the members
@@ -56,6 +56,17 @@ class RankPartition {
   /// Gives each of `states` the assignment `assignments[key_index]`. Overwrites `states`.
   void apply_assignments(std::span<TouchedState> states, std::span<const Assignment> assignments,
                          ChangeVisitor visit);
+
+  /// Within a round batch, replaces the block of a state by the index of its last key. Until unlink_member
+  /// has restored all blocks, only a KeyCollector may read them.
+  void link_member(Position position, std::uint32_t key_index) {
+    members_[position].block = BlockId(key_index);
+    members_[position].is_linked = 1;
+  }
+  void unlink_member(Position position, BlockId block) {
+    members_[position].block = block;
+    members_[position].is_linked = 0;
+  }
 
   /// Frees what can be rebuilt.
   void release_memory() { member_index_.release_memory(); }

@@ -2,6 +2,7 @@
 
 #include "refine/hash_coefficients.h"
 #include "refine/rounds/batch_keys.h"
+#include "refine/rounds/batch_numbers.h"
 #include "refine/rounds/batch_policy.h"
 #include "refine/rounds/key_routes.h"
 #include "refine/rounds/mixed_exchange.h"
@@ -29,73 +30,14 @@ struct StepMessages {
   Outbox<SpeculativeChange> changes;
 };
 
-/// Maps the provisional numbers of all owners to final ones, which ascend by step, and then by owner.
-class FinalNumbers {
- public:
-  /// `end_blocks` is BatchReplies::end_blocks, by owner.
-  FinalNumbers(BlockId first_block, std::size_t step_count, Outbox<StateId> end_blocks)
-      : first_block_(first_block), end_blocks_(std::move(end_blocks)), offsets_(end_blocks_) {
-    StateId next_block = first_block;
-    for (std::size_t step = 0; step < step_count; ++step) {
-      const StateId step_start = next_block;
-      for (Rank owner = 0; owner < end_blocks_.size(); ++owner) {
-        if (end_blocks_[owner].empty()) continue;
-        const StateId start = step == 0 ? first_block : end_blocks_[owner][step - 1];
-        offsets_[owner][step] = next_block - start;
-        next_block += end_blocks_[owner][step] - start;
-      }
-      new_block_counts_.push_back(next_block - step_start);
-    }
-  }
-
-  const Buffer<StateId>& get_new_block_counts() const { return new_block_counts_; }
-
-  BlockId resolve_block(Rank owner, BlockId block) const {
-    return block < first_block_ ? block : block.add_offset(offsets_[owner][find_step(owner, block, 0)]);
-  }
-
-  /// `assignments` ascend by step.
-  void resolve_assignments(Rank owner, std::span<Assignment> assignments) const {
-    std::size_t step = 0;
-    for (Assignment& assignment : assignments) {
-      if (!assignment.has_new_block()) continue;
-      step = find_step(owner, assignment.get_block(), step);
-      assignment.base += offsets_[owner][step];
-    }
-  }
-
-  /// Returns the `moves` of all owners by step.
-  std::vector<Buffer<RemainderMove>> resolve_moves(const Outbox<StepRemainderMove>& moves) const {
-    std::vector<Buffer<RemainderMove>> resolved(new_block_counts_.size());
-    for (Rank owner = 0; owner < moves.size(); ++owner) {
-      for (const auto& [step, move] : moves[owner])
-        resolved[step].push_back(
-            {resolve_block(owner, move.block), move.assignment.add_base(offsets_[owner][step])});
-    }
-    return resolved;
-  }
-
- private:
-  std::size_t find_step(Rank owner, BlockId block, std::size_t min_step) const {
-    while (block >= end_blocks_[owner][min_step]) ++min_step;
-    return min_step;
-  }
-
-  BlockId first_block_;
-  Outbox<StateId> end_blocks_;
-  Outbox<StateId> offsets_;  ///< By owner and step.
-  Buffer<StateId> new_block_counts_;
-};
-
 /// The exchanges of one batch.
 class RoundBatch {
  public:
-  RoundBatch(const RoundScope& scope, const Subscriptions& subscriptions, BatchKeys& sent_keys,
-             std::uint64_t exact_cost)
+  RoundBatch(const RoundScope& scope, const Subscriptions& subscriptions, std::uint64_t exact_cost)
       : scope_(scope),
         shard_(scope.shard),
         subscriptions_(subscriptions),
-        sent_keys_(sent_keys),
+        sent_keys_(scope),
         exact_cost_(saturate_cost(exact_cost)),
         budget_(shard_.shape.state_count),
         owner_(scope) {}
@@ -130,15 +72,13 @@ class RoundBatch {
 
   /// Collective. Delivers and applies the numbers of all steps.
   BatchResult finish_batch() {
-    if (step_count_ == 0) {
-      sent_keys_.apply_assignments({}, {});
-      return {};
-    }
+    sent_keys_.restore_blocks();
+    if (step_count_ == 0) return {};
     BatchReplies replies = owner_.take_replies();
     const std::vector<Summary> summaries = exchange_mixed_records(
         shard_, {owner_.get_numbering().renumbered_size, owner_.get_numbering().split_block_count},
         replies.assignments, replies.moves, replies.end_blocks);
-    const FinalNumbers numbers(scope_.get_next_block(), step_count_, std::move(replies.end_blocks));
+    const BatchNumbers numbers(scope_.get_next_block(), step_count_, std::move(replies.end_blocks));
     for (Rank owner = 0; owner < shard_.rank_count; ++owner)
       numbers.resolve_assignments(owner, replies.assignments[owner]);
     auto& [totals, pending] = result_.last_round;
@@ -153,7 +93,7 @@ class RoundBatch {
   }
 
  private:
-  static constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();
+  static constexpr std::int64_t kNoLimit = std::numeric_limits<std::int64_t>::max();
 
   static std::uint32_t saturate_cost(std::uint64_t cost) {
     return std::min<std::uint64_t>(cost, BatchBudget::kMaxCost);
@@ -163,7 +103,7 @@ class RoundBatch {
   }
 
   /// Four times this rank's share of the widest step, unless that takes less time than an exchange.
-  std::size_t get_early_record_limit() const {
+  std::int64_t get_early_record_limit() const {
     constexpr StateId kMinRecordCount = 1U << 14;
     return std::min(std::max(shard_.local_state_count / 8, kMinRecordCount),
                     scope_.options.batch_record_count);
@@ -201,7 +141,7 @@ class RoundBatch {
   /// Returns what `verdict` requires. Returns nothing, and has no effect, if that exceeds `record_limit` or
   /// would overload an owner.
   std::optional<StepMessages> make_messages(const RoundKeys& keys, StepVerdict verdict,
-                                            std::size_t record_limit) {
+                                            std::int64_t record_limit) {
     StepMessages messages(shard_.rank_count);
     if (verdict == StepVerdict::kDiscard) return messages;
     if (record_limit != kNoLimit && (keys.touched_count > record_limit ||
@@ -264,7 +204,7 @@ class RoundBatch {
   const RoundScope& scope_;
   const Shard& shard_;
   const Subscriptions& subscriptions_;
-  BatchKeys& sent_keys_;
+  BatchKeys sent_keys_;
   std::uint32_t exact_cost_;  ///< Of this rank, until the first exchange.
   BatchBudget budget_;
   BatchOwner owner_;
@@ -274,27 +214,22 @@ class RoundBatch {
 
 }  // namespace
 
-std::uint64_t BatchRunner::sum_propagation_costs(const Subscriptions& subscriptions,
-                                                 std::span<const ChildChange> changes) const {
+std::uint64_t sum_propagation_costs(const Shard& shard, const Subscriptions& subscriptions,
+                                    const ChangePages& changes) {
   std::uint64_t cost = 0;
-  for (const ChildChange change : changes)
-    cost += get_propagation_cost(
-        subscriptions.get_in_degree(scope_.shard.placement.locate_state(change.state).index));
+  for (const ChildChange change : changes | std::views::join)
+    cost +=
+        get_propagation_cost(subscriptions.get_in_degree(shard.placement.locate_state(change.state).index));
   return cost;
 }
 
-BatchResult BatchRunner::run_batch(const Subscriptions& subscriptions, RoundKeys& keys,
-                                   std::uint64_t exact_cost, std::uint32_t max_round_count) {
-  scope_.shard.report_step({"round batch"});
-  if (last_keys_.empty()) last_keys_.assign(scope_.partition.get_members().size(), kNoState);
-  BatchKeys sent_keys(scope_, last_keys_);
-  RoundBatch batch(scope_, subscriptions, sent_keys, exact_cost);
-  while (const auto changes = batch.run_step(keys, /*is_last=*/--max_round_count == 0)) {
-    fingerprints_.add_changes(*changes);
-    fingerprints_.drain_states([&](std::span<const StateFingerprint> states) {
-      collector_.add_states(states, std::bind_front(&BatchKeys::link_keys, &sent_keys));
-    });
-    keys = collector_.take_keys();
+BatchResult run_round_batch(const RoundScope& scope, const BatchTask& task, RoundKeys& keys) {
+  scope.shard.report_step({"round batch"});
+  RoundBatch batch(scope, task.subscriptions, task.exact_cost);
+  std::uint32_t step_count = 0;
+  while (const auto changes = batch.run_step(keys, /*is_last=*/++step_count == task.max_round_count)) {
+    task.fingerprints.add_changes(*changes);
+    keys = task.collector.drain_keys(task.fingerprints);
   }
   return batch.finish_batch();
 }

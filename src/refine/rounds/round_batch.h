@@ -18,29 +18,19 @@ struct BatchResult {
   std::uint64_t touched_count = 0;  ///< In all rounds, on all ranks.
 };
 
-class BatchRunner {
- public:
-  /// The arguments outlive this object.
-  BatchRunner(const RoundScope& scope, Fingerprints& fingerprints, KeyCollector& collector)
-      : scope_(scope), fingerprints_(fingerprints), collector_(collector) {}
-
-  /// Returns the propagation cost (batch_policy.h) of the local `changes`.
-  std::uint64_t sum_propagation_costs(const Subscriptions& subscriptions,
-                                      std::span<const ChildChange> changes) const;
-
-  /// Collective. Runs up to `max_round_count` rounds. `keys` are those of the first, and stay valid if no
-  /// round is run. `exact_cost` is sum_propagation_costs of the changes that caused them.
-  BatchResult run_batch(const Subscriptions& subscriptions, RoundKeys& keys, std::uint64_t exact_cost,
-                        std::uint32_t max_round_count);
-
-  /// Frees 4 bytes a state until the next batch.
-  void release_memory() { last_keys_ = {}; }
-
- private:
-  const RoundScope& scope_;
-  Fingerprints& fingerprints_;
-  KeyCollector& collector_;
-  IndexedBuffer<Position, std::uint32_t> last_keys_;  ///< For BatchKeys.
+struct BatchTask {
+  const Subscriptions& subscriptions;
+  Fingerprints& fingerprints;
+  KeyCollector& collector;
+  std::uint64_t exact_cost;  ///< sum_propagation_costs of the changes that started the first round.
+  std::uint32_t max_round_count;
 };
+
+/// Returns the propagation cost (batch_policy.h) of the local `changes`.
+std::uint64_t sum_propagation_costs(const Shard& shard, const Subscriptions& subscriptions,
+                                    const ChangePages& changes);
+
+/// Collective. `keys` are those of the first round, and stay valid if no round is run.
+BatchResult run_round_batch(const RoundScope& scope, const BatchTask& task, RoundKeys& keys);
 
 }  // namespace dfamin

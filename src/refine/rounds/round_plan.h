@@ -25,7 +25,7 @@ struct RoundTotals {
 
 /// What a round leaves for the propagation step of the next.
 struct PendingMessages {
-  Buffer<ChildChange> changes;  ///< Of this rank's states.
+  ChangePages changes;  ///< Of this rank's states.
   /// The changes of all ranks, if all ranks know them. Nothing is then left to send.
   std::optional<Buffer<ChildChange>> all_changes;
   /// For the owners of the new blocks. Each outbox fits an exchange.

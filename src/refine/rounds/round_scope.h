@@ -15,7 +15,7 @@ struct RoundScope {
   auto make_change_recorder(PendingMessages& pending) const {
     return [this, &pending](std::span<const MemberUpdate> updates, std::span<const ChildChange> changes) {
       log.append_updates(updates);
-      pending.changes.append(changes);
+      pending.changes.emplace_back(changes);
     };
   }
 

@@ -41,7 +41,6 @@ class Refinement {
         log_(context),
         scope_{context.shard, context.options, progress_, partition, grouper_, log_},
         tree_round_(scope_),
-        batch_runner_(scope_, fingerprints_, collector_),
         jump_planner_(context),
         trace_hashes_(std::move(trace_hashes)) {
     if (progress_.round > 0) {
@@ -59,9 +58,10 @@ class Refinement {
     const RoundPlan plan = choose_round_plan(context_, last_round_.totals, reachable_count_);
     const std::uint32_t max_round_count = get_max_round_count();
     const bool tries_batch = max_round_count > 1;
-    const std::uint64_t exact_cost = tries_batch ? batch_runner_.sum_propagation_costs(
-                                                       propagator_.index_edges(), last_round_.pending.changes)
-                                                 : 0;
+    const std::uint64_t exact_cost =
+        tries_batch
+            ? sum_propagation_costs(context_.shard, propagator_.index_edges(), last_round_.pending.changes)
+            : 0;
 
     // 1. Propagate, and 2. fingerprint.
     RoundKeys keys = progress_.round == 0 ? collect_initial_keys() : collect_keys(plan);
@@ -69,8 +69,8 @@ class Refinement {
 
     // 3. Split, and 4. number.
     if (tries_batch) {
-      BatchResult batch =
-          batch_runner_.run_batch(propagator_.index_edges(), keys, exact_cost, max_round_count);
+      BatchResult batch = run_round_batch(
+          scope_, {propagator_.index_edges(), fingerprints_, collector_, exact_cost, max_round_count}, keys);
       if (!batch.new_block_counts.empty()) {
         last_round_ = std::move(batch.last_round);
         return record_rounds(batch.new_block_counts, batch.touched_count, tries_batch);
@@ -117,15 +117,12 @@ class Refinement {
     if (jump_planner_.is_check_due()) {
       jump_planner_.consider_jump({partition_, fingerprints_, indexes_, propagator_.index_edges()}, log_);
     }
-    fingerprints_.drain_states(
-        [&](std::span<const StateFingerprint> states) { collector_.add_states(states); });
-    return collector_.take_keys();
+    return collector_.drain_keys(fingerprints_);
   }
 
   void release_memory() {
     fingerprints_.release_memory();
     partition_.release_memory();
-    batch_runner_.release_memory();
   }
 
   void record_rounds(std::span<const StateId> new_block_counts, std::uint64_t update_count,
@@ -153,7 +150,6 @@ class Refinement {
   RoundLog log_;
   RoundScope scope_;
   TreeRound tree_round_;
-  BatchRunner batch_runner_;
   JumpPlanner jump_planner_;
   RoundResult last_round_;
   TraceHashes trace_hashes_;  ///< Until round 0.

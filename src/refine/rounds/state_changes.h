@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "refine/blocks.h"
 
@@ -22,6 +23,9 @@ struct ChildChange {
   StateId state;
   StateId child_index;
 };
+
+/// In pages, which need no spare capacity and can be freed one by one.
+using ChangePages = std::vector<Buffer<ChildChange>>;
 
 /// Takes the place of a ChildChange within a round batch, where the new blocks are not known yet.
 struct SpeculativeChange {

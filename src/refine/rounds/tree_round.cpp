@@ -228,7 +228,7 @@ PendingMessages TreeRound::apply_outcome(const Outcome& outcome) {
   }
   partition_.apply_assignments(
       states, assignments,
-      [&](auto /*updates*/, std::span<const ChildChange> changes) { pending.changes.append(changes); });
+      [&](auto /*updates*/, std::span<const ChildChange> changes) { pending.changes.emplace_back(changes); });
   scope_.log.append_shared_updates(updates);
   enter_blocks(outcome);
   return pending;

@@ -1,0 +1,75 @@
+// The limits of round batches, at state counts that the engine's tests do not reach.
+#include "refine/rounds/batch_policy.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace dfamin {
+namespace {
+
+constexpr StateId kStateCount = 2'000'000'000;
+
+/// Returns the steps of a batch whose cost starts at `cost`, and then grows by `growth_factor` in each.
+std::uint32_t count_steps(StateId state_count, std::uint64_t cost, double growth_factor) {
+  BatchBudget budget(state_count);
+  budget.set_exact_cost(cost);
+  StepCounts counts{.touched_count = 1000, .propagation_cost = cost};
+  std::uint32_t step_count = 1;
+  for (; step_count < kMaxBatchRoundCount; ++step_count) {
+    counts.propagation_cost *= growth_factor;
+    if (budget.judge_step(counts) != StepVerdict::kContinue) break;
+    budget.add_step(counts);
+  }
+  return step_count;
+}
+
+TEST(BatchBudget, ContinuesWhileSpeculationWastesNothing) {
+  EXPECT_EQ(count_steps(kStateCount, kStateCount / 50, 1), kMaxBatchRoundCount);
+}
+
+TEST(BatchBudget, AllowsMoreWasteInLargerJobs) {
+  EXPECT_EQ(count_steps(1U << 23, 1000, 10), 1);
+  EXPECT_EQ(count_steps(kStateCount, 1000, 10), 5);
+}
+
+TEST(BatchBudget, DiscardsAStepThatCouldOverloadAnOwner) {
+  const BatchBudget budget(kStateCount);
+  EXPECT_EQ(budget.judge_step({4'000'000, 0, 4'000'000}), StepVerdict::kContinue);
+  EXPECT_EQ(budget.judge_step({4'000'000, 4'000'000, 4'000'000}), StepVerdict::kDiscard);
+}
+
+// Whether the cost of a rank saturates depends on the rank count.
+TEST(BatchBudget, NeverContinuesAfterASaturatedCost) {
+  EXPECT_EQ(count_steps(kMaxStateCount, BatchBudget::kMaxCost, 1), 1);
+}
+
+// A rank omits the messages that its own counts rule out, before it knows the exact cost.
+TEST(BatchBudget, JudgesAShareNoMoreStrictlyThanTheWhole) {
+  std::mt19937_64 random(1);
+  const auto draw_count = [&] { return random() >> (35 + random() % 16); };
+  for (int index = 0; index < 100'000; ++index) {
+    BatchBudget budget(kStateCount);
+    const StepCounts share{draw_count(), draw_count() / 64, draw_count()};
+    const StepVerdict share_verdict = budget.judge_step(share);
+    budget.set_exact_cost(draw_count());
+    ASSERT_GE(budget.judge_step({share.touched_count + draw_count(), share.heavy_count + draw_count() / 64,
+                                 share.propagation_cost + draw_count()}),
+              share_verdict);
+  }
+}
+
+TEST(BatchSchedule, BacksOffAfterBatchesOfOneRound) {
+  Checkpoint checkpoint{.input = {{kStateCount, 64, 0}}, .progress = {.round = 100}};
+  for (const auto& [batch_round_count, expected_delay] :
+       {std::pair{1, 1}, {1, 2}, {1, 4}, {1, 8}, {1, 8}, {2, 0}, {1, 1}}) {
+    schedule_next_batch(checkpoint, {.renumbered_size = 100'000, .touched_count = 100'000},
+                        batch_round_count);
+    EXPECT_EQ(std::max(checkpoint.batch_schedule.next_round, checkpoint.progress.round),
+              checkpoint.progress.round + expected_delay);
+    checkpoint.progress.round += expected_delay + 1;
+  }
+}
+
+}  // namespace
+}  // namespace dfamin
