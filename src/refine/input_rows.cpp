@@ -64,6 +64,7 @@ void InputRows::load_chunks(const Shard& shard, const Dataset& dataset) {
                 [&](const PieceLocation& piece) { return pieces_.contains(get_chunk_start(piece)); });
   for (LoadedPiece& piece : read_with_progress(shard, missing))
     pieces_[get_chunk_start(piece)].push_back(std::move(piece));
+  release_memory(shard, 0);  // An earlier epoch may have had more.
 
   // Each rank samples one chunk. The lower bound limits the harm of a sample that is not typical.
   std::uint64_t patch_count = 0;

@@ -86,6 +86,17 @@ TEST_F(EdgeIndexTest, FindsEachTransitionInMemoryAndOnDisk) {
   }
 }
 
+TEST_F(EdgeIndexTest, SpillsWhenALaterEpochHasLessMemory) {
+  const Automaton input = generate_input("ids");
+  index_on_ranks(input, 2, {.scratch_space = &space}, [&](const Shard& shard, EdgeIndex& edges, auto&) {
+    const std::uint64_t old_bytes = edges.get_memory_bytes();
+    InputRows no_rows;
+    edges.build_entries(shard, no_rows, {});
+    EXPECT_LT(edges.get_memory_bytes(), old_bytes / 3);
+    expect_all_transitions(input, shard, edges);
+  });
+}
+
 TEST_F(EdgeIndexTest, StaysInMemoryIfTheDiskIsFull) {
   space.begin_epoch(std::filesystem::space(directory.get_path()).capacity);
   EXPECT_GE(check_index(generate_input("ids"), 2, 1), 4);

@@ -28,10 +28,13 @@ ErrorKind classify_error(const std::exception& error) {
   return is_transient ? ErrorKind::kTransient : ErrorKind::kInternal;
 }
 
-ErrorKind classify_shortage(const MemoryShortage& shortage, const ScratchSpace& scratch_space) {
-  // A refusal by the kernel or by the disk says nothing about whether the job fits the cluster.
-  if (shortage.limit_bytes == 0 || scratch_space.has_refused_write()) return ErrorKind::kTransient;
-  return shortage.had_transfers ? ErrorKind::kMemoryContention : ErrorKind::kMemoryShortage;
+EpochError make_shortage_error(const MemoryShortage& shortage, const ScratchSpace& scratch_space) {
+  const std::string message = describe_shortage(shortage);
+  // A refusal by the disk or by the kernel says nothing about whether the job fits the cluster.
+  if (scratch_space.has_refused_write())
+    return {message + "; its scratch disk is full or has failed", ErrorKind::kTransient};
+  if (shortage.limit_bytes == 0) return {message, ErrorKind::kTransient};
+  return {message, shortage.had_transfers ? ErrorKind::kMemoryContention : ErrorKind::kMemoryShortage};
 }
 
 }  // namespace
@@ -111,7 +114,7 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
   report.error = error_.message.empty() && committer_ ? committer_->get_error() : error_;
   // A shortage on any thread is the cause of whatever error followed it.
   if (const std::optional<MemoryShortage> shortage = get_process_budget().get_shortage())
-    report.error = {describe_shortage(*shortage), classify_shortage(*shortage, scratch_space_)};
+    report.error = make_shortage_error(*shortage, scratch_space_);
   if (committer_) committer_->report_usage(request.usage, progress.operation_count);
 }
 

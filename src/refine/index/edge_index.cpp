@@ -62,10 +62,19 @@ void EdgeIndex::build_entries(const Shard& shard, InputRows& input, MemoryLimits
   // A slot is a cache line or two in memory, and a small part of a page on disk.
   constexpr std::size_t kEntriesPerSlot = 12;
   constexpr std::size_t kEntriesPerSpilledSlot = 64;
-  if (entry_count_ != 0) return;
+  ScratchWriter writer(shard.memory.scratch_space, "index");
+  memory_bytes_ = 0;
+  const auto is_full = [&] { return memory_bytes_ >= limits.index_bytes; };
+  const auto keep_or_spill = [&](IndexPartition& partition) {
+    if (is_full()) partition.spill_entries(writer);
+    memory_bytes_ += partition.get_memory_bytes();
+  };
+  if (entry_count_ != 0) {
+    std::ranges::for_each(partitions_, keep_or_spill);
+    return;
+  }
   // An earlier call may have ended in an exception.
   partitions_.clear();
-  memory_bytes_ = 0;
 
   PagedBuckets buckets = list_runs(shard, input, limits.unsorted_bytes);
   format_ = RunFormat(position_bits_, std::bit_width(symbol_sets_.size() - 1));
@@ -74,17 +83,13 @@ void EdgeIndex::build_entries(const Shard& shard, InputRows& input, MemoryLimits
   const std::size_t min_direct_count = (std::size_t{std::min(shard.rank_count, 4U)} << target_bits_) * 4 / 5;
   const IndexPartition::Layout layout{format_, target_bits_, min_direct_count, kEntriesPerSlot};
   const IndexPartition::Layout spilled_layout{format_, target_bits_, SIZE_MAX, kEntriesPerSpilledSlot};
-  ScratchWriter writer(shard.memory.scratch_space, "index");
   Buffer<std::uint64_t> buffer;
   partitions_.reserve(buckets.get_bucket_count());
   for (std::size_t index = 0; index < buckets.get_bucket_count(); ++index) {
-    const bool spills = memory_bytes_ >= limits.index_bytes;
     shard.report_step(
-        {spills ? "sorting edges to disk" : "sorting edges", index, buckets.get_bucket_count()});
-    IndexPartition& partition =
-        partitions_.emplace_back(buckets.take_content(index), spills ? spilled_layout : layout, buffer);
-    if (spills) partition.spill_entries(writer);
-    memory_bytes_ += partition.get_memory_bytes();
+        {is_full() ? "sorting edges to disk" : "sorting edges", index, buckets.get_bucket_count()});
+    keep_or_spill(
+        partitions_.emplace_back(buckets.take_content(index), is_full() ? spilled_layout : layout, buffer));
   }
   for (const IndexPartition& partition : partitions_) entry_count_ += partition.get_entry_count();
 }

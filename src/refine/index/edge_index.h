@@ -27,7 +27,7 @@ class EdgeIndex {
   /// Only orders the rows. The members that concern entries or symbol sets require build_entries.
   EdgeIndex(const Shard& shard, InputRows& input, std::span<const Chunk> chunks);
 
-  /// Has no effect the second time.
+  /// A later call only spills what exceeds its `limits`.
   void build_entries(const Shard& shard, InputRows& input, MemoryLimits limits);
 
   /// Chunk i of this list has the positions from i * chunk size on.

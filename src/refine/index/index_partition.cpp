@@ -118,7 +118,7 @@ void IndexPartition::flag_first_entries() {
 }
 
 void IndexPartition::spill_entries(ScratchWriter& writer) {
-  if (get_entry_count() == 0) return;
+  if (is_spilled() || get_entry_count() == 0) return;
   if (std::optional<ScratchRecord> record = writer.append_record(entries_)) {
     spilled_ = std::make_unique<ScratchRecord>(std::move(*record));
     entries_ = {};
