@@ -69,20 +69,22 @@ void ForwardEdges::copy_patches(const Chunk& chunk, const PackedRows& packed) {
   }
 }
 
-/// Whether most of a sample of the rows have a reference, and would take at most twice the memory without.
+/// Whether a sample shows that whole rows would take at most twice the memory of the patches. Stored targets
+/// take none, so they are copied only if most rows have a reference.
 bool ForwardEdges::inherits_few_targets(const Chunk& chunk) const {
   constexpr StateId kSampleSize = 4;
-  std::size_t patch_count = 0;
+  const ChunkPatches& patches = chunks_.back();
   std::size_t target_count = 0;
   StateId reference_count = 0;
   for (StateId sample = 1; sample <= kSampleSize; ++sample) {
     const LocalIndex index = chunk.first_index.add_offset(chunk.state_count * sample / (kSampleSize + 1));
-    patch_count += rows_[index].patch_count;
     target_count += get_targets(index).size();
     reference_count += rows_[index].reference_distance != 0 ? 1 : 0;
   }
-  return 2 * reference_count > kSampleSize &&
-         target_count * sizeof(StateId) <= 2 * patch_count * (sizeof(StateId) + sizeof(std::uint16_t));
+  const std::size_t row_bytes = target_count * chunk.state_count / kSampleSize * sizeof(StateId);
+  const std::size_t patch_bytes = patches.symbols.size() * (sizeof(StateId) + sizeof(std::uint16_t));
+  return row_bytes <= 2 * patch_bytes &&
+         (!patches.copied_targets.empty() || 2 * reference_count > kSampleSize);
 }
 
 /// Gives a row of the last chunk its inherited patches in place of its reference.
