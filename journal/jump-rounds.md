@@ -69,7 +69,7 @@ What failed:
 - The first version ran 35 s on 16 machines with 80 million states, more than the rounds that it saved. A few million states had hidden
   the repeated scans of hot targets. On 100 machines with 500 million states, a later version took 11 s, with 2.1 s of processor time a rank.
 
-## When to jump
+## When to jump in 0.2.0 (replaced; last in e796075)
 A jump costs about as much as 30 to 50 small rounds. With evidence of long chains it comes in round 16, and otherwise in round 96.
 In round 64 it came shortly before the end of an independent rule set, and saved nothing. Rule sets that end between rounds 100 and 150
 still lose: ET mixed rules take 470 operations instead of 351.
@@ -101,3 +101,69 @@ than Hopcroft's algorithm on one thread.
 ## A trap in the schedule
 The log is committed before a jump. If the schedule had already advanced by then, a crash during the jump would skip it after recovery,
 and change the numbering. The planner therefore works on a copy of the schedule.
+
+## A bound in place of the fitted schedule
+The schedule above was fitted to two generators. On the second independent one, with 2 billion states on 400 machines, three jumps took
+226 s of 419 and saved 99 rounds. "30 to 50 small rounds" had counted exchanges only. With its processor time, a jump costs about 200 rounds
+on 400 machines, and thousands in one process. The numbering may not depend on where a job runs, so there is one price: 512 rounds.
+
+| option | verdict |
+| --- | --- |
+| plain ski rental: jump after 1,024 rounds | It has the bound, but every deep input waits once per jump, and the second generator's chains need two. |
+| charge the renumbered states too | Not built. A jump renumbers them as well, so it saves mostly exchanges, and wide rounds would bring it forward on rule sets. |
+| the search depths as evidence | They depend on the ranks and on timing, and so would the numbering. |
+| the sizes of slow blocks alone, as in 0.2.0 | One large block of equivalent states that loses a member a round looks endless. |
+| the rate of new blocks alone | It overstates the remaining rounds by the redundancy of the input. |
+| **both forecasts for the first jump, and then the gain of the last one** | Chosen. The rate needs only the checkpoint, and spares most inputs the other test. |
+
+The schedule's state shrank to one round number. We kept the two probes, because they can only cancel a jump. Without them a jump on random
+layers takes an exchange a level, and nothing that is independent of the ranks can cut that short.
+
+Rounds / exchanges / bytes a state of whole jobs on 16 ranks in one process, as single runs. The rounds themselves are those of 0.2.0.
+
+| input | 0.2.0 | now |
+| --- | --- | --- |
+| second generator's `ids`, 2 million states | 166 / 877 / 85 | 338 / 774 / 62 |
+| its `chain`, 2 million, depth 60,000 | 53 / 882 / 44 | 34 / 666 / 50 |
+| the same with 20 million, depth 8,000, on 48 ranks | 61 / 1,700 / 111 | 220 / 1,055 / 101 |
+| `mixed`, depth-first, 1 million, depth 20,000 | 30 / 952 / 24 | 306 / 666 / 29 |
+| the same, hashed | 30 / 604 / 198 | 306 / 973 / 200 |
+| first generator's `chain`, 1 million, depth 10,000 | 18 / 651 / 572 | 66 / 812 / 682 |
+| Zeek offsets | 165 / 696 / 56 | 762 / 1,160 / 74 |
+
+Inputs of a few thousand rounds, or with a large shallow part, lose most: `mixed` in its own numbering takes 650 exchanges instead of 224, and
+the second generator's `tangle` of depth 4,096 takes 4,633 instead of 1,867. No real rule set of ours but the Zeek offsets jumps any more.
+
+### The early jump
+`ids` at 2 billion states needs 547 more rounds without its jump of 16 s, so the cheap jump of 0.2.0 stays for large breadth-first inputs. By
+the earlier timings it breaks even on about 16 machines, hence 2^26 states; that limit was not measured again. Its test first asked for blocks
+that last 256 rounds. `ids` passed that, but failed at 325, which is too little margin for another seed.
+
+Only this jump restarts the depths at hot states. In a large product with a counter, every layer has one. The exact depths are therefore
+computed once per job, where 0.2.0 searched with and without them.
+
+### Exact depths
+| change | effect |
+| --- | --- |
+| expanding only the patches of a row whose reference is no deeper; the tree after 16 steps, not 64; a sorted array in place of a map of buckets | the chain of 20 million states: 542 to 125 exchanges, 23 to 17 bytes, 1,307 to 787 ns a state; depth-first `mixed`: 619 to 61 exchanges |
+| offers of parents in place of lookups of all targets | one function serves reachability too, but chains with back edges send 264 bytes a state instead of 168 |
+
+Wrong guess: that the last predecessor to lower a depth is a good parent. Where two copies of a chain lag by one level, it crosses between them,
+and both the search and the solver took an exchange a level: 10,384 and 6,915. A parent now stays while it is shallower, and ties go to a state
+without a child: 310 and 124.
+
+### Fronts that leave the start
+If only the start has a label, every source is shallow and has no depth to send. Plain distances need only other parameters. Three such inputs
+of about 10,000 states went from thousands of rounds to 126, 157 and 384. At first two of them still failed: a block that has lost its shallow
+members counted as a source, and here that is the block with all the remaining states.
+
+### Tags, memory and saved progress
+A tag had 10 bits for the depth, so the order of sources was wrong across each multiple of 1,024. The 32 bits are now divided by the range of the
+sources' depths.
+
+A distance jump no longer copies the partition, builds its records last, and batches its lookups. On `ids` its solver holds 40 bytes a state or
+less, where the whole jump took 106.
+
+The depths and values are bounds that only tighten, so any snapshot is a valid start. The first generator's `chain` with 4 million states on 5
+local nodes, with a worker killed every 5 to 10 s, now took 45 s and five kills (one run); 0.2.0 never finished. A path hash is not saved: it is
+one pointer jumping.

@@ -108,3 +108,51 @@ The search copied the distinct targets of every row that inherits from another, 
 With 80 million states of a sink automaton on 16 machines, the phase took 18 s, half of it to decode and copy the rows. The engine no longer
 repeats the upload's check of the patches, and decodes symbols without a branch. On 8 million states that took 9 to 14% off the
 phase's processor time, in three side-by-side runs. The verifier still checks the patches.
+
+## An in-degree forest
+The second independent generator numbers its rule sets only about breadth-first. With 2 billion states on 400 machines, the search took 378
+exchanges and 36 s. The plan was one forest in place of all shortcuts. A sequential model counted the steps that remain if a visit to a root
+visits its tree:
+
+| parent of a state | that generator's `ids` | the same, sorted by targets | `ids`, hashed | `mixed`, hashed | chains with back edges | a two-way counter |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| none: levels | 315 | 315 | 628 | 20,002 | 10,001 | 10,000 |
+| the lowest predecessor, if lower | 158 | 224 | 531 | 17,965 | 9,975 | 7,427 |
+| the lowest predecessor | 17 | 245 | 358 | 14,989 | 9,989 | 6,194 |
+| that on the first of 8 symbols; best of three choices | 162 | 222 | 593 | 19,993 | 9,980 | 1,315 |
+| **that of greatest in-degree** | 10 | 10 | 5 | 13,327 | 9,986 | 6,200 |
+
+So the forest solves rule sets in any numbering, and **replaces neither paths nor clusters**. Each layer of a threshold counter has a cycle of
+parents of its own, and back edges lead the parents away from the start. Clusters alone solve the two-way counter too, but with 317 bytes a state
+against 38. We kept all three. What went is the second implementation of pointer jumping, the two tree builders of the depths, and the copies of whole
+rows (all last in e796075).
+
+Exchanges / bytes sent / peak bytes a state, on 16 ranks unless stated, as single runs:
+
+| input | before | after |
+| --- | --- | --- |
+| that generator's `ids`, 2 million states | 222 / 1 / 137 | 64 / 9 / 75 |
+| the same with 9 million, on 200 ranks | 284 / 1 / 194 | 64 / 10 / 84 |
+| the same with 2 million, sorted by targets | 253 / 1 / 136 | 65 / 12 / 77 |
+| `ids`, sorted by targets | 174 / 4 / 290 | 103 / 13 / 80 |
+| that generator's `chain`, 20 million, on 48 ranks | 809 / 7 / 116 | 174 / 10 / 78 |
+| its `sink`, 2 million | 201 / 8 / 50 | 177 / 57 / 117 |
+
+The last one loses: it has 50,000 small cycles, and its frontier grows so late that the search looks endless. A forest costs a rank about 1 µs a state,
+so the search waits longer for it the more states a rank has. At 25 million, a rule set ends first.
+
+- **In-degrees** come from a sample of two targets a state, rounded to a power of two. Equal keys let a row skip its inherited targets.
+- **Cycles are cut first**, in five steps. One pointer jumping that also closes the cycles would be shorter, but a link can pass around a cycle before it
+  closes. Its length is then no distance, and a parent could get a greater depth than its child.
+- **Hot ancestors** cost one request per rank and step, because a lookup sends each key once.
+
+## Patches in place of rows
+A row whose reference is visited adds only its patches, so `ForwardEdges` now keeps those. Nanoseconds / peak bytes a state of the search on one thread of a
+loaded machine, as single runs:
+
+| input | whole rows | patches | with grouped prefetches, and whole rows where they inherit little |
+| --- | --- | --- | --- |
+| the second generator's `ids` | 317 / 132 | 39 / 21 | 48 / 22 |
+| its `sink` | 236 / 44 | 558 / 49 | 300 / 54 |
+| `ids`, hashed | 602 / 264 | 1,035 / 73 | 408 / 79 |
+| chains with back edges | 628 / 107 | 1,737 / 174 | 401 / 113 |

@@ -64,9 +64,7 @@ class LevelSearch {
       return;
     if (shard_.profile.shares_memory && !is_mostly_paths(shard_, search_.edges))
       return search_shared_memory(context_, search_.edges, search_.state.depths, is_resumed_);
-    // Selecting parents would send most targets of incompressible rows.
-    const bool uses_forests = (is_forced_ || has_shared_targets(context_)) &&
-                              shard_.placement.get_max_owned_count() < 1U << (31 - shard_.chunk_bits);
+    const bool uses_forests = can_use_forests();
     if (!uses_forests && !run_steps_until_slow(kMinStepsWithoutForest)) return;
     for (std::uint64_t delay = kShortcutInterval;;) {
       const StateId old_count = monitor_.get_unvisited_count();
@@ -78,6 +76,15 @@ class LevelSearch {
   }
 
  private:
+  /// Collective. Selecting parents sends an offer for each patch whose target is not hot, which costs too
+  /// much on incompressible rows.
+  bool can_use_forests() const {
+    constexpr std::uint64_t kMaxPatchesPerRow = 12;
+    if (shard_.placement.get_max_owned_count() >= 1U << (31 - shard_.chunk_bits)) return false;
+    return is_forced_ || context_.input.get_patches_per_chunk() >> shard_.chunk_bits <= kMaxPatchesPerRow ||
+           has_shared_targets(context_);
+  }
+
   // Each function that runs steps returns whether the search goes on.
 
   /// A forest ends before each long cycle of parents, so there is a new one once the search has entered
