@@ -131,10 +131,10 @@ Exchanges / bytes sent / peak bytes a state, on 16 ranks unless stated, as singl
 
 | input | before | after |
 | --- | --- | --- |
-| that generator's `ids`, 2 million states | 222 / 1 / 137 | 64 / 9 / 75 |
+| that generator's `ids`, 2 million states | 222 / 1 / 137 | 63 / 9 / 80 |
 | the same with 9 million, on 200 ranks | 284 / 1 / 194 | 64 / 10 / 84 |
-| the same with 2 million, sorted by targets | 253 / 1 / 136 | 65 / 12 / 77 |
-| `ids`, sorted by targets | 174 / 4 / 290 | 103 / 13 / 80 |
+| the same with 2 million, sorted by targets | 253 / 1 / 136 | 64 / 12 / 80 |
+| `ids`, sorted by targets | 174 / 4 / 290 | 143 / 9 / 77 |
 | that generator's `chain`, 20 million, on 48 ranks | 809 / 7 / 116 | 174 / 10 / 78 |
 | its `sink`, 2 million | 201 / 8 / 50 | 177 / 57 / 117 |
 

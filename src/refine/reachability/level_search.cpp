@@ -134,14 +134,17 @@ class LevelSearch {
     return kMinShortcutCost + work_us / step_us;
   }
 
-  /// Runs `step_count` steps, and then more until their rate leaves enough steps to repay a shortcut.
+  /// Runs `step_count` steps, and then more until their rate leaves enough steps to repay a shortcut, or they
+  /// have cost two shortcuts.
   bool run_steps_until_slow(std::uint64_t step_count) {
     if (is_forced_) return run_steps(2);
-    for (;; step_count = kShortcutInterval) {
+    for (std::uint64_t extra_count = 0;; extra_count += step_count) {
       const StateId old_count = monitor_.get_unvisited_count();
       if (!run_steps(step_count)) return false;
       const StateId count = monitor_.get_unvisited_count();
-      if (count > (old_count - count) * estimate_shortcut_cost() / step_count) return true;
+      const std::uint64_t cost = estimate_shortcut_cost();
+      if (count > (old_count - count) * cost / step_count || extra_count >= 2 * cost) return true;
+      step_count = kShortcutInterval;
     }
   }
 
