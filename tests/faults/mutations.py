@@ -28,7 +28,7 @@ class Mutation:
     forbidden_rules: frozenset[str] = frozenset()
 
 
-WRONG_MERGE = Edit("src/refine/rounds/rounds.cpp", r"hash, label\);", "hash, label % 2 + 1);")
+WRONG_MERGE = Edit("src/refine/rounds/rounds.cpp", r"hash_label_and_trace\(label", r"\g<0> % 2 + 1")
 WRONG_RESULT_RULES = frozenset({"download_bytes", "result_fields"})
 
 MUTATIONS = {
@@ -61,8 +61,8 @@ MUTATIONS = {
         (Edit("src/job/scheduler/scheduler.cpp", r"stall_job\(reason,", 'stall_job("",'),),
         "stalled_job", frozenset({"stall_reason"})),
     "unrestored_history": Mutation(
-        (Edit("src/refine/hashing/hash_rounds.cpp", r"history = extend_history\(history, get_digit.*",
-              "history += round;"),),
+        (Edit("src/refine/hashing/hash_rounds.cpp", r"extend_history\(history, get_digit.*",
+              "history + round + 0 * word;"),),
         "hash1", frozenset({"no_failure", "result_fields"}), frozenset({"download_bytes"})),
 }
 
