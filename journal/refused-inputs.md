@@ -21,6 +21,6 @@ first recipe of the manual twice.
   recipe has it.
 - A contradicting header counts without a check of the rows behind it, so that the error stays quick.
 - A job that ended under 0.1.0 has no hash. An input with the same header cannot be compared with it and is refused,
-  but not recorded: no digest could make that job's result available again.
+  but not recorded. After any other refusal, the digest of its result confirms such a job, so that the result stays available.
 - Equal rows with other symbol names are not a different input to the job, whose result is right for both. The client
   refuses to replace `JOB.syms`.

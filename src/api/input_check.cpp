@@ -28,9 +28,11 @@ void require_expected_input(const nlohmann::json& status, std::optional<std::uin
   }
   if (status.at("submitted_at").is_null()) return;
   if (status.at("input_digest").is_null()) {
+    if (status.at("digest") == format_digest(*expected_digest)) return;
     throw InvalidInputError(
-        fmt::format("job {} has no input_digest to compare with {}, because release 0.1.0 sealed it", name,
-                    format_digest(*expected_digest)));
+        fmt::format("job {} has no input_digest to compare with {}, because release 0.1.0 sealed it; give "
+                    "the digest of its result instead",
+                    name, format_digest(*expected_digest)));
   }
   require_input_digest(parse_digest(status.at("input_digest").get<std::string>()), *expected_digest,
                        fmt::format(", or job {} is that of another input", name));

@@ -101,6 +101,12 @@ def test_input_without_a_recorded_hash_is_not_taken_for_another(tmp_path):
         cluster.run("submit", "queued", change_last_target(generate_input("queued")), exit_code=2)
         assert "0.1.0" in cluster.run("submit", "complete", generate_input("complete"), exit_code=2).stderr
         assert cluster.run_json("submit", "complete")["input_digest"] is None
+        small_input = tmp_path / "small.dfa"
+        cluster.run("generate", "random", "--states", 7, "-o", small_input)
+        cluster.run("upload", "complete", small_input, exit_code=2)
+        download = ("download", "complete", "-o", tmp_path / "result.dfa")
+        cluster.run(*download, exit_code=2)
+        cluster.run(*download, "--expect-input-digest", cluster.run_json("status", "complete")["digest"])
 
         other_part = change_last_target(generate_input("uploading", "--part", "0/2"))
         assert "other rows" in cluster.run("upload", "uploading", other_part, exit_code=2).stderr

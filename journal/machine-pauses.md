@@ -1,0 +1,54 @@
+# Pauses of the machines, and cheaper exchanges
+
+## Problem
+A nearly empty exchange took a median of 61 ms inside a job on 400 machines, and 19 ms on idle ones. [waiting.md](waiting.md) had traced
+that to pauses of 24 to 60 ms, every 2 to 3 s on each machine, and blamed the host. All figures here are single runs on 100 virtual
+machines with 2 cores.
+
+## Freed memory
+We found the main cause by accident. A benchmark of empty exchanges that ran just after a job took a mean of 33 and 46 ms, with a 99th
+percentile of over 120. On machines that had run no job it took 7 ms, and 19. The idle nodes beside it were returning the job's memory.
+
+jemalloc gave freed pages back over 60 s, so a node did that during most of a job. These machines have a balloon device, and Linux reports
+free pages to the host every 2 s, which is the period of the pauses. We did not observe the host itself. A page that went back must also be
+faulted in again: clearing fresh pages took 8 s of a node's 43 s of processor time.
+
+The second independent generator's `ids`, 500 million states, release 0.2.0 with `--jumps off`, on the same machines:
+
+| heap | job, s | verification, s |
+| --- | ---: | ---: |
+| returned over 60 s, new processes | 65.1 | 11.8 |
+| **kept, new processes** | 58.3 | 8.6 |
+| kept, and already touched by an earlier job | 55.0 | 8.6 |
+
+A node now purges only at its memory limit, and 30 to 60 s after its last job. Touching a heap in advance would gain the last 3 s. We did not
+build that: an idle node would hold a gigabyte that the parts need as page cache, and the gain shrinks with the job's peak.
+
+## Relays
+Bruck's route makes every node a forwarder. We tried three hops through one relay per ten nodes instead (last in `1a5260d`). Median ms of
+two alternating runs:
+
+| bytes a node | Bruck | relays |
+| --- | --- | --- |
+| 0 | 6.6, 6.3 | 5.8, 6.0 |
+| 4 KB | 6.8, 7.6 | 6.0, 6.3 |
+| 30 KB | 7.1, 7.6 | 8.9, 9.1 |
+| 120 KB | 8.5, 9.0 | 21.6, 22.7 |
+
+**Wrong guess:** that the exchanges of narrow rounds are empty. Round 155 of the job above sends 20 to 60 KB a node in each, and a
+relay carries 20 times that. Round batches make them larger still. We removed the relays without trying them on 400 machines, where each would carry twice as much.
+
+## What gained nothing
+About 20 exchanges of a job still last 120 ms or more beyond their slowest rank, 4 s in all. Many are near 200 ms, so we suspected TCP's
+retransmission timeout. But 96% of the retransmissions were reported as duplicates: the packets had been late, not lost.
+
+The first independent generator's `ids`, 500 million states, on another set of machines. Each row adds to the one above:
+
+| change | job, s | late exchanges |
+| --- | ---: | ---: |
+| none | 65.6 | 23 |
+| `TCP_RTO_MIN_US` of 20 ms | 65.4 | 19 |
+| Reno on the accepting side of storage connections | 65.7 | 20 |
+| no spinning while waiting | 65.0 | 20 |
+
+A send window of 768 KiB instead of 8 MiB slowed an exchange of 2.5 MB from 33 to 42 ms.
