@@ -9,6 +9,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kPageBytes = ScratchRecord::kPageBytes;
+/// Bounds the unwritten pages of a file, behind which the syncs of etcd and of fragments would wait.
+constexpr std::uint64_t kWritebackBytes = 32 << 20;
 
 std::size_t count_pages(std::size_t size) { return (size + kPageBytes - 1) / kPageBytes; }
 
@@ -103,6 +105,11 @@ void ScratchWriter::write_bytes(ByteSpan bytes) {
     if (space_->observer_.report_new_file) space_->observer_.report_new_file(content_name_, path);
   }
   file_->write_at(size_, bytes);
+  // A read detects any failure of this call.
+  if ((size_ + bytes.size()) / kWritebackBytes > writeback_count_) {
+    writeback_count_ = (size_ + bytes.size()) / kWritebackBytes;
+    sync_file_range(file_->get_descriptor(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+  }
 }
 
 }  // namespace dfamin

@@ -105,6 +105,7 @@ class ScratchWriter {
   std::string content_name_;
   std::shared_ptr<const File> file_;
   std::uint64_t size_ = 0;
+  std::uint64_t writeback_count_ = 0;
 };
 
 }  // namespace dfamin
