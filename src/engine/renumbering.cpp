@@ -49,7 +49,9 @@ std::uint64_t get_cache_capacity(const Shard& shard) {
 class RenumberingRun {
  public:
   RenumberingRun(const Shard& shard, Checkpoint& checkpoint, const RefineOptions& options, ProgressSink& sink)
-      : input_cache_(shard.store, get_cache_capacity(shard)),
+      : input_cache_(shard.store, checkpoint.renumbering.stage == RenumberingStage::kUndecided
+                                      ? get_cache_capacity(shard)
+                                      : 0),
         shard_(shard, input_cache_, shard.placement),
         store_(shard.store),
         checkpoint_(checkpoint),
@@ -91,7 +93,7 @@ class RenumberingRun {
   }
 
   RenumberingTask make_verification_task() const {
-    return {renumbering_, checkpoint_.input, context_.batch_row_count, context_.batch_state_count};
+    return {renumbering_, checkpoint_.input, context_.get_packed_row_count(), context_.batch_state_count};
   }
 
  private:

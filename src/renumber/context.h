@@ -7,20 +7,25 @@ namespace dfamin::renumber {
 
 /// What every step of one rank works with. The batch sizes change no result.
 struct Context {
+  /// Rows that stay packed take at most half of the memory.
+  std::size_t get_packed_row_count() const { return 2 * batch_row_count; }
+
   const Shard& shard;
   std::size_t batch_row_count;    ///< A rank expands about this many rows at once.
   std::size_t batch_state_count;  ///< A rank looks up at most this many states in one exchange.
 };
 
-/// Collective. Replaces the targets of `pieces` by their values in `mapping`.
-inline void map_targets(const StateMapping& mapping, std::span<PackedRowSet> pieces) {
-  Buffer<StateId> targets;
-  for (const PackedRowSet& piece : pieces) targets.append(piece.rows.patch_targets);
-  mapping.map_states(targets);
-  for (const StateId* target = targets.data(); PackedRowSet & piece : pieces) {
-    std::copy_n(target, piece.rows.patch_targets.size(), piece.rows.patch_targets.data());
-    target += piece.rows.patch_targets.size();
-  }
+/// Collective. Replaces the states in all `arrays` by their values in `mapping`, with one lookup.
+inline void map_arrays(const StateMapping& mapping, std::span<const std::span<StateId>> arrays) {
+  std::size_t count = 0;
+  for (const std::span<StateId> array : arrays) count += array.size();
+  Buffer<StateId> states;
+  states.reserve(count);
+  for (const std::span<StateId> array : arrays) states.append(array);
+  mapping.map_states(states);
+  const StateId* state = states.data();
+  for (const std::span<StateId> array : arrays)
+    std::copy_n(std::exchange(state, state + array.size()), array.size(), array.data());
 }
 
 }  // namespace dfamin::renumber

@@ -93,8 +93,10 @@ void record_permutation(const SortedRange& range, StateMapping& internal_states,
 
 /// Collective. Stores the rows of `range`, with their targets in the numbering `internal_states` unless that
 /// is null.
-InternalInput store_rows(const Shard& shard, SortedRange range, std::size_t batch_count,
-                         const StateMapping* internal_states) {
+InternalInput store_rows(const Context& context, SortedRange range, const StateMapping* internal_states) {
+  const Shard& shard = context.shard;
+  const std::size_t batch_count =
+      shard.shape.state_count / (shard.rank_count * context.get_packed_row_count()) + 1;
   InternalInput internal{{shard.shape}};
   DatasetWriter writer(shard.store, Retention::kScratch);
   Buffer<std::uint32_t> table;
@@ -103,7 +105,10 @@ InternalInput store_rows(const Shard& shard, SortedRange range, std::size_t batc
     shard.report_step({"renumbering rows", batch, batch_count});
     const std::span<PackedRowSet> pieces = remaining.first(remaining.size() / (batch_count - batch));
     remaining = remaining.subspan(pieces.size());
-    if (internal_states != nullptr) map_targets(*internal_states, pieces);
+    std::vector<std::span<StateId>> targets;
+    if (batch == 0) targets.emplace_back(&internal.automaton.shape.start_state, 1);
+    for (PackedRowSet& piece : pieces) targets.emplace_back(piece.rows.patch_targets);
+    if (internal_states != nullptr) map_arrays(*internal_states, targets);
     for (PackedRowSet& piece : pieces) {
       const PackedRows rows = std::exchange(piece, {}).rows;
       unpack_table(rows, table);
@@ -113,7 +118,6 @@ InternalInput store_rows(const Shard& shard, SortedRange range, std::size_t batc
     }
   }
   writer.flush_segment();
-  if (internal_states != nullptr) internal_states->map_states({&internal.automaton.shape.start_state, 1});
   internal.checksum = all_reduce_value(shard.communicator, internal.checksum);
   collect_segments(shard, writer, internal.automaton.rows);
   return internal;
@@ -136,11 +140,11 @@ std::optional<InternalInput> store_internal_input(const Context& context, const 
   if (!order && !is_permuted) return std::nullopt;
 
   SortedRange range = sort_input(context, pieces, order.value_or(RowOrder()));
-  if (!order) return store_rows(shard, std::move(range), pieces.get_batch_count(), nullptr);
+  if (!order) return store_rows(context, std::move(range), nullptr);
   StateMapping internal_states(shard, shard.shape, context.batch_state_count);
   DatasetWriter writer(shard.store, Retention::kScratch);
   record_permutation(range, internal_states, writer);
-  InternalInput internal = store_rows(shard, std::move(range), pieces.get_batch_count(), &internal_states);
+  InternalInput internal = store_rows(context, std::move(range), &internal_states);
   collect_segments(shard, writer, internal.user_states.emplace());
   return internal;
 }

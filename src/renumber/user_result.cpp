@@ -97,10 +97,11 @@ StoredAutomaton store_output(const Context& context, const StoredAutomaton& inte
   const auto store_batch = [&](std::span<const Piece> encoded_pieces) {
     std::vector<PackedRowSet> pieces;
     for (const Piece& piece : encoded_pieces) pieces.push_back(codec.decode_piece(piece));
-    map_targets(user_output_states, pieces);
+    std::vector<std::span<StateId>> states;
+    for (PackedRowSet& piece : pieces) states.insert(states.end(), {piece.states, piece.rows.patch_targets});
+    map_arrays(user_output_states, states);
     batch.clear_rows();
     for (PackedRowSet& piece : pieces) batch.append_rows(codec.unpack_piece(std::exchange(piece, {})));
-    user_output_states.map_states(batch.states);
 
     std::vector<RowIndexes> windows(allocator.get_window_count());
     const unsigned window_bits = get_window_bits(output.shape);

@@ -1,4 +1,5 @@
 #include "automaton/row_codec.h"
+#include "automaton/row_set.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace dfamin {
@@ -30,11 +31,23 @@ void compare_stored_targets(ByteSpan encoded, std::uint32_t symbol_count) {
   require_property(targets == packed.patch_targets);
 }
 
+/// A permuted piece restores its rows, and is safe to decode after any `mutations`.
+void check_permuted_piece(const PackedRows& packed, const DenseRows& rows, bool compress,
+                          ByteReader mutations) {
+  const auto row_count = static_cast<StateId>(rows.get_row_count());
+  RowSetCodec codec({kMaxStateCount, rows.symbol_count});
+  Bytes encoded = encode_permuted_piece({list_numbers(7, row_count), packed}, compress);
+  require_property(codec.unpack_piece({0, row_count, {.bytes = encoded}}).rows == rows);
+  mutate_bytes(mutations, encoded);
+  codec.unpack_piece({0, row_count, {.bytes = encoded}});
+}
+
 }  // namespace
 
 void fuzz_input(ByteReader input) {
   const std::uint32_t symbol_count = 1 + read_below(input, 140);
   const bool compress = read_below(input, 2) != 0;
+  const bool is_permuted = read_below(input, 2) != 0;
   const ByteReader mutations(input.read_bytes(read_below(input, 16)));
   DenseRows rows;
   rows.resize_rows(std::min<std::size_t>(input.get_remaining().size() / (1 + symbol_count), 4096),
@@ -43,6 +56,7 @@ void fuzz_input(ByteReader input) {
   for (StateId& target : rows.targets) target = input.read_value<std::uint8_t>() * 0x01000193U;
   PackedRows packed;
   pack_rows(rows, packed);
+  if (is_permuted) return check_permuted_piece(packed, rows, compress, mutations);
   Bytes encoded = encode_rows(packed, compress);
   require_property(is_encoding_of(encoded, rows));
 
