@@ -5,6 +5,7 @@
 
 #include "collective/in_process.h"
 #include "refine/hashing/pass_gain.h"
+#include "refine/rounds/key_routes.h"
 #include "refine/rounds/rounds.h"
 #include "tests/engine/faulty_communicator.h"
 #include "tests/engine/simulated_job.h"
@@ -84,6 +85,28 @@ TEST(Skew, SpreadsTheEqualFingerprintsOfDifferentBlocks) {
   });
   EXPECT_LT(std::ranges::max(received_bytes),
             1.5 * std::reduce(received_bytes.begin(), received_bytes.end()) / kRankCount);
+}
+
+TEST(Skew, SlicesDivideManyBlocksAndOneHugeBlockEvenly) {
+  constexpr std::uint32_t kSliceCount = 5;
+  run_on_ranks({}, [](const RefineContext& context, const FaultyCommunicator& /*communicator*/) {
+    const BlockLayout layout(kMaxStateCount, context.shard.placement.get_shares());
+    for (const bool is_huge : {false, true}) {
+      RandomEngine random(context.shard.rank);
+      std::vector<Buffer<Key>> pages(2, Buffer<Key>(kStateCount / 2));
+      for (Key& key : pages | std::views::join) {
+        const auto word = static_cast<std::uint32_t>(random());
+        key = is_huge ? Key{7, {word, 0, 1}, 1} : Key{layout.get_order(BlockId(word / 4)), {}, 1};
+      }
+      KeyRoutes routes(context.shard, layout, {is_huge, kSliceCount}, pages, /*frees_pages=*/true);
+      EXPECT_EQ(pages[0].capacity(), 0);
+      constexpr double kMeanKeyCount = 1.0 * kStateCount / kSliceCount / kRankCount;
+      for (std::uint32_t slice = 0; slice < kSliceCount; ++slice) {
+        for (const Buffer<Key>& message : routes.take_slice(slice))
+          EXPECT_NEAR(message.size(), kMeanKeyCount, kMeanKeyCount / 4);
+      }
+    }
+  });
 }
 
 }  // namespace

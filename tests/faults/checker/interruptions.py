@@ -1,7 +1,6 @@
 """Finds in the nodes' traces the step in which each epoch was interrupted."""
 
 import csv
-import itertools
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -10,19 +9,19 @@ from .job_history import split_by_job
 
 MIN_HASHED_STATE_COUNT = 1 << 23
 MIN_HASH_ROUND_COUNT = 16
-MAX_PLAIN_ROUND_OPERATION_COUNT = 12
 
 
 def find_last_step(trace_path: Path, state_count: int) -> str:
-    with trace_path.open() as file:  # The last line of a killed node is incomplete.
-        positions = [(row["phase"], int(row["round"])) for row in csv.DictReader(file) if row["kind"]]
-    phase, round_number = positions[-1] if positions else ("an unknown step", 0)
-    if phase != "rounds":
-        return phase
-    if state_count >= MIN_HASHED_STATE_COUNT and round_number < MIN_HASH_ROUND_COUNT:
+    lines = trace_path.read_text().split("\n")[:-1]  # The last line of a killed node is incomplete.
+    rows = list(csv.DictReader(lines))
+    if not rows:
+        return "an unknown step"
+    if rows[-1]["phase"] != "rounds":
+        return rows[-1]["phase"]
+    if state_count >= MIN_HASHED_STATE_COUNT and int(rows[-1]["round"]) < MIN_HASH_ROUND_COUNT:
         return "hash rounds"
-    _, last_operations = next(itertools.groupby(reversed(positions)))
-    return "a jump" if len(list(last_operations)) > MAX_PLAIN_ROUND_OPERATION_COUNT else "rounds"
+    step = rows[-1].get("step", "").partition(":")[0]  # The previous release has no such column.
+    return f"a {step}" if step in ("jump", "round batch") else "rounds"
 
 
 def count_interruptions(history: History, trace_directory: Path) -> Counter[str]:

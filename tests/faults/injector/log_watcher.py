@@ -28,9 +28,10 @@ STATUS_TRIGGERS: dict[str, Callable[[Status], bool]] = {
     "commit": lambda status: status["committed_round"] > 0,
     # A jump starts by committing all finished rounds. Otherwise commits lag behind.
     "jump": lambda status: status["phase"] == "rounds" and status["committed_round"] == status["round"] > 0,
+    "batch": lambda status: (status.get("step") or {}).get("name") == "round batch",
     "first_hash_pass": lambda status: status["committed_round"] == HASH_ROUNDS_PER_PASS,
 }
-BRIEF_STATUS_TRIGGERS = ("jump", "first_hash_pass")  # The observers poll too rarely for these.
+BRIEF_STATUS_TRIGGERS = ("jump", "batch", "first_hash_pass")  # The observers poll too rarely for these.
 POLL_INTERVAL_SECONDS = 0.004
 
 

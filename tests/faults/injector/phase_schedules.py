@@ -27,6 +27,12 @@ OUTPUT_SCHEDULE = Schedule(
                                             ("power_loss", "committer", 0), ("kill", "committer", 0.05))),
     workloads=PHASE_WORKLOADS[-1:], cluster_options=ClusterOptions(writes_traces=True),
     trigger_timeout_seconds=60)
+BATCH_SCHEDULE = Schedule(
+    16, 3, tuple(FaultStep(fault, "one", role, "batch", delay_seconds=delay)
+                 for fault, role, delay in (("kill", "committer", 0), ("kill", "worker", 0.5),
+                                            ("power_loss", "committer", 1))),
+    workloads=(HASH_WORKLOAD,), cluster_options=ClusterOptions(memory_mib=4096, writes_traces=True),
+    trigger_timeout_seconds=60)
 
 
 def generate_step(generator: random.Random, trigger: str, max_delay_seconds: float) -> FaultStep:

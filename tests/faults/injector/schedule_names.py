@@ -4,7 +4,8 @@ import string
 
 from .cluster_schedules import generate_adjacent_schedule, generate_memory_schedule, generate_upgrade_schedule
 from .long_schedule import generate_long_schedule
-from .phase_schedules import JUMP_WORKLOAD, OUTPUT_SCHEDULE, generate_hash_schedule, generate_phase_schedule
+from .phase_schedules import (BATCH_SCHEDULE, JUMP_WORKLOAD, OUTPUT_SCHEDULE, generate_hash_schedule,
+                              generate_phase_schedule)
 from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
 from .schedule import FaultStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
 
@@ -46,6 +47,7 @@ NAMED_SCHEDULES = {
     "jumps_and_priorities": Schedule(14, 3, (FaultStep("kill", "one", "committer", "jump"),) * 2,
                                      workloads=(JUMP_WORKLOAD,), max_priority=2),
     "interrupted_output": OUTPUT_SCHEDULE,
+    "interrupted_batch": BATCH_SCHEDULE,
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
                                          FaultStep("kill", "one", "worker", "commit", 0, True)),
                                   starts_jobs_during_repair=True),
