@@ -60,14 +60,20 @@ TEST(BatchBudget, JudgesAShareNoMoreStrictlyThanTheWhole) {
 }
 
 TEST(BatchSchedule, BacksOffAfterBatchesOfOneRound) {
-  Checkpoint checkpoint{.input = {{kStateCount, 64, 0}}, .progress = {.round = 100}};
-  for (const auto& [batch_round_count, expected_delay] :
-       {std::pair{1, 1}, {1, 2}, {1, 4}, {1, 8}, {1, 8}, {2, 0}, {1, 1}}) {
-    schedule_next_batch(checkpoint, {.renumbered_size = 100'000, .touched_count = 100'000},
-                        batch_round_count);
-    EXPECT_EQ(std::max(checkpoint.batch_schedule.next_round, checkpoint.progress.round),
-              checkpoint.progress.round + expected_delay);
-    checkpoint.progress.round += expected_delay + 1;
+  Checkpoint checkpoint{.input = {{kStateCount, 64, 0}}};
+  for (const auto& [round_count, expected_delay] :
+       {std::pair{1, 1}, {1, 2}, {1, 4}, {1, 8}, {1, 16}, {1, 16}, {2, 0}, {1, 1}}) {
+    checkpoint.progress.round += 100;
+    schedule_after_batch(checkpoint, round_count, /*propagation_cost=*/100'000);
+    EXPECT_EQ(checkpoint.batch_schedule.next_round, checkpoint.progress.round + expected_delay);
+  }
+}
+
+TEST(BatchSchedule, BacksOffAfterShortBatchesOnlyInSmallJobs) {
+  for (const StateId state_count : {1U << 23, kStateCount}) {
+    Checkpoint checkpoint{.input = {{state_count, 64, 0}}};
+    schedule_after_batch(checkpoint, /*round_count=*/3, /*propagation_cost=*/state_count / 100);
+    EXPECT_EQ(checkpoint.batch_schedule.next_round, state_count == kStateCount ? 0 : 1);
   }
 }
 

@@ -23,7 +23,25 @@ constexpr std::uint64_t kMinLimit = 32;
 /// The tree takes 64 touched states of each rank, and a rank has about 2^21 states.
 constexpr std::uint64_t kTreeTouchedDivisor = 1U << 15;
 /// A failed batch wastes some bytes but hardly an exchange, so it is retried soon.
-constexpr std::uint32_t kMaxBackoffRoundCount = 8;
+constexpr std::uint32_t kMaxBackoffRoundCount = 16;
+/// A batch of this length saves over half of the exchanges, and so is worth its cost even where
+/// estimate_exchange_cost denies that: the job may run on many more machines than it needs.
+constexpr std::uint32_t kLongBatchRoundCount = 6;
+
+std::uint64_t get_limit(std::uint64_t state_count, std::uint64_t divisor) {
+  return state_count / divisor + kMinLimit;
+}
+
+/// Returns the propagation cost that takes as long as an empty exchange, on a cluster with 5 million states a
+/// machine. Both the count of the ranks and the time of an exchange grow with the state count.
+std::uint64_t estimate_exchange_cost(std::uint64_t state_count) {
+  return (state_count * state_count >> 36) + 4 * kMinLimit;
+}
+
+void postpone_batch(Checkpoint& checkpoint, std::uint32_t round_count) {
+  std::uint32_t& next_round = checkpoint.batch_schedule.next_round;
+  next_round = std::max(next_round, checkpoint.progress.round + round_count);
+}
 
 }  // namespace
 
@@ -33,35 +51,37 @@ bool is_batch_due(const RefineContext& context) {
          round > kLastGatherRound && round >= context.checkpoint.batch_schedule.next_round;
 }
 
-void schedule_next_batch(Checkpoint& checkpoint, const RoundTotals& totals, std::uint32_t batch_round_count) {
-  const std::uint64_t state_count = checkpoint.input.shape.state_count;
-  const std::uint32_t round = checkpoint.progress.round;
-  BatchSchedule& schedule = checkpoint.batch_schedule;
-  if (batch_round_count > 1) schedule.backoff_round_count = 0;
-  if (batch_round_count == 1) {
-    schedule.backoff_round_count = std::clamp(2 * schedule.backoff_round_count, 1U, kMaxBackoffRoundCount);
-    schedule.next_round = round + schedule.backoff_round_count;
-  }
-  const bool is_wide = totals.renumbered_size > state_count / kRenumberedDivisor + kMinLimit ||
-                       totals.touched_count > state_count / kStepTouchedDivisor + kMinLimit;
+void schedule_after_round(Checkpoint& checkpoint, const RoundTotals& totals) {
+  const StateId state_count = checkpoint.input.shape.state_count;
+  const bool is_wide = totals.renumbered_size > get_limit(state_count, kRenumberedDivisor) ||
+                       totals.touched_count > get_limit(state_count, kStepTouchedDivisor);
   const bool is_tiny = fits_tree_round(totals) && totals.touched_count <= state_count / kTreeTouchedDivisor;
-  if (is_wide || is_tiny) schedule.next_round = std::max(schedule.next_round, round + 1);
+  if (is_wide || is_tiny) postpone_batch(checkpoint, 1);
+}
+
+void schedule_after_batch(Checkpoint& checkpoint, std::uint32_t round_count, std::uint64_t propagation_cost) {
+  // Speculation makes a change about 1.5 times as expensive.
+  const std::uint64_t saved_cost =
+      2 * (round_count - 1) * estimate_exchange_cost(checkpoint.input.shape.state_count);
+  const bool has_paid = round_count >= kLongBatchRoundCount || saved_cost > propagation_cost / 2;
+  std::uint32_t& backoff_round_count = checkpoint.batch_schedule.backoff_round_count;
+  backoff_round_count = has_paid ? 0 : std::clamp(2 * backoff_round_count, 1U, kMaxBackoffRoundCount);
+  postpone_batch(checkpoint, backoff_round_count);
 }
 
 StepVerdict BatchBudget::judge_step(const StepCounts& counts) const {
-  if (counts.touched_count > get_limit(kStepTouchedDivisor) ||
-      counts.heavy_count > get_limit(kStepHeavyDivisor))
+  if (counts.touched_count > get_limit(state_count_, kStepTouchedDivisor) ||
+      counts.heavy_count > get_limit(state_count_, kStepHeavyDivisor))
     return StepVerdict::kDiscard;
   BatchBudget next = *this;
   next.add_step(counts);
-  // Speculation may double the cost of plain rounds. The allowance beyond that is the work that the ranks
-  // could do during an exchange. Both the count of the ranks and that time grow with the state count.
-  const std::uint64_t allowance = (state_count_ * state_count_ >> 38) + kMinLimit;
-  const std::uint64_t max_wasted_cost = std::min(next.plain_cost_ + allowance, get_limit(kWastedCostDivisor));
-  const bool is_affordable = counts.propagation_cost <= get_limit(kStepCostDivisor) &&
+  const std::uint64_t max_wasted_cost =
+      std::min((next.plain_cost_ + estimate_exchange_cost(state_count_)) / 4,
+               get_limit(state_count_, kWastedCostDivisor));
+  const bool is_affordable = counts.propagation_cost <= get_limit(state_count_, kStepCostDivisor) &&
                              next.totals_.propagation_cost <= next.plain_cost_ + max_wasted_cost &&
-                             next.totals_.touched_count <= get_limit(kBatchTouchedDivisor) &&
-                             next.totals_.heavy_count <= get_limit(kBatchHeavyDivisor);
+                             next.totals_.touched_count <= get_limit(state_count_, kBatchTouchedDivisor) &&
+                             next.totals_.heavy_count <= get_limit(state_count_, kBatchHeavyDivisor);
   return is_affordable ? StepVerdict::kContinue : StepVerdict::kFinish;
 }
 
@@ -71,10 +91,6 @@ void BatchBudget::add_step(const StepCounts& counts) {
   totals_.propagation_cost += counts.propagation_cost;
   plain_cost_ += min_cost_;
   min_cost_ = std::min(min_cost_, counts.propagation_cost);
-}
-
-std::uint64_t BatchBudget::get_limit(std::uint64_t divisor) const {
-  return state_count_ / divisor + kMinLimit;
 }
 
 }  // namespace dfamin

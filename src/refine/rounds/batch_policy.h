@@ -12,9 +12,13 @@ inline constexpr std::uint32_t kMaxBatchRoundCount = 32;
 /// Whether a batch starts in round `context.checkpoint.progress.round`.
 bool is_batch_due(const RefineContext& context);
 
-/// Updates Checkpoint::batch_schedule, once the checkpoint has counted the round of `totals`.
-/// `batch_round_count` is the length of the batch that this round ended, or 0 if none was tried.
-void schedule_next_batch(Checkpoint& checkpoint, const RoundTotals& totals, std::uint32_t batch_round_count);
+/// Postpones the next batch if the round of `totals`, which `checkpoint` has just counted, is too wide or too
+/// narrow for one.
+void schedule_after_round(Checkpoint& checkpoint, const RoundTotals& totals);
+
+/// Postpones the next batch unless the last one has paid. `checkpoint` has just counted its `round_count`
+/// rounds. `propagation_cost` is that of all its steps.
+void schedule_after_batch(Checkpoint& checkpoint, std::uint32_t round_count, std::uint64_t propagation_cost);
 
 /// The cost of propagating a change of a state: 1 for sending it, and 1 for every 16 transitions into it.
 constexpr std::uint32_t get_propagation_cost(std::uint32_t in_degree) { return 1 + in_degree / 16; }
@@ -47,10 +51,9 @@ class BatchBudget {
   StepVerdict judge_step(const StepCounts& counts) const;
 
   void add_step(const StepCounts& counts);
+  const StepCounts& get_totals() const { return totals_; }
 
  private:
-  std::uint64_t get_limit(std::uint64_t divisor) const;
-
   std::uint64_t state_count_;
   StepCounts totals_;
   /// The least cost of any step so far estimates that of a plain round.

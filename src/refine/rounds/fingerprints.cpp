@@ -11,8 +11,8 @@ namespace dfamin {
 namespace {
 
 constexpr std::uint32_t kValueCoefficientCount = 3;
-/// With one run per this many positions, scanning all positions costs less than marking the ends of runs.
-constexpr std::size_t kMaxDenseRunSpacing = 3;
+/// With one mark per this many positions, scanning all positions costs less than visiting the marks.
+constexpr std::size_t kMaxDenseMarkSpacing = 8;
 constexpr std::size_t kWordBits = Bitmap::kWordBits;
 
 }  // namespace
@@ -42,9 +42,7 @@ Fingerprints::Fingerprints(const Shard& shard, const RefineOptions& options,
                            const SplittableStates& tracked_states)
     : position_count_(((shard.chunks.size() << shard.chunk_bits) / kWordBits + 1) * kWordBits),
       tracked_states_(tracked_states),
-      symbol_coefficients_(shard.shape.symbol_count + kValueCoefficientCount),
-      marks_(position_count_),
-      marked_words_(position_count_ / kWordBits) {
+      symbol_coefficients_(shard.shape.symbol_count + kValueCoefficientCount) {
   for (std::size_t index = 0; index < symbol_coefficients_.size(); ++index)
     symbol_coefficients_[index] = draw_hash_coefficient(options, index);
 }
@@ -112,11 +110,17 @@ std::span<Fingerprints::ChangedRun> Fingerprints::remove_untracked_runs(std::spa
   return {runs.data(), end};
 }
 
-[[gnu::noinline]] void Fingerprints::add_runs(std::span<ChangedRun> runs) {
-  constexpr std::size_t kDistance = 32;
+void Fingerprints::add_runs(std::span<ChangedRun> runs) {
   // The test is a cache miss of its own, so it pays only if many states are untracked.
   if (tracked_states_.get_count() < position_count_ / 4 * 3) runs = remove_untracked_runs(runs);
   allocate_differences();
+  if (is_dense()) return add_terms<false>(runs);
+  add_terms<true>(runs);
+}
+
+template <bool kMarksPositions>
+[[gnu::noinline]] void Fingerprints::add_terms(std::span<const ChangedRun> runs) {
+  constexpr std::size_t kDistance = 32;
   Uint128* differences = differences_.data();
   // GCC removes calls of a function that only prefetches, unless it is inlined first.
   const auto prefetch_run = [&](std::size_t index) __attribute__((always_inline)) {
@@ -124,81 +128,62 @@ std::span<Fingerprints::ChangedRun> Fingerprints::remove_untracked_runs(std::spa
     __builtin_prefetch(&differences[runs[index].end], 1);
   };
   for (std::size_t index = 0; index < std::min(kDistance, runs.size()); ++index) prefetch_run(index);
-  added_run_count_ += runs.size();
-  const bool marks_positions = !is_dense();
+  marks_.resize(marks_.size() + 2 * runs.size());
+  std::uint32_t* mark = marks_.end() - 2 * runs.size();
+  const auto add_term = [&](std::uint32_t position, Uint128 term) {
+    if constexpr (kMarksPositions) {
+      *mark = position;
+      mark += static_cast<std::size_t>(static_cast<std::uint64_t>(differences[position]) == 0);
+    }
+    differences[position] += term;
+  };
   for (std::size_t index = 0; index < runs.size(); ++index) {
     if (index + kDistance < runs.size()) prefetch_run(index + kDistance);
     const ChangedRun run = runs[index];
     const Uint128 term = *run.coefficient * run.value;
-    differences[run.first] += term;
-    differences[run.end] -= term;
-    if (!marks_positions) continue;
-    mark_position(run.first);
-    mark_position(run.end);
+    add_term(run.first, term);
+    add_term(run.end, -term);
   }
+  marks_.resize(mark - marks_.data());
 }
 
 void Fingerprints::add_to_state(std::uint32_t position, Uint128 term) {
   allocate_differences();
   differences_[position] += term;
   differences_[position + 1] -= term;
-  ++added_run_count_;
-  mark_position(position);
-  mark_position(position + 1);
+  if (!is_dense()) marks_.append(std::array{position, position + 1});
 }
 
 void Fingerprints::allocate_differences() {
   if (differences_.empty()) differences_.assign(position_count_, 0);
 }
 
-inline void Fingerprints::mark_position(std::uint32_t position) {
-  marks_.set_bit(position);
-  marked_words_.set_bit(position / kWordBits);
-}
-
-bool Fingerprints::is_dense() const { return added_run_count_ * kMaxDenseRunSpacing >= position_count_; }
+bool Fingerprints::is_dense() const { return marks_.size() * kMaxDenseMarkSpacing >= position_count_; }
 
 void Fingerprints::drain_states(Visitor visit) {
-  if (added_run_count_ == 0) return;
   StateBatch batch(visit);
   if (is_dense()) {
     drain_all_positions(batch);
-    marks_ = Bitmap(position_count_);
-    marked_words_ = Bitmap(position_count_ / kWordBits);
   } else {
     drain_marked_positions(batch);
   }
-  added_run_count_ = 0;
+  marks_.clear();
 }
 
-/// Lists the marks in groups, so that the cache misses of a group overlap.
 void Fingerprints::drain_marked_positions(StateBatch& batch) {
-  std::array<std::uint32_t, 4 * kWordBits> marks;
-  std::size_t mark_count = 0;
+  sort_distinct_keys(marks_);
   StateFingerprint* end = batch.get_start();
   Uint128 sum = 0;
-  std::uint32_t previous_mark = 0;
-  const auto drain_marks = [&] {
-    for (const std::uint32_t mark : std::span(marks).first(std::exchange(mark_count, 0))) {
-      if (sum != 0) {
-        tracked_states_.get_bitmap().for_each_set_bit(previous_mark, mark, [&](std::size_t position) {
-          *end = StateFingerprint::truncate_sum(sum, position);
-          end = batch.make_room(end + 1);
-        });
-      }
-      sum += std::exchange(differences_[mark], 0);
-      previous_mark = mark;
-    }
-  };
-  marked_words_.for_each_set_bit(0, position_count_ / kWordBits, [&](std::size_t word) {
-    marked_words_.get_word(word / kWordBits) = 0;
-    for_each_bit(std::exchange(marks_.get_word(word), 0), word * kWordBits, [&](std::size_t position) {
-      __builtin_prefetch(&differences_[position], 1);
-      marks[mark_count++] = position;
-    });
-    if (mark_count > marks.size() - kWordBits) drain_marks();
-  });
-  drain_marks();
+  for (std::size_t index = 0; index < marks_.size(); ++index) {
+    __builtin_prefetch(&differences_[marks_[std::min(index + 2 * kPrefetchDistance, marks_.size() - 1)]], 1);
+    sum += std::exchange(differences_[marks_[index]], 0);
+    if (sum == 0) continue;  // As it is at the last mark.
+    tracked_states_.get_bitmap().for_each_set_bit(marks_[index], marks_[index + 1],
+                                                  [&](std::size_t position) {
+                                                    *end = StateFingerprint::truncate_sum(sum, position);
+                                                    end = batch.make_room(end + 1);
+                                                  });
+  }
   batch.flush_states(end);
 }
 

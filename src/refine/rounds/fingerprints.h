@@ -73,9 +73,10 @@ class Fingerprints {
   void add_to_predecessors(std::span<const StateChange> changes);
   std::span<ChangedRun> remove_untracked_runs(std::span<ChangedRun> runs) const;
   void add_runs(std::span<ChangedRun> runs);
+  template <bool kMarksPositions>
+  void add_terms(std::span<const ChangedRun> runs);
   void add_to_state(std::uint32_t position, Uint128 term);
   void allocate_differences();
-  void mark_position(std::uint32_t position);
   bool is_dense() const;
   void drain_marked_positions(StateBatch& batch);
   void drain_all_positions(StateBatch& batch);
@@ -86,10 +87,8 @@ class Fingerprints {
   Buffer<Uint128> symbol_coefficients_;  ///< Followed by those for a label, and the two halves of a value.
   Buffer<Uint128> set_coefficients_;     ///< For the symbol sets of each index.
   Buffer<Uint128> differences_;          ///< The fingerprint of each position minus that of the one before.
-  std::size_t added_run_count_ = 0;
-  /// Unless is_dense, includes the positions whose difference is not 0.
-  Bitmap marks_;
-  Bitmap marked_words_;  ///< The words of `marks_` that are not 0.
+  /// Unless is_dense, includes the positions whose difference is not 0. May have repetitions.
+  Buffer<std::uint32_t> marks_;
 };
 
 }  // namespace dfamin

@@ -13,6 +13,7 @@ template <typename StateChange>
 std::span<const StateChange> distribute_changes(const Shard& shard, const Subscriptions& subscriptions,
                                                 std::span<const StateChange> changes,
                                                 std::int64_t& copy_budget, Outbox<StateChange>& outbox) {
+  if (shard.rank_count == 1) outbox[0].append(std::exchange(changes, {}));
   std::array<LocalIndex, 64> indexes;
   while (!changes.empty() && copy_budget > 0) {
     const std::size_t group_size = std::min(indexes.size(), changes.size());

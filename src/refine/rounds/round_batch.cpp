@@ -3,7 +3,6 @@
 #include "refine/hash_coefficients.h"
 #include "refine/rounds/batch_keys.h"
 #include "refine/rounds/batch_numbers.h"
-#include "refine/rounds/batch_policy.h"
 #include "refine/rounds/key_routes.h"
 #include "refine/rounds/mixed_exchange.h"
 #include "refine/rounds/propagation.h"
@@ -112,13 +111,16 @@ class RoundBatch {
   StepCounts count_states(const RoundKeys& keys) const {
     StepCounts counts{.touched_count = keys.touched_count};
     if (budget_.judge_step(counts) == StepVerdict::kDiscard) return counts;
+    Buffer<LocalIndex> indexes(keys.touched_count);
+    LocalIndex* next_index = indexes.data();
     for (const TouchedState state : keys.state_pages | std::views::join) {
-      const LocalIndex index =
-          shard_.placement.locate_state(scope_.partition.get_state(state.position)).index;
+      *next_index++ = shard_.placement.locate_state(scope_.partition.get_state(state.position)).index;
       counts.heavy_count +=
           scope_.partition.get_members()[state.position].size_class == SizeClass::kHeavy ? 1 : 0;
-      counts.propagation_cost += get_propagation_cost(subscriptions_.get_in_degree(index));
     }
+    // In a loop of their own, the cache misses overlap.
+    for (const LocalIndex index : indexes)
+      counts.propagation_cost += get_propagation_cost(subscriptions_.get_in_degree(index));
     return counts;
   }
 
@@ -193,7 +195,7 @@ class RoundBatch {
   void record_step(const StepCounts& counts, std::span<const Summary> summaries) {
     budget_.add_step(counts);
     ++step_count_;
-    result_.touched_count += counts.touched_count;
+    result_.totals = budget_.get_totals();
     RoundTotals& totals = result_.last_round.totals;
     totals.touched_count = counts.touched_count;
     totals.max_rank_touched_count = 0;

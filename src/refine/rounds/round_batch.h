@@ -7,6 +7,7 @@
 // exchange, and one reply at the end has the numbers of all steps.
 #pragma once
 
+#include "refine/rounds/batch_policy.h"
 #include "refine/rounds/round_scope.h"
 
 namespace dfamin {
@@ -15,7 +16,7 @@ struct BatchResult {
   /// For each round. Empty if the first one is too wide for a batch.
   Buffer<StateId> new_block_counts;
   RoundResult last_round;
-  std::uint64_t touched_count = 0;  ///< In all rounds, on all ranks.
+  StepCounts totals;  ///< Of all rounds and ranks.
 };
 
 struct BatchTask {

@@ -3,7 +3,6 @@
 #include "refine/hashing/hash_rounds.h"
 #include "refine/index/row_sample.h"
 #include "refine/jumps/jump_planner.h"
-#include "refine/rounds/batch_policy.h"
 #include "refine/rounds/exchange_round.h"
 #include "refine/rounds/propagation.h"
 #include "refine/rounds/round_batch.h"
@@ -68,22 +67,16 @@ class Refinement {
     if (keys.key_count > context_.shard.local_state_count / kMaxPeakKeySpacing) release_memory();
 
     // 3. Split, and 4. number.
+    BatchResult batch;
     if (tries_batch) {
-      BatchResult batch = run_round_batch(
+      batch = run_round_batch(
           scope_, {propagator_.index_edges(), fingerprints_, collector_, exact_cost, max_round_count}, keys);
-      if (!batch.new_block_counts.empty()) {
-        last_round_ = std::move(batch.last_round);
-        return record_rounds(batch.new_block_counts, batch.touched_count, tries_batch);
-      }
     }
-    Piggyback piggyback = log_.prepare_piggyback();
-    std::optional<RoundResult> result;
-    if (plan.uses_tree) result = tree_round_.split_blocks(keys, piggyback);
-    last_round_ = result ? std::move(*result) : run_exchange_round(scope_, std::move(keys), plan, piggyback);
-    log_.receive_piggyback(std::move(piggyback));
-    const RoundTotals& totals = last_round_.totals;
-    record_rounds({&totals.new_block_count, 1}, last_round_.pending.all_changes ? 0 : totals.renumbered_size,
-                  tries_batch);
+    if (batch.new_block_counts.empty()) {
+      batch.last_round = split_blocks(std::move(keys), plan);
+      batch.new_block_counts = {batch.last_round.totals.new_block_count};
+    }
+    record_rounds(std::move(batch), tries_batch);
   }
 
   /// Collective.
@@ -125,17 +118,30 @@ class Refinement {
     partition_.release_memory();
   }
 
-  void record_rounds(std::span<const StateId> new_block_counts, std::uint64_t update_count,
-                     bool has_tried_batch) {
-    for (const StateId new_block_count : new_block_counts) {
+  RoundResult split_blocks(RoundKeys keys, const RoundPlan& plan) {
+    Piggyback piggyback = log_.prepare_piggyback();
+    std::optional<RoundResult> result;
+    if (plan.uses_tree) result = tree_round_.split_blocks(keys, piggyback);
+    if (!result) result = run_exchange_round(scope_, std::move(keys), plan, piggyback);
+    log_.receive_piggyback(std::move(piggyback));
+    return std::move(*result);
+  }
+
+  void record_rounds(BatchResult rounds, bool has_tried_batch) {
+    last_round_ = std::move(rounds.last_round);
+    for (const StateId new_block_count : rounds.new_block_counts) {
       if (is_stable(context_.checkpoint, reachable_count_)) break;  // A batch notices that only at its end.
       context_.checkpoint.block_counts.push_back(progress_.block_count += new_block_count);
       ++progress_.round;
     }
-    schedule_next_batch(context_.checkpoint, last_round_.totals,
-                        has_tried_batch ? new_block_counts.size() : 0);
+    schedule_after_round(context_.checkpoint, last_round_.totals);
+    if (has_tried_batch) {
+      schedule_after_batch(context_.checkpoint, rounds.new_block_counts.size(),
+                           rounds.totals.propagation_cost);
+    }
     context_.report_phase(Phase::kRounds);
-    log_.finish_rounds(update_count);
+    const StateId renumbered_size = last_round_.pending.all_changes ? 0 : last_round_.totals.renumbered_size;
+    log_.finish_rounds(std::max<std::uint64_t>(renumbered_size, rounds.totals.touched_count));
   }
 
   const RefineContext& context_;

@@ -31,7 +31,8 @@ BATCH_SCHEDULE = Schedule(
     16, 3, tuple(FaultStep(fault, "one", role, "batch", delay_seconds=delay)
                  for fault, role, delay in (("kill", "committer", 0), ("kill", "worker", 0.5),
                                             ("power_loss", "committer", 1))),
-    workloads=(HASH_WORKLOAD,), cluster_options=ClusterOptions(memory_mib=4096, writes_traces=True),
+    workloads=("layered --states 8400000 --symbols 2 --depth 5000",),
+    cluster_options=ClusterOptions(memory_mib=4096, writes_traces=True),
     trigger_timeout_seconds=60)
 
 
