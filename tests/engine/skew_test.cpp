@@ -94,9 +94,11 @@ TEST(Skew, SlicesDivideManyBlocksAndOneHugeBlockEvenly) {
     for (const bool is_huge : {false, true}) {
       RandomEngine random(context.shard.rank);
       std::vector<Buffer<Key>> pages(2, Buffer<Key>(kStateCount / 2));
-      for (Key& key : pages | std::views::join) {
-        const auto word = static_cast<std::uint32_t>(random());
-        key = is_huge ? Key{7, {word, 0, 1}, 1} : Key{layout.get_order(BlockId(word / 4)), {}, 1};
+      for (Buffer<Key>& page : pages) {
+        for (Key& key : page) {
+          const auto word = static_cast<std::uint32_t>(random());
+          key = is_huge ? Key{7, {word, 0, 1}, 1} : Key{layout.get_order(BlockId(word / 4)), {}, 1};
+        }
       }
       KeyRoutes routes(context.shard, layout, {is_huge, kSliceCount}, pages, /*frees_pages=*/true);
       EXPECT_EQ(pages[0].capacity(), 0);

@@ -116,8 +116,10 @@ TEST(KeyGrouper, SortsManyKeysWhateverTheirDistribution) {
 
     const KeyGroups groups = KeyGrouper().group_keys(messages);
     const std::uint32_t* subblock = groups.key_subblocks.data();
-    for (const Key& key : messages | std::views::join)
-      ASSERT_EQ(*subblock++, expected_offsets.at({key.order, key.fingerprint}));
+    for (const Buffer<Key>& message : messages) {
+      for (const Key& key : message)
+        ASSERT_EQ(*subblock++, expected_offsets.at({key.order, key.fingerprint}));
+    }
   }
 }
 

@@ -18,16 +18,18 @@ StepKeys BatchKeys::route_keys(const RoundKeys& keys) {
   const auto route_matching_keys = [&](bool selects_linked) {
     Outbox<Key> outbox(key_counts_.size());
     Route* route = routes_.data() + step.first_key;
-    for (Key key : keys.key_pages | std::views::join) {
-      if (key.is_linked() == selects_linked) {
-        *route = selects_linked ? routes_[key.order]
-                                : Route{layout.get_block(key.order), layout.get_order_owner(key.order), 0};
-        if (selects_linked) key.order = route->index;
-        key.fingerprint[2] &= ~Key::kLinkFlag;
-        outbox[route->owner].push_back(key);
-        route->index = key_counts_[route->owner]++;
+    for (const Buffer<Key>& page : keys.key_pages) {
+      for (Key key : page) {
+        if (key.is_linked() == selects_linked) {
+          *route = selects_linked ? routes_[key.order]
+                                  : Route{layout.get_block(key.order), layout.get_order_owner(key.order), 0};
+          if (selects_linked) key.order = route->index;
+          key.fingerprint[2] &= ~Key::kLinkFlag;
+          outbox[route->owner].push_back(key);
+          route->index = key_counts_[route->owner]++;
+        }
+        ++route;
       }
-      ++route;
     }
     return outbox;
   };

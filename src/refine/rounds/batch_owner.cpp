@@ -77,14 +77,18 @@ Outbox<Key> BatchOwner::find_nodes(StepKeys keys) {
 /// pair. The nodes of one old block are created in the same sequence on any number of ranks.
 Buffer<std::uint64_t> BatchOwner::order_nodes(Outbox<Key>& keys) {
   Buffer<std::uint64_t> pairs;
-  for (const Key& key : keys | std::views::join) {
-    Node& node = nodes_[key.order];
-    if (std::exchange(node.step_order, 0) == kNoLink) pairs.push_back(pack_pair(node.order, key.order));
+  for (const Buffer<Key>& message : keys) {
+    for (const Key& key : message) {
+      Node& node = nodes_[key.order];
+      if (std::exchange(node.step_order, 0) == kNoLink) pairs.push_back(pack_pair(node.order, key.order));
+    }
   }
   sort_keys(pairs);
   for (std::uint32_t index = 0; index < pairs.size(); ++index)
     nodes_[get_low(pairs[index])].step_order = index;
-  for (Key& key : keys | std::views::join) key.order = nodes_[key.order].step_order;
+  for (Buffer<Key>& message : keys) {
+    for (Key& key : message) key.order = nodes_[key.order].step_order;
+  }
   for (const std::uint64_t pair : pairs) nodes_[get_low(pair)].step_order = kNoLink;
   return pairs;
 }

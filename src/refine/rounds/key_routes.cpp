@@ -76,7 +76,7 @@ KeyRoutes::KeyRoutes(const Shard& shard, const BlockLayout& layout, KeyRouting r
     Buffer<std::uint32_t> key_counts(message_count, 0);
     for (std::size_t index = 0; index < page.size(); ++index)
       ++key_counts[messages[index] = find_message(page[index])];
-    Buffer<Key*> next_keys(message_count);
+    std::vector<Key*> next_keys(message_count);
     std::ranges::transform(unsent_keys_.emplace_back(key_counts.begin(), key_counts.end()), next_keys.begin(),
                            std::ranges::data);
     for (std::size_t index = 0; index < page.size(); ++index) *next_keys[messages[index]]++ = page[index];

@@ -47,8 +47,8 @@ class KeyRoutes {
   std::vector<Buffer<std::uint32_t>> page_messages_;
   std::vector<std::vector<Buffer<Key>>> unsent_keys_;  ///< By page and message.
   std::size_t next_page_ = 0;
-  std::vector<Buffer<Assignment>> replies_;  ///< By message.
-  Buffer<const Assignment*> next_replies_;   ///< By message.
+  std::vector<Buffer<Assignment>> replies_;      ///< By message.
+  std::vector<const Assignment*> next_replies_;  ///< By message.
 };
 
 }  // namespace dfamin

@@ -48,10 +48,12 @@ void Propagator::gather_changes(const ChangePages& changes) {
   const std::size_t symbol_count = shard.shape.symbol_count;
   const DistributedArray<StateId> child_indexes(shard);
   for (const Chunk& chunk : shard.chunks) std::ranges::fill(child_indexes.select_range(chunk), 0);
-  for (const auto [state, child_index] : changes | std::views::join)
-    child_indexes
-        .get_memory()[child_indexes.is_shared() ? state : shard.placement.locate_state(state).index] =
-        child_index;
+  for (const Buffer<ChildChange>& page : changes) {
+    for (const auto [state, child_index] : page)
+      child_indexes
+          .get_memory()[child_indexes.is_shared() ? state : shard.placement.locate_state(state).index] =
+          child_index;
+  }
   child_indexes.synchronize_ranks();
 
   const auto get_position = [&](LocalIndex index) { return partition_.get_position(shard.get_state(index)); };

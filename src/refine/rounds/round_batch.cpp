@@ -113,10 +113,12 @@ class RoundBatch {
     if (budget_.judge_step(counts) == StepVerdict::kDiscard) return counts;
     Buffer<LocalIndex> indexes(keys.touched_count);
     LocalIndex* next_index = indexes.data();
-    for (const TouchedState state : keys.state_pages | std::views::join) {
-      *next_index++ = shard_.placement.locate_state(scope_.partition.get_state(state.position)).index;
-      counts.heavy_count +=
-          scope_.partition.get_members()[state.position].size_class == SizeClass::kHeavy ? 1 : 0;
+    for (const Buffer<TouchedState>& page : keys.state_pages) {
+      for (const TouchedState state : page) {
+        *next_index++ = shard_.placement.locate_state(scope_.partition.get_state(state.position)).index;
+        counts.heavy_count +=
+            scope_.partition.get_members()[state.position].size_class == SizeClass::kHeavy ? 1 : 0;
+      }
     }
     // In a loop of their own, the cache misses overlap.
     for (const LocalIndex index : indexes)
@@ -182,7 +184,8 @@ class RoundBatch {
   /// Collective. Delivers the `late_messages` of the ranks that withheld theirs, and adds them to `messages`.
   void add_late_messages(std::span<const Summary> summaries, StepMessages late_messages,
                          StepMessages& messages) const {
-    auto& [keys, changes] = late_messages;
+    StepKeys& keys = late_messages.keys;
+    Outbox<SpeculativeChange>& changes = late_messages.changes;
     exchange_mixed_records(shard_, {}, keys.first_keys, keys.linked_keys, changes);
     for (Rank source = 0; source < shard_.rank_count; ++source) {
       if (!is_withholding(summaries[source])) continue;
@@ -219,9 +222,11 @@ class RoundBatch {
 std::uint64_t sum_propagation_costs(const Shard& shard, const Subscriptions& subscriptions,
                                     const ChangePages& changes) {
   std::uint64_t cost = 0;
-  for (const ChildChange change : changes | std::views::join)
-    cost +=
-        get_propagation_cost(subscriptions.get_in_degree(shard.placement.locate_state(change.state).index));
+  for (const Buffer<ChildChange>& page : changes) {
+    for (const ChildChange change : page)
+      cost +=
+          get_propagation_cost(subscriptions.get_in_degree(shard.placement.locate_state(change.state).index));
+  }
   return cost;
 }
 
