@@ -54,7 +54,7 @@ def time_jobs(options: argparse.Namespace, directory: Path) -> dict[bool, list[f
             require_equal("minimal_state_count", status["minimal_state_count"],
                           generated[0]["minimal_state_count"])
             print(f"slow node: {is_slow}, {times[is_slow][-1]:.2f} s, digest {status['digest']}, "
-                  f"numbering {status['numbering_digest']}", flush=True)
+                  f"numbering {status['numbering_digest']}, phases {status['phase_seconds']}", flush=True)
             measure_process(options.binary, "delete", job, *config)
     return times
 

@@ -51,6 +51,19 @@ class CountingRank final : public Communicator, public ProgressSink {
   }
   Bytes broadcast_bytes(Bytes message) override { return inner_.broadcast_bytes(std::move(message)); }
 
+  HandlerTable& get_handlers() override { return inner_.get_handlers(); }
+  /// The caller is charged for the replies too.
+  std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
+    const auto count_bytes = [&](const std::vector<Bytes>& messages) {
+      for (const Bytes& message : messages) traffic_->byte_count += message.size();
+      traffic_->byte_count -= messages[get_rank()].size();
+    };
+    count_bytes(requests);
+    std::optional<std::vector<Bytes>> replies = inner_.call_ranks(service, std::move(requests));
+    if (replies) count_bytes(*replies);
+    return replies;
+  }
+
   void report_progress(const Progress& progress) override {
     traffic_ = &log_[{progress.phase, progress.round}];
   }

@@ -136,8 +136,16 @@ Bytes encode_row_segment(StateId first_state, const PackedRows& rows, bool compr
 }
 
 void DatasetWriter::add_piece(StateId first_state, StateId row_count, ByteSpan encoded) {
+  if (first_state < builder_.get_extent().end_state) flush_segment();
   builder_.add_piece(first_state, row_count, encoded);
   if (builder_.is_full()) flush_segment();
+}
+
+void DatasetWriter::add_rows(StateId first_state, const PackedRows& rows, bool compress) {
+  const StateId row_count = rows.get_row_count();
+  if (store_.is_remote()) return add_piece(first_state, row_count, encode_rows(rows, compress));
+  writes_.push_back(store_.put_segment(encode_row_segment(first_state, rows, compress), retention_));
+  segments_.push_back({{}, first_state, first_state + row_count, /*piece_count=*/1});
 }
 
 void DatasetWriter::flush_segment() {

@@ -90,8 +90,11 @@ class DatasetWriter {
  public:
   DatasetWriter(SegmentStore& store, Retention retention) : store_(store), retention_(retention) {}
 
-  /// Requires that `first_state` ascends between calls.
+  /// A piece below the previous one starts a new segment.
   void add_piece(StateId first_state, StateId row_count, ByteSpan encoded);
+
+  /// Adds `encode_rows(rows, compress)`. In a store that is not remote, it becomes a segment without a copy.
+  void add_rows(StateId first_state, const PackedRows& rows, bool compress);
 
   /// Starts to store the buffered pieces.
   void flush_segment();

@@ -9,7 +9,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/buffer.h"
+#include "collective/handler_table.h"
 
 namespace dfamin {
 
@@ -70,6 +70,14 @@ class Communicator {
   /// neither returns nor throws until that call has ended on every rank. `visit` must not call a collective
   /// operation.
   virtual void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) = 0;
+
+  // The functions below are not collective. RankService is their interface.
+
+  virtual HandlerTable& get_handlers() = 0;
+
+  /// Passes each non-empty `requests[r]` to the handler of `service` on rank r, and returns the replies by
+  /// rank. Returns nothing if one of those ranks has no such handler. Rethrows a handler's CorruptDataError.
+  virtual std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) = 0;
 };
 
 }  // namespace dfamin

@@ -12,12 +12,14 @@ constexpr std::chrono::minutes kPendingEpochLifetime{10};
 
 }  // namespace
 
-void EpochTable::begin_epoch(EpochId epoch, const std::shared_ptr<Router>& router) {
+void EpochTable::begin_epoch(EpochId epoch, const std::shared_ptr<Router>& router,
+                             const std::shared_ptr<RemoteCalls>& calls) {
   std::unique_lock lock(mutex_);
   if (!used_epochs_.insert(epoch).second) {
     throw AbortedError(fmt::format("epoch {} was already used or discarded on this node", epoch));
   }
   routers_.emplace(epoch, router);
+  calls_.emplace(epoch, calls);
   auto pending = pending_epochs_.extract(epoch);
   expire_pending_epochs_locked();
   lock.unlock();
@@ -28,6 +30,7 @@ void EpochTable::begin_epoch(EpochId epoch, const std::shared_ptr<Router>& route
 void EpochTable::end_epoch(EpochId epoch) {
   const std::lock_guard lock(mutex_);
   routers_.erase(epoch);
+  calls_.erase(epoch);
 }
 
 void EpochTable::dispatch_message(NodeId source, Bytes message) {
@@ -40,6 +43,15 @@ void EpochTable::dispatch_message(NodeId source, Bytes message) {
   } else if (!used_epochs_.contains(header.epoch)) {
     pending_epochs_[header.epoch].messages.emplace_back(source, std::move(message));
   }
+}
+
+Bytes EpochTable::answer_call(ByteSpan message) {
+  const auto epoch = ByteReader(message).read_value<EpochId>();
+  std::unique_lock lock(mutex_);
+  if (!calls_.contains(epoch)) throw UnavailableError(fmt::format("epoch {} is not running", epoch));
+  const std::shared_ptr<RemoteCalls> calls = calls_.at(epoch);
+  lock.unlock();
+  return calls->answer_message(message);
 }
 
 void EpochTable::retransmit_messages(NodeId peer) {

@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "base/clock.h"
+#include "collective/remote_calls.h"
 #include "collective/router.h"
 
 namespace dfamin {
@@ -15,10 +16,13 @@ namespace dfamin {
 class EpochTable {
  public:
   /// Throws AbortedError if `epoch` has begun or ended before.
-  void begin_epoch(EpochId epoch, const std::shared_ptr<Router>& router);
+  void begin_epoch(EpochId epoch, const std::shared_ptr<Router>& router,
+                   const std::shared_ptr<RemoteCalls>& calls);
   void end_epoch(EpochId epoch);
 
   void dispatch_message(NodeId source, Bytes message);
+  /// Throws UnavailableError unless the epoch of `message` is running.
+  Bytes answer_call(ByteSpan message);
   void retransmit_messages(NodeId peer);
 
  private:
@@ -32,6 +36,7 @@ class EpochTable {
   std::mutex mutex_;  ///< Guards all members.
   std::unordered_map<EpochId, PendingEpoch> pending_epochs_;
   std::unordered_map<EpochId, std::shared_ptr<Router>> routers_;
+  std::unordered_map<EpochId, std::shared_ptr<RemoteCalls>> calls_;
   std::unordered_set<EpochId> used_epochs_;  ///< Running or ended.
 };
 

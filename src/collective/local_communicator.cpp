@@ -75,6 +75,20 @@ void LocalCommunicator::visit_shared_memory(ByteSpan memory, SharedMemoryVisitor
   if (error) std::rethrow_exception(error);
 }
 
+std::optional<std::vector<Bytes>> LocalCommunicator::call_ranks(ServiceId service,
+                                                                std::vector<Bytes> requests) {
+  ranks_.barrier.throw_if_aborted();
+  std::vector<Bytes> replies(requests.size());
+  for (Rank rank = 0; rank < requests.size(); ++rank) {
+    if (requests[rank].empty()) continue;
+    std::optional<Bytes> reply =
+        ranks_.handlers[rank].call_handler(service, std::exchange(requests[rank], {}));
+    if (!reply) return std::nullopt;
+    replies[rank] = std::move(*reply);
+  }
+  return replies;
+}
+
 void LocalCommunicator::complete_operation(std::span<RankSlot> /*slots*/) { ranks_.barrier.release_ranks(); }
 
 RankSlot& LocalCommunicator::get_own_slot() {

@@ -25,7 +25,8 @@ struct LocalRanks {
       : barrier(local_rank_count),
         first_rank(first_rank),
         rank_count(rank_count),
-        shared_memory(local_rank_count) {
+        shared_memory(local_rank_count),
+        handlers(local_rank_count) {
     slots.fill(std::vector<RankSlot>(local_rank_count));
   }
 
@@ -39,6 +40,7 @@ struct LocalRanks {
   std::array<std::vector<RankSlot>, 2> slots;
   std::vector<ByteSpan> shared_memory;  ///< The arguments of visit_shared_memory.
   std::shared_mutex visitor_mutex;      ///< Shared by the ranks that are reading `shared_memory`.
+  std::vector<HandlerTable> handlers;
 };
 
 /// Delivers messages among the ranks of one node. A subclass adds other nodes by overriding
@@ -55,6 +57,8 @@ class alignas(kCacheLineSize) LocalCommunicator : public Communicator {
   Bytes broadcast_bytes(Bytes message) override;
   bool has_shared_memory() const final { return ranks_.get_local_rank_count() == ranks_.rank_count; }
   void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) final;
+  HandlerTable& get_handlers() final { return ranks_.handlers[local_index_]; }
+  std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override;
 
  protected:
   Rank get_local_index() const { return local_index_; }

@@ -63,6 +63,10 @@ class NetworkCommunicator final : public LocalCommunicator {
     return received;
   }
 
+  std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
+    return node_.get_calls()->call_ranks(service, std::move(requests));
+  }
+
  private:
   enum class Operation : std::uint8_t { kExchange, kSparseExchange, kLocalExchange, kGather, kBroadcast };
 
@@ -97,14 +101,18 @@ class RegisteredGroup final : public NetworkGroup {
       : epochs_(epochs), epoch_(epoch), node_(std::move(node)) {
     for (Rank index = 0; index < node_->get_local_ranks().get_local_rank_count(); ++index)
       communicators_.emplace_back(*node_, index);
-    epochs_.begin_epoch(epoch_, node_->get_router());
+    epochs_.begin_epoch(epoch_, node_->get_router(), node_->get_calls());
   }
   ~RegisteredGroup() override { epochs_.end_epoch(epoch_); }
 
   Rank get_local_rank_count() const override { return communicators_.size(); }
   Communicator& get_communicator(Rank local_index) override { return communicators_.at(local_index); }
   void abort(const std::string& reason) override { node_->abort(reason); }
-  GroupProgress get_progress() const override { return node_->get_router()->get_progress(); }
+  GroupProgress get_progress() const override {
+    GroupProgress progress = node_->get_router()->get_progress();
+    node_->get_calls()->complete_progress(progress);
+    return progress;
+  }
 
  private:
   EpochTable& epochs_;
@@ -122,6 +130,10 @@ GroupRegistry::GroupRegistry(Transport& transport)
                                 epochs_->dispatch_message(source, std::move(message));
                                 responder.send_reply({});
                               });
+  transport_.register_handler(kRankCallMethod,
+                              [this](NodeId /*source*/, const Bytes& message, const Responder& responder) {
+                                responder.send_reply(epochs_->answer_call(message));
+                              });
   transport_.set_disconnect_handler(Lane::kCollective,
                                     [this](NodeId peer) { epochs_->retransmit_messages(peer); });
 }
@@ -129,6 +141,7 @@ GroupRegistry::GroupRegistry(Transport& transport)
 GroupRegistry::~GroupRegistry() {
   transport_.set_disconnect_handler(Lane::kCollective, nullptr);
   transport_.unregister_handler(kCollectiveMethod);
+  transport_.unregister_handler(kRankCallMethod);
 }
 
 std::unique_ptr<NetworkGroup> GroupRegistry::create_group(EpochId epoch,

@@ -47,9 +47,9 @@ NodeAggregator::NodeAggregator(Transport& transport, EpochId epoch, const std::v
       self_(find_member(members, transport.get_node_id())),
       local_ranks_(
           std::make_shared<LocalRanks>(first_ranks_[self_], members[self_].rank_count, first_ranks_.back())),
-      router_(std::make_shared<Router>(
-          transport, epoch, list_nodes(members), options,
-          [ranks = local_ranks_](const std::string& reason) { ranks->barrier.abort(reason); })),
+      calls_(std::make_shared<RemoteCalls>(transport, epoch, members, local_ranks_)),
+      router_(std::make_shared<Router>(transport, epoch, list_nodes(members), options,
+                                       std::bind_front(&RemoteCalls::abort_ranks, calls_))),
       results_(members[self_].rank_count) {}
 
 void NodeAggregator::start_exchange(std::span<RankSlot> slots, bool is_sparse) {
@@ -105,7 +105,7 @@ void NodeAggregator::start_broadcast(ByteSpan message) {
 }
 
 void NodeAggregator::abort(const std::string& reason) {
-  local_ranks_->barrier.abort(reason);
+  calls_->abort_ranks(reason);
   router_->abort();
 }
 

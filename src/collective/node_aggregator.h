@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "collective/local_communicator.h"
+#include "collective/remote_calls.h"
 #include "collective/router.h"
 
 namespace dfamin {
@@ -17,6 +17,7 @@ class NodeAggregator : public std::enable_shared_from_this<NodeAggregator> {
 
   LocalRanks& get_local_ranks() { return *local_ranks_; }
   const std::shared_ptr<Router>& get_router() const { return router_; }
+  const std::shared_ptr<RemoteCalls>& get_calls() const { return calls_; }
   MemberIndex get_member_index() const { return self_; }
   std::uint32_t get_member_count() const { return first_ranks_.size() - 1; }
 
@@ -45,6 +46,7 @@ class NodeAggregator : public std::enable_shared_from_this<NodeAggregator> {
   const std::vector<Rank> first_ranks_;  ///< Of each member, then the rank count.
   const MemberIndex self_;
   const std::shared_ptr<LocalRanks> local_ranks_;
+  const std::shared_ptr<RemoteCalls> calls_;
   const std::shared_ptr<Router> router_;
   std::vector<std::shared_ptr<const OperationResult>> results_;  ///< By local rank. Guarded by the barrier.
 };

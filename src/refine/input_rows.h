@@ -48,6 +48,8 @@ class InputRows {
     }
   }
 
+  std::span<const LoadedPiece> get_pieces(const Chunk& chunk) const { return pieces_.at(chunk.first_state); }
+
   /// Returns the encoded rows at the start of `chunk`, or nothing if they are not in memory. They are valid
   /// until load_chunks or release_memory.
   ByteSpan get_first_piece(const Chunk& chunk) const {

@@ -83,24 +83,6 @@ class DistributedArray {
     }
   }
 
-  /// Sets `replies[i]` to `answer(element, arguments[i])` for the element of `states[i]`. A repeated state
-  /// may get one call, with the minimum of its arguments. If `answer` modifies an element, all its accesses
-  /// to that field must be atomic.
-  template <typename Answer, typename Reply>
-  void query_values(std::span<const StateId> states, std::span<const std::uint32_t> arguments, Answer answer,
-                    Buffer<Reply>& replies) const {
-    if (is_shared()) {
-      const auto get_query = [=](std::size_t index) { return Query{states[index], arguments[index]}; };
-      return answer_queries(states.size(), get_query, answer, replies);
-    }
-    const auto answer_message = [&](std::span<const Query> queries, Buffer<Reply>& message) {
-      answer_queries(
-          queries.size(), [=](std::size_t index) { return queries[index]; }, answer, message);
-    };
-    const LookupPlan plan = plan_lookup(states);
-    plan.fetch_replies(shard_.communicator, make_queries(plan, arguments), answer_message, replies);
-  }
-
   LookupPlan plan_lookup(std::span<const StateId> states) const {
     return {shard_.rank_count, states, [this](StateId state) { return layout_.locate_state(state); }};
   }
@@ -116,19 +98,6 @@ class DistributedArray {
     return plan.make_messages([&](StateId index, std::uint32_t request) {
       return Query{index, minimums[request]};
     });
-  }
-
-  template <typename GetQuery, typename Answer, typename Reply>
-  void answer_queries(std::size_t count, GetQuery get_query, Answer answer, Buffer<Reply>& replies) const {
-    constexpr std::size_t kDistance = 3 * kPrefetchDistance;
-    replies.resize(count);
-    Value* values = values_->data();
-    Reply* reply = replies.data();
-    for (std::size_t index = 0; index < count; ++index) {
-      if (index + kDistance < count) prefetch_to_l2(&values[get_query(index + kDistance).index]);
-      const Query query = get_query(index);
-      reply[index] = answer(values[query.index], query.argument);
-    }
   }
 
   const Shard& shard_;

@@ -101,26 +101,16 @@ class LookupPlan {
     return merged;
   }
 
-  /// Collective: two exchanges. Delivers `messages`, calls `answer(message, replies)` with each one that this
-  /// rank receives, and sets `results` to the reply for each of the original keys.
-  template <typename Request, typename Answer, typename Reply>
-  void fetch_replies(Communicator& communicator, Outbox<Request> messages, Answer answer,
-                     Buffer<Reply>& results) const {
-    messages = exchange_records(communicator, messages).messages;
-    Outbox<Reply> replies(rank_count_);
-    for (Rank rank = 0; rank < rank_count_; ++rank) answer(std::exchange(messages[rank], {}), replies[rank]);
-    const Buffer<Reply> merged = merge_replies(exchange_records(communicator, replies).messages);
-    gather_values<Reply>(merged, request_indexes_, std::identity{}, results);
-  }
-
   /// Collective: two exchanges. Sets `results` to the owner's element of `values` for each original key.
   template <typename Value>
   void fetch_values(Communicator& communicator, std::span<const Value> values, Buffer<Value>& results) const {
-    const auto answer = [=](std::span<const StateId> indexes, Buffer<Value>& replies) {
-      gather_values(values, indexes, std::identity{}, replies);
-    };
-    fetch_replies(communicator, make_messages([](StateId index, std::uint32_t) { return index; }), answer,
-                  results);
+    Outbox<StateId> indexes = make_messages([](StateId index, std::uint32_t) { return index; });
+    indexes = exchange_records(communicator, indexes).messages;
+    Outbox<Value> replies(rank_count_);
+    for (Rank rank = 0; rank < rank_count_; ++rank)
+      gather_values(values, std::exchange(indexes[rank], {}), std::identity{}, replies[rank]);
+    const Buffer<Value> merged = merge_replies(exchange_records(communicator, replies).messages);
+    gather_values<Value>(merged, request_indexes_, std::identity{}, results);
   }
 
  private:

@@ -23,10 +23,12 @@ Shard::Shard(Communicator& communicator, SegmentStore& store, const Placement& p
   }
 }
 
-Shard::Shard(const Shard& base, SegmentStore& store, const Placement& placement)
-    : Shard(base.communicator, store, placement, base.profile) {
+Shard::Shard(const Shard& base, Communicator& communicator, SegmentStore& store, const Placement& placement)
+    : Shard(communicator, store, placement, base.profile) {
   memory = base.memory;
+  rank_speed = base.rank_speed;
   report_step = base.report_step;
+  report_theft = base.report_theft;
 }
 
 std::vector<std::span<const Chunk>> plan_balanced_batches(const Shard& shard, std::size_t chunks_per_batch) {

@@ -26,7 +26,9 @@ struct Shard {
   Shard(Communicator& communicator, SegmentStore& store, const Placement& placement,
         const ExecutionProfile& profile = {});
   /// The share of the rank of `base` in another automaton of the same job.
-  Shard(const Shard& base, SegmentStore& store, const Placement& placement);
+  Shard(const Shard& base, SegmentStore& store, const Placement& placement)
+      : Shard(base, base.communicator, store, placement) {}
+  Shard(const Shard& base, Communicator& communicator, SegmentStore& store, const Placement& placement);
 
   StateId get_state(LocalIndex index) const {
     const Chunk& chunk = chunks[index >> chunk_bits];
@@ -44,7 +46,11 @@ struct Shard {
   std::vector<Chunk> chunks;  ///< Ascending. May be empty.
   StateId local_state_count = 0;
   RankMemory memory;
+  /// Relative to the median rank, in the last run_piece_tasks. Until then, any rank may be slow.
+  std::shared_ptr<double> rank_speed = std::make_shared<double>(0.5);
   std::function<void(const Step&)> report_step = [](const Step&) {};  ///< Does not block or communicate.
+  /// Called for the first tasks that this rank steals in each run_piece_tasks.
+  std::function<void(Rank victim, std::size_t task_count)> report_theft = [](Rank, std::size_t) {};
 };
 
 /// Cuts this rank's chunks into batches of `chunks_per_batch`, or 1 if that is 0. Empty batches at the end

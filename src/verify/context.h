@@ -8,13 +8,26 @@ namespace dfamin::verify {
 
 /// What all checks of one rank share.
 struct Context {
+  /// Returns into how many slices to cut a step that needs `bytes_per_state`, so that each fits a batch or is
+  /// small against the arrays of the checks. Equal on all ranks.
+  std::size_t count_slices(std::size_t bytes_per_state) const {
+    constexpr std::size_t kMaxSliceCount = 16;
+    const std::size_t state_count = std::size_t{shard.placement.get_max_owned_count()} << shard.chunk_bits;
+    return std::min(state_count * bytes_per_state / task.get_batch_bytes() + 1, kMaxSliceCount);
+  }
+
   const Shard& shard;
   const VerificationTask& task;
   const OutputLayout& layout;
   QuotientReader& reader;
-  std::vector<LocalPiece>& output_pieces;  ///< The rows of this rank's output states.
   Progress& progress;
 };
+
+/// Returns the part `slice` of `slice_count` equal parts of `values`.
+template <typename Value>
+std::span<Value> select_slice(std::span<Value> values, std::size_t slice, std::size_t slice_count) {
+  return values.first(values.size() * (slice + 1) / slice_count).subspan(values.size() * slice / slice_count);
+}
 
 /// An uninitialized array with one element per output state.
 template <typename Value>
@@ -22,17 +35,7 @@ struct OutputArray : DistributedArray<Value, OutputLayout> {
   /// Collective.
   explicit OutputArray(const Context& context)
       : DistributedArray<Value, OutputLayout>(context.shard, context.layout,
-                                              context.layout.get_local_count()),
-        context(context) {}
-
-  /// Replaces the unchecked function of DistributedArray.
-  void read_values(std::span<const StateId> states, Buffer<Value>& results) const {
-    query_states(
-        context.shard, *this, context.layout.get_ranges(), states, {},
-        [](const Value& value, std::uint32_t) { return value; }, results);
-  }
-
-  const Context& context;
+                                              context.layout.get_local_count()) {}
 };
 
 }  // namespace dfamin::verify

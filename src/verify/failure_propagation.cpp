@@ -63,6 +63,10 @@ class CheckedCommunicator : public Communicator {
     exchange_summaries(*this, {});
     inner_.visit_shared_memory(memory, visit);
   }
+  HandlerTable& get_handlers() override { return inner_.get_handlers(); }
+  std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
+    return inner_.call_ranks(service, std::move(requests));
+  }
 
  private:
   Communicator& inner_;
@@ -82,10 +86,7 @@ void run_with_failure_propagation(const Shard& shard, const std::function<void(c
   std::string message;
   try {
     CheckedCommunicator communicator(shard.communicator);
-    Shard checked_shard(communicator, shard.store, shard.placement, shard.profile);
-    checked_shard.memory = shard.memory;
-    checked_shard.report_step = shard.report_step;
-    run_checks(checked_shard);
+    run_checks(Shard(shard, communicator, shard.store, shard.placement));
     exchange_summaries(communicator, {});
     return;
   } catch (const VerificationError& error) {

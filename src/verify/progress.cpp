@@ -7,7 +7,7 @@
 namespace dfamin::verify {
 namespace {
 
-constexpr std::uint32_t kProgressVersion = 5;
+constexpr std::uint32_t kProgressVersion = 6;
 
 std::uint64_t fingerprint_task(const VerificationTask& task) {
   const Quotient& quotient = task.quotient;
@@ -29,19 +29,38 @@ std::uint64_t fingerprint_task(const VerificationTask& task) {
 
 }  // namespace
 
+Totals& Totals::operator+=(const Totals& other) {
+  input_checksum += other.input_checksum;
+  distant_members = distant_members + other.distant_members;
+  expected_members = expected_members + other.expected_members;
+  member_count_balance += other.member_count_balance;
+  trace_count += other.trace_count;
+  jump_equation_count += other.jump_equation_count;
+  signature_balance += other.signature_balance;
+  return *this;
+}
+
 Progress::Progress(const Shard& shard, const VerificationTask& task) : shard_(shard), task_(task) {
   if (shard.rank == 0) restore_or_initialize();
-  header_ = broadcast_records<Header>(shard.communicator, {header_})[0];
+  ByteWriter writer;
+  writer.write_value(header_);
+  writer.write_array(multiset_key_);
+  const Bytes message = shard.communicator.broadcast_bytes(writer.take_bytes());
+  ByteReader reader(message);
+  header_ = reader.read_value<Header>();
+  multiset_key_ = reader.read_array<MultisetKey>();
 }
 
 void Progress::restore_or_initialize() {
   std::random_device entropy;
   header_ = {fingerprint_task(task_), std::uniform_int_distribution<std::uint64_t>()(entropy)};
+  multiset_key_ = draw_multiset_key(shard_.shape.symbol_count);
   if (task_.saved_progress.empty()) return;
   ByteReader reader(task_.saved_progress);
   const auto saved_header = reader.read_value<Header>();
   if (saved_header.task_fingerprint != header_.task_fingerprint) return;
   header_ = saved_header;
+  multiset_key_ = reader.read_array<MultisetKey>();
   totals = reader.read_value<Totals>();
   unproved_states = reader.read_array<Dataset>();
   key_segments = reader.read_array<std::vector<SegmentRef>>();
@@ -68,10 +87,11 @@ void Progress::report_position(std::uint32_t sweep, StateId end_state, StateId s
 }
 
 Totals Progress::reduce_totals() const {
-  const auto sums = sum_over_ranks<Uint128, 4>(
-      shard_.communicator,
-      {totals.input_checksum, totals.jump_equation_count, totals.signature_balance, totals.trace_count});
-  return {static_cast<std::uint64_t>(sums[0]), static_cast<std::uint64_t>(sums[1]), sums[2], sums[3]};
+  Outbox<Totals> outbox(shard_.rank_count, {totals});
+  Totals sum;
+  for (const Buffer<Totals>& message : exchange_records(shard_.communicator, outbox).messages)
+    sum += message[0];
+  return sum;
 }
 
 void Progress::save_position(std::uint32_t sweep, StateId end_state) {
@@ -79,6 +99,7 @@ void Progress::save_position(std::uint32_t sweep, StateId end_state) {
   header_.end_state = end_state;
   ByteWriter writer;
   writer.write_value(header_);
+  writer.write_array(multiset_key_);
   writer.write_value(reduce_totals());
   writer.write_array(unproved_states);
   writer.write_array(key_segments);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "verify/kernels/multiset_hash.h"
 #include "verify/verify.h"
 
 namespace dfamin::verify {
@@ -25,10 +26,15 @@ std::array<Word, kCount> sum_over_ranks(Communicator& communicator, const std::a
 
 /// Sums over the rows that have been checked.
 struct Totals {
+  Totals& operator+=(const Totals& other);
+
   std::uint64_t input_checksum = 0;
+  MultisetHash distant_members;
+  MultisetHash expected_members;           ///< Each output row, as often as it has distant members.
+  std::uint64_t member_count_balance = 0;  ///< The difference of the sizes of those multisets.
+  std::uint64_t trace_count = 0;
   std::uint64_t jump_equation_count = 0;
   Uint128 signature_balance = 0;  ///< The signature hashes of children, less those of their parents.
-  Uint128 trace_count = 0;
 };
 
 /// The state of the checks that outlives an interruption. Its saved form is independent of the placement.
@@ -39,6 +45,8 @@ class Progress {
 
   /// The random key of all signature hashes. Equal on all ranks.
   std::uint64_t get_seed() const { return header_.seed; }
+  /// The random key of the multisets of Totals. Equal on all ranks.
+  const MultisetKey& get_multiset_key() const { return multiset_key_; }
 
   /// Returns the first state whose row `sweep` has not checked, or kNoState if the sweep is complete.
   StateId get_resume_state(std::uint32_t sweep) const;
@@ -72,6 +80,7 @@ class Progress {
   const Shard& shard_;
   const VerificationTask& task_;
   Header header_;
+  MultisetKey multiset_key_;
   std::chrono::steady_clock::time_point last_save_time_ = std::chrono::steady_clock::now();
 };
 

@@ -54,6 +54,8 @@ void check_sizes(std::string_view name, const Shape& internal, const Shape& user
   }
 }
 
+StateId copy_state(StateId& state, std::uint32_t /*argument*/) { return state; }
+
 class RenumberingCheck {
  public:
   RenumberingCheck(const Shard& shard, const RenumberingTask& task)
@@ -134,21 +136,23 @@ class RenumberingCheck {
   /// As StateMapping::map_states, which the renumbering uses, and in which a fault could therefore cancel.
   void map_states(const StateMapping& mapping, std::span<StateId> states) const {
     const Shard& shard = mapping.get_shard();
-    const auto own_count = static_cast<std::uint32_t>(states.size() / task_.batch_state_count + 1);
+    const CheckedLookup<StateId, Placement, copy_state> lookup(shard, shard.placement, shard.chunks,
+                                                               mapping.get_array().get_memory());
+    exchange_summaries(shard.communicator, {});
     Buffer<StateId> values;
-    for (std::uint32_t batch_count = std::ranges::max(exchange_summaries(shard.communicator, {own_count}))[0];
-         batch_count > 0; --batch_count) {
+    for (std::size_t batch_count = states.size() / task_.batch_state_count + 1; batch_count > 0;
+         --batch_count) {
       Buffer<StateId> keys(states.first(states.size() / batch_count));
       std::ranges::replace(keys, kNoState, StateId{0});
       if (!keys.empty() && std::ranges::max(keys) >= shard.shape.state_count)
         fail_check("renumbering: state is {}, expected less than {}", std::ranges::max(keys),
                    shard.shape.state_count);
-      const auto read_value = [](StateId value, std::uint32_t /*argument*/) { return value; };
-      query_states(shard, mapping.get_array(), shard.chunks, keys, {}, read_value, values);
+      lookup.query_states(keys, {}, values);
       for (std::size_t index = 0; index < keys.size(); ++index)
         states[index] = states[index] == kNoState ? kNoState : values[index];
       states = states.subspan(keys.size());
     }
+    exchange_summaries(shard.communicator, {});
   }
 
   MultisetHash hash_user_rows(std::string_view step_name, const StoredAutomaton& automaton,

@@ -24,6 +24,12 @@ struct VerifiedPieces {
 
 /// The datasets are meaningful on rank 0 only. All other fields are equal on all ranks.
 struct VerificationTask {
+  /// The memory for the transient data of one step.
+  std::size_t get_batch_bytes() const {
+    constexpr std::size_t kMaxBatchBytes = 512 << 20;
+    return batch_bytes == 0 ? kMaxBatchBytes : std::min(kMaxBatchBytes, batch_bytes);
+  }
+
   const StoredAutomaton& input;
   std::uint64_t input_checksum;  ///< The transition checksum, computed from the user's files.
   const Quotient& quotient;

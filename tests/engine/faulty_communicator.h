@@ -47,6 +47,12 @@ class FaultyCommunicator final : public Communicator {
   void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
     count_operation().visit_shared_memory(memory, visit);
   }
+  HandlerTable& get_handlers() override { return inner_.get_handlers(); }
+  std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
+    // The number of calls depends on the timing, so they only bring the crash of the next operation forward.
+    if (operation_count_ + 1 == options_.operation_limit && random_() % 4 == 0) throw SimulatedCrash();
+    return inner_.call_ranks(service, std::move(requests));
+  }
 
  private:
   Communicator& count_operation() {

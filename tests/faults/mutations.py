@@ -41,7 +41,8 @@ MUTATIONS = {
         "total_power_loss", frozenset({"completion"})),
     "no_verification": Mutation(
         (WRONG_MERGE,
-         Edit("src/verify/checks/equivalence.cpp", r"void check_equal_rows\([^)]*\) \{", r"\g<0> return;"),
+         Edit("src/verify/checks/equivalence.cpp", r"check_(equal_rows|distant_members)\([^)]*\) \{",
+              r"\g<0> return;"),
          Edit("src/verify/verify.cpp", r"check_minimality\(.*")),
         "no_faults", WRONG_RESULT_RULES),
     # The control: with verification, the same wrong merge fails the job and yields no result.

@@ -22,7 +22,10 @@ LOCAL_MUTANTS = [
 CLUSTER_MUTANTS = [
     Mutant("swapped_keys", "shard/lookup.cpp", "return values;",
            "if (auto* key = std::ranges::find(values, 5000U); key + 1 < values.end() && key[1] == 5001) "
-           "std::swap(key[0], key[1]);", "a lookup"),
+           "std::swap(key[0], key[1]);", "a lookup has no request"),
+    Mutant("changed_reply", "collective/remote_calls.cpp", "append_sized_bytes(replies, *reply);",
+           "if (request.size() > 100) const_cast<std::byte&>((*reply)[reply->size() - 9]) ^= std::byte{1};",
+           "a lookup returned other values|has target"),
 ]
 
 

@@ -1,1 +1,2 @@
-dfamin_add_test(shard SOURCES distributed_array_test.cpp lookup_test.cpp placement_test.cpp LIBRARIES dfamin_shard)
+dfamin_add_test(shard SOURCES distributed_array_test.cpp lookup_test.cpp piece_tasks_test.cpp placement_test.cpp
+  LIBRARIES dfamin_shard)

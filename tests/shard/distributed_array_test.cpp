@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <map>
 #include <numeric>
 #include <random>
 
@@ -68,32 +67,6 @@ TEST(DistributedArrayTest, KeepsLowestBoundOfAllRanks) {
     for (const Chunk& chunk : shard.chunks) {
       EXPECT_TRUE(std::ranges::equal(array.select_range(chunk),
                                      std::span(expected).subspan(chunk.first_state, chunk.state_count)));
-    }
-  });
-}
-
-TEST(DistributedArrayTest, AnswersEachStateWithItsArgumentOrTheirMinimum) {
-  check_all_profiles([](const Shard& shard, const DistributedArray<StateId>& array) {
-    for (const std::size_t list_size : kListSizes) {
-      const Buffer<StateId> states = draw_values(shard.rank, list_size);
-      const Buffer<StateId> arguments = draw_values(100 + shard.rank, list_size);
-      std::map<StateId, StateId> minimums;
-      for (std::size_t index = 0; index < list_size; ++index) {
-        StateId& minimum = minimums.try_emplace(states[index], kNoState).first->second;
-        minimum = std::min(minimum, arguments[index]);
-      }
-      Buffer<std::array<StateId, 2>> replies;
-      array.query_values(
-          states, arguments,
-          [](StateId element, StateId argument) {
-            return std::array{element, argument};
-          },
-          replies);
-      ASSERT_EQ(replies.size(), list_size);
-      for (std::size_t index = 0; index < list_size; ++index) {
-        const StateId argument = array.is_shared() ? arguments[index] : minimums[states[index]];
-        ASSERT_EQ(replies[index], (std::array{states[index], argument}));
-      }
     }
   });
 }

@@ -6,6 +6,7 @@ dfamin_add_test(verify
   SOURCES
     dense_rows_test.cpp
     equivalence_test.cpp
+    failure_propagation_test.cpp
     jump_test.cpp
     mapped_rows_test.cpp
     minimality_test.cpp

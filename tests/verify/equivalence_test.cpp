@@ -5,6 +5,8 @@
 namespace dfamin {
 namespace {
 
+constexpr const char* kDistantMismatch = "members in other chunks have different rows";
+
 /// Chunks have two states. States 1, 2 and 5 are equivalent, and state 6 is unreachable.
 Proof build_example() {
   return build_proof(
@@ -45,11 +47,26 @@ TEST(EquivalenceTest, RejectsWrongMergeOfEachMemberOfLargeBlock) {
   for (StateId state = 0; state < kStateCount; ++state) {
     Proof proof = correct;
     proof.input.rows.get_row(state)[1] = 1;
-    expect_verdict(proof, "different output states 0 and 1");
+    expect_verdict(proof, state < 2 ? "different output states 0 and 1" : kDistantMismatch);
     proof = correct;
     proof.input.rows.labels[state] = 9;
-    expect_verdict(proof, fmt::format("labels {} and 9", state % 2));
+    expect_verdict(proof, state < 2 ? fmt::format("labels {} and 9", state) : kDistantMismatch);
   }
+}
+
+TEST(EquivalenceTest, RejectsErrorsOfDistantMembersThatCancelInASum) {
+  constexpr StateId kStateCount = 24;
+  std::vector<std::vector<StateId>> rows(kStateCount);
+  for (StateId state = 0; state < kStateCount; ++state)
+    rows[state] = {5 + state % 2, (state + 1) % kStateCount};
+  const Proof correct = build_proof(make_automaton(rows));
+  Proof proof = correct;
+  ++proof.input.rows.labels[10];
+  --proof.input.rows.labels[12];
+  expect_verdict(proof, kDistantMismatch);
+  proof = correct;
+  std::swap(proof.input.rows.labels[10], proof.input.rows.labels[13]);
+  expect_verdict(proof, kDistantMismatch);
 }
 
 TEST(EquivalenceTest, RejectsRandomChangeInPiecesOfManyRows) {

@@ -49,8 +49,8 @@ TEST(ProgressTest, ResumesWithAnotherRankCount) {
 TEST(ProgressTest, RepeatsNoSavedBatch) {
   StoredProof stored(build_proof(make_doubled_automaton()));
   const std::vector<Bytes> saves = record_progress(stored, 1, {}, kAccepted);
-  // An input piece has one state, and an output piece has two.
-  ASSERT_EQ(saves.size(), 2 * kBaseCount + kBaseCount / 2);
+  // A chunk has two states.
+  ASSERT_EQ(saves.size(), kBaseCount + kBaseCount / 2);
   for (std::size_t index = 0; index < saves.size(); ++index) {
     EXPECT_EQ(record_progress(stored, 1, saves[index], kAccepted).size(), saves.size() - 1 - index);
   }
@@ -66,11 +66,11 @@ TEST(ProgressTest, FindsMissedMergeAcrossInterruption) {
 TEST(ProgressTest, FindsWrongMergeAcrossInterruption) {
   Proof proof = build_proof(make_doubled_automaton());
   proof.input.rows.labels.back() = 7;
-  expect_verdict_after_resumption(proof, "labels 1 and 7");
+  expect_verdict_after_resumption(proof, "members in other chunks have different rows");
 }
 
 TEST(ProgressTest, FindsUnreachableStateAcrossInterruption) {
-  Proof proof = build_proof(make_automaton(std::vector<std::vector<StateId>>(16, {0, 0})));
+  Proof proof = build_proof(make_automaton(std::vector<std::vector<StateId>>(32, {0, 0})));
   proof.state_map[1] = 0;
   expect_verdict_after_resumption(proof, "state 1 is mapped but not proved reachable");
 }
@@ -85,7 +85,7 @@ TEST(ProgressTest, RejectsPositionThatSkipsSignatures) {
 TEST(ProgressTest, RejectsPositionThatSkipsJumpEquations) {
   StoredProof stored(build_proof(make_doubled_automaton(), {{1, JumpRule::kDistance}}));
   std::vector<Bytes> saves = record_progress(stored, 1, {}, kAccepted);
-  Bytes& save = saves.at(2 * kBaseCount - 1);  // The end of the input sweep.
+  Bytes& save = saves.at(kBaseCount - 1);  // The end of the input sweep.
   record_progress(stored, 2, save, kAccepted);
   save[kSweepOffset] = std::byte{verify::kFirstJumpSweep};
   record_progress(stored, 2, save, "0 jump equations were checked");

@@ -82,6 +82,10 @@ class TracingCommunicator final : public Communicator {
   void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) override {
     communicator_.visit_shared_memory(memory, visit);
   }
+  HandlerTable& get_handlers() override { return communicator_.get_handlers(); }
+  std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
+    return communicator_.call_ranks(service, std::move(requests));
+  }
 
  private:
   auto trace_call(std::string_view kind, const auto& call);

@@ -162,6 +162,10 @@ void EpochRun::run_rank(Rank local_index) {
       get_memory_budget(job_.record, node_.config.memory_limit_bytes) / group_->get_local_rank_count(),
       &scratch_space_};
   shard.report_step = std::bind_front(&RankSink::report_step, &sink);
+  shard.report_theft = [&](Rank victim, std::size_t task_count) {
+    spdlog::info("event=tasks_stolen job={} phase={} victim_rank={} task_count={}", job_.name,
+                 get_phase_name(sink.get_position().progress.phase), victim, task_count);
+  };
   RefineOptions options{.seed = job_.record.rejection_count + 1,
                         .jump_mode = job_.record.specification.jump_mode};
   if (job_.record.plan.batch_bytes != 0) limit_batch_memory(job_.record.plan.batch_bytes, options);

@@ -1,15 +1,45 @@
 #include "refine/output/output_rows.h"
 
 #include "automaton/row_codec.h"
-#include "shard/lookup.h"
-#include "shard/shard_io.h"
+#include "shard/distributed_array.h"
+#include "shard/lookup_service.h"
+#include "shard/piece_tasks.h"
 
 namespace dfamin {
 namespace {
 
-struct OutputPiece {
-  StateId first_state = 0;
-  PackedRows rows;  ///< Without `patch_targets`.
+/// The columns of the task of a chunk: its entries of StateMap::output_states and first_output_states.
+enum TaskColumn : std::uint8_t { kOutputStates, kFirstOutputState };
+
+/// A checkpoint follows this many batches of a rank.
+constexpr std::uint64_t kBatchesPerCheckpoint = 4;
+
+/// The output state of each input state, for all ranks.
+class SharedStateMap {
+ public:
+  /// Collective.
+  SharedStateMap(const Shard& shard, std::span<const StateId> local_map)
+      : array_(shard), service_(shard.communicator, [this](std::span<const StateId> indexes) {
+          LookupReplies<StateId> replies;
+          gather_values<StateId>(array_.get_memory(), indexes, std::identity{}, replies.values);
+          return replies;
+        }) {
+    for (const Chunk& chunk : shard.chunks)
+      std::copy_n(&local_map[chunk.first_index], chunk.state_count, array_.select_range(chunk).begin());
+    exchange_summaries(shard.communicator, {});
+  }
+
+  /// Not collective.
+  void map_states(Buffer<StateId>& states) const {
+    if (array_.is_shared()) return array_.read_values(states, states);
+    const LookupPlan plan = array_.plan_lookup(states);
+    const auto replies = service_.fetch_replies(plan, [](StateId index, std::uint32_t) { return index; });
+    gather_values<StateId>(replies.values, plan.get_request_indexes(), std::identity{}, states);
+  }
+
+ private:
+  DistributedArray<StateId> array_;
+  LookupService<StateId, StateId> service_;
 };
 
 /// Returns the offsets in `chunk_map` at which the output states from `first_state` on first occur.
@@ -24,114 +54,130 @@ Buffer<StateId> find_representatives(std::span<const StateId> chunk_map, StateId
   return offsets;
 }
 
-/// Sets `packed` to the output rows of `chunk`, with their input targets. Returns their first output state,
-/// or kNoState if it has none.
-StateId select_output_rows(const RefineContext& context, const Chunk& chunk, const StateMap& state_map,
-                           PackedRows& packed) {
-  InputRows& input = context.input;
-  const StateId first_state = state_map.first_output_states[chunk.first_index >> context.shard.chunk_bits];
-  const Buffer<StateId> selected = find_representatives(
-      std::span(state_map.output_states).subspan(chunk.first_index, chunk.state_count), first_state);
-  if (selected.empty()) return kNoState;
-  packed.labels.clear();
-  input.for_each_piece(chunk, [&](StateId, const PackedRows& piece) {
-    if (piece.get_row_count() == chunk.state_count) select_rows(piece, selected, packed);
-  });
-  if (packed.get_row_count() == 0) {
-    DenseRows rows = input.unpack_chunk(chunk);
-    keep_rows(rows, selected);
-    pack_rows(rows, packed);
-  }
-  return first_state;
+StateId get_first_output_state(const PieceTask& task) {
+  return task.get_column<StateId>(kFirstOutputState)[0];
 }
 
-/// Stores all rows, a chunk at a time and without checkpoints. Requires that the ranks share memory.
-void write_with_shared_map(const RefineContext& context, StateMap& state_map) {
-  state_map.commit_writes(context);
-  const Shard& shard = context.shard;
-  const auto locate = [&placement = shard.placement](StateId state) { return placement.locate_state(state); };
-  Dataset segments;
-  const auto write_chunks = [&](std::span<const ByteSpan> state_maps) {
-    PackedRows rows;
-    for (const Chunk& chunk : shard.chunks) {
-      const StateId first_state = select_output_rows(context, chunk, state_map, rows);
-      if (first_state == kNoState) continue;
-      gather_shared_values(state_maps, rows.patch_targets, locate, rows.patch_targets);
-      Bytes segment = encode_row_segment(first_state, rows, shard.profile.compresses_segments);
-      segments.push_back({shard.store.put_segment(std::move(segment), Retention::kResult).get(), first_state,
-                          static_cast<StateId>(first_state + rows.get_row_count()), /*piece_count=*/1});
+/// Sets `packed` to the output rows of `task`, with their input targets.
+void select_output_rows(const PieceTask& task, PackedRows& packed) {
+  const Buffer<StateId> selected =
+      find_representatives(task.get_column<StateId>(kOutputStates), get_first_output_state(task));
+  if (task.pieces.size() == 1) return select_rows(*task.pieces[0].rows, selected, packed);
+  DenseRows rows{task.pieces[0].rows->symbol_count};
+  DenseRows piece_rows;
+  for (const TaskPiece& piece : task.pieces) {
+    unpack_rows(*piece.rows, piece_rows);
+    rows.labels.append(piece_rows.labels);
+    rows.targets.append(piece_rows.targets);
+  }
+  keep_rows(rows, selected);
+  pack_rows(rows, packed);
+}
+
+/// Turns batches of tasks into output rows.
+class BatchWriter {
+ public:
+  BatchWriter(const Shard& shard, const SharedStateMap& state_map, DatasetWriter& writer)
+      : state_map_(state_map), writer_(writer), compresses_(shard.profile.compresses_segments) {}
+
+  void operator()(std::span<const PieceTask> tasks) {
+    if (tasks.size() == 1) {  // Needs no copies.
+      select_output_rows(tasks[0], selected_);
+      state_map_.map_states(selected_.patch_targets);
+      return writer_.add_rows(get_first_output_state(tasks[0]), selected_, compresses_);
     }
-  };
-  shard.communicator.visit_shared_memory(std::as_bytes(std::span(state_map.output_states)), write_chunks);
-  const Buffer<DatasetSegment> all_segments = gather_records<DatasetSegment>(shard.communicator, segments);
-  context.checkpoint.quotient.output.rows.assign(all_segments.begin(), all_segments.end());
-  context.checkpoint.output_chunk_count = shard.placement.get_chunk_count();
-}
+    std::vector<PackedRows> pieces;
+    Buffer<StateId> targets;
+    for (const PieceTask& task : tasks) {
+      select_output_rows(task, selected_);
+      targets.append(selected_.patch_targets);
+      selected_.patch_targets.clear();
+      pieces.push_back(selected_);  // A copy has no spare capacity.
+    }
+    state_map_.map_states(targets);
+    const StateId* target = targets.begin();
+    for (std::size_t index = 0; index < tasks.size(); ++index) {
+      PackedRows rows = std::move(pieces[index]);
+      rows.patch_targets.append({target, rows.patch_symbols.size()});
+      target += rows.patch_symbols.size();
+      writer_.add_rows(get_first_output_state(tasks[index]), rows, compresses_);
+    }
+  }
 
-void write_batch(const RefineContext& context, std::span<const Chunk> chunks, const StateMap& state_map,
-                 DatasetWriter& writer) {
-  const Shard& shard = context.shard;
-  std::vector<OutputPiece> pieces;
-  Buffer<StateId> targets;
-  PackedRows selected;
+ private:
+  const SharedStateMap& state_map_;
+  DatasetWriter& writer_;
+  bool compresses_;
+  PackedRows selected_;
+};
+
+/// Returns a task for each of `chunks` that has a representative.
+std::vector<PieceTask> make_tasks(const RefineContext& context, std::span<const Chunk> chunks,
+                                  const StateMap& state_map) {
+  std::vector<PieceTask> tasks;
   for (const Chunk& chunk : chunks) {
-    const StateId first_state = select_output_rows(context, chunk, state_map, selected);
-    if (first_state == kNoState) continue;
-    targets.append(selected.patch_targets);
-    selected.patch_targets.clear();
-    pieces.push_back({first_state, selected});  // A copy has no spare capacity.
+    const auto output_states =
+        std::span(state_map.output_states).subspan(chunk.first_index, chunk.state_count);
+    const auto first_state =
+        std::span(state_map.first_output_states).subspan(chunk.first_index >> context.shard.chunk_bits, 1);
+    if (std::ranges::find(output_states, first_state[0]) == output_states.end()) continue;
+    PieceTask task{chunk.first_state};
+    std::ranges::transform(context.input.get_pieces(chunk), std::back_inserter(task.pieces), make_task_piece);
+    task.add_column(output_states);
+    task.add_column(first_state);
+    tasks.push_back(std::move(task));
   }
-  targets = look_up_states<StateId>(shard, state_map.output_states, targets);
-  const StateId* target = targets.begin();
-  for (OutputPiece& piece : pieces) {
-    PackedRows rows = std::move(piece.rows);
-    rows.patch_targets.append({target, rows.patch_symbols.size()});
-    target += rows.patch_symbols.size();
-    writer.add_piece(piece.first_state, rows.get_row_count(),
-                     encode_rows(rows, shard.profile.compresses_segments));
-  }
+  return tasks;
 }
 
 std::uint32_t count_verification_sweeps(const Quotient& quotient) {
   return 2 + (quotient.traces.pass_count == 0 ? 0 : 1) + quotient.jumps.size();
 }
 
-void write_in_batches(const RefineContext& context, StateMap& state_map) {
+void write_range(const RefineContext& context, std::vector<PieceTask> tasks, BatchWriter write_batch) {
   const Shard& shard = context.shard;
-  Checkpoint& checkpoint = context.checkpoint;
-  const std::vector<ChunkBatch> batches =
-      plan_batches(shard, checkpoint.output_chunk_count,
-                   context.input.estimate_chunk_count(context.options.batch_record_count));
-
-  // Two writers alternate, so that the state map or a batch becomes durable while the next is computed.
-  std::array<DatasetWriter, 2> writers{DatasetWriter(shard.store, Retention::kResult),
-                                       DatasetWriter(shard.store, Retention::kResult)};
-  for (std::size_t batch = 0; batch <= batches.size(); ++batch) {
-    if (batch < batches.size()) {
-      shard.report_step(
-          {"writing rows", batch, batches.size(), count_verification_sweeps(checkpoint.quotient)});
-      write_batch(context, batches[batch].owned_chunks, state_map, writers[batch % 2]);
-      writers[batch % 2].flush_segment();
-    }
-    if (batch == 0) {
-      state_map.commit_writes(context);
-      continue;
-    }
-    collect_segments(shard, writers[(batch - 1) % 2], checkpoint.quotient.output.rows);
-    checkpoint.output_chunk_count = batches[batch - 1].end_chunk;
-    if (batch < batches.size()) context.commit_checkpoint();
-  }
+  const auto decode_piece = [&](const PieceTask&, std::size_t, ByteSpan encoded, PackedRows& rows) {
+    decode_validated_rows(encoded, shard.shape.symbol_count, rows);
+  };
+  StateId position = 0;
+  const auto process_batch = [&](std::span<const PieceTask> batch) {
+    position = std::max(position, batch[0].first_state);
+    shard.report_step({"writing rows", position, shard.shape.state_count,
+                       count_verification_sweeps(context.checkpoint.quotient)});
+    write_batch(batch);
+  };
+  run_piece_tasks(shard, std::move(tasks), {decode_piece, process_batch, context.options.batch_record_count});
 }
 
 }  // namespace
 
 void write_output_rows(const RefineContext& context, StateMap state_map) {
-  if (context.shard.profile.is_resumable || !context.shard.profile.shares_memory) {
-    write_in_batches(context, state_map);
-  } else {
-    write_with_shared_map(context, state_map);
+  const Shard& shard = context.shard;
+  Checkpoint& checkpoint = context.checkpoint;
+  const SharedStateMap shared_map(shard, state_map.output_states);
+  const std::vector<ChunkBatch> ranges = plan_batches(
+      shard, checkpoint.output_chunk_count,
+      shard.profile.is_resumable
+          ? context.input.estimate_chunk_count(kBatchesPerCheckpoint * context.options.batch_record_count)
+          : shard.placement.get_chunk_count());
+  // Two writers alternate, so that the state map or a range becomes durable while the next is computed.
+  std::array<DatasetWriter, 2> writers{DatasetWriter(shard.store, Retention::kResult),
+                                       DatasetWriter(shard.store, Retention::kResult)};
+  for (std::size_t range = 0; range <= ranges.size(); ++range) {
+    if (range < ranges.size()) {
+      write_range(context, make_tasks(context, ranges[range].owned_chunks, state_map),
+                  {shard, shared_map, writers[range % 2]});
+      writers[range % 2].flush_segment();
+    }
+    if (range == 0) {
+      state_map.commit_writes(context);
+      continue;
+    }
+    collect_segments(shard, writers[(range - 1) % 2], checkpoint.quotient.output.rows);
+    checkpoint.output_chunk_count = ranges[range - 1].end_chunk;
+    if (range < ranges.size()) context.commit_checkpoint();
   }
-  context.checkpoint.progress.phase = Phase::kVerification;
+  checkpoint.progress.phase = Phase::kVerification;
   context.commit_checkpoint();
 }
 

@@ -7,7 +7,7 @@ namespace dfamin {
 /// Collective. Stores the output rows that `context.checkpoint` lacks, and commits Phase::kVerification.
 ///
 /// Output states are numbered by their smallest member, so the representatives in one input chunk become
-/// consecutive output rows. Their owner stores them, and no row moves between ranks.
+/// consecutive output rows. Each chunk is therefore an independent PieceTask.
 void write_output_rows(const RefineContext& context, StateMap state_map);
 
 }  // namespace dfamin

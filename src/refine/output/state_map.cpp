@@ -16,12 +16,37 @@ struct BlockValue {
   StateId value;
 };
 
-/// Returns the states that are the smallest member of their block.
-Bitmap find_representatives(const Shard& shard, const BlockLayout& layout, const Partition& partition) {
-  Bitmap is_representative(partition.size());
+/// The local states in one range of all states. The exchanges of a slice fit a batch.
+struct Slice {
+  std::span<const Chunk> chunks;
+  LocalIndex begin{};
+  LocalIndex end{};
+};
+
+/// The ranges ascend, and are the same on all ranks.
+std::vector<Slice> plan_slices(const RefineContext& context) {
+  // A smaller slice saves little beside the partition.
+  constexpr std::uint32_t kMaxSliceCount = 16;
+  const Shard& shard = context.shard;
+  const std::uint32_t chunk_count = std::max(context.options.batch_record_count >> shard.chunk_bits,
+                                             shard.placement.get_max_owned_count() / kMaxSliceCount + 1);
+  std::vector<Slice> slices;
+  LocalIndex end{};
+  for (const ChunkBatch& batch : plan_batches(shard, /*first_chunk=*/0, chunk_count)) {
+    const LocalIndex begin = end;
+    for (const Chunk& chunk : batch.owned_chunks) end = end.add_offset(chunk.state_count);
+    slices.push_back({batch.owned_chunks, begin, end});
+  }
+  return slices;
+}
+
+/// Collective. Marks the states of `slice` that are the smallest member of their block. `minimums` has the
+/// smallest member of each local block in the slices so far.
+void mark_representatives(const Shard& shard, const BlockLayout& layout, const Partition& partition,
+                          const Slice& slice, std::span<StateId> minimums, Bitmap& is_representative) {
   Buffer<StateId> blocks;
   Buffer<std::uint32_t> members;
-  for (LocalIndex index{}; index < partition.size(); ++index) {
+  for (LocalIndex index = slice.begin; index < slice.end; ++index) {
     const Member& member = partition[index];
     if (member.block == kNoBlock) continue;
     if (can_split(member.size_class)) {
@@ -31,6 +56,7 @@ Bitmap find_representatives(const Shard& shard, const BlockLayout& layout, const
       is_representative.set_bit(index);
     }
   }
+
   // Each rank proposes its smallest member of each block, and the owner of the block replies whether it won.
   const LookupPlan plan(shard.rank_count, blocks,
                         [&](StateId block) { return layout.locate_block(BlockId(block)); });
@@ -39,7 +65,6 @@ Bitmap find_representatives(const Shard& shard, const BlockLayout& layout, const
     return BlockValue{slot, shard.get_state(LocalIndex(members[request]))};
   });
   proposals = exchange_records(shard.communicator, proposals).messages;
-  Buffer<StateId> minimums(layout.get_slot_count(shard.rank), kNoState);
   for (const Buffer<BlockValue>& message : proposals) {
     for (const auto [slot, state] : message) minimums[slot] = std::min(minimums[slot], state);
   }
@@ -53,32 +78,49 @@ Bitmap find_representatives(const Shard& shard, const BlockLayout& layout, const
   for (std::size_t request = 0; request < members.size(); ++request) {
     if (has_won[request] != 0) is_representative.set_bit(members[request]);
   }
+}
+
+/// Collective.
+Bitmap find_representatives(const Shard& shard, const BlockLayout& layout, const Partition& partition,
+                            std::span<const Slice> slices) {
+  Bitmap is_representative(partition.size());
+  Buffer<StateId> minimums(layout.get_slot_count(shard.rank), kNoState);
+  for (const Slice& slice : slices)
+    mark_representatives(shard, layout, partition, slice, minimums, is_representative);
   return is_representative;
 }
 
-/// Collective. Returns, for each representative, the output state of its parent block, and for each other
-/// state that of its own block. `state_map` has the output states of the representatives only.
-Buffer<StateId> look_up_blocks(const Shard& shard, const BlockLayout& layout, const Partition& partition,
-                               std::span<const StateId> state_map) {
-  Outbox<BlockValue> outbox(shard.rank_count);
-  Buffer<StateId> blocks(partition.size());
-  for (LocalIndex index{}; index < partition.size(); ++index) {
-    const Member& member = partition[index];
-    const bool is_representative = state_map[index] != kNoState;
-    // The root and unreachable states need nothing, and look up the root.
-    const BlockId block = is_representative ? member.parent_block : member.block;
-    blocks[index] = block == kNoBlock ? kRootBlock : block;
-    // A leaf has no other member and no child, so no state looks it up.
-    if (!is_representative || member.size_class == SizeClass::kLeaf) continue;
-    const StateLocation owner = layout.locate_block(member.block);
-    outbox[owner.rank].push_back({owner.index, state_map[index]});
-  }
+/// Collective. Returns the output state of each local block. `state_map` has the output states of the
+/// representatives only.
+Buffer<StateId> map_blocks(const Shard& shard, const BlockLayout& layout, const Partition& partition,
+                           std::span<const Slice> slices, std::span<const StateId> state_map) {
   Buffer<StateId> output_states(layout.get_slot_count(shard.rank));
-  for (const Buffer<BlockValue>& message : exchange_records(shard.communicator, outbox).messages) {
-    for (const auto [slot, output_state] : message) output_states[slot] = output_state;
+  for (const Slice& slice : slices) {
+    Outbox<BlockValue> outbox(shard.rank_count);
+    for (LocalIndex index = slice.begin; index < slice.end; ++index) {
+      // A leaf has no other member and no child, so no state looks it up.
+      if (state_map[index] == kNoState || partition[index].size_class == SizeClass::kLeaf) continue;
+      const StateLocation owner = layout.locate_block(partition[index].block);
+      outbox[owner.rank].push_back({owner.index, state_map[index]});
+    }
+    for (const Buffer<BlockValue>& message : exchange_records(shard.communicator, outbox).messages) {
+      for (const auto [slot, output_state] : message) output_states[slot] = output_state;
+    }
   }
-  return look_up_values<StateId>(shard.communicator, output_states, blocks,
-                                 [&](StateId block) { return layout.locate_block(BlockId(block)); });
+  return output_states;
+}
+
+/// Returns the parent block of each representative in `slice`, and the block of each other state.
+Buffer<StateId> list_needed_blocks(const Partition& partition, const Slice& slice,
+                                   std::span<const StateId> state_map) {
+  Buffer<StateId> blocks(slice.end - slice.begin);
+  for (LocalIndex index = slice.begin; index < slice.end; ++index) {
+    const BlockId block =
+        state_map[index] != kNoState ? partition[index].parent_block : partition[index].block;
+    // The root and unreachable states need nothing, and look up the root.
+    blocks[index - slice.begin] = block == kNoBlock ? kRootBlock : block;
+  }
+  return blocks;
 }
 
 /// Finds the birth round of a block in constant expected time.
@@ -111,7 +153,8 @@ StateMap::StateMap(const RefineContext& context, const Partition& partition)
                DatasetWriter(context.shard.store, Retention::kScratch)) {
   const Shard& shard = context.shard;
   const BlockLayout layout(shard.shape.state_count, shard.placement.get_shares());
-  const Bitmap is_representative = find_representatives(shard, layout, partition);
+  const std::vector<Slice> slices = plan_slices(context);
+  const Bitmap is_representative = find_representatives(shard, layout, partition, slices);
   const auto for_each_representative = [&](const Chunk& chunk, auto visit) {
     is_representative.for_each_set_bit(chunk.first_index, chunk.first_index + chunk.state_count,
                                        [&](std::size_t index) { visit(LocalIndex(index)); });
@@ -127,34 +170,41 @@ StateMap::StateMap(const RefineContext& context, const Partition& partition)
     for_each_representative(shard.chunks[chunk],
                             [&](LocalIndex index) { output_states[index] = output_state++; });
   }
-  const Buffer<StateId> answers = look_up_blocks(shard, layout, partition, output_states);
-  for (LocalIndex index{}; index < partition.size(); ++index) {
-    if (output_states[index] == kNoState && partition[index].block != kNoBlock)
-      output_states[index] = answers[index];
+  auto& [map_writer, lineage_writer] = *writers_;
+  const BirthRounds birth_rounds(context.checkpoint.block_counts);
+  const Buffer<StateId> block_map = map_blocks(shard, layout, partition, slices, output_states);
+  Buffer<Lineage> lineages;
+  for (const Slice& slice : slices) {
+    const Buffer<StateId> answers = look_up_values<StateId>(
+        shard.communicator, block_map, list_needed_blocks(partition, slice, output_states),
+        [&](StateId block) { return layout.locate_block(BlockId(block)); });
+    for (const Chunk& chunk : slice.chunks) {
+      lineages.clear();
+      for_each_representative(chunk, [&](LocalIndex index) {
+        const BlockId block = partition[index].block;
+        lineages.push_back(block == kRootBlock
+                               ? Lineage{}
+                               : Lineage{answers[index - slice.begin], birth_rounds.find_round(block)});
+      });
+      if (!lineages.empty())
+        lineage_writer.add_piece(first_output_states[chunk.first_index >> shard.chunk_bits], lineages.size(),
+                                 encode_records(lineages));
+      for (LocalIndex index = chunk.first_index; index < chunk.first_index + chunk.state_count; ++index) {
+        if (output_states[index] == kNoState && partition[index].block != kNoBlock)
+          output_states[index] = answers[index - slice.begin];
+      }
+      map_writer.add_piece(
+          chunk.first_state, chunk.state_count,
+          encode_records(std::span(output_states).subspan(chunk.first_index, chunk.state_count)));
+    }
   }
+  map_writer.flush_segment();
+  lineage_writer.flush_segment();
+
   const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
   const StateId start_state = exchange_summaries(
       shard.communicator, {start.rank == shard.rank ? output_states[start.index] : 0})[start.rank][0];
   context.checkpoint.quotient.output.shape = {scan.total, shard.shape.symbol_count, start_state};
-
-  auto& [map_writer, lineage_writer] = *writers_;
-  const BirthRounds birth_rounds(context.checkpoint.block_counts);
-  Buffer<Lineage> lineages;
-  for (std::size_t chunk = 0; chunk < shard.chunks.size(); ++chunk) {
-    const Chunk& range = shard.chunks[chunk];
-    map_writer.add_piece(
-        range.first_state, range.state_count,
-        encode_records(std::span(output_states).subspan(range.first_index, range.state_count)));
-    lineages.clear();
-    for_each_representative(range, [&](LocalIndex index) {
-      const BlockId block = partition[index].block;
-      lineages.push_back(block == 0 ? Lineage{} : Lineage{answers[index], birth_rounds.find_round(block)});
-    });
-    if (lineages.empty()) continue;
-    lineage_writer.add_piece(first_output_states[chunk], lineages.size(), encode_records(lineages));
-  }
-  map_writer.flush_segment();
-  lineage_writer.flush_segment();
 }
 
 StateMap::StateMap(const RefineContext& context)

@@ -1,5 +1,8 @@
 #include "verify/checks/equivalence.h"
 
+#include "automaton/digest.h"
+#include "verify/kernels/expanded_rows.h"
+
 namespace dfamin::verify {
 namespace {
 
@@ -17,44 +20,45 @@ void check_equal_rows(MemberRow row, std::span<const std::uint32_t> other) {
 
 }  // namespace
 
-EquivalenceCheck::EquivalenceCheck(const Context& context, std::span<const StateId> state_map,
-                                   OutputReader& output)
-    : context_(context),
-      state_map_(state_map),
-      output_(output),
-      member_table_(context, state_map, check_equal_rows) {}
+EquivalenceCheck::EquivalenceCheck(const Context& context, Buffer<VerifiedPiece>& verified_pieces)
+    : progress_(context.progress), verified_pieces_(verified_pieces), hasher_(progress_.get_multiset_key()) {}
+
+void EquivalenceCheck::expand_output_piece(const TaskPiece& piece) {
+  output_.packed = piece.rows;
+  expand_table(*piece.rows, piece.rows->patch_targets, output_.table);
+  verified_pieces_.push_back(
+      {piece.location, digest_table(piece.location.first_state, piece.rows->symbol_count, output_.table)});
+}
+
+void EquivalenceCheck::begin_task(const PieceTask& task) {
+  output_.range = task.get_column<Chunk>(kOutputRangeColumn)[0];
+  if (output_.range.state_count == 0) return;
+  expand_output_piece(task.pieces.back());
+  StateId state = output_.range.first_state;
+  for (const StateId count : task.get_column<StateId>(kMemberCountColumn)) {
+    if (count != 0)
+      hasher_.add_table_row(state, output_.get_row(state), count, progress_.totals.expected_members);
+    progress_.totals.member_count_balance -= count;
+    ++state;
+  }
+}
 
 void EquivalenceCheck::check_piece(const RowPiece& piece, std::span<const StateId> mapped_targets) {
-  // These are the output states whose representatives are in the chunk of `piece`.
-  const OutputPiece& output = read_output_rows(piece.range.first_state + 1);
-  distant_members_.clear();
-  for (const MemberRow& member :
-       mapped_rows_.expand_rows({piece.rows, piece.select_rows(state_map_), mapped_targets}, output)) {
-    if (member.output_state >= output.range.first_state) {
-      check_equal_rows(member, {output.get_row(member.output_state), 1 + piece.rows.symbol_count});
+  if (piece.first_state == piece.task.first_state) begin_task(piece.task);
+  const MappedPiece mapped{piece.rows, piece.select_rows<StateId>(kStateMapColumn), mapped_targets};
+  for (const MemberRow& member : mapped_rows_.expand_rows(mapped, output_)) {
+    if (member.output_state >= output_.range.first_state) {
+      check_equal_rows(member, {output_.get_row(member.output_state), 1 + piece.rows.symbol_count});
     } else {
-      distant_members_.push_back(member);
+      hasher_.add_table_row(member.output_state, member.words, /*count=*/1, progress_.totals.distant_members);
+      ++progress_.totals.member_count_balance;
     }
   }
-  member_table_.add_members(distant_members_);
 }
 
-void EquivalenceCheck::finish_range(StateId end_state) {
-  read_output_rows(end_state);
-  member_table_.exchange_members();
-}
-
-std::size_t EquivalenceCheck::estimate_bytes(const RowPiece& piece) const {
-  const Chunk& own_range = context_.layout.get_ranges()[piece.range.first_index >> context_.shard.chunk_bits];
-  const std::size_t distant_count =
-      std::ranges::count_if(piece.select_rows(state_map_),
-                            [&](StateId output_state) { return output_state < own_range.first_state; });
-  return distant_count * piece.rows.symbol_count * sizeof(StateId);
-}
-
-const OutputPiece& EquivalenceCheck::read_output_rows(StateId end_state) {
-  return output_.read_until(end_state,
-                            [&](const OutputPiece& piece) { member_table_.add_output_rows(piece); });
+void EquivalenceCheck::check_distant_members(const Totals& totals) {
+  if (totals.member_count_balance != 0 || totals.distant_members != totals.expected_members)
+    fail_check("an output state and its members in other chunks have different rows");
 }
 
 }  // namespace dfamin::verify

@@ -1,35 +1,35 @@
 // Equivalence: for each mapped state s and symbol a, label(s) = label(m(s)) and m(next(s, a)) = next(m(s),
-// a).
+// a). A member in the chunk of its representative is compared exactly. The others, the *distant* members, are
+// compared as one multiset, with a hash whose error bound docs/verification.md proves.
 #pragma once
 
-#include "verify/kernels/member_rows.h"
+#include "verify/kernels/mapped_rows.h"
 #include "verify/kernels/row_sweep.h"
 
 namespace dfamin::verify {
 
 class EquivalenceCheck {
  public:
-  /// Collective.
-  EquivalenceCheck(const Context& context, std::span<const StateId> state_map, OutputReader& output);
+  /// Appends the digest of each output piece that it expands to `verified_pieces`.
+  EquivalenceCheck(const Context& context, Buffer<VerifiedPiece>& verified_pieces);
 
-  /// `mapped_targets` has the output state of each patch target. Pieces must ascend.
+  /// `mapped_targets` has the output state of each patch target. The pieces of a task must be consecutive.
   void check_piece(const RowPiece& piece, std::span<const StateId> mapped_targets);
 
-  /// Collective. Completes the checks of all states below `end_state`.
-  void finish_range(StateId end_state);
+  /// For an output piece whose members an earlier run has checked.
+  void expand_output_piece(const TaskPiece& piece);
 
-  /// Returns the memory that the rows of `piece` occupy until finish_range.
-  std::size_t estimate_bytes(const RowPiece& piece) const;
+  /// `totals` are those of all ranks, after all pieces.
+  static void check_distant_members(const Totals& totals);
 
  private:
-  const OutputPiece& read_output_rows(StateId end_state);
+  void begin_task(const PieceTask& task);
 
-  const Context& context_;
-  std::span<const StateId> state_map_;
-  OutputReader& output_;
+  Progress& progress_;
+  Buffer<VerifiedPiece>& verified_pieces_;
+  MultisetHasher hasher_;
   MappedRows mapped_rows_;
-  MemberTable member_table_;
-  Buffer<MemberRow> distant_members_;
+  OutputPiece output_;
 };
 
 }  // namespace dfamin::verify

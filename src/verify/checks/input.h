@@ -7,12 +7,11 @@
 namespace dfamin::verify {
 
 inline void add_input_checksum(const Context& context, const RowPiece& piece) {
-  context.progress.totals.input_checksum += checksum_packed_rows(piece.range.first_state, piece.rows);
+  context.progress.totals.input_checksum += checksum_packed_rows(piece.first_state, piece.rows);
 }
 
-/// Collective. Every row has a term in the checksum, so this is also the coverage total of the input sweep.
-inline void check_input_checksum(const Context& context) {
-  const std::uint64_t checksum = context.progress.reduce_totals().input_checksum;
+/// Every row has a term in the checksum, so this is also the coverage total of the input sweep.
+inline void check_input_checksum(const Context& context, std::uint64_t checksum) {
   if (checksum != context.task.input_checksum)
     fail_check("the stored input has checksum {:016x}, expected {:016x}", checksum,
                context.task.input_checksum);

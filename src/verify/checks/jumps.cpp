@@ -33,24 +33,20 @@ void check_jump_headers(std::span<const JumpCertificate> jumps, std::uint32_t sy
 }
 
 /// Collective. Checks the equation of each active state. Reads only the pieces that have one.
-void check_equations(const Context& context, const JumpCertificate& jump, std::span<const JumpRecord> records,
-                     std::uint32_t sweep) {
-  const OutputArray<std::uint64_t> values(context);
-  for (const Chunk& range : context.layout.get_ranges()) {
-    std::ranges::transform(records.subspan(range.first_index, range.state_count),
-                           values.select_range(range).begin(), &JumpRecord::value);
-  }
-  std::vector<LocalPiece> pieces = context.output_pieces;
-  std::erase_if(pieces, [&](const LocalPiece& piece) {
-    return std::ranges::none_of(records.subspan(piece.first_index, piece.location.row_count),
-                                &JumpRecord::is_active);
-  });
+void check_equations(const Context& context, const JumpCertificate& jump,
+                     const OutputArray<JumpRecord>& records, std::uint32_t sweep) {
+  const JumpValueLookup values(context.shard, context.layout, context.layout.get_ranges(),
+                               records.get_memory());
+  const auto add_records = [&](const Chunk& range, PieceTask& task) {
+    task.add_column(records.select_range(range));
+    return std::ranges::any_of(records.select_range(range), &JumpRecord::is_active);
+  };
 
   Progress& progress = context.progress;
   const auto check_batch = [&](const RowBatch& batch) {
     Buffer<std::uint32_t> is_active;
     for (const RowPiece& piece : batch.pieces) {
-      for (const JumpRecord& record : piece.select_rows(records))
+      for (const JumpRecord& record : piece.select_rows<JumpRecord>(0))
         is_active.push_back(record.is_active() ? 1 : 0);
     }
     const Buffer<std::uint64_t> target_values =
@@ -58,13 +54,13 @@ void check_equations(const Context& context, const JumpCertificate& jump, std::s
                                          : fetch_greatest_values(values, batch, is_active);
     const std::uint64_t* target_value = target_values.data();
     for (const RowPiece& piece : batch.pieces) {
-      for (StateId row = 0; row < piece.range.state_count; ++row, ++target_value) {
-        const JumpRecord& record = piece.select_rows(records)[row];
+      for (StateId row = 0; row < piece.rows.get_row_count(); ++row, ++target_value) {
+        const JumpRecord& record = piece.select_rows<JumpRecord>(0)[row];
         if (!record.is_active()) continue;
         const std::uint64_t expected = evaluate_equation(jump.rule, record, *target_value);
         if (record.value != expected) {
           fail_check("jump of round {}: output state {} has value {:#x}, expected {:#x}", jump.round,
-                     piece.range.first_state + row, record.value, expected);
+                     piece.first_state + row, record.value, expected);
         }
         ++progress.totals.jump_equation_count;
       }
@@ -73,48 +69,46 @@ void check_equations(const Context& context, const JumpCertificate& jump, std::s
   const auto finish_range = [&](StateId end_state) {
     if (progress.is_save_due()) progress.save_position(sweep, end_state);
   };
-  sweep_rows(context, {sweep, std::move(pieces), context.layout.get_shape(), check_batch, finish_range});
+  sweep_rows(context, {sweep, make_output_tasks(context, add_records), check_batch, finish_range});
 }
 
-void add_jump_terms(const Context& context, std::uint32_t jump_round, std::span<const JumpRecord> records,
-                    const Splits& splits, std::span<JumpTerms> terms) {
-  const std::uint64_t seed = context.progress.get_seed();
-  SubblockList subblocks;
-  for (const Chunk& range : context.layout.get_ranges()) {
-    splits.list_subblocks(range, subblocks);
-    for (std::size_t index = 0; index < subblocks.list.size(); ++index) {
-      const Subblock& subblock = subblocks.list[index];
-      if (subblock.round < jump_round) continue;
-      const JumpRecord& record = records[range.first_index + subblock.row];
-      JumpTerms& term = terms[subblocks.first_index + index];
-      std::uint64_t value = record.value;
-      if (subblock.round == jump_round && record.is_active()) term.distinguishing = std::exchange(value, 0);
-      term.common =
-          hash_to_64_bits(seed, term.common, join_words(record.parameter, record.source_tag), value);
-    }
-  }
+void add_jump_terms(const Chunk& range, std::span<const JumpRecord> records, std::uint32_t jump_round,
+                    SubblockTerms& terms) {
+  terms.add_terms(range,
+                  [=](const Subblock& subblock,
+                      std::uint64_t& distinguishing) -> std::optional<SubblockTerms::CommonTerm> {
+                    if (subblock.round < jump_round) return std::nullopt;
+                    JumpRecord record = records[subblock.row];
+                    if (subblock.round == jump_round && record.is_active())
+                      distinguishing = std::exchange(record.value, 0);
+                    return {{join_words(record.parameter, record.source_tag), record.value}};
+                  });
 }
 
 }  // namespace
 
-Buffer<JumpTerms> check_jumps(const Context& context, const Splits& splits) {
+void check_jumps(const Context& context, SubblockTerms& terms) {
   const std::vector<JumpCertificate>& jumps = context.task.quotient.jumps;
-  if (jumps.empty()) return {};
+  if (jumps.empty()) return;
   check_jump_headers(jumps, context.shard.shape.symbol_count);
-  Buffer<JumpTerms> terms(splits.get_subblock_count(), JumpTerms{});
+  const OutputArray<JumpRecord> records(context);
   std::uint64_t active_count = 0;
   for (std::uint32_t index = 0; index < jumps.size(); ++index) {
-    const auto records = context.reader.read_records<JumpRecord>(jumps[index].records);
-    active_count += std::ranges::count_if(records, &JumpRecord::is_active);
+    context.reader.visit_records<JumpRecord>(
+        jumps[index].records, [&](const Chunk& range, std::span<const JumpRecord> stored) {
+          std::ranges::copy(stored, records.select_range(range).begin());
+          active_count += std::ranges::count_if(stored, &JumpRecord::is_active);
+          add_jump_terms(range, stored, jumps[index].round, terms);
+        });
     check_equations(context, jumps[index], records, kFirstJumpSweep + index);
-    add_jump_terms(context, jumps[index].round, records, splits, terms);
+    terms.check_common_terms("the record of a jump");
   }
+
   // The coverage total: a faulty saved position could skip equations.
   const auto [checked_count, expected_count] = sum_over_ranks(
       context.shard.communicator, std::array{context.progress.totals.jump_equation_count, active_count});
   if (checked_count != expected_count)
     fail_check("{} jump equations were checked, expected {}", checked_count, expected_count);
-  return terms;
 }
 
 }  // namespace dfamin::verify

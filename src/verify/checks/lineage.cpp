@@ -6,19 +6,22 @@ namespace dfamin::verify {
 
 Splits check_lineage(const Context& context) {
   const StateId state_count = context.layout.get_shape().state_count;
-  Buffer<Lineage> lineage = context.reader.read_records<Lineage>(context.task.quotient.lineage);
+  Buffer<Lineage> lineage;
+  lineage.reserve(context.layout.get_local_count());
   std::uint32_t own_root_count = 0;
-  for (const Chunk& range : context.layout.get_ranges()) {
-    for (StateId row = 0; row < range.state_count; ++row) {
-      const auto [parent, birth_round] = lineage[range.first_index + row];
-      if (parent == kNoState) {
-        ++own_root_count;
-      } else if (parent >= state_count || birth_round > kMaxRound) {
-        fail_check("output state {} has parent {} and birth_round {}, expected at most {} and {}",
-                   range.first_state + row, parent, birth_round, state_count - 1, kMaxRound);
-      }
-    }
-  }
+  context.reader.visit_records<Lineage>(
+      context.task.quotient.lineage, [&](const Chunk& range, std::span<const Lineage> stored) {
+        lineage.append(stored);
+        for (StateId row = 0; row < range.state_count; ++row) {
+          const auto [parent, birth_round] = stored[row];
+          if (parent == kNoState) {
+            ++own_root_count;
+          } else if (parent >= state_count || birth_round > kMaxRound) {
+            fail_check("output state {} has parent {} and birth_round {}, expected at most {} and {}",
+                       range.first_state + row, parent, birth_round, state_count - 1, kMaxRound);
+          }
+        }
+      });
   const std::uint64_t root_count =
       sum_summaries(exchange_summaries(context.shard.communicator, {own_root_count}), 0);
   if (root_count != 1) fail_check("the lineage has {} roots, expected 1", root_count);
@@ -27,10 +30,10 @@ Splits check_lineage(const Context& context) {
   Splits splits(context, std::move(lineage));
   for (const Chunk& range : context.layout.get_ranges()) {
     for (const SplitCount& split : splits.select_splits(range)) {
-      const Lineage& origin = splits.get_lineage()[split.parent];
+      const Lineage& origin = splits.select_lineage(range)[split.parent - range.first_state];
       if (split.round > origin.birth_round || origin.parent == kNoState) continue;
       fail_check("in the lineage, a child of round {} is not younger than its parent, output state {}",
-                 split.round, range.first_state + (split.parent - range.first_index));
+                 split.round, split.parent);
     }
   }
   return splits;

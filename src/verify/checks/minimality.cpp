@@ -8,33 +8,85 @@
 namespace dfamin::verify {
 namespace {
 
-/// The signatures of one subblock. A word of TargetHashes attains any given difference as rarely as it
-/// collides, so other values can be added to it.
+enum SignatureColumn : std::uint8_t { kLineageColumn, kSplitColumn, kTermColumn };
+
+/// The signatures of one subblock of a split of round r. A word of TargetHashes attains any given difference
+/// as rarely as it collides, so other values can be added to it.
 struct Signature {
   const Subblock& subblock;
-  /// With `trace_hash`, signature_{-1}, by which round 0 splits.
-  Label label;
-  std::uint64_t trace_hash;
+  Label label;  ///< Round 0 splits by it.
   const TargetHashes& targets;
-  JumpTerms jump;
+  std::uint64_t term;  ///< Of SubblockTerms.
 
-  /// The signature of round r - 2. Each child adds its hash, and the parent subtracts its own once per child,
-  /// so the sum over all subblocks is 0 if each child agrees with its parent.
+  /// The label and the targets of the signature of round r - 2. SubblockTerms has checked the rest.
   Uint128 get_balance_term(std::uint64_t seed) const {
-    const Uint128 hash = hash_to_64_bits(seed, join_words(subblock.parent, subblock.round),
-                                         targets.common[0] + (subblock.round == 0 ? 0 : trace_hash),
-                                         targets.common[1] + jump.common + (subblock.round == 0 ? 0 : label));
-    return hash * (static_cast<std::int64_t>(subblock.child_count == 0) - subblock.child_count);
+    return subblock.round == 0
+               ? 0
+               : subblock.get_balance_term(seed, targets.common[0], targets.common[1] + label);
   }
 
-  /// The split, and what its signature of round r - 1 adds. Round 0 has no jump.
+  /// The split, and what its signature of round r - 1 adds.
   DistinctKeys::Key get_key(std::uint64_t seed) const {
     const auto& [first, second, third] = targets.distinguishing;
     const XXH128_hash_t key = hash_to_128_bits(seed, join_words(subblock.parent, subblock.round), first,
-                                               second + (subblock.round == 0 ? trace_hash : 0),
-                                               third + (subblock.round == 0 ? label : jump.distinguishing));
+                                               second + (subblock.round == 0 ? label : 0), third + term);
     return {key.low64, key.high64};
   }
+};
+
+/// Adds each signature of a batch to Totals::signature_balance and to `keys`.
+class SignatureHasher {
+ public:
+  /// Collective.
+  SignatureHasher(const Context& context, const Splits& splits, DistinctKeys& keys)
+      : progress_(context.progress),
+        keys_(keys),
+        ancestry_(context, splits.get_lineage()),
+        hasher_(progress_.get_seed(), context.shard.shape.symbol_count) {}
+
+  void add_batch(const RowBatch& batch) {
+    const AncestorForest targets = ancestry_.fetch_ancestors(batch.patch_targets, [&] {
+      Buffer<Birth> limits(batch.patch_targets.size());
+      for (const RowPiece& piece : batch.pieces) {
+        load_subblocks(piece);
+        spread_row_values(piece.rows, find_birth_limits(piece.rows, subblocks_),
+                          piece.select_patches(limits));
+      }
+      return limits;
+    });
+    for (const RowPiece& piece : batch.pieces) {
+      load_subblocks(piece);
+      hasher_.hash_subblocks(
+          {piece.rows, {targets.nodes, piece.select_patches(targets.node_indexes)}, subblocks_},
+          [&](std::span<const HashedSubblock> hashed) { add_subblocks(piece, hashed); });
+    }
+  }
+
+ private:
+  void load_subblocks(const RowPiece& piece) {
+    list_subblocks(piece.first_state, piece.task.get_column<Lineage>(kLineageColumn),
+                   piece.task.get_column<SplitCount>(kSplitColumn), subblocks_);
+  }
+
+  void add_subblocks(const RowPiece& piece, std::span<const HashedSubblock> hashed_subblocks) {
+    const std::uint64_t seed = progress_.get_seed();
+    const auto terms = piece.task.get_column<std::uint64_t>(kTermColumn);
+    Uint128 balance = 0;
+    for (const auto& [index, hashes] : hashed_subblocks) {
+      const Subblock& subblock = subblocks_.list[index];
+      const Signature signature{subblock, piece.rows.labels[subblock.row], hashes,
+                                terms.empty() ? 0 : terms[index]};
+      balance += signature.get_balance_term(seed);
+      keys_.add_key(signature.get_key(seed));
+    }
+    progress_.totals.signature_balance += balance;
+  }
+
+  Progress& progress_;
+  DistinctKeys& keys_;
+  Ancestry ancestry_;
+  TargetHasher hasher_;
+  SubblockList subblocks_;
 };
 
 /// Collective. Storing a key sends about as many bytes as fetching the ancestors of two or three patch
@@ -47,30 +99,23 @@ bool is_save_economical(const Context& context, std::size_t patch_count, std::si
   return sum_summaries(counts, 0) >= sum_summaries(counts, 1);
 }
 
-/// Collective. Adds each signature to Totals::signature_balance and to `keys`.
-void add_signatures(const Context& context, const Splits& splits, std::span<const std::uint64_t> trace_hashes,
-                    std::span<const JumpTerms> jump_terms, DistinctKeys& keys) {
+/// Collective.
+void add_signatures(const Context& context, const Splits& splits, const SubblockTerms& terms,
+                    DistinctKeys& keys) {
   Progress& progress = context.progress;
-  const std::uint64_t seed = progress.get_seed();
   const std::uint32_t sweep = kFirstJumpSweep + context.task.quotient.jumps.size();
-  SignatureHasher hasher(context, splits);
+  std::vector<PieceTask> tasks = make_output_tasks(context, [&](const Chunk& range, PieceTask& task) {
+    task.add_column(splits.select_lineage(range));
+    task.add_column(splits.select_splits(range));
+    task.add_column(terms.select_terms(range));
+    return true;
+  });
+  context.reader.release_output_pieces();
+
+  SignatureHasher hasher(context, splits, keys);
   std::size_t unsaved_patch_count = 0;
-  const auto add_subblocks = [&](const RowPiece& piece, const SubblockList& subblocks,
-                                 std::span<const HashedSubblock> hashed_subblocks) {
-    Uint128 balance = 0;
-    for (const auto& [index, hashes] : hashed_subblocks) {
-      const Subblock& subblock = subblocks.list[index];
-      const Signature signature{subblock, piece.rows.labels[subblock.row],
-                                trace_hashes.empty() ? 0 : piece.select_rows(trace_hashes)[subblock.row],
-                                hashes,
-                                jump_terms.empty() ? JumpTerms{} : jump_terms[subblocks.first_index + index]};
-      balance += signature.get_balance_term(seed);
-      keys.add_key(signature.get_key(seed));
-    }
-    progress.totals.signature_balance += balance;
-  };
   const auto add_batch = [&](const RowBatch& batch) {
-    hasher.hash_batch(batch, add_subblocks);
+    hasher.add_batch(batch);
     unsaved_patch_count += batch.patch_targets.size();
   };
   const auto finish_range = [&](StateId end_state) {
@@ -81,16 +126,14 @@ void add_signatures(const Context& context, const Splits& splits, std::span<cons
     progress.save_position(sweep, end_state);
     unsaved_patch_count = 0;
   };
-  sweep_rows(context,
-             {sweep, std::move(context.output_pieces), context.layout.get_shape(), add_batch, finish_range});
+  sweep_rows(context, {sweep, std::move(tasks), add_batch, finish_range});
 }
 
 }  // namespace
 
-void check_minimality(const Context& context, const Splits& splits,
-                      std::span<const std::uint64_t> trace_hashes, std::span<const JumpTerms> jump_terms) {
-  DistinctKeys keys(context.shard, context.progress.key_segments, splits.get_subblock_count());
-  add_signatures(context, splits, trace_hashes, jump_terms, keys);
+void check_minimality(const Context& context, const Splits& splits, const SubblockTerms& terms) {
+  DistinctKeys keys(context.shard, context.progress.key_segments);
+  add_signatures(context, splits, terms, keys);
 
   // The coverage total: both tests of the signatures would pass if a faulty saved position skipped the sweep.
   const auto [key_count, index_count, balance] = sum_over_ranks<Uint128, 3>(
@@ -105,7 +148,8 @@ void check_minimality(const Context& context, const Splits& splits,
         "minimality is not proved: an output state differs from its parent before its birth_round, or in the "
         "parameters of a jump");
   }
-  if (keys.has_duplicate(key_count))
+  if (keys.has_duplicate(key_count, context.count_slices(DistinctKeys::kBytesPerKey * key_count /
+                                                         context.shard.shape.state_count)))
     fail_check("minimality is not proved: two subblocks of a split have equal signatures");
 }
 

@@ -2,12 +2,11 @@
 // of round r - 1. With the lineage and the jumps, that proves that no two output states are equivalent.
 #pragma once
 
-#include "verify/checks/jumps.h"
+#include "verify/kernels/subblock_terms.h"
 
 namespace dfamin::verify {
 
-/// Collective. `splits` and `jump_terms` are the results of check_lineage and check_jumps.
-void check_minimality(const Context& context, const Splits& splits,
-                      std::span<const std::uint64_t> trace_hashes, std::span<const JumpTerms> jump_terms);
+/// Collective. Requires check_lineage, check_traces and check_jumps.
+void check_minimality(const Context& context, const Splits& splits, const SubblockTerms& terms);
 
 }  // namespace dfamin::verify

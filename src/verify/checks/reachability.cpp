@@ -7,10 +7,10 @@ namespace dfamin::verify {
 
 ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const StateId> state_map)
     : shard_(context.shard),
-      state_map_(state_map),
       has_depths_(is_true_on_any_rank(shard_.communicator,
                                       shard_.rank == 0 && !context.task.quotient.search_depths.empty())),
-      targets_(shard_) {
+      targets_(shard_),
+      lookup_(shard_, shard_.placement, shard_.chunks, targets_.get_memory()) {
   if (has_depths_) depths_ = read_column<Depth>(shard_, context.task.quotient.search_depths);
   Buffer<std::uint32_t> saved_flags;
   if (context.progress.get_resume_state(kInputSweep) != 0)
@@ -32,14 +32,19 @@ ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const Sta
   }
 }
 
+std::span<const std::uint32_t> ReachabilityCheck::select_depths(const Chunk& chunk) const {
+  return has_depths_ ? std::span(depths_).subspan(chunk.first_index, chunk.state_count) : std::span(depths_);
+}
+
 /// Sets each patch's element of `source_depths` to the lowest depth of the mapped rows that contain it.
 void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Depth> source_depths) const {
-  Buffer<Depth> row_depths(piece.range.state_count);
+  const std::span<const StateId> output_states = piece.select_rows<StateId>(kStateMapColumn);
+  const Depth* depths = has_depths_ ? piece.select_rows<Depth>(kSearchDepthColumn).data() : nullptr;
+  Buffer<Depth> row_depths(output_states.size());
   for (StateId row = 0; row < row_depths.size(); ++row) {
-    const StateId state = piece.range.first_state + row;
-    const std::size_t index = piece.range.first_index + row;
-    const Depth depth = has_depths_ ? depths_[index] : state == shard_.shape.start_state ? 0 : state + 1;
-    row_depths[row] = state_map_[index] == kNoState ? std::numeric_limits<Depth>::max() : depth;
+    const StateId state = piece.first_state + row;
+    const Depth depth = depths != nullptr ? depths[row] : state == shard_.shape.start_state ? 0 : state + 1;
+    row_depths[row] = output_states[row] == kNoState ? std::numeric_limits<Depth>::max() : depth;
   }
   find_patch_minimums(piece.rows, row_depths, source_depths);
   if (!has_depths_)
@@ -49,22 +54,14 @@ void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Dept
 std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch) {
   source_depths_.resize(batch.patch_targets.size());
   for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths_));
-  const auto visit_target = [](Target& target, Depth source_depth) {
-    const std::atomic_ref depth(target.unproved_depth);
-    if (source_depth < depth.load(std::memory_order_relaxed)) depth.store(0, std::memory_order_relaxed);
-    return target.output_state;
-  };
-  query_states(shard_, targets_, shard_.chunks, batch.patch_targets, source_depths_, visit_target,
-               output_states_);
+  lookup_.query_states(batch.patch_targets, source_depths_, output_states_);
   return output_states_;
 }
 
 void ReachabilityCheck::check_all_proved() const {
-  targets_.synchronize_ranks();
   for (const Chunk& chunk : shard_.chunks) {
-    const std::span<const Target> targets = targets_.select_range(chunk);
-    const auto unproved =
-        std::ranges::find_if(targets, [](Target target) { return target.unproved_depth != 0; });
+    const std::span<Target> targets = targets_.select_range(chunk);
+    const auto unproved = std::ranges::find_if(targets, is_unproved);
     if (unproved == targets.end()) continue;
     fail_check("state {} is mapped but not proved reachable: no mapped predecessor has a lower depth",
                chunk.first_state + (unproved - targets.begin()));
@@ -72,10 +69,9 @@ void ReachabilityCheck::check_all_proved() const {
 }
 
 Dataset ReachabilityCheck::write_unproved_states() const {
-  Buffer<std::uint32_t> flags(state_map_.size());
+  Buffer<std::uint32_t> flags(shard_.local_state_count);
   for (const Chunk& chunk : shard_.chunks) {
-    std::ranges::transform(targets_.select_range(chunk), &flags[chunk.first_index],
-                           [](Target target) { return target.unproved_depth != 0; });
+    std::ranges::transform(targets_.select_range(chunk), &flags[chunk.first_index], is_unproved);
   }
   return write_column<std::uint32_t>(shard_, flags, Retention::kScratch);
 }

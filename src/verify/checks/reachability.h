@@ -12,11 +12,14 @@ class ReachabilityCheck {
   /// Collective. Restores the saved progress. Targets can be visited after the next exchange.
   ReachabilityCheck(const Context& context, std::span<const StateId> state_map);
 
-  /// Collective like the operations of DistributedArray. Records the edges of `batch`, and returns the output
+  /// Returns the kSearchDepthColumn of a local `chunk`.
+  std::span<const std::uint32_t> select_depths(const Chunk& chunk) const;
+
+  /// Records the edges of `batch`, and returns the output
   /// state of each of its patch targets. The result is valid until the next call.
   std::span<const StateId> visit_targets(const RowBatch& batch);
 
-  /// Collective, after all batches.
+  /// Requires an exchange after the last batch of any rank.
   void check_all_proved() const;
 
   /// Collective. Returns a value for Progress::unproved_states.
@@ -30,15 +33,26 @@ class ReachabilityCheck {
     Depth unproved_depth;  ///< The depth while the state needs a predecessor, and then 0.
   };
 
+  static StateId visit_target(Target& target, Depth source_depth) {
+    const std::atomic_ref depth(target.unproved_depth);
+    if (source_depth < depth.load(std::memory_order_relaxed)) depth.store(0, std::memory_order_relaxed);
+    return target.output_state;
+  }
+
+  /// A repeated request may still be running.
+  static bool is_unproved(Target& target) {
+    return std::atomic_ref(target.unproved_depth).load(std::memory_order_relaxed) != 0;
+  }
+
   void find_source_depths(const RowPiece& piece, std::span<Depth> source_depths) const;
 
   const Shard& shard_;
-  std::span<const StateId> state_map_;
   /// Without stored depths, every target has depth 1, and a source has depth 0 if it precedes its target and
   /// depth 1 if not. A request then carries one bit.
   bool has_depths_;
   Buffer<Depth> depths_;  ///< By local index, if `has_depths_`.
   DistributedArray<Target> targets_;
+  CheckedLookup<Target, Placement, visit_target> lookup_;
   Buffer<Depth> source_depths_;    ///< By patch of the batch.
   Buffer<StateId> output_states_;  ///< By patch of the batch.
 };

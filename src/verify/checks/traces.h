@@ -1,12 +1,12 @@
+// Traces: each digit of each output state's trace follows from the state's label, its earlier digits and
+// those of its targets (automaton/trace.h). The subblocks of a split after round 0 share their trace hash.
 #pragma once
 
-#include "verify/context.h"
+#include "verify/kernels/subblock_terms.h"
 
 namespace dfamin::verify {
 
-/// Collective. Checks that each digit of each output state's trace follows from the state's label, its
-/// earlier digits and those of its targets (automaton/trace.h). Equivalent states then have equal traces.
-/// Returns the trace hash of each local output state, or nothing if there were no hash rounds.
-Buffer<std::uint64_t> check_traces(const Context& context);
+/// Collective. Sets the term of each subblock of round 0 to its trace hash.
+void check_traces(const Context& context, SubblockTerms& terms);
 
 }  // namespace dfamin::verify

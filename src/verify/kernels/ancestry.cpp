@@ -15,24 +15,25 @@ void prefetch_ancestors(std::span<const AncestorNode> nodes, std::span<std::uint
 }
 
 Ancestry::Ancestry(const Context& context, std::span<const Lineage> lineage)
-    : context_(context), nodes_(context) {
+    : lookup_(context.shard, context.layout, context.layout.get_ranges(), lineage) {
+  if (!shares_arrays(context.shard)) return;
+  shared_nodes_.emplace(context);
   for (const Chunk& range : context.layout.get_ranges()) {
     const Lineage* origin = lineage.data() + range.first_index;
     StateId state = range.first_state;
-    for (AncestorNode& node : nodes_.select_range(range)) {
+    for (AncestorNode& node : shared_nodes_->select_range(range)) {
       node = origin->parent == kNoState ? AncestorNode{state, kRootBirth, state}
                                         : AncestorNode{state, get_birth(origin->birth_round), origin->parent};
       ++origin;
       ++state;
     }
   }
-  if (!nodes_.is_shared()) return;
-  nodes_.synchronize_ranks();
+  shared_nodes_->synchronize_ranks();
   for (const Chunk& range : context.layout.get_ranges()) check_depths(range);
 }
 
 void Ancestry::check_depths(const Chunk& range) const {
-  const std::span<const AncestorNode> nodes = nodes_.get_memory();
+  const std::span<const AncestorNode> nodes = shared_nodes_->get_memory();
   Buffer<std::uint32_t> ancestors(range.state_count);
   std::iota(ancestors.begin(), ancestors.end(), range.first_state);
   for (std::uint32_t distance = 0; !ancestors.empty(); ++distance) {
@@ -53,33 +54,26 @@ void Ancestry::check_depths(const Chunk& range) const {
 
 AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
                                          const std::function<Buffer<Birth>()>& find_birth_limits) {
-  if (nodes_.is_shared()) return {nodes_.get_memory(), output_states};
+  if (shared_nodes_) return {shared_nodes_->get_memory(), output_states};
   plan_.reset();
   Buffer<Birth> limits = find_birth_limits();
   Buffer<StateId> states(output_states.size());
   // State 0 stands for all states without a limit.
   std::ranges::transform(output_states, limits, states.begin(),
                          [](StateId state, Birth limit) { return limit == kNoBirthLimit ? 0 : state; });
-  plan_ = nodes_.plan_lookup(states);
-  limits = check_plan(*plan_, std::exchange(states, {}), limits);
-  fetched_nodes_.clear();
-  fetched_nodes_.reserve(2 * limits.size());  // Usually enough for all levels.
-  fetch_level(*plan_, limits, /*distance=*/0);
-  return {fetched_nodes_, plan_->get_request_indexes()};
+  plan_ = lookup_.plan_lookup(std::exchange(states, {}), std::exchange(limits, {}));
+  fetched_nodes_ = {};
+  fetched_nodes_.reserve(2 * plan_->arguments.size());  // Usually enough for all levels.
+  fetch_level(*plan_, /*distance=*/0);
+  return {fetched_nodes_, plan_->plan.get_request_indexes()};
 }
 
-/// Collective: four exchanges per level. Appends a node for each request of `plan` to `fetched_nodes_`, and
-/// then their ancestors up to the `limits` of the requests.
-void Ancestry::fetch_level(const LookupPlan& plan, std::span<const Birth> limits, std::uint32_t distance) {
-  if (!is_true_on_any_rank(context_.shard.communicator, !limits.empty())) return;
-  struct Origin {
-    Birth birth;
-    StateId parent;
-  };
-  const Buffer<Origin> origins = fetch_checked_replies(
-      context_.shard, nodes_, context_.layout.get_ranges(), plan, limits, [](AncestorNode node, Birth limit) {
-        return node.birth > limit ? Origin{node.birth, node.parent_index} : Origin{kRootBirth, 0};
-      });
+/// Appends a node for each request to `fetched_nodes_`, and then their ancestors up to the birth limits that
+/// are the arguments of the requests.
+void Ancestry::fetch_level(const CheckedPlan& checked, std::uint32_t distance) {
+  const auto& [plan, limits] = checked;
+  if (limits.empty()) return;
+  Buffer<Origin> origins = lookup_.fetch_replies(checked);
 
   Buffer<AncestorNode>& nodes = fetched_nodes_;
   const std::uint32_t first_node = nodes.size();
@@ -104,10 +98,12 @@ void Ancestry::fetch_level(const LookupPlan& plan, std::span<const Birth> limits
     }
   }
 
-  const LookupPlan parent_plan = nodes_.plan_lookup(parents);
+  origins = {};
+  const CheckedPlan parent_plan =
+      lookup_.plan_lookup(std::exchange(parents, {}), std::exchange(parent_limits, {}));
   for (std::size_t index = 0; index < children.size(); ++index)
-    nodes[children[index]].parent_index = nodes.size() + parent_plan.get_request_indexes()[index];
-  fetch_level(parent_plan, check_plan(parent_plan, parents, parent_limits), distance + 1);
+    nodes[children[index]].parent_index = nodes.size() + parent_plan.plan.get_request_indexes()[index];
+  fetch_level(parent_plan, distance + 1);
 }
 
 }  // namespace dfamin::verify

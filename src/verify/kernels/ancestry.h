@@ -43,7 +43,7 @@ class Ancestry {
   /// Collective. Requires that `lineage`, of the local output states, has passed check_lineage.
   Ancestry(const Context& context, std::span<const Lineage> lineage);
 
-  /// Collective like the operations of DistributedArray. `find_birth_limits` returns a limit for each of
+  /// Requires an exchange after the construction. `find_birth_limits` returns a limit for each of
   /// `output_states`. A state's nearest ancestor whose birth is at most that limit may appear as a root, and
   /// with kNoBirthLimit any node may stand for the state. The result is valid until the next call, while
   /// `output_states` is.
@@ -51,12 +51,25 @@ class Ancestry {
                                  const std::function<Buffer<Birth>()>& find_birth_limits);
 
  private:
-  void fetch_level(const LookupPlan& plan, std::span<const Birth> limits, std::uint32_t distance);
+  struct Origin {
+    Birth birth;
+    StateId parent;
+  };
+
+  /// A state within `limit` appears as a root.
+  static Origin get_origin(const Lineage& lineage, Birth limit) {
+    // Products replace an unpredictable branch.
+    const Birth birth = static_cast<Birth>(lineage.parent != kNoState) * get_birth(lineage.birth_round);
+    const auto needs_parent = static_cast<std::uint32_t>(birth > limit);
+    return {needs_parent * birth, needs_parent * lineage.parent};
+  }
+
+  void fetch_level(const CheckedPlan& checked, std::uint32_t distance);
   void check_depths(const Chunk& range) const;
 
-  const Context& context_;
-  OutputArray<AncestorNode> nodes_;  ///< Each `parent_index` is a state.
-  std::optional<LookupPlan> plan_;   ///< Its requests are the first of `fetched_nodes_`.
+  std::optional<OutputArray<AncestorNode>> shared_nodes_;  ///< If ranks share arrays. Indexed by state.
+  CheckedLookup<const Lineage, OutputLayout, get_origin> lookup_;  ///< Otherwise.
+  std::optional<CheckedPlan> plan_;  ///< Its requests are the first of `fetched_nodes_`.
   Buffer<AncestorNode> fetched_nodes_;
 };
 

@@ -50,9 +50,8 @@ Outbox<std::uint64_t> find_repetitions(const Outbox<std::uint32_t>& messages, un
 
 }  // namespace
 
-DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t capacity)
+DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments)
     : shard_(shard), segments_(segments) {
-  keys_.reserve(capacity);
   Outbox<SegmentRange> outbox(shard.rank_count);
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const SegmentRef& segment = segments[index];
@@ -60,17 +59,18 @@ DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments
   }
   for (const SharedBytes& saved :
        shard.store.read_ranges(exchange_records(shard.communicator, outbox).messages[0])) {
-    keys_.append(Bytes(saved.bytes).reinterpret_as<Key>());
+    for (const Key key : Bytes(saved.bytes).reinterpret_as<Key>()) add_key(key);
   }
-  saved_count_ = keys_.size();
+  saved_count_ = key_count_;
 }
 
 void DistinctKeys::save_keys() {
   std::vector<std::future<SegmentRef>> writes;
-  while (saved_count_ < keys_.size()) {
-    const auto keys = std::span(keys_).subspan(saved_count_, std::min(kKeysPerSegment, get_unsaved_count()));
-    writes.push_back(shard_.store.put_segment(Bytes(std::as_bytes(keys)), Retention::kScratch));
-    saved_count_ += keys.size();
+  while (saved_count_ < key_count_) {
+    Buffer<Key> keys(std::min(kKeysPerSegment, get_unsaved_count()));
+    for (Key& key : keys) key = get_key(saved_count_++);
+    writes.push_back(
+        shard_.store.put_segment(std::move(keys).reinterpret_as<std::byte>(), Retention::kScratch));
   }
   Buffer<SegmentRef> segments;
   for (std::future<SegmentRef>& write : writes) segments.push_back(write.get());
@@ -78,21 +78,22 @@ void DistinctKeys::save_keys() {
 }
 
 // Each key has a rank. The ranks first compare fingerprints, and then the whole keys that share theirs.
-bool DistinctKeys::has_duplicate(std::uint64_t total_count) const {
+bool DistinctKeys::search_slice(std::size_t slice, std::size_t slice_count, unsigned fingerprint_bits) const {
   const Rank rank_count = shard_.rank_count;
-  const unsigned fingerprint_bits = std::min<unsigned>(
-      std::bit_width(total_count / rank_count) + kSpareFingerprintBits, kMaxFingerprintBits);
   Outbox<std::uint64_t> entries(rank_count);  // A fingerprint above the index of its key.
-  for (Buffer<std::uint64_t>& rank_entries : entries) rank_entries.reserve(keys_.size() / rank_count * 9 / 8);
-  for (std::size_t index = 0; index < keys_.size(); ++index) {
-    const std::uint64_t fingerprint = keys_[index].lo & ((1U << fingerprint_bits) - 1);
-    entries[choose_rank(shard_, keys_[index])].push_back(fingerprint << kIndexBits | index);
+  for (Buffer<std::uint64_t>& rank_entries : entries)
+    rank_entries.reserve(key_count_ / slice_count / rank_count * 9 / 8);
+  for (std::size_t index = 0; index < key_count_; ++index) {
+    const Key key = get_key(index);
+    if ((key.lo >> 32) * slice_count >> 32 != slice) continue;
+    const std::uint64_t fingerprint = key.lo & ((1U << fingerprint_bits) - 1);
+    entries[choose_rank(shard_, key)].push_back(fingerprint << kIndexBits | index);
   }
-  const auto get_key = [&](std::uint64_t entry) {
-    return keys_[entry & ((std::uint64_t{1} << kIndexBits) - 1)];
+  const auto get_entry_key = [&](std::uint64_t entry) {
+    return get_key(entry & ((std::uint64_t{1} << kIndexBits) - 1));
   };
   const auto have_equal_keys = [&](std::uint64_t left, std::uint64_t right) {
-    return (left ^ right) >> kIndexBits == 0 && are_equal(get_key(left), get_key(right));
+    return (left ^ right) >> kIndexBits == 0 && are_equal(get_entry_key(left), get_entry_key(right));
   };
 
   const hwy::Sorter sort;
@@ -114,11 +115,21 @@ bool DistinctKeys::has_duplicate(std::uint64_t total_count) const {
 
   Outbox<Key> outbox(rank_count);
   for (Rank rank = 0; rank < rank_count; ++rank) {
-    for (const std::uint64_t index : indexes[rank]) outbox[rank].push_back(get_key(entries[rank][index]));
+    for (const std::uint64_t index : indexes[rank])
+      outbox[rank].push_back(get_entry_key(entries[rank][index]));
   }
   Buffer<Key> received = concatenate_messages(exchange_records(shard_.communicator, outbox).messages);
   sort(received.data(), received.size(), hwy::SortAscending());
-  has_equal |= std::ranges::adjacent_find(received, are_equal) != received.end();
+  return has_equal || std::ranges::adjacent_find(received, are_equal) != received.end();
+}
+
+bool DistinctKeys::has_duplicate(std::uint64_t total_count, std::size_t slice_count) const {
+  const unsigned fingerprint_bits = std::min<unsigned>(
+      std::bit_width(total_count / slice_count / shard_.rank_count) + kSpareFingerprintBits,
+      kMaxFingerprintBits);
+  bool has_equal = false;
+  for (std::size_t slice = 0; slice < slice_count; ++slice)
+    has_equal |= search_slice(slice, slice_count, fingerprint_bits);
   return is_true_on_any_rank(shard_.communicator, has_equal);
 }
 

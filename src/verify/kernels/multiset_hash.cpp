@@ -1,6 +1,8 @@
 #include "verify/kernels/multiset_hash.h"
 
-#include <openssl/rand.h>
+#include <unistd.h>
+
+#include <system_error>
 
 #include "base/hash.h"
 
@@ -13,12 +15,25 @@
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::HWY_NAMESPACE {
 
-/// For each row of `table`, writes one of `sums` per `symbol_count` `coefficients`.
-void sum_row_targets(std::span<const std::uint32_t> table, std::size_t symbol_count,
-                     std::span<const std::uint32_t> coefficients, std::uint64_t* sums) {
-  for (std::size_t label = 0; label < table.size(); label += 1 + symbol_count) {
-    for (std::size_t first = 0; first < coefficients.size(); first += symbol_count)
-      *sums++ = sum_products(&coefficients[first], &table[label + 1], symbol_count);
+/// Writes three `sums`, each with its own `symbol_count` `coefficients`.
+void sum_row_targets(const StateId* targets, std::size_t symbol_count, const std::uint32_t* coefficients,
+                     std::span<std::uint64_t, 3> sums) {
+  std::array lanes{simd::Zero(kSumTag), simd::Zero(kSumTag), simd::Zero(kSumTag)};
+  const std::size_t vector_end = symbol_count - symbol_count % simd::Lanes(kTag);
+  for (std::size_t symbol = 0; symbol < vector_end; symbol += simd::Lanes(kTag)) {
+    const auto values = simd::LoadU(kTag, targets + symbol);
+    for (std::size_t sum = 0; sum < sums.size(); ++sum) {
+      const auto factors = simd::LoadU(kTag, coefficients + sum * symbol_count + symbol);
+      lanes[sum] = simd::Add(lanes[sum], simd::MulEven(factors, values));
+#if HWY_TARGET != HWY_SCALAR
+      lanes[sum] = simd::Add(lanes[sum], simd::MulEven(shift_odd_lanes(factors), shift_odd_lanes(values)));
+#endif
+    }
+  }
+  for (std::size_t sum = 0; sum < sums.size(); ++sum) sums[sum] = sum_lanes(lanes[sum]);
+  for (std::size_t symbol = vector_end; symbol < symbol_count; ++symbol) {
+    for (std::size_t sum = 0; sum < sums.size(); ++sum)
+      sums[sum] += std::uint64_t{coefficients[sum * symbol_count + symbol]} * targets[symbol];
   }
 }
 
@@ -43,16 +58,6 @@ std::uint64_t reduce_value(Uint128 value) {
   return sum >= kModulus ? sum - kModulus : sum;
 }
 
-/// Collective.
-template <typename Value>
-Buffer<Value> draw_random_values(Communicator& communicator, std::size_t count) {
-  Buffer<Value> values(communicator.get_rank() == 0 ? count : 0);
-  if (!values.empty() && RAND_bytes(reinterpret_cast<unsigned char*>(values.data()),
-                                    static_cast<int>(count * sizeof(Value))) != 1)
-    throw std::runtime_error("OpenSSL cannot generate a key");
-  return broadcast_records(communicator, std::move(values));
-}
-
 }  // namespace
 
 MultisetHash MultisetHash::operator+(const MultisetHash& other) const {
@@ -62,13 +67,30 @@ MultisetHash MultisetHash::operator+(const MultisetHash& other) const {
   return hash;
 }
 
+MultisetKey draw_multiset_key(std::uint32_t symbol_count) {
+  constexpr std::size_t kMaxEntropyBytes = 256;
+  MultisetKey key(MultisetHasher::get_key_size(symbol_count));
+  for (std::size_t offset = 0; offset < key.size(); offset += kMaxEntropyBytes) {
+    if (getentropy(&key[offset], std::min(kMaxEntropyBytes, key.size() - offset)) != 0)
+      throw std::system_error(errno, std::generic_category(), "getentropy");
+  }
+  return key;
+}
+
+std::size_t MultisetHasher::get_key_size(std::uint32_t symbol_count) {
+  return sizeof points_ + kSumCount * symbol_count * sizeof(std::uint32_t);
+}
+
+MultisetHasher::MultisetHasher(const MultisetKey& key)
+    : points_(ByteReader(key).read_value<decltype(points_)>()),
+      symbol_coefficients_(Bytes(ByteSpan(key).subspan(sizeof points_)).reinterpret_as<std::uint32_t>()) {}
+
 MultisetHasher::MultisetHasher(Communicator& communicator, std::uint32_t symbol_count)
-    : points_(draw_random_values<Point>(communicator, MultisetHash::kPointCount)),
-      symbol_coefficients_(draw_random_values<std::uint32_t>(communicator, kSumCount * symbol_count)) {}
+    : MultisetHasher(communicator.broadcast_bytes(
+          communicator.get_rank() == 0 ? draw_multiset_key(symbol_count) : MultisetKey())) {}
 
 template <std::size_t kWordCount>
-void MultisetHasher::add_element(const std::array<std::uint32_t, kWordCount>& words,
-                                 MultisetHash& hash) const {
+MultisetHash MultisetHasher::hash_element(const std::array<std::uint32_t, kWordCount>& words) const {
   MultisetHash element;
   for (std::size_t index = 0; index < MultisetHash::kPointCount; ++index) {
     const Point& point = points_[index];
@@ -77,25 +99,41 @@ void MultisetHasher::add_element(const std::array<std::uint32_t, kWordCount>& wo
       factor += Uint128{point.coefficients[word]} * words[word];
     element.products[index] = reduce_value(factor);
   }
-  hash = hash + element;
+  return element;
+}
+
+MultisetHash MultisetHasher::hash_row(StateId state, Label label, const StateId* targets) const {
+  std::array<std::uint64_t, kSumCount> sums;
+  HWY_DYNAMIC_DISPATCH(sum_row_targets)
+  (targets, symbol_coefficients_.size() / kSumCount, symbol_coefficients_.data(), sums);
+  std::array<std::uint32_t, kMaxWordCount> words{state, label};
+  for (std::size_t index = 0; index < kSumCount; ++index) {
+    words[2 + 2 * index] = sums[index];
+    words[3 + 2 * index] = sums[index] >> 32;
+  }
+  return hash_element(words);
 }
 
 void MultisetHasher::add_rows(std::span<const StateId> states, std::span<const std::uint32_t> table,
                               MultisetHash& hash) const {
-  const std::size_t symbol_count = symbol_coefficients_.size() / kSumCount;
-  Buffer<std::uint64_t> sums(states.size() * kSumCount);
-  HWY_DYNAMIC_DISPATCH(sum_row_targets)(table, symbol_count, symbol_coefficients_, sums.data());
-  for (std::size_t row = 0; row < states.size(); ++row) {
-    std::array<std::uint32_t, kMaxWordCount> words{states[row], table[row * (1 + symbol_count)]};
-    std::memcpy(&words[2], &sums[row * kSumCount], kSumCount * sizeof(std::uint64_t));
-    add_element(words, hash);
+  const std::size_t row_size = 1 + symbol_coefficients_.size() / kSumCount;
+  for (std::size_t row = 0; row < states.size(); ++row)
+    add_table_row(states[row], &table[row * row_size], /*count=*/1, hash);
+}
+
+void MultisetHasher::add_table_row(StateId state, const std::uint32_t* row, StateId count,
+                                   MultisetHash& hash) const {
+  for (MultisetHash power = hash_row(state, row[0], row + 1);; power = power + power) {
+    if (count % 2 == 1) hash = hash + power;
+    count /= 2;
+    if (count == 0) return;
   }
 }
 
 void MultisetHasher::add_pairs(std::span<const StateId> states, std::span<const StateId> values,
                                MultisetHash& hash) const {
   for (std::size_t index = 0; index < states.size(); ++index)
-    add_element(std::array{states[index], values[index]}, hash);
+    hash = hash + hash_element(std::array{states[index], values[index]});
 }
 
 }  // namespace verify

@@ -19,14 +19,25 @@ struct MultisetHash {
   std::array<std::uint64_t, kPointCount> products{1, 1, 1};
 };
 
+using MultisetKey = Bytes;
+
+/// Every bit comes from the operating system's random generator.
+MultisetKey draw_multiset_key(std::uint32_t symbol_count);
+
 class MultisetHasher {
  public:
-  /// Collective. Rank 0 draws every coefficient from the system's random generator.
+  static std::size_t get_key_size(std::uint32_t symbol_count);
+
+  explicit MultisetHasher(const MultisetKey& key);
+  /// Collective. Rank 0 draws the key.
   MultisetHasher(Communicator& communicator, std::uint32_t symbol_count);
 
   /// Adds the element (state, label, targets) for each row of `table`, a result of expand_table.
   void add_rows(std::span<const StateId> states, std::span<const std::uint32_t> table,
                 MultisetHash& hash) const;
+
+  /// Adds the same element `count` times, for a `row` that is a label followed by the targets.
+  void add_table_row(StateId state, const std::uint32_t* row, StateId count, MultisetHash& hash) const;
 
   /// Adds the elements (`states[i]`, `values[i]`).
   void add_pairs(std::span<const StateId> states, std::span<const StateId> values, MultisetHash& hash) const;
@@ -43,9 +54,10 @@ class MultisetHasher {
   };
 
   template <std::size_t kWordCount>
-  void add_element(const std::array<std::uint32_t, kWordCount>& words, MultisetHash& hash) const;
+  MultisetHash hash_element(const std::array<std::uint32_t, kWordCount>& words) const;
+  MultisetHash hash_row(StateId state, Label label, const StateId* targets) const;
 
-  Buffer<Point> points_;
+  std::array<Point, MultisetHash::kPointCount> points_;
   Buffer<std::uint32_t> symbol_coefficients_;  ///< For each sum, one per symbol.
 };
 

@@ -6,64 +6,102 @@ namespace dfamin::verify {
 namespace {
 
 /// Checks that `found` has exactly one piece for each non-empty range of output states.
-std::vector<LocalPiece> match_output_pieces(const OutputLayout& layout,
-                                            std::span<const PieceLocation> found) {
-  std::vector<LocalPiece> pieces;
+void require_output_coverage(const OutputLayout& layout, std::span<const PieceLocation> found) {
   auto piece = found.begin();
   for (const Chunk& range : layout.get_ranges()) {
     if (range.state_count == 0) continue;
     if (piece == found.end() || piece->first_state != range.first_state ||
         piece->row_count != range.state_count)
       fail_check("dataset has no piece of {} rows at output state {}", range.state_count, range.first_state);
-    pieces.push_back({*piece++, range.first_index});
+    ++piece;
   }
   if (piece != found.end()) fail_check("dataset has an extra piece at output state {}", piece->first_state);
-  return pieces;
 }
 
-Buffer<LocalIndex> list_representatives(const Shard& shard, const OutputLayout& layout,
-                                        std::span<const StateId> state_map) {
-  Buffer<LocalIndex> representatives(layout.get_local_count() + 1);
+Buffer<std::uint16_t> list_representative_offsets(const Shard& shard, const OutputLayout& layout,
+                                                  std::span<const StateId> state_map) {
+  Buffer<std::uint16_t> offsets(layout.get_local_count() + 1);
   for (const Chunk& chunk : shard.chunks) {
     const Chunk& range = layout.get_ranges()[chunk.first_index >> shard.chunk_bits];
     StateId count = 0;
     for (StateId row = 0; row < chunk.state_count; ++row) {
-      representatives[range.first_index + count] = chunk.first_index.add_offset(row);
+      offsets[range.first_index + count] = row;
       count += static_cast<StateId>(state_map[chunk.first_index + row] == range.first_state + count);
     }
   }
-  representatives.resize(layout.get_local_count());
-  return representatives;
+  return offsets;
+}
+
+std::size_t choose_retention_bytes(const Shard& shard) {
+  // This holds the rows of a typical compiled automaton, decompressed.
+  constexpr std::size_t kRetainedBytesPerState = 64;
+  // The arrays of the checks, and their batches.
+  constexpr std::size_t kCheckBytesPerState = 90;
+  if (!shard.store.is_remote()) return 0;
+  return std::min(kRetainedBytesPerState * shard.local_state_count,
+                  shard.memory.get_spare_bytes(kCheckBytesPerState * shard.local_state_count) / 2);
+}
+
+std::size_t get_memory_size(const PackedRows& rows) {
+  const auto sum_sizes = [](const auto&... arrays) { return (std::span(arrays).size_bytes() + ...); };
+  return sum_sizes(rows.labels, rows.references, rows.patch_offsets, rows.patch_targets, rows.patch_symbols,
+                   rows.symbol_sets);
 }
 
 }  // namespace
 
-QuotientReader::QuotientReader(const Shard& shard, const OutputLayout& layout, const Quotient& quotient,
+QuotientReader::QuotientReader(const Shard& shard, const OutputLayout& layout, const VerificationTask& task,
                                std::span<const StateId> state_map)
-    : shard_(shard), representatives_(list_representatives(shard, layout, state_map)) {
-  std::vector<const Dataset*> datasets{&quotient.output.rows};
+    : shard_(shard),
+      layout_(layout),
+      batch_bytes_(task.get_batch_bytes()),
+      representative_offsets_(list_representative_offsets(shard, layout, state_map)),
+      retention_bytes_(choose_retention_bytes(shard)) {
+  const Quotient& quotient = task.quotient;
+  std::vector<const Dataset*> datasets{&quotient.output.rows, &quotient.lineage};
+  const auto is_by_input_state = [count = datasets.size()](std::size_t index) { return index >= count; };
   for (std::uint32_t pass = 0; pass < std::min(quotient.traces.pass_count, kMaxHashPassCount); ++pass)
     datasets.push_back(&quotient.traces.passes[pass]);
-  datasets.push_back(&quotient.lineage);
   for (const JumpCertificate& jump : quotient.jumps) datasets.push_back(&jump.records);
-  const auto is_by_input_state = [&](std::size_t index) {
-    return index != 0 && datasets[index] != &quotient.lineage;
-  };
 
   // The last owner rejects a piece beyond the last state.
-  const auto found = distribute_pieces(shard, datasets, [&](std::size_t index, StateId state) {
+  auto found = distribute_pieces(shard, datasets, [&](std::size_t index, StateId state) {
     return is_by_input_state(index)
                ? shard.placement.locate_state(std::min(state, shard.shape.state_count - 1)).rank
                : layout.locate_state(std::min(state, layout.get_shape().state_count - 1)).rank;
   });
-  output_pieces_ = match_output_pieces(layout, found[0]);
-  for (std::size_t index = 1; index < datasets.size(); ++index) {
-    const std::vector<LocalPiece> pieces = is_by_input_state(index)
-                                               ? match_input_pieces(shard, found[index])
-                                               : match_output_pieces(layout, found[index]);
-    columns_.push_back({datasets[index], is_by_input_state(index), column_pieces_.size(), pieces.size()});
-    column_pieces_.insert(column_pieces_.end(), pieces.begin(), pieces.end());
+  for (std::size_t index = 0; index < datasets.size(); ++index) {
+    if (is_by_input_state(index)) {
+      require_chunk_coverage(shard, found[index]);
+    } else {
+      require_output_coverage(layout, found[index]);
+    }
+    if (index != 0) columns_.push_back({datasets[index], is_by_input_state(index), std::move(found[index])});
   }
+  for (const PieceLocation& location : found[0]) output_pieces_[location.first_state] = {location};
+}
+
+void QuotientReader::retain_rows(const TaskPiece& piece) {
+  const auto own = output_pieces_.find(piece.location.first_state);
+  if (own == output_pieces_.end() || own->second.rows || get_memory_size(*piece.rows) > retention_bytes_)
+    return;
+  retention_bytes_ -= get_memory_size(*piece.rows);
+  own->second.rows = piece.rows;
+}
+
+void QuotientReader::start_reads() {
+  if (reader_) return;
+  std::vector<SegmentRange> ranges;
+  for (const Column& column : columns_)
+    std::ranges::transform(column.pieces, std::back_inserter(ranges), &PieceLocation::range);
+  reader_.emplace(shard_.store, std::move(ranges), batch_bytes_);
+}
+
+const QuotientReader::Column& QuotientReader::take_column(const Dataset& dataset) {
+  start_reads();
+  const Column& column = columns_.at(next_column_++);
+  if (column.dataset != &dataset) throw std::logic_error("dataset is not the next column of the certificate");
+  return column;
 }
 
 }  // namespace dfamin::verify

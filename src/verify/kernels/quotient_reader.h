@@ -2,9 +2,10 @@
 
 #include <optional>
 
-#include "automaton/certificate.h"
+#include "shard/piece_tasks.h"
+#include "shard/range_reader.h"
 #include "verify/kernels/output_layout.h"
-#include "verify/kernels/piece_reader.h"
+#include "verify/verify.h"
 
 namespace dfamin::verify {
 
@@ -14,56 +15,60 @@ class QuotientReader {
  public:
   /// Collective. Checks that the pieces of each dataset cover this rank's states exactly. Requires that
   /// `state_map` has passed check_numbering.
-  QuotientReader(const Shard& shard, const OutputLayout& layout, const Quotient& quotient,
+  QuotientReader(const Shard& shard, const OutputLayout& layout, const VerificationTask& task,
                  std::span<const StateId> state_map);
 
-  std::vector<LocalPiece>& get_output_pieces() { return output_pieces_; }
+  /// Returns the output rows of a non-empty `range` of OutputLayout::get_ranges.
+  TaskPiece get_output_piece(const Chunk& range) const { return output_pieces_.at(range.first_state); }
+
+  /// Keeps the decoded rows of an output piece for later sweeps, if it is this rank's and memory is ample.
+  void retain_rows(const TaskPiece& piece);
+
+  /// Ends the use of get_output_piece.
+  void release_output_pieces() { output_pieces_.clear(); }
 
   /// Starts to read the columns in the background, unless that has happened.
-  void start_reads() {
-    if (!reader_) reader_.emplace(shard_, column_pieces_);
-  }
+  void start_reads();
 
-  /// Returns a record per local output state. If `dataset` is indexed by input state, that is the record of
-  /// the representative. Requires the order of use: the passes of the traces, the lineage, the jumps.
+  /// Calls `visit(range, records)` with a record per output state, for each non-empty local range. If
+  /// `dataset` is indexed by input state, that is the record of the representative. Requires the order of
+  /// use: the lineage, the passes of the traces, the jumps.
   template <Serializable Record>
-  Buffer<Record> read_records(const Dataset& dataset) {
-    start_reads();
-    const Column& column = columns_.at(next_column_++);
-    if (column.dataset != &dataset)
-      throw std::logic_error("dataset is not the next column of the certificate");
+  void visit_records(const Dataset& dataset, auto visit) {
+    const Column& column = take_column(dataset);
+    auto piece = column.pieces.begin();
     Buffer<Record> records;
-    records.reserve(representatives_.size());
-    const LocalIndex* representative = representatives_.begin();
-    for (const LocalPiece& piece :
-         std::span(column_pieces_).subspan(column.first_piece, column.piece_count)) {
-      const Buffer<Record> stored = reader_->read_records<Record>();
-      if (!column.is_by_input_state) {
-        records.append(stored);
-        continue;
+    for (std::size_t chunk = 0; chunk < shard_.chunks.size(); ++chunk) {
+      const Chunk& range = layout_.get_ranges()[chunk];
+      const StateId stored_count = (column.is_by_input_state ? shard_.chunks[chunk] : range).state_count;
+      for (records.clear(); records.size() < stored_count; ++piece) {
+        records.append(decode_column_piece(*piece, reader_->read_next().bytes, sizeof(Record))
+                           .template reinterpret_as<Record>());
       }
-      for (; representative != representatives_.end() && *representative < piece.first_index + stored.size();
-           ++representative)
-        records.push_back(stored[*representative - piece.first_index]);
+      for (StateId row = 0; column.is_by_input_state && row < range.state_count; ++row)
+        records[row] = records[representative_offsets_[range.first_index + row]];
+      if (range.state_count != 0) visit(range, std::span<const Record>(records).first(range.state_count));
     }
-    return records;
   }
 
  private:
   struct Column {
     const Dataset* dataset;
     bool is_by_input_state;
-    std::size_t first_piece;  ///< In `column_pieces_`.
-    std::size_t piece_count;
+    std::vector<PieceLocation> pieces;
   };
 
+  const Column& take_column(const Dataset& dataset);
+
   const Shard& shard_;
-  Buffer<LocalIndex> representatives_;  ///< Of each local output state.
-  std::vector<LocalPiece> output_pieces_;
-  std::vector<LocalPiece> column_pieces_;
+  const OutputLayout& layout_;
+  std::size_t batch_bytes_;
+  Buffer<std::uint16_t> representative_offsets_;  ///< In its chunk, for each local output state.
+  std::map<StateId, TaskPiece> output_pieces_;    ///< By first state.
+  std::size_t retention_bytes_;                   ///< What retain_rows may still use.
   std::vector<Column> columns_;
   std::size_t next_column_ = 0;
-  std::optional<PieceReader> reader_;  ///< Of `column_pieces_`.
+  std::optional<RangeReader> reader_;  ///< Of the pieces of all `columns_`.
 };
 
 }  // namespace dfamin::verify

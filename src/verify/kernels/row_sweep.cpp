@@ -1,111 +1,168 @@
 #include "verify/kernels/row_sweep.h"
 
-#include "automaton/digest.h"
-#include "verify/kernels/expanded_rows.h"
+#include "automaton/row_codec.h"
 
 namespace dfamin::verify {
 namespace {
 
-constexpr std::size_t kMinBatchBytes = 8 << 20;
-constexpr std::size_t kMaxBatchBytes = 512 << 20;
-/// An estimate for a patch, its request and its reply.
-constexpr std::size_t kBytesPerPatch = 48;
-/// Every sweep reads the output rows. This holds those of a typical compiled automaton, decompressed.
-constexpr std::size_t kRetainedBytesPerState = 64;
+/// The stored rows that a rank checks in a few seconds.
+constexpr std::size_t kMaxRangeBytes = 160 << 20;
 
-/// Large batches save exchanges and repeated requests.
-std::size_t choose_batch_bytes(const Context& context) {
-  const Shard& shard = context.shard;
-  const std::size_t transition_count = std::size_t{shard.local_state_count} * shard.shape.symbol_count;
-  const std::size_t batch_bytes = std::clamp(4 * transition_count, kMinBatchBytes, kMaxBatchBytes);
-  return context.task.batch_bytes == 0 ? batch_bytes : std::min(batch_bytes, context.task.batch_bytes);
-}
-
-/// Collective. Returns the lowest `end_state` of any rank.
-StateId agree_on_range(const Context& context, StateId end_state) {
-  return std::ranges::min(exchange_summaries(context.shard.communicator, {end_state}))[0];
-}
-
-StateId check_range_by_piece(const Context& context, const RowSweep& sweep, PieceReader& reader) {
-  const StateId end_state = agree_on_range(context, reader.get_next_state(choose_batch_bytes(context)));
-  while (reader.get_next_state() < end_state) {
-    const auto [range, rows] = reader.read_rows(sweep.shape);
-    sweep.check_batch({std::array{RowPiece{range, *rows}}, rows->patch_targets});
+/// Checks the row count, and that all targets are below `shape.state_count`.
+void decode_checked_rows(const PieceLocation& piece, ByteSpan encoded, const Shape& shape, PackedRows& rows) {
+  decode_rows(encoded, shape.symbol_count, rows);
+  if (rows.get_row_count() != piece.row_count) {
+    fail_check("piece at state {} has {} rows, expected {}", piece.first_state, rows.get_row_count(),
+               piece.row_count);
   }
-  return end_state;
+  StateId max_target = 0;
+  for (const StateId target : rows.patch_targets) max_target = std::max(max_target, target);
+  if (max_target >= shape.state_count) {
+    fail_check("piece at state {} has target {}, expected less than state_count {}", piece.first_state,
+               max_target, shape.state_count);
+  }
 }
 
-/// `pieces` are decoded but not checked, before and after the call.
-StateId check_range_in_batch(const Context& context, const RowSweep& sweep, PieceReader& reader,
-                             std::vector<DecodedPiece>& pieces) {
-  const std::size_t batch_bytes = choose_batch_bytes(context);
-  for (std::size_t index = 0, bytes = 0; bytes < batch_bytes; ++index) {
-    if (index == pieces.size()) {
-      if (reader.get_next_state() == kNoState) break;
-      pieces.push_back(reader.read_rows(sweep.shape));
+std::uint64_t hash_columns(StateId first_state, std::span<const SharedBytes> columns) {
+  std::uint64_t hash = first_state;
+  for (const SharedBytes& column : columns)
+    hash = mix_bits(hash) + XXH3_64bits(column.bytes.data(), column.bytes.size());
+  return hash;
+}
+
+/// The producer's tasks pass through the same queue, so a stolen task must prove that it is unchanged.
+void append_column_hash(PieceTask& task) {
+  task.columns.push_back(share_bytes(
+      Buffer<std::uint64_t>{hash_columns(task.first_state, task.columns)}.reinterpret_as<std::byte>()));
+}
+
+void check_column_hash(const PieceTask& task) {
+  const std::size_t count = task.columns.size() - 1;
+  if (task.get_column<std::uint64_t>(count)[0] !=
+      hash_columns(task.first_state, std::span(task.columns).first(count)))
+    fail_check("the task of state {} changed when it was stolen", task.first_state);
+}
+
+class SweepRunner {
+ public:
+  SweepRunner(const Context& context, RowSweep sweep)
+      : context_(context), sweep_(std::move(sweep)), is_input_sweep_(sweep_.number == kInputSweep) {}
+
+  void run_ranges() {
+    StateId position = context_.progress.get_resume_state(sweep_.number);
+    take_tasks(position);
+    const TaskProcessor processor{std::bind_front(&SweepRunner::decode_piece, this),
+                                  std::bind_front(&SweepRunner::process_batch, this),
+                                  context_.task.get_batch_bytes() / kBatchBytesPerPatch, append_column_hash};
+    while (position != kNoState) {
+      report_position(position);
+      position = std::ranges::min(exchange_summaries(context_.shard.communicator, {propose_range_end()}))[0];
+      run_piece_tasks(context_.shard, take_tasks(position), processor);
+      sweep_.finish_range(position);
     }
-    const RowPiece piece{pieces[index].range, *pieces[index].rows};
-    bytes += (piece.rows.patch_targets.size() + piece.range.state_count) * kBytesPerPatch +
-             sweep.get_extra_bytes(piece);
   }
-  const StateId end_state = agree_on_range(context, reader.get_next_state());
-  std::vector<RowPiece> batch;
-  std::size_t patch_count = 0;
-  for (const auto& [range, rows] : pieces) {
-    if (range.first_state >= end_state) break;
-    batch.push_back({range, *rows, patch_count});
-    patch_count += rows->patch_targets.size();
+
+ private:
+  StateId propose_range_end() const {
+    if (!context_.task.save_progress) return kNoState;
+    std::size_t bytes = 0;
+    for (const PieceTask& task : std::span(sweep_.tasks).subspan(next_task_)) {
+      if (bytes >= std::min(kMaxRangeBytes, context_.task.get_batch_bytes())) return task.first_state;
+      for (const TaskPiece& piece : task.pieces) bytes += piece.location.range.size;
+    }
+    return kNoState;
   }
-  Buffer<StateId> patch_targets;
-  patch_targets.reserve(patch_count);
-  for (const RowPiece& piece : batch) patch_targets.append(piece.rows.patch_targets);
-  sweep.check_batch({batch, patch_targets});
-  pieces.erase(pieces.begin(), pieces.begin() + std::ssize(batch));
-  return end_state;
-}
+
+  std::vector<PieceTask> take_tasks(StateId end_state) {
+    std::vector<PieceTask> tasks;
+    for (; next_task_ < sweep_.tasks.size() && sweep_.tasks[next_task_].first_state < end_state; ++next_task_)
+      tasks.push_back(std::move(sweep_.tasks[next_task_]));
+    return tasks;
+  }
+
+  const Shape& get_shape(bool is_input) const {
+    return is_input ? context_.shard.shape : context_.layout.get_shape();
+  }
+
+  bool is_input_piece(const PieceTask& task, std::size_t index) const {
+    return is_input_sweep_ &&
+           (index + 1 < task.pieces.size() || task.get_column<Chunk>(kOutputRangeColumn)[0].state_count == 0);
+  }
+
+  void report_position(StateId state) {
+    reported_state_ = std::max(reported_state_, state);
+    context_.progress.report_position(sweep_.number, reported_state_, get_shape(is_input_sweep_).state_count);
+  }
+
+  void decode_piece(const PieceTask& task, std::size_t index, ByteSpan encoded, PackedRows& rows) const {
+    // Each run has checked all output pieces before the later sweeps.
+    if (!is_input_sweep_) return decode_validated_rows(encoded, context_.shard.shape.symbol_count, rows);
+    decode_checked_rows(task.pieces[index].location, encoded, get_shape(is_input_piece(task, index)), rows);
+  }
+
+  void process_batch(std::span<const PieceTask> tasks) {
+    report_position(tasks[0].first_state);
+    std::vector<RowPiece> pieces;
+    std::size_t patch_count = 0;
+    for (const PieceTask& task : tasks) {
+      if (task.is_stolen) check_column_hash(task);
+      for (std::size_t index = 0; index < task.pieces.size(); ++index) {
+        const TaskPiece& piece = task.pieces[index];
+        const bool is_input = is_input_piece(task, index);
+        if (!is_input) context_.reader.retain_rows(piece);
+        if (is_input != is_input_sweep_) continue;
+        pieces.push_back({task, piece.location.first_state, *piece.rows, patch_count});
+        patch_count += piece.rows->patch_targets.size();
+      }
+    }
+    if (pieces.size() == 1) return sweep_.check_batch({pieces, pieces[0].rows.patch_targets});
+    Buffer<StateId> patch_targets;
+    patch_targets.reserve(patch_count);
+    for (const RowPiece& piece : pieces) patch_targets.append(piece.rows.patch_targets);
+    sweep_.check_batch({pieces, patch_targets});
+  }
+
+  const Context& context_;
+  RowSweep sweep_;
+  bool is_input_sweep_;
+  std::size_t next_task_ = 0;
+  StateId reported_state_ = 0;
+};
 
 }  // namespace
 
 void sweep_rows(const Context& context, RowSweep sweep) {
-  StateId position = context.progress.get_resume_state(sweep.number);
-  const auto is_checked = [&](const LocalPiece& piece) { return piece.location.first_state < position; };
-  PieceReader reader(context.shard,
-                     {std::ranges::partition_point(sweep.pieces, is_checked), sweep.pieces.end()});
-  std::vector<DecodedPiece> decoded_pieces;
-  while (position != kNoState) {
-    context.progress.report_position(sweep.number, position, sweep.shape.state_count);
-    position = shares_arrays(context.shard) ? check_range_by_piece(context, sweep, reader)
-                                            : check_range_in_batch(context, sweep, reader, decoded_pieces);
-    sweep.finish_range(position);
-  }
+  SweepRunner(context, std::move(sweep)).run_ranges();
 }
 
-OutputReader::OutputReader(const Context& context)
-    : context_(context),
-      reader_(context.shard, context.output_pieces,
-              context.shard.profile.compresses_segments
-                  ? kRetainedBytesPerState * context.shard.local_state_count
-                  : 0) {}
-
-const OutputPiece& OutputReader::read_until(StateId end_state,
-                                            absl::FunctionRef<void(const OutputPiece&)> visit) {
-  const std::vector<Chunk>& chunks = context_.shard.chunks;
-  for (; next_chunk_ < chunks.size() && chunks[next_chunk_].first_state < end_state; ++next_chunk_) {
-    piece_.range = context_.layout.get_ranges()[next_chunk_];
-    if (piece_.range.state_count == 0) continue;
-    piece_.packed = reader_.read_rows(context_.layout.get_shape()).rows;
-    expand_table(*piece_.packed, piece_.packed->patch_targets, piece_.table);
-    verified_pieces_.push_back(
-        {context_.output_pieces[verified_pieces_.size()].location,
-         digest_table(piece_.range.first_state, piece_.packed->symbol_count, piece_.table)});
-    visit(piece_);
+std::vector<PieceTask> make_output_tasks(const Context& context,
+                                         absl::FunctionRef<bool(const Chunk&, PieceTask&)> add_columns) {
+  std::vector<PieceTask> tasks;
+  for (const Chunk& range : context.layout.get_ranges()) {
+    if (range.state_count == 0) continue;
+    PieceTask task{range.first_state, {context.reader.get_output_piece(range)}};
+    if (add_columns(range, task)) tasks.push_back(std::move(task));
   }
-  return piece_;
+  return tasks;
 }
 
-Buffer<VerifiedPiece> OutputReader::take_verified_pieces() {
-  read_until(kNoState, [](const OutputPiece&) {});
-  return std::move(verified_pieces_);
+void visit_output_pieces(const Context& context, StateId end_state,
+                         absl::FunctionRef<void(const TaskPiece&)> visit) {
+  const auto is_selected = [&](const Chunk& range, PieceTask& /*task*/) {
+    return context.shard.chunks[&range - context.layout.get_ranges().data()].first_state < end_state;
+  };
+  const auto decode_piece = [&](const PieceTask& task, std::size_t index, ByteSpan encoded,
+                                PackedRows& rows) {
+    decode_checked_rows(task.pieces[index].location, encoded, context.layout.get_shape(), rows);
+  };
+  const auto process_batch = [&](std::span<const PieceTask> tasks) {
+    for (const PieceTask& task : tasks) {
+      context.reader.retain_rows(task.pieces[0]);
+      visit(task.pieces[0]);
+    }
+  };
+  run_piece_tasks(context.shard, make_output_tasks(context, is_selected),
+                  {decode_piece, process_batch, context.task.get_batch_bytes() / kBatchBytesPerPatch});
 }
 
 }  // namespace dfamin::verify

@@ -4,7 +4,6 @@
 #include <absl/functional/function_ref.h>
 
 #include "verify/context.h"
-#include "verify/kernels/mapped_rows.h"
 
 namespace dfamin::verify {
 
@@ -15,58 +14,53 @@ struct RowPiece {
     return std::span(values).subspan(first_patch, rows.patch_targets.size());
   }
 
-  /// Returns this piece's elements of an array that is indexed by LocalIndex.
-  template <typename Values>
-  auto select_rows(Values& values) const {
-    return std::span(values).subspan(range.first_index, range.state_count);
+  /// Returns this piece's elements of a column that has one per state of the task.
+  template <typename Value>
+  std::span<const Value> select_rows(std::size_t column) const {
+    return task.get_column<Value>(column).subspan(first_state - task.first_state, rows.get_row_count());
   }
 
-  Chunk range;
+  const PieceTask& task;
+  StateId first_state;
   const PackedRows& rows;
   std::size_t first_patch = 0;  ///< The index of its first patch in the batch.
 };
 
-/// Decoded pieces whose targets are looked up together.
+/// Decoded pieces whose targets are looked up together. They may be those of another rank.
 struct RowBatch {
   std::span<const RowPiece> pieces;
   std::span<const StateId> patch_targets;  ///< Of all `pieces`.
 };
 
-/// A sweep advances through ascending ranges of states, which are the same on all ranks.
+/// The columns of a task of the input sweep. Its pieces are those of one input chunk, followed by the output
+/// piece of that chunk, if there is one. A task of any other sweep has one output piece.
+enum InputColumn : std::uint8_t {
+  kOutputRangeColumn,  ///< The chunk's element of OutputLayout::get_ranges.
+  kStateMapColumn,
+  kSearchDepthColumn,  ///< Empty if no depths are stored.
+  kMemberCountColumn,  ///< The number of distant members of each output state.
+};
+
+/// A sweep advances through ascending ranges of states, which are the same on all ranks. The ranks wait for
+/// each other only between ranges, where progress can be saved.
 struct RowSweep {
   std::uint32_t number;  ///< Selects the saved position at which it starts.
-  std::vector<LocalPiece> pieces;
-  Shape shape;
-  /// Its only collective operations may be those of DistributedArray on any states. Where those communicate,
-  /// a batch is all of a rank's pieces in one range. Otherwise it is one piece, which stays in the cache.
+  std::vector<PieceTask> tasks;
+  /// Must not call a collective operation.
   std::function<void(const RowBatch&)> check_batch;
   /// Collective, with the end of each range. That of the last is kNoState.
   std::function<void(StateId)> finish_range;
-  /// The memory that a piece needs during its batch, apart from that of its patches.
-  std::function<std::size_t(const RowPiece&)> get_extra_bytes = [](const RowPiece&) { return 0; };
 };
 
-/// Collective: one exchange before each range.
+/// Collective: one exchange before each range, and one after it.
 void sweep_rows(const Context& context, RowSweep sweep);
 
-/// Reads and expands the output rows of each chunk in turn, and computes their digests.
-class OutputReader {
- public:
-  explicit OutputReader(const Context& context);
+/// Returns a task for each output piece of this rank for which `add_columns(range, task)` returns true.
+std::vector<PieceTask> make_output_tasks(const Context& context,
+                                         absl::FunctionRef<bool(const Chunk&, PieceTask&)> add_columns);
 
-  /// Reads the rows of the remaining chunks that start below `end_state`, and calls `visit` with each piece.
-  /// Returns the rows of the last such chunk.
-  const OutputPiece& read_until(StateId end_state, absl::FunctionRef<void(const OutputPiece&)> visit);
-
-  /// Reads the remaining rows, and returns the digests of all pieces.
-  Buffer<VerifiedPiece> take_verified_pieces();
-
- private:
-  const Context& context_;
-  PieceReader reader_;
-  std::size_t next_chunk_ = 0;
-  OutputPiece piece_;
-  Buffer<VerifiedPiece> verified_pieces_;
-};
+/// Collective. Calls `visit`, on any rank, with the output piece of each chunk that starts below `end_state`.
+void visit_output_pieces(const Context& context, StateId end_state,
+                         absl::FunctionRef<void(const TaskPiece&)> visit);
 
 }  // namespace dfamin::verify

@@ -87,8 +87,7 @@ Buffer<SplitCount> send_to_parents(const Context& context, Buffer<SplitCount> co
   Outbox<SplitCount> indirect(shard.rank_count);
   for (Buffer<SplitCount>& message : direct) message.reserve(counts.size() / shard.rank_count * 9 / 8);
   const auto send_directly = [&](SplitCount split) {
-    const StateLocation owner = context.layout.locate_state(split.parent);
-    direct[owner.rank].push_back({owner.index, split.round, split.child_count});
+    direct[context.layout.locate_state(split.parent).rank].push_back(split);
   };
   StateId previous_parent = kNoState;
   std::size_t split_count = 0;
@@ -106,33 +105,52 @@ Buffer<SplitCount> send_to_parents(const Context& context, Buffer<SplitCount> co
   return combine_counts(concatenate_messages(exchange_records(shard.communicator, direct).messages));
 }
 
-}  // namespace
-
-Splits::Splits(const Context& context, Buffer<Lineage> lineage)
-    : lineage_(std::move(lineage)),
-      splits_(send_to_parents(context, combine_counts(count_local_children(lineage_)))) {}
-
-std::span<const SplitCount> Splits::select_splits(const Chunk& range) const {
-  return {std::ranges::lower_bound(splits_, range.first_index, {}, &SplitCount::parent),
-          std::ranges::lower_bound(splits_, range.first_index + range.state_count, {}, &SplitCount::parent)};
+/// Returns the sum of two results of combine_counts.
+Buffer<SplitCount> merge_counts(std::span<const SplitCount> left, std::span<const SplitCount> right) {
+  Buffer<SplitCount> merged;
+  merged.reserve(left.size() + right.size());
+  auto next = left.begin();
+  for (SplitCount split : right) {
+    for (; next != left.end() && next->get_key() < split.get_key(); ++next) merged.push_back(*next);
+    if (next != left.end() && next->get_key() == split.get_key()) split.child_count += (next++)->child_count;
+    merged.push_back(split);
+  }
+  merged.append({next, left.end()});
+  return merged;
 }
 
-void Splits::list_subblocks(const Chunk& range, SubblockList& subblocks) const {
-  const std::span<const SplitCount> splits = select_splits(range);
-  const std::span<const Lineage> lineage = std::span(lineage_).subspan(range.first_index, range.state_count);
+}  // namespace
+
+Splits::Splits(const Context& context, Buffer<Lineage> lineage) : lineage_(std::move(lineage)) {
+  // A count is sorted, sent and sorted again.
+  const std::size_t slice_count = context.count_slices(4 * sizeof(SplitCount));
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    Buffer<SplitCount> counts =
+        combine_counts(count_local_children(select_slice(get_lineage(), slice, slice_count)));
+    counts = send_to_parents(context, std::move(counts));
+    splits_ = merge_counts(splits_, counts);
+  }
+}
+
+std::span<const SplitCount> Splits::select_splits(const Chunk& range) const {
+  return {std::ranges::lower_bound(splits_, range.first_state, {}, &SplitCount::parent),
+          std::ranges::lower_bound(splits_, range.first_state + range.state_count, {}, &SplitCount::parent)};
+}
+
+void list_subblocks(StateId first_state, std::span<const Lineage> lineage, std::span<const SplitCount> splits,
+                    SubblockList& subblocks) {
   const std::uint32_t root_row = std::ranges::find(lineage, kNoState, &Lineage::parent) - lineage.begin();
   const auto count_births_before = [=](std::uint32_t row) {
     return row - static_cast<std::uint32_t>(row > root_row);
   };
   subblocks.list.resize(count_births_before(lineage.size()) + splits.size());
-  subblocks.first_index = range.first_index + (splits.data() - splits_.data());
 
   // A merge without unpredictable branches. At first, `offsets` counts only the splits.
   subblocks.offsets.assign(lineage.size() + 1, 0);
   for (std::uint32_t index = 0; index < splits.size(); ++index) {
     const SplitCount split = splits[index];
-    const std::uint32_t row = split.parent - range.first_index;
-    subblocks.list[count_births_before(row + 1) + index] = {row, split.round, range.first_state + row,
+    const std::uint32_t row = split.parent - first_state;
+    subblocks.list[count_births_before(row + 1) + index] = {row, split.round, split.parent,
                                                             split.child_count};
     subblocks.offsets[row + 1] = index + 1;
   }

@@ -56,21 +56,4 @@ void TargetHasher::hash_subblocks(const SignaturePiece& piece, HashConsumer cons
   }
 }
 
-void SignatureHasher::hash_batch(const RowBatch& batch, Consumer consume) {
-  const AncestorForest targets = ancestry_.fetch_ancestors(batch.patch_targets, [&] {
-    Buffer<Birth> limits(batch.patch_targets.size());
-    for (const RowPiece& piece : batch.pieces) {
-      splits_.list_subblocks(piece.range, subblocks_);
-      spread_row_values(piece.rows, find_birth_limits(piece.rows, subblocks_), piece.select_patches(limits));
-    }
-    return limits;
-  });
-  for (const RowPiece& piece : batch.pieces) {
-    splits_.list_subblocks(piece.range, subblocks_);
-    hasher_.hash_subblocks(
-        {piece.rows, {targets.nodes, piece.select_patches(targets.node_indexes)}, subblocks_},
-        [&](std::span<const HashedSubblock> hashed) { consume(piece, subblocks_, hashed); });
-  }
-}
-
 }  // namespace dfamin::verify

@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "verify/kernels/row_sweep.h"
 #include "verify/kernels/splits.h"
 #include "verify/kernels/symbol_weights.h"
 
@@ -45,28 +44,6 @@ class TargetHasher {
 
   SymbolWeights weights_;
   RowEdges edges_;
-};
-
-/// Computes the TargetHashes of all subblocks of a batch of output rows.
-class SignatureHasher {
- public:
-  using Consumer =
-      absl::FunctionRef<void(const RowPiece&, const SubblockList&, std::span<const HashedSubblock>)>;
-
-  /// Collective.
-  SignatureHasher(const Context& context, const Splits& splits)
-      : splits_(splits),
-        ancestry_(context, splits.get_lineage()),
-        hasher_(context.progress.get_seed(), context.shard.shape.symbol_count) {}
-
-  /// Collective like the operations of DistributedArray.
-  void hash_batch(const RowBatch& batch, Consumer consume);
-
- private:
-  const Splits& splits_;
-  Ancestry ancestry_;
-  TargetHasher hasher_;
-  SubblockList subblocks_;
 };
 
 }  // namespace dfamin::verify

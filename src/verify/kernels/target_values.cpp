@@ -13,7 +13,7 @@ StateId select_target(std::uint32_t is_needed, StateId target) { return is_neede
 
 }  // namespace
 
-Buffer<std::uint64_t> fetch_symbol_values(const OutputArray<std::uint64_t>& values, const RowBatch& batch,
+Buffer<std::uint64_t> fetch_symbol_values(const JumpValueLookup& values, const RowBatch& batch,
                                           std::span<const std::uint32_t> is_selected, std::uint32_t symbol) {
   Buffer<StateId> targets(is_selected.size());
   StateId* piece_targets = targets.data();
@@ -35,17 +35,17 @@ Buffer<std::uint64_t> fetch_symbol_values(const OutputArray<std::uint64_t>& valu
   }
   std::ranges::transform(is_selected, targets, targets.begin(), select_target);
   Buffer<std::uint64_t> results;
-  values.read_values(targets, results);
+  values.query_states(targets, {}, results);
   return results;
 }
 
-Buffer<std::uint64_t> fetch_greatest_values(const OutputArray<std::uint64_t>& values, const RowBatch& batch,
+Buffer<std::uint64_t> fetch_greatest_values(const JumpValueLookup& values, const RowBatch& batch,
                                             std::span<const std::uint32_t> is_selected) {
   Buffer<StateId> targets(batch.patch_targets.size());
   std::size_t first_row = 0;
   for (const RowPiece& piece : batch.pieces) {
     // A patch is visible at most in its row and in the rows that refer to that, directly or not.
-    Buffer<std::uint32_t> is_visible(is_selected.subspan(first_row, piece.range.state_count));
+    Buffer<std::uint32_t> is_visible(is_selected.subspan(first_row, piece.rows.get_row_count()));
     for (std::size_t row = is_visible.size(); row-- > 0;)
       is_visible[piece.rows.references[row]] |= is_visible[row];
     const std::span<StateId> piece_targets = piece.select_patches(targets);
@@ -54,7 +54,7 @@ Buffer<std::uint64_t> fetch_greatest_values(const OutputArray<std::uint64_t>& va
     first_row += is_visible.size();
   }
   Buffer<std::uint64_t> patch_values;
-  values.read_values(targets, patch_values);
+  values.query_states(targets, {}, patch_values);
 
   Buffer<std::uint64_t> results;
   RowEdges edges;
@@ -62,7 +62,7 @@ Buffer<std::uint64_t> fetch_greatest_values(const OutputArray<std::uint64_t>& va
   for (const RowPiece& piece : batch.pieces) {
     // Listing an edge costs as much as reading about ten transitions.
     if (edges.list_edges(piece.rows, /*max_mean_count=*/1 + piece.rows.symbol_count / 10)) {
-      for (std::size_t row = 0; row < piece.range.state_count; ++row) {
+      for (std::size_t row = 0; row < piece.rows.get_row_count(); ++row) {
         std::uint64_t maximum = 0;
         for (const RowEdge& edge : edges.get_edges(row))
           maximum = std::max(maximum, patch_values[piece.first_patch + edge.patch]);
@@ -73,7 +73,7 @@ Buffer<std::uint64_t> fetch_greatest_values(const OutputArray<std::uint64_t>& va
     const std::span<StateId> indexes = piece.select_patches(targets);
     std::iota(indexes.begin(), indexes.end(), piece.first_patch);
     expand_table(piece.rows, indexes, patches);
-    for (std::size_t row = 0; row < piece.range.state_count; ++row) {
+    for (std::size_t row = 0; row < piece.rows.get_row_count(); ++row) {
       const auto row_patches =
           std::span(patches).subspan(row * (1 + piece.rows.symbol_count) + 1,
                                      is_selected[results.size()] != 0 ? piece.rows.symbol_count : 0);

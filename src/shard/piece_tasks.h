@@ -1,0 +1,58 @@
+// Work on stored rows that any rank can do. Each rank starts with its own tasks, and then steals from ranks
+// that are behind. journal/piece-tasks.md has the measurements.
+#pragma once
+
+#include "automaton/packed_rows.h"
+#include "shard/shard_io.h"
+
+namespace dfamin {
+
+/// A piece of rows, in the most convenient form at hand. If it has none, it is read from `location`.
+struct TaskPiece {
+  PieceLocation location;
+  SharedBytes encoded;
+  std::optional<ScratchRecord> spilled;
+  std::shared_ptr<const PackedRows> rows;
+};
+
+TaskPiece make_task_piece(const LoadedPiece& piece);
+
+/// Has everything that the work on some pieces needs, apart from one-sided lookups.
+struct PieceTask {
+  /// `values` must stay valid and unchanged during run_piece_tasks.
+  void add_column(const std::ranges::contiguous_range auto& values) {
+    columns.push_back({nullptr, std::as_bytes(std::span(values))});
+  }
+
+  template <Serializable Value>
+  std::span<const Value> get_column(std::size_t index) const {
+    const ByteSpan bytes = columns[index].bytes;
+    return {reinterpret_cast<const Value*>(bytes.data()), bytes.size() / sizeof(Value)};
+  }
+
+  StateId first_state = 0;
+  std::vector<TaskPiece> pieces;
+  std::vector<SharedBytes> columns;
+  bool is_stolen = false;
+};
+
+/// The memory that a patch or a row occupies in a batch, with its request and its reply. An estimate.
+inline constexpr std::size_t kBatchBytesPerPatch = 48;
+
+struct TaskProcessor {
+  /// Sets `rows` to the piece `index` of a task, whose bytes are `encoded`.
+  std::function<void(const PieceTask&, std::size_t index, ByteSpan encoded, PackedRows& rows)> decode_piece;
+  /// Gets ascending tasks whose pieces have `rows`. Must not call a collective operation.
+  std::function<void(std::span<const PieceTask>)> process_batch;
+  /// A batch ends with the task that reaches this many patches and rows. If shares_arrays(shard), each has
+  /// one task, which stays in the cache.
+  std::size_t max_batch_patch_count;
+  /// Gets the copy of a task that is sent to a thief, on any thread.
+  void (*prepare_theft)(PieceTask&) = [](PieceTask&) {};
+};
+
+/// Collective: one exchange, at the end. Passes each of the ascending `tasks` of each rank to the `processor`
+/// of exactly one rank.
+void run_piece_tasks(const Shard& shard, std::vector<PieceTask> tasks, const TaskProcessor& processor);
+
+}  // namespace dfamin

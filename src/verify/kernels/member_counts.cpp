@@ -1,0 +1,56 @@
+#include "verify/kernels/member_counts.h"
+
+namespace dfamin::verify {
+namespace {
+
+/// For the plan, the message and its copies.
+constexpr std::size_t kBytesPerMember = 48;
+
+struct MemberCount {
+  LocalIndex index;
+  StateId count;
+};
+
+/// Returns the output state of each distant member in `chunks`.
+Buffer<StateId> list_distant_members(const Context& context, std::span<const Chunk> chunks,
+                                     std::span<const StateId> state_map) {
+  Buffer<StateId> output_states(chunks.size() << context.shard.chunk_bits);
+  std::size_t count = 0;
+  for (const Chunk& chunk : chunks) {
+    const StateId first_own_state =
+        context.layout.get_ranges()[chunk.first_index >> context.shard.chunk_bits].first_state;
+    for (const StateId output_state : state_map.subspan(chunk.first_index, chunk.state_count)) {
+      output_states[count] = output_state;
+      count += static_cast<std::size_t>(output_state < first_own_state);
+    }
+  }
+  output_states.resize(count);
+  return output_states;
+}
+
+Outbox<MemberCount> count_members(const Context& context, std::span<const StateId> output_states) {
+  const LookupPlan plan(context.shard.rank_count, output_states,
+                        [&](StateId state) { return context.layout.locate_state(state); });
+  Buffer<StateId> counts(plan.get_requested_keys().size(), 0);
+  for (const std::uint32_t request : plan.get_request_indexes()) ++counts[request];
+  return plan.make_messages([&](LocalIndex index, std::uint32_t request) {
+    return MemberCount{index, counts[request]};
+  });
+}
+
+}  // namespace
+
+Buffer<StateId> count_distant_members(const Context& context, std::span<const StateId> state_map) {
+  Buffer<StateId> counts(context.layout.get_local_count(), 0);
+  const std::size_t slice_count = context.count_slices(kBytesPerMember);
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    const auto chunks = select_slice(std::span(context.shard.chunks), slice, slice_count);
+    Outbox<MemberCount> outbox = count_members(context, list_distant_members(context, chunks, state_map));
+    for (const Buffer<MemberCount>& message : exchange_records(context.shard.communicator, outbox).messages) {
+      for (const auto [index, count] : message) counts[index] += count;
+    }
+  }
+  return counts;
+}
+
+}  // namespace dfamin::verify

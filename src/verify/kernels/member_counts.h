@@ -1,0 +1,11 @@
+#pragma once
+
+#include "verify/context.h"
+
+namespace dfamin::verify {
+
+/// Collective. Returns for each local output state the number of its *distant* members: those outside the
+/// chunk of its representative.
+Buffer<StateId> count_distant_members(const Context& context, std::span<const StateId> state_map);
+
+}  // namespace dfamin::verify

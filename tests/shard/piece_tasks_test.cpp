@@ -1,0 +1,78 @@
+#include "shard/piece_tasks.h"
+
+#include <gmock/gmock.h>
+
+#include "base/memory_store.h"
+#include "collective/in_process.h"
+#include "shard/task_queue.h"
+#include "tests/support/wait_until.h"
+
+namespace dfamin {
+namespace {
+
+constexpr Rank kRankCount = 3;
+constexpr StateId kTasksPerRank = 40;
+
+Bytes encode_state(StateId state) { return Bytes(std::as_bytes(std::span(&state, 1))); }
+
+/// The stored piece, the loaded piece and the column of each task all hold its first state.
+std::vector<PieceTask> make_tasks(SegmentStore& store, Rank rank) {
+  std::vector<PieceTask> tasks;
+  for (StateId state = rank * kTasksPerRank; tasks.size() < kTasksPerRank; ++state) {
+    const SegmentRef segment = store.put_segment(encode_state(state), Retention::kInput).get();
+    const SharedBytes bytes = share_bytes(encode_state(state));
+    tasks.push_back(
+        {state, {{.location = {state, 1, {segment, 0, segment.size}}}, {.encoded = bytes}}, {bytes}});
+  }
+  return tasks;
+}
+
+void check_piece(const PieceTask& task, std::size_t /*index*/, ByteSpan encoded, PackedRows& /*rows*/) {
+  EXPECT_EQ(Bytes(encoded), encode_state(task.first_state));
+  EXPECT_EQ(task.get_column<StateId>(0)[0], task.first_state);
+}
+
+TEST(PieceTasksTest, OtherRanksTakeTheTasksOfABlockedRank) {
+  for (const bool is_remote : {false, true}) {
+    MemoryStore store(is_remote);
+    const Placement placement({kRankCount * kTasksPerRank, 1, 0}, kRankCount);
+    std::array<std::atomic<int>, kRankCount * kTasksPerRank> run_counts{};
+    std::atomic<StateId> stolen_count = 0;
+    run_in_process(kRankCount, [&](Communicator& communicator) {
+      const Shard shard(communicator, store, placement, {.shares_memory = !is_remote});
+      const auto process_batch = [&](std::span<const PieceTask> tasks) {
+        EXPECT_TRUE(std::ranges::is_sorted(tasks, {}, &PieceTask::first_state));
+        for (const PieceTask& task : tasks) {
+          ++run_counts[task.first_state];
+          if (shard.rank != 0 && task.first_state < kTasksPerRank) ++stolen_count;
+        }
+        EXPECT_TRUE(wait_until(
+            [&] { return shard.rank == 0 ? stolen_count >= kTasksPerRank / 3 : run_counts[0] != 0; }));
+      };
+      run_piece_tasks(shard, make_tasks(store, shard.rank), {check_piece, process_batch, 1000});
+    });
+    for (const std::atomic<int>& count : run_counts) EXPECT_EQ(count, 1);
+  }
+}
+
+TEST(TaskQueueTest, RepeatedRequestStealsNoFurtherTask) {
+  run_in_process(1, [](Communicator& communicator) {
+    MemoryStore store;
+    const TaskProcessor processor{.max_batch_patch_count = 1 << 20};
+    TaskQueue queue(communicator, processor);
+    queue.add_tasks(make_tasks(store, 0));
+    const auto send_request = [&](std::uint32_t sequence) {
+      const std::array<std::uint32_t, 2> request{/*thief=*/1, sequence};
+      return communicator.get_handlers().call_handler(/*service=*/0, std::as_bytes(std::span(request)));
+    };
+    const std::optional<Bytes> first_reply = send_request(1);
+    EXPECT_EQ(send_request(1), first_reply);
+    EXPECT_EQ(queue.get_task_count(), 30);
+    EXPECT_NE(send_request(2), first_reply);
+    send_request(1);
+    EXPECT_EQ(queue.get_task_count(), 22);
+  });
+}
+
+}  // namespace
+}  // namespace dfamin
