@@ -153,7 +153,6 @@ class ExchangeRound {
   }
 
   void apply_assignments() {
-    result_.pending.changes.reserve(std::min(keys_.touched_count, result_.totals.renumbered_size));
     const auto record_changes = scope_.make_change_recorder(result_.pending);
     scope_.partition.move_remainders(received_moves_, keys_.state_pages, record_changes);
     for (Buffer<TouchedState>& states : keys_.state_pages) {
