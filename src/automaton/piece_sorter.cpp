@@ -14,7 +14,8 @@
 namespace dfamin {
 namespace {
 
-/// A permuted piece needs over half of this for the states and for one new target a row.
+/// Smaller rows gain little: a permuted row needs 8 bytes for its state and one new target, and more in a
+/// window that has a small share of all states.
 constexpr std::size_t kMinSortedBytesPerRow = 32;
 /// The compression is judged by the mean of this many pieces.
 constexpr std::size_t kJudgedPieceCount = 8;
@@ -62,7 +63,7 @@ class PieceSorter {
     if (window_.row_count == 0) return pass_piece(std::move(piece));
     collect_piece(std::move(piece));
     if (!is_sorting_profitable_ && rows_.get_row_count() >= trial_size_) {
-      is_sorting_profitable_ = run_trial().is_sorting_profitable();
+      is_sorting_profitable_ = run_trial();
       if (!is_sorting_profitable_) return abandon_window();
     }
     if (rows_.get_row_count() < window_.row_count) return;
@@ -117,20 +118,21 @@ class PieceSorter {
     pieces_.push_back({piece.range, piece.checksum});
   }
 
-  PatchCounts run_trial() const {
+  /// Returns whether sorting the collected rows is profitable.
+  bool run_trial() const {
     RowSetCodec codec(part_.shape);
     const RowIndexes unsorted_rows = list_numbers(0, rows_.get_row_count());
     const RowIndexes sorted_rows = choose_splitters(rows_).order.sort_rows(rows_);
     const auto unsorted = codec.split_into_pieces(unsorted_rows);
     const auto sorted = codec.split_into_pieces(sorted_rows);
     const std::size_t spacing = std::min(kTrialPieceSpacing, sorted.size() / kJudgedPieceCount + 1);
-    PatchCounts counts;
+    PackedSize unsorted_size;
+    std::uint64_t sorted_patch_count = 0;
     for (std::size_t index = 0; index < sorted.size(); index += spacing) {
-      counts.row_count += sorted[index].size();
-      counts.unsorted_count += codec.pack_piece(rows_, unsorted[index]).rows.patch_targets.size();
-      counts.sorted_count += codec.pack_piece(rows_, sorted[index]).rows.patch_targets.size();
+      unsorted_size.add_piece(codec.pack_piece(rows_, unsorted[index]).rows);
+      sorted_patch_count += codec.pack_piece(rows_, sorted[index]).rows.patch_targets.size();
     }
-    return counts;
+    return is_sorting_profitable(unsorted_size, sorted_patch_count);
   }
 
   void abandon_window() {

@@ -47,11 +47,27 @@ void sort_numbers(std::span<std::uint64_t> numbers) {
 
 }  // namespace
 
-bool PatchCounts::is_sorting_profitable() const {
-  // Renumbering costs about as much as the engine spends on this many patches a row, plus a quarter of what
-  // it spends on the patches that remain. See journal/renumbering.md.
-  constexpr std::uint64_t kFixedCost = 3;
-  return unsorted_count >= kFixedCost * row_count + sorted_count + sorted_count / 4;
+void PackedSize::add_piece(const PackedRows& rows) {
+  constexpr StateId kStatesPerLine = 16;
+  Buffer<std::uint64_t> lines(rows.patch_targets.size());
+  std::ranges::transform(rows.patch_targets, lines.begin(),
+                         [](StateId target) { return target / kStatesPerLine; });
+  sort_numbers(lines);
+  row_count += rows.get_row_count();
+  patch_count += lines.size();
+  line_count += std::unique(lines.begin(), lines.end()) - lines.begin();
+}
+
+bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count) {
+  // The unit is the refinement's cost of one patch. See journal/renumbering.md.
+  constexpr double kLineCost = 2;
+  constexpr double kRenumberingCostPerRow = 4.5;
+  constexpr double kSortedPatchCost = 1.25;
+  const auto patch_count = static_cast<double>(unsorted.patch_count);
+  const double cost = patch_count + kLineCost * static_cast<double>(unsorted.line_count);
+  const double saved_share =
+      (patch_count - kSortedPatchCost * static_cast<double>(sorted_patch_count)) / patch_count;
+  return saved_share * cost >= kRenumberingCostPerRow * static_cast<double>(unsorted.row_count);
 }
 
 RowOrder::RowOrder(Buffer<std::uint32_t> symbols)

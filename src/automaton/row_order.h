@@ -7,20 +7,23 @@
 
 namespace dfamin {
 
-/// Smaller automata are never sorted: one chunk in kSampleSpacing would be too small a sample.
-inline constexpr StateId kMinSortedStateCount = 1U << 20;
+/// Smaller automata are never sorted. Their per-state arrays mostly fit the caches, so they gain too little.
+inline constexpr StateId kMinSortedStateCount = 1U << 22;
 /// The gain of sorting an automaton is measured on one in this many of its rows.
 inline constexpr StateId kSampleSpacing = 64;
 
-/// The patches that pack_rows gives a sample of rows.
-struct PatchCounts {
-  /// Whether sorting saves more work than it costs. See docs/numbering.md.
-  bool is_sorting_profitable() const;
+/// Sums over the packed pieces of a sample.
+struct PackedSize {
+  void add_piece(const PackedRows& rows);
 
   std::uint64_t row_count = 0;
-  std::uint64_t unsorted_count = 0;
-  std::uint64_t sorted_count = 0;
+  std::uint64_t patch_count = 0;
+  /// The cache lines of a per-state array that the targets of each piece touch.
+  std::uint64_t line_count = 0;
 };
+
+/// Whether renumbering saves more work than it costs. See docs/numbering.md.
+bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count);
 
 /// Orders rows lexicographically by their targets on a list of symbols, and then by their states.
 class RowOrder {

@@ -47,26 +47,21 @@ RowSet read_sample(const Shard& shard, const PieceRange& input, bool is_permuted
   return rows;
 }
 
-struct PackedSize {
-  std::uint64_t row_count;
-  std::uint64_t patch_count;
-};
-
 /// Collective. Sorts and packs each bucket of the `rows` of all ranks by itself.
 PackedSize measure_buckets(const Shard& shard, const RowSet& rows, std::span<const RowIndexes> buckets,
                            const RowOrder& order) {
   RowShuffle shuffle(shard);
   shuffle.exchange_rows(rows, buckets);
   RowSetCodec codec(shard.shape);
-  std::uint64_t patch_count = 0;
+  PackedSize size;
   shuffle.sort_buckets(order, [&](const RowSet& set, std::span<const std::uint32_t> indexes) {
     for (const std::span<const std::uint32_t> piece : codec.split_into_pieces(indexes))
-      patch_count += codec.pack_piece(set, piece).rows.patch_targets.size();
+      size.add_piece(codec.pack_piece(set, piece).rows);
   });
-  const auto [low, high] = std::bit_cast<std::array<std::uint32_t, 2>>(patch_count);
-  const std::vector<Summary> sizes =
-      exchange_summaries(shard.communicator, {shuffle.get_row_count(), low, high});
-  return {sum_summaries(sizes, 0), sum_summaries(sizes, 1) + (sum_summaries(sizes, 2) << 32)};
+  return all_reduce_value(shard.communicator, size, [](const PackedSize& left, const PackedSize& right) {
+    return PackedSize{left.row_count + right.row_count, left.patch_count + right.patch_count,
+                      left.line_count + right.line_count};
+  });
 }
 
 }  // namespace
@@ -81,14 +76,15 @@ std::optional<RowOrder> choose_order(const Shard& shard, const PieceRange& input
   for (std::uint32_t row = 0; row < rows.get_row_count(); ++row)
     chunks[sample.get_stratum(rows.states[row])].push_back(row);
   const PackedSize unsorted = measure_buckets(shard, rows, chunks, RowOrder());
-  PatchCounts counts{unsorted.row_count, unsorted.patch_count, /*sorted_count=*/0};
-  const auto should_sort = [&] { return mode == RenumberingMode::kAlways || counts.is_sorting_profitable(); };
-  if (!should_sort()) return std::nullopt;
+  const auto should_sort = [&](std::uint64_t sorted_patch_count) {
+    return mode == RenumberingMode::kAlways || is_sorting_profitable(unsorted, sorted_patch_count);
+  };
+  if (!should_sort(0)) return std::nullopt;
 
   const std::size_t symbol_count = shard.shape.symbol_count;
-  const std::size_t bucket_count = counts.row_count * symbol_count / kTransitionsPerBucket + 1;
+  const std::size_t bucket_count = unsorted.row_count * symbol_count / kTransitionsPerBucket + 1;
   const std::size_t spacing =
-      counts.row_count / std::max(kFittedTransitionCount / symbol_count, kMinRowsPerBucket * bucket_count) +
+      unsorted.row_count / std::max(kFittedTransitionCount / symbol_count, kMinRowsPerBucket * bucket_count) +
       1;
   RowSet fitted_rows(symbol_count);
   for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
@@ -96,9 +92,8 @@ std::optional<RowOrder> choose_order(const Shard& shard, const PieceRange& input
       fitted_rows.append_row(rows, row);
   }
   Splitters splitters = choose_splitters(shard, fitted_rows, std::nullopt, bucket_count);
-  counts.sorted_count =
-      measure_buckets(shard, rows, splitters.assign_buckets(rows), splitters.order).patch_count;
-  return should_sort() ? std::optional(std::move(splitters.order)) : std::nullopt;
+  const PackedSize sorted = measure_buckets(shard, rows, splitters.assign_buckets(rows), splitters.order);
+  return should_sort(sorted.patch_count) ? std::optional(std::move(splitters.order)) : std::nullopt;
 }
 
 }  // namespace dfamin::renumber

@@ -8,6 +8,7 @@
 #include "collective/in_process.h"
 #include "engine/local_engine.h"
 #include "generate/generator.h"
+#include "renumber/order_choice.h"
 #include "tests/engine/simulated_job.h"
 #include "tests/support/moore.h"
 
@@ -64,6 +65,43 @@ TEST(RenumberingTest, ResultAndBlockNumbersDependOnNeitherRanksNorStorageNorCras
     EXPECT_EQ(result.reachable_state_count,
               input.shape.state_count - std::ranges::count(expected.state_map, kNoState));
     EXPECT_EQ(result.progress.numbering_digest, single.get_checkpoint().progress.numbering_digest);
+  }
+}
+
+/// Returns the symbols of the chosen order, or none.
+Buffer<std::uint32_t> choose_symbols(const Automaton& input, Rank rank_count, bool is_permuted) {
+  RandomEngine random(rank_count);
+  MemoryStore store;
+  const StoredAutomaton stored{
+      input.shape, (is_permuted ? store_in_permuted_pieces : store_in_random_pieces)(store, input, random)};
+  const Placement placement(input.shape, rank_count);
+  Buffer<std::uint32_t> symbols;
+  run_in_process(rank_count, [&](Communicator& communicator) {
+    const Shard shard(communicator, store, placement);
+    const std::optional<RowOrder> order =
+        renumber::choose_order(shard, PieceRange(shard, stored, /*batch_row_count=*/20'000), is_permuted,
+                               RenumberingMode::kAutomatic);
+    if (order && shard.rank == rank_count - 1) symbols = order->get_symbols();
+  });
+  return symbols;
+}
+
+TEST(RenumberingTest, SortsOnlyScatteredSimilarRowsWhateverTheRanksAndTheStorage) {
+  constexpr StateId kStateCount = 1 << 20;
+  for (const GeneratorOptions& options :
+       std::vector<GeneratorOptions>{{.family = "ids",
+       .state_count = kStateCount,
+       .reduction = 1000,
+       .numbering = StateNumbering::kHashed},
+                                     {.family = "ids", .state_count = kStateCount},
+                                     {.family = "random", .state_count = kStateCount / 4},
+                                     {.family = "sink", .state_count = kStateCount / 4}}) {
+    const bool is_sorted = options.numbering == StateNumbering::kHashed;
+    SCOPED_TRACE(options.family + (is_sorted ? ", hashed" : ""));
+    const Automaton input = make_generator(options)->generate_automaton();
+    const Buffer<std::uint32_t> symbols = choose_symbols(input, 1, /*is_permuted=*/false);
+    EXPECT_EQ(symbols.size(), is_sorted ? input.shape.symbol_count : 0);
+    EXPECT_EQ(choose_symbols(input, 5, /*is_permuted=*/true), symbols);
   }
 }
 

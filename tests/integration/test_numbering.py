@@ -4,8 +4,9 @@ import filecmp
 
 from test_jobs import RESULT_FIELDS
 
-STATE_COUNT = 1_100_000
-GENERATOR_ARGUMENTS = ["generate", "ids", "--states", STATE_COUNT, "--reduction", 100, "--numbering", "hashed"]
+STATE_COUNT = 2**22
+GENERATOR_ARGUMENTS = ["generate", "ids", "--states", STATE_COUNT, "--symbols", 20, "--reduction", 1000,
+                       "--numbering", "hashed"]
 HEADER_SIZE = 64
 
 
@@ -18,7 +19,7 @@ def test_sorted_upload_gives_the_local_result(cluster, job_name, tmp_path):
     assert expected["is_renumbered"]
     cluster.run("verify", "--input", *parts, "--output", output)
 
-    # Unsorted, these rows take 39 bytes each.
+    # Unsorted, these rows take 35 bytes each.
     assert cluster.run_json("upload", job_name, *parts)["sent_bytes"] < 20 * STATE_COUNT
     digest_option = cluster.make_digest_option(*parts)
     status = cluster.run_json("submit", job_name, "--workers", 3, "--wait", *digest_option)
@@ -33,10 +34,3 @@ def test_sorted_upload_gives_the_local_result(cluster, job_name, tmp_path):
         cluster.run("download", job_name, "--part", f"{index}/3", "-o", tmp_path / "range.dfa")
         rows += (tmp_path / "range.dfa").read_bytes()[HEADER_SIZE:]
     assert rows == output.read_bytes()[HEADER_SIZE:]
-
-
-def test_friendly_and_random_inputs_keep_their_numbering(dfamin, tmp_path):
-    for family in ["ids", "random", "sink"]:
-        dfamin.run("generate", family, "--states", STATE_COUNT, "--symbols", 16, "-o", tmp_path / "input.dfa")
-        report = dfamin.run_json("minimize", tmp_path / "input.dfa", "-o", tmp_path / "output.dfa")
-        assert not report["is_renumbered"]

@@ -1,0 +1,87 @@
+# Renumbering scattered inputs
+
+## Problem
+Every structure of the engine is proportional to the patches of the packed rows. A numbering by hash separates similar rows. With 2 billion `ids`
+states a row then has 60.5 patches and takes 239 bytes, against 6.0 and 19 in the native numbering. With 300 million states on 100 machines,
+release 0.2.0 took 312 s for `ids --numbering hashed`, and held 1,300 bytes a state.
+
+Unless stated, figures are for a whole job on 8 threads with the messages and encodings of a cluster, the uploader included. Counts are exact.
+Times are processor ns a state from single runs on a loaded machine, and vary by about 20%.
+
+## Design
+A prototype had compared orders: sorting rows by their targets won over tree orders, min-hashing and a dictionary of hot rows. The stage wraps the
+unchanged engine and verifier ([numbering.md](../docs/numbering.md)). `ids` with 9 million states, whose uploader sorted windows of 1/32 of them:
+
+| step | ns | bytes sent | bytes stored | operations |
+| --- | ---: | ---: | ---: | ---: |
+| upload | 1,469 | | 20 | |
+| decision and splitters | 230 | 1 | | 9 |
+| shuffle | 734 | 18 | | 5 |
+| sort, and the permutation | 844 | 3 | 3 | 2 |
+| translating the rows | 196 | 3 | 5 | 19 |
+| engine and verifier | 4,015 | 61 | 26 | 1,938 |
+| the user's result | 936 | 10 | 24 | 59 |
+| its check | 920 | 10 | | 74 |
+| **`sharded`, renumbered** | 9,346 | 105 | 79 | 2,107 |
+| `sharded`, not renumbered | 9,706 | 136 | 133 | 2,034 |
+| native | 4,953 | 57 | 55 | 1,329 |
+
+Small inputs understate the gain, because their scattered rows still share most targets: this one has 15 patches a row. The 600 further
+operations of both `sharded` runs were the search for reachable states. Larger batches for packed rows later cut the stage's own from 168 to 131.
+
+| input, 2 million states unless stated | ns, as it is / renumbered | bytes sent | peak bytes |
+| --- | ---: | ---: | ---: |
+| first independent generator, sharded | 6,845 / 6,089 | 96 / 93 | 423 / 282 |
+| second independent generator, sharded | 12,132 / 7,892 | 205 / 129 | 651 / 525 |
+| the same, 9 million | 14,951 / 10,794 | 273 / 186 | 631 / 443 |
+| et_mixed_large, random | 9,152 / 7,843 | 137 / 137 | 686 / 287 |
+| `mixed`, hashed, 9 million on 16 threads | 9,174 / 6,393 | 212 / 115 | 306 / 177 |
+| snort_bounded_repeat, random | 4,397 / 5,622 | 124 / 152 | 220 / 219 |
+| `ids`, native | 5,073 / 9,273 | 77 / 123 | 315 / 813 |
+
+## When to renumber
+The last two rows show that a wrong decision is expensive. Sorting a sample of a fixed size would show too little at 2 billion states, so the
+sample is a fixed share, 1/64, and is sorted by the code of the real shuffle. It costs a native input 20 to 45 ns and 0.4 bytes a state.
+
+| input | patches `u` | lines `l` | sorted `s` | renumbered |
+| --- | ---: | ---: | ---: | --- |
+| `ids`, native, 500 million | 6.0 | 0.6 | 3.7 | no |
+| first independent generator, native, 500 million | 6.7 | 0.6 | 4.1 | no |
+| `ids`, depth-first, 20 million | 5.6 | 1.5 | 3.8 | no |
+| `ids`, interleaved, 20 million | 13.7 | 3.3 | 5.2 | yes |
+| `ids`, sharded, 500 million | 31.2 | 18.1 | 6.3 | yes |
+| `mixed`, hashed, 500 million | 9.6 | 9.3 | 6.2 | yes |
+| product of two samples, breadth-first / sharded, 3 million | 5.9 / 28.1 | 0.5 / 14.6 | 5.3 / 10.4 | no / if larger |
+| `sink`, `random` | 42.6, 64 | 12, 21 | 42.4, 64 | no |
+
+The first rule, `u >= 6 + 1.5 s`, missed most inputs of 2 million states: a whole input sorts to about 2 patches a row when its sample has 5 to 10.
+The second, `u >= 3 + 1.25 s` (commit 5b11467), still missed hashed `mixed`, and no constants could help: its ratio `u / s` is that of native `ids`. A
+scattered patch cost 0.3 to 0.7 µs and a local one about 0.1, so the rule now counts the cache lines of the targets too.
+
+In `minimize`, inputs of 2 million states neither gained nor lost, and those of 9 million gained 11 to 25% of the processor time. Hence the minimum of 2^22.
+
+## Sorted storage
+One part of 5 million rows, of 2 billion `ids` states:
+
+| uploader's window | bytes a row, sharded / hashed | peak memory, MB |
+| --- | ---: | ---: |
+| none | not measured / 239 | |
+| **768 MiB** | 53 / 59 | 700 |
+| 1.5 GiB | 47 / 48 | 1,330 |
+
+On the virtual machines, the first touch of memory takes 4 to 6 ns a byte. By that estimate the larger window costs what its bytes save.
+
+The prototype built the output from the input's pieces, which needs the input again and 8 to 14 lookups a row. Dividing the internal output by
+window needs about 5 bytes of lookups a row, and gives an unsorted input a sorted output too. Ranks store their pieces themselves, so there is no
+second shuffle. Aligned windows made a header for them unnecessary.
+
+## The check
+An exact check would look up every patch of the user's input. Multiset hashes need lookups only on the internal side. The prototype's
+sum of mixed words had no proof. A product of linear factors has one, but its error grows with the row count, so it takes three points modulo 2^61 - 1.
+Reducing each row to three sums first keeps that at 27 wide multiplications a row. A model that did not write the proof has reviewed it. It asked that the
+check expand rows and look up states with the verifier's code, because a fault in a shared translation would cancel.
+
+## Not done
+- Rows with one or two distinct targets, such as those of bounded repeats, keep a scattered order, and send three times the native bytes. A second
+  numbering in the preorder of the search forest repaired that in a prototype.
+- The sort has no checkpoint inside it, nor has the translation of the result or its check.
