@@ -59,6 +59,13 @@ class InputRows {
   /// The result is valid until the next call.
   const DenseRows& unpack_chunk(const Chunk& chunk);
 
+  /// Frees the last decoded chunk, which takes over a MiB.
+  void release_buffers() {
+    packed_piece_ = {};
+    dense_piece_ = {};
+    dense_chunk_ = {};
+  }
+
   /// Moves the rows to a scratch file, unless memory is ample even with an edge index of `index_bytes`.
   void release_memory(const Shard& shard, std::uint64_t index_bytes);
 

@@ -113,6 +113,7 @@ PagedBuckets EdgeIndex::list_runs(const Shard& shard, InputRows& input, std::uin
                    });
     if (buckets.get_memory_bytes() > max_memory_bytes) buckets.spill_values(writer);
   }
+  input.release_buffers();
   symbol_sets_ = set_ids.take_sets();
   return buckets;
 }
