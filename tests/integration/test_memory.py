@@ -1,10 +1,12 @@
 """Jobs on nodes with little memory."""
 
+import os
 import random
 import re
 import resource
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -12,6 +14,7 @@ from local_cluster import LocalCluster, wait_until
 from small_automata import write_table
 
 MEBIBYTE = 1 << 20
+SPILLING_LIMIT_MIB = 180
 
 
 @pytest.fixture
@@ -150,3 +153,46 @@ def test_verify_does_not_call_a_result_wrong_when_it_runs_out_of_memory(dfamin, 
     with dfamin.start_process("verify", "--input", path, "--output", path, "--threads", 1,
                               preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, limits)) as process:
         assert process.wait() == 3
+
+
+@pytest.fixture
+def large_index_input(dfamin, tmp_path):
+    """Returns an input of many rounds whose edge index exceeds SPILLING_LIMIT_MIB, and its digests."""
+    path = tmp_path / "layered.dfa"
+    dfamin.run("generate", "layered", "--states", 100_000, "--symbols", 256, "--depth", 200,
+               "--numbering", "breadth-first", "-o", path)
+    return path, get_digests(dfamin.run_json("minimize", path, "-o", tmp_path / "minimal.dfa"))
+
+
+def get_digests(status):
+    return status["digest"], status["numbering_digest"]
+
+
+def test_damage_to_an_index_on_disk_costs_only_time(start_small_cluster, large_index_input):
+    path, expected_digests = large_index_input
+    cluster = start_small_cluster(1, SPILLING_LIMIT_MIB)
+    scratch_directory = cluster.directory / "node-0/data/scratch"
+    cluster.run("submit", "job", path)
+
+    def truncate_index_until_noticed():
+        """The node may still be writing the file, and need not read the pages that it wrote first."""
+        for file in scratch_directory.glob("index.*"):
+            with suppress(FileNotFoundError):
+                os.truncate(file, 0)
+        return re.search(r"scratch/index\S* is damaged", str(cluster.run_json("status", "job")["recoveries"]))
+
+    wait_until(truncate_index_until_noticed)
+    assert get_digests(cluster.run_json("wait", "job")) == expected_digests
+    assert read_process_bytes(cluster.get_process_id(0), "VmHWM") <= SPILLING_LIMIT_MIB * MEBIBYTE
+    wait_until(lambda: not any(scratch_directory.iterdir()))
+
+
+def test_job_that_needs_an_unusable_scratch_disk_waits_for_it(start_small_cluster, large_index_input):
+    path, expected_digests = large_index_input
+    cluster = start_small_cluster(1, SPILLING_LIMIT_MIB)
+    scratch_directory = cluster.directory / "node-0/data/scratch"
+    scratch_directory.write_text("not a directory")
+    cluster.run("submit", "job", path)
+    assert "scratch" in wait_until(lambda: cluster.run_json("status", "job")["reason"])
+    scratch_directory.unlink()
+    assert get_digests(cluster.run_json("wait", "job")) == expected_digests
