@@ -8,6 +8,8 @@ namespace {
 
 constexpr unsigned kMinTableBits = 10;
 constexpr unsigned kMaxTableBits = 21;
+/// A table with this many entries for each key is freed.
+constexpr std::size_t kMaxTableSlack = 32;
 constexpr unsigned kIndexBits = 24;
 constexpr std::uint32_t kIndexLimit = 1U << kIndexBits;
 
@@ -71,6 +73,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
 
 Buffer<Key> KeyCombiner::take_keys() {
   previous_key_count_ = keys_.size();
+  if (table_.size() > kMaxTableSlack * std::max<std::size_t>(keys_.size(), 1U << kMinTableBits)) table_ = {};
   keys_.shrink_to_fit();
   return std::move(keys_);
 }

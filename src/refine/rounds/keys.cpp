@@ -39,7 +39,7 @@ void KeyCollector::add_states(std::span<const StateFingerprint> states) {
 
   std::array<std::uint32_t, kBatchSize> key_indexes;
   combiner_.add_keys({keys.data(), states.size()}, key_indexes.data());
-  touched_states_.reserve(std::min(max_page_state_count_, partition_.get_splittable_states().get_count()));
+  touched_states_.reserve(previous_page_state_count_);
   touched_states_.resize(touched_states_.size() + states.size());
   TouchedState* touched = touched_states_.end() - states.size();
   for (std::size_t index = 0; index < states.size(); ++index)
@@ -63,11 +63,9 @@ void KeyCollector::close_page() {
   const BlockOrder block_order = partition_.get_layout();
   for (Key& key : keys_.key_pages.emplace_back(combiner_.take_keys()))
     key.order = select_value(key.is_linked(), key.order, block_order.get_order(BlockId(key.order)));
-  // A narrow round takes a copy, and leaves the large buffer for the next one.
-  const bool is_mostly_unused = touched_states_.size() < touched_states_.capacity() / 4;
-  keys_.state_pages.push_back(is_mostly_unused ? Buffer(touched_states_) : std::move(touched_states_));
-  keys_.state_pages.back().shrink_to_fit();
-  touched_states_.clear();
+  previous_page_state_count_ = touched_states_.size();
+  touched_states_.shrink_to_fit();
+  keys_.state_pages.push_back(std::exchange(touched_states_, {}));
 }
 
 }  // namespace dfamin

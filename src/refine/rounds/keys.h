@@ -33,6 +33,7 @@ class KeyCollector {
   const RankPartition& partition_;
   std::size_t max_page_key_count_;
   std::size_t max_page_state_count_;
+  std::size_t previous_page_state_count_ = 0;
   KeyCombiner combiner_;
   Buffer<TouchedState> touched_states_;  ///< Of the open page.
   RoundKeys keys_;
