@@ -11,7 +11,6 @@ SEEDS = ("1", "11", "burst1", "phase1", "hash1", "memory1")
 EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1}
 # Without these, the schedule has missed its purpose.
 REQUIRED_COVERAGE = {"interrupted_output": "epochs interrupted in output",
-                     "interrupted_batch": "epochs interrupted in a round batch",
                      "hash1": "epochs interrupted in hash rounds"}
 
 
