@@ -117,7 +117,7 @@ TEST(DistinctKeysTest, ComparesWholeKeysIfFingerprintsCollide) {
   run_in_process(3, [&](Communicator& communicator) {
     const Shard shard(communicator, store, placement);
     std::vector<SegmentRef> segments;
-    DistinctKeys keys(shard, segments);
+    DistinctKeys keys(shard, segments, /*expected_count=*/0);
     keys.add_key({.lo = 7, .hi = shard.rank});
     EXPECT_FALSE(keys.has_duplicate(/*total_count=*/3000));
     if (shard.rank == 2) keys.add_key({.lo = 7, .hi = 1});
@@ -134,7 +134,7 @@ TEST(DistinctKeysTest, FindsOneRepetitionAmongRandomKeys) {
       for (std::uint64_t prefix = 0; prefix < 32; ++prefix) {
         std::mt19937_64 random(shard.rank);
         std::vector<SegmentRef> segments;
-        DistinctKeys keys(shard, segments);
+        DistinctKeys keys(shard, segments, /*expected_count=*/0);
         const DistinctKeys::Key repeated{.lo = mix_bits(~prefix), .hi = mix_bits(prefix)};
         if (shard.rank == 0) keys.add_key(repeated);
         for (int index = 0; index < 1000; ++index) keys.add_key({random(), random()});

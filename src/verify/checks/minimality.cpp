@@ -132,7 +132,7 @@ void add_signatures(const Context& context, const Splits& splits, const Subblock
 }  // namespace
 
 void check_minimality(const Context& context, const Splits& splits, const SubblockTerms& terms) {
-  DistinctKeys keys(context.shard, context.progress.key_segments);
+  DistinctKeys keys(context.shard, context.progress.key_segments, splits.get_subblock_count());
   add_signatures(context, splits, terms, keys);
 
   // The coverage total: both tests of the signatures would pass if a faulty saved position skipped the sweep.

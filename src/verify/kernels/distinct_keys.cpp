@@ -12,8 +12,9 @@ using Key = DistinctKeys::Key;
 constexpr std::size_t kKeysPerSegment = (8 << 20) / sizeof(Key);
 /// A key's *fingerprint* is its lowest bits: enough that 1.5% to 3% of the keys of a rank share theirs.
 constexpr unsigned kSpareFingerprintBits = 5;
-constexpr unsigned kMaxFingerprintBits = 30;
-constexpr unsigned kIndexBits = 64 - kMaxFingerprintBits;
+/// For a bucket, and an index among two subblocks per state.
+constexpr unsigned kIndexBits = 4 + std::numeric_limits<StateId>::digits + 1;
+constexpr unsigned kMaxFingerprintBits = 64 - kIndexBits;
 
 Rank choose_rank(const Shard& shard, Key key) {
   return shard.placement.get_shares().find_owner(key.hi >> 32, 32);
@@ -50,8 +51,9 @@ Outbox<std::uint64_t> find_repetitions(const Outbox<std::uint32_t>& messages, un
 
 }  // namespace
 
-DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments)
+DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t expected_count)
     : shard_(shard), segments_(segments) {
+  for (Bucket& bucket : buckets_) bucket.keys.reserve(expected_count / kBucketCount * 65 / 64);
   Outbox<SegmentRange> outbox(shard.rank_count);
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const SegmentRef& segment = segments[index];
@@ -61,16 +63,20 @@ DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments
        shard.store.read_ranges(exchange_records(shard.communicator, outbox).messages[0])) {
     for (const Key key : Bytes(saved.bytes).reinterpret_as<Key>()) add_key(key);
   }
+  for (Bucket& bucket : buckets_) bucket.saved_count = bucket.keys.size();
   saved_count_ = key_count_;
 }
 
 void DistinctKeys::save_keys() {
   std::vector<std::future<SegmentRef>> writes;
-  while (saved_count_ < key_count_) {
-    Buffer<Key> keys(std::min(kKeysPerSegment, get_unsaved_count()));
-    for (Key& key : keys) key = get_key(saved_count_++);
-    writes.push_back(
-        shard_.store.put_segment(std::move(keys).reinterpret_as<std::byte>(), Retention::kScratch));
+  Buffer<Key> unsaved;
+  for (Bucket& bucket : buckets_) {
+    while (bucket.saved_count < bucket.keys.size()) {
+      unsaved.push_back(bucket.keys[bucket.saved_count++]);
+      if (++saved_count_ < key_count_ && unsaved.size() < kKeysPerSegment) continue;
+      writes.push_back(shard_.store.put_segment(std::exchange(unsaved, {}).reinterpret_as<std::byte>(),
+                                                Retention::kScratch));
+    }
   }
   Buffer<SegmentRef> segments;
   for (std::future<SegmentRef>& write : writes) segments.push_back(write.get());
@@ -81,16 +87,21 @@ void DistinctKeys::save_keys() {
 bool DistinctKeys::search_slice(std::size_t slice, std::size_t slice_count, unsigned fingerprint_bits) const {
   const Rank rank_count = shard_.rank_count;
   Outbox<std::uint64_t> entries(rank_count);  // A fingerprint above the index of its key.
+  const std::size_t first_bucket = kBucketCount * slice / slice_count;
+  const std::size_t end_bucket = kBucketCount * (slice + 1) / slice_count;
   for (Buffer<std::uint64_t>& rank_entries : entries)
-    rank_entries.reserve(key_count_ / slice_count / rank_count * 9 / 8);
-  for (std::size_t index = 0; index < key_count_; ++index) {
-    const Key key = get_key(index);
-    if ((key.lo >> 32) * slice_count >> 32 != slice) continue;
-    const std::uint64_t fingerprint = key.lo & ((1U << fingerprint_bits) - 1);
-    entries[choose_rank(shard_, key)].push_back(fingerprint << kIndexBits | index);
+    rank_entries.reserve(key_count_ * (end_bucket - first_bucket) / kBucketCount / rank_count * 9 / 8);
+  for (std::size_t bucket = first_bucket; bucket < end_bucket; ++bucket) {
+    std::uint64_t index = bucket;
+    for (const Key key : buckets_[bucket].keys) {
+      const std::uint64_t fingerprint = key.lo & ((1U << fingerprint_bits) - 1);
+      entries[choose_rank(shard_, key)].push_back(fingerprint << kIndexBits | index);
+      index += kBucketCount;
+    }
   }
   const auto get_entry_key = [&](std::uint64_t entry) {
-    return get_key(entry & ((std::uint64_t{1} << kIndexBits) - 1));
+    const std::uint64_t index = entry & ((std::uint64_t{1} << kIndexBits) - 1);
+    return buckets_[index % kBucketCount].keys[index / kBucketCount];
   };
   const auto have_equal_keys = [&](std::uint64_t left, std::uint64_t right) {
     return (left ^ right) >> kIndexBits == 0 && are_equal(get_entry_key(left), get_entry_key(right));

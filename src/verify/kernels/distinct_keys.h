@@ -15,11 +15,14 @@ class DistinctKeys {
   static constexpr std::size_t kBytesPerKey = 40;
 
   /// Collective. Restores the keys of `segments`, which is meaningful on rank 0 and empty on other ranks.
-  DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments);
+  DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t expected_count);
 
   void add_key(Key key) {
-    if (key_count_ % kKeysPerPage == 0) pages_.emplace_back(kKeysPerPage);
-    pages_.back()[key_count_++ % kKeysPerPage] = key;
+    Buffer<Key>& keys = buckets_[(key.lo >> 32) % kBucketCount].keys;
+    // Stolen tasks can exceed the expected count, but rarely by much.
+    if (keys.size() == keys.capacity()) keys.reserve(keys.size() + keys.size() / 4);
+    keys.push_back(key);
+    ++key_count_;
   }
 
   std::size_t get_key_count() const { return key_count_; }
@@ -32,15 +35,20 @@ class DistinctKeys {
   bool has_duplicate(std::uint64_t total_count, std::size_t slice_count = 1) const;
 
  private:
-  static constexpr std::size_t kKeysPerPage = 4096;
+  static constexpr std::size_t kBucketCount = 16;
 
-  Key get_key(std::size_t index) const { return pages_[index / kKeysPerPage][index % kKeysPerPage]; }
+  /// A slice consists of whole buckets.
+  struct Bucket {
+    Buffer<Key> keys;
+    std::size_t saved_count = 0;
+  };
+
   /// Collective. Returns whether this rank has found a duplicate.
   bool search_slice(std::size_t slice, std::size_t slice_count, unsigned fingerprint_bits) const;
 
   const Shard& shard_;
   std::vector<SegmentRef>& segments_;
-  std::vector<Buffer<Key>> pages_;  ///< Stolen tasks make the key count unpredictable.
+  std::array<Bucket, kBucketCount> buckets_;
   std::size_t key_count_ = 0;
   std::size_t saved_count_ = 0;
 };
