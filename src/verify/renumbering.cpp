@@ -147,7 +147,7 @@ class RenumberingCheck {
       if (!keys.empty() && std::ranges::max(keys) >= shard.shape.state_count)
         fail_check("renumbering: state is {}, expected less than {}", std::ranges::max(keys),
                    shard.shape.state_count);
-      lookup.query_states(keys, {}, values);
+      lookup.query_states(keys)(0, keys.size(), values);
       for (std::size_t index = 0; index < keys.size(); ++index)
         states[index] = states[index] == kNoState ? kNoState : values[index];
       states = states.subspan(keys.size());

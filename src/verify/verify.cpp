@@ -81,11 +81,10 @@ void sweep_input_rows(const Context& context, std::span<const StateId> state_map
   const auto check_batch = [&](const RowBatch& batch) {
     // Not earlier, because the first batch waits for its output rows.
     context.reader.start_reads();
-    const std::span<const StateId> mapped_targets = reachability.visit_targets(batch);
-    for (const RowPiece& piece : batch.pieces) {
+    reachability.visit_targets(batch, [&](const RowPiece& piece, std::span<const StateId> mapped_targets) {
       add_input_checksum(context, piece);
-      equivalence.check_piece(piece, piece.select_patches(mapped_targets));
-    }
+      equivalence.check_piece(piece, mapped_targets);
+    });
   };
   const auto finish_range = [&](StateId end_state) {
     const bool is_last = end_state == kNoState;

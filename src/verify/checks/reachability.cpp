@@ -51,11 +51,15 @@ void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Dept
     std::ranges::transform(source_depths, piece.rows.patch_targets, source_depths.begin(), std::greater{});
 }
 
-std::span<const StateId> ReachabilityCheck::visit_targets(const RowBatch& batch) {
-  source_depths_.resize(batch.patch_targets.size());
-  for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths_));
-  lookup_.query_states(batch.patch_targets, source_depths_, output_states_);
-  return output_states_;
+void ReachabilityCheck::visit_targets(const RowBatch& batch, PieceVisitor visit) const {
+  Buffer<Depth> source_depths(batch.patch_targets.size());
+  for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths));
+  const auto gather = lookup_.query_states(batch.patch_targets, source_depths);
+  Buffer<StateId> mapped_targets;
+  for (const RowPiece& piece : batch.pieces) {
+    piece.gather_patches(gather, mapped_targets);
+    visit(piece, mapped_targets);
+  }
 }
 
 void ReachabilityCheck::check_all_proved() const {

@@ -15,9 +15,10 @@ class ReachabilityCheck {
   /// Returns the kSearchDepthColumn of a local `chunk`.
   std::span<const std::uint32_t> select_depths(const Chunk& chunk) const;
 
-  /// Records the edges of `batch`, and returns the output
-  /// state of each of its patch targets. The result is valid until the next call.
-  std::span<const StateId> visit_targets(const RowBatch& batch);
+  using PieceVisitor = absl::FunctionRef<void(const RowPiece&, std::span<const StateId> mapped_targets)>;
+
+  /// Records the edges of `batch`. Calls `visit` with each piece and the output states of its patch targets.
+  void visit_targets(const RowBatch& batch, PieceVisitor visit) const;
 
   /// Requires an exchange after the last batch of any rank.
   void check_all_proved() const;
@@ -53,8 +54,6 @@ class ReachabilityCheck {
   Buffer<Depth> depths_;  ///< By local index, if `has_depths_`.
   DistributedArray<Target> targets_;
   CheckedLookup<Target, Placement, visit_target> lookup_;
-  Buffer<Depth> source_depths_;    ///< By patch of the batch.
-  Buffer<StateId> output_states_;  ///< By patch of the batch.
 };
 
 }  // namespace dfamin::verify

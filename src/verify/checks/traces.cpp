@@ -77,10 +77,10 @@ void check_traces(const Context& context, SubblockTerms& terms) {
   DigitSummer summer(certificate.seed, context.shard.shape.symbol_count);
   Buffer<Trace> target_traces;
   const auto check_batch = [&](const RowBatch& batch) {
-    lookup.query_states(batch.patch_targets, {}, target_traces);
+    const auto gather = lookup.query_states(batch.patch_targets);
     for (const RowPiece& piece : batch.pieces) {
-      const std::span<const DigitSums> sums =
-          summer.sum_digits(piece.rows, piece.select_patches(target_traces));
+      piece.gather_patches(gather, target_traces);
+      const std::span<const DigitSums> sums = summer.sum_digits(piece.rows, target_traces);
       const std::span<const Trace> own_traces = piece.select_rows<Trace>(0);
       const Buffer<Trace> expected =
           compute_expected_traces(certificate, piece.rows.labels, own_traces, sums);

@@ -59,19 +59,26 @@ class CheckedLookup {
     return std::move(replies);
   }
 
-  /// Sets `replies[i]` to the answer for `states[i]` and `arguments[i]`. A repeated state may get one answer,
-  /// with the minimum of its arguments.
-  void query_states(std::span<const StateId> states, std::span<const std::uint32_t> arguments,
-                    Buffer<Reply>& replies) const {
-    replies.resize(states.size());
-    if (shares_arrays(shard_)) {
-      return gather_replies(values_.data(), states, replies.data(), [=](Value& value, std::size_t index) {
-        return kAnswer(value, arguments.empty() ? 0 : arguments[index]);
-      });
-    }
-    const CheckedPlan checked = plan_lookup(states, arguments);
-    gather_replies(fetch_replies(checked).data(), checked.plan.get_request_indexes(), replies.data(),
-                   [](const Reply& reply, std::size_t /*index*/) { return reply; });
+  /// Returns a function `gather(first, count, replies)`, which sets `replies` to the answers for `count` of
+  /// `states` and `arguments` from `first` on. A repeated state may get one answer, with the minimum of its
+  /// arguments. The function refers to both spans.
+  auto query_states(std::span<const StateId> states, std::span<const std::uint32_t> arguments = {}) const {
+    std::optional<CheckedPlan> checked;
+    if (!shares_arrays(shard_)) checked = plan_lookup(states, arguments);
+    Buffer<Reply> fetched = checked ? fetch_replies(*checked) : Buffer<Reply>();
+    return [=, values = values_.data(), checked = std::move(checked), fetched = std::move(fetched)](
+               std::size_t first, std::size_t count, Buffer<Reply>& replies) {
+      replies.resize(count);
+      if (checked) {
+        return gather_replies(fetched.data(), checked->plan.get_request_indexes().subspan(first, count),
+                              replies.data(),
+                              [](const Reply& reply, std::size_t /*index*/) { return reply; });
+      }
+      gather_replies(values, states.subspan(first, count), replies.data(),
+                     [=](Value& value, std::size_t index) {
+                       return kAnswer(value, arguments.empty() ? 0 : arguments[first + index]);
+                     });
+    };
   }
 
  private:

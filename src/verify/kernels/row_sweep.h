@@ -14,6 +14,11 @@ struct RowPiece {
     return std::span(values).subspan(first_patch, rows.patch_targets.size());
   }
 
+  /// Sets `replies` to those for this piece's patches. `gather` is a result of CheckedLookup::query_states.
+  void gather_patches(const auto& gather, auto& replies) const {
+    gather(first_patch, rows.patch_targets.size(), replies);
+  }
+
   /// Returns this piece's elements of a column that has one per state of the task.
   template <typename Value>
   std::span<const Value> select_rows(std::size_t column) const {

@@ -35,7 +35,7 @@ Buffer<std::uint64_t> fetch_symbol_values(const JumpValueLookup& values, const R
   }
   std::ranges::transform(is_selected, targets, targets.begin(), select_target);
   Buffer<std::uint64_t> results;
-  values.query_states(targets, {}, results);
+  values.query_states(targets)(0, targets.size(), results);
   return results;
 }
 
@@ -54,24 +54,25 @@ Buffer<std::uint64_t> fetch_greatest_values(const JumpValueLookup& values, const
     first_row += is_visible.size();
   }
   Buffer<std::uint64_t> patch_values;
-  values.query_states(targets, {}, patch_values);
+  const auto gather = values.query_states(targets);
 
   Buffer<std::uint64_t> results;
   RowEdges edges;
   Buffer<std::uint32_t> patches;  // The patch that each transition comes from.
   for (const RowPiece& piece : batch.pieces) {
+    piece.gather_patches(gather, patch_values);
     // Listing an edge costs as much as reading about ten transitions.
     if (edges.list_edges(piece.rows, /*max_mean_count=*/1 + piece.rows.symbol_count / 10)) {
       for (std::size_t row = 0; row < piece.rows.get_row_count(); ++row) {
         std::uint64_t maximum = 0;
         for (const RowEdge& edge : edges.get_edges(row))
-          maximum = std::max(maximum, patch_values[piece.first_patch + edge.patch]);
+          maximum = std::max(maximum, patch_values[edge.patch]);
         results.push_back(maximum);
       }
       continue;
     }
     const std::span<StateId> indexes = piece.select_patches(targets);
-    std::iota(indexes.begin(), indexes.end(), piece.first_patch);
+    std::iota(indexes.begin(), indexes.end(), 0);
     expand_table(piece.rows, indexes, patches);
     for (std::size_t row = 0; row < piece.rows.get_row_count(); ++row) {
       const auto row_patches =
