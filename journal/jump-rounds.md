@@ -134,6 +134,23 @@ Rounds / exchanges / bytes a state of whole jobs on 16 ranks in one process, as 
 Inputs of a few thousand rounds, or with a large shallow part, lose most: `mixed` in its own numbering takes 650 exchanges instead of 224, and
 the second generator's `tangle` of depth 4,096 takes 4,633 instead of 1,867. No real rule set of ours but the Zeek offsets jumps any more.
 
+Milliseconds of `minimize` on an idle machine, before and after this change and that of the [search](reachability.md#patches-in-place-of-rows), as the
+median and range of three alternating runs. The generated inputs have a new seed.
+
+| input | before, 1 thread | after, 1 thread | before, 16 | after, 16 |
+| --- | --- | --- | ---: | ---: |
+| second generator's `ids`, 3 million states | 6,974 (6,818-8,250) | 3,615 (3,604-3,712) | 1,378 | 624 |
+| first generator's `ids`, 2 million | 3,212 (3,200-3,328) | 3,078 (3,052-3,089) | 586 | 585 |
+| `ids`, 1 million | 2,861 (2,019-2,990) | 1,765 (1,755-1,894) | 526 | 288 |
+| the same, hashed | 4,465 (3,901-5,185) | 2,639 (2,518-2,662) | 987 | 481 |
+| ET mixed rules, large | 5,215 (4,610-5,868) | 3,374 (3,272-3,518) | 1,358 | 680 |
+| Snort bounded repeats | 2,693 (2,615-2,944) | 1,803 (1,686-2,224) | 763 | 713 |
+| second generator's `chain`, 2 million | 3,117 (2,968-3,278) | 2,814 (2,701-3,016) | 691 | 580 |
+| first generator's `chain`, 1 million | 5,039 (4,878-5,413) | 5,344 (4,845-5,989) | 1,415 | 1,138 |
+| `mixed`, 1 million | 1,273 (1,035-1,514) | 1,121 (1,080-1,151) | 317 | 347 |
+| `counter`, 1 million | 1,345 (1,331-2,171) | 1,410 (1,404-1,630) | 626 | 346 |
+| second generator's `sink`, 1 million | 1,721 (1,677-1,754) | 1,683 (1,669-1,795) | 257 | 276 |
+
 ### The early jump
 `ids` at 2 billion states needs 547 more rounds without its jump of 16 s, so the cheap jump of 0.2.0 stays for large breadth-first inputs. By
 the earlier timings it breaks even on about 16 machines, hence 2^26 states; that limit was not measured again. Its test first asked for blocks
@@ -161,8 +178,8 @@ members counted as a source, and here that is the block with all the remaining s
 A tag had 10 bits for the depth, so the order of sources was wrong across each multiple of 1,024. The 32 bits are now divided by the range of the
 sources' depths.
 
-A distance jump no longer copies the partition, builds its records last, and batches its lookups. On `ids` its solver holds 40 bytes a state or
-less, where the whole jump took 106.
+A distance jump no longer copies the partition, builds its records last, and batches its lookups. On `ids` its solver holds about 40 bytes a
+state, where the whole jump took 106.
 
 The depths and values are bounds that only tighten, so any snapshot is a valid start. The first generator's `chain` with 4 million states on 5
 local nodes, with a worker killed every 5 to 10 s, now took 45 s and five kills (one run); 0.2.0 never finished. A path hash is not saved: it is

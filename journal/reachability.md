@@ -136,9 +136,13 @@ Exchanges / bytes sent / peak bytes a state, on 16 ranks unless stated, as singl
 | the same with 2 million, sorted by targets | 253 / 1 / 136 | 64 / 12 / 80 |
 | `ids`, sorted by targets | 174 / 4 / 290 | 143 / 9 / 77 |
 | that generator's `chain`, 20 million, on 48 ranks | 809 / 7 / 116 | 174 / 10 / 78 |
-| its `sink`, 2 million | 201 / 8 / 50 | 177 / 57 / 117 |
+| its `sink`, 2 million | 201 / 8 / 50 | 124 / 39 / 166 |
 
-The last one loses: it has 50,000 small cycles, and its frontier grows so late that the search looks endless. A forest costs a rank about 1 µs a state,
+The last one loses bytes: it has 50,000 small cycles, and its frontier grows so late that the search looks endless. It sent 69 until a search that
+still accelerates got no second forest. `ids` needs a second one for its last 2% or less, so with 9 million sorted states on 32 ranks it takes 141
+exchanges, and 182 with `--reduction 1000`.
+
+A forest costs a rank about 1 µs a state,
 so the search waits longer for it the more states a rank has. At 25 million, a rule set ends first.
 
 - **In-degrees** come from a sample of two targets a state, rounded to a power of two. Equal keys let a row skip its inherited targets.

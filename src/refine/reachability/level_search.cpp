@@ -12,8 +12,10 @@
 namespace dfamin {
 namespace {
 
-/// The steps between two shortcuts, in which the search spreads from the states that the first has visited.
-constexpr std::uint64_t kShortcutInterval = 16;
+/// The steps before the first shortcut, in which a shallow automaton ends.
+constexpr std::uint64_t kMinInitialStepCount = 16;
+/// The steps over which the rate of the search is measured.
+constexpr std::uint64_t kRateInterval = 8;
 /// Half the exchanges of a shortcut. It is priced below its cost, because the rate of a rule set keeps
 /// falling.
 constexpr std::uint64_t kMinShortcutCost = 24;
@@ -60,13 +62,13 @@ class LevelSearch {
         outbox_(shard_.rank_count) {}
 
   void visit_reachable_states() {
-    if (!run_steps_until_slow(std::max(estimate_shortcut_cost() / kCostPerInitialStep, kShortcutInterval)))
+    if (!run_steps_until_slow(std::max(estimate_shortcut_cost() / kCostPerInitialStep, kMinInitialStepCount)))
       return;
     if (shard_.profile.shares_memory && !is_mostly_paths(shard_, search_.edges))
       return search_shared_memory(context_, search_.edges, search_.state.depths, is_resumed_);
     const bool uses_forests = can_use_forests();
     if (!uses_forests && !run_steps_until_slow(kMinStepsWithoutForest)) return;
-    for (std::uint64_t delay = kShortcutInterval;;) {
+    for (std::uint64_t delay = 4 * kRateInterval;;) {
       const StateId old_count = monitor_.get_unvisited_count();
       if ((uses_forests && !search_with_forests()) || !search_with_paths() || !search_with_clusters()) return;
       if (has_progressed_since(old_count)) continue;
@@ -95,7 +97,7 @@ class LevelSearch {
     for (unsigned failure_count = 0; failure_count < 2;) {
       const StateId old_count = monitor_.get_unvisited_count();
       forest_.emplace(context_, search_.state, parents);
-      if (!run_steps_until_slow(kShortcutInterval)) return false;
+      if (!run_steps_while_accelerating() || !run_steps_until_slow(kRateInterval)) return false;
       failure_count += has_progressed_since(old_count) ? 0 : 1;
     }
     forest_.reset();
@@ -111,25 +113,26 @@ class LevelSearch {
       search_.known_states.insert_visited_states(search_.state.is_visited);
     if (!is_forced_ && rank_share < context_.options.batch_record_count / kBatchesPerPathState) return true;
     visit_long_paths(context_, search_);
-    return run_steps_until_slow(2 * kShortcutInterval);
+    return run_steps_until_slow(4 * kRateInterval);
   }
 
   bool search_with_clusters() {
     clusters_.reset();
     clusters_.emplace(context_, search_, assign_clusters_to_ranks(context_, search_));
-    return run_steps_until_slow(4 * kShortcutInterval);
+    return run_steps_until_slow(8 * kRateInterval);
   }
 
   bool has_progressed_since(StateId unvisited_count) const {
     return monitor_.get_unvisited_count() <= kMaxUnvisitedFraction * unvisited_count;
   }
 
-  /// In steps. A shortcut takes a rank about 1 µs for an unvisited state, and a quarter of that for any
-  /// state. An exchange takes 2 ms, and 40 µs for each rank.
+  /// In steps. A shortcut takes a rank about 1 µs for an unvisited state. It takes a quarter of that for any
+  /// state, and far less if it reuses the parents of a forest. An exchange takes 2 ms, and 40 µs for each
+  /// rank.
   std::uint64_t estimate_shortcut_cost() const {
     if (shard_.profile.shares_memory) return kSharedSearchCost;
-    const std::uint64_t work_us =
-        (monitor_.get_unvisited_count() + std::uint64_t{shard_.shape.state_count} / 4) / shard_.rank_count;
+    const std::uint64_t fixed_us = shard_.shape.state_count / (forest_ ? 32 : 4);
+    const std::uint64_t work_us = (fixed_us + monitor_.get_unvisited_count()) / shard_.rank_count;
     const std::uint64_t step_us = 2000 + 40 * shard_.rank_count;
     return kMinShortcutCost + work_us / step_us;
   }
@@ -144,7 +147,17 @@ class LevelSearch {
       const StateId count = monitor_.get_unvisited_count();
       const std::uint64_t cost = estimate_shortcut_cost();
       if (count > (old_count - count) * cost / step_count || extra_count >= 2 * cost) return true;
-      step_count = kShortcutInterval;
+      step_count = kRateInterval;
+    }
+  }
+
+  /// Many small trees speed a search up only gradually.
+  bool run_steps_while_accelerating() {
+    for (StateId last_gain = 0;;) {
+      const StateId old_count = monitor_.get_unvisited_count();
+      if (!run_steps(kRateInterval)) return false;
+      const StateId gain = old_count - monitor_.get_unvisited_count();
+      if (gain - gain / 8 <= std::exchange(last_gain, gain)) return true;
     }
   }
 
