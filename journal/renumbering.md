@@ -27,7 +27,8 @@ unchanged engine and verifier ([numbering.md](../docs/numbering.md)). `ids` with
 | native | 4,953 | 57 | 55 | 1,329 |
 
 Small inputs understate the gain, because their scattered rows still share most targets: this one has 15 patches a row. The 600 further
-operations of both `sharded` runs were the search for reachable states. Larger batches for packed rows later cut the stage's own from 168 to 131.
+operations of both `sharded` runs were the search for reachable states. Larger batches for packed rows later cut the stage's own from 168 to 131, and one-sided lookups to about 90.
+The four sweeps of the check have no barrier between them.
 
 | input, 2 million states unless stated | ns, as it is / renumbered | bytes sent | peak bytes |
 | --- | ---: | ---: | ---: |

@@ -12,10 +12,10 @@ struct Context {
 
   const Shard& shard;
   std::size_t batch_row_count;    ///< A rank expands about this many rows at once.
-  std::size_t batch_state_count;  ///< A rank looks up at most this many states in one exchange.
+  std::size_t batch_state_count;  ///< A rank looks up at most this many states at once.
 };
 
-/// Collective. Replaces the states in all `arrays` by their values in `mapping`, with one lookup.
+/// Replaces the states in all `arrays` by their values in `mapping`, with one lookup.
 inline void map_arrays(const StateMapping& mapping, std::span<const std::span<StateId>> arrays) {
   std::size_t count = 0;
   for (const std::span<StateId> array : arrays) count += array.size();

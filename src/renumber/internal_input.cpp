@@ -10,12 +10,17 @@ namespace dfamin::renumber {
 namespace {
 
 /// The size of a range of buckets deviates from the mean by about one over the root of its sample size.
-constexpr std::size_t kSampleRowsPerBucket = 32;
+constexpr std::size_t kMinSampleRowsPerBucket = 8;
+constexpr std::size_t kMaxSampleRowsPerBucket = 32;
 
 /// Collective. Samples one pseudo-random position from each stratum of consecutive ones.
-Splitters sample_splitters(const Shard& shard, const PieceRange& input, const RowOrder& order) {
+Splitters sample_splitters(const Context& context, const PieceRange& input, const RowOrder& order) {
+  const Shard& shard = context.shard;
   const std::size_t bucket_count = input.get_batch_count() * shard.rank_count;
-  const std::uint64_t spacing = (shard.shape.state_count - 1) / (bucket_count * kSampleRowsPerBucket) + 1;
+  // Rank 0 expands the whole sample.
+  const std::size_t sample_size = std::clamp(context.batch_row_count, kMinSampleRowsPerBucket * bucket_count,
+                                             kMaxSampleRowsPerBucket * bucket_count);
+  const std::uint64_t spacing = (shard.shape.state_count - 1) / sample_size + 1;
   const auto list_sampled_rows = [=](const auto& piece) {
     RowIndexes rows;
     for (std::uint64_t stratum = piece.first_state / spacing;
@@ -47,7 +52,7 @@ struct SortedRange {
 /// Collective.
 SortedRange sort_input(const Context& context, const PieceRange& input, const RowOrder& order) {
   const Shard& shard = context.shard;
-  const Splitters splitters = sample_splitters(shard, input, order);
+  const Splitters splitters = sample_splitters(context, input, order);
   RowSetCodec codec(shard.shape, shard.profile.compresses_segments);
   RowShuffle shuffle(shard);
   RowSet batch(shard.shape.symbol_count);
@@ -118,6 +123,7 @@ InternalInput store_rows(const Context& context, SortedRange range, const StateM
     }
   }
   writer.flush_segment();
+  if (internal_states != nullptr) internal_states->finish_lookups();
   internal.checksum = all_reduce_value(shard.communicator, internal.checksum);
   collect_segments(shard, writer, internal.automaton.rows);
   return internal;

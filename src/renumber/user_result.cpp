@@ -26,6 +26,7 @@ void compact_states(const Context& context, std::span<StateId> states) {
   }
   numbers.set_local_values(values);
   numbers.map_states(states);
+  numbers.finish_lookups();
 }
 
 /// Collective. Numbers the internal output states by their smallest members in the user's numbering, and
@@ -48,40 +49,27 @@ void number_output_states(const Context& context, const Dataset& user_state_colu
   append_column(state_map.get_shard(), std::as_bytes(std::span(values)), sizeof(StateId), state_map_writer);
 }
 
-/// Hands out the positions in each window of an output. Window w is counted by rank w modulo the rank count.
-class PositionAllocator {
- public:
-  PositionAllocator(const Shard& shard, const Shape& shape) : shard_(shard) {
-    for (std::uint64_t state = 0; state < shape.state_count; state += StateId{1} << get_window_bits(shape))
-      next_positions_.push_back(state);
+/// Collective. Returns for each window of an output the first position of this rank's `states` in it. Window
+/// w is divided by rank w modulo the rank count.
+Buffer<StateId> allocate_positions(const Shard& shard, const Shape& shape, std::span<const StateId> states) {
+  const unsigned window_bits = get_window_bits(shape);
+  Buffer<StateId> counts(((shape.state_count - 1) >> window_bits) + 1, 0);
+  for (const StateId state : states) ++counts[std::min(state, shape.state_count - 1) >> window_bits];
+  Outbox<StateId> outbox(shard.rank_count);
+  for (std::size_t window = 0; window < counts.size(); ++window)
+    outbox[window % shard.rank_count].push_back(counts[window]);
+  outbox = exchange_records(shard.communicator, outbox).messages;
+  for (std::size_t index = 0; index < outbox[0].size(); ++index) {
+    StateId position = (index * shard.rank_count + shard.rank) << window_bits;
+    for (Buffer<StateId>& message : outbox)
+      message[index] = std::exchange(position, position + message[index]);
   }
-
-  std::size_t get_window_count() const { return next_positions_.size(); }
-
-  /// Collective. Returns for each window w the first of `windows[w].size()` unused positions.
-  Buffer<StateId> allocate_positions(std::span<const RowIndexes> windows) {
-    const Rank rank_count = shard_.rank_count;
-    Outbox<StateId> outbox(rank_count);
-    for (std::size_t window = 0; window < windows.size(); ++window)
-      outbox[window % rank_count].push_back(windows[window].size());
-    outbox = exchange_records(shard_.communicator, outbox).messages;
-    for (Buffer<StateId>& counts : outbox) {
-      for (std::size_t index = 0; index < counts.size(); ++index) {
-        StateId& position = next_positions_[index * rank_count + shard_.rank];
-        counts[index] = std::exchange(position, position + counts[index]);
-      }
-    }
-    outbox = exchange_records(shard_.communicator, outbox).messages;
-    Buffer<StateId> positions;
-    for (std::size_t window = 0; window < windows.size(); ++window)
-      positions.push_back(outbox[window % rank_count][window / rank_count]);
-    return positions;
-  }
-
- private:
-  const Shard& shard_;
-  Buffer<StateId> next_positions_;
-};
+  outbox = exchange_records(shard.communicator, outbox).messages;
+  Buffer<StateId> positions;
+  for (std::size_t window = 0; window < counts.size(); ++window)
+    positions.push_back(outbox[window % shard.rank_count][window / shard.rank_count]);
+  return positions;
+}
 
 /// Collective. Each rank divides its range of the internal output by window, and stores the rows itself. They
 /// keep the internal order, in which they compress.
@@ -90,24 +78,32 @@ StoredAutomaton store_output(const Context& context, const StoredAutomaton& inte
   const Shard& shard = context.shard;
   StoredAutomaton output{internal_output.shape};
   RowSetCodec codec(output.shape, shard.profile.compresses_segments);
-  PositionAllocator allocator(shard, output.shape);
+  const PieceRange range(shard, internal_output, context.batch_row_count);
+  Buffer<StateId> states;
+  for (const PieceLocation& piece : range.get_locations())
+    states.append(list_numbers(piece.first_state, piece.row_count));
+  user_output_states.map_states(states);
+  Buffer<StateId> positions = allocate_positions(shard, output.shape, states);
+
   DatasetWriter writer(shard.store, Retention::kResult);
   RowSet batch(output.shape.symbol_count);
   batch.reserve_rows(context.batch_row_count + (std::size_t{1} << shard.chunk_bits));
   const auto store_batch = [&](std::span<const Piece> encoded_pieces) {
     std::vector<PackedRowSet> pieces;
     for (const Piece& piece : encoded_pieces) pieces.push_back(codec.decode_piece(piece));
-    std::vector<std::span<StateId>> states;
-    for (PackedRowSet& piece : pieces) states.insert(states.end(), {piece.states, piece.rows.patch_targets});
-    map_arrays(user_output_states, states);
+    std::vector<std::span<StateId>> targets;
+    for (PackedRowSet& piece : pieces) {
+      for (StateId& state : piece.states) state = states[state - range.get_locations()[0].first_state];
+      targets.emplace_back(piece.rows.patch_targets);
+    }
+    map_arrays(user_output_states, targets);
     batch.clear_rows();
     for (PackedRowSet& piece : pieces) batch.append_rows(codec.unpack_piece(std::exchange(piece, {})));
 
-    std::vector<RowIndexes> windows(allocator.get_window_count());
+    std::vector<RowIndexes> windows(positions.size());
     const unsigned window_bits = get_window_bits(output.shape);
     for (std::uint32_t row = 0; row < batch.get_row_count(); ++row)
       windows.at(batch.states[row] >> window_bits).push_back(row);
-    Buffer<StateId> positions = allocator.allocate_positions(windows);
     for (std::size_t window = 0; window < windows.size(); ++window) {
       for (const std::span<const std::uint32_t> rows : codec.split_into_pieces(windows[window])) {
         writer.add_piece(positions[window], rows.size(), codec.encode_piece(batch, rows));
@@ -116,8 +112,9 @@ StoredAutomaton store_output(const Context& context, const StoredAutomaton& inte
     }
     writer.flush_segment();
   };
-  PieceRange(shard, internal_output, context.batch_row_count).visit_batches("restoring rows", store_batch);
+  range.visit_batches("restoring rows", store_batch);
   user_output_states.map_states({&output.shape.start_state, 1});
+  user_output_states.finish_lookups();
   collect_segments(shard, writer, output.rows);
   return output;
 }

@@ -15,7 +15,7 @@ void require_adjacent(StateId end_state, StateId next_state) {
 }  // namespace
 
 PieceRange::PieceRange(const Shard& shard, const StoredAutomaton& automaton, std::size_t batch_row_count)
-    : shard_(shard) {
+    : shard_(shard), shape_(automaton.shape) {
   const StateId state_count = automaton.shape.state_count;
   std::vector<std::uint64_t> bounds{0};
   std::uint64_t max_row_count = 0;

@@ -17,6 +17,7 @@ class PieceRange {
   /// cover each position once.
   PieceRange(const Shard& shard, const StoredAutomaton& automaton, std::size_t batch_row_count);
 
+  const Shape& get_shape() const { return shape_; }
   /// Equal on all ranks.
   std::size_t get_batch_count() const { return batch_ends_.size(); }
   std::span<const PieceLocation> get_locations() const { return locations_; }
@@ -30,6 +31,7 @@ class PieceRange {
   std::vector<Piece> read_batch(std::size_t batch, const PieceFilter& filter) const;
 
   const Shard& shard_;
+  Shape shape_;
   std::vector<PieceLocation> locations_;  ///< Ascending.
   std::vector<std::size_t> batch_ends_;   ///< Offsets into `locations_`.
 };

@@ -8,7 +8,12 @@ StateMapping::StateMapping(const Shard& shard, const Shape& shape, std::size_t b
     : placement_(shape, shard.rank_count),
       shard_(shard, shard.store, placement_),
       batch_size_(batch_size),
-      values_(shard_) {
+      values_(shard_),
+      service_(shard.communicator, [this](std::span<const StateId> indexes) {
+        LookupReplies<StateId> replies;
+        gather_values<StateId>(values_.get_memory(), indexes, std::identity(), replies.values);
+        return replies;
+      }) {
   for (const Chunk& chunk : shard_.chunks) std::ranges::fill(values_.select_range(chunk), kNoState);
 }
 
@@ -22,13 +27,12 @@ Buffer<StateId> StateMapping::copy_local_values() const {
 void StateMapping::set_local_values(std::span<const StateId> values) {
   for (const Chunk& chunk : shard_.chunks)
     std::copy_n(&values[chunk.first_index], chunk.state_count, values_.select_range(chunk).data());
+  exchange_summaries(shard_.communicator, {});
 }
 
 template <typename Visit>
-void StateMapping::visit_batches(std::span<const StateId> states, Visit visit) const {
-  // This exchange also orders the accesses to a shared array after those of the local members.
-  const auto own_count = static_cast<std::uint32_t>((states.size() + batch_size_ - 1) / batch_size_);
-  const std::size_t batch_count = std::ranges::max(exchange_summaries(shard_.communicator, {own_count}))[0];
+void StateMapping::visit_batches(std::span<const StateId> states, std::size_t batch_count,
+                                 Visit visit) const {
   Buffer<StateId> keys;
   Buffer<std::uint32_t> offsets;
   for (std::size_t batch = 1, offset = 0; batch <= batch_count; ++batch) {
@@ -47,23 +51,34 @@ void StateMapping::visit_batches(std::span<const StateId> states, Visit visit) c
     }
     visit(std::span(keys).first(count), std::span(offsets).first(count));
   }
-  values_.synchronize_ranks();
 }
 
 void StateMapping::lower_values(std::span<const StateId> states, std::span<const StateId> bounds) {
-  visit_batches(states, [&](std::span<const StateId> keys, std::span<const std::uint32_t> offsets) {
+  const auto lower_batch = [&](std::span<const StateId> keys, std::span<const std::uint32_t> offsets) {
     Buffer<StateId> key_bounds(keys.size());
     for (std::size_t index = 0; index < keys.size(); ++index) key_bounds[index] = bounds[offsets[index]];
     values_.lower_values(keys, key_bounds);
-  });
+  };
+  // This exchange also waits for the constructors of all ranks.
+  const auto batch_count = static_cast<std::uint32_t>(states.size() / batch_size_ + 1);
+  visit_batches(states, std::ranges::max(exchange_summaries(shard_.communicator, {batch_count}))[0],
+                lower_batch);
+  exchange_summaries(shard_.communicator, {});
 }
 
 void StateMapping::map_states(std::span<StateId> states) const {
-  visit_batches(states, [&](std::span<const StateId> keys, std::span<const std::uint32_t> offsets) {
+  const auto map_batch = [&](std::span<const StateId> keys, std::span<const std::uint32_t> offsets) {
     Buffer<StateId> values;
-    values_.read_values(keys, values);
+    if (values_.is_shared()) {
+      values_.read_values(keys, values);
+    } else {
+      const LookupPlan plan = values_.plan_lookup(keys);
+      const auto replies = service_.fetch_replies(plan, [](StateId index, std::uint32_t) { return index; });
+      gather_values<StateId>(replies.values, plan.get_request_indexes(), std::identity(), values);
+    }
     for (std::size_t index = 0; index < keys.size(); ++index) states[offsets[index]] = values[index];
-  });
+  };
+  visit_batches(states, states.size() / batch_size_ + 1, map_batch);
 }
 
 }  // namespace dfamin

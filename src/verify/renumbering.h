@@ -12,7 +12,7 @@ struct RenumberingTask {
   const Renumbering& renumbering;
   const StoredAutomaton& internal_input;
   std::size_t batch_row_count;    ///< A rank holds about this many rows at once.
-  std::size_t batch_state_count;  ///< A rank looks up at most this many states in one exchange.
+  std::size_t batch_state_count;  ///< A rank looks up at most this many states at once.
 };
 
 // Both functions are collective, and throw VerificationError on every rank if any check fails. `shard` has
