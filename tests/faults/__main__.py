@@ -66,7 +66,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--timeout", type=float, default=LIVENESS_TIMEOUT_SECONDS,
                         help="further seconds in which all jobs must complete")
     record.add_argument("--job", action="append", help="arguments of `dfamin generate`; may be repeated")
-    record.add_argument("--inputs", type=Path, help="a directory that keeps inputs and expected results")
+    record.add_argument("--inputs", type=Path, help="caches inputs and expected results, for one build")
     record.add_argument("--clients", type=int, default=3, help="the number of concurrent jobs")
     record.add_argument("--max-priority", type=int, default=0, help="jobs get random priorities up to this")
     record.add_argument("--seed", type=int, default=1)
@@ -83,7 +83,7 @@ def parse_arguments() -> argparse.Namespace:
                           help=f"[{'|'.join(filter(None, GENERATORS_BY_PREFIX))}]SEED[-LAST_SEED], "
                                f"or one of {', '.join(NAMED_SCHEDULES)}")
     campaign.add_argument("--output", type=Path, required=True, help="the directory for histories and logs")
-    campaign.add_argument("--inputs", type=Path, help="a directory that keeps inputs and expected results")
+    campaign.add_argument("--inputs", type=Path, help="caches inputs and expected results, for one build")
     campaign.add_argument("--parallel", type=int, default=1, help="the number of concurrent schedules")
 
     mutate = commands.add_parser("mutate", help="show that the checker catches removed safeguards, as root")

@@ -5,7 +5,7 @@ import pytest
 from .checker import check_history
 from .history import History
 
-FIELDS = {"digest": "00000000000000aa", "numbering_digest": "00000000000000bb"}
+FIELDS = {"digest": "00000000000000aa", "numbering_digest": "00000000000000bb", "version": "2"}
 FILES = {"result.dfa": "hash of the result", "result.map": "hash of the state map"}
 PART_FILES = {"part.dfa": "hash of a part"}
 
@@ -66,7 +66,9 @@ ALLOWED_EVENTS = {
     "new_attempt_after_upgrade": [UPGRADE, make_reply("status", 25, make_status("running", 0, attempt=2))],
     "recovery_corrected_after_upgrade": [UPGRADE, make_reply("status", 23, make_recovered_status(9)),
                                          make_reply("status", 25, make_recovered_status(0, attempt=2))],
-    "previous_numbering": [UPGRADE, make_reply("status", 50, make_status("complete", numbering_digest="0"))],
+    **{f"numbering_of_version_{version}":
+       [UPGRADE, make_reply("status", 50, make_status("complete", numbering_digest="0", version=version))]
+       for version in (None, "1")},
     "upload_refused_during_upgrade": [UPGRADE, make_reply("upload", 5, exit_code=2)],
 }
 

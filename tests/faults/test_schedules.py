@@ -10,8 +10,14 @@ from .injector.schedule_names import NAMED_SCHEDULES
 SEEDS = ("1", "11", "burst1", "phase1", "hash1", "memory1")
 EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1}
 # Without these, the schedule has missed its purpose.
-REQUIRED_COVERAGE = {"interrupted_output": "epochs interrupted in output",
-                     "hash1": "epochs interrupted in hash rounds"}
+REQUIRED_COVERAGE = {
+    "interrupted_output": ["epochs interrupted in output"],
+    "hash1": ["epochs interrupted in step `hashing`"],
+    "interrupted_batch": ["epochs interrupted in step `round batch`"],
+    "jumps_and_priorities": ["trigger jump"],
+    "interrupted_renumbering": ["trigger renumbering", "trigger restoration"],
+    "damaged_scratch": ["recoveries from damaged scratch files", "trigger stolen_task"],
+}
 
 
 @pytest.fixture(scope="module")
@@ -26,8 +32,8 @@ def test_schedule_violates_no_guarantee(campaign, name):
     outcome = campaign.run_schedule(name)
     assert outcome.violations == []
     assert outcome.coverage["downloads"] > 0
-    if name in REQUIRED_COVERAGE:
-        assert outcome.coverage[REQUIRED_COVERAGE[name]] > 0, outcome.coverage
+    for counter_name in REQUIRED_COVERAGE.get(name, []):
+        assert outcome.coverage[counter_name] > 0, outcome.coverage
     if name in NAMED_SCHEDULES:
         assert outcome.coverage["progress checks postponed"] == EXPECTED_POSTPONEMENT_COUNTS.get(name, 0)
 

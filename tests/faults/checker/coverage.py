@@ -24,6 +24,7 @@ def count_coverage(history: History) -> Counter[str]:
             counts["recoveries above round 0"] += recovery["resumed_from_round"] > 0
             counts["recoveries after preemption"] += "interrupted by job" in recovery["cause"]
             counts["recoveries for lack of memory"] += "memory" in recovery["cause"]
+            counts["recoveries from damaged scratch files"] += "scratch file" in recovery["cause"]
         counts["downloads"] += len(job.select_successes("download"))
         counts["recoveries"] += max((status["recovery_count"] for status in statuses), default=0)
     for event in history.select_events("fault_start"):

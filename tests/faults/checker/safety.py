@@ -7,16 +7,17 @@ from ..history import Status
 from .job_history import JobHistory, describe_reply
 
 FINAL_STATES = ("complete", "failed", "cancelled")
-RELEASE_INDEPENDENT_FIELDS = ("digest", "minimal_state_count")
+FIELDS_OF_ALL_RELEASES = ("digest", "minimal_state_count")
+RELEASE_DEPENDENT_FIELDS = ("numbering_digest", "round", "version")
 
 
 def select_expected_fields(job: JobHistory, status: Status) -> dict[str, Any]:
     fields = job.expected["fields"]
     if not job.precedes_upgrade:
         return fields
-    # The previous release numbers blocks differently, and reports neither `version` nor `input_digest`.
-    return {name: value for name, value in fields.items() if name in RELEASE_INDEPENDENT_FIELDS
-            or (status.get("version") and status[name] is not None)}
+    ignored_fields = () if status.get("version") == fields["version"] else RELEASE_DEPENDENT_FIELDS
+    return {name: value for name, value in fields.items() if name in FIELDS_OF_ALL_RELEASES
+            or (name not in ignored_fields and status.get(name) is not None)}
 
 
 def check_result_fields(job: JobHistory) -> Iterator[str]:

@@ -57,7 +57,7 @@ class JobClient:
         self._submit_other_input(job, workload)
         if self._random.random() < DELETE_PROBABILITY:
             self._repeat_command("delete", job)
-            self._client.run_command("download", job, *make_download_options(), "--retry-timeout", 0)
+            self._run_command("download", job, *make_download_options(), "--retry-timeout", 0)
         else:
             self._retained_jobs.append(job)
 

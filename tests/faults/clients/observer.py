@@ -30,5 +30,8 @@ def observe_cluster(config_file: Path, history: HistoryWriter, seed: str, stop: 
         with connect_to_node(config_file, generator.choice(list_endpoints(config_file)), history) as client:
             for status in client.run_command("jobs", None, "--retry-timeout", 0).output or []:
                 if status["state"] == "running" and generator.random() < EARLY_DOWNLOAD_PROBABILITY:
-                    client.run_command("download", status["name"], *make_download_options(),
+                    # A missing digest must not be the reason for the refusal.
+                    options = (["--expect-input-digest", status["input_digest"]]
+                               if status.get("refused_input") else [])
+                    client.run_command("download", status["name"], *make_download_options(), *options,
                                        "--retry-timeout", 0, "--threads", 1)

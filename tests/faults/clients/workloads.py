@@ -70,6 +70,7 @@ def compute_expected_result(input_path: Path, minimal_state_count: int) -> dict[
     unreachable_count = array("I", result[1]).count(UNREACHABLE)
     return {"fields": {**{name: report[name] for name in RESULT_FIELDS},
                        "minimal_state_count": minimal_state_count,
+                       "version": CommandRunner().run("--version").stdout.split()[-1],
                        "input_digest": CommandRunner().run_json("info", input_path)["digest"],
                        "reachable_state_count": report["state_count"] - unreachable_count},
             "downloads": [{name: hashlib.sha256(content).hexdigest()

@@ -34,6 +34,7 @@ DISK_CHANGES: dict[str, disk_faults.DiskChange] = {
 FAULTS = {
     "none": Fault(lambda _testbed, _node_ids: nullcontext(), weight=0),
     "kill": Fault(process_faults.kill_nodes, ALL_SCOPES, weight=3, disconnects_nodes=True),
+    "rolling_kills": Fault(process_faults.kill_nodes_in_turn, ("all",), weight=0),
     "kill_etcd": Fault(process_faults.kill_etcd, ALL_SCOPES),
     "power_loss": Fault(process_faults.cut_power, ALL_SCOPES, weight=4, disconnects_nodes=True),
     "pause": Fault(process_faults.pause_processes, ALL_SCOPES, weight=2, disconnects_nodes=True),
@@ -60,6 +61,12 @@ FAULTS = {
                                destroys_data=True),
     "truncated_fragments": Fault(partial(disk_faults.damage_fragments, damage_file=disk_faults.truncate_file),
                                  destroys_data=True),
+    "corrupt_scratch": Fault(disk_faults.damage_scratch_files, ALL_SCOPES, weight=0),
+    "corrupt_index": Fault(partial(disk_faults.damage_scratch_files, name_prefix="index"), ALL_SCOPES,
+                           weight=0),
+    "truncated_scratch": Fault(
+        partial(disk_faults.damage_scratch_files, damage_file=disk_faults.truncate_file), ALL_SCOPES,
+        weight=0),
     "replace_running": Fault(membership_faults.replace_running_node, ("one",), destroys_data=True),
     "replace_destroyed": Fault(membership_faults.replace_destroyed_node, ("one",), destroys_data=True),
     "obsolete_seeds": Fault(membership_faults.restart_with_obsolete_seeds, ("one",), weight=0),

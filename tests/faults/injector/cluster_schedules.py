@@ -13,6 +13,12 @@ MEMORY_WORKLOADS = (
     "random --states 130000 --symbols 64",
     "mixed --states 510000 --symbols 8 --depth 5000 --numbering hashed",
 )
+# With equal shares, neither fits the nodes of UNEQUAL_LIMITS_MIB, nor any subset of them.
+UNEQUAL_WORKLOADS = (
+    "ids --states 2200000 --symbols 8",
+    "mixed --states 2200000 --symbols 4 --depth 5000 --numbering hashed",
+)
+UNEQUAL_LIMITS_MIB = (400, 128, 400, 280, 200, 180)
 
 
 def generate_adjacent_schedule(seed: int) -> Schedule:
@@ -35,7 +41,17 @@ def generate_memory_schedule(seed: int) -> Schedule:
     generator = random.Random(seed)
     steps = tuple(generate_short_step(generator) for _ in range(5))
     return Schedule(seed, generator.choice((5, 6)), steps, workloads=MEMORY_WORKLOADS, max_priority=1,
-                    cluster_options=ClusterOptions(thread_count=3, memory_mib=135))
+                    cluster_options=ClusterOptions(thread_count=3, memory_limits_mib=(135,)))
+
+
+def generate_unequal_schedule(seed: int) -> Schedule:
+    generator = random.Random(seed)
+    steps = (FaultStep("none", "one", "worker", "immediate", 0, True),
+             FaultStep("kill", "one", generator.choice(ROLES), generator.choice(FIRST_TRIGGERS), 0, True),
+             *(generate_short_step(generator) for _ in range(3)))
+    limits_mib = tuple(generator.sample(UNEQUAL_LIMITS_MIB, len(UNEQUAL_LIMITS_MIB)))
+    return Schedule(seed, len(limits_mib), steps, workloads=UNEQUAL_WORKLOADS, trigger_timeout_seconds=30,
+                    cluster_options=ClusterOptions(generator.choice((1, 2)), limits_mib, writes_traces=True))
 
 
 def generate_upgrade_schedule(seed: int) -> Schedule:

@@ -80,14 +80,27 @@ def truncate_file(path: Path, generator: random.Random) -> None:
     os.truncate(path, generator.randint(0, path.stat().st_size))
 
 
-@contextmanager
-def damage_fragments(testbed: Testbed, node_ids: list[int],
-                     damage_file: Callable[[Path, random.Random], None]) -> Iterator[None]:
-    """Damages every fragment file of running nodes. The final restart makes them scrub their disks."""
+FileDamage = Callable[[Path, random.Random], None]
+
+
+def damage_files(testbed: Testbed, node_ids: list[int], pattern: str, damage_file: FileDamage) -> None:
     for node_id in node_ids:
-        for path in testbed.machines[node_id].data_directory.glob("fragments/*.pack"):
+        for path in testbed.machines[node_id].data_directory.glob(pattern):
             with suppress(FileNotFoundError):
                 damage_file(path, random.Random(f"{node_id}/{path.name}"))
+
+
+@contextmanager
+def damage_scratch_files(testbed: Testbed, node_ids: list[int], name_prefix: str = "",
+                         damage_file: FileDamage = flip_bytes) -> Iterator[None]:
+    damage_files(testbed, node_ids, f"scratch/{name_prefix}*", damage_file)
+    yield
+
+
+@contextmanager
+def damage_fragments(testbed: Testbed, node_ids: list[int], damage_file: FileDamage) -> Iterator[None]:
+    """Damages every fragment file of running nodes. The final restart makes them scrub their disks."""
+    damage_files(testbed, node_ids, "fragments/*.pack", damage_file)
     yield
     for node_id in node_ids:
         testbed.machines[node_id].kill_node()

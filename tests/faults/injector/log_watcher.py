@@ -1,17 +1,31 @@
-"""Follows the node logs and the history. Most phases of a small job are too short to find by polling."""
+"""Follows the node logs, the traces and the history. Most steps of a job are too short to find by polling."""
 
 import json
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
-from ..clients.recording_client import RecordingClient
+from ..checker.interruptions import group_by_epoch
 from ..history import Status
-from .testbed import HISTORY_FILE
+from .testbed import HISTORY_FILE, TRACE_DIRECTORY_NAME
 
 ENGINE_PHASES = ("reachability", "index", "rounds", "output", "verification")
+# These need ClusterOptions.writes_traces.
+TRACE_PATTERNS = {
+    "hash_rounds": ",hashing$",
+    "second_hash_pass": ",rounds,8,.*,hashing$",
+    "tenth_round": ",rounds,10,",
+    "round_batch": ",round batch$",
+    "jump": ",jump",
+    "jump_values": ",jump$",
+    "row_shuffle": ",shuffling rows$",
+    "renumbering": ",renumbering rows$",
+    "restoration": ",restoring",
+    "renumbering_check": ",checking the state map$",
+}
 TRIGGER_PATTERNS = {
+    **TRACE_PATTERNS,
     "upload": "event=job_created",
     "queue": "event=job_accepted",
     "load": "event=epoch_joined",
@@ -20,18 +34,11 @@ TRIGGER_PATTERNS = {
     "download": '"command": "download", "client": "[^"]*client',
     "recovery": "event=fault_detected",
     "member_removal": "removed this node's etcd member",
+    "stolen_task": "event=tasks_stolen",
+    **{f"spilled_{content}": f"event=scratch_file_created content={content}"
+       for content in ("rows", "runs", "index")},
     "immediate": "",
 }
-HASH_ROUNDS_PER_PASS = 8
-# Conditions on the status of an unfinished job, as any client has received it.
-STATUS_TRIGGERS: dict[str, Callable[[Status], bool]] = {
-    "commit": lambda status: status["committed_round"] > 0,
-    # A jump starts by committing all finished rounds. Otherwise commits lag behind.
-    "jump": lambda status: status["phase"] == "rounds" and status["committed_round"] == status["round"] > 0,
-    "batch": lambda status: (status.get("step") or {}).get("name") == "round batch",
-    "first_hash_pass": lambda status: status["committed_round"] == HASH_ROUNDS_PER_PASS,
-}
-BRIEF_STATUS_TRIGGERS = ("jump", "batch", "first_hash_pass")  # The observers poll too rarely for these.
 POLL_INTERVAL_SECONDS = 0.004
 
 
@@ -44,16 +51,15 @@ def parse_unfinished_statuses(text: str) -> Iterator[Status]:
 
 
 def matches_trigger(trigger: str, text: str) -> bool:
-    if trigger in STATUS_TRIGGERS:
-        return any(map(STATUS_TRIGGERS[trigger], parse_unfinished_statuses(text)))
-    return re.search(TRIGGER_PATTERNS[trigger], text) is not None
+    if trigger == "commit":
+        return any(status["committed_round"] > 0 for status in parse_unfinished_statuses(text))
+    return re.search(TRIGGER_PATTERNS[trigger], text, re.MULTILINE) is not None
 
 
 class LogWatcher:
-    def __init__(self, directory: Path, client: RecordingClient) -> None:
+    def __init__(self, directory: Path) -> None:
         self.committer = 0  # The node that most recently had rank 0 of a job.
         self._directory = directory
-        self._client = client
         self._offsets: dict[Path, int] = {}
 
     def wait_for_trigger(self, trigger: str, timeout: float, includes_backlog: bool = False) -> bool:
@@ -63,15 +69,19 @@ class LogWatcher:
         """
         paths = [self._directory / HISTORY_FILE, *self._directory.glob("node-*.log")]
         if not includes_backlog:
-            self._read_new_text(sorted(paths, key=lambda path: path.stat().st_mtime))
+            self._read_new_text(sorted(paths + self._list_traces(), key=lambda path: path.stat().st_mtime))
         deadline = time.monotonic() + timeout
         while time.monotonic() < deadline:
-            if matches_trigger(trigger, self._read_new_text(paths)):
+            traces = self._list_traces() if trigger in TRACE_PATTERNS else []
+            if matches_trigger(trigger, self._read_new_text(paths + traces)):
                 return True
-            if trigger in BRIEF_STATUS_TRIGGERS:
-                self._client.run_command("jobs", None, "--retry-timeout", 0)
             time.sleep(POLL_INTERVAL_SECONDS)
         return False
+
+    def _list_traces(self) -> list[Path]:
+        """Returns those of the latest epoch."""
+        epochs = group_by_epoch((self._directory / TRACE_DIRECTORY_NAME).glob("*.trace.csv"))
+        return epochs[-1] if epochs else []
 
     def _read_new_text(self, paths: list[Path]) -> str:
         texts = []

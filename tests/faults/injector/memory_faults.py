@@ -1,11 +1,10 @@
 """Nodes that lack the memory for an accepted job."""
 
-import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from .process_faults import kill_nodes
-from .testbed import NODE_MEMORY_MIB, Testbed, poll_until
+from .testbed import NODE_MEMORY_MIB, Testbed, poll_until, set_memory_limit
 
 LOW_MEMORY_MIB = 1
 
@@ -14,9 +13,7 @@ def restart_with_memory_limit(testbed: Testbed, node_ids: list[int], limit_mib: 
     with kill_nodes(testbed, node_ids):
         for node_id in node_ids:
             machine = testbed.machines[node_id]
-            config_file = machine.node_directory / "node.toml"
-            config_file.write_text(
-                re.sub(r"memory_limit_mib = \d+", f"memory_limit_mib = {limit_mib}", config_file.read_text()))
+            set_memory_limit(machine.node_directory / "node.toml", limit_mib)
             machine.disk.sync_writes()
 
 

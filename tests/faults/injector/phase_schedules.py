@@ -1,4 +1,4 @@
-"""Schedules that interrupt the steps within a phase: jumps, hash rounds and the search's shortcuts."""
+"""Schedules that interrupt the steps within a phase, such as jumps, round batches and stolen tasks."""
 
 import random
 
@@ -20,20 +20,35 @@ PHASE_WORKLOADS = (
 # Each trigger has the longest delay, in seconds, that usually stays within its step.
 PHASE_TRIGGERS = (("jump", 0.3), ("jump", 0.3), ("reachability", 1), ("output", 0.1), ("verification", 0.4))
 HASH_WORKLOAD = "ids --states 8400000 --symbols 4 --reduction 4"
-HASH_TRIGGERS = (("rounds", 0.6), ("commit", 0), ("jump", 2), ("output", 0.5), ("verification", 2))
+HASH_TRIGGERS = (("hash_rounds", 0.6), ("commit", 0), ("round_batch", 0.01), ("output", 0.5),
+                 ("verification", 2))
+# Round batches follow hash rounds in the first, and precede a jump in the second.
+BATCH_WORKLOADS = (HASH_WORKLOAD, "mixed --states 8400000 --symbols 4 --depth 3000")
+BATCH_TRIGGERS = (("round_batch", 0), ("round_batch", 0.01), ("round_batch", 1), ("jump", 2))
+RENUMBERED_WORKLOAD = "ids --states 1050000 --symbols 32 --reduction 1000 --numbering hashed"
+LARGE_RENUMBERED_WORKLOAD = "ids --states 2000000 --symbols 64 --reduction 2 --numbering hashed"
+RENUMBERING_TRIGGERS = (("row_shuffle", 0.05), ("renumbering", 0.1), ("index", 0), ("restoration", 0.3),
+                        ("renumbering_check", 0.2))
+TRACED_CLUSTER = ClusterOptions(writes_traces=True)
+LARGE_TRACED_CLUSTER = ClusterOptions(memory_limits_mib=(4096,), writes_traces=True)
+JUMP_SCHEDULE = Schedule(14, 3, (FaultStep("kill", "one", "committer", "jump"),) * 2,
+                         workloads=(JUMP_WORKLOAD,), cluster_options=TRACED_CLUSTER, max_priority=2,
+                         trigger_timeout_seconds=60)
+RENUMBERING_SCHEDULE = Schedule(
+    18, 3, tuple(FaultStep("kill", "one", "committer", trigger)
+                 for trigger in ("renumbering", "restoration", "renumbering_check")),
+    workloads=(RENUMBERED_WORKLOAD,), cluster_options=TRACED_CLUSTER, trigger_timeout_seconds=60)
 OUTPUT_SCHEDULE = Schedule(
     15, 3, tuple(FaultStep(fault, "one", role, "output", delay_seconds=delay)
                  for fault, role, delay in (("kill", "committer", 0), ("kill", "worker", 0.02),
                                             ("power_loss", "committer", 0), ("kill", "committer", 0.05))),
-    workloads=PHASE_WORKLOADS[-1:], cluster_options=ClusterOptions(writes_traces=True),
-    trigger_timeout_seconds=60)
+    workloads=PHASE_WORKLOADS[-1:], cluster_options=TRACED_CLUSTER, trigger_timeout_seconds=60)
 BATCH_SCHEDULE = Schedule(
-    16, 3, tuple(FaultStep(fault, "one", role, "batch", delay_seconds=delay)
-                 for fault, role, delay in (("kill", "committer", 0), ("kill", "worker", 0.5),
+    16, 3, tuple(FaultStep(fault, "one", role, "round_batch", delay_seconds=delay)
+                 for fault, role, delay in (("kill", "committer", 0), ("kill", "worker", 0),
                                             ("power_loss", "committer", 1))),
     workloads=("layered --states 8400000 --symbols 2 --depth 5000",),
-    cluster_options=ClusterOptions(memory_mib=4096, writes_traces=True),
-    trigger_timeout_seconds=60)
+    cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
 
 
 def generate_step(generator: random.Random, trigger: str, max_delay_seconds: float) -> FaultStep:
@@ -53,9 +68,46 @@ def generate_phase_schedule(seed: int) -> Schedule:
 
 def generate_hash_schedule(seed: int) -> Schedule:
     generator = random.Random(seed)
-    steps = (FaultStep("kill", "one", "committer", "rounds", delay_seconds=generator.uniform(0, 0.2)),
-             FaultStep("kill", "one", "committer", "first_hash_pass"),
+    steps = (FaultStep("kill", "one", "committer", "hash_rounds"),
+             FaultStep("kill", "one", "committer", "second_hash_pass"),
              *(generate_step(generator, *trigger) for trigger in generator.sample(HASH_TRIGGERS, 3)))
     return Schedule(seed, generator.choice((3, 4)), steps, workloads=(HASH_WORKLOAD,),
-                    cluster_options=ClusterOptions(memory_mib=4096, writes_traces=True),
-                    trigger_timeout_seconds=60)
+                    cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
+
+
+def generate_batch_schedule(seed: int) -> Schedule:
+    generator = random.Random(seed)
+    steps = tuple(generate_step(generator, *generator.choice(BATCH_TRIGGERS)) for _ in range(6))
+    return Schedule(seed, generator.choice((3, 4)), steps, workloads=BATCH_WORKLOADS,
+                    cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
+
+
+def generate_renumbering_schedule(seed: int) -> Schedule:
+    generator = random.Random(seed)
+    steps = tuple(generate_step(generator, *trigger) for trigger in RENUMBERING_TRIGGERS * 2)
+    return Schedule(seed, generator.choice((3, 4, 5)), steps,
+                    workloads=(RENUMBERED_WORKLOAD, LARGE_RENUMBERED_WORKLOAD),
+                    cluster_options=ClusterOptions(generator.choice((1, 2)), writes_traces=True),
+                    max_priority=generator.choice((0, 2)), trigger_timeout_seconds=60)
+
+
+def generate_stealing_schedule(seed: int) -> Schedule:
+    """Some faults hit a node that steals from a slow one. The others may also hit the victim."""
+    generator = random.Random(seed)
+    steps: list[FaultStep] = []
+    for phase in ("output", "verification") * 2:
+        thief_step = FaultStep("kill", "one", generator.choice(ROLES), "stolen_task")
+        steps += [FaultStep("slow", "one", generator.choice(ROLES), phase, second_step=thief_step),
+                  generate_step(generator, "stolen_task", 0.01)]
+    return Schedule(seed, generator.choice((4, 5)), tuple(steps), workloads=PHASE_WORKLOADS,
+                    cluster_options=ClusterOptions(generator.choice((1, 2)), writes_traces=True),
+                    trigger_timeout_seconds=30)
+
+
+def generate_frequent_schedule(seed: int) -> Schedule:
+    """Jobs must complete although kills come faster than their longest steps end."""
+    generator = random.Random(seed)
+    workloads = (BATCH_WORKLOADS[1], LARGE_RENUMBERED_WORKLOAD, PHASE_WORKLOADS[1], HASH_WORKLOAD)
+    return Schedule(seed, generator.choice((4, 5)),
+                    (FaultStep("rolling_kills", "all", generator.choice(ROLES), "load", 60, True),),
+                    workloads=(workloads[seed % len(workloads)],), cluster_options=LARGE_TRACED_CLUSTER)

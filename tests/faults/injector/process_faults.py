@@ -1,5 +1,6 @@
 """Crashes, power loss, pauses and slowness. A fault lasts as long as its context."""
 
+import itertools
 import signal
 import threading
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ from .network import match_packets
 from .testbed import Testbed
 
 SignalSender = Callable[[Machine, int], None]
+KILL_INTERVAL_SECONDS = 3
 
 
 @contextmanager
@@ -40,6 +42,12 @@ def kill_nodes(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
     yield
     for machine in machines:
         machine.start_node()
+
+
+def kill_nodes_in_turn(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    """Each node restarts at once."""
+    node_cycle = itertools.cycle(node_ids)
+    return repeat_fault(lambda: kill_nodes(testbed, [next(node_cycle)]), 0, KILL_INTERVAL_SECONDS)
 
 
 @contextmanager

@@ -2,17 +2,24 @@
 
 import string
 
-from .cluster_schedules import generate_adjacent_schedule, generate_memory_schedule, generate_upgrade_schedule
+from .cluster_schedules import (generate_adjacent_schedule, generate_memory_schedule,
+                                generate_unequal_schedule, generate_upgrade_schedule)
 from .long_schedule import generate_long_schedule
-from .phase_schedules import (BATCH_SCHEDULE, JUMP_WORKLOAD, OUTPUT_SCHEDULE, generate_hash_schedule,
-                              generate_phase_schedule)
+from .phase_schedules import (BATCH_SCHEDULE, JUMP_SCHEDULE, OUTPUT_SCHEDULE, RENUMBERING_SCHEDULE,
+                              generate_batch_schedule, generate_frequent_schedule, generate_hash_schedule,
+                              generate_phase_schedule, generate_renumbering_schedule,
+                              generate_stealing_schedule)
 from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
 from .schedule import FaultStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
+from .spill_schedules import SCRATCH_SCHEDULE, generate_spill_schedule
 
 GENERATORS_BY_PREFIX = {"": generate_schedule, "burst": generate_burst, "relay": generate_relay_schedule,
                         "long": generate_long_schedule, "phase": generate_phase_schedule,
                         "hash": generate_hash_schedule, "adjacent": generate_adjacent_schedule,
-                        "memory": generate_memory_schedule, "upgrade": generate_upgrade_schedule}
+                        "memory": generate_memory_schedule, "upgrade": generate_upgrade_schedule,
+                        "batch": generate_batch_schedule, "renumber": generate_renumbering_schedule,
+                        "steal": generate_stealing_schedule, "frequent": generate_frequent_schedule,
+                        "spill": generate_spill_schedule, "unequal": generate_unequal_schedule}
 # Long enough for a non-voter to take over, and too short for it to replace the voter.
 COORDINATOR_OUTAGE = FaultStep("kill", "one", "coordinator", "immediate", 10)
 # Its rounds continue after the first commit, so a paused committer has an older round than its successor.
@@ -44,8 +51,9 @@ NAMED_SCHEDULES = {
                           second_step=FaultStep("pause_etcd", "one", "voter", "member_removal", 0, True)),)),
     "stalled_job": Schedule(13, 3, (FaultStep("low_memory", "all", "worker", "commit", 3),),
                             workloads=(DEEP_WORKLOAD,)),
-    "jumps_and_priorities": Schedule(14, 3, (FaultStep("kill", "one", "committer", "jump"),) * 2,
-                                     workloads=(JUMP_WORKLOAD,), max_priority=2),
+    "jumps_and_priorities": JUMP_SCHEDULE,
+    "interrupted_renumbering": RENUMBERING_SCHEDULE,
+    "damaged_scratch": SCRATCH_SCHEDULE,
     "interrupted_output": OUTPUT_SCHEDULE,
     "interrupted_batch": BATCH_SCHEDULE,
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),

@@ -28,7 +28,7 @@ class ScheduleRunner:
         self._clients = clients
         self._random = random.Random(schedule.seed)
         self._schedule = schedule
-        self._watcher = LogWatcher(testbed.output_directory, testbed.operator)
+        self._watcher = LogWatcher(testbed.output_directory)
         self._is_repair_pending = False
         self.rejoin_monitor = RejoinMonitor(testbed)
 

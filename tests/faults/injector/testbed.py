@@ -1,6 +1,7 @@
 """A cluster of simulated machines, set up and changed with the operator's commands."""
 
 import json
+import re
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -31,7 +32,7 @@ TRACE_DIRECTORY_NAME = "traces"
 @dataclass(frozen=True)
 class ClusterOptions:
     thread_count: int = 1  # Of each node.
-    memory_mib: int = NODE_MEMORY_MIB
+    memory_limits_mib: tuple[int, ...] = (NODE_MEMORY_MIB,)  # By node ID, repeated cyclically.
     allows_zones: bool = True  # If so, a cluster of over MAX_NODE_COUNT_WITHOUT_ZONES nodes has zones.
     writes_traces: bool = False
     runs_previous_release: bool = False  # Until an upgrade fault.
@@ -48,6 +49,10 @@ def poll_until(get_value: Callable[[], Any], condition: str,
     return value
 
 
+def set_memory_limit(config_file: Path, limit_mib: int) -> None:
+    config_file.write_text(re.sub(r"(?<=memory_limit_mib = )\d+", str(limit_mib), config_file.read_text()))
+
+
 class Testbed:
     def __init__(self, node_count: int, output_directory: Path,
                  options: ClusterOptions = ClusterOptions()) -> None:
@@ -62,8 +67,8 @@ class Testbed:
         # By node ID, including removed nodes.
         self.zones = [f"zone{node_id % ZONE_COUNT}" if has_zones else "" for node_id in range(node_count)]
         self.cluster_status: dict[str, Any] = {}  # The latest one that a node with a quorum gave.
-        self._writes_traces = options.writes_traces
-        self._node_options = ("--threads", options.thread_count, "--memory-mib", options.memory_mib)
+        self._options = options
+        self._node_options = ("--threads", options.thread_count, "--memory-mib", NODE_MEMORY_MIB)
         self._directory = STATE_DIRECTORY / "cluster"
         self.authority_directory = self._directory / "authority"
         self.config_file = self._directory / "client.toml"
@@ -125,8 +130,10 @@ class Testbed:
         return [get_address(node_id), *self.zones[node_id].split()]
 
     def _start_machine(self, node_id: int) -> None:
-        if self._writes_traces:
-            config_file = self.get_source_directory(node_id) / "node.toml"
+        config_file = self.get_source_directory(node_id) / "node.toml"
+        limits_mib = self._options.memory_limits_mib
+        set_memory_limit(config_file, limits_mib[node_id % len(limits_mib)])
+        if self._options.writes_traces:
             trace_directory = json.dumps(str(self.output_directory / TRACE_DIRECTORY_NAME))
             config_file.write_text(f"trace_directory = {trace_directory}\n{config_file.read_text()}")
         self.network.add_host(node_id)
