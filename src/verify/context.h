@@ -10,11 +10,9 @@ namespace dfamin::verify {
 struct Context {
   /// Returns into how many slices to cut a step that needs `bytes_per_state`, so that each fits a batch or is
   /// small against the arrays of the checks. Equal on all ranks.
-  std::size_t count_slices(std::size_t bytes_per_state) const {
+  std::size_t count_slices(std::size_t bytes_per_state, std::size_t max_slice_bytes = SIZE_MAX) const {
     constexpr std::size_t kMaxSliceCount = 16;
     const std::size_t state_count = std::size_t{shard.placement.get_max_owned_count()} << shard.chunk_bits;
-    // An exchange in memory has almost no fixed cost.
-    const std::size_t max_slice_bytes = shard.profile.shares_memory ? 8 << 20 : SIZE_MAX;
     return std::min(state_count * bytes_per_state / std::min(task.get_batch_bytes(), max_slice_bytes) + 1,
                     kMaxSliceCount);
   }

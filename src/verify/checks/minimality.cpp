@@ -148,8 +148,11 @@ void check_minimality(const Context& context, const Splits& splits, const Subblo
         "minimality is not proved: an output state differs from its parent before its birth_round, or in the "
         "parameters of a jump");
   }
-  if (keys.has_duplicate(key_count, context.count_slices(DistinctKeys::kBytesPerKey * key_count /
-                                                         context.shard.shape.state_count)))
+  // This step is the peak of the verification, and a further exchange in memory costs almost nothing.
+  const std::size_t slice_count =
+      context.count_slices(DistinctKeys::kBytesPerKey * key_count / context.shard.shape.state_count,
+                           context.shard.profile.shares_memory ? 8 << 20 : SIZE_MAX);
+  if (keys.has_duplicate(key_count, slice_count))
     fail_check("minimality is not proved: two subblocks of a split have equal signatures");
 }
 
