@@ -92,11 +92,19 @@ class RenumberingRun {
     commit_stage(RenumberingStage::kRestored);
   }
 
+  void check_copy() const { verify_copy(shard_, make_verification_task()); }
+
+  VerifiedResult check_result() const {
+    sink_.report_progress(checkpoint_.get_reported_progress());
+    const Quotient& quotient = checkpoint_.quotient;
+    return verify_renumbering(shard_, make_verification_task(), quotient.output, quotient.state_map);
+  }
+
+ private:
   RenumberingTask make_verification_task() const {
     return {renumbering_, checkpoint_.input, context_.get_packed_row_count(), context_.batch_state_count};
   }
 
- private:
   void commit_stage(RenumberingStage stage) {
     renumbering_.stage = stage;
     if (shard_.rank == 0) sink_.commit_checkpoint(checkpoint_);
@@ -122,14 +130,12 @@ VerifiedResult minimize_with_renumbering(const Shard& shard, Checkpoint& checkpo
   if (stage == kUndecided) run.prepare_input(options.renumbering_mode);
   if (stage == kSkipped || stage == kCopied) {
     VerifiedResult result = minimize(shard);
-    if (stage == kCopied) verify_copy(shard, run.make_verification_task());
+    if (stage == kCopied) run.check_copy();
     return result;
   }
   if (stage == kSorted) run.minimize_internal_input(minimize);
   if (stage == kVerified) run.restore_numbering();
-  sink.report_progress(checkpoint.get_reported_progress());
-  return verify_renumbering(shard, run.make_verification_task(), checkpoint.quotient.output,
-                            checkpoint.quotient.state_map);
+  return run.check_result();
 }
 
 }  // namespace dfamin

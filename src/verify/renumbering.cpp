@@ -256,8 +256,10 @@ VerifiedResult verify_renumbering(const Shard& shard, const RenumberingTask& tas
 
     verify::RenumberingCheck check(checked_shard, task);
     result.pieces.state_map = check.add_state_maps(state_map, output.shape, user_states, user_output_states);
-    check.add_inputs(&user_states);
+    // The input is usually cached. So half of a node's ranks compute while the others wait for the output.
+    if (shard.rank % 2 == 0) check.add_inputs(&user_states);
     result.pieces.rows = check.add_outputs(outputs, user_output_states);
+    if (shard.rank % 2 == 1) check.add_inputs(&user_states);
     const verify::RenumberingTotals totals = check.compare_totals();
     result.digest = digest_shape(output.shape) + totals.output_digest;
     result.state_map_digest = totals.state_map_digest;

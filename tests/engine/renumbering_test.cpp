@@ -105,6 +105,25 @@ TEST(RenumberingTest, SortsOnlyScatteredSimilarRowsWhateverTheRanksAndTheStorage
   }
 }
 
+TEST(RenumberingTest, ReadsACompactInputOnce) {
+  /// Counts the bytes that are read from its first segment.
+  struct CountingStore : MemoryStore {
+    CountingStore() : MemoryStore(/*is_remote=*/true) {}
+    std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
+      for (const SegmentRange& range : ranges) byte_count += range.segment.locator[0] == 0 ? range.size : 0;
+      return MemoryStore::read_ranges(ranges);
+    }
+    std::atomic<std::uint64_t> byte_count = 0;
+  } store;
+  const Automaton input =
+      make_generator({.family = "ids", .state_count = 9000, .symbol_count = 8})->generate_automaton();
+  RandomEngine random(input.shape.state_count);
+  const Dataset rows = store_in_permuted_pieces(store, input, random);
+  minimize_in_process(store, {input.shape, rows}, checksum_rows(0, input.rows), 1,
+                      {.renumbering_mode = RenumberingMode::kAlways});
+  EXPECT_EQ(store.byte_count, rows.at(0).segment.size);
+}
+
 /// A finished job whose stored datasets a test replaces.
 class RenumberingCheckTest : public testing::Test {
  protected:
