@@ -52,3 +52,12 @@ The first independent generator's `ids`, 500 million states, on another set of m
 | no spinning while waiting | 65.0 | 20 |
 
 A send window of 768 KiB instead of 8 MiB slowed an exchange of 2.5 MB from 33 to 42 ms.
+
+## The price of a search step
+The reachability search priced a step at 10 ms for 200 ranks, the time of an exchange on idle machines. In a job it took 25 ms, and 95 ms for 800
+ranks, because the slowest rank of a step takes eight times the mean. So the search took 230 steps before it built its forest. It now uses the measured prices.
+
+## Leaving out slow machines
+We replayed eight traces, summing the busy time of each operation's slowest node and spreading the work of the omitted nodes. Omitting the five
+nodes that were slowest before the rounds gained 21% in one job, 6 to 7% in two, and -3 to 3% in the other five. Choosing them by their upload times did worse. The
+recovery would cost about as much as the typical gain, so we did not build it.

@@ -127,13 +127,13 @@ class LevelSearch {
   }
 
   /// In steps. A shortcut takes a rank about 1 µs for an unvisited state. It takes a quarter of that for any
-  /// state, and far less if it reuses the parents of a forest. An exchange takes 2 ms, and 40 µs for each
-  /// rank.
+  /// state, and far less if it reuses the parents of a forest. A step takes 2 ms, and 110 µs for each
+  /// rank, because it waits for the slowest one (journal/machine-pauses.md).
   std::uint64_t estimate_shortcut_cost() const {
     if (shard_.profile.shares_memory) return kSharedSearchCost;
     const std::uint64_t fixed_us = shard_.shape.state_count / (forest_ ? 32 : 4);
     const std::uint64_t work_us = (fixed_us + monitor_.get_unvisited_count()) / shard_.rank_count;
-    const std::uint64_t step_us = 2000 + 40 * shard_.rank_count;
+    const std::uint64_t step_us = 2000 + 110 * shard_.rank_count;
     return kMinShortcutCost + work_us / step_us;
   }
 
