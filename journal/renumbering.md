@@ -72,6 +72,9 @@ One part of 5 million rows, of 2 billion `ids` states:
 
 On the virtual machines, the first touch of memory takes 4 to 6 ns a byte. By that estimate the larger window costs what its bytes save.
 
+Sorted rows still need the packer's search: with 2 probes in place of 16 they took 88 bytes in place of 58.5, and with 32 they took 58.0. A
+direct-mapped table of targets without branches, in place of an exact one, cut the encoding from 430-510 to 310 ns a row at the same size.
+
 The prototype built the output from the input's pieces, which needs the input again and 8 to 14 lookups a row. Dividing the internal output by
 window needs about 5 bytes of lookups a row, and gives an unsorted input a sorted output too. Ranks store their pieces themselves, so there is no
 second shuffle. Aligned windows made a header for them unnecessary.
@@ -81,6 +84,23 @@ An exact check would look up every patch of the user's input. Multiset hashes ne
 sum of mixed words had no proof. A product of linear factors has one, but its error grows with the row count, so it takes three points modulo 2^61 - 1.
 Reducing each row to three sums first keeps that at 27 wide multiplications a row. A model that did not write the proof has reviewed it. It asked that the
 check expand rows and look up states with the verifier's code, because a fault in a shared translation would cancel.
+
+## Real machines
+`ids` with 500 million states on 100 machines of 2 cores, as edge lists. These are seconds of one run each, of commit 7dd4e13:
+
+| | native | `sharded` |
+| --- | ---: | ---: |
+| upload | 11 | 21 |
+| load, with the sort | 2.0 | 19.4 |
+| reachability and index | 3.7 | 9.4 |
+| rounds | 33.0 | 48.7 |
+| output and verification, with the translation and its check | 21.0 | 39.8 |
+| **total** | 71 | 139 |
+| download, all machines at once | 7.0 | 12.3 |
+
+That misses the goal of 1.5 times the native job. The decision cost the native one 0.6 s. Only the native numbering qualified for the early jump, so the
+other ran 633 rounds in place of 73. The trace also showed that the check read the input from storage again, which cost 2 s, and that each batch
+waited for the slowest machine. Both were repaired afterwards.
 
 ## Not done
 - Rows with one or two distinct targets, such as those of bounded repeats, keep a scattered order, and send three times the native bytes. A second

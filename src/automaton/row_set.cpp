@@ -1,4 +1,4 @@
-// A permuted piece is its form byte, its states, a table of its distinct targets in order of first use, and
+// A permuted piece is its form byte, its states, a table of its targets in order of first use, and
 // its rows as encode_rows writes them, with indexes into that table as targets. A scattered target then takes
 // its four bytes once per piece. An uncompressed piece has an empty table, and the targets themselves.
 #include "automaton/row_set.h"
@@ -14,20 +14,22 @@
 namespace dfamin {
 namespace {
 
-/// Returns the distinct `targets` in order of first use, and replaces each by its index in the result.
+/// Returns a table of `targets` in order of first use, and replaces each by its index in it. A collision in
+/// the direct-mapped cache only repeats an entry. New targets are unpredictable, so the loop has no branch.
 Buffer<StateId> index_targets(std::span<StateId> targets) {
-  const unsigned slot_bits = std::bit_width(targets.size() * 2 + 1);
-  Buffer<std::uint32_t> slots(std::size_t{1} << slot_bits, kNoState);
-  Buffer<StateId> table;
+  const unsigned slot_bits = std::bit_width(targets.size() + 1) + 1;
+  Buffer<std::uint32_t> slots(std::size_t{1} << slot_bits, targets.size());
+  Buffer<StateId> table(targets.size() + 1);
+  table.back() = kNoState;
+  std::uint32_t count = 0;
   for (StateId& target : targets) {
-    std::uint32_t slot = hash_to_slot(target, slot_bits);
-    while (slots[slot] != kNoState && table[slots[slot]] != target) slot = (slot + 1) & (slots.size() - 1);
-    if (slots[slot] == kNoState) {
-      slots[slot] = table.size();
-      table.push_back(target);
-    }
-    target = slots[slot];
+    std::uint32_t& slot = slots[hash_to_slot(target, slot_bits)];
+    const auto is_new = static_cast<std::uint32_t>(table[slot] != target);
+    table[count] = target;
+    target = slot ^= (slot ^ count) & -is_new;
+    count += is_new;
   }
+  table.resize(count);
   return table;
 }
 
