@@ -10,7 +10,8 @@
 namespace dfamin {
 namespace {
 
-constexpr FormatVersion kSegmentFormat{"segment", 3, /*oldest_readable=*/2};
+/// Clients parse segments too. So a new encoding of pieces gets a new PieceForm, and not a new version.
+constexpr FormatVersion kSegmentFormat{"segment", 2};
 constexpr std::size_t kFullSegmentBytes = 4 << 20;
 constexpr std::size_t kReadBatchBytes = 16 << 20;
 
