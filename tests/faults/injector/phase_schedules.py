@@ -25,8 +25,8 @@ HASH_TRIGGERS = (("hash_rounds", 0.6), ("commit", 0), ("round_batch", 0.01), ("o
 # Round batches follow hash rounds in the first, and precede a jump in the second.
 BATCH_WORKLOADS = (HASH_WORKLOAD, "mixed --states 8400000 --symbols 4 --depth 3000")
 BATCH_TRIGGERS = (("round_batch", 0), ("round_batch", 0.01), ("round_batch", 1), ("jump", 2))
-RENUMBERED_WORKLOAD = "ids --states 1050000 --symbols 32 --reduction 1000 --numbering hashed"
-LARGE_RENUMBERED_WORKLOAD = "ids --states 2000000 --symbols 64 --reduction 2 --numbering hashed"
+RENUMBERED_WORKLOAD = "ids --states 4200000 --symbols 16 --reduction 1000 --numbering hashed"
+LARGE_RENUMBERED_WORKLOAD = "ids --states 4200000 --symbols 20 --reduction 2 --numbering hashed"
 RENUMBERING_TRIGGERS = (("row_shuffle", 0.05), ("renumbering", 0.1), ("index", 0), ("restoration", 0.3),
                         ("renumbering_check", 0.2))
 TRACED_CLUSTER = ClusterOptions(writes_traces=True)
@@ -45,10 +45,9 @@ OUTPUT_SCHEDULE = Schedule(
     workloads=PHASE_WORKLOADS[-1:], cluster_options=TRACED_CLUSTER, trigger_timeout_seconds=60)
 BATCH_SCHEDULE = Schedule(
     16, 3, tuple(FaultStep(fault, "one", role, "round_batch", delay_seconds=delay)
-                 for fault, role, delay in (("kill", "committer", 0), ("kill", "worker", 0),
+                 for fault, role, delay in (("kill", "committer", 0), ("kill", "committer", 0.2),
                                             ("power_loss", "committer", 1))),
-    workloads=("layered --states 8400000 --symbols 2 --depth 5000",),
-    cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
+    workloads=(HASH_WORKLOAD,), cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
 
 
 def generate_step(generator: random.Random, trigger: str, max_delay_seconds: float) -> FaultStep:
