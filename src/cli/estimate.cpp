@@ -19,30 +19,26 @@ void run_estimate(const EstimateOptions& options) {
   const Input input = open_input(options.inputs, options.text);
   const Shape shape = input.parts[0].shape;
   std::uint64_t row_count = 0;
-  std::uint64_t patch_count = 0;
-  std::uint64_t input_bytes = 0;
+  InputStatistics statistics{shape};
   for (const Part& part : input.parts) {
     read_input_segments(part, {options.thread_count}, [&](const InputSegment& segment) {
       row_count += segment.summary.range.row_count;
-      patch_count += segment.summary.patch_count;
-      input_bytes += segment.content.size();
+      statistics.is_permuted |= segment.summary.permuted_piece_count > 0;
+      statistics.patch_count += segment.summary.patch_count;
+      statistics.input_bytes += segment.content.size();
     });
   }
   if (row_count == 0) throw InvalidInputError("the parts have 0 rows, expected a sample of at least 1");
-  const auto extrapolate_count = [&](std::uint64_t count) {
-    return static_cast<std::uint64_t>(static_cast<double>(count) *
-                                      (shape.state_count / static_cast<double>(row_count)));
-  };
-  input_bytes = extrapolate_count(input_bytes);
-  const ClusterSizing sizing =
-      size_cluster(estimate_resources(shape, extrapolate_count(patch_count), input_bytes), input_bytes,
-                   options.node_count, options.memory_mib << 20);
+  const double factor = shape.state_count / static_cast<double>(row_count);
+  for (std::uint64_t* count : {&statistics.patch_count, &statistics.input_bytes})
+    *count = static_cast<std::uint64_t>(static_cast<double>(*count) * factor);
+  const ClusterSizing sizing = size_cluster(statistics, options.node_count, options.memory_mib << 20);
   const auto encode_count = [](std::optional<std::size_t> count) {
     return count ? nlohmann::ordered_json(*count) : nlohmann::ordered_json();
   };
   nlohmann::ordered_json report = describe_input(input);
   report.update({{"sampled_state_count", row_count},
-                 {"input_bytes", input_bytes},
+                 {"input_bytes", statistics.input_bytes},
                  {"memory_bytes_per_node", sizing.memory_bytes_per_node},
                  {"in_memory_bytes_per_node", sizing.in_memory_bytes_per_node},
                  {"disk_bytes_per_node", sizing.disk_bytes_per_node},

@@ -3,28 +3,47 @@
 #include <algorithm>
 
 namespace dfamin {
+namespace {
 
-ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_count,
-                                    std::uint64_t input_bytes) {
-  // Both are fitted to measured peaks; see journal/memory-limit.md.
-  // The partition, fingerprints, the block table, and the keys of a round that touches every state or a jump.
-  constexpr std::uint64_t kMemoryPerState = 270;
-  // An entry of the edge index, its share of the directory, and a subscription.
-  constexpr std::uint64_t kMemoryPerPatch = 11;
-  // The log, the state map, the lineage, search depths and a jump.
-  constexpr std::uint64_t kStoragePerState = 56;
-  // The unsorted runs of the index, and the index.
-  constexpr std::uint64_t kScratchPerPatch = 20;
-  const std::uint64_t state_bytes = kMemoryPerState * shape.state_count;
-  return {.memory_bytes = state_bytes + patch_count,
-          .storage_bytes = input_bytes + kStoragePerState * shape.state_count,
-          .in_memory_bytes = state_bytes + input_bytes + kMemoryPerPatch * patch_count,
-          .scratch_bytes = input_bytes + kScratchPerPatch * patch_count};
+/// The partition, the fingerprints, the block table and a jump or the keys of a wide round.
+constexpr std::uint64_t kRoundMemoryPerState = 90;
+/// A share of the directory of the index, and of the subscriptions.
+constexpr std::uint64_t kRoundMemoryPerPatch = 2;
+constexpr std::uint64_t kIndexMemoryPerPatch = 10;
+/// The unsorted runs, and the index.
+constexpr std::uint64_t kScratchPerPatch = 16;
+/// The log, the hash rounds, the state map and the certificate.
+constexpr std::uint64_t kStoragePerState = 32;
+/// The permutation, and the input and the output in the internal numbering.
+constexpr std::uint64_t kRenumberingStoragePerState = 64;
+
+/// The search for reachable states and depths cannot use scratch files. It holds a target for every patch.
+/// For rows with few patches, it may also hold their symbols and build a forest.
+std::uint64_t estimate_search_memory(std::uint64_t state_count, std::uint64_t patch_count) {
+  constexpr std::uint64_t kMemoryPerState = 10;
+  constexpr std::uint64_t kMemoryPerTwoPatches = 9;
+  constexpr std::uint64_t kForestMemoryPerPatch = 15;
+  constexpr std::uint64_t kMaxForestPatchesPerState = 18;
+  return kMemoryPerState * state_count +
+         std::max(kMemoryPerTwoPatches * patch_count / 2,
+                  kForestMemoryPerPatch * std::min(patch_count, kMaxForestPatchesPerState * state_count));
 }
 
-std::uint64_t estimate_search_memory(const Shape& shape) {
-  constexpr std::uint64_t kMemoryPerState = 64;
-  return shape.state_count * (kMemoryPerState + shape.symbol_count * sizeof(StateId));
+}  // namespace
+
+ResourceEstimate estimate_resources(const InputStatistics& input) {
+  const std::uint64_t state_count = input.shape.state_count;
+  // Sorting all rows leaves fewer patches than sorting those of each part.
+  const std::uint64_t patch_count = input.is_permuted ? input.patch_count / 2 : input.patch_count;
+  const std::uint64_t search_bytes = estimate_search_memory(state_count, patch_count);
+  const std::uint64_t round_bytes = kRoundMemoryPerState * state_count + kRoundMemoryPerPatch * patch_count;
+  return {.memory_bytes = std::max(search_bytes, round_bytes),
+          .storage_bytes =
+              input.input_bytes +
+              (kStoragePerState + (input.is_permuted ? kRenumberingStoragePerState : 0)) * state_count,
+          .in_memory_bytes =
+              input.input_bytes + std::max(search_bytes, round_bytes + kIndexMemoryPerPatch * patch_count),
+          .scratch_bytes = input.input_bytes + kScratchPerPatch * patch_count};
 }
 
 void limit_batch_memory(std::uint64_t batch_bytes, RefineOptions& options) {

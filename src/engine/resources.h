@@ -14,12 +14,16 @@ struct ResourceEstimate {
   std::uint64_t scratch_bytes = 0;    ///< The most that those files take.
 };
 
-/// `patch_count` is the total over the input's PackedRows, and `input_bytes` the size of its segments.
-ResourceEstimate estimate_resources(const Shape& shape, std::uint64_t patch_count, std::uint64_t input_bytes);
+/// What the segments of an input reveal. With the defaults, an estimate is a lower bound for `shape`.
+struct InputStatistics {
+  Shape shape;
+  std::uint64_t patch_count = 0;  ///< The total over its PackedRows.
+  std::uint64_t input_bytes = 0;  ///< The size of its segments.
+  bool is_permuted = false;       ///< An uploader has sorted rows, so the job renumbers the states.
+};
 
-/// Returns the most that a search for the reachable states can need. Only an input whose rows have many
-/// distinct targets needs that, and only if its numbering does not make the search unnecessary.
-std::uint64_t estimate_search_memory(const Shape& shape);
+/// Is fitted to measured peaks: see journal/memory-limit.md.
+ResourceEstimate estimate_resources(const InputStatistics& input);
 
 /// Lowers the batch sizes of `options`, so that a rank needs about `batch_bytes` for a batch at most.
 void limit_batch_memory(std::uint64_t batch_bytes, RefineOptions& options);

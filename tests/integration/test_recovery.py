@@ -180,7 +180,7 @@ def test_urgent_job_interrupts_another_which_resumes(start_cluster, deep_input, 
 def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, expected_result, small_input):
     cluster = start_cluster(3)
     status = start_deep_job(cluster, deep_input)
-    restart_with_setting(cluster, "memory_limit_mib", 87)  # Leaves about 10 MB a node for jobs.
+    restart_with_setting(cluster, "memory_limit_mib", 79)  # Leaves about 3 MB a node for jobs.
     assert "of memory" in wait_for_status(cluster, "deep", lambda job: job["state"] == "stalled")["reason"]
 
     assert re.search(r"needs [\d.]+ \w+ of memory and [\d.]+ \w+ of disk",

@@ -33,9 +33,17 @@ TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
     const Shape shape{5'000'000 * node_count, 64};
     const std::uint64_t transition_count = std::uint64_t{shape.state_count} * shape.symbol_count;
     const ResourceEstimate estimate =
-        estimate_resources(shape, /*patch_count=*/transition_count, transition_count * sizeof(StateId));
+        estimate_resources({shape, /*patch_count=*/transition_count, transition_count * sizeof(StateId)});
     EXPECT_NO_THROW(require_capacity(estimate, make_view(node_count), node_count * 10 * kGibibyte));
   }
+}
+
+TEST(AdmissionTest, CountsScratchFilesOnlyForAJobThatNeedsThem) {
+  const ResourceEstimate estimate{
+      .memory_bytes = kGibibyte, .in_memory_bytes = 10 * kGibibyte, .scratch_bytes = 9 * kGibibyte};
+  EXPECT_NO_THROW(require_capacity(estimate, make_view(2), 0));
+  EXPECT_NO_THROW(require_capacity(estimate, make_view(1), 9 * kGibibyte));
+  EXPECT_THROW(require_capacity(estimate, make_view(1), 8 * kGibibyte), JobRefusedError);
 }
 
 TEST(AdmissionTest, RefusesAShapeOnlyIfNoNodesCanStillMakeItFit) {

@@ -84,11 +84,30 @@ TEST(PlanningTest, RecordOfAThousandNodesStaysSmallAfterManyRecoveries) {
   EXPECT_LT(encode_record(record).size(), kMaxTransactionBytes / 10);
 }
 
-TEST(PlanningTest, WideRowsGetTheNodesThatTheirSearchMayNeed) {
-  ClusterView view = make_view(3);
-  for (auto& [node_id, node] : view.nodes) node.memory_limit_bytes = kGibibyte / 2;
-  EXPECT_EQ(plan_on_healthy_nodes({.shape = {40'000, 64}}, view).participants.size(), 1);
-  EXPECT_EQ(plan_on_healthy_nodes({.shape = {40'000, 4096}}, view).participants.size(), 2);
+TEST(PlanningTest, JobGetsTheNodesToStayInMemoryUnlessItsWorkersAreRequested) {
+  JobSpecification job{.shape = {1000, 64}, .memory_bytes = kGibibyte, .in_memory_bytes = 8 * kGibibyte};
+  EXPECT_EQ(plan_on_healthy_nodes(job, make_view(3)).participants.size(), 2);
+  job.requested_worker_count = 1;
+  EXPECT_EQ(plan_on_healthy_nodes(job, make_view(3)).participants.size(), 1);
+}
+
+TEST(PlanningTest, JobThatBarelyFitsStartsWithSmallerBatches) {
+  const auto get_batch_bytes = [](std::uint64_t memory_bytes) {
+    return plan_on_healthy_nodes({.shape = kLargeJob.shape, .memory_bytes = memory_bytes}, make_view(1))
+        .batch_bytes;
+  };
+  EXPECT_LT(2 * get_batch_bytes(6 * kGibibyte), get_batch_bytes(kGibibyte));
+}
+
+TEST(PlanningTest, SmallNodeComputesWithFewerRanksAfterAShortage) {
+  ClusterView view = make_view(1);
+  view.nodes[0].thread_count = 8;
+  view.nodes[0].memory_limit_bytes = 256 << 20;
+  JobRecord record{.specification = {.shape = {100'000, 4096}}};
+  record.plan = plan_on_healthy_nodes(record.specification, view);
+  EXPECT_EQ(record.plan.shard_count, 8);
+  record.memory = {.reduction_count = 1, .exhausted_bytes = get_plan_memory(record.plan, view)};
+  EXPECT_EQ(plan_epoch(record, view, {0}).value_or(EpochPlan{}).shard_count, 2);
 }
 
 TEST(ExclusionListTest, RestartsStopEndingTheExclusionOfAFlappingNode) {

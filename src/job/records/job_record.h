@@ -75,6 +75,7 @@ struct JobSpecification {
   std::uint64_t input_bytes = 0;
   std::uint64_t memory_bytes = 0;     ///< See ResourceEstimate.
   std::uint64_t in_memory_bytes = 0;  ///< Likewise.
+  std::uint64_t storage_bytes = 0;    ///< Likewise.
   std::uint32_t requested_worker_count = 0;
   JumpMode jump_mode = JumpMode::kAutomatic;
   std::int32_t priority = 0;
@@ -240,8 +241,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointRef, segment, round, phase)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial_checkpoint, input_checksum,
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
-                                                in_memory_bytes, requested_worker_count, jump_mode, priority,
-                                                queue_position)
+                                                in_memory_bytes, storage_bytes, requested_worker_count,
+                                                jump_mode, priority, queue_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specification, attempt,
                                                 rejection_count, plan, memory, retry_at, interruption,
                                                 recoveries, recovery_count, result, result_version,

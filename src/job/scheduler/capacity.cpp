@@ -142,7 +142,7 @@ void require_capacity_for_shape(const Shape& shape, ClusterView view, std::size_
   }
   const std::vector<NodeId> node_ids = list_member_ids(view);
   const std::uint64_t memory_bytes = get_admissible_memory(view, node_ids);
-  const ResourceEstimate estimate = estimate_resources(shape, /*patch_count=*/0, /*input_bytes=*/0);
+  const ResourceEstimate estimate = estimate_resources({shape});
   if (estimate.memory_bytes <= memory_bytes) return;
   throw JobRefusedError(fmt::format("job does not fit: for its {} states alone {}, with slack for failures",
                                     format_count(shape.state_count),

@@ -11,10 +11,15 @@ namespace {
 
 /// A rank's batches get its share of the usable memory, divided by this.
 constexpr std::uint64_t kBatchMemoryDivisor = 8;
+/// Likewise for a job that barely fits.
+constexpr std::uint64_t kTightBatchMemoryDivisor = 32;
 constexpr std::uint64_t kMinBatchBytes = 256 << 10;
 constexpr std::uint64_t kMaxBatchBytes = 512 << 20;
 /// After a shortage, a job gets this multiple of the memory if possible, and batches smaller by this factor.
 constexpr std::uint64_t kShortageFactor = 4;
+/// It also gets at most one rank for this much memory, because the buffers of a rank for one chunk of wide or
+/// incompressible rows take tens of MB.
+constexpr std::uint64_t kMinRankBytes = 64 << 20;
 
 /// Up to about four seconds of computing, one node wins because its rounds cross no network.
 constexpr std::uint64_t kSingleNodeTransitionsPerThread = 1 << 27;
@@ -38,8 +43,7 @@ int get_control_load(const ClusterView& view, NodeId node_id) {
 std::uint64_t get_ample_memory(const JobRecord& record) {
   const JobSpecification& job = record.specification;
   // With the headroom of an automatic count, the survivors of a fault can take over the lost shards.
-  const std::uint64_t automatic_bytes =
-      std::max(std::max(job.memory_bytes, job.in_memory_bytes) / 2 * 3, estimate_search_memory(job.shape));
+  const std::uint64_t automatic_bytes = std::max(job.memory_bytes, job.in_memory_bytes) / 2 * 3;
   return std::max({record.get_required_memory(), job.requested_worker_count == 0 ? automatic_bytes : 0,
                    kShortageFactor * record.memory.exhausted_bytes});
 }
@@ -64,9 +68,11 @@ EpochPlan assign_shards(const JobRecord& record, const ClusterView& view, std::v
   const MemoryLayout layout =
       choose_layout(view, workers, std::max(get_ample_memory(record), record.specification.in_memory_bytes));
   std::erase_if(workers, [&](NodeId node_id) { return layout.get_share(view.nodes.at(node_id)) == 0; });
-  const std::uint64_t rank_limit =
+  std::uint64_t rank_limit =
       std::min<std::uint64_t>(kMaxRankCount - workers.size(),
                               get_transition_count(record.specification.shape) / kMinTransitionsPerRank);
+  if (record.memory.reduction_count > 0)
+    rank_limit = std::min(rank_limit, layout.total_bytes / kMinRankBytes);
   std::uint64_t total_thread_count = 0;
   for (const NodeId node_id : workers) total_thread_count += count_computing_threads(view, node_id);
 
@@ -89,16 +95,19 @@ std::uint64_t apply_reductions(std::uint64_t bytes, std::uint32_t reduction_coun
   return bytes;
 }
 
-std::uint64_t choose_batch_bytes(const EpochPlan& plan, const ClusterView& view,
-                                 std::uint32_t reduction_count) {
+std::uint64_t choose_batch_bytes(const EpochPlan& plan, const JobRecord& record, const ClusterView& view) {
   std::uint64_t rank_bytes = UINT64_MAX;
   for (const Participant& participant : plan.participants) {
     const NodeInfo& node = view.nodes.at(participant.node);
     rank_bytes = std::min(rank_bytes, get_thread_memory(node) * node.thread_count / participant.rank_count);
   }
+  const std::uint64_t spare_bytes =
+      (get_plan_memory(plan, view) - record.specification.memory_bytes) / plan.shard_count;
+  const std::uint64_t batch_bytes =
+      std::clamp(spare_bytes / 2, rank_bytes / kTightBatchMemoryDivisor, rank_bytes / kBatchMemoryDivisor);
   // Each reduction must take effect, also where the share exceeds what the engine would use.
-  const std::uint64_t batch_bytes = std::min(rank_bytes / kBatchMemoryDivisor, kMaxBatchBytes);
-  return std::max(apply_reductions(batch_bytes, reduction_count), kMinBatchBytes);
+  return std::max(apply_reductions(std::min(batch_bytes, kMaxBatchBytes), record.memory.reduction_count),
+                  kMinBatchBytes);
 }
 
 }  // namespace
@@ -127,10 +136,11 @@ std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& 
   const std::uint64_t survivor_bytes = get_plan_memory(plan, view);
   const std::uint64_t new_bytes = get_plan_memory(new_plan, view);
   if (new_bytes < record.get_required_memory()) return std::nullopt;
+  const bool new_plan_saves_memory = survivor_bytes < new_bytes || new_plan.shard_count < plan.shard_count;
   const bool lack_memory = survivor_bytes < record.get_required_memory() ||
-                           (survivor_bytes <= record.memory.exhausted_bytes && survivor_bytes < new_bytes);
+                           (survivor_bytes <= record.memory.exhausted_bytes && new_plan_saves_memory);
   if (lack_memory || 2 * plan.participants.size() <= new_plan.participants.size()) plan = std::move(new_plan);
-  plan.batch_bytes = choose_batch_bytes(plan, view, record.memory.reduction_count);
+  plan.batch_bytes = choose_batch_bytes(plan, record, view);
   return plan;
 }
 
@@ -139,9 +149,7 @@ std::uint64_t get_memory_budget(const JobRecord& record, std::uint64_t memory_li
 }
 
 std::uint64_t estimate_new_fragment_bytes(const JobRecord& record) {
-  const JobSpecification& job = record.specification;
-  return get_coded_size(estimate_resources(job.shape, 0, job.input_bytes).storage_bytes) /
-         record.plan.participants.size();
+  return get_coded_size(record.specification.storage_bytes) / record.plan.participants.size();
 }
 
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {

@@ -38,8 +38,9 @@ std::uint64_t get_cluster_memory(std::size_t node_count, std::uint64_t memory_li
 
 }  // namespace
 
-ClusterSizing size_cluster(const ResourceEstimate& estimate, std::uint64_t input_bytes,
-                           std::size_t node_count, std::uint64_t memory_limit_bytes) {
+ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
+                           std::uint64_t memory_limit_bytes) {
+  const ResourceEstimate estimate = estimate_resources(input);
   const auto find_limit = [&](std::uint64_t bytes) {
     const auto suffices = [&](std::uint64_t limit_mib) {
       return get_cluster_memory(node_count, limit_mib << 20) >= bytes;
@@ -52,7 +53,7 @@ ClusterSizing size_cluster(const ResourceEstimate& estimate, std::uint64_t input
     });
   };
   const std::uint64_t disk_bytes =
-      get_coded_size(input_bytes) +
+      get_coded_size(input.input_bytes) +
       get_required_disk(estimate, get_cluster_memory(node_count, memory_limit_bytes));
   return {find_limit(estimate.memory_bytes), find_limit(estimate.in_memory_bytes),
           (disk_bytes + node_count - 1) / node_count, find_node_count(estimate.memory_bytes),

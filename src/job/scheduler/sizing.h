@@ -19,7 +19,7 @@ struct ClusterSizing {
   std::optional<std::size_t> in_memory_node_count;
 };
 
-ClusterSizing size_cluster(const ResourceEstimate& estimate, std::uint64_t input_bytes,
-                           std::size_t node_count, std::uint64_t memory_limit_bytes);
+ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
+                           std::uint64_t memory_limit_bytes);
 
 }  // namespace dfamin

@@ -53,10 +53,12 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, JobId 
   for (const PartRecord& part : parts) patch_count += part.patch_count;
 
   const ResourceEstimate estimate =
-      estimate_resources(specification.shape, patch_count, specification.input_bytes);
+      estimate_resources({specification.shape, patch_count, specification.input_bytes,
+                          std::ranges::any_of(input.automaton.rows, &DatasetSegment::permuted_piece_count)});
   require_capacity(estimate, *view, estimate_free_disk_bytes(poller, *view));
   specification.memory_bytes = estimate.memory_bytes;
   specification.in_memory_bytes = estimate.in_memory_bytes;
+  specification.storage_bytes = estimate.storage_bytes;
   specification.initial_checkpoint = write_input_manifest(*store, input);
   return specification;
 }
