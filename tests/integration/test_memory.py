@@ -71,8 +71,8 @@ def test_small_nodes_stay_within_their_limit_and_number_blocks_alike(start_small
 
 
 def test_smaller_node_gets_a_smaller_share(start_small_cluster, tmp_path):
-    cluster = start_small_cluster(3, 320)
-    restart_with_limit(cluster, [2], 128)
+    cluster = start_small_cluster(3, 144)
+    restart_with_limit(cluster, [2], 100)
     path = tmp_path / "input.dfa"
     expected = cluster.run_json("generate", "ids", "--states", 1_000_000, "-o", path)
     status = cluster.run_json("submit", "unequal", path, "--wait")
@@ -85,7 +85,7 @@ def test_job_that_cannot_fit_fails_with_the_figures_and_the_queue_moves_on(start
     cluster.run("submit", "wide", write_wide_tree(tmp_path / "wide.dfa", 8500, 4096))
     cluster.run("submit", "next", write_table(tmp_path / "next.dfa", [(0, 1), (1, 0)]), "--wait")
     message = cluster.run("wait", "wide", exit_code=1).stderr
-    assert re.search(r"failed.* more than the cluster's [\d.]+ MB .* in use.* limit_mib 78", message)
+    assert re.search(r"failed.* more than the cluster's [\d.]+ MB .* in use.* memory_limit_mib 78", message)
     cluster.run("download", "next", "-o", tmp_path / "result.dfa")  # Transfers are no longer paused.
 
 
