@@ -55,6 +55,7 @@ class CountingRank final : public Communicator, public ProgressSink {
   /// The caller is charged for the replies too.
   std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
     const auto count_bytes = [&](const std::vector<Bytes>& messages) {
+      const std::lock_guard lock(call_mutex_);
       for (const Bytes& message : messages) traffic_->byte_count += message.size();
       traffic_->byte_count -= messages[get_rank()].size();
     };
@@ -74,6 +75,7 @@ class CountingRank final : public Communicator, public ProgressSink {
   Communicator& inner_;
   TrafficLog& log_;
   Traffic* traffic_;
+  std::mutex call_mutex_;  ///< Guards `*traffic_` in concurrent calls of call_ranks.
 };
 
 std::string get_step_name(const Checkpoint& result, Phase phase, std::uint32_t round) {

@@ -71,7 +71,7 @@ class Communicator {
   /// operation.
   virtual void visit_shared_memory(ByteSpan memory, SharedMemoryVisitor visit) = 0;
 
-  // The functions below are not collective. RankService is their interface.
+  // The functions below are not collective, and are thread-safe. RankService is their interface.
 
   virtual HandlerTable& get_handlers() = 0;
 

@@ -1,33 +1,15 @@
 #include "shard/piece_tasks.h"
 
-#include "base/clock.h"
+#include <cmath>
+#include <thread>
+
+#include "base/posix_clock.h"
 #include "shard/distributed_array.h"
 #include "shard/range_reader.h"
 #include "shard/task_queue.h"
 
 namespace dfamin {
 namespace {
-
-/// The tasks of a batch can no longer be stolen. But each further batch sends a request to every node, and
-/// requests the hot targets again. So only a slow rank divides its tasks, into what it finishes while the
-/// others finish all of theirs. A wrong speed costs at most three more batches, or the wait for one batch.
-std::size_t choose_batch_task_count(const Shard& shard, std::size_t task_count) {
-  constexpr double kMinSpeed = 0.25;
-  constexpr double kMaxSlowSpeed = 0.8;
-  if (shares_arrays(shard)) return 1;
-  if (*shard.rank_speed > kMaxSlowSpeed) return std::numeric_limits<std::size_t>::max();
-  return static_cast<std::size_t>(std::max(*shard.rank_speed, kMinSpeed) * static_cast<double>(task_count)) +
-         1;
-}
-
-/// Collective. `own_time` is what this rank would have needed for all of its own tasks.
-void update_rank_speed(const Shard& shard, Clock::duration own_time) {
-  const auto milliseconds = static_cast<std::uint32_t>(own_time / std::chrono::milliseconds(1) + 1);
-  std::vector<Summary> times = exchange_summaries(shard.communicator, {milliseconds});
-  const auto median = times.begin() + (std::ssize(times) - 1) / 2;
-  std::ranges::nth_element(times, median);
-  *shard.rank_speed = static_cast<double>((*median)[0]) / milliseconds;
-}
 
 bool needs_read(const TaskPiece& piece) {
   return !piece.rows && !piece.spilled && piece.encoded.bytes.empty();
@@ -43,12 +25,17 @@ std::vector<SegmentRange> list_missing_ranges(std::span<const PieceTask> tasks) 
   return ranges;
 }
 
+void read_missing_pieces(PieceTask& task, RangeReader& reader) {
+  for (TaskPiece& piece : task.pieces) {
+    if (needs_read(piece)) piece.encoded = reader.read_next();
+  }
+}
+
 /// Returns the number of patches and rows.
-std::size_t decode_pieces(PieceTask& task, RangeReader& reader, const TaskProcessor& processor) {
+std::size_t decode_pieces(PieceTask& task, const TaskProcessor& processor) {
   std::size_t patch_count = 0;
   for (std::size_t index = 0; index < task.pieces.size(); ++index) {
     TaskPiece& piece = task.pieces[index];
-    if (needs_read(piece)) piece.encoded = reader.read_next();
     if (!piece.rows) {
       if (piece.spilled) piece.encoded = share_bytes(piece.spilled->read_bytes());
       const auto rows = std::make_shared<PackedRows>();
@@ -60,26 +47,156 @@ std::size_t decode_pieces(PieceTask& task, RangeReader& reader, const TaskProces
   return patch_count;
 }
 
-/// Returns the number of `tasks` that were not stolen.
-std::size_t process_tasks(std::vector<PieceTask> tasks, TaskQueue& queue, std::size_t batch_task_count,
-                          const TaskProcessor& processor, SegmentStore& store) {
-  // Thieves take a suffix of the tasks, so this rank needs a prefix of the ranges.
-  RangeReader reader(store, list_missing_ranges(tasks),
-                     processor.max_batch_patch_count * kBatchBytesPerPatch);
-  queue.add_tasks(std::move(tasks));
-  std::vector<PieceTask> batch;
-  std::size_t patch_count = 0;
-  std::size_t processed_count = 0;
-  while (std::optional<PieceTask> task = queue.take_task()) {
-    patch_count += decode_pieces(batch.emplace_back(std::move(*task)), reader, processor);
-    ++processed_count;
-    if (batch.size() < batch_task_count && patch_count < processor.max_batch_patch_count) continue;
-    processor.process_batch(std::exchange(batch, {}));
-    patch_count = 0;
+/// Collects ascending tasks, and processes them whenever they fill the memory of a batch.
+class BatchBuilder {
+ public:
+  explicit BatchBuilder(const TaskProcessor& processor) : processor_(processor) {}
+
+  /// Also ends the batch if it then has `max_task_count` tasks.
+  void add_task(PieceTask task, std::size_t max_task_count) {
+    patch_count_ += decode_pieces(tasks_.emplace_back(std::move(task)), processor_);
+    if (tasks_.size() >= max_task_count || patch_count_ >= processor_.max_batch_patch_count) end_batch();
   }
-  if (!batch.empty()) processor.process_batch(batch);
-  return processed_count;
+
+  void end_batch() {
+    if (!tasks_.empty()) processor_.process_batch(std::exchange(tasks_, {}));
+    patch_count_ = 0;
+  }
+
+ private:
+  const TaskProcessor& processor_;
+  std::vector<PieceTask> tasks_;
+  std::size_t patch_count_ = 0;
+};
+
+/// How a rank divides its own tasks. The tasks of a batch can no longer be stolen.
+struct TaskCounts {
+  std::size_t quota = 0;  ///< What it finishes while the median rank finishes all of its tasks.
+  std::size_t per_batch = 1;
+  std::size_t per_batch_after_quota = 1;  ///< Takes as long as a thief needs for one theft.
+  std::size_t per_theft = 1;
+};
+
+TaskCounts choose_task_counts(const Shard& shard, std::size_t task_count, std::size_t min_batch_count) {
+  if (shares_arrays(shard)) return {};  // Neither a batch nor a theft has a fixed cost.
+  const auto count_tasks = [=](double fraction) {
+    return static_cast<std::size_t>(std::ceil(fraction * static_cast<double>(task_count)));
+  };
+  const double speed = shard.rank_speeds->get_speed(shard.rank);
+  // One theft by each thief takes all that exceeds the quota, or half of the tasks after an unforeseen delay.
+  const double theft_fraction = (speed < 1 ? 1 - speed : 0.5) / kMaxVictimCount;
+  return {.quota = count_tasks(speed),
+          .per_batch = count_tasks(speed / static_cast<double>(min_batch_count)),
+          .per_batch_after_quota = count_tasks(speed * theft_fraction),
+          .per_theft = count_tasks(theft_fraction)};
 }
+
+/// Returns the ranks from which this one steals. Each rank is the victim of equally many.
+std::vector<Rank> list_victims(const Shard& shard) {
+  std::vector<Rank> victims(std::min(kMaxVictimCount, shard.rank_count - 1));
+  for (std::size_t index = 0; index < victims.size(); ++index)
+    victims[index] = (shard.rank + 1 + index * (shard.rank_count - 1) / victims.size()) % shard.rank_count;
+  return victims;
+}
+
+/// One rank's part in run_piece_tasks.
+class TaskRunner {
+ public:
+  TaskRunner(const Shard& shard, std::vector<PieceTask> tasks, const TaskProcessor& processor)
+      : shard_(shard),
+        processor_(processor),
+        own_count_(tasks.size()),
+        counts_(choose_task_counts(shard, own_count_, processor.min_batch_count)),
+        // Thieves take a suffix of the tasks, so this rank needs a prefix of the ranges.
+        own_reader_(make_reader(tasks)),
+        queue_(shard.communicator, processor, std::move(tasks), counts_.per_theft) {}
+
+  void run_tasks() {
+    const std::vector<Rank> victims = list_victims(shard_);
+    RankSpeeds& speeds = *shard_.rank_speeds;
+    const auto slow_victim = std::ranges::find_if(victims, [&](Rank rank) { return speeds.is_slow(rank); });
+    const RankSpeeds::Times own_times =
+        slow_victim == victims.end() || speeds.is_slow(shard_.rank) || shares_arrays(shard_)
+            ? process_own_tasks()
+            : process_own_tasks_during_theft(*slow_victim);
+    for (const Rank victim : victims) {
+      while (process_stolen_tasks(victim, fetch_tasks(victim))) continue;
+    }
+    speeds.update_speeds(shard_.communicator, own_times);
+  }
+
+ private:
+  using StolenTasks = std::optional<std::vector<PieceTask>>;
+
+  std::unique_ptr<RangeReader> make_reader(std::span<const PieceTask> tasks) const {
+    return std::make_unique<RangeReader>(shard_.store, list_missing_ranges(tasks),
+                                         processor_.max_batch_patch_count * kBatchBytesPerPatch);
+  }
+
+  /// Returns what this rank would have needed if none of its tasks had been stolen.
+  RankSpeeds::Times process_own_tasks() {
+    const Clock::time_point start_time = Clock::now();
+    const Clock::duration start_processor_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+    BatchBuilder batch(processor_);
+    std::size_t count = 0;
+    while (std::optional<PieceTask> task = queue_.take_task()) {
+      read_missing_pieces(*task, *own_reader_);
+      batch.add_task(std::move(*task),
+                     count < counts_.quota ? counts_.per_batch : counts_.per_batch_after_quota);
+      if (++count == counts_.quota) batch.end_batch();
+    }
+    batch.end_batch();
+    own_reader_.reset();
+    const auto extrapolate_time = [&](Clock::duration time) { return time * (own_count_ + 1) / (count + 1); };
+    return {extrapolate_time(Clock::now() - start_time),
+            extrapolate_time(read_clock(CLOCK_THREAD_CPUTIME_ID) - start_processor_time)};
+  }
+
+  /// A slow rank needs almost as long to send its tasks as another needs to process them. So the transfer
+  /// overlaps this rank's own tasks.
+  RankSpeeds::Times process_own_tasks_during_theft(Rank victim) {
+    std::packaged_task theft([&](const std::stop_token& stop_token) {
+      constexpr std::chrono::milliseconds kRetryDelay{2};
+      StolenTasks tasks;
+      while (!(tasks = fetch_tasks(victim)) && !stop_token.stop_requested())
+        std::this_thread::sleep_for(kRetryDelay);
+      return tasks;
+    });
+    std::future<StolenTasks> tasks = theft.get_future();
+    std::jthread thread(std::move(theft));
+    const RankSpeeds::Times own_times = process_own_tasks();
+    thread.request_stop();
+    process_stolen_tasks(victim, tasks.get());
+    return own_times;
+  }
+
+  /// Like TaskQueue::steal_tasks, but also reads the pieces.
+  StolenTasks fetch_tasks(Rank victim) {
+    StolenTasks tasks = queue_.steal_tasks(victim);
+    if (!tasks) return tasks;
+    const std::unique_ptr<RangeReader> reader = make_reader(*tasks);
+    for (PieceTask& task : *tasks) read_missing_pieces(task, *reader);
+    return tasks;
+  }
+
+  /// Returns whether there were any.
+  bool process_stolen_tasks(Rank victim, StolenTasks tasks) {
+    if (!tasks || tasks->empty()) return false;
+    if (!std::exchange(has_stolen_, true)) shard_.report_theft(victim, tasks->size());
+    BatchBuilder batch(processor_);
+    for (PieceTask& task : *tasks) batch.add_task(std::move(task), shares_arrays(shard_) ? 1 : tasks->size());
+    batch.end_batch();
+    return true;
+  }
+
+  const Shard& shard_;
+  const TaskProcessor& processor_;
+  std::size_t own_count_;
+  TaskCounts counts_;
+  std::unique_ptr<RangeReader> own_reader_;
+  TaskQueue queue_;
+  bool has_stolen_ = false;
+};
 
 }  // namespace
 
@@ -88,24 +205,7 @@ TaskPiece make_task_piece(const LoadedPiece& piece) {
 }
 
 void run_piece_tasks(const Shard& shard, std::vector<PieceTask> tasks, const TaskProcessor& processor) {
-  const Clock::time_point start_time = Clock::now();
-  const std::size_t own_count = tasks.size();
-  const std::size_t batch_task_count = choose_batch_task_count(shard, own_count);
-  TaskQueue queue(shard.communicator, processor);
-  const std::size_t processed_count =
-      process_tasks(std::move(tasks), queue, batch_task_count, processor, shard.store);
-  const Clock::duration own_time = (Clock::now() - start_time) * (own_count + 1) / (processed_count + 1);
-
-  const Rank victim_count = std::min(kMaxVictimCount, shard.rank_count - 1);
-  bool has_stolen = false;
-  for (Rank index = 0; index < victim_count; ++index) {
-    const Rank victim = (shard.rank + 1 + index * (shard.rank_count - 1) / victim_count) % shard.rank_count;
-    for (tasks = queue.steal_tasks(victim); !tasks.empty(); tasks = queue.steal_tasks(victim)) {
-      if (!std::exchange(has_stolen, true)) shard.report_theft(victim, tasks.size());
-      process_tasks(std::move(tasks), queue, batch_task_count, processor, shard.store);
-    }
-  }
-  update_rank_speed(shard, own_time);
+  TaskRunner(shard, std::move(tasks), processor).run_tasks();
 }
 
 }  // namespace dfamin

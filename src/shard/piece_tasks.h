@@ -17,11 +17,18 @@ struct TaskPiece {
 
 TaskPiece make_task_piece(const LoadedPiece& piece);
 
+/// An array of records.
+struct TaskColumn : SharedBytes {
+  std::uint32_t word_count = 1;  ///< Of a record, as in encode_records.
+};
+
 /// Has everything that the work on some pieces needs, apart from one-sided lookups.
 struct PieceTask {
   /// `values` must stay valid and unchanged during run_piece_tasks.
   void add_column(const std::ranges::contiguous_range auto& values) {
-    columns.push_back({nullptr, std::as_bytes(std::span(values))});
+    constexpr std::size_t kRecordSize = sizeof(*std::ranges::data(values));
+    static_assert(kRecordSize % sizeof(std::uint32_t) == 0);
+    columns.push_back({{nullptr, std::as_bytes(std::span(values))}, kRecordSize / sizeof(std::uint32_t)});
   }
 
   template <Serializable Value>
@@ -32,7 +39,7 @@ struct PieceTask {
 
   StateId first_state = 0;
   std::vector<TaskPiece> pieces;
-  std::vector<SharedBytes> columns;
+  std::vector<TaskColumn> columns;
   bool is_stolen = false;
 };
 
@@ -49,10 +56,12 @@ struct TaskProcessor {
   std::size_t max_batch_patch_count;
   /// Gets the copy of a task that is sent to a thief, on any thread.
   void (*prepare_theft)(PieceTask&) = [](PieceTask&) {};
+  /// Of a rank's own tasks. Each batch sends a request to every node, and requests the hot targets again.
+  std::size_t min_batch_count = 1;
 };
 
 /// Collective: one exchange, at the end. Passes each of the ascending `tasks` of each rank to the `processor`
-/// of exactly one rank.
+/// of exactly one rank. Uses and updates Shard::rank_speeds.
 void run_piece_tasks(const Shard& shard, std::vector<PieceTask> tasks, const TaskProcessor& processor);
 
 }  // namespace dfamin

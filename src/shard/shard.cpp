@@ -26,7 +26,7 @@ Shard::Shard(Communicator& communicator, SegmentStore& store, const Placement& p
 Shard::Shard(const Shard& base, Communicator& communicator, SegmentStore& store, const Placement& placement)
     : Shard(communicator, store, placement, base.profile) {
   memory = base.memory;
-  rank_speed = base.rank_speed;
+  rank_speeds = base.rank_speeds;
   report_step = base.report_step;
   report_theft = base.report_theft;
 }

@@ -10,6 +10,7 @@
 #include "shard/execution_profile.h"
 #include "shard/placement.h"
 #include "shard/rank_memory.h"
+#include "shard/rank_speeds.h"
 #include "shard/step.h"
 
 namespace dfamin {
@@ -46,8 +47,7 @@ struct Shard {
   std::vector<Chunk> chunks;  ///< Ascending. May be empty.
   StateId local_state_count = 0;
   RankMemory memory;
-  /// Relative to the median rank, in the last run_piece_tasks. Until then, any rank may be slow.
-  std::shared_ptr<double> rank_speed = std::make_shared<double>(0.5);
+  std::shared_ptr<RankSpeeds> rank_speeds = std::make_shared<RankSpeeds>();  ///< For run_piece_tasks.
   std::function<void(const Step&)> report_step = [](const Step&) {};  ///< Does not block or communicate.
   /// Called for the first tasks that this rank steals in each run_piece_tasks.
   std::function<void(Rank victim, std::size_t task_count)> report_theft = [](Rank, std::size_t) {};

@@ -1,12 +1,19 @@
 #include "shard/task_queue.h"
 
+#include "base/record_codec.h"
+
 namespace dfamin {
 namespace {
 
-/// A thief takes this fraction of the remaining tasks. Several find a slow rank at about the same time, and a
-/// stolen task costs more than an own one.
-constexpr std::size_t kTheftDivisor = 4;
-constexpr std::size_t kMaxTheftBytes = 8 << 20;
+constexpr std::size_t kMaxTheftBytes = 16 << 20;
+
+/// Returns what a thief holds of `task` before it decodes the pieces.
+std::size_t count_task_bytes(const PieceTask& task) {
+  std::size_t bytes = 0;
+  for (const TaskPiece& piece : task.pieces) bytes += piece.location.range.size;
+  for (const TaskColumn& column : task.columns) bytes += column.bytes.size();
+  return bytes;
+}
 
 Bytes encode_task(PieceTask task, const TaskProcessor& processor) {
   processor.prepare_theft(task);
@@ -17,7 +24,8 @@ Bytes encode_task(PieceTask task, const TaskProcessor& processor) {
     writer.write_value(piece.location);
     writer.write_array(piece.spilled ? piece.spilled->read_bytes() : piece.encoded.bytes);
   }
-  for (const SharedBytes& column : task.columns) writer.write_array(column.bytes);
+  for (const TaskColumn& column : task.columns)
+    writer.write_array(encode_records(column.bytes, column.word_count));
   return writer.take_bytes();
 }
 
@@ -26,23 +34,22 @@ PieceTask decode_task(ByteReader& reader) {
   const auto [piece_count, column_count] = reader.read_value<std::array<std::size_t, 2>>();
   while (task.pieces.size() < piece_count)
     task.pieces.push_back({reader.read_value<PieceLocation>(), share_bytes(reader.read_array<Bytes>())});
-  while (task.columns.size() < column_count) task.columns.push_back(share_bytes(reader.read_array<Bytes>()));
+  while (task.columns.size() < column_count)
+    task.columns.push_back({share_bytes(decode_records(reader.read_array<Bytes>()))});
   return task;
 }
 
 }  // namespace
 
-TaskQueue::TaskQueue(Communicator& communicator, const TaskProcessor& processor)
+TaskQueue::TaskQueue(Communicator& communicator, const TaskProcessor& processor, std::vector<PieceTask> tasks,
+                     std::size_t theft_task_count)
     : processor_(processor),
+      theft_task_count_(theft_task_count),
       last_request_{communicator.get_rank(), 0},
+      tasks_(std::move_iterator(tasks.begin()), std::move_iterator(tasks.end())),
       service_(communicator, [this](ByteSpan request) {
         return answer_thief(ByteReader(request).read_value<TheftRequest>());
       }) {}
-
-void TaskQueue::add_tasks(std::vector<PieceTask> tasks) {
-  const std::lock_guard lock(mutex_);
-  std::ranges::move(tasks, std::back_inserter(tasks_));
-}
 
 std::size_t TaskQueue::get_task_count() const {
   const std::lock_guard lock(mutex_);
@@ -63,16 +70,19 @@ Bytes TaskQueue::answer_thief(TheftRequest request) {
   // The reply to an older request has no reader.
   if (request.sequence <= theft.sequence) return theft.reply;
 
-  // The last task stays, so that none moves for ever. An exception leaves the queue unchanged.
-  const std::size_t max_count = (tasks_.size() + kTheftDivisor - 2) / kTheftDivisor;
+  // An exception leaves the queue unchanged.
+  const std::size_t max_count = std::min(tasks_.size(), theft_task_count_);
   // This rank holds the last reply to each of its thieves, and copies of it in flight.
   const std::size_t max_bytes =
       std::min(kMaxTheftBytes, processor_.max_batch_patch_count * kBatchBytesPerPatch / kMaxVictimCount / 4);
   Bytes reply;
   std::size_t count = 0;
   try {
-    for (; count < max_count && reply.size() <= max_bytes; ++count)
-      reply.append(encode_task(tasks_[tasks_.size() - 1 - count], processor_));
+    for (std::size_t bytes = 0; count < max_count && bytes <= max_bytes; ++count) {
+      const PieceTask& task = tasks_[tasks_.size() - 1 - count];
+      reply.append(encode_task(task, processor_));
+      bytes += count_task_bytes(task);
+    }
   } catch (const ScratchError&) {
     // The task stays, so that its own rank gets the error and discards the file.
   }
@@ -81,12 +91,13 @@ Bytes TaskQueue::answer_thief(TheftRequest request) {
   return theft.reply;
 }
 
-std::vector<PieceTask> TaskQueue::steal_tasks(Rank victim) {
+std::optional<std::vector<PieceTask>> TaskQueue::steal_tasks(Rank victim) {
   ++last_request_.sequence;
-  const Bytes reply =
-      service_.try_call_rank(victim, Bytes(std::as_bytes(std::span(&last_request_, 1)))).value_or(Bytes());
+  const std::optional<Bytes> reply =
+      service_.try_call_rank(victim, Bytes(std::as_bytes(std::span(&last_request_, 1))));
+  if (!reply) return std::nullopt;
   std::vector<PieceTask> tasks;
-  for (ByteReader reader(reply); !reader.get_remaining().empty();) tasks.push_back(decode_task(reader));
+  for (ByteReader reader(*reply); !reader.get_remaining().empty();) tasks.push_back(decode_task(reader));
   std::ranges::reverse(tasks);
   return tasks;
 }

@@ -14,14 +14,16 @@ inline constexpr Rank kMaxVictimCount = 8;
 /// All ranks construct their queues in the same order, and pass an exchange before they destroy them.
 class TaskQueue {
  public:
-  TaskQueue(Communicator& communicator, const TaskProcessor& processor);
+  /// A theft takes up to `theft_task_count` tasks.
+  TaskQueue(Communicator& communicator, const TaskProcessor& processor, std::vector<PieceTask> tasks,
+            std::size_t theft_task_count);
 
-  void add_tasks(std::vector<PieceTask> tasks);
   std::size_t get_task_count() const;
   std::optional<PieceTask> take_task();
 
-  /// Returns some ascending tasks of `victim`, or none.
-  std::vector<PieceTask> steal_tasks(Rank victim);
+  /// Returns some ascending tasks of `victim`, possibly none, or nothing if its queue does not exist. One
+  /// thread at a time may call it.
+  std::optional<std::vector<PieceTask>> steal_tasks(Rank victim);
 
  private:
   struct TheftRequest {
@@ -38,6 +40,7 @@ class TaskQueue {
   Bytes answer_thief(TheftRequest request);
 
   const TaskProcessor& processor_;
+  std::size_t theft_task_count_;
   TheftRequest last_request_;
   mutable std::mutex mutex_;  ///< Guards `tasks_` and `thefts_`.
   std::deque<PieceTask> tasks_;

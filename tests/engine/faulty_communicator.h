@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <random>
 #include <thread>
 
+#include "base/hash.h"
 #include "collective/communicator.h"
 
 namespace dfamin {
@@ -50,7 +52,8 @@ class FaultyCommunicator final : public Communicator {
   HandlerTable& get_handlers() override { return inner_.get_handlers(); }
   std::optional<std::vector<Bytes>> call_ranks(ServiceId service, std::vector<Bytes> requests) override {
     // The number of calls depends on the timing, so they only bring the crash of the next operation forward.
-    if (operation_count_ + 1 == options_.operation_limit && random_() % 4 == 0) throw SimulatedCrash();
+    if (operation_count_ + 1 == options_.operation_limit && mix_bits(options_.seed + ++call_count_) % 4 == 0)
+      throw SimulatedCrash();
     return inner_.call_ranks(service, std::move(requests));
   }
 
@@ -63,7 +66,8 @@ class FaultyCommunicator final : public Communicator {
 
   Communicator& inner_;
   Options options_;
-  std::uint64_t operation_count_ = 0;
+  std::atomic<std::uint64_t> operation_count_ = 0;
+  std::atomic<std::uint64_t> call_count_ = 0;
   std::uint64_t received_bytes_ = 0;
   std::minstd_rand random_;
 };

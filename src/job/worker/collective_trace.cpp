@@ -4,16 +4,12 @@
 
 #include <ctime>
 
+#include "base/posix_clock.h"
+
 namespace dfamin {
 namespace {
 
 using std::chrono::microseconds;
-
-microseconds read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + microseconds(time.tv_nsec / 1000);
-}
 
 CollectiveTrace::Timestamp read_timestamp() {
   return {read_clock(CLOCK_REALTIME), read_clock(CLOCK_THREAD_CPUTIME_ID)};

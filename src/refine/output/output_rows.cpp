@@ -1,6 +1,7 @@
 #include "refine/output/output_rows.h"
 
 #include "automaton/row_codec.h"
+#include "base/posix_clock.h"
 #include "shard/distributed_array.h"
 #include "shard/lookup_service.h"
 #include "shard/piece_tasks.h"
@@ -26,10 +27,9 @@ class SharedStateMap {
         }) {
     for (const Chunk& chunk : shard.chunks)
       std::copy_n(&local_map[chunk.first_index], chunk.state_count, array_.select_range(chunk).begin());
-    exchange_summaries(shard.communicator, {});
   }
 
-  /// Not collective.
+  /// Not collective. Requires an exchange after the construction.
   void map_states(Buffer<StateId>& states) const {
     if (array_.is_shared()) return array_.read_values(states, states);
     const LookupPlan plan = array_.plan_lookup(states);
@@ -146,7 +146,9 @@ void write_range(const RefineContext& context, std::vector<PieceTask> tasks, Bat
                        count_verification_sweeps(context.checkpoint.quotient)});
     write_batch(batch);
   };
-  run_piece_tasks(shard, std::move(tasks), {decode_piece, process_batch, context.options.batch_record_count});
+  TaskProcessor processor{decode_piece, process_batch, context.options.batch_record_count};
+  processor.min_batch_count = 2;  // The rows of one batch are stored while the next is computed.
+  run_piece_tasks(shard, std::move(tasks), processor);
 }
 
 }  // namespace
@@ -155,6 +157,8 @@ void write_output_rows(const RefineContext& context, StateMap state_map) {
   const Shard& shard = context.shard;
   Checkpoint& checkpoint = context.checkpoint;
   const SharedStateMap shared_map(shard, state_map.output_states);
+  // The earlier phases have given all ranks similar work.
+  shard.rank_speeds->update_speeds(shard.communicator, {.processor = read_clock(CLOCK_THREAD_CPUTIME_ID)});
   const std::vector<ChunkBatch> ranges = plan_batches(
       shard, checkpoint.output_chunk_count,
       shard.profile.is_resumable

@@ -23,17 +23,17 @@ void decode_checked_rows(const PieceLocation& piece, ByteSpan encoded, const Sha
   }
 }
 
-std::uint64_t hash_columns(StateId first_state, std::span<const SharedBytes> columns) {
+std::uint64_t hash_columns(StateId first_state, std::span<const TaskColumn> columns) {
   std::uint64_t hash = first_state;
-  for (const SharedBytes& column : columns)
+  for (const TaskColumn& column : columns)
     hash = mix_bits(hash) + XXH3_64bits(column.bytes.data(), column.bytes.size());
   return hash;
 }
 
 /// The producer's tasks pass through the same queue, so a stolen task must prove that it is unchanged.
 void append_column_hash(PieceTask& task) {
-  task.columns.push_back(share_bytes(
-      Buffer<std::uint64_t>{hash_columns(task.first_state, task.columns)}.reinterpret_as<std::byte>()));
+  task.columns.push_back({share_bytes(
+      Buffer<std::uint64_t>{hash_columns(task.first_state, task.columns)}.reinterpret_as<std::byte>())});
 }
 
 void check_column_hash(const PieceTask& task) {
