@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <future>
 
 #include "base/segment_store.h"
@@ -7,16 +8,19 @@
 namespace dfamin {
 
 /// Reads ranges in order, several MiB ahead on another thread if they cross a network. The destructor waits
-/// for a read in progress.
+/// for the started reads.
 class RangeReader {
  public:
-  /// Holds at most about half of `batch_bytes`.
-  RangeReader(SegmentStore& store, std::vector<SegmentRange> ranges, std::size_t batch_bytes);
+  /// Holds at most about half of `batch_bytes`, and reads up to `extra_bytes` further ahead.
+  RangeReader(SegmentStore& store, std::vector<SegmentRange> ranges, std::size_t batch_bytes,
+              std::size_t extra_bytes = 0);
 
   /// Requires that a range remains.
   SharedBytes read_next();
 
  private:
+  using Read = std::shared_future<std::vector<SharedBytes>>;
+
   void start_read();
 
   SegmentStore& store_;
@@ -24,7 +28,7 @@ class RangeReader {
   const std::size_t read_bytes_;
   std::size_t started_count_ = 0;
   std::vector<SharedBytes> ready_;  ///< The next is the last.
-  std::future<std::vector<SharedBytes>> next_read_;
+  std::deque<Read> reads_;
 };
 
 }  // namespace dfamin

@@ -32,16 +32,6 @@ Buffer<std::uint16_t> list_representative_offsets(const Shard& shard, const Outp
   return offsets;
 }
 
-std::size_t choose_retention_bytes(const Shard& shard) {
-  // This holds the rows of a typical compiled automaton, decompressed.
-  constexpr std::size_t kRetainedBytesPerState = 64;
-  // The arrays of the checks, and their batches.
-  constexpr std::size_t kCheckBytesPerState = 90;
-  if (!shard.store.is_remote()) return 0;
-  return std::min(kRetainedBytesPerState * shard.local_state_count,
-                  shard.memory.get_spare_bytes(kCheckBytesPerState * shard.local_state_count) / 2);
-}
-
 std::size_t get_memory_size(const PackedRows& rows) {
   const auto sum_sizes = [](const auto&... arrays) { return (std::span(arrays).size_bytes() + ...); };
   return sum_sizes(rows.labels, rows.references, rows.patch_offsets, rows.patch_targets, rows.patch_symbols,
@@ -55,8 +45,8 @@ QuotientReader::QuotientReader(const Shard& shard, const OutputLayout& layout, c
     : shard_(shard),
       layout_(layout),
       batch_bytes_(task.get_batch_bytes()),
-      representative_offsets_(list_representative_offsets(shard, layout, state_map)),
-      retention_bytes_(choose_retention_bytes(shard)) {
+      memory_(plan_memory(shard, batch_bytes_)),
+      representative_offsets_(list_representative_offsets(shard, layout, state_map)) {
   const Quotient& quotient = task.quotient;
   std::vector<const Dataset*> datasets{&quotient.output.rows, &quotient.lineage};
   const auto is_by_input_state = [count = datasets.size()](std::size_t index) { return index >= count; };
@@ -83,9 +73,10 @@ QuotientReader::QuotientReader(const Shard& shard, const OutputLayout& layout, c
 
 void QuotientReader::retain_rows(const TaskPiece& piece) {
   const auto own = output_pieces_.find(piece.location.first_state);
-  if (own == output_pieces_.end() || own->second.rows || get_memory_size(*piece.rows) > retention_bytes_)
+  if (own == output_pieces_.end() || own->second.rows ||
+      get_memory_size(*piece.rows) > memory_.retention_bytes)
     return;
-  retention_bytes_ -= get_memory_size(*piece.rows);
+  memory_.retention_bytes -= get_memory_size(*piece.rows);
   own->second.rows = piece.rows;
 }
 
@@ -94,7 +85,7 @@ void QuotientReader::start_reads() {
   std::vector<SegmentRange> ranges;
   for (const Column& column : columns_)
     std::ranges::transform(column.pieces, std::back_inserter(ranges), &PieceLocation::range);
-  reader_.emplace(shard_.store, std::move(ranges), batch_bytes_);
+  reader_.emplace(shard_.store, std::move(ranges), batch_bytes_, memory_.read_ahead_bytes);
 }
 
 const QuotientReader::Column& QuotientReader::take_column(const Dataset& dataset) {

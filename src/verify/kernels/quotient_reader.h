@@ -4,6 +4,7 @@
 
 #include "shard/piece_tasks.h"
 #include "shard/range_reader.h"
+#include "verify/kernels/memory_plan.h"
 #include "verify/kernels/output_layout.h"
 #include "verify/verify.h"
 
@@ -63,9 +64,9 @@ class QuotientReader {
   const Shard& shard_;
   const OutputLayout& layout_;
   std::size_t batch_bytes_;
+  MemoryPlan memory_;                             ///< Less what retain_rows has used.
   Buffer<std::uint16_t> representative_offsets_;  ///< In its chunk, for each local output state.
   std::map<StateId, TaskPiece> output_pieces_;    ///< By first state.
-  std::size_t retention_bytes_;                   ///< What retain_rows may still use.
   std::vector<Column> columns_;
   std::size_t next_column_ = 0;
   std::optional<RangeReader> reader_;  ///< Of the pieces of all `columns_`.

@@ -51,9 +51,10 @@ class SweepRunner {
   void run_ranges() {
     StateId position = context_.progress.get_resume_state(sweep_.number);
     take_tasks(position);
+    const MemoryPlan memory = plan_memory(context_.shard, context_.task.get_batch_bytes());
     const TaskProcessor processor{std::bind_front(&SweepRunner::decode_piece, this),
                                   std::bind_front(&SweepRunner::process_batch, this),
-                                  context_.task.get_batch_bytes() / kBatchBytesPerPatch, append_column_hash};
+                                  memory.sweep_batch_bytes / kBatchBytesPerPatch, append_column_hash};
     while (position != kNoState) {
       report_position(position);
       position = std::ranges::min(exchange_summaries(context_.shard.communicator, {propose_range_end()}))[0];
