@@ -113,8 +113,13 @@ class Refinement {
     return collector_.drain_keys(fingerprints_);
   }
 
+  /// The keys fragment the freed fingerprints, whose next allocation then takes fresh pages. So freeing them
+  /// lowers the peak only where the allocator purges: near the memory limit.
   void release_memory() {
-    fingerprints_.release_memory();
+    std::uint64_t ample_bytes =
+        context_.input.get_memory_bytes() + 2 * kRoundBytesPerState * context_.shard.local_state_count;
+    for (const EdgeIndex& edges : indexes_) ample_bytes += edges.get_memory_bytes();
+    if (context_.shard.memory.budget_bytes < ample_bytes) fingerprints_.release_memory();
     partition_.release_memory();
   }
 
