@@ -3,6 +3,7 @@
 #ifdef DFAMIN_USES_JEMALLOC
 #include <jemalloc/jemalloc.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -113,6 +114,10 @@ extern "C" void* reallocarray(void* memory, std::size_t count, std::size_t eleme
 
 void dfamin::enforce_memory_limit(std::uint64_t limit_bytes) {
   get_process_budget().set_limit(limit_bytes, {measure_usage, purge_free_memory});
+  // Touching one byte can make a whole huge page resident, which no allocation has announced. A small limit
+  // has no margin for that.
+  constexpr std::uint64_t kMinHugePageLimitBytes = 512 << 20;
+  if (limit_bytes < kMinHugePageLimitBytes) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   ssize_t no_decay = -1;
   mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &no_decay, sizeof no_decay);
   std::size_t size = sizeof(void*);
