@@ -10,6 +10,8 @@ namespace dfamin {
 /// What the rounds need beside the input rows and the edge index: the partition, the fingerprints, the
 /// subscriptions, the keys of a wide round and a batch of messages.
 inline constexpr std::uint64_t kRoundBytesPerState = 96;
+/// The same during a jump, which adds depths, values, shortcuts and a queue.
+inline constexpr std::uint64_t kJumpBytesPerState = 120;
 
 /// What one rank may use. It may differ between ranks, so it only decides whether data is in memory or in a
 /// scratch file: never a block number, nor the sequence of collective operations.

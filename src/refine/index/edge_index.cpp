@@ -165,11 +165,12 @@ IndexPartition::Search EdgeIndex::search_on_disk(StateId target) const {
   return search;
 }
 
-void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeIndex> indexes) {
+void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeIndex> indexes,
+                        std::uint64_t reserved_bytes_per_state) {
   // A patch causes up to two runs.
   input.release_memory(shard,
                        2 * sizeof(PagedBuckets::Value) * shard.chunks.size() * input.get_patches_per_chunk());
-  const std::uint64_t round_bytes = kRoundBytesPerState * shard.local_state_count;
+  const std::uint64_t round_bytes = reserved_bytes_per_state * shard.local_state_count;
   std::uint64_t used_bytes = input.get_memory_bytes() + round_bytes;
   for (EdgeIndex& edges : indexes) {
     // The unsorted runs borrow the memory of the rounds, and the index grows as they are released.

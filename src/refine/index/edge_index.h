@@ -118,7 +118,9 @@ class EdgeIndex {
 /// and adds one for the chunks that are then missing.
 void update_edge_indexes(const Shard& shard, InputRows& input, std::vector<EdgeIndex>& indexes);
 
-/// Builds the entries that `indexes` lack, and spills those that would leave the rounds too little memory.
-void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeIndex> indexes);
+/// Builds the entries that `indexes` lack, and spills those that would leave under `reserved_bytes_per_state`
+/// of the budget.
+void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeIndex> indexes,
+                        std::uint64_t reserved_bytes_per_state = kRoundBytesPerState);
 
 }  // namespace dfamin

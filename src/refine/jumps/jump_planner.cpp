@@ -62,14 +62,19 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
                         round.indexes,
                         round.subscriptions,
                         number == first_round_};
+  const auto begin_jump = [&] {
+    log.flush_rounds();  // A crash must repeat the jump alone.
+    round.partition.release_memory();
+    build_edge_entries(context_.shard, context_.input, round.indexes, kJumpBytesPerState);
+  };
   std::optional<Jump> jump;
   if (is_forced()) {
-    jump = try_forced_jump(scope, log);
+    jump = try_forced_jump(scope, begin_jump);
   } else if (is_early_jump_due(scope)) {
-    jump = try_early_jump(scope, log);
+    jump = try_early_jump(scope, begin_jump);
   }
   const bool is_due = !jump && !is_forced() && is_jump_due(scope);
-  if (is_due) jump = try_both_rules(scope, log);
+  if (is_due) jump = try_both_rules(scope, begin_jump);
   if (jump) apply_jump(*jump, round);
 
   // Only now, because the checkpoints within a jump must repeat this check.
@@ -78,30 +83,32 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
   checkpoint.next_jump_check_round = std::min<std::uint64_t>(number + interval, UINT32_MAX);
 }
 
-std::optional<JumpPlanner::Jump> JumpPlanner::try_forced_jump(const JumpScope& scope, RoundLog& log) {
+std::optional<JumpPlanner::Jump> JumpPlanner::try_forced_jump(const JumpScope& scope, BeginJump begin_jump) {
   const std::uint64_t choice =
       mix_bits(pack_pair(context_.checkpoint.progress.round, scope.first_newest_block));
-  if (choice % 2 != 0) return try_path_hash_jump(scope, log);
+  if (choice % 2 != 0) return try_path_hash_jump(scope, begin_jump);
   if (choice % 4 == 0) {
-    if (std::optional<Jump> jump = try_early_jump(scope, log)) return jump;
+    if (std::optional<Jump> jump = try_early_jump(scope, begin_jump)) return jump;
   }
-  return try_distance_jump(scope, log);
+  return try_distance_jump(scope, begin_jump);
 }
 
-std::optional<JumpPlanner::Jump> JumpPlanner::try_both_rules(const JumpScope& scope, RoundLog& log) {
+std::optional<JumpPlanner::Jump> JumpPlanner::try_both_rules(const JumpScope& scope, BeginJump begin_jump) {
   const bool starts_with_hash = prefers_path_hash(scope);
-  if (auto jump = starts_with_hash ? try_path_hash_jump(scope, log) : try_distance_jump(scope, log))
+  if (auto jump =
+          starts_with_hash ? try_path_hash_jump(scope, begin_jump) : try_distance_jump(scope, begin_jump))
     return jump;
-  return starts_with_hash ? try_distance_jump(scope, log) : try_path_hash_jump(scope, log);
+  return starts_with_hash ? try_distance_jump(scope, begin_jump) : try_path_hash_jump(scope, begin_jump);
 }
 
-std::optional<JumpPlanner::Jump> JumpPlanner::try_early_jump(const JumpScope& scope, RoundLog& log) const {
+std::optional<JumpPlanner::Jump> JumpPlanner::try_early_jump(const JumpScope& scope,
+                                                             BeginJump begin_jump) const {
   if (!can_distances_help(scope)) return std::nullopt;
   scope.shard.report_step({"jump: depths"});
   const std::optional<StateDepths> depths =
       estimate_depths(scope, is_forced() ? kForcedRootInDegree : kRootInDegree);
   if (!depths) return std::nullopt;
-  log.flush_rounds();
+  begin_jump();
   scope.shard.report_step({"jump"});
   return Jump{
       .rule = JumpRule::kDistance,
@@ -109,9 +116,10 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_early_jump(const JumpScope& sc
           scope, *depths, make_distance_equation(scope, depths->depths, /*reverses_direction=*/false))};
 }
 
-std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope& scope, RoundLog& log) {
+std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope& scope,
+                                                                BeginJump begin_jump) {
   if (!can_distances_help(scope)) return std::nullopt;
-  log.flush_rounds();
+  begin_jump();
   scope.shard.report_step({"jump: depths"});
   if (!exact_depths_) exact_depths_ = compute_exact_depths(scope);
   scope.shard.report_step({"jump"});
@@ -126,13 +134,13 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope&
 }
 
 std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope& scope,
-                                                                 RoundLog& log) const {
+                                                                 BeginJump begin_jump) const {
   const Buffer<StateId> block_sizes = scope.look_up_blocks<StateId>(scope.block_sizes, 1);
   const std::optional<std::uint32_t> symbol =
       is_forced() ? find_path_symbol(scope, block_sizes, 2, 1)
                   : find_path_symbol(scope, block_sizes, kLargeBlockSize, kProbedPathLength);
   if (!symbol) return std::nullopt;
-  log.flush_rounds();  // A crash must repeat the jump alone.
+  begin_jump();
   scope.shard.report_step({"jump"});
   return Jump{JumpRule::kPathHash, *symbol, compute_path_hashes(scope, block_sizes, *symbol)};
 }

@@ -12,7 +12,7 @@ namespace dfamin {
 struct JumpRound {
   RankPartition& partition;
   Fingerprints& fingerprints;
-  std::span<const EdgeIndex> indexes;
+  std::span<EdgeIndex> indexes;
   const Subscriptions& subscriptions;
 };
 
@@ -37,13 +37,16 @@ class JumpPlanner {
     Buffer<JumpRecord> records;
   };
 
+  /// Collective. Called once a jump is certain: commits the rounds, and makes room.
+  using BeginJump = absl::FunctionRef<void()>;
+
   bool is_forced() const { return context_.options.jump_mode == JumpMode::kForced; }
   // These return nothing if a probe shows that the jump would not help.
-  std::optional<Jump> try_forced_jump(const JumpScope& scope, RoundLog& log);
-  std::optional<Jump> try_early_jump(const JumpScope& scope, RoundLog& log) const;
-  std::optional<Jump> try_distance_jump(const JumpScope& scope, RoundLog& log);
-  std::optional<Jump> try_path_hash_jump(const JumpScope& scope, RoundLog& log) const;
-  std::optional<Jump> try_both_rules(const JumpScope& scope, RoundLog& log);
+  std::optional<Jump> try_forced_jump(const JumpScope& scope, BeginJump begin_jump);
+  std::optional<Jump> try_early_jump(const JumpScope& scope, BeginJump begin_jump) const;
+  std::optional<Jump> try_distance_jump(const JumpScope& scope, BeginJump begin_jump);
+  std::optional<Jump> try_path_hash_jump(const JumpScope& scope, BeginJump begin_jump) const;
+  std::optional<Jump> try_both_rules(const JumpScope& scope, BeginJump begin_jump);
   void apply_jump(const Jump& jump, const JumpRound& round) const;
 
   const RefineContext& context_;
