@@ -71,6 +71,21 @@ the page cache:
 The unsorted runs take 8 bytes each. Beyond a limit, all buckets are appended to a file. A dense partition is then sorted in two passes
 over its records, so its unsorted form is never in memory at once.
 
+Whole jobs of the second independent generator on two local nodes with 12 million states each, with the right digest and equal numbering. The
+machine was busy, and held the files in its page cache. The first two rows alternated.
+
+| the job's share of the limit, bytes a state | seconds | processor seconds | recoveries |
+| ---: | --- | --- | ---: |
+| 594 | 20.6, 19.2, 20.5 | 66, 70, 68 | 0 |
+| 125 | 22.5, 17.0, 17.7 | 74, 68, 68 | 0 |
+| 70, with admission disabled and a heap profiler | 31.6 | 106 | 1 |
+
+- **Wrong guess:** 80 bytes a state would do for the rounds. `ids` ran out of memory, so it is 96. A jump takes about 100 with small batches, so
+  the index makes room for 120 before one starts.
+- At first a cached index ignored a lower budget, so each node could have cost the job one of its retries.
+- On 4 machines with 50 million states each and the whole index on disk, ranks waited for 40% of a jump. Reading the pages of a batch of lookups
+  concurrently is untried.
+
 ## The digit exchange
 **Wrong guess:** the owners of popular targets send 12 to 26 times the mean. We had extrapolated that from the requests of one rank. From 32
 of 800 ranks, and from all of 64 ranks on compiled rule sets:

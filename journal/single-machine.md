@@ -231,3 +231,27 @@ The gain over 0.1.0 lies within its range: rounds are cheap on loopback, and ver
 
 The jump causes the regression on `et_mixed_large`. In one run each on a busy machine, one thread took 8.0 s of processor time and
 960 MiB, and 4.7 s and 384 MiB with `--jumps off`.
+
+## 8fae12f against 0.2.0
+The peer and both versions ran in turn, three times, with every digest checked; the [manual](../docs/single-machine.md) has the method. Each
+cell has the geometric mean of 0.2.0, then that of 8fae12f. The gain is that of all changes together.
+
+| inputs | speedup, 1 thread | speedup, 16 threads | peak bytes a state, 1 thread |
+| --- | --- | --- | --- |
+| 16 compiled rule sets | 1.52, 1.82 | 5.9, 6.1 | 345, 236 |
+| 5 generated rule sets | 1.45, 2.09 | 7.9, 12.2 | 331, 170 |
+| all 21 rule sets | 1.50, 1.88 | 6.4, 7.2 | 341, 218 |
+| the 11 of them with over 500,000 states | 1.51, 1.98 | 8.1, 10.5 | 288, 160 |
+| 7 other generated inputs | 1.80, 1.87 | 9.0, 10.4 | 466, 365 |
+
+The target of twice the peer on one thread is missed, and so is that of 120 bytes a state on five of the six large samples. On Snort dot-star
+the rows take 38 bytes a state and the index 64. Several samples of under 700,000 states became up to 16% slower on 16 threads, and `layered` 6%
+on one.
+
+On 16 threads, a third of the processor time goes to waiting at barriers, and the rounds gain only 3.5 times over one thread.
+
+These gained nothing beyond the noise:
+- Letting the packer's next probe start before the comparisons of the last one end. It waits for the candidate row instead.
+- Index partitions of one chunk, or a slot for each target at half the density, for faster lookups on 16 threads.
+
+Not built: writing the output through a mapping from several threads. It would help only where the sync is free.
