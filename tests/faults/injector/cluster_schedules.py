@@ -7,18 +7,18 @@ from .schedule import FIRST_TRIGGERS, ROLES, SECOND_FAULTS, FaultStep, Schedule
 from .testbed import ClusterOptions
 
 ADJACENT_FAULTS = ("kill", "power_loss", "pause", "partition", "empty_data", "reinstall")
-# Each fits four of the nodes, but not the two that a client may ask for. The first exceeds its estimate.
+# The last two fit four of the nodes, but not the two that a client may ask for. The first has wide rows.
 MEMORY_WORKLOADS = (
     "ids --states 16000 --symbols 4096",
-    "random --states 130000 --symbols 64",
-    "mixed --states 510000 --symbols 8 --depth 5000 --numbering hashed",
+    "random --states 380000 --symbols 64",
+    "mixed --states 1250000 --symbols 8 --depth 5000 --numbering hashed",
 )
 # With equal shares, neither fits the nodes of UNEQUAL_LIMITS_MIB, nor any subset of them.
 UNEQUAL_WORKLOADS = (
-    "ids --states 2200000 --symbols 8",
-    "mixed --states 2200000 --symbols 4 --depth 5000 --numbering hashed",
+    "ids --states 4000000 --symbols 4",
+    "mixed --states 3800000 --symbols 4 --depth 5000 --numbering hashed",
 )
-UNEQUAL_LIMITS_MIB = (400, 128, 400, 280, 200, 180)
+UNEQUAL_LIMITS_MIB = (260, 260, 185, 135, 135, 135)
 
 
 def generate_adjacent_schedule(seed: int) -> Schedule:

@@ -14,7 +14,7 @@ SPILL_WORKLOADS = (
 SPILL_FAULTS = ("corrupt_scratch", "corrupt_index", "truncated_scratch", "full_disk", "low_disk", "kill",
                 "power_loss")
 SPILL_TRIGGERS = ("load", "spilled_rows", "spilled_runs", "spilled_index", "rounds", "tenth_round", "output")
-MEMORY_LIMITS_MIB = (150, 128, 135)
+MEMORY_LIMITS_MIB = (175, 150, 160)
 SCRATCH_SCHEDULE = Schedule(
     17, 3, (FaultStep("kill", "one", "committer", "spilled_index"),
             FaultStep("corrupt_index", "all", "worker", "tenth_round"),
