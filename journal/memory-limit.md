@@ -71,3 +71,32 @@ with the available memory: a million states ran within 3 x 337 MiB.
 
 The search can need 4 bytes a transition, but an input in breadth-first order skips it, and admission cannot know that. So that figure
 chooses the number of nodes, and refuses nothing.
+
+## The estimate with scratch files
+With the rows and the index on disk, the estimate is the larger of two phases. The figures are peak bytes a state of jemalloc's `stats.active` on the
+larger of two nodes with two threads, with everything spilled and batches of 1/16, in single runs. They include the node itself, which adds 3 for 20 million
+states and about 25 for 3 million.
+
+| input | million states | patches a row | search | rounds | jump | verification | estimate |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `ids` | 20 | 6.3 | none | 72 | none | 73 | 113 |
+| `ids --depth 50000`, forced jumps | 12 | about 6 | none | 76 | 109; 151 with exact depths | 45 | 112 |
+| IDS, first independent generator | 20 | 4.6 | none | 66 | none | 22 | 109 |
+| IDS, second independent generator | 20 | 1.9 | 33 | 63 | none | 38 | 104 |
+| chain, first independent generator | 4 | 18 | 299 | 170 | 301 | 36 | 288 |
+| sink, the same | 3 | 44 | 228 | 134 | none | 50 | 288 |
+| `random` | 1 | 64 | 311 | 132 | none | 123 | 368 |
+| `layered`, 256 symbols | 0.5 | 256 | 1,191 | 293 | none | 486 | 1,232 |
+
+Wrong guesses, each found by running inputs at exactly the limit that `dfamin estimate` names:
+- One byte a patch, since the index spills. The search does not, and incompressible rows failed in it.
+- 90 bytes a state, from the rounds. Deep `mixed` inputs failed in their jump, and large `ids` inputs take a jump too. Skipping a jump for lack of
+  memory would change the block numbers.
+
+So the estimate no longer aims at the mean: a refusal comes at once and keeps the upload, while a failure frees it. Covering exact depths too would refuse 2 billion IDS states on 40 machines
+of 8 GiB, which have 130 bytes a state after the slack.
+
+`mixed --depth 3000 --numbering sharded` with 5 million states still fails at its least limit.
+
+A rank's buffers for one chunk are not in the estimate, because a term per rank would let another node lower what a cluster accepts. After a shortage a
+job gets at most one rank per 64 MiB instead. A trie of 4,096 symbols still failed on two nodes of 95 MiB.

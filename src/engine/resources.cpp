@@ -6,7 +6,7 @@ namespace dfamin {
 namespace {
 
 /// The partition, the fingerprints, the block table and a jump or the keys of a wide round.
-constexpr std::uint64_t kRoundMemoryPerState = 90;
+constexpr std::uint64_t kRoundMemoryPerState = 100;
 /// A share of the directory of the index, and of the subscriptions.
 constexpr std::uint64_t kRoundMemoryPerPatch = 2;
 constexpr std::uint64_t kIndexMemoryPerPatch = 10;
@@ -20,12 +20,11 @@ constexpr std::uint64_t kRenumberingStoragePerState = 64;
 /// The search for reachable states and depths cannot use scratch files. It holds a target for every patch.
 /// For rows with few patches, it may also hold their symbols and build a forest.
 std::uint64_t estimate_search_memory(std::uint64_t state_count, std::uint64_t patch_count) {
-  constexpr std::uint64_t kMemoryPerState = 10;
+  constexpr std::uint64_t kMemoryPerState = 80;
   constexpr std::uint64_t kMemoryPerTwoPatches = 9;
-  constexpr std::uint64_t kForestMemoryPerPatch = 15;
+  constexpr std::uint64_t kForestMemoryPerPatch = 16;
   constexpr std::uint64_t kMaxForestPatchesPerState = 18;
-  return kMemoryPerState * state_count +
-         std::max(kMemoryPerTwoPatches * patch_count / 2,
+  return std::max(kMemoryPerState * state_count + kMemoryPerTwoPatches * patch_count / 2,
                   kForestMemoryPerPatch * std::min(patch_count, kMaxForestPatchesPerState * state_count));
 }
 
@@ -33,8 +32,7 @@ std::uint64_t estimate_search_memory(std::uint64_t state_count, std::uint64_t pa
 
 ResourceEstimate estimate_resources(const InputStatistics& input) {
   const std::uint64_t state_count = input.shape.state_count;
-  // Sorting all rows leaves fewer patches than sorting those of each part.
-  const std::uint64_t patch_count = input.is_permuted ? input.patch_count / 2 : input.patch_count;
+  const std::uint64_t patch_count = input.patch_count;
   const std::uint64_t search_bytes = estimate_search_memory(state_count, patch_count);
   const std::uint64_t round_bytes = kRoundMemoryPerState * state_count + kRoundMemoryPerPatch * patch_count;
   return {.memory_bytes = std::max(search_bytes, round_bytes),
