@@ -56,6 +56,7 @@ std::uint64_t get_job_memory(std::uint64_t memory_limit_bytes) {
 }
 
 std::uint64_t get_thread_memory(const NodeInfo& node) {
+  if (node.thread_count == 0) return 0;  // A voter that has never registered.
   return get_job_memory(node.memory_limit_bytes) / node.thread_count;
 }
 
@@ -137,8 +138,10 @@ void require_capacity_for_shape(const Shape& shape, ClusterView view, std::size_
   const std::size_t id_count =
       std::max<std::size_t>(min_node_count, view.nodes.rbegin()->first + 1) + view.pending_nodes.size();
   for (NodeId node_id = 0; node_id < id_count; ++node_id) {
-    view.nodes.try_emplace(node_id, NodeInfo{.thread_count = largest.thread_count,
-                                             .memory_limit_bytes = largest.memory_limit_bytes});
+    NodeInfo& node = view.nodes[node_id];
+    if (node.thread_count != 0) continue;
+    node.thread_count = largest.thread_count;
+    node.memory_limit_bytes = largest.memory_limit_bytes;
   }
   const std::vector<NodeId> node_ids = list_member_ids(view);
   const std::uint64_t memory_bytes = get_admissible_memory(view, node_ids);
