@@ -155,8 +155,7 @@ TEST(EngineProperty, ResumesAfterDamageToScratchFilesWithTheSameNumbering) {
     const Checkpoint expected = check_automaton(input, options, random);
     SimulatedJob job(input, choose_rank_count(random), random());
     job.schedule_scratch_damage(static_cast<std::int64_t>(random() % 60));
-    while (!job.run_epoch(choose_limits(random, options)))
-      ASSERT_EQ(job.get_scratch_error_count(), 1);
+    while (!job.run_epoch(choose_limits(random, options))) ASSERT_EQ(job.get_scratch_error_count(), 1);
     EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
     EXPECT_EQ(job.get_checkpoint().digest, expected.digest);
     error_count += job.get_scratch_error_count();
