@@ -12,6 +12,7 @@ constexpr Rank kMinListedRankCount = 5;
 
 BlockTable::BlockTable(const Shard& shard, const BlockLayout& layout)
     : layout_(layout),
+      rank_(shard.rank),
       rank_bits_(shard.rank_count < kMinListedRankCount ? 0 : std::bit_width(shard.rank_count - 1)),
       sizes_(layout.get_slot_count(shard.rank)),
       holder_offsets_(rank_bits_ == 0 ? 0 : sizes_.size()) {

@@ -18,7 +18,8 @@ class BlockTable {
   BlockTable(const Shard& shard, const BlockLayout& layout);
 
   StateId& get_size(BlockId block) { return sizes_[layout_.locate_block(block).index]; }
-  /// Indexed as by BlockLayout::locate_block.
+  /// Returns the index of the block `order` in get_sizes, if this rank owns it.
+  LocalIndex get_slot(std::uint32_t order) const { return layout_.get_slot(order, rank_); }
   std::span<const StateId> get_sizes() const { return sizes_; }
   std::span<StateId> get_sizes() { return sizes_; }
 
@@ -49,6 +50,7 @@ class BlockTable {
 
  private:
   const BlockLayout& layout_;
+  Rank rank_;
   unsigned rank_bits_;  ///< 0 if there are so few ranks that all count as holders of every block.
   Buffer<StateId> sizes_;
   Buffer<std::uint32_t> holder_offsets_;

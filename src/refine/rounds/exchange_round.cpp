@@ -27,8 +27,10 @@ class ExchangeRound {
     OwnerNumbering numbering = number_owned_blocks(scope_, slices_, routing_.is_spread);
     for (std::size_t slice = 0; slice < slices_.size(); ++slice) {
       const KeyGroups groups = std::move(slices_[slice]);
-      const Buffer<Assignment> subblock_assignments = assign_subblocks(
+      Buffer<Assignment> subblock_assignments = assign_subblocks(
           groups, std::exchange(numbering.decisions[slice], {}), scope_.options.heavy_block_size);
+      subblock_assignments.reserve(subblock_assignments.size() + 1);
+      subblock_assignments.push_back({0, SizeClass::kLight, 0});  // For the blocks that the groups omit.
       Outbox<Assignment> assignments = assign_keys(groups, subblock_assignments);
       if (slice == 0) {
         send_first_assignments(assignments, numbering, piggyback);
@@ -73,14 +75,14 @@ class ExchangeRound {
     routing_ = choose_routing(totals.max_rank_key_count, totals.max_link_heavy_key_count);
     if (!plan.counts_keys_first && routing_ == predicted_routing) {
       keys_.key_pages.clear();
-      return slices_.push_back(scope_.grouper.group_keys(std::move(messages)));
+      return slices_.push_back(scope_.grouper.group_keys(std::move(messages), &block_table_));
     }
     messages.clear();
     routes_.emplace(shard_, layout_, routing_, keys_.key_pages, /*frees_pages=*/true);
     for (std::uint32_t slice = 0; slice < routing_.slice_count; ++slice) {
       messages = routes_->take_slice(slice);
       exchange_mixed_records(shard_, {}, messages);
-      slices_.push_back(scope_.grouper.group_keys(std::move(messages)));
+      slices_.push_back(scope_.grouper.group_keys(std::move(messages), &block_table_));
     }
   }
 
@@ -110,7 +112,7 @@ class ExchangeRound {
 
   /// Tells the owner of each new block that can split its size, and the ranks that sent its keys.
   void announce_subblocks(const KeyGroups& groups, std::span<const Assignment> assignments) {
-    Buffer<std::uint64_t> holders(groups.key_subblocks.size());
+    Buffer<std::uint64_t> holders(groups.key_subblocks.size() + 1);
     std::uint64_t* end = holders.data();
     const auto add_holder = [&](std::uint32_t subblock, Rank holder) {
       *end = pack_pair(subblock, holder);

@@ -149,6 +149,53 @@ KeyGroups find_subblocks(std::vector<Buffer<Key>> messages) {
   return groups;
 }
 
+/// Removes each of `keys` that stands for a whole light block of several members. Sets `is_kept[i]` for each
+/// original key.
+void remove_whole_blocks(Buffer<Key>& keys, const BlockTable& block_table, bool* is_kept) {
+  const std::span<const StateId> sizes = block_table.get_sizes();
+  std::array<std::uint32_t, 64> slots;
+  Key* end = keys.data();
+  for (std::span<const Key> rest = keys; !rest.empty();) {
+    const std::size_t count = std::min(slots.size(), rest.size());
+    for (std::size_t index = 0; index < count; ++index) {
+      slots[index] =
+          select_value<std::uint32_t>(rest[index].is_heavy(), 0, block_table.get_slot(rest[index].order));
+      __builtin_prefetch(&sizes[slots[index]]);
+    }
+    for (std::size_t index = 0; index < count; ++index) {
+      const Key key = rest[index];
+      const StateId whole_size = select_value(key.is_heavy(), 0U, std::max(sizes[slots[index]], 2U));
+      *end = key;
+      end += static_cast<std::size_t>(*is_kept++ = key.weighted_size != whole_size);
+    }
+    rest = rest.subspan(count);
+  }
+  keys.resize(end - keys.data());
+}
+
+// Renumbering a popular target touches most blocks, but splits few. Their keys need no sorting.
+KeyGroups find_changed_subblocks(std::vector<Buffer<Key>> messages, const BlockTable* block_table) {
+  if (block_table == nullptr || block_table->get_sizes().empty()) return find_subblocks(std::move(messages));
+  Buffer<bool> is_kept(count_keys(messages));
+  bool* next_flag = is_kept.data();
+  for (Buffer<Key>& message : messages)
+    remove_whole_blocks(message, *block_table, std::exchange(next_flag, next_flag + message.size()));
+  KeyGroups groups = find_subblocks(std::move(messages));
+
+  Buffer<std::uint32_t>& subblocks = groups.key_subblocks;
+  std::size_t kept_index = subblocks.size();
+  groups.omitted_block_count = is_kept.size() - kept_index;
+  subblocks.reserve(is_kept.size());
+  subblocks.resize(is_kept.size());
+  std::fill(subblocks.begin() + kept_index, subblocks.end(), 0);
+  for (std::size_t index = is_kept.size(); index-- > 0;) {
+    kept_index -= static_cast<std::size_t>(is_kept[index]);
+    subblocks[index] =
+        select_value<std::uint32_t>(is_kept[index], subblocks[kept_index], groups.subblocks.size());
+  }
+  return groups;
+}
+
 Buffer<Tally> tally_subblocks(std::span<const Subblock> subblocks) {
   if (subblocks.empty()) return {};
   std::size_t block_count = 1;
@@ -170,12 +217,13 @@ Buffer<Tally> tally_subblocks(std::span<const Subblock> subblocks) {
 
 }  // namespace
 
-KeyGroups KeyGrouper::group_keys(std::vector<Buffer<Key>> messages) {
+KeyGroups KeyGrouper::group_keys(std::vector<Buffer<Key>> messages, const BlockTable* block_table) {
   Buffer<std::uint32_t> key_counts(messages.size());
   std::ranges::transform(messages, key_counts.begin(), std::ranges::size);
-  KeyGroups groups = expects_equal_keys_ ? combine_and_find_subblocks(std::move(messages))
-                                         : find_subblocks(std::move(messages));
-  expects_equal_keys_ = groups.subblocks.size() < groups.key_subblocks.size() / 3 * 2;
+  KeyGroups groups = expects_equal_keys_ ? combine_and_find_subblocks(std::move(messages), block_table)
+                                         : find_changed_subblocks(std::move(messages), block_table);
+  expects_equal_keys_ =
+      groups.subblocks.size() + groups.omitted_block_count < groups.key_subblocks.size() / 3 * 2;
   groups.key_counts = std::move(key_counts);
   groups.tallies = tally_subblocks(groups.subblocks);
   for (std::uint32_t& order : groups.heavy_tallies)
@@ -184,7 +232,8 @@ KeyGroups KeyGrouper::group_keys(std::vector<Buffer<Key>> messages) {
 }
 
 // The members of a block lie on many ranks, each of which sends a key. Hashing costs less than sorting those.
-KeyGroups KeyGrouper::combine_and_find_subblocks(std::vector<Buffer<Key>> messages) {
+KeyGroups KeyGrouper::combine_and_find_subblocks(std::vector<Buffer<Key>> messages,
+                                                 const BlockTable* block_table) {
   Buffer<std::uint32_t> indexes(count_keys(messages));
   std::uint32_t* next_index = indexes.data();
   for (Buffer<Key>& message : messages) {
@@ -197,7 +246,7 @@ KeyGroups KeyGrouper::combine_and_find_subblocks(std::vector<Buffer<Key>> messag
     message = {};
   }
   messages[0] = combiner_.take_keys();
-  KeyGroups groups = find_subblocks(std::move(messages));
+  KeyGroups groups = find_changed_subblocks(std::move(messages), block_table);
   gather_values<std::uint32_t>(groups.key_subblocks, indexes, std::identity{}, indexes);
   groups.key_subblocks = std::move(indexes);
   return groups;

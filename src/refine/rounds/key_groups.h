@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "refine/rounds/block_table.h"
 #include "refine/rounds/key_combiner.h"
 
 namespace dfamin {
@@ -34,15 +35,18 @@ struct KeyGroups {
   Buffer<Subblock> subblocks;           ///< Ascending by order, then by fingerprint.
   Buffer<Tally> tallies;                ///< One per block, ascending by order.
   Buffer<std::uint32_t> heavy_tallies;  ///< The indexes of the tallies of heavy blocks, ascending.
+  std::size_t omitted_block_count = 0;  ///< See KeyGrouper::group_keys.
 };
 
 class KeyGrouper {
  public:
-  /// `messages` are indexed by source rank.
-  KeyGroups group_keys(std::vector<Buffer<Key>> messages);
+  /// `messages` are indexed by source rank. If `block_table` is not null, it has all light blocks of the
+  /// keys, and most of those that provably stay as they are get no subblock: their keys refer to
+  /// `subblocks.size()`.
+  KeyGroups group_keys(std::vector<Buffer<Key>> messages, const BlockTable* block_table = nullptr);
 
  private:
-  KeyGroups combine_and_find_subblocks(std::vector<Buffer<Key>> messages);
+  KeyGroups combine_and_find_subblocks(std::vector<Buffer<Key>> messages, const BlockTable* block_table);
 
   bool expects_equal_keys_ = true;
   KeyCombiner combiner_;
