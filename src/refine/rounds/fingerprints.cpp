@@ -193,9 +193,10 @@ void Fingerprints::drain_all_positions(StateBatch& batch) {
   Uint128 sum = 0;
   for (std::size_t first = 0; first < position_count_; first += kWordBits) {
     std::uint64_t tracked_bits = tracked_states_.get_bitmap().get_word(first / kWordBits);
-    for (std::size_t position = first; position < first + kWordBits; ++position, tracked_bits >>= 1) {
+#pragma GCC unroll 8
+    for (std::size_t offset = 0; offset < kWordBits; ++offset, tracked_bits >>= 1) {
       sum += std::exchange(*difference++, 0);
-      *end = StateFingerprint::truncate_sum(sum, position);
+      *end = StateFingerprint::truncate_sum(sum, first + offset);
       end += static_cast<std::uint64_t>(sum != 0) & tracked_bits;
     }
     end = batch.make_room(end);

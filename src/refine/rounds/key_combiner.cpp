@@ -11,7 +11,6 @@ constexpr unsigned kMaxTableBits = 21;
 /// A table with this many entries for each key is freed.
 constexpr std::size_t kMaxTableSlack = 32;
 constexpr unsigned kIndexBits = 24;
-constexpr std::uint32_t kIndexLimit = 1U << kIndexBits;
 
 /// The high bits of a hash select the slot, and the low ones are the tag.
 std::uint32_t encode_entry(std::uint32_t hash, std::uint32_t key_index) {
@@ -29,6 +28,7 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   const auto get_entry = [&, table = table_.data()](std::size_t index) -> std::uint32_t& {
     return table[hashes[index] >> (32 - table_bits)];
   };
+#pragma GCC unroll 4
   for (std::size_t index = 0; index < batch.size(); ++index) {
     hashes[index] = hash_to_slot(pack_pair(batch[index].fingerprint[0], batch[index].order), 32);
     __builtin_prefetch(&get_entry(index));
@@ -39,16 +39,17 @@ void KeyCombiner::add_keys(std::span<const Key> batch, std::uint32_t* key_indexe
   keys_.resize(old_count + batch.size());
   Key* keys = keys_.data();
   keys[old_count] = {.fingerprint = {0, 0, 2}};  // Equal to no key of `batch`.
+#pragma GCC unroll 4
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    const std::uint32_t distance = encode_entry(hashes[index], old_count) - get_entry(index);
-    key_indexes[index] = old_count - select_value(distance <= std::min(old_count, kIndexLimit), distance, 0U);
+    key_indexes[index] = std::min(get_entry(index) - encode_entry(hashes[index], 0), old_count);
     __builtin_prefetch(&keys[key_indexes[index]], 1);
   }
 
   // First the keys of earlier batches, where no comparison waits for another. The rest are mostly distinct.
   std::array<std::uint32_t, kMaxBatchSize> misses;
   std::size_t miss_count = 0;
-  for (std::uint32_t index = 0; index < batch.size(); ++index) {
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < batch.size(); ++index) {
     Key& key = keys[key_indexes[index]];
     const bool is_hit = key.has_same_subblock(batch[index]);
     key.weighted_size += select_value(is_hit, batch[index].weighted_size, 0U);

@@ -11,6 +11,19 @@ static_assert(Fingerprints::kMaxBatchSize <= kBatchSize);
 constexpr unsigned kDroppedBitCount = 17;
 constexpr std::uint32_t kMaxPageKeyCount = 1U << 20;
 constexpr std::size_t kStatesPerPageKey = 8;
+/// The hardware prefetcher follows states that are this close together.
+constexpr std::size_t kMaxDenseSpacing = 2;
+
+/// Writes both leading words of the fingerprint at once. GCC would assemble a returned key in a vector.
+void write_key(const StateFingerprint& state, BlockMembership member, Key& key) {
+  const std::uint64_t leading_words = std::rotl(state.high, 32);
+  key.order = member.block;
+  std::memcpy(key.fingerprint.data(), &leading_words, sizeof leading_words);
+  key.fingerprint[2] =
+      select_value(member.size_class == SizeClass::kHeavy, state.low >> kDroppedBitCount | 1, 0U) |
+      member.is_linked * Key::kLinkFlag;
+  key.weighted_size = member.get_weighted_size();
+}
 
 }  // namespace
 
@@ -25,17 +38,14 @@ void KeyCollector::add_states(std::span<const StateFingerprint> states) {
       touched_states_.size() + states.size() > max_page_state_count_)
     close_page();
   const std::span<const BlockMembership> members = partition_.get_members();
-  for (const StateFingerprint& state : states) prefetch_to_l2(&members[state.position]);
+  if (states.back().position - states.front().position > kMaxDenseSpacing * states.size()) {
+    for (const StateFingerprint& state : states) prefetch_to_l2(&members[state.position]);
+  }
   std::array<Key, kBatchSize> keys;
   // Most keys are duplicates, so only close_page replaces their blocks by orders.
-  std::ranges::transform(states, keys.begin(), [&](const StateFingerprint& state) {
-    const BlockMembership member = members[state.position];
-    const auto is_heavy = static_cast<std::uint32_t>(member.size_class == SizeClass::kHeavy);
-    return Key{member.block,
-               {get_high(state.high), get_low(state.high),
-                (state.low >> kDroppedBitCount | 1) * is_heavy | member.is_linked * Key::kLinkFlag},
-               member.get_weighted_size()};
-  });
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < states.size(); ++index)
+    write_key(states[index], members[states[index].position], keys[index]);
 
   std::array<std::uint32_t, kBatchSize> key_indexes;
   combiner_.add_keys({keys.data(), states.size()}, key_indexes.data());
@@ -43,7 +53,7 @@ void KeyCollector::add_states(std::span<const StateFingerprint> states) {
   touched_states_.resize(touched_states_.size() + states.size());
   TouchedState* touched = touched_states_.end() - states.size();
   for (std::size_t index = 0; index < states.size(); ++index)
-    touched[index] = {states[index].position, key_indexes[index]};
+    touched[index] = std::bit_cast<TouchedState>(pack_pair(key_indexes[index], states[index].position));
 }
 
 RoundKeys KeyCollector::take_keys() {
