@@ -3,6 +3,9 @@
 namespace dfamin {
 namespace {
 
+/// The hardware prefetcher cannot follow one stream for each message.
+constexpr std::size_t kStreamPrefetchDistance = 8;
+
 /// Divides the range that RankShares gives each rank into equal slices.
 class RangeSlicer {
  public:
@@ -79,7 +82,11 @@ KeyRoutes::KeyRoutes(const Shard& shard, const BlockLayout& layout, KeyRouting r
     std::vector<Key*> next_keys(message_count);
     std::ranges::transform(unsent_keys_.emplace_back(key_counts.begin(), key_counts.end()), next_keys.begin(),
                            std::ranges::data);
-    for (std::size_t index = 0; index < page.size(); ++index) *next_keys[messages[index]]++ = page[index];
+    for (std::size_t index = 0; index < page.size(); ++index) {
+      Key* destination = next_keys[messages[index]]++;
+      __builtin_prefetch(destination + kStreamPrefetchDistance, 1);
+      *destination = page[index];
+    }
     if (frees_pages) page = {};
   }
 }
@@ -109,8 +116,10 @@ void KeyRoutes::add_replies(Outbox<Assignment> replies, std::span<const StateId>
 Buffer<Assignment> KeyRoutes::take_page_assignments() {
   const Buffer<std::uint32_t> messages = std::move(page_messages_[next_page_++]);
   Buffer<Assignment> assignments(messages.size());
-  std::ranges::transform(messages, assignments.begin(),
-                         [&](std::uint32_t message) { return *next_replies_[message]++; });
+  std::ranges::transform(messages, assignments.begin(), [&](std::uint32_t message) {
+    __builtin_prefetch(next_replies_[message] + kStreamPrefetchDistance);
+    return *next_replies_[message]++;
+  });
   return assignments;
 }
 
