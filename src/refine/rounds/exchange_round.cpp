@@ -112,12 +112,16 @@ class ExchangeRound {
 
   /// Tells the owner of each new block that can split its size, and the ranks that sent its keys.
   void announce_subblocks(const KeyGroups& groups, std::span<const Assignment> assignments) {
+    // These flags fit the cache better than the assignments.
+    Buffer<bool> is_announced(assignments.size());
+    std::ranges::transform(assignments, is_announced.begin(), [](Assignment assignment) {
+      return select_value(can_split(assignment.size_class), assignment.child_index, 0U) != 0;
+    });
     Buffer<std::uint64_t> holders(groups.key_subblocks.size() + 1);
     std::uint64_t* end = holders.data();
     const auto add_holder = [&](std::uint32_t subblock, Rank holder) {
       *end = pack_pair(subblock, holder);
-      end += static_cast<std::size_t>(assignments[subblock].has_new_block()) &
-             static_cast<std::size_t>(can_split(assignments[subblock].size_class));
+      end += static_cast<std::size_t>(is_announced[subblock]);
     };
     if (block_table_.lists_holders()) {
       groups.for_each_source([&](Rank source, std::span<const std::uint32_t> subblocks) {
