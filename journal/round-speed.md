@@ -11,7 +11,7 @@ took 9.9 s in place of 6.9. In `minimize`, a state is touched up to 20 times, an
 | In round 2, a node's ranks computed for 7 to 171 ms; the mean of 0.2.0 is 11. | Probably page faults: the fingerprints had been freed, and were allocated again. |
 | The first exchange of round 1 seems to block for 0.4 s. | Other threads of the process used 0.47 s meanwhile, presumably to store the log of round 0. We found no wait for that write. |
 | Some exchanges send six times the usual bytes. | A step of a batch reached hot targets, and was discarded. The backoff then leaves few batches in the first 60 narrow rounds. |
-| About 15 exchanges take 100 to 300 ms without any computation. | Not found. A few nodes receive that much later than the rest, often after such a step. |
+| About 15 exchanges take 100 to 300 ms without any computation. | Not found. 0.2.0 has 2 of them. Mostly all receivers of one relay are late, near the end of a batch. |
 | The slowest rank takes five times the mean. | So it did in 0.2.0. The busiest node sends 2 to 3 times the mean. Shorter [runs of chunks](scaling.md) should help, but add traffic. |
 
 ## What each change gains
@@ -27,6 +27,18 @@ with 9 million states.
 | Select the announced subblocks by flags. | 267 to 130 samples |
 
 None changes a block number. No function has over a tenth of the samples of a cluster's rounds.
+
+## Batches start later
+In the trace, the batches of the first 58 narrow rounds saved no operation, and cost about 1.5 s. Batches now start only after a round that costs
+less than two exchanges, or touches under 1 in 512 states. **That is inferred from the trace, and was not timed.** Exchanges and millions of touches
+with 9 million states, where early batches fail less often:
+
+| input | exchange cost of | before | after |
+| --- | --- | --- | --- |
+| second generator | 500 million states | 311, 5.4 | 388, 4.7 |
+| | 2 billion | 285, 6.1 | 292, 6.5 |
+| ours | 500 million | 1,109, 35.0 | 1,117, 34.8 |
+| | 2 billion | 1,132, 41.0 | 1,158, 40.6 |
 
 ## What failed
 - **Subtracting the most common fingerprint.** A constant changes no split, and the states that have it would count as untouched. We expected a third of

@@ -59,6 +59,16 @@ TEST(BatchBudget, JudgesAShareNoMoreStrictlyThanTheWhole) {
   }
 }
 
+TEST(BatchSchedule, StartsAfterWiderRoundsInLargerJobs) {
+  for (const StateId state_count : {kStateCount / 4, kStateCount}) {
+    Checkpoint checkpoint{.input = {{state_count, 64, 0}}};
+    schedule_after_round(checkpoint, {.touched_count = state_count / 1000});
+    EXPECT_EQ(checkpoint.batch_schedule.next_round, 0);
+    schedule_after_round(checkpoint, {.touched_count = state_count / 100});
+    EXPECT_EQ(checkpoint.batch_schedule.next_round, state_count == kStateCount ? 0 : 1);
+  }
+}
+
 TEST(BatchSchedule, BacksOffAfterBatchesOfOneRound) {
   Checkpoint checkpoint{.input = {{kStateCount, 64, 0}}};
   for (const auto& [round_count, expected_delay] :

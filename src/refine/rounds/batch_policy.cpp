@@ -38,6 +38,16 @@ std::uint64_t estimate_exchange_cost(std::uint64_t state_count) {
   return (state_count * state_count >> 36) + 4 * kMinLimit;
 }
 
+/// A touch costs about 4, so a wider round takes longer than the two exchanges that a batch saves, and a
+/// failed batch loses several such rounds. Small jobs get more, because they may run on many machines.
+std::uint64_t get_max_start_touched_count(std::uint64_t state_count) {
+  constexpr std::uint64_t kSmallJobDivisor = 512;
+  constexpr std::uint64_t kMinTouchedCount = 1U << 14;
+  return std::min(
+      std::max({estimate_exchange_cost(state_count) / 2, state_count / kSmallJobDivisor, kMinTouchedCount}),
+      get_limit(state_count, kStepTouchedDivisor));
+}
+
 void postpone_batch(Checkpoint& checkpoint, std::uint32_t round_count) {
   std::uint32_t& next_round = checkpoint.batch_schedule.next_round;
   next_round = std::max(next_round, checkpoint.progress.round + round_count);
@@ -54,7 +64,7 @@ bool is_batch_due(const RefineContext& context) {
 void schedule_after_round(Checkpoint& checkpoint, const RoundTotals& totals) {
   const StateId state_count = checkpoint.input.shape.state_count;
   const bool is_wide = totals.renumbered_size > get_limit(state_count, kRenumberedDivisor) ||
-                       totals.touched_count > get_limit(state_count, kStepTouchedDivisor);
+                       totals.touched_count > get_max_start_touched_count(state_count);
   const bool is_tiny = fits_tree_round(totals) && totals.touched_count <= state_count / kTreeTouchedDivisor;
   if (is_wide || is_tiny) postpone_batch(checkpoint, 1);
 }
