@@ -1,0 +1,95 @@
+# Promise audit
+
+A model that wrote none of the product's code listed the promises, extended the [fault harness](../docs/testing.md#fault-harness), and
+checked each promise. This is the **first pass: the code was still changing**, so each run names its commit, and nothing ran on real machines.
+**It found no wrong result and no lost job.** "Script" is a test that is not in the repository. The audits of
+[0.2.0](promise-audit-0.2.0.md) and [0.1.0](promise-audit-0.1.0.md) have their own files.
+
+## Runs
+
+All shared a 32-core machine, at load averages of 27 to 200.
+
+| run | commits | extent | result |
+| --- | --- | --- | --- |
+| campaigns of the new schedules, and of upgrades | `89f226e` to `e11f150` | 32 schedules, 151 faults | 30 passed; finding 2, and one [stale expected value](#defects-of-the-harness) |
+| `pytest tests/faults` | `69d695e` | 27 schedules | no violation; one missed its triggers |
+| script: the differential test | `c97ca86` to `edd51f9` | 245 runs; 21 had 2^23 states or more, 16 were renumbered, 14 spilled their index | no difference; 8 runs of 4 inputs showed finding 1 |
+| script: an upgrade of 12 unequal nodes, the loss of an adjacent third with its disks, and 5 kills in chosen steps | `7efe3ae` | 14 jobs | no violation |
+
+The campaigns have 296 jobs, 221 recoveries and 961 downloads. According to the traces, 7 epochs ended in a round batch, 12 in a jump, 26 in the renumbering or
+its checks, and 2 in hash rounds. 18 faults followed a steal, and 15 recoveries a damaged scratch file. One campaign of four schedules and three differential runs are not counted, because
+the host's disk filled up during them.
+
+The differential script draws inputs from all families of the three generators and from the public rule sets. It varies the numbering and the symbol
+count (1 to 257), takes sizes on both sides of 2^23 states, and may add unreachable states, copies or random edges. Each input runs in `minimize` at two thread
+counts, and on 2 to 6 nodes with the least memory that `dfamin estimate` allows, or 128 MiB; two clusters in five get a further node of a third of that.
+The bytes of result and state map must equal those of a sequential Hopcroft minimizer, all runs must agree on `numbering_digest` and `round`, and
+`attempt` must be 1.
+
+## Promises
+
+| promise | evidence | result |
+| --- | --- | --- |
+| A complete job is exactly minimal, verified and fully written | `download_bytes`, `early_download`; the differential script | holds |
+| A check against wrong merges is exact, or has a proved bound below 2^-64 | Review of the proofs in [verification.md](../docs/verification.md#distant-members) and [numbering.md](../docs/numbering.md), and of `multiset_hash.cpp` and `equivalence.cpp` | no gap found |
+| An accepted job is never lost | `job_retained`, `completion` | holds |
+| A job resumes from its committed round, also inside round batches, stolen tasks, the renumbering and spilled indexes | `committed_round`, `resumed_round` | holds |
+| Numbering and output are equal on any machines, with any memory | `result_fields`; the differential script | holds |
+| No partial or wrong result without a majority | the same rules, under faults of most or all nodes | holds |
+| Final states and deletions are final; faults fail no job, and start no second attempt | `end_final`, `deletion_final`, `no_failure` | holds |
+| A name never returns the result of another input | `input_identity` | holds |
+| An accepted job completes on a healthy cluster, also of unequal nodes | `completion` in the `unequal` schedules; the differential script | **finding 1** |
+| Kills that come faster than a step ends neither pause a job nor keep it from completing | 3 `frequent` schedules, with about 20 recoveries each, and no job seen `stalled` | holds |
+| A damaged scratch file or a full disk fails no job | the `spill` schedules; `damaged_scratch` | holds |
+| A node stays within its memory | `memory_limit`; the peaks in the differential script | **finding 2** |
+| A stalled job gives its reason, and resumes by itself | `stall_reason`. Script: no job was seen `stalled` more than 6 s after a fault, nor without a change for more than 10 s. | holds |
+| Progress without a minority, the voters of a zone, or an adjacent third | `minority_progress` in the schedules of CI, and once on 12 nodes | holds, except [after a reboot](promise-audit-0.1.0.md#findings), as before |
+| Durability after power loss, and empty or old disks; no job is falsely reported as lost | the schedules of CI; `data_status` | holds |
+| Jobs keep their order, and a preempted job resumes | `queue_order` | holds |
+| An upgrade keeps results, uploads and jobs; versions do not mix | `upgrade` schedules: 2 from 0.1.0 and 3 from 0.2.0, one of them node by node | holds |
+| A random 10% may fail; a lost checkpoint is recomputed; files are not misread; tokens; a first start without a voter; slow links and IPv6 | the authors' tests | not checked |
+| The times for 2 billion states, in any numbering and on 40 machines; 4.29 billion states; 1,000 nodes; 10 s for a lost machine; deep inputs; 400 uploaders | see [performance.md](../docs/performance.md) | not checked |
+
+## Findings
+
+1. **Accepted jobs ended as `failed` on a healthy, idle cluster**, at the limit that `dfamin estimate` gave: 4 of 12 inputs with incompressible rows. Admission assumed that
+   all edges can spill, but the search holds them in memory, and each rank of the verifier needs at least one chunk. An example was `generate sink --states 462918
+   --symbols 97 --seed 7 --reduction 2` on five nodes of 128 MiB and three threads. Since `edd51f9`, admission counts the search, and small nodes run fewer ranks after
+   a shortage. The three inputs that still failed then completed, each after one recovery.
+2. **A node of 135 MiB reached 140 MiB** in `spill3`, on `7dd4e13`. The suspected cause is huge pages, which `ccdba48` turns off under small limits. One later run stayed
+   below 81% of its limits, but those had to grow with the new estimate, so the fix is not confirmed.
+3. A damaged scratch file can show a job as `stalled` for up to 6 s, although nothing is wrong any more. It resumes by itself. **Open.**
+
+### Defects of the harness
+
+- The triggers and the coverage guessed the step from round numbers and counts of operations, which batches and the new jump schedule made wrong.
+  Both now read the step from the traces.
+- Three mutations no longer applied. Their patterns match again, but the mutants were not run.
+- After an upgrade, the checker would have compared the numbering of a result of 0.2.0 with that of the tested program.
+- **Schedules silently lose their purpose when a threshold moves.** The renumbering's threshold moved once during this pass, and so did the memory estimate. Each time, a
+  schedule had to follow. `REQUIRED_COVERAGE` caught the first; nothing checks that `unequal` still needs unequal shares. `memory1` no longer runs out of memory, but `spill` does.
+- One `frequent` schedule reported another `numbering_digest`. Its expected value came from the `--inputs` cache of an earlier build, with another batch policy.
+  `minimize` of the tested build gave the cluster's value.
+- A wrong guess was that tasks are stolen in every job. With ample memory a rank takes all its tasks in one batch: 21 such jobs had one steal, and 4 jobs on
+  small nodes had 35. The schedules therefore slow a node down, or limit the memory.
+- Damage to all scratch files was always found in the rows first, so `corrupt_index` damages only the index.
+
+## Replaced tests
+
+| change | as strict? |
+| --- | --- |
+| `80d23b9`: the harness's client confirms the digest of a job that refused an input | Not quite. It does so only for jobs to which it offered another input, which is right. But the downloads before completion and after deletion could then be refused merely for lack of the digest. They now pass it. |
+| `80d23b9`: four integration tests pass the digest, or reorder their submits | Yes. Every refusal is still demanded. |
+| `8ba1dcc`: the tests of pauses after losses, of speed weights and of admission | Yes. The first two tested behavior that was removed on purpose, and its opposite is now asserted. The three admission tests moved to `capacity_test.cpp`. The golden test allows exactly two dropped fields. |
+| `03bdca9`: the jump tests use an eager schedule | Their assertions are unchanged, but they no longer show that the *default* schedule jumps. `jumps_and_priorities` now requires that. |
+| `03bdca9`: search depths may reach three times the state count | Weaker by design: trees skip depths. The property that the verifier needs is still asserted. No test covers depths near 2^32. |
+| `4357b86`: `resumed_round` accepts a corrected recovery | Yes. Only an entry that first appears in a later attempt is judged by that attempt, and `no_failure` allows one only after an upgrade. |
+| `7dd4e13`: the verifier's tests | Yes for the verdicts: every wrong result is still rejected, and cancelling errors are new. A mismatch of distant members no longer names its state, and the test of `query_values` went with that function. |
+
+## Weaknesses of the harness
+
+Those of the [previous audit](promise-audit-0.2.0.md#weaknesses-of-the-harness) remain. Also:
+
+- A round batch lasts milliseconds, so only about half of the faults that it triggers take effect inside one. CI requires only the trigger.
+- The traces show that a fault followed a steal, not that the stolen task was unfinished.
+- Only incompressible rows spilled their index. No schedule combines a spilled index with hash rounds, batches or the renumbering.
