@@ -96,7 +96,7 @@ Wrong guesses, each found by running inputs at exactly the limit that `dfamin es
 So the estimate no longer aims at the mean: a refusal comes at once and keeps the upload, while a failure frees it. Covering exact depths too would refuse 2 billion IDS states on 40 machines
 of 8 GiB, which have 130 bytes a state after the slack.
 
-`mixed --depth 3000 --numbering sharded` with 5 million states still fails at its least limit.
+`mixed --depth 3000 --numbering sharded` with 5 million states still fails at its least limit, and at 1.4 times that: its exact depths take 210 bytes a state.
 
 A rank's buffers for one chunk are not in the estimate, because a term per rank would let another node lower what a cluster accepts. After a shortage a
 job gets at most one rank per 64 MiB instead. A trie of 4,096 symbols still failed on two nodes of 95 MiB.

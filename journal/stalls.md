@@ -38,7 +38,8 @@ could not finish even longer. A new coordinator began the pause again.
 It misses killers in user space, such as systemd-oomd: a job that they keep killing is retried without pauses until it is cancelled. An
 unrelated kill on the same machine costs a pause of a second and smaller batches. The end of a pause is in the job record.
 
-With a worker of five killed every 5 to 10 s for 108 s, a chain of 4 million states stayed `running`, and completed 28 s after the last kill.
+With a worker of five killed every 5 to 10 s for 300 s, a chain of 4 million states stayed `running`, and completed 34 s after the last kill.
+It did not get past its jump meanwhile: the search for depths saves nothing within that time.
 
 ## Uploads
 Four uploaders raise an idle node from 40 to 150 MB, although their bodies are limited to 17: the rest is decoded rows, coded
