@@ -25,6 +25,8 @@ So a rank of normal speed takes all its tasks into one batch, as far as memory a
 a rank below 80% of the median speed takes proportionally less in the next sweep. The first sweep takes two batches. A rank that becomes slow within a
 sweep can delay that one sweep, as it always did. Ranks that share memory pay nothing for a batch, and take single tasks.
 
+[sweep-waiting.md](sweep-waiting.md) has the later changes to this policy.
+
 A task carries its own slices of the per-state arrays, so a theft is one request, and no array needs range reads. A victim keeps its last reply to
 each thief, because a lost connection repeats the request, and the tasks would otherwise vanish.
 

@@ -10,7 +10,7 @@ namespace dfamin {
 namespace {
 
 /// The columns of the task of a chunk: its entries of StateMap::output_states and first_output_states.
-enum TaskColumn : std::uint8_t { kOutputStates, kFirstOutputState };
+enum ChunkColumn : std::uint8_t { kOutputStates, kFirstOutputState };
 
 /// A checkpoint follows this many batches of a rank.
 constexpr std::uint64_t kBatchesPerCheckpoint = 4;
