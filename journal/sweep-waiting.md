@@ -39,7 +39,7 @@ of the levels had 1089, 185, 16, 1 and 0.1 kB. Four of those five reached almost
 | Option | Assessment |
 | --- | --- |
 | Keep the lookups of the next batch in flight | Needs several batches. On 400 nodes each lookup costs a rank an estimated 0.1 to 0.4 s of processor time, about as much as the overlap hides. It would help under a tight memory limit, which forces many batches: with 50 million states a node, the process left 30% of its cores unused in the input sweep. Not built. |
-| Let spare memory triple a batch | Chosen: fewer lookups, and each hot target is requested once. |
+| Let spare memory triple a batch | Chosen for the sweeps after the input sweep: fewer lookups, and each hot target is requested once. |
 | Reply with two levels of ancestors | Needs one lookup to prepare, so seven round trips become five. Not built. |
 | Keep the written output instead of reading it back | Saves its second transfer, but no longer checks the stored result. Rejected. |
 | Read the certificate further ahead than 16 MiB | Chosen. Loading the traces took 0.69 s, with 0.12 s of processor time. |
@@ -55,6 +55,20 @@ The differences are within the noise: the rounds, which did not change, differed
 | | one at half speed | 1.36, 1.18, 1.21 | 3.51, 2.69, 2.75 |
 | after | equal | 1.11, 1.00, 1.01 | 2.82, 2.42, 2.82 |
 | | one at half speed | 1.30, 1.14, 1.15 | 3.02, 2.60, 3.07 |
+
+The second independent generator's `ids` with 500 million states, once each on real machines: the seconds of each sweep, and of its mean rank. The runs are not comparable. The second had
+other machines, and lost two of its 100 before the output. **They show no gain.**
+
+| Sweep | Before | After, with large batches in all verification sweeps |
+| --- | --- | --- |
+| writing rows | 1.76, 1.33 | 1.88, 1.37 |
+| input | 3.22, 2.31 | 4.99, 3.14 |
+| loading the traces | 0.43, 0.27 | under 0.25 |
+| traces | 1.65, 1.19 | 2.09, 1.33 |
+| signatures | 1.14, 0.72 | 1.22, 0.83 |
+
+The input sweep sent 13 instead of 17 MB a node. But the processor time of its ranks ranged from 0.75 to 2.06 s, also on machines that had not been slow, and a rank's only batch leaves nothing to steal. So
+that sweep has returned to the smaller batches. The other sweeps of this input probably had one batch already.
 
 The profile of both phases on 8 ranks is flat: no function of the program has more than 8%. In `minimize` on one thread, the resident size for et_mixed_large reaches 133 bytes a state in the rounds and
 138 in verification, so a smaller verifier alone would gain little.

@@ -6,9 +6,9 @@ namespace dfamin::verify {
 
 /// How a rank uses the memory that the checks do not need. It may differ between ranks.
 struct MemoryPlan {
-  std::size_t sweep_batch_bytes = 0;
-  std::size_t retention_bytes = 0;   ///< For decoded output rows, which spares later sweeps their reads.
-  std::size_t read_ahead_bytes = 0;  ///< For the stored columns of later checks.
+  std::size_t sweep_batch_bytes = 0;  ///< For the sweeps over the output rows.
+  std::size_t retention_bytes = 0;    ///< For decoded output rows, which spares later sweeps their reads.
+  std::size_t read_ahead_bytes = 0;   ///< For the stored columns of later checks.
 };
 
 inline MemoryPlan plan_memory(const Shard& shard, std::size_t batch_bytes) {

@@ -51,10 +51,13 @@ class SweepRunner {
   void run_ranges() {
     StateId position = context_.progress.get_resume_state(sweep_.number);
     take_tasks(position);
-    const MemoryPlan memory = plan_memory(context_.shard, context_.task.get_batch_bytes());
+    std::size_t batch_bytes = context_.task.get_batch_bytes();
+    // The input sweep is the longest, and reads from storage. Several batches overlap those reads, and leave
+    // tasks to steal from a rank that is unexpectedly slow.
+    if (!is_input_sweep_) batch_bytes = plan_memory(context_.shard, batch_bytes).sweep_batch_bytes;
     const TaskProcessor processor{std::bind_front(&SweepRunner::decode_piece, this),
                                   std::bind_front(&SweepRunner::process_batch, this),
-                                  memory.sweep_batch_bytes / kBatchBytesPerPatch, append_column_hash};
+                                  batch_bytes / kBatchBytesPerPatch, append_column_hash};
     while (position != kNoState) {
       report_position(position);
       position = std::ranges::min(exchange_summaries(context_.shard.communicator, {propose_range_end()}))[0];
