@@ -62,8 +62,7 @@ FAULTS = {
     "truncated_fragments": Fault(partial(disk_faults.damage_fragments, damage_file=disk_faults.truncate_file),
                                  destroys_data=True),
     "corrupt_scratch": Fault(disk_faults.damage_scratch_files, ALL_SCOPES, weight=0),
-    "corrupt_index": Fault(partial(disk_faults.damage_scratch_files, name_prefix="index"), ALL_SCOPES,
-                           weight=0),
+    "corrupt_index": Fault(disk_faults.damage_index_files, ALL_SCOPES, weight=0),
     "truncated_scratch": Fault(
         partial(disk_faults.damage_scratch_files, damage_file=disk_faults.truncate_file), ALL_SCOPES,
         weight=0),

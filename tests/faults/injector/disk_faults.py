@@ -11,9 +11,10 @@ from pathlib import Path
 from .machine import Machine
 from .process_faults import kill_nodes, pause_processes
 from .sandbox import STATE_DIRECTORY, run_tool
-from .testbed import Testbed
+from .testbed import Testbed, poll_until
 
 SIGNAL_DELIVERY_SECONDS = 0.1
+INDEX_DAMAGE_TIMEOUT_SECONDS = 60
 
 
 def get_backup_path(machine: Machine, suffix: str) -> Path:
@@ -91,9 +92,22 @@ def damage_files(testbed: Testbed, node_ids: list[int], pattern: str, damage_fil
 
 
 @contextmanager
-def damage_scratch_files(testbed: Testbed, node_ids: list[int], name_prefix: str = "",
+def damage_scratch_files(testbed: Testbed, node_ids: list[int],
                          damage_file: FileDamage = flip_bytes) -> Iterator[None]:
-    damage_files(testbed, node_ids, f"scratch/{name_prefix}*", damage_file)
+    damage_files(testbed, node_ids, "scratch/*", damage_file)
+    yield
+
+
+@contextmanager
+def damage_index_files(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
+    """Repeats the damage until a job reports it, because not every epoch spills its index."""
+    def damage_and_poll() -> bool:
+        damage_files(testbed, node_ids, "scratch/index*", flip_bytes)
+        statuses = testbed.operator.run_command("jobs").output or []
+        return any("scratch/index" in entry["cause"] for status in statuses for entry in status["recoveries"])
+
+    with suppress(TimeoutError):  # The coverage shows whether there was a recovery.
+        poll_until(damage_and_poll, "a job reports a damaged index", INDEX_DAMAGE_TIMEOUT_SECONDS)
     yield
 
 
