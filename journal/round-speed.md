@@ -28,6 +28,19 @@ with 9 million states.
 
 None changes a block number. No function has over a tenth of the samples of a cluster's rounds.
 
+Milliseconds in the rounds of `minimize`, in two alternating runs on an idle machine. The host disturbed a third, in which all builds took
+longer, by up to 15 times. The generated inputs have 2 million states.
+
+| input | one thread, before | the first two changes | the first four | 16 threads, before | the first four |
+| --- | --- | --- | --- | --- | --- |
+| ET mixed, large | 1,592, 1,439 | 1,358, 1,450 | 1,299, 1,398 | 294, 270 | 242, 257 |
+| first generator | 1,410, 1,441 | 1,300, 1,377 | 1,243, 1,286 | 377, 370 | 302, 344 |
+| ET dot-star | 229, 233 | 219, 222 | 216, 220 | 58, 58 | 58, 55 |
+| second generator | 802, 815 | 800, 854 | 796, 884 | 183, 176 | 162, 176 |
+| Snort bounded repeats | 423, 428 | 429, 445 | 425, 466 | 188, 212 | 197, 222 |
+
+The last two gain nothing. As before, a large gain needs fewer touches.
+
 ## Batches start later
 In the trace, the batches of the first 58 narrow rounds saved no operation, and cost about 1.5 s. Batches now start only after a round that costs
 less than two exchanges, or touches under 1 in 512 states. **That is inferred from the trace, and was not timed.** Exchanges and millions of touches
