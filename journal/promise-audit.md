@@ -13,7 +13,8 @@ All shared a 32-core machine, at load averages of 27 to 200.
 | --- | --- | --- | --- |
 | campaigns of the new schedules, and of upgrades | `89f226e` to `e11f150` | 32 schedules, 151 faults | 30 passed; finding 2, and one [stale expected value](#defects-of-the-harness) |
 | `pytest tests/faults` | `69d695e` | 27 schedules | no violation; one missed its triggers |
-| script: the differential test | `c97ca86` to `edd51f9` | 245 runs; 21 had 2^23 states or more, 16 were renumbered, 14 spilled their index | no difference; 8 runs of 4 inputs showed finding 1 |
+| the same | `ce38829` | 27 schedules | 25 passed; finding 4, and one missed its damage |
+| script: the differential test | `c97ca86` to `ce38829` | 269 runs; at least 21 had 2^23 states or more, 16 were renumbered, 14 spilled their index | no difference; 8 runs of 4 inputs showed finding 1 |
 | script: an upgrade of 12 unequal nodes, the loss of an adjacent third with its disks, and 5 kills in chosen steps | `7efe3ae` | 14 jobs | no violation |
 
 The campaigns have 296 jobs, 221 recoveries and 961 downloads. According to the traces, 7 epochs ended in a round batch, 12 in a jump, 26 in the renumbering or
@@ -38,11 +39,11 @@ The bytes of result and state map must equal those of a sequential Hopcroft mini
 | No partial or wrong result without a majority | the same rules, under faults of most or all nodes | holds |
 | Final states and deletions are final; faults fail no job, and start no second attempt | `end_final`, `deletion_final`, `no_failure` | holds |
 | A name never returns the result of another input | `input_identity` | holds |
-| An accepted job completes on a healthy cluster, also of unequal nodes | `completion` in the `unequal` schedules; the differential script | **finding 1** |
+| An accepted job completes on a healthy cluster, also of unequal nodes | `completion` in the `unequal` schedules; the differential script | **findings 1 and 4** |
 | Kills that come faster than a step ends neither pause a job nor keep it from completing | 3 `frequent` schedules, with about 20 recoveries each, and no job seen `stalled` | holds |
 | A damaged scratch file or a full disk fails no job | the `spill` schedules; `damaged_scratch` | holds |
 | A node stays within its memory | `memory_limit`; the peaks in the differential script | **finding 2** |
-| A stalled job gives its reason, and resumes by itself | `stall_reason`. Script: no job was seen `stalled` more than 6 s after a fault, nor without a change for more than 10 s. | holds |
+| A stalled job gives its reason, and resumes by itself | `stall_reason`. Script: apart from finding 4, no job was seen `stalled` more than 6 s after a fault, nor without a change for more than 10 s. | holds |
 | Progress without a minority, the voters of a zone, or an adjacent third | `minority_progress` in the schedules of CI, and once on 12 nodes | holds, except [after a reboot](promise-audit-0.1.0.md#findings), as before |
 | Durability after power loss, and empty or old disks; no job is falsely reported as lost | the schedules of CI; `data_status` | holds |
 | Jobs keep their order, and a preempted job resumes | `queue_order` | holds |
@@ -56,9 +57,12 @@ The bytes of result and state map must equal those of a sequential Hopcroft mini
    all edges can spill, but the search holds them in memory, and each rank of the verifier needs at least one chunk. An example was `generate sink --states 462918
    --symbols 97 --seed 7 --reduction 2` on five nodes of 128 MiB and three threads. Since `edd51f9`, admission counts the search, and small nodes run fewer ranks after
    a shortage. The three inputs that still failed then completed, each after one recovery.
-2. **A node of 135 MiB reached 140 MiB** in `spill3`, on `7dd4e13`. The suspected cause is huge pages, which `ccdba48` turns off under small limits. One later run stayed
-   below 81% of its limits, but those had to grow with the new estimate, so the fix is not confirmed.
+2. **A node of 135 MiB reached 140 MiB** in `spill3`, on `7dd4e13`. Huge pages were the first guess, and `ccdba48` turns them off under small limits. But on `ce38829`, a node of
+   150 MiB reached 151 in `damaged_scratch`. Both peaks were about 25 MiB above the 85% that a job may fill, and a node's services are never refused memory. **Open.**
 3. A damaged scratch file can show a job as `stalled` for up to 6 s, although nothing is wrong any more. It resumes by itself. **Open.**
+4. **Nodes hung for good** in 3 of 4 runs of `hash1` on `ce38829`, while they resumed the verification. In all four inspected nodes, a thread of `RangeReader` waited inside jemalloc for
+   a mutex that it held itself. A program of ten lines reproduces that: with custom extent hooks, jemalloc deadlocks if a new thread's first call frees a large block. With a
+   `merge` hook that just returns false, that program ends, and `hash1` passed four runs of four. **The fix was not yet committed.**
 
 ### Defects of the harness
 
@@ -72,7 +76,7 @@ The bytes of result and state map must equal those of a sequential Hopcroft mini
   `minimize` of the tested build gave the cluster's value.
 - A wrong guess was that tasks are stolen in every job. With ample memory a rank takes all its tasks in one batch: 21 such jobs had one steal, and 4 jobs on
   small nodes had 35. The schedules therefore slow a node down, or limit the memory.
-- Damage to all scratch files was always found in the rows first, so `corrupt_index` damages only the index.
+- Damage to all scratch files was always found in the rows first, so `corrupt_index` damages only the index, and repeats that until a job notices.
 
 ## Replaced tests
 
