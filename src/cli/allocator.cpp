@@ -124,6 +124,9 @@ void dfamin::enforce_memory_limit(std::uint64_t limit_bytes) {
   mallctl("arena.0.extent_hooks", &default_hooks, &size, nullptr, 0);
   static extent_hooks_t hooks = *default_hooks;
   hooks.alloc = map_extent;
+  // Called through custom hooks, the default one deadlocks jemalloc 5.3 if the first call of a thread frees a
+  // large block. On Linux, any adjacent extents may merge, which is what false means.
+  hooks.merge = [](extent_hooks_t*, void*, std::size_t, void*, std::size_t, bool, unsigned) { return false; };
   extent_hooks_t* new_hooks = &hooks;
   mallctl("arena.0.extent_hooks", nullptr, nullptr, &new_hooks, size);
 }
