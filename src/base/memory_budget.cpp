@@ -24,6 +24,15 @@ constinit std::atomic<unsigned> job_thread_count = 0;
 constinit std::atomic<bool> has_recent_job = false;
 constinit thread_local bool is_job_thread = false;
 
+/// The services of a node need a fixed amount beyond the job's share. If a small limit leaves them less, the
+/// difference is taken from every share.
+std::uint64_t get_share_bytes(std::uint64_t limit_bytes, std::uint64_t percent) {
+  constexpr std::uint64_t kServiceBytes = 32 << 20;
+  const std::uint64_t margin_bytes = limit_bytes * (100 - kJobMemoryPercent) / 100;
+  const std::uint64_t missing_bytes = kServiceBytes - std::min(kServiceBytes, margin_bytes);
+  return std::max(limit_bytes * percent / 100, missing_bytes) - missing_bytes;
+}
+
 }  // namespace
 
 std::string describe_shortage(const MemoryShortage& shortage) {
@@ -51,7 +60,7 @@ bool MemoryBudget::begin_allocation(std::uint64_t size, std::uint64_t percent) {
   // In this order, an allocation that ends meanwhile counts twice rather than not at all.
   const std::uint64_t pending_bytes = pending_bytes_;
   std::uint64_t used_bytes = heap_.measure_usage();
-  const std::uint64_t job_limit_bytes = limit_bytes_ * kJobMemoryPercent / 100;
+  const std::uint64_t job_limit_bytes = get_share_bytes(limit_bytes_, kJobMemoryPercent);
   if (used_bytes + pending_bytes > job_limit_bytes) {
     heap_.purge_free_memory();
     used_bytes = heap_.measure_usage();
@@ -59,7 +68,7 @@ bool MemoryBudget::begin_allocation(std::uint64_t size, std::uint64_t percent) {
   const std::uint64_t total_bytes = used_bytes + pending_bytes;
   credit_bytes_ =
       std::clamp(static_cast<std::int64_t>(job_limit_bytes - total_bytes), kMinCreditBytes, kMaxCreditBytes);
-  if (total_bytes <= limit_bytes_ * percent / 100) return true;
+  if (total_bytes <= get_share_bytes(limit_bytes_, percent)) return true;
   record_shortage({size, total_bytes - charged_bytes, limit_bytes_, transfer_bytes_ != 0});
   return false;
 }

@@ -61,6 +61,13 @@ TEST_F(MemoryBudgetTest, PurgesIdleMemoryOnlyAfterAnIntervalWithoutAJob) {
   EXPECT_EQ(free_bytes, 0);
 }
 
+TEST_F(MemoryBudgetTest, LeavesAFixedMarginUnderASmallLimit) {
+  MemoryBudget budget;
+  budget.set_limit(132 * kMebibyte, {[] { return live_bytes; }, [] {}});
+  EXPECT_TRUE(budget.begin_allocation(99 * kMebibyte, kJobMemoryPercent));
+  EXPECT_FALSE(budget.begin_allocation(2 * kMebibyte, kJobMemoryPercent));
+}
+
 TEST_F(MemoryBudgetTest, CountsAllocationsThatAreInProgress) {
   EXPECT_TRUE(budget_.begin_allocation(500 * kMebibyte, kJobMemoryPercent));
   EXPECT_FALSE(allocate(500));
