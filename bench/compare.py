@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Compares a candidate build with the fastest of some baselines on a corpus, worst ratio of times first.
 
-A build is a binary, optionally followed by options of both `minimize` and `submit`. The builds run
-alternately, in `minimize` and on a local cluster, and all digests of an input must be equal. Each cell is
-"candidate / baseline". Tune with `--split tune`, and then confirm once with `--split confirm`.
+A build is a binary, optionally followed by options of both `minimize` and `submit`. After a warm-up, the
+builds run in rotating order, in `minimize` and on a local cluster. All digests of an input must be equal.
+Each cell is "candidate / baseline". Tune with `--split tune`, and confirm once with `--split confirm`.
 
     bench/compare.py --baselines old/dfamin 'old/dfamin --jumps off' --files rules/*.dfa.zst
 """
@@ -111,13 +111,19 @@ def compare_builds(options: argparse.Namespace, run_build: Callable[[Build, Path
                    path: Path, directory: Path) -> Comparison:
     builds: list[Build] = [options.candidate, *options.baselines]
     runs: list[list[Run]] = [[] for _ in builds]
-    for _ in range(options.repeats):
-        for index, build in enumerate(builds):
-            build_directory = directory / f"build-{index}"
-            build_directory.mkdir(exist_ok=True)
-            runs[index].append(run_build(build, path, build_directory))
-            require_equal(f"the digest of {shlex.join(build)} on {name}", runs[index][-1].digest,
-                          runs[0][0].digest)
+
+    def run_build_at(index: int) -> Run:
+        build_directory = directory / f"build-{index}"
+        build_directory.mkdir(exist_ok=True)
+        return run_build(builds[index], path, build_directory)
+
+    expected_digest = run_build_at(0).digest  # A warm-up: the first run on an input is slower.
+    for repeat in range(options.repeats):
+        for offset in range(len(builds)):
+            index = (repeat + offset) % len(builds)
+            runs[index].append(run_build_at(index))
+            require_equal(f"the digest of {shlex.join(builds[index])} on {name}", runs[index][-1].digest,
+                          expected_digest)
     fastest = min(range(1, len(builds)), key=lambda index: get_median_seconds(runs[index]))
     return Comparison(name, runs[0], builds[fastest], runs[fastest])
 
