@@ -32,8 +32,11 @@ std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, P
   }
   if (depths && !is_finished) {
     shard.report_step({"searching"});
-    context.commit_checkpoint();  // Tells the next epoch that the search was interrupted.
-    search_by_levels(context, *depths, /*is_resumed=*/committed_phase == Phase::kReachability);
+    // The commit tells the next epoch that the search was interrupted. Repeating it would count as progress,
+    // and a recurring error would never stall the job.
+    const bool is_resumed = committed_phase == Phase::kReachability;
+    if (!is_resumed) context.commit_checkpoint();
+    search_by_levels(context, *depths, is_resumed);
     stored_depths = write_column<std::uint32_t>(shard, *depths, Retention::kScratch);
   }
   return depths;
