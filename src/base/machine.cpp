@@ -80,8 +80,8 @@ ResidentSize get_resident_size() {
   if (!is_read) return {};
   char* field = text.data();
   const auto parse_field = [&] { return std::strtoull(field, &field, 10) * sysconf(_SC_PAGESIZE); };
-  parse_field();  // The virtual size.
-  return {parse_field(), parse_field()};
+  const std::uint64_t mapped_bytes = parse_field();
+  return {parse_field(), parse_field(), mapped_bytes};
 }
 
 std::uint64_t get_resident_bytes() { return get_resident_size().total_bytes; }

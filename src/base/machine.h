@@ -17,7 +17,8 @@ bool is_machine_saturated(const std::filesystem::path& root = "/");
 
 struct ResidentSize {
   std::uint64_t total_bytes = 0;
-  std::uint64_t file_bytes = 0;  ///< The part that maps files, such as code.
+  std::uint64_t file_bytes = 0;    ///< The part that maps files, such as code.
+  std::uint64_t mapped_bytes = 0;  ///< The whole address space in use, resident or not.
 };
 
 /// Allocates nothing.

@@ -2,8 +2,9 @@
 
 #ifdef DFAMIN_USES_JEMALLOC
 #include <jemalloc/jemalloc.h>
-#include <sys/mman.h>
+#include <pthread.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -57,13 +58,24 @@ extent_hooks_t* default_hooks = nullptr;
 /// jemalloc never unmaps memory. If it filled the address space under RLIMIT_AS, no thread could start again.
 void* map_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size, std::size_t alignment,
                  bool* is_zeroed, bool* is_committed, unsigned arena) {
-  constexpr std::size_t kStackReserveBytes = 128 << 20;
-  if (size > kStackReserveBytes / 8 || dfamin::can_refuse_allocation()) {
-    void* probe = mmap(nullptr, size + kStackReserveBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (probe == MAP_FAILED) return nullptr;
-    munmap(probe, size + kStackReserveBytes);
+  constexpr std::size_t kStackReserveBytes = 64 << 20;
+  if (size > kStackReserveBytes / 4 || dfamin::can_refuse_allocation()) {
+    // A trial mapping would itself take the reserve from a thread that starts meanwhile.
+    rlimit limit{};
+    getrlimit(RLIMIT_AS, &limit);
+    if (dfamin::get_resident_size().mapped_bytes + size + kStackReserveBytes > limit.rlim_cur) return nullptr;
   }
   return default_hooks->alloc(default_hooks, address, size, alignment, is_zeroed, is_committed, arena);
+}
+
+/// A job starts a thread for each pending read. With the usual stacks of 8 MiB, those would use up the
+/// reserve of map_extent. 2 MiB is glibc's own default where `ulimit -s` is unlimited.
+void limit_stack_size() {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, 2 << 20);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
 }
 
 /// A thread reports its smaller allocations to the budget in sums of this size.
@@ -118,6 +130,7 @@ void dfamin::enforce_memory_limit(std::uint64_t limit_bytes) {
   // has no margin for that.
   constexpr std::uint64_t kMinHugePageLimitBytes = 512 << 20;
   if (limit_bytes < kMinHugePageLimitBytes) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  limit_stack_size();
   ssize_t no_decay = -1;
   mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &no_decay, sizeof no_decay);
   std::size_t size = sizeof(void*);
