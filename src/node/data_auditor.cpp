@@ -101,6 +101,11 @@ void DataAuditor::run_audit() {
         {job->id, finding.stage == Stage::kComplete ? Retention::kResult : Retention::kInput,
          finding.readability});
   }
+  // Readers ignore the findings of nodes that have returned since, so such a record would look complete
+  // without their jobs.
+  if (are_all_nodes_alive(*node_.membership.get_view()) &&
+      std::ranges::count(record.unreadable_jobs, Readability::kUnreachable, &UnreadableJob::readability) != 0)
+    return fault_digest_.reset();
   if (record == find_audit_record(*node_.membership.get_mirror())) return;
   node_.etcd.commit_transaction(
       {{view->coordinator->get_fence()}, {make_put(kAuditKey, encode_audit_record(record))}});
