@@ -15,7 +15,7 @@ MEMORY_WORKLOADS = (
 )
 # With equal shares, neither fits the nodes of UNEQUAL_LIMITS_MIB, nor any subset of them.
 UNEQUAL_WORKLOADS = (
-    "ids --states 4000000 --symbols 4",
+    "ids --states 3900000 --symbols 4",
     "mixed --states 3800000 --symbols 4 --depth 5000 --numbering hashed",
 )
 UNEQUAL_LIMITS_MIB = (260, 260, 185, 135, 135, 135)
