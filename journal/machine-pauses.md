@@ -61,3 +61,9 @@ ranks, because the slowest rank of a step takes eight times the mean. So the sea
 We replayed eight traces, summing the busy time of each operation's slowest node and spreading the work of the omitted nodes. Omitting the five
 nodes that were slowest before the rounds gained 21% in one job, 6 to 7% in two, and -3 to 3% in the other five. Choosing them by their upload times did worse. The
 recovery would cost about as much as the typical gain, so we did not build it.
+
+## What remains on 400 machines
+With the heap kept, an exchange of a few KB still took about 80 ms there. In 654 of 730 narrow exchanges, some node finished over 25 ms after the median. The late
+exchanges of one node are multiples of 5.15 s apart, and up to 75 ms late. The product has no task of that period. The guests' kernel runs DAMON with an aggregation
+interval of 5 s, which fits, but we did not turn it off to prove that. Under full load, a sleeping probe also woke 15 to 35 ms late at multiples of 100 ms, as under a
+processor quota of the host. With 400 machines that each pause for 1% of the time, four are paused at any moment.

@@ -1,7 +1,7 @@
 # Towards 60 seconds on 400 machines
 
 **The target was missed.** With 2 billion states, our `ids` went from 205 s to 110-129 s, and the independent IDS input from 145 s to
-97-103 s. [performance.md](../docs/performance.md) has the runs of the final code (`e94042e`). This entry has the earlier runs,
+97-103 s. `docs/performance.md` at `1f59b8c` has the runs of the final code (`e94042e`). This entry has the earlier runs,
 the gain of each change, and what is left. Machines have 2 cores and 8 GiB. Each figure is a single run, and the same build varies
 by up to 40% within an hour: see the two figures for weights below.
 
@@ -76,3 +76,27 @@ for pass boundaries and ordinary rounds.
 
 The largest gain left is in fewer global barriers, so that a paused rank delays only the ranks that need its data. Hash rounds and the
 verifier's sweeps have fixed message patterns, and are the place to begin. Copies of the popular targets' values would remove the skew.
+
+## Figures of earlier releases that were not repeated
+These are single runs on the same kind of machines.
+
+With release 0.2.0, these inputs have 50 million states, and are uploaded as tables to 16 machines.
+
+| input | seconds | at depth 10 | rounds | bytes a state |
+| --- | ---: | ---: | ---: | ---: |
+| `mixed --depth 50000` | 19 | 13 | 44 | 45 |
+| a chain of depth 50,000 with random back edges | 165 | 76 | 18 | 954 |
+| a cyclic counter of depth 50,000 | 122 | 95 | 18 | 590 |
+| `ids` | 39 | | 65 | 179 |
+| `ids --numbering hashed` | 163 | | 23 | 793 |
+| deep copies that differ in one state | 330 | | 100 | 2,399 |
+
+With release 0.1.0:
+
+| case | result |
+| --- | --- |
+| `ids`, 2 billion states: 400 machines download their parts of the 505 GB result at once | 11.5 s |
+| one uploader of 8 cores sends parts of 3.9 GB | 0.75 to 1.18 s a part, or 6 minutes for all 400 |
+| `ids`, 2 billion states, 400 machines: the coordinator killed, and later 40 machines cut off | 29 s more than without faults |
+| `ids`, 300 million states, on 1,000 nodes that share 100 machines | 324 s, against 85 s on 100 nodes |
+| `ids --symbols 4`, 2.25 billion states as tables, 42 machines of 8 cores | 225 s |

@@ -69,3 +69,8 @@ ignored the next for ten minutes; it now does so only if the first one turns out
 
 We had expected seconds of waiting here. Most of the cost is the engine's: the subscriptions are built again, stored hash passes are read, and
 the interrupted pass is repeated.
+
+## A commit without progress
+Once a commit reset the error count, a job whose search kept running out of address space never stalled, and blocked the queue: each resumed search committed its
+unchanged checkpoint. The test that found it failed in 8 of 100 runs, mostly for another reason: the 8 MiB stacks of the verifier's reading threads used up the
+reserve of address space. Our first guess, the trial mapping that guards that reserve, made it 26 of 80. With stacks of 2 MiB and no repeated commit, none of 120 failed.
