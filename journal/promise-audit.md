@@ -1,14 +1,15 @@
 # Promise audit
 
 A model that wrote none of the product's code listed the promises, extended the [fault harness](../docs/testing.md#fault-harness), and
-checked each promise. A first pass ran while the code was changing. **The final pass audited `ee823c7`. Neither found a wrong result or a lost job.**
+checked each promise. A first pass ran while the code was changing. The final pass began on `ee823c7`. After three more small fixes, it repeated a part of its
+local runs, and ran on real machines, with **the final code, `beaa0af`. No pass found a wrong result or a lost job.**
 "Script" is a test that is not in the repository. The audits of [0.2.0](promise-audit-0.2.0.md) and [0.1.0](promise-audit-0.1.0.md) have their own files.
 
 ## Final pass
 
 ### On one machine
 
-The runs shared 32 cores with CI, at load averages of up to 87.
+The runs shared 32 cores with CI, at load averages of up to 87. On `ee823c7`:
 
 | run | extent | result |
 | --- | --- | --- |
@@ -23,9 +24,24 @@ rounds, 5 while the index was written to disk, and 20 in the shuffle, translatio
 scratch file. Seven faults missed their trigger. In one scripted schedule, the jobs were renumbered, spilled their index, and ran hash rounds and batches; it
 damaged the index in the hash rounds, and ended two epochs inside a batch.
 
+On `beaa0af`, 26 differential runs and 13 schedules all passed, with 79 faults, 150 jobs and 523 downloads. They were both upgrades, that scripted schedule,
+`repair_under_load`, and one each of `unequal`, `frequent`, `spill`, `hash`, `phase`, `steal`, `renumber`, `adjacent` and `burst`.
+
 ### On real machines
 
-Not yet run.
+Scripts ran `beaa0af` on 12 virtual machines of 2 cores, without zones. The harness's clients ran on a further machine.
+
+| run | faults | result |
+| --- | --- | --- |
+| upgrade from 0.2.0 | All nodes were killed while one job was complete, one uploading and one running. | All three gave the expected bytes. |
+| nodes of 150 to 800 MiB; 18 jobs, 68 downloads | An adjacent third lost power for 50 s, and returned with empty disks. Eight kills followed: in a batch, in a jump, in four steps of the renumbering, and after two steals. Then the second third was cut off for 50 s, the last was paused, and all lost power. | **One of two `minority_progress` checks failed.** No other rule was violated. |
+| nodes of 168 MiB; 9 jobs, 26 downloads | Ten kills, triggered by hash rounds, batches and spilled indexes, and one damage to scratch files. This run was added because four triggers of the previous one never fired. | No violation. It had no progress check. |
+
+The failed check demands that a job is submitted and downloaded within the 50 s without the first third. The history shows a queue, not a stall: the interrupted job had resumed 0.4 s after
+the power loss ended. Three older jobs completed after 12, 28 and 58 s, and two new ones were accepted and waited behind them. So the script's 50 s were too short for its own load; the harness allows 180 s.
+The check was neither changed nor repeated. The same check passed during the partition.
+
+No sampled peak exceeded a node's limit. Each run ended before the cluster reported full redundancy again, which it did at the next query, at most 15 s later.
 
 ## First pass
 
@@ -63,15 +79,15 @@ The evidence is from the final pass, unless it says otherwise.
 | No partial or wrong result without a majority | the same rules, under faults of most or all nodes | holds |
 | Final states and deletions are final; faults fail no job, and start no second attempt | `end_final`, `deletion_final`, `no_failure` | holds |
 | A name never returns the result of another input | `input_identity` | holds |
-| An accepted job completes on a healthy cluster, also of unequal nodes | `completion`, also in the scripted `unequal` schedules; the differential script | holds; findings 1 and 4 are fixed |
+| An accepted job completes on a healthy cluster, also of unequal nodes | `completion`, also in `unequal` and on real machines; the differential script | holds; findings 1 and 4 are fixed |
 | Kills that come faster than a step ends neither pause a job nor keep it from completing | 4 `frequent` schedules, with 15 to 38 recoveries each, and no job seen `stalled` | holds |
 | A damaged scratch file or a full disk fails no job | the `spill` schedules; `damaged_scratch` | holds |
 | A node stays within its memory | `memory_limit`; the peaks in the differential script | holds; finding 2 is fixed |
 | A stalled job gives its reason, and resumes by itself | `stall_reason`. Script: without a fault, some job always reached a new round or step within 13 s. | holds, but the reason can be obsolete (findings 3 and 5) |
-| Progress without a minority, the voters of a zone, or an adjacent third | `minority_progress`: 22 checks, including those of `adjacent31001`. First pass: the schedules of CI | holds, except [after a reboot](promise-audit-0.1.0.md#findings), as before |
+| Progress without a minority, the voters of a zone, or an adjacent third | `minority_progress`: 31 local checks, including those of `adjacent31001`, and 2 on real machines. First pass: the schedules of CI | holds locally, except [after a reboot](promise-audit-0.1.0.md#findings), as before. On real machines jobs progressed, but [one check failed](#on-real-machines). |
 | Durability after power loss, and empty or old disks; no job is falsely reported as lost | 39 power losses, `total_power_loss` and `stale_quorum`; `data_status` | holds |
 | Jobs keep their order, and a preempted job resumes | `queue_order` | holds |
-| An upgrade keeps results, uploads and jobs; versions do not mix | `upgrade` schedules: 2 from 0.1.0 and 2 from 0.2.0, one of them node by node | holds |
+| An upgrade keeps results, uploads and jobs; versions do not mix | `upgrade` schedules: 2 from 0.1.0 and 2 from 0.2.0, one of them node by node; from 0.2.0 on real machines | holds |
 | A random 10% may fail; a lost checkpoint is recomputed; files are not misread; tokens; a first start without a voter; slow links and IPv6 | the authors' tests | not checked |
 | The times for 2 billion states, in any numbering and on 40 machines; 4.29 billion states; 1,000 nodes; 10 s for a lost machine; deep inputs; 400 uploaders | see [performance.md](../docs/performance.md) | not checked |
 
@@ -101,7 +117,7 @@ The evidence is from the final pass, unless it says otherwise.
 - **Schedules silently lose their purpose when a threshold moves.** The renumbering's threshold moved once during the first pass, and so did the memory estimate. Each time, a
   schedule had to follow. `REQUIRED_COVERAGE` caught the first; nothing checks that `unequal` still needs unequal shares. `memory1` no longer runs out of memory, but `spill` does.
 - That happened again before the final pass: `32c51da` raised the estimate of the first input of `unequal` to 415 MB, and its cluster admits 412. So `unequal31000` never ran a job.
-  CI runs no `unequal` schedule. With 3.9 million states the input is admitted, and still exceeds the 329 MB of equal shares.
+  CI runs no `unequal` schedule. With 3.9 million states the input is admitted, and still exceeds the 329 MB of equal shares. `beaa0af` made that change.
 - One `frequent` schedule reported another `numbering_digest`. Its expected value came from the `--inputs` cache of an earlier build, with another batch policy.
   `minimize` of the tested build gave the cluster's value.
 - A wrong guess was that tasks are stolen in every job. With ample memory a rank takes all its tasks in one batch: 21 such jobs had one steal, and 4 jobs on
