@@ -17,14 +17,15 @@
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::HWY_NAMESPACE {
 
-/// Returns the checksum terms of `values`, whose rows have one value per weight. The compiler vectorizes it.
+/// Returns the checksum terms of `values`, whose rows have one value per coefficient. The compiler vectorizes
+/// it.
 std::uint64_t checksum_columns(StateId state, std::span<const std::uint32_t> values,
-                               std::span<const std::uint32_t> weights) {
+                               std::span<const std::uint32_t> coefficients) {
   std::uint64_t checksum = 0;
-  for (std::size_t offset = 0; offset < values.size(); offset += weights.size()) {
+  for (std::size_t offset = 0; offset < values.size(); offset += coefficients.size()) {
     std::uint64_t row_sum = 0;
-    for (std::size_t column = 0; column < weights.size(); ++column) {
-      row_sum += std::uint64_t{weights[column]} * (values[offset + column] + 1);
+    for (std::size_t column = 0; column < coefficients.size(); ++column) {
+      row_sum += std::uint64_t{coefficients[column]} * (values[offset + column] + 1);
     }
     checksum += get_checksum_factor(state++) * row_sum;
   }
@@ -57,10 +58,11 @@ std::uint64_t sum_runs(std::span<const StateId> states, std::span<const std::uin
 
 }  // namespace
 
-constexpr std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumWeights = [] {
-  std::array<std::uint32_t, 1 + kMaxSymbolCount> weights{};
-  for (std::size_t index = 0; index < weights.size(); ++index) weights[index] = mix_bits(~index) | 1;
-  return weights;
+constexpr std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumCoefficients = [] {
+  std::array<std::uint32_t, 1 + kMaxSymbolCount> coefficients{};
+  for (std::size_t index = 0; index < coefficients.size(); ++index)
+    coefficients[index] = mix_bits(~index) | 1;
+  return coefficients;
 }();
 
 std::uint64_t digest_shape(const Shape& shape) {
@@ -93,13 +95,13 @@ std::uint64_t digest_rows(StateId first_state, const DenseRows& rows) {
 std::uint64_t checksum_table(StateId first_state, std::uint32_t symbol_count,
                              std::span<const std::uint32_t> table) {
   return HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, table,
-                                                std::span(kChecksumWeights).first(1 + symbol_count));
+                                                std::span(kChecksumCoefficients).first(1 + symbol_count));
 }
 
 std::uint64_t checksum_rows(StateId first_state, const DenseRows& rows) {
-  const auto weights = std::span(kChecksumWeights).subspan(1, rows.symbol_count);
+  const auto coefficients = std::span(kChecksumCoefficients).subspan(1, rows.symbol_count);
   return checksum_table(first_state, 0, rows.labels) +
-         HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, rows.targets, weights);
+         HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, rows.targets, coefficients);
 }
 
 std::uint64_t digest_table(std::span<const StateId> states, std::span<const std::uint32_t> table) {

@@ -33,12 +33,12 @@ std::uint64_t digest_table(std::span<const StateId> states, std::span<const std:
 std::uint64_t checksum_table(std::span<const StateId> states, std::span<const std::uint32_t> table);
 
 /// Odd pseudo-random numbers: one for the label, then one per symbol.
-extern const std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumWeights;
+extern const std::array<std::uint32_t, 1 + kMaxSymbolCount> kChecksumCoefficients;
 
 /// The terms of the transition checksum. The factors are odd, so that any single wrong value changes the sum.
 inline std::uint64_t get_checksum_factor(StateId state) { return mix_bits(state) | 1; }
-inline std::uint64_t weigh_transition(std::size_t symbol, StateId target) {
-  return std::uint64_t{kChecksumWeights[1 + symbol]} * (target + 1);
+inline std::uint64_t hash_transition(std::size_t symbol, StateId target) {
+  return std::uint64_t{kChecksumCoefficients[1 + symbol]} * (target + 1);
 }
 
 /// Returns 16 lower-case hexadecimal digits.

@@ -78,7 +78,7 @@ class RowAssembler {
       if (row >= range.row_count || symbol >= shape.symbol_count || target >= shape.state_count) return false;
       const StateId previous = std::exchange(table[row * shape.symbol_count + symbol], target);
       if (previous == kNoState) [[likely]] {
-        row_sums[row] += weigh_transition(symbol, target);
+        row_sums[row] += hash_transition(symbol, target);
       } else if (previous == target) {
         ++duplicate_count_;
       } else {
@@ -145,7 +145,7 @@ class RowAssembler {
   StateRange range_;
   unsigned chunk_bits_;
   Scratch& scratch_;
-  std::vector<std::uint64_t> row_sums_;  ///< Of weigh_transition over the records of each row.
+  std::vector<std::uint64_t> row_sums_;  ///< Of hash_transition over the records of each row.
   std::size_t record_count_ = 0;
   std::size_t duplicate_count_ = 0;
 };

@@ -26,7 +26,7 @@ std::optional<std::uint64_t> copy_records(std::span<const EdgeRecord> records, S
   std::uint64_t row_sum = 0;
   for (std::size_t symbol = 0; symbol < symbol_count; ++symbol) {
     targets[symbol] = records[symbol].target;
-    row_sum += weigh_transition(symbol, records[symbol].target);
+    row_sum += hash_transition(symbol, records[symbol].target);
   }
   return row_sum;
 }

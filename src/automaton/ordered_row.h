@@ -8,7 +8,7 @@
 namespace dfamin {
 
 /// If `records` have one source, the symbols 0, 1, 2, ... and targets below `state_count`, and as many
-/// `targets` are all kNoState, sets those and returns their sum of weigh_transition. Otherwise changes
+/// `targets` are all kNoState, sets those and returns their sum of hash_transition. Otherwise changes
 /// nothing.
 std::optional<std::uint64_t> copy_ordered_row(std::span<const EdgeRecord> records, StateId state_count,
                                               StateId* targets);

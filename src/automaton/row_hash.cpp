@@ -31,11 +31,11 @@ namespace dfamin::HWY_NAMESPACE {
 
 /// Writes kRowWordCount `words` per row of `table`.
 void reduce_rows(const StateId* state, std::span<const std::uint32_t> table,
-                 std::span<const std::uint32_t> weights, RowWord* words) {
-  const std::size_t column_count = weights.size() / kRowWordCount;
+                 std::span<const std::uint32_t> coefficients, RowWord* words) {
+  const std::size_t column_count = coefficients.size() / kRowWordCount;
   for (const std::uint32_t* row = table.data(); row != table.data() + table.size(); row += column_count) {
     for (std::uint32_t index = 0; index < kRowWordCount; ++index)
-      *words++ = {*state, index, sum_products(&weights[index * column_count], row, column_count)};
+      *words++ = {*state, index, sum_products(&coefficients[index * column_count], row, column_count)};
     ++state;
   }
 }
@@ -79,12 +79,12 @@ RowHasher::RowHasher(const RowHashKey& key, std::uint32_t symbol_count) : key_(k
   static_assert(sizeof(RowHash) == kRowWordCount * sizeof(std::uint32_t));
   Buffer<RowWord> counters;
   for (std::uint32_t index = 0; index <= symbol_count; ++index) counters.push_back({kNoState, index, 0});
-  weights_ = encrypt_words(key, counters).reinterpret_as<std::uint32_t>();
+  coefficients_ = encrypt_words(key, counters).reinterpret_as<std::uint32_t>();
 }
 
 RowHash RowHasher::hash_table(std::span<const StateId> states, std::span<const std::uint32_t> table) const {
   Buffer<RowWord> words(states.size() * kRowWordCount);
-  HWY_DYNAMIC_DISPATCH(reduce_rows)(states.data(), table, weights_, words.data());
+  HWY_DYNAMIC_DISPATCH(reduce_rows)(states.data(), table, coefficients_, words.data());
   RowHash hash;
   for (const RowHash& block : encrypt_words(key_, words)) hash += block;
   return hash;

@@ -1,9 +1,9 @@
 // The identity of rows: a keyed 128-bit hash that adds up over disjoint ranges of states.
 //
-// Each row is reduced to four words, each the sum of its values times secret 32-bit weights. Two different
-// rows agree in a word with a probability of at most 2^-32. The hash is the sum of AES(state, word index,
-// word) over all words. So rows that were chosen without knowledge of the key have the hash of other rows
-// with a probability of about 2^-127, whatever their number, provided that AES is a pseudo-random
+// Each row is reduced to four words, each the sum of its values times secret 32-bit coefficients. Two
+// different rows agree in a word with a probability of at most 2^-32. The hash is the sum of AES(state, word
+// index, word) over all words. So rows that were chosen without knowledge of the key have the hash of other
+// rows with a probability of about 2^-127, whatever their number, provided that AES is a pseudo-random
 // permutation. Whoever knows the key can find collisions.
 #pragma once
 
@@ -37,7 +37,7 @@ class RowHasher {
 
  private:
   RowHashKey key_;
-  Buffer<std::uint32_t> weights_;  ///< For each word, one per column of the table.
+  Buffer<std::uint32_t> coefficients_;  ///< For each word, one per column of the table.
 };
 
 }  // namespace dfamin

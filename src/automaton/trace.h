@@ -27,12 +27,12 @@ constexpr std::uint32_t get_digit(TraceWord word, std::uint32_t round) {
   return word >> (kHashRoundsPerPass - 1 - round) * kDigitBits & kDigitMask;
 }
 
-/// The sum of get_digit_weight(symbol) * digit(target) over a row, with the digits of the round before. It is
-/// 0 in the first round. Only the low kDigitSumBits count.
+/// The sum of get_digit_coefficient(symbol) * digit(target) over a row, with the digits of the round before.
+/// It is 0 in the first round. Only the low kDigitSumBits count.
 using DigitSum = std::uint16_t;
 inline constexpr unsigned kDigitSumBits = 13;
 
-constexpr DigitSum get_digit_weight(std::uint64_t seed, std::uint32_t symbol) {
+constexpr DigitSum get_digit_coefficient(std::uint64_t seed, std::uint32_t symbol) {
   return mix_bits(seed + symbol) | 1;
 }
 

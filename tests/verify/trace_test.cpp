@@ -17,7 +17,8 @@ Passes compute_traces(const Automaton& automaton, std::uint32_t pass_count) {
     for (StateId state = 0; state < state_count; ++state) {
       DigitSum sum = 0;
       for (std::uint32_t symbol = 0; symbol < automaton.shape.symbol_count; ++symbol)
-        sum += get_digit_weight(0, symbol) * (old_words[automaton.rows.get_row(state)[symbol]] & kDigitMask);
+        sum += get_digit_coefficient(0, symbol) *
+               (old_words[automaton.rows.get_row(state)[symbol]] & kDigitMask);
       const std::uint32_t digit = compute_digit(histories[state], sum);
       histories[state] = extend_history(histories[state], digit);
       words[state] = words[state] << kDigitBits | digit;

@@ -61,7 +61,7 @@ DigitSums::DigitSums(const Shard& shard, const EdgeIndex& edges, std::uint64_t s
   for (const SymbolSet& set : edges.get_symbol_sets()) {
     DigitSum weight = 0;
     for_each_bit(set.mask, set.first_symbol,
-                 [&](std::size_t symbol) { weight += get_digit_weight(seed, symbol); });
+                 [&](std::size_t symbol) { weight += get_digit_coefficient(seed, symbol); });
     set_weights_.push_back(weight);
   }
 }

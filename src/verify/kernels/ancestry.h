@@ -6,8 +6,8 @@
 
 namespace dfamin::verify {
 
-/// The heaviest subblock of a split keeps its block, so a block has at most half the weight of its parent,
-/// plus one. All weights together fit a StateId.
+/// The largest subblock of a split keeps its block, so a block has at most half the weighted size of its
+/// parent, plus one. The weighted size of the root fits a StateId.
 inline constexpr std::uint32_t kMaxLineageDepth = std::numeric_limits<StateId>::digits + 1;
 
 /// A birth round plus 2, or 0 for the root. So "round r - 1" is above the root for every round r.

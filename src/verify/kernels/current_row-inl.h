@@ -6,8 +6,8 @@
 #define DFAMIN_CURRENT_ROW_INL_H
 #endif
 
+#include "verify/kernels/hash_coefficients.h"
 #include "verify/kernels/row_expander-inl.h"
-#include "verify/kernels/symbol_weights.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dfamin::verify::HWY_NAMESPACE {
@@ -24,18 +24,19 @@ class HashLanes {
 
   /// Adds the symbols from `lane` on in a group.
   template <typename Blocks>
-  HWY_INLINE void add_blocks(Blocks older, Blocks newer, const WeightGroup& weights, std::size_t lane) {
+  HWY_INLINE void add_blocks(Blocks older, Blocks newer, const CoefficientGroup& coefficients,
+                             std::size_t lane) {
     for (std::size_t hash = 0; hash < kHashCount; ++hash) {
       const Blocks blocks = hash < std::tuple_size_v<decltype(TargetHashes::common)> ? older : newer;
-      const auto add_products = [&](Blocks factors, const WeightGroup::Lanes& lanes) HWY_ATTR {
-        const auto weight = simd::BitCast(kTag, simd::Load(kSumTag, &lanes[lane / 2]));
-        sums_[hash] = simd::Add(sums_[hash], simd::MulEven(factors, weight));
+      const auto add_products = [&](Blocks factors, const CoefficientGroup::Lanes& lanes) HWY_ATTR {
+        const auto coefficient = simd::BitCast(kTag, simd::Load(kSumTag, &lanes[lane / 2]));
+        sums_[hash] = simd::Add(sums_[hash], simd::MulEven(factors, coefficient));
       };
 #if HWY_TARGET == HWY_SCALAR
-      add_products(blocks, (lane % 2 == 0 ? weights.even_symbols : weights.odd_symbols)[hash]);
+      add_products(blocks, (lane % 2 == 0 ? coefficients.even_symbols : coefficients.odd_symbols)[hash]);
 #else
-      add_products(blocks, weights.even_symbols[hash]);
-      add_products(row_sums::shift_odd_lanes(blocks), weights.odd_symbols[hash]);
+      add_products(blocks, coefficients.even_symbols[hash]);
+      add_products(row_sums::shift_odd_lanes(blocks), coefficients.odd_symbols[hash]);
 #endif
     }
   }
@@ -80,18 +81,18 @@ class CurrentRow {
     });
   }
 
-  HWY_INLINE void hash_targets(std::uint32_t round, SymbolWeights& weights, TargetHashes& hashes) {
+  HWY_INLINE void hash_targets(std::uint32_t round, HashCoefficients& coefficients, TargetHashes& hashes) {
     HashLanes lanes;
-    const WeightGroup* group_weights = weights.get_groups().data();
+    const CoefficientGroup* group_coefficients = coefficients.get_groups().data();
     visit_groups([&](Group& group, std::size_t, std::uint32_t count) HWY_ATTR {
-      group.distant_symbols = add_group(group, count, *group_weights++, get_birth(round) - 1, lanes);
+      group.distant_symbols = add_group(group, count, *group_coefficients++, get_birth(round) - 1, lanes);
     });
     hashes = lanes.get_hashes();
     visit_groups([&](const Group& group, std::size_t first, std::uint32_t count) HWY_ATTR {
       for (SymbolMask rest = group.distant_symbols; rest != 0;) {
         const std::uint32_t node_index = node_indexes_[first + std::countr_zero(rest)];
         const SymbolMask symbols = match_value(node_indexes_ + first, count, node_index);
-        weights.add_terms({symbols, first}, nodes_, node_index, round, hashes);
+        coefficients.add_terms({symbols, first}, nodes_, node_index, round, hashes);
         rest ^= symbols;
       }
     });
@@ -145,8 +146,9 @@ class CurrentRow {
 
   /// Adds each target's nearest ancestor with a birth below `birth`, and that with one of at most `birth`.
   /// Omits and returns the symbols that need a more distant ancestor.
-  static HWY_INLINE SymbolMask add_group(const Group& group, std::size_t count, const WeightGroup& weights,
-                                         Birth birth, HashLanes& lanes) {
+  static HWY_INLINE SymbolMask add_group(const Group& group, std::size_t count,
+                                         const CoefficientGroup& coefficients, Birth birth,
+                                         HashLanes& lanes) {
     const auto limit = simd::Set(kTag, birth);
     SymbolMask distant = 0;
     for (std::size_t lane = 0; lane < count; lane += simd::Lanes(kTag)) {
@@ -159,8 +161,8 @@ class CurrentRow {
         newer = simd::IfThenElse(simd::Gt(births, limit), newer, blocks);
       }
       const auto is_near = simd::Lt(simd::Load(kTag, &group.births.back()[lane]), limit);
-      lanes.add_blocks(simd::IfThenElseZero(is_near, older), simd::IfThenElseZero(is_near, newer), weights,
-                       lane);
+      lanes.add_blocks(simd::IfThenElseZero(is_near, older), simd::IfThenElseZero(is_near, newer),
+                       coefficients, lane);
       distant |= convert_to_bits(simd::Not(is_near)) << lane;
     }
     return distant;

@@ -74,7 +74,7 @@ class RowWindows {
 };
 
 template <bool kIsNarrow>
-HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, SymbolWeights& weights,
+HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, HashCoefficients& coefficients,
                                            HashConsumer consume) {
   const auto& [rows, targets, subblocks] = piece;
   // The ancestors of a window should fit the first-level cache.
@@ -115,7 +115,7 @@ HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, SymbolWe
       for (std::size_t index = subblocks.offsets[row]; index < subblocks.offsets[row + 1]; ++index) {
         if (subblocks.list[index].round == 0) continue;
         hashed->index = index;
-        current.hash_targets(subblocks.list[index].round, weights, (hashed++)->hashes);
+        current.hash_targets(subblocks.list[index].round, coefficients, (hashed++)->hashes);
       }
       values += rows.symbol_count;
     }
@@ -123,8 +123,8 @@ HWY_FLATTEN HWY_NOINLINE void hash_windows(const SignaturePiece& piece, SymbolWe
   }
 }
 
-void hash_rows(const SignaturePiece& piece, SymbolWeights& weights, HashConsumer consume) {
-  (piece.rows.symbol_count <= kSymbolsPerMask ? hash_windows<true> : hash_windows<false>)(piece, weights,
+void hash_rows(const SignaturePiece& piece, HashCoefficients& coefficients, HashConsumer consume) {
+  (piece.rows.symbol_count <= kSymbolsPerMask ? hash_windows<true> : hash_windows<false>)(piece, coefficients,
                                                                                           consume);
 }
 
@@ -137,7 +137,7 @@ namespace dfamin::verify {
 HWY_EXPORT(hash_rows);
 
 void TargetHasher::hash_dense_rows(const SignaturePiece& piece, HashConsumer consume) {
-  HWY_DYNAMIC_DISPATCH(hash_rows)(piece, weights_, consume);
+  HWY_DYNAMIC_DISPATCH(hash_rows)(piece, coefficients_, consume);
 }
 
 }  // namespace dfamin::verify

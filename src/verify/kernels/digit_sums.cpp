@@ -9,14 +9,14 @@ namespace {
 
 using Lanes [[gnu::vector_size(sizeof(Trace))]] = TraceWord;
 
-/// Moves symbols of total weight `weight` from a target with `old_trace` to one with `new_trace`.
-void replace_target(DigitSums& sums, DigitSum weight, const Trace& old_trace, const Trace& new_trace) {
+/// Moves symbols from a target with `old_trace` to one with `new_trace`. `coefficient` is the sum of theirs.
+void replace_target(DigitSums& sums, DigitSum coefficient, const Trace& old_trace, const Trace& new_trace) {
   auto old_words = std::bit_cast<Lanes>(old_trace);
   auto new_words = std::bit_cast<Lanes>(new_trace);
 #pragma GCC unroll 8
   for (std::uint32_t round = kHashRoundsPerPass; round-- > 0;
        old_words >>= kDigitBits, new_words >>= kDigitBits) {
-    const Lanes term = ((new_words & kDigitMask) - (old_words & kDigitMask)) * weight;
+    const Lanes term = ((new_words & kDigitMask) - (old_words & kDigitMask)) * coefficient;
     sums[round] = std::bit_cast<Trace>(std::bit_cast<Lanes>(sums[round]) + term);
   }
 }
@@ -25,7 +25,7 @@ void replace_target(DigitSums& sums, DigitSum weight, const Trace& old_trace, co
 
 DigitSummer::DigitSummer(std::uint64_t seed, std::uint32_t symbol_count) {
   for (std::uint32_t symbol = 0; symbol < symbol_count; ++symbol)
-    weights_.push_back(get_digit_weight(seed, symbol));
+    coefficients_.push_back(get_digit_coefficient(seed, symbol));
 }
 
 // The sums are linear, so a row starts from those of its reference, and replaces the targets that it patches.
@@ -45,10 +45,10 @@ std::span<const DigitSums> DigitSummer::sum_digits(const PackedRows& rows,
       for (SymbolMask mask = set.mask; mask != 0;) {
         const auto get_symbol = [&] { return set.first_symbol + std::countr_zero(mask); };
         const StateId old_patch = old_patches[get_symbol()];
-        DigitSum weight = 0;
+        DigitSum coefficient = 0;
         for (; mask != 0 && old_patches[get_symbol()] == old_patch; mask &= mask - 1)
-          weight += weights_[get_symbol()];
-        replace_target(sums, weight, reference == row ? Trace{} : patch_traces[old_patch],
+          coefficient += coefficients_[get_symbol()];
+        replace_target(sums, coefficient, reference == row ? Trace{} : patch_traces[old_patch],
                        patch_traces[patch]);
       }
     }

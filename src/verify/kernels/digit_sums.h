@@ -21,7 +21,7 @@ class DigitSummer {
   std::span<const DigitSums> sum_digits(const PackedRows& rows, std::span<const Trace> patch_traces);
 
  private:
-  Buffer<DigitSum> weights_;  ///< By symbol.
+  Buffer<DigitSum> coefficients_;  ///< By symbol.
   Buffer<SymbolSet> sets_;
   Buffer<StateId> patch_indexes_;
   Buffer<std::uint32_t> row_patches_;  ///< The patch that each transition comes from.

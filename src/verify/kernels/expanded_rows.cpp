@@ -27,12 +27,12 @@ HWY_FLATTEN void expand_all_rows(const PackedRows& rows, const std::uint32_t* pa
   }
 }
 
-/// The weights and targets are aligned, and `count` is a multiple of kRowPadding.
-HWY_INLINE std::uint64_t weigh_targets(const std::uint32_t* weights, const StateId* targets,
-                                       std::size_t count) {
+/// The coefficients and targets are aligned, and `count` is a multiple of kRowPadding.
+HWY_INLINE std::uint64_t sum_target_products(const std::uint32_t* coefficients, const StateId* targets,
+                                             std::size_t count) {
   auto sums = simd::Zero(kSumTag);
   for (std::size_t index = 0; index < count; index += simd::Lanes(kTag)) {
-    const auto left = simd::Load(kTag, weights + index);
+    const auto left = simd::Load(kTag, coefficients + index);
     const auto right = simd::Add(simd::Load(kTag, targets + index), simd::Set(kTag, 1));
     sums = simd::Add(sums, simd::MulEven(left, right));
 #if HWY_TARGET != HWY_SCALAR
@@ -49,9 +49,9 @@ HWY_FLATTEN std::uint64_t checksum_in_slots(StateId first_state, const PackedRow
   const std::size_t stride = hwy::RoundUpTo(packed.symbol_count, kRowPadding);
   const auto memory = hwy::AllocateAligned<std::uint32_t>((1 + row_count) * stride);
   if (!memory) throw std::bad_alloc();
-  std::uint32_t* weights = memory.get();
-  StateId* slots = weights + stride;
-  std::fill(std::copy_n(&kChecksumWeights[1], packed.symbol_count, weights), slots, 0);
+  std::uint32_t* coefficients = memory.get();
+  StateId* slots = coefficients + stride;
+  std::fill(std::copy_n(&kChecksumCoefficients[1], packed.symbol_count, coefficients), slots, 0);
 
   const std::span<const std::uint16_t> references = packed.references;
   Buffer<std::uint16_t> last_uses(row_count);
@@ -71,9 +71,9 @@ HWY_FLATTEN std::uint64_t checksum_in_slots(StateId first_state, const PackedRow
     const std::uint16_t slot = row_slots[row] = *top++;
     const std::uint16_t reference_slot = row_slots[references[row]];
     expander.expand_row(row, slots + reference_slot * stride, slots + slot * stride);
-    const std::uint64_t label_term = std::uint64_t{kChecksumWeights[0]} * (packed.labels[row] + 1);
+    const std::uint64_t label_term = std::uint64_t{kChecksumCoefficients[0]} * (packed.labels[row] + 1);
     checksum += get_checksum_factor(first_state + row) *
-                (label_term + weigh_targets(weights, slots + slot * stride, stride));
+                (label_term + sum_target_products(coefficients, slots + slot * stride, stride));
     // A row that refers to itself frees its slot only once.
     free_slot_if(slot, last_uses[row] == row);
     free_slot_if(reference_slot,

@@ -32,8 +32,8 @@ void TargetHasher::hash_edges(const SignaturePiece& piece, HashConsumer consume)
       if (subblock.round == 0) continue;
       TargetHashes hashes{};
       for (const RowEdge& edge : edges_.get_edges(subblock.row)) {
-        weights_.add_terms({edge.mask, edge.first_symbol}, targets.nodes.data(),
-                           targets.node_indexes[edge.patch], subblock.round, hashes);
+        coefficients_.add_terms({edge.mask, edge.first_symbol}, targets.nodes.data(),
+                                targets.node_indexes[edge.patch], subblock.round, hashes);
       }
       hashed_subblocks.push_back({index, hashes});
     }

@@ -2,8 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "verify/kernels/hash_coefficients.h"
 #include "verify/kernels/splits.h"
-#include "verify/kernels/symbol_weights.h"
 
 namespace dfamin::verify {
 
@@ -32,7 +32,7 @@ class TargetHasher {
   /// A piece with more edges per row than this is faster to hash in its dense form.
   static constexpr std::size_t kMaxMeanEdgeCount = 8;
 
-  TargetHasher(std::uint64_t seed, std::uint32_t symbol_count) : weights_(seed, symbol_count) {}
+  TargetHasher(std::uint64_t seed, std::uint32_t symbol_count) : coefficients_(seed, symbol_count) {}
 
   void hash_subblocks(const SignaturePiece& piece, HashConsumer consume,
                       std::size_t max_mean_edge_count = kMaxMeanEdgeCount);
@@ -42,7 +42,7 @@ class TargetHasher {
   void hash_edges(const SignaturePiece& piece, HashConsumer consume);
   void hash_dense_rows(const SignaturePiece& piece, HashConsumer consume);
 
-  SymbolWeights weights_;
+  HashCoefficients coefficients_;
   RowEdges edges_;
 };
 

@@ -1,22 +1,23 @@
-#include "verify/kernels/symbol_weights.h"
+#include "verify/kernels/hash_coefficients.h"
 
 namespace dfamin::verify {
 
-SymbolWeights::SymbolWeights(std::uint64_t seed, std::uint32_t symbol_count)
+HashCoefficients::HashCoefficients(std::uint64_t seed, std::uint32_t symbol_count)
     : groups_((symbol_count + kSymbolsPerMask - 1) / kSymbolsPerMask),
       prefix_sums_(symbol_count + 1),
       cache_(1 << kCacheBits) {
   for (std::size_t symbol = 0; symbol < symbol_count; ++symbol) {
-    WeightGroup& group = groups_[symbol / kSymbolsPerMask];
+    CoefficientGroup& group = groups_[symbol / kSymbolsPerMask];
     for (std::size_t hash = 0; hash < kHashCount; ++hash) {
-      const std::uint64_t weight = mix_bits(seed + mix_bits(symbol * kHashCount + hash)) >> 32;
-      (symbol % 2 == 0 ? group.even_symbols : group.odd_symbols)[hash][symbol % kSymbolsPerMask / 2] = weight;
-      prefix_sums_[symbol + 1][hash] = prefix_sums_[symbol][hash] + weight;
+      const std::uint64_t coefficient = mix_bits(seed + mix_bits(symbol * kHashCount + hash)) >> 32;
+      (symbol % 2 == 0 ? group.even_symbols : group.odd_symbols)[hash][symbol % kSymbolsPerMask / 2] =
+          coefficient;
+      prefix_sums_[symbol + 1][hash] = prefix_sums_[symbol][hash] + coefficient;
     }
   }
 }
 
-void SymbolWeights::sum_weights(SymbolSet symbols, CachedSet& entry) const {
+void HashCoefficients::sum_coefficients(SymbolSet symbols, CachedSet& entry) const {
   std::array<std::uint64_t, kHashCount> sums{};
   for (SymbolMask rest = symbols.mask; rest != 0;) {
     // The carry clears the lowest run of symbols, and sets the bit after it.
