@@ -30,7 +30,8 @@ def run_record_command(arguments: argparse.Namespace) -> bool:
 def run_check_command(arguments: argparse.Namespace) -> bool:
     history = read_history(arguments.history)
     for start_time, end_time in getattr(arguments, "progress", None) or []:
-        history.events.append({"type": "progress", "start_time": start_time, "time": end_time})
+        history.events += [{"type": event_type, "start_time": start_time, "time": end_time}
+                           for event_type in ("progress", "busy")]
     violations = check_history(history)
     print(*violations, format_coverage(count_coverage(history)), f"{len(violations)} violations", sep="\n")
     return not violations
@@ -75,7 +76,8 @@ def parse_arguments() -> argparse.Namespace:
     check.set_defaults(run_command=run_check_command)
     check.add_argument("history", type=Path)
     check.add_argument("--progress", type=float, nargs=2, action="append", metavar=("START", "END"),
-                       help="Unix times between which a job must be accepted and completed; may be repeated")
+                       help="Unix times between which jobs must keep advancing, and a new one must complete; "
+                            "may be repeated")
 
     campaign = commands.add_parser("campaign", help="run fault schedules on this machine, as root")
     campaign.set_defaults(run_command=run_campaign_command)

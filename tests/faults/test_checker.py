@@ -36,7 +36,17 @@ def make_overtaking_events(priority):
             make_reply("jobs", 16, [make_status("queued", 0, phase=None), status])]
 
 
+def make_busy_events(*statuses):
+    """Another job shows each of `statuses` for 20 s, in which the cluster has to work."""
+    return [{"type": "job", "time": 90, "job": "other", "expected": {"fields": {}, "downloads": [{}]}},
+            *(make_reply("status", 100 + 20 * index, status, job="other")
+              for index, status in enumerate(statuses)),
+            {"type": "busy", "start_time": 100, "time": 100 + 20 * len(statuses)},
+            make_reply("delete", 1000, job="other")]
+
+
 UPGRADE = {"type": "upgraded", "time": 22}
+CHECKPOINT_LOSS = {"type": "checkpoints_lost", "time": 22}
 CORRECT_EVENTS = [
     {"type": "job", "time": 5, "job": "job",
      "expected": {"fields": FIELDS, "downloads": [FILES, PART_FILES]}},
@@ -59,6 +69,12 @@ ALLOWED_EVENTS = {
     "stall_with_reason": [make_reply("status", 25, make_status("stalled", reason="no quorum"))],
     "recovery_from_committed_round": [make_reply("status", 25, make_recovered_status(9))],
     "progress": [{"type": "progress", "start_time": 5, "time": 45}],
+    "long_job": make_busy_events(make_status("running", 1), make_status("running", 2),
+                                 make_status("running", 2, step={"name": "jump"}),
+                                 make_status("running", 2, phase="output")),
+    "token_refused": [make_reply("unauthorized_delete", 25, exit_code=2)],
+    "new_attempt_after_checkpoint_loss": [CHECKPOINT_LOSS,
+                                          make_reply("status", 25, make_status("running", 0, attempt=2))],
     "other_input_refused": [make_reply("submit_other_input", 25, exit_code=2)],
     "unreachable_data": [make_reply("status", 50, make_status("complete", data_status="unreachable"))],
     "memory_at_the_limit": [{"type": "peak_memory", "node": 1, "peak_mib": 200, "limit_mib": 200}],
@@ -99,6 +115,15 @@ FORBIDDEN_EVENTS = [
     ("stall_reason", [make_reply("status", 25, make_status("stalled"))]),
     ("minority_progress", [{"type": "progress", "start_time": 15, "time": 45}]),
     ("minority_progress", [{"type": "progress", "start_time": 5, "time": 25}]),
+    ("stall", [{"type": "busy", "start_time": 5, "time": 65}]),
+    ("stall", make_busy_events(make_status("running"), make_status("stalled", reason="no memory"))),
+    ("stall", make_busy_events(make_status("uploading", phase=None), make_status("queued", phase=None))),
+    ("stall", make_busy_events(*[make_status("running", phase="load"), make_status("running")] * 2)),
+    ("authorization", [make_reply("unauthorized_delete", 25)]),
+    ("authorization", [make_reply("unauthorized_status", 25, make_status("running"), exit_code=1)]),
+    ("no_failure", [CHECKPOINT_LOSS, make_reply("status", 25, make_status("running", attempt=3))]),
+    ("no_failure", [{**CHECKPOINT_LOSS, "time": 2},
+                    make_reply("status", 25, make_status("running", attempt=2))]),
     ("completion", [{"type": "healed", "time": 45}]),
     ("timeout", [{"type": "timeout", "time": 45, "condition": "all nodes are healthy"}]),
     ("exit_code", [{"type": "node_exit", "node": 1, "exit_code": -11}]),

@@ -25,6 +25,7 @@ class JobHistory:
     name: str
     expected: dict[str, Any]
     precedes_upgrade: bool = False  # If so, the previous release may have done any part of the job.
+    checkpoint_loss_count: int = 0  # Since the job was started.
     replies: list[Reply] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)  # Ordered by end time.
     absences: list[Reply] = field(default_factory=list)  # Replies according to which the job does not exist.
@@ -57,7 +58,9 @@ def describe_reply(reply: Reply) -> str:
 
 def split_by_job(history: History) -> list[JobHistory]:
     upgrade_time = history.get_upgrade_time()
-    jobs = {event["job"]: JobHistory(event["job"], event["expected"], event["time"] < upgrade_time)
+    losses = history.select_events("checkpoints_lost")
+    jobs = {event["job"]: JobHistory(event["job"], event["expected"], event["time"] < upgrade_time,
+                                     sum(event["time"] < loss["time"] for loss in losses))
             for event in history.select_events("job")}
     for reply in sorted(history.replies, key=lambda reply: reply.end_time):
         if reply.command == "jobs" and reply.exit_code == 0:
@@ -67,7 +70,7 @@ def split_by_job(history: History) -> list[JobHistory]:
                     job.observations.append(Observation(reply, statuses[name]))
                 else:
                     job.absences.append(reply)
-        elif reply.job:
+        elif reply.job in jobs:  # The observers also see the jobs of other runs.
             job = jobs[reply.job]
             job.replies.append(reply)
             if reply.command in STATUS_COMMANDS and reply.output:

@@ -1,5 +1,6 @@
 """Rules about a whole run: progress, the order of jobs, and the crashes and memory of processes."""
 
+import itertools
 import math
 from collections.abc import Callable, Iterator
 
@@ -8,6 +9,7 @@ from .job_history import JobHistory, describe_reply
 
 BAD_INPUT_EXIT_CODE = 2
 MIN_ENFORCED_MEMORY_MIB = 128
+MAX_STALL_SECONDS = 30  # Three times the longest pause that docs/guarantees.md gives for any fault.
 
 
 def check_progress(history: History, jobs: list[JobHistory]) -> Iterator[str]:
@@ -16,6 +18,30 @@ def check_progress(history: History, jobs: list[JobHistory]) -> Iterator[str]:
                    and job.get_confirmation_time("download") <= event["time"] for job in jobs):
             yield (f"no new job was completed from {event['start_time']:.3f} to {event['time']:.3f}, "
                    "although only a tolerated minority was faulty")
+
+
+def list_advance_times(job: JobHistory) -> list[float]:
+    """Returns when each phase, step and committed round was first seen. Repeated work is no advance."""
+    first_times: dict[tuple[str, str | None, int], float] = {}
+    for observation in job.observations:
+        status = observation.status
+        if status["phase"]:
+            position = (status["phase"], (status.get("step") or {}).get("name"), status["committed_round"])
+            first_times.setdefault(position, observation.reply.end_time)
+    return list(first_times.values())
+
+
+def find_longest_stall(jobs: list[JobHistory], start_time: float, end_time: float) -> tuple[float, float]:
+    """Returns the longest part of the given interval in which no job advanced."""
+    times = sorted(time for job in jobs for time in list_advance_times(job) if start_time < time < end_time)
+    return max(itertools.pairwise([start_time, *times, end_time]), key=lambda pair: pair[1] - pair[0])
+
+
+def check_stalls(history: History, jobs: list[JobHistory]) -> Iterator[str]:
+    for event in history.select_events("busy"):
+        start_time, end_time = find_longest_stall(jobs, event["start_time"], event["time"])
+        if end_time - start_time > MAX_STALL_SECONDS:
+            yield f"no job advanced from {start_time:.3f} to {end_time:.3f}"
 
 
 def check_completion(history: History, jobs: list[JobHistory]) -> Iterator[str]:
@@ -73,6 +99,7 @@ def check_queue_order(_: History, jobs: list[JobHistory]) -> Iterator[str]:
 
 LIVENESS_RULES: dict[str, Callable[[History, list[JobHistory]], Iterator[str]]] = {
     "minority_progress": check_progress,
+    "stall": check_stalls,
     "completion": check_completion,
     "timeout": check_timeouts,
     "exit_code": check_exit_codes,

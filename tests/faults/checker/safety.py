@@ -40,6 +40,12 @@ def check_other_input_is_refused(job: JobHistory) -> Iterator[str]:
         yield f"{describe_reply(reply)} was taken for the job's input"
 
 
+def check_token_is_required(job: JobHistory) -> Iterator[str]:
+    for reply in job.replies:
+        if reply.command.startswith("unauthorized_") and (reply.exit_code == 0 or reply.output):
+            yield f"{describe_reply(reply)} was served"
+
+
 def check_data_is_not_lost(job: JobHistory) -> Iterator[str]:
     for observation in job.observations:
         if observation.status.get("data_status") == "lost":
@@ -80,8 +86,8 @@ def check_committed_round(job: JobHistory) -> Iterator[str]:
 
 
 def check_recoveries(job: JobHistory) -> Iterator[str]:
-    # An upgrade may start a new attempt, which corrects the round of the recovery that could not read its
-    # checkpoint. A recovery with a given round belongs at most to the first attempt that reports it.
+    # A new attempt corrects the round of the recovery that could not read its checkpoint. A recovery with a
+    # given round belongs at most to the first attempt that reports it.
     first_attempts: dict[tuple[int, int], int] = {}
     for observation in sorted(job.observations, key=lambda entry: entry.status["attempt"]):
         recoveries = observation.status["recoveries"]  # Only the latest ones are listed.
@@ -117,7 +123,7 @@ def check_download_follows_completion(job: JobHistory) -> Iterator[str]:
 
 def check_job_does_not_fail(job: JobHistory) -> Iterator[str]:
     cancellation_time = job.get_request_time("cancel")
-    attempts = [1, 2] if job.precedes_upgrade else [1]
+    attempts = range(1, 2 + job.precedes_upgrade + job.checkpoint_loss_count)
     for observation in job.observations:
         status = observation.status
         if status["attempt"] not in attempts:
@@ -138,6 +144,7 @@ SAFETY_RULES: dict[str, Callable[[JobHistory], Iterator[str]]] = {
     "result_fields": check_result_fields,
     "download_bytes": check_downloads,
     "input_identity": check_other_input_is_refused,
+    "authorization": check_token_is_required,
     "data_status": check_data_is_not_lost,
     "job_retained": check_job_is_retained,
     "deletion_final": check_deletion_is_final,

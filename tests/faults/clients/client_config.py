@@ -1,4 +1,4 @@
-"""Reads a client.toml, and derives others that list only some of the nodes."""
+"""Reads a client.toml, and derives others that have fewer nodes or another token."""
 
 import json
 import tomllib
@@ -9,9 +9,9 @@ def list_endpoints(config_file: Path) -> list[str]:
     return tomllib.loads(config_file.read_text())["endpoints"]
 
 
-def copy_config(source: Path, destination: Path, endpoints: list[str]) -> None:
+def copy_config(source: Path, destination: Path, endpoints: list[str], **changed_keys: str) -> None:
     """Replaces `destination` atomically, because clients may be reading it."""
-    config = {**tomllib.loads(source.read_text()), "endpoints": endpoints}
+    config = dict(tomllib.loads(source.read_text()), endpoints=endpoints, **changed_keys)
     temporary_file = destination.with_suffix(".tmp")
     temporary_file.touch(mode=0o600)
     temporary_file.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))

@@ -14,24 +14,42 @@ from .workloads import make_download_options
 
 POLL_INTERVAL_SECONDS = 0.4
 EARLY_DOWNLOAD_PROBABILITY = 0.15
+UNAUTHORIZED_COMMAND_PROBABILITY = 0.1
+WRONG_TOKEN = "0" * 64
 
 
 @contextmanager
-def connect_to_node(config_file: Path, endpoint: str, history: HistoryWriter) -> Iterator[RecordingClient]:
+def connect_to_node(config_file: Path, endpoint: str, history: HistoryWriter,
+                    **changed_keys: str) -> Iterator[RecordingClient]:
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, config_file.name)
-        copy_config(config_file, path, [endpoint])
+        copy_config(config_file, path, [endpoint], **changed_keys)
         yield RecordingClient(endpoint, path, history)
+
+
+def run_unauthorized_command(config_file: Path, history: HistoryWriter, job: str,
+                             generator: random.Random) -> None:
+    """Uses a wrong token, or the read-only token if that is in the directory of `config_file`."""
+    attempts = [(command, WRONG_TOKEN) for command in ("status", "cancel", "delete")]
+    if (token_file := config_file.with_name("read-only.token")).exists():
+        attempts += [(command, token_file.read_text().strip()) for command in ("submit", "cancel", "delete")]
+    command, token = generator.choice(attempts)
+    endpoint = generator.choice(list_endpoints(config_file))
+    with connect_to_node(config_file, endpoint, history, token=token) as client:
+        client.run_command(command, job, "--retry-timeout", 0, recorded_command=f"unauthorized_{command}")
 
 
 def observe_cluster(config_file: Path, history: HistoryWriter, seed: str, stop: threading.Event) -> None:
     generator = random.Random(seed)
     while not stop.wait(generator.uniform(0, 2 * POLL_INTERVAL_SECONDS)):
         with connect_to_node(config_file, generator.choice(list_endpoints(config_file)), history) as client:
-            for status in client.run_command("jobs", None, "--retry-timeout", 0).output or []:
+            statuses = client.run_command("jobs", None, "--retry-timeout", 0).output or []
+            for status in statuses:
                 if status["state"] == "running" and generator.random() < EARLY_DOWNLOAD_PROBABILITY:
                     # A missing digest must not be the reason for the refusal.
                     options = (["--expect-input-digest", status["input_digest"]]
                                if status.get("refused_input") else [])
                     client.run_command("download", status["name"], *make_download_options(), *options,
                                        "--retry-timeout", 0, "--threads", 1)
+        if statuses and generator.random() < UNAUTHORIZED_COMMAND_PROBABILITY:
+            run_unauthorized_command(config_file, history, generator.choice(statuses)["name"], generator)

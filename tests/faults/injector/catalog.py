@@ -12,6 +12,8 @@ from .testbed import Testbed
 
 TOLERATED_SCOPES = ("one", "minority")
 ALL_SCOPES = (*TOLERATED_SCOPES, "majority", "all")
+# A cluster of 11 nodes or more tolerates these once it is fully redundant.
+LARGE_CLUSTER_SCOPES = ("adjacent_third", "random_tenth", "zone")
 
 
 @dataclass(frozen=True)
@@ -61,6 +63,7 @@ FAULTS = {
                                destroys_data=True),
     "truncated_fragments": Fault(partial(disk_faults.damage_fragments, damage_file=disk_faults.truncate_file),
                                  destroys_data=True),
+    "lost_checkpoints": Fault(disk_faults.delete_checkpoints, ("all",), weight=0),
     "corrupt_scratch": Fault(disk_faults.damage_scratch_files, ALL_SCOPES, weight=0),
     "corrupt_index": Fault(disk_faults.damage_index_files, ALL_SCOPES, weight=0),
     "truncated_scratch": Fault(

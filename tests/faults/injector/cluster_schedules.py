@@ -1,12 +1,13 @@
-"""Schedules for particular clusters: large ones without zones, those with little memory, and old ones."""
+"""Schedules for particular clusters: large ones, those with little memory or replaced disks, and old ones."""
 
 import random
 
-from .catalog import FAULTS
-from .schedule import FIRST_TRIGGERS, ROLES, SECOND_FAULTS, FaultStep, Schedule
+from .catalog import DISK_CHANGES, FAULTS
+from .schedule import FIRST_TRIGGERS, ROLES, SECOND_FAULTS, FaultStep, Schedule, StaleQuorumStep
 from .testbed import ClusterOptions
 
 ADJACENT_FAULTS = ("kill", "power_loss", "pause", "partition", "empty_data", "reinstall")
+SCATTERED_FAULTS = (*ADJACENT_FAULTS, "old_data")
 # The last two fit four of the nodes, but not the two that a client may ask for. The first has wide rows.
 MEMORY_WORKLOADS = (
     "ids --states 16000 --symbols 4096",
@@ -21,14 +22,23 @@ UNEQUAL_WORKLOADS = (
 UNEQUAL_LIMITS_MIB = (260, 260, 185, 135, 135, 135)
 
 
-def generate_adjacent_schedule(seed: int) -> Schedule:
+def generate_large_cluster_schedule(scope: str, fault_names: tuple[str, ...], seed: int) -> Schedule:
     generator = random.Random(seed)
     # The longest duration exceeds the time after which voters are replaced.
-    steps = tuple(FaultStep(generator.choice(ADJACENT_FAULTS), "adjacent_third", generator.choice(ROLES),
+    steps = tuple(FaultStep(generator.choice(fault_names), scope, generator.choice(ROLES),
                             generator.choice(FIRST_TRIGGERS), generator.choice((0, 3, 30)), True)
                   for _ in range(3))
-    return Schedule(seed, generator.choice((11, 13, 16, 20, 31)), steps,
-                    cluster_options=ClusterOptions(allows_zones=False))
+    has_zones = scope == "zone"
+    return Schedule(seed, generator.choice((12, 15, 21, 30) if has_zones else (11, 13, 16, 20, 31)), steps,
+                    cluster_options=ClusterOptions(allows_zones=has_zones))
+
+
+def generate_disk_schedule(seed: int) -> Schedule:
+    generator = random.Random(seed)
+    *names, last_name = generator.sample(list(DISK_CHANGES), len(DISK_CHANGES))
+    steps = [FaultStep(name, "one" if name == "old_disk_image" else "minority", generator.choice(ROLES),
+                       generator.choice(FIRST_TRIGGERS), 0, True) for name in names]
+    return Schedule(seed, generator.choice((3, 5)), (*steps, StaleQuorumStep(last_name)))
 
 
 def generate_short_step(generator: random.Random) -> FaultStep:

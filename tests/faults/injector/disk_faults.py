@@ -15,6 +15,7 @@ from .testbed import Testbed, poll_until
 
 SIGNAL_DELIVERY_SECONDS = 0.1
 INDEX_DAMAGE_TIMEOUT_SECONDS = 60
+CHECKPOINT_PATTERN = "fragments/*-1-*.pack"  # 1 is Retention::kScratch.
 
 
 def get_backup_path(machine: Machine, suffix: str) -> Path:
@@ -119,6 +120,15 @@ def damage_fragments(testbed: Testbed, node_ids: list[int], damage_file: FileDam
     for node_id in node_ids:
         testbed.machines[node_id].kill_node()
         testbed.machines[node_id].start_node()
+
+
+@contextmanager
+def delete_checkpoints(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
+    """Exceeds what the storage tolerates, but keeps the inputs and the results."""
+    with kill_nodes(testbed, node_ids):
+        damage_files(testbed, node_ids, CHECKPOINT_PATTERN, lambda path, _: path.unlink())
+        testbed.history.record_event("checkpoints_lost")
+    yield
 
 
 @contextmanager

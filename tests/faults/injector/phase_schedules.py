@@ -29,6 +29,9 @@ RENUMBERED_WORKLOAD = "ids --states 4200000 --symbols 16 --reduction 1000 --numb
 LARGE_RENUMBERED_WORKLOAD = "ids --states 4200000 --symbols 20 --reduction 2 --numbering hashed"
 RENUMBERING_TRIGGERS = (("row_shuffle", 0.05), ("renumbering", 0.1), ("index", 0), ("restoration", 0.3),
                         ("renumbering_check", 0.2))
+CHECKPOINT_TRIGGERS = ((PHASE_WORKLOADS[1], ("index", "jump")),
+                       (HASH_WORKLOAD, ("second_hash_pass", "round_batch")),
+                       (RENUMBERED_WORKLOAD, ("index", "restoration", "renumbering_check")))
 TRACED_CLUSTER = ClusterOptions(writes_traces=True)
 LARGE_TRACED_CLUSTER = ClusterOptions(memory_limits_mib=(4096,), writes_traces=True)
 JUMP_SCHEDULE = Schedule(14, 3, (FaultStep("kill", "one", "committer", "jump"),) * 2,
@@ -101,6 +104,16 @@ def generate_stealing_schedule(seed: int) -> Schedule:
     return Schedule(seed, generator.choice((4, 5)), tuple(steps), workloads=PHASE_WORKLOADS,
                     cluster_options=ClusterOptions(generator.choice((1, 2)), writes_traces=True),
                     trigger_timeout_seconds=30)
+
+
+def generate_checkpoint_schedule(seed: int) -> Schedule:
+    generator = random.Random(seed)
+    workload, triggers = CHECKPOINT_TRIGGERS[seed % len(CHECKPOINT_TRIGGERS)]
+    steps = tuple(FaultStep("lost_checkpoints", "all", "worker", trigger, 0, True,
+                            delay_seconds=generator.uniform(0, 0.1))
+                  for trigger in (*triggers, "output", "verification"))
+    return Schedule(seed, generator.choice((3, 4)), steps, workloads=(workload,),
+                    cluster_options=LARGE_TRACED_CLUSTER, trigger_timeout_seconds=60)
 
 
 def generate_frequent_schedule(seed: int) -> Schedule:

@@ -1,25 +1,33 @@
 """All schedules by name."""
 
 import string
+from collections.abc import Callable
+from functools import partial
 
-from .cluster_schedules import (generate_adjacent_schedule, generate_memory_schedule,
+from .cluster_schedules import (ADJACENT_FAULTS, SCATTERED_FAULTS, generate_disk_schedule,
+                                generate_large_cluster_schedule, generate_memory_schedule,
                                 generate_unequal_schedule, generate_upgrade_schedule)
 from .long_schedule import generate_long_schedule
 from .phase_schedules import (BATCH_SCHEDULE, JUMP_SCHEDULE, OUTPUT_SCHEDULE, RENUMBERING_SCHEDULE,
-                              generate_batch_schedule, generate_frequent_schedule, generate_hash_schedule,
-                              generate_phase_schedule, generate_renumbering_schedule,
-                              generate_stealing_schedule)
+                              generate_batch_schedule, generate_checkpoint_schedule,
+                              generate_frequent_schedule, generate_hash_schedule, generate_phase_schedule,
+                              generate_renumbering_schedule, generate_stealing_schedule)
 from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
 from .schedule import FaultStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
 from .spill_schedules import SCRATCH_SCHEDULE, generate_spill_schedule
 
-GENERATORS_BY_PREFIX = {"": generate_schedule, "burst": generate_burst, "relay": generate_relay_schedule,
-                        "long": generate_long_schedule, "phase": generate_phase_schedule,
-                        "hash": generate_hash_schedule, "adjacent": generate_adjacent_schedule,
-                        "memory": generate_memory_schedule, "upgrade": generate_upgrade_schedule,
-                        "batch": generate_batch_schedule, "renumber": generate_renumbering_schedule,
-                        "steal": generate_stealing_schedule, "frequent": generate_frequent_schedule,
-                        "spill": generate_spill_schedule, "unequal": generate_unequal_schedule}
+GENERATORS_BY_PREFIX: dict[str, Callable[[int], Schedule]] = {
+    "": generate_schedule, "burst": generate_burst, "relay": generate_relay_schedule,
+    "long": generate_long_schedule, "phase": generate_phase_schedule, "hash": generate_hash_schedule,
+    "memory": generate_memory_schedule, "upgrade": generate_upgrade_schedule,
+    "batch": generate_batch_schedule, "renumber": generate_renumbering_schedule,
+    "steal": generate_stealing_schedule, "frequent": generate_frequent_schedule,
+    "spill": generate_spill_schedule, "unequal": generate_unequal_schedule,
+    "disk": generate_disk_schedule, "checkpoint": generate_checkpoint_schedule,
+    "adjacent": partial(generate_large_cluster_schedule, "adjacent_third", ADJACENT_FAULTS),
+    "tenth": partial(generate_large_cluster_schedule, "random_tenth", SCATTERED_FAULTS),
+    "zone": partial(generate_large_cluster_schedule, "zone", SCATTERED_FAULTS),
+}
 # Long enough for a non-voter to take over, and too short for it to replace the voter.
 COORDINATOR_OUTAGE = FaultStep("kill", "one", "coordinator", "immediate", 10)
 # Its rounds continue after the first commit, so a paused committer has an older round than its successor.

@@ -9,7 +9,7 @@ from pathlib import Path
 from ..clients.client_group import LIVENESS_TIMEOUT_SECONDS, run_clients
 from ..clients.job_client import JobClient
 from ..clients.workloads import Workload
-from .catalog import DISK_CHANGES, FAULTS
+from .catalog import DISK_CHANGES, FAULTS, LARGE_CLUSTER_SCOPES
 from .disk_faults import back_up_disks, replace_disks
 from .log_watcher import LogWatcher
 from .process_faults import kill_nodes
@@ -41,7 +41,7 @@ class ScheduleRunner:
             self.wait_until_redundant()
             back_up_disks(self._testbed, list(self._testbed.machines))
             self._require_progress(self._history.get_time())
-        awaits_redundancy = (fault.destroys_data or step.scope == "adjacent_third"
+        awaits_redundancy = (fault.destroys_data or step.scope in LARGE_CLUSTER_SCOPES
                              or (step.requires_progress and self._is_repair_pending))
         if awaits_redundancy:
             self.wait_until_redundant()
