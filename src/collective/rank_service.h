@@ -4,8 +4,16 @@
 
 namespace dfamin {
 
-/// One-sided calls: while it lives, other ranks can call `handler` without the attention of this rank. All
-/// ranks construct their services in the same order.
+enum class CallMode : std::uint8_t {
+  /// Needs no attention of the other ranks, and waits for none. Costs two messages for each node that gets a
+  /// request. Requires an exchange after the construction of the service, and another before its destruction.
+  kOneSided,
+  /// All ranks call at once, and each runs its own handler. Costs two exchanges, which combine small
+  /// messages.
+  kCollective,
+};
+
+/// While it lives, all ranks can call `handler`. All ranks construct their services in the same order.
 class RankService {
  public:
   RankService(Communicator& communicator, CallHandler handler)
@@ -15,9 +23,15 @@ class RankService {
   RankService(const RankService&) = delete;
   RankService& operator=(const RankService&) = delete;
 
-  /// Returns the reply of each rank whose request is not empty. Requires an exchange after the construction
-  /// of the service, and another before its destruction.
-  std::vector<Bytes> call_ranks(std::vector<Bytes> requests) const {
+  /// Returns the reply of each rank whose request is not empty.
+  std::vector<Bytes> call_ranks(std::vector<Bytes> requests, CallMode mode = CallMode::kOneSided) const {
+    if (mode == CallMode::kCollective) {
+      std::vector<Bytes> messages = communicator_.exchange_bytes(std::move(requests), 0, {}).messages;
+      for (Bytes& message : messages) {
+        if (!message.empty()) message = communicator_.get_handlers().call_handler(service_, message).value();
+      }
+      return communicator_.exchange_bytes(std::move(messages), 0, {}).messages;
+    }
     if (auto replies = communicator_.call_ranks(service_, std::move(requests))) return std::move(*replies);
     // An exception has destroyed the service on another rank. The next exchange reports its cause.
     exchange_summaries(communicator_, {});

@@ -27,9 +27,9 @@ std::shared_ptr<Buffer<Value>> allocate_shared_array(const Shard& shard, std::si
 /// An array with one element per state, which `Layout` assigns to the ranks in ranges.
 ///
 /// If shares_arrays(shard), the ranks access one array in place, and the operations on any states neither
-/// communicate nor wait. Otherwise each rank holds its own elements, and those operations are collective.
-/// Code that calls them on all ranks, and synchronize_ranks wherever one rank writes what another reads, is
-/// correct in both cases.
+/// communicate nor wait. Otherwise each rank holds its own elements, and by default those operations are
+/// collective. Code that calls them on all ranks, and synchronize_ranks wherever one rank writes what another
+/// reads, is correct in both cases.
 template <typename Value, typename Layout = Placement>
 class DistributedArray {
  public:
@@ -37,8 +37,9 @@ class DistributedArray {
   DistributedArray(const Shard& shard, const Layout& layout, std::size_t local_count)
       : shard_(shard),
         layout_(layout),
-        values_(allocate_shared_array<Value>(shard,
-                                             is_shared() ? layout.get_shape().state_count : local_count)) {}
+        values_(
+            allocate_shared_array<Value>(shard, is_shared() ? layout.get_shape().state_count : local_count)),
+        lookup_(std::make_shared<ArrayLookup<Value>>(shard.communicator, *values_)) {}
 
   /// Collective. One element per input state.
   explicit DistributedArray(const Shard& shard)
@@ -51,6 +52,12 @@ class DistributedArray {
     return get_memory().subspan(is_shared() ? range.first_state : range.first_index, range.state_count);
   }
 
+  /// Sets the elements of this rank's input states from `values`, which is by LocalIndex.
+  void set_local_values(std::span<const Value> values) const {
+    for (const Chunk& chunk : shard_.chunks)
+      std::copy_n(&values[chunk.first_index], chunk.state_count, select_range(chunk).data());
+  }
+
   /// For kernels: all elements by state if is_shared(), and otherwise the owned ones by LocalIndex.
   std::span<Value> get_memory() const { return *values_; }
 
@@ -60,26 +67,25 @@ class DistributedArray {
   }
 
   /// Sets `results` to the elements of any `states`. `states` may be `results` itself.
-  void read_values(std::span<const StateId> states, Buffer<Value>& results) const {
+  void read_values(std::span<const StateId> states, Buffer<Value>& results,
+                   CallMode mode = CallMode::kCollective) const {
     if (is_shared()) return gather_values<Value>(*values_, states, std::identity{}, results);
-    plan_lookup(states).template fetch_values<Value>(shard_.communicator, *values_, results);
+    lookup_->read_values(plan_lookup(states), results, mode);
   }
 
   /// Lowers the element of each of `states` to its element of `bounds`, unless it is lower already.
-  void lower_values(std::span<const StateId> states, std::span<const std::uint32_t> bounds) const {
-    const auto lower_value = [values = values_->data()](StateId index, std::uint32_t bound) {
-      // Needless stores would make the ranks contend for the cache line of a hot state.
-      const std::atomic_ref value(values[index]);
-      Value seen = value.load(std::memory_order_relaxed);
-      while (bound < seen && !value.compare_exchange_weak(seen, bound, std::memory_order_relaxed)) continue;
-    };
-    if (is_shared()) {
-      for (std::size_t index = 0; index < states.size(); ++index) lower_value(states[index], bounds[index]);
+  void lower_values(std::span<const StateId> states, std::span<const StateId> bounds) const {
+    if (!is_shared()) {
+      plan_lookup(states).lower_values(shard_.communicator, bounds, *values_);
       return;
     }
-    Outbox<Query> outbox = make_queries(plan_lookup(states), bounds);
-    for (const Buffer<Query>& queries : exchange_records(shard_.communicator, outbox).messages) {
-      for (const Query query : queries) lower_value(query.index, query.argument);
+    Value* values = values_->data();
+    for (std::size_t index = 0; index < states.size(); ++index) {
+      // Needless stores would make the ranks contend for the cache line of a hot state.
+      const std::atomic_ref value(values[states[index]]);
+      const StateId bound = bounds[index];
+      Value seen = value.load(std::memory_order_relaxed);
+      while (bound < seen && !value.compare_exchange_weak(seen, bound, std::memory_order_relaxed)) continue;
     }
   }
 
@@ -88,21 +94,10 @@ class DistributedArray {
   }
 
  private:
-  struct Query {
-    StateId index;  ///< In get_memory().
-    std::uint32_t argument;
-  };
-
-  static Outbox<Query> make_queries(const LookupPlan& plan, std::span<const std::uint32_t> arguments) {
-    const Buffer<std::uint32_t> minimums = plan.find_minimums(arguments);
-    return plan.make_messages([&](StateId index, std::uint32_t request) {
-      return Query{index, minimums[request]};
-    });
-  }
-
   const Shard& shard_;
   const Layout& layout_;
   std::shared_ptr<Buffer<Value>> values_;
+  std::shared_ptr<ArrayLookup<Value>> lookup_;  ///< Last, because its handler reads `values_`.
 };
 
 }  // namespace dfamin

@@ -1,145 +1,87 @@
-// A collective gather from an array that is distributed over the ranks.
+// Requests and replies between ranks, and with them the reading of arrays that are distributed over the
+// ranks.
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <ranges>
-#include <span>
 
 #include "base/hash.h"
+#include "base/record_codec.h"
+#include "collective/rank_service.h"
+#include "shard/gather.h"
+#include "shard/lookup_plan.h"
 #include "shard/shard.h"
 
 namespace dfamin {
 
-/// How many iterations ahead a loop prefetches a random memory access.
-inline constexpr std::size_t kPrefetchDistance = 24;
+template <typename Reply>
+struct LookupReplies {
+  Buffer<Reply> values;        ///< One per request.
+  std::uint64_t checksum = 0;  ///< Whatever the owner adds. The requester gets the sum over all owners.
+};
 
-/// For loops of independent random accesses: the second-level cache keeps more misses in flight than the
-/// first. See journal/single-machine.md.
-inline void prefetch_to_l2(const void* address) { __builtin_prefetch(address, /*rw=*/0, /*locality=*/1); }
-
-/// Sets `results[i]` to `*get_address(keys[i])`. `keys` may be `results` itself.
-template <typename Value, typename GetAddress>
-void gather_addresses(std::span<const StateId> keys, GetAddress get_address, Buffer<Value>& results) {
-  results.resize(keys.size());
-  // The addresses of a group are computed together, because each store of a result may alias their inputs.
-  constexpr std::size_t kGroupSize = 16;
-  constexpr std::size_t kDistance = 8 * kGroupSize;
-  std::array<const Value*, kDistance> addresses;
-  Value* output = results.data();
-  const std::size_t grouped_count = keys.size() / kGroupSize * kGroupSize;
-  for (std::size_t first = 0; first < grouped_count + kDistance; first += kGroupSize) {
-    const Value** group = &addresses[first % kDistance];
-    if (first >= kDistance) {
-      for (std::size_t index = 0; index < kGroupSize; ++index)
-        output[first - kDistance + index] = *group[index];
-    }
-    if (first >= grouped_count) continue;
-    for (std::size_t index = 0; index < kGroupSize; ++index)
-      prefetch_to_l2(group[index] = get_address(keys[first + index]));
-  }
-  for (std::size_t index = grouped_count; index < keys.size(); ++index)
-    output[index] = *get_address(keys[index]);
-}
-
-/// Sets `results[i]` to `values[get_index(keys[i])]`.
-template <typename Value, typename GetIndex>
-void gather_values(std::span<const Value> values, std::span<const StateId> keys, GetIndex get_index,
-                   Buffer<Value>& results) {
-  const auto get_address = [=](StateId key) { return &values[get_index(key)]; };
-  gather_addresses(keys, get_address, results);
-}
-
-/// The requests for a list of keys. Each key is requested once, so a hot key costs its owner one request per
-/// rank. The requests ascend with their keys, which minimizes their encoded size and that of the replies.
-class LookupPlan {
+/// Its construction and lifetime have the requirements of RankService.
+template <Serializable Request, Serializable Reply>
+class LookupService {
  public:
-  /// `locate(key)` returns the StateLocation of a key.
-  template <typename Locate>
-  LookupPlan(Rank rank_count, std::span<const StateId> keys, Locate locate) : LookupPlan(rank_count, keys) {
-    for (std::uint32_t request = 0; request < keys_.size(); ++request) {
-      const StateLocation owner = locate(keys_[request]);
-      local_indexes_[request] = owner.index;
-      if (runs_.empty() || runs_.back().owner != owner.rank) runs_.push_back({owner.rank, request, request});
-      ++runs_.back().end;
+  /// A CallHandler for the ascending requests of one rank. May throw CorruptDataError.
+  using Answer = std::function<LookupReplies<Reply>(std::span<const Request>)>;
+
+  LookupService(Communicator& communicator, Answer answer)
+      : service_(communicator, [answer = std::move(answer)](ByteSpan message) {
+          const LookupReplies<Reply> replies = answer(decode_records(message).reinterpret_as<Request>());
+          Bytes encoded = encode_records(replies.values);
+          encoded.append(std::as_bytes(std::span(&replies.checksum, 1)));
+          return encoded;
+        }) {}
+
+  /// Sends `make_request(local_index, request)` to the owner of each request of `plan`.
+  template <typename MakeRequest>
+  LookupReplies<Reply> fetch_replies(const LookupPlan& plan, MakeRequest make_request,
+                                     CallMode mode = CallMode::kOneSided) const {
+    std::vector<Bytes> messages;
+    std::vector<std::size_t> counts;
+    for (Buffer<Request>& requests : plan.make_messages(make_request)) {
+      counts.push_back(requests.size());
+      messages.push_back(requests.empty() ? Bytes() : encode_records(std::exchange(requests, {})));
     }
-  }
+    messages = service_.call_ranks(std::move(messages), mode);
 
-  /// The key of each request, ascending.
-  std::span<const StateId> get_requested_keys() const { return keys_; }
-
-  /// For each of the original keys, the index of its request.
-  std::span<const std::uint32_t> get_request_indexes() const { return request_indexes_; }
-
-  /// `values` has an element for each of the original keys. Returns their minimum for each request.
-  Buffer<std::uint32_t> find_minimums(std::span<const std::uint32_t> values) const;
-
-  /// Returns `make_message(local_index, request)` for each request, by owner.
-  template <typename MakeMessage>
-  auto make_messages(MakeMessage make_message) const {
-    std::vector<std::size_t> counts(rank_count_);
-    for (const Run run : runs_) counts[run.owner] += run.end - run.begin;
-    Outbox<decltype(make_message(LocalIndex{}, 0))> outbox(counts.begin(), counts.end());
-    for (std::size_t index = runs_.size(); index-- > 0;) {
-      const Run run = runs_[index];
-      auto* message = &outbox[run.owner][counts[run.owner] -= run.end - run.begin];
-      for (std::uint32_t request = run.begin; request < run.end; ++request)
-        *message++ = make_message(local_indexes_[request], request);
+    Outbox<Reply> replies(messages.size());
+    std::uint64_t checksum = 0;
+    for (Rank rank = 0; rank < messages.size(); ++rank) {
+      if (const Bytes message = std::move(messages[rank]); message.size() > sizeof checksum) {
+        checksum += ByteReader(ByteSpan(message).last(sizeof checksum)).read_value<std::uint64_t>();
+        replies[rank] =
+            decode_records({message.data(), message.size() - sizeof checksum}).reinterpret_as<Reply>();
+      }
+      if (replies[rank].size() != counts[rank])
+        throw CorruptDataError("a lookup has another number of replies than of requests");
     }
-    return outbox;
-  }
-
-  /// Each of `replies` starts with one element per request to that owner. Returns those by request.
-  template <typename Reply>
-  Buffer<Reply> merge_replies(const Outbox<Reply>& replies) const {
-    Buffer<Reply> merged(keys_.size());
-    std::vector<std::size_t> counts(rank_count_);
-    for (const Run run : runs_) {
-      std::copy_n(&replies[run.owner][counts[run.owner]], run.end - run.begin, &merged[run.begin]);
-      counts[run.owner] += run.end - run.begin;
-    }
-    return merged;
-  }
-
-  /// Collective: two exchanges. Sets `results` to the owner's element of `values` for each original key.
-  template <typename Value>
-  void fetch_values(Communicator& communicator, std::span<const Value> values, Buffer<Value>& results) const {
-    Outbox<StateId> indexes = make_messages([](StateId index, std::uint32_t) { return index; });
-    indexes = exchange_records(communicator, indexes).messages;
-    Outbox<Value> replies(rank_count_);
-    for (Rank rank = 0; rank < rank_count_; ++rank)
-      gather_values(values, std::exchange(indexes[rank], {}), std::identity{}, replies[rank]);
-    const Buffer<Value> merged = merge_replies(exchange_records(communicator, replies).messages);
-    gather_values<Value>(merged, request_indexes_, std::identity{}, results);
+    return {plan.merge_replies(replies), checksum};
   }
 
  private:
-  /// The requests [`begin`, `end`), which have one owner.
-  struct Run {
-    Rank owner;
-    std::uint32_t begin;
-    std::uint32_t end;
-  };
-
-  LookupPlan(Rank rank_count, std::span<const StateId> keys);
-
-  Rank rank_count_;
-  Buffer<std::uint32_t> request_indexes_;
-  Buffer<StateId> keys_;
-  Buffer<LocalIndex> local_indexes_;
-  Buffer<Run> runs_;
+  RankService service_;
 };
 
-/// The lookup of look_up_values within Communicator::visit_shared_memory.
-template <typename Value, typename Locate>
-void gather_shared_values(std::span<const ByteSpan> memory, std::span<const StateId> keys, Locate locate,
-                          Buffer<Value>& results) {
-  const auto get_address = [=](StateId key) {
-    const StateLocation owner = locate(key);
-    return reinterpret_cast<const Value*>(&memory[owner.rank][owner.index * sizeof(Value)]);
-  };
-  gather_addresses(keys, get_address, results);
-}
+/// A LookupService that replies with the elements of an array.
+template <Serializable Value>
+class ArrayLookup : LookupService<StateId, Value> {
+ public:
+  ArrayLookup(Communicator& communicator, std::span<const Value> values)
+      : LookupService<StateId, Value>(communicator, [values](std::span<const StateId> indexes) {
+          LookupReplies<Value> replies;
+          gather_values(values, indexes, std::identity{}, replies.values);
+          return replies;
+        }) {}
+
+  /// Sets `results` to the owner's element for each original key of `plan`.
+  void read_values(const LookupPlan& plan, Buffer<Value>& results, CallMode mode) const {
+    const auto replies = this->fetch_replies(
+        plan, [](StateId index, std::uint32_t) { return index; }, mode);
+    gather_values<Value>(replies.values, plan.get_request_indexes(), std::identity{}, results);
+  }
+};
 
 /// Returns, for each of `keys`, the element `locate(key).index` of `values` on the rank `locate(key).rank`.
 /// Collective: two exchanges, or direct reads if the ranks share memory. No key is kNoState.
@@ -147,13 +89,18 @@ template <Serializable Value, typename Locate>
 Buffer<Value> look_up_values(Communicator& communicator, std::span<const Value> values,
                              std::span<const StateId> keys, Locate locate) {
   Buffer<Value> results;
-  if (communicator.has_shared_memory()) {
-    communicator.visit_shared_memory(std::as_bytes(values), [&](std::span<const ByteSpan> memory) {
-      gather_shared_values(memory, keys, locate, results);
-    });
+  if (!communicator.has_shared_memory()) {
+    ArrayLookup(communicator, values)
+        .read_values({communicator.get_rank_count(), keys, locate}, results, CallMode::kCollective);
     return results;
   }
-  LookupPlan(communicator.get_rank_count(), keys, locate).fetch_values(communicator, values, results);
+  communicator.visit_shared_memory(std::as_bytes(values), [&](std::span<const ByteSpan> memory) {
+    const auto get_address = [=](StateId key) {
+      const StateLocation owner = locate(key);
+      return reinterpret_cast<const Value*>(&memory[owner.rank][owner.index * sizeof(Value)]);
+    };
+    gather_addresses(keys, get_address, results);
+  });
   return results;
 }
 

@@ -8,12 +8,7 @@ StateMapping::StateMapping(const Shard& shard, const Shape& shape, std::size_t b
     : placement_(shape, shard.rank_count),
       shard_(shard, shard.store, placement_),
       batch_size_(batch_size),
-      values_(shard_),
-      service_(shard.communicator, [this](std::span<const StateId> indexes) {
-        LookupReplies<StateId> replies;
-        gather_values<StateId>(values_.get_memory(), indexes, std::identity(), replies.values);
-        return replies;
-      }) {
+      values_(shard_) {
   for (const Chunk& chunk : shard_.chunks) std::ranges::fill(values_.select_range(chunk), kNoState);
 }
 
@@ -25,8 +20,7 @@ Buffer<StateId> StateMapping::copy_local_values() const {
 }
 
 void StateMapping::set_local_values(std::span<const StateId> values) {
-  for (const Chunk& chunk : shard_.chunks)
-    std::copy_n(&values[chunk.first_index], chunk.state_count, values_.select_range(chunk).data());
+  values_.set_local_values(values);
   exchange_summaries(shard_.communicator, {});
 }
 
@@ -69,13 +63,7 @@ void StateMapping::lower_values(std::span<const StateId> states, std::span<const
 void StateMapping::map_states(std::span<StateId> states) const {
   const auto map_batch = [&](std::span<const StateId> keys, std::span<const std::uint32_t> offsets) {
     Buffer<StateId> values;
-    if (values_.is_shared()) {
-      values_.read_values(keys, values);
-    } else {
-      const LookupPlan plan = values_.plan_lookup(keys);
-      const auto replies = service_.fetch_replies(plan, [](StateId index, std::uint32_t) { return index; });
-      gather_values<StateId>(replies.values, plan.get_request_indexes(), std::identity(), values);
-    }
+    values_.read_values(keys, values, CallMode::kOneSided);
     for (std::size_t index = 0; index < keys.size(); ++index) states[offsets[index]] = values[index];
   };
   visit_batches(states, states.size() / batch_size_ + 1, map_batch);

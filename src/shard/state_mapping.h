@@ -1,7 +1,6 @@
 #pragma once
 
 #include "shard/distributed_array.h"
-#include "shard/lookup_service.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
@@ -41,7 +40,6 @@ class StateMapping {
   Shard shard_;
   std::size_t batch_size_;
   DistributedArray<StateId> values_;
-  LookupService<StateId, StateId> service_;
 };
 
 }  // namespace dfamin

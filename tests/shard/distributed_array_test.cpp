@@ -44,10 +44,13 @@ TEST(DistributedArrayTest, ReadsElementsOfAnyRank) {
   check_all_profiles([](const Shard& shard, const DistributedArray<StateId>& array) {
     for (const std::size_t list_size : kListSizes) {
       const Buffer<StateId> states = draw_values(shard.rank, list_size);
-      Buffer<StateId> values = states;
-      array.read_values(values, values);
-      EXPECT_EQ(values, states);
+      for (const CallMode mode : {CallMode::kCollective, CallMode::kOneSided}) {
+        Buffer<StateId> values = states;
+        array.read_values(values, values, mode);
+        EXPECT_EQ(values, states);
+      }
     }
+    exchange_summaries(shard.communicator, {});
   });
 }
 

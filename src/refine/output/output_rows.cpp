@@ -3,7 +3,6 @@
 #include "automaton/row_codec.h"
 #include "base/posix_clock.h"
 #include "shard/distributed_array.h"
-#include "shard/lookup_service.h"
 #include "shard/piece_tasks.h"
 
 namespace dfamin {

@@ -122,19 +122,13 @@ ChangePages RankPartition::list_changes(BlockId first_block) const {
     }
   };
   Buffer<StateId> first_children(layout_.get_slot_count(shard_.rank), kNoBlock);
-  for_each_batch([&](const LookupPlan& plan) {
-    const Buffer<StateId> minimums = plan.find_minimums(blocks);
-    auto outbox = plan.make_messages([&](StateId slot, std::uint32_t request) {
-      return std::array{slot, minimums[request]};
-    });
-    for (const auto& message : exchange_records(shard_.communicator, outbox).messages) {
-      for (const auto& [slot, child] : message) first_children[slot] = std::min(first_children[slot], child);
-    }
-  });
+  for_each_batch(
+      [&](const LookupPlan& plan) { plan.lower_values(shard_.communicator, blocks, first_children); });
   ChangePages changes;
   for_each_batch([&](const LookupPlan& plan) {
     Buffer<StateId> first_siblings;
-    plan.fetch_values<StateId>(shard_.communicator, first_children, first_siblings);
+    ArrayLookup<StateId>(shard_.communicator, first_children)
+        .read_values(plan, first_siblings, CallMode::kCollective);
     Buffer<ChildChange>& page = changes.emplace_back(states.size());
     for (std::size_t index = 0; index < states.size(); ++index)
       page[index] = {states[index], blocks[index] - first_siblings[index] + 1};

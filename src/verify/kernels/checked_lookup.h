@@ -2,7 +2,6 @@
 #pragma once
 
 #include "shard/distributed_array.h"
-#include "shard/lookup_service.h"
 #include "verify/failure_propagation.h"
 #include "verify/kernels/keyed_hash.h"
 

@@ -1,4 +1,4 @@
-#include "shard/lookup.h"
+#include "shard/lookup_plan.h"
 
 #include <bit>
 
@@ -69,6 +69,20 @@ Buffer<std::uint32_t> LookupPlan::find_minimums(std::span<const std::uint32_t> v
     minimum = std::min(minimum, values[index]);
   }
   return minimums;
+}
+
+Outbox<LookupPlan::Bound> LookupPlan::lower_values(Communicator& communicator,
+                                                   std::span<const StateId> bounds,
+                                                   std::span<StateId> values) const {
+  Outbox<Bound> messages =
+      make_messages([minimums = find_minimums(bounds)](LocalIndex index, std::uint32_t request) {
+        return Bound{index, minimums[request]};
+      });
+  messages = exchange_records(communicator, messages).messages;
+  for (const Buffer<Bound>& message : messages) {
+    for (const auto [index, bound] : message) values[index] = std::min(values[index], bound);
+  }
+  return messages;
 }
 
 }  // namespace dfamin
