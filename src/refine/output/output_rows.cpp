@@ -14,33 +14,6 @@ enum ChunkColumn : std::uint8_t { kOutputStates, kFirstOutputState };
 /// A checkpoint follows this many batches of a rank.
 constexpr std::uint64_t kBatchesPerCheckpoint = 4;
 
-/// The output state of each input state, for all ranks.
-class SharedStateMap {
- public:
-  /// Collective.
-  SharedStateMap(const Shard& shard, std::span<const StateId> local_map)
-      : array_(shard), service_(shard.communicator, [this](std::span<const StateId> indexes) {
-          LookupReplies<StateId> replies;
-          gather_values<StateId>(array_.get_memory(), indexes, std::identity{}, replies.values);
-          return replies;
-        }) {
-    for (const Chunk& chunk : shard.chunks)
-      std::copy_n(&local_map[chunk.first_index], chunk.state_count, array_.select_range(chunk).begin());
-  }
-
-  /// Not collective. Requires an exchange after the construction.
-  void map_states(Buffer<StateId>& states) const {
-    if (array_.is_shared()) return array_.read_values(states, states);
-    const LookupPlan plan = array_.plan_lookup(states);
-    const auto replies = service_.fetch_replies(plan, [](StateId index, std::uint32_t) { return index; });
-    gather_values<StateId>(replies.values, plan.get_request_indexes(), std::identity{}, states);
-  }
-
- private:
-  DistributedArray<StateId> array_;
-  LookupService<StateId, StateId> service_;
-};
-
 /// Returns the offsets in `chunk_map` at which the output states from `first_state` on first occur.
 Buffer<StateId> find_representatives(std::span<const StateId> chunk_map, StateId first_state) {
   Buffer<StateId> offsets(chunk_map.size());
@@ -76,13 +49,13 @@ void select_output_rows(const PieceTask& task, PackedRows& packed) {
 /// Turns batches of tasks into output rows.
 class BatchWriter {
  public:
-  BatchWriter(const Shard& shard, const SharedStateMap& state_map, DatasetWriter& writer)
+  BatchWriter(const Shard& shard, const DistributedArray<StateId>& state_map, DatasetWriter& writer)
       : state_map_(state_map), writer_(writer), compresses_(shard.profile.compresses_segments) {}
 
   void operator()(std::span<const PieceTask> tasks) {
     if (tasks.size() == 1) {  // Needs no copies.
       select_output_rows(tasks[0], selected_);
-      state_map_.map_states(selected_.patch_targets);
+      state_map_.read_values(selected_.patch_targets, selected_.patch_targets, CallMode::kOneSided);
       return writer_.add_rows(get_first_output_state(tasks[0]), selected_, compresses_);
     }
     std::vector<PackedRows> pieces;
@@ -93,7 +66,7 @@ class BatchWriter {
       selected_.patch_targets.clear();
       pieces.push_back(selected_);  // A copy has no spare capacity.
     }
-    state_map_.map_states(targets);
+    state_map_.read_values(targets, targets, CallMode::kOneSided);
     const StateId* target = targets.begin();
     for (std::size_t index = 0; index < tasks.size(); ++index) {
       PackedRows rows = std::move(pieces[index]);
@@ -104,7 +77,7 @@ class BatchWriter {
   }
 
  private:
-  const SharedStateMap& state_map_;
+  const DistributedArray<StateId>& state_map_;
   DatasetWriter& writer_;
   bool compresses_;
   PackedRows selected_;
@@ -155,8 +128,9 @@ void write_range(const RefineContext& context, std::vector<PieceTask> tasks, Bat
 void write_output_rows(const RefineContext& context, StateMap state_map) {
   const Shard& shard = context.shard;
   Checkpoint& checkpoint = context.checkpoint;
-  const SharedStateMap shared_map(shard, state_map.output_states);
-  // The earlier phases have given all ranks similar work.
+  const DistributedArray<StateId> shared_map(shard);
+  shared_map.set_local_values(state_map.output_states);
+  // The earlier phases have given all ranks similar work. This exchange also publishes `shared_map`.
   shard.rank_speeds->update_speeds(shard.communicator, {.processor = read_clock(CLOCK_THREAD_CPUTIME_ID)});
   const std::vector<ChunkBatch> ranges = plan_batches(
       shard, checkpoint.output_chunk_count,

@@ -10,7 +10,7 @@
 namespace dfamin {
 namespace {
 
-/// An output state or a member of a block, for the owner of the block.
+/// The output state of a block, for the owner of the block.
 struct BlockValue {
   LocalIndex slot;
   StateId value;
@@ -45,13 +45,13 @@ std::vector<Slice> plan_slices(const RefineContext& context) {
 void mark_representatives(const Shard& shard, const BlockLayout& layout, const Partition& partition,
                           const Slice& slice, std::span<StateId> minimums, Bitmap& is_representative) {
   Buffer<StateId> blocks;
-  Buffer<std::uint32_t> members;
+  Buffer<StateId> members;
   for (LocalIndex index = slice.begin; index < slice.end; ++index) {
     const Member& member = partition[index];
     if (member.block == kNoBlock) continue;
     if (can_split(member.size_class)) {
       blocks.push_back(member.block);
-      members.push_back(index);
+      members.push_back(shard.get_state(index));
     } else {
       is_representative.set_bit(index);
     }
@@ -60,23 +60,15 @@ void mark_representatives(const Shard& shard, const BlockLayout& layout, const P
   // Each rank proposes its smallest member of each block, and the owner of the block replies whether it won.
   const LookupPlan plan(shard.rank_count, blocks,
                         [&](StateId block) { return layout.locate_block(BlockId(block)); });
-  members = plan.find_minimums(members);
-  Outbox<BlockValue> proposals = plan.make_messages([&](LocalIndex slot, std::uint32_t request) {
-    return BlockValue{slot, shard.get_state(LocalIndex(members[request]))};
-  });
-  proposals = exchange_records(shard.communicator, proposals).messages;
-  for (const Buffer<BlockValue>& message : proposals) {
-    for (const auto [slot, state] : message) minimums[slot] = std::min(minimums[slot], state);
-  }
   Outbox<std::uint32_t> replies;
-  for (const Buffer<BlockValue>& message : proposals) {
-    std::ranges::transform(message, replies.emplace_back(message.size()).begin(),
-                           [&](BlockValue proposal) { return proposal.value == minimums[proposal.slot]; });
+  for (const auto& proposals : plan.lower_values(shard.communicator, members, minimums)) {
+    std::ranges::transform(proposals, replies.emplace_back(proposals.size()).begin(),
+                           [&](LookupPlan::Bound bound) { return bound.value == minimums[bound.index]; });
   }
-  const Buffer<std::uint32_t> has_won =
-      plan.merge_replies(exchange_records(shard.communicator, replies).messages);
-  for (std::size_t request = 0; request < members.size(); ++request) {
-    if (has_won[request] != 0) is_representative.set_bit(members[request]);
+  Buffer<std::uint32_t> has_won = plan.merge_replies(exchange_records(shard.communicator, replies).messages);
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    if (std::exchange(has_won[plan.get_request_indexes()[index]], 0) != 0)
+      is_representative.set_bit(shard.placement.locate_state(members[index]).index);
   }
 }
 
