@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/record_codec.h"
 
@@ -21,17 +22,6 @@ bool is_encoded(std::size_t record_size) { return record_size % sizeof(std::uint
 
 std::uint64_t hash_piece(const Piece& piece) {
   return XXH3_64bits_withSeed(piece.encoded.bytes.data(), piece.encoded.bytes.size(), piece.first_state);
-}
-
-std::vector<std::vector<PieceLocation>> locate_in_datasets(const Shard& shard,
-                                                           std::span<const Dataset* const> datasets) {
-  const auto get_rank = [&](std::size_t /*dataset*/, StateId state) {
-    // The last owner rejects a piece beyond the last state, after the collective operations.
-    return shard.placement.locate_state(std::min(state, shard.shape.state_count - 1)).rank;
-  };
-  std::vector<std::vector<PieceLocation>> lists = distribute_pieces(shard, datasets, get_rank);
-  for (const std::vector<PieceLocation>& pieces : lists) require_chunk_coverage(shard, pieces);
-  return lists;
 }
 
 }  // namespace
@@ -58,14 +48,19 @@ std::vector<std::vector<PieceLocation>> distribute_pieces(
     for (std::size_t index = 0; index < segments.size(); ++index)
       assignments[index * shard.rank_count / segments.size()].push_back({dataset, segments[index]});
   }
-  std::vector<Dataset> assigned(datasets.size());
   assignments = exchange_records(shard.communicator, assignments).messages;
-  for (const auto& [dataset, segment] : assignments[0]) assigned[dataset].push_back(segment);
+  // Each read waits for its slowest node, so all directories share one.
+  Dataset assigned;
+  std::multimap<decltype(SegmentRef::locator), std::uint64_t> segment_datasets;
+  for (const auto& [dataset, segment] : assignments[0]) {
+    if (!segment_datasets.contains(segment.segment.locator)) assigned.push_back(segment);
+    segment_datasets.emplace(segment.segment.locator, dataset);
+  }
 
   Outbox<DatasetItem<PieceLocation>> outbox(shard.rank_count);
-  for (std::size_t dataset = 0; dataset < datasets.size(); ++dataset) {
-    for (const PieceLocation& piece : read_piece_locations(shard.store, assigned[dataset]))
-      outbox.at(get_rank(dataset, piece.first_state)).push_back({dataset, piece});
+  for (const PieceLocation& piece : read_piece_locations(shard.store, assigned)) {
+    for (auto [entry, end] = segment_datasets.equal_range(piece.range.segment.locator); entry != end; ++entry)
+      outbox.at(get_rank(entry->second, piece.first_state)).push_back({entry->second, piece});
   }
   std::vector<std::vector<PieceLocation>> pieces(datasets.size());
   for (const auto& message : exchange_records(shard.communicator, outbox).messages) {
@@ -90,8 +85,19 @@ void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> p
   }
 }
 
+std::vector<std::vector<PieceLocation>> locate_owned_pieces(const Shard& shard,
+                                                            std::span<const Dataset* const> datasets) {
+  const auto get_rank = [&](std::size_t /*dataset*/, StateId state) {
+    // The last owner rejects a piece beyond the last state, after the collective operations.
+    return shard.placement.locate_state(std::min(state, shard.shape.state_count - 1)).rank;
+  };
+  std::vector<std::vector<PieceLocation>> lists = distribute_pieces(shard, datasets, get_rank);
+  for (const std::vector<PieceLocation>& pieces : lists) require_chunk_coverage(shard, pieces);
+  return lists;
+}
+
 std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset) {
-  return std::move(locate_in_datasets(shard, std::array{&dataset})[0]);
+  return std::move(locate_owned_pieces(shard, std::array{&dataset})[0]);
 }
 
 std::vector<SharedBytes> read_pieces(SegmentStore& store, std::span<const PieceLocation> pieces) {
@@ -117,7 +123,11 @@ Bytes decode_column_piece(const PieceLocation& piece, ByteSpan encoded, std::siz
 
 std::vector<Bytes> read_columns(const Shard& shard, std::span<const Dataset* const> datasets,
                                 std::size_t record_size) {
-  const std::vector<std::vector<PieceLocation>> lists = locate_in_datasets(shard, datasets);
+  return read_located_columns(shard, locate_owned_pieces(shard, datasets), record_size);
+}
+
+std::vector<Bytes> read_located_columns(const Shard& shard, std::span<const std::vector<PieceLocation>> lists,
+                                        std::size_t record_size) {
   std::vector<PieceLocation> all_pieces;
   for (const std::vector<PieceLocation>& pieces : lists)
     all_pieces.insert(all_pieces.end(), pieces.begin(), pieces.end());

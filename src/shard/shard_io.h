@@ -42,6 +42,10 @@ void require_chunk_coverage(const Shard& shard, std::span<const PieceLocation> p
 /// CorruptDataError unless they cover those chunks exactly.
 std::vector<PieceLocation> locate_owned_pieces(const Shard& shard, const Dataset& dataset);
 
+/// The same for several `datasets`, at the latency of one.
+std::vector<std::vector<PieceLocation>> locate_owned_pieces(const Shard& shard,
+                                                            std::span<const Dataset* const> datasets);
+
 /// Returns the encoded bytes of `pieces`. Not collective.
 std::vector<SharedBytes> read_pieces(SegmentStore& store, std::span<const PieceLocation> pieces);
 
@@ -57,6 +61,10 @@ Bytes decode_column_piece(const PieceLocation& piece, ByteSpan encoded, std::siz
 /// read_column for several `datasets`, at the latency of one.
 std::vector<Bytes> read_columns(const Shard& shard, std::span<const Dataset* const> datasets,
                                 std::size_t record_size);
+
+/// Returns the records of each of `lists`, a result of locate_owned_pieces. Not collective.
+std::vector<Bytes> read_located_columns(const Shard& shard, std::span<const std::vector<PieceLocation>> lists,
+                                        std::size_t record_size);
 
 Dataset write_column_bytes(const Shard& shard, ByteSpan records, std::size_t record_size,
                            Retention retention);

@@ -7,7 +7,7 @@
 namespace dfamin::verify {
 namespace {
 
-constexpr std::uint32_t kProgressVersion = 6;
+constexpr std::uint32_t kProgressVersion = 7;
 
 std::uint64_t fingerprint_task(const VerificationTask& task) {
   const Quotient& quotient = task.quotient;
@@ -30,81 +30,88 @@ std::uint64_t fingerprint_task(const VerificationTask& task) {
 }  // namespace
 
 Totals& Totals::operator+=(const Totals& other) {
-  input_checksum += other.input_checksum;
-  distant_members = distant_members + other.distant_members;
-  expected_members = expected_members + other.expected_members;
-  member_count_balance += other.member_count_balance;
-  trace_count += other.trace_count;
-  jump_equation_count += other.jump_equation_count;
+  rows.input_checksum += other.rows.input_checksum;
+  rows.distant_members = rows.distant_members + other.rows.distant_members;
+  rows.expected_members = rows.expected_members + other.rows.expected_members;
+  rows.member_count_balance += other.rows.member_count_balance;
+  rows.trace_count += other.rows.trace_count;
+  rows.jump_equation_count += other.rows.jump_equation_count;
   signature_balance += other.signature_balance;
+  term_balance += other.term_balance;
+  output_digest += other.output_digest;
+  state_map_digest += other.state_map_digest;
+  reachable_state_count += other.reachable_state_count;
+  root_count += other.root_count;
+  active_record_count += other.active_record_count;
+  subblock_count += other.subblock_count;
+  key_count += other.key_count;
   return *this;
 }
 
-Progress::Progress(const Shard& shard, const VerificationTask& task) : shard_(shard), task_(task) {
-  if (shard.rank == 0) restore_or_initialize();
+Bytes Progress::broadcast_initial_state(const Shard& shard, const VerificationTask& task) {
   ByteWriter writer;
-  writer.write_value(header_);
-  writer.write_array(multiset_key_);
-  const Bytes message = shard.communicator.broadcast_bytes(writer.take_bytes());
-  ByteReader reader(message);
+  if (shard.rank == 0) {
+    std::random_device entropy;
+    writer.write_value(Header{fingerprint_task(task), std::uniform_int_distribution<std::uint64_t>()(entropy),
+                              task.quotient.search_depths.empty() ? 0U : 1U});
+    writer.write_array(draw_multiset_key(shard.shape.symbol_count));
+  }
+  return shard.communicator.broadcast_bytes(writer.take_bytes());
+}
+
+Progress::Progress(const Shard& shard, const VerificationTask& task, ByteSpan initial_state)
+    : shard_(shard), task_(task), positions_(get_signature_check(task.quotient) + 1, 0) {
+  const auto read_fingerprint = [](ByteSpan state) { return ByteReader(state).read_value<std::uint64_t>(); };
+  const bool is_resumed = !task.saved_progress.empty() &&
+                          read_fingerprint(task.saved_progress) == read_fingerprint(initial_state);
+  ByteReader reader(is_resumed ? task.saved_progress : initial_state);
   header_ = reader.read_value<Header>();
   multiset_key_ = reader.read_array<MultisetKey>();
-}
-
-void Progress::restore_or_initialize() {
-  std::random_device entropy;
-  header_ = {fingerprint_task(task_), std::uniform_int_distribution<std::uint64_t>()(entropy)};
-  multiset_key_ = draw_multiset_key(shard_.shape.symbol_count);
-  if (task_.saved_progress.empty()) return;
-  ByteReader reader(task_.saved_progress);
-  const auto saved_header = reader.read_value<Header>();
-  if (saved_header.task_fingerprint != header_.task_fingerprint) return;
-  header_ = saved_header;
-  multiset_key_ = reader.read_array<MultisetKey>();
-  totals = reader.read_value<Totals>();
+  if (!is_resumed) return;
+  for (StateId& position : positions_) position = reader.read_value<StateId>();
+  const auto sums = reader.read_value<Totals::RowSums>();
   unproved_states = reader.read_array<Dataset>();
   key_segments = reader.read_array<std::vector<SegmentRef>>();
+  key_balance = reader.read_value<Uint128>();
+  if (shard.rank == 0) totals = {.rows = sums, .signature_balance = key_balance};
 }
 
-StateId Progress::get_resume_state(std::uint32_t sweep) const {
-  if (sweep == header_.sweep) return header_.end_state;
-  return sweep < header_.sweep ? kNoState : 0;
-}
-
-bool Progress::is_save_due(double interval_fraction) const {
-  const auto elapsed_time = std::chrono::steady_clock::now() - last_save_time_;
-  return is_true_on_any_rank(
-      shard_.communicator,
-      shard_.rank == 0 && task_.save_progress && elapsed_time >= interval_fraction * task_.progress_interval);
-}
-
-void Progress::report_position(std::uint32_t sweep, StateId end_state, StateId state_count) const {
-  const std::uint32_t last_sweep = kFirstJumpSweep + task_.quotient.jumps.size();
-  const bool skips_traces = sweep == kInputSweep && task_.quotient.traces.pass_count == 0;
-  constexpr std::array kNames = {"checking the input rows", "checking the hash rounds", "checking a jump"};
-  shard_.report_step({sweep == last_sweep ? "checking minimality" : kNames[std::min(sweep, kFirstJumpSweep)],
-                      end_state, state_count, last_sweep - sweep - (skips_traces ? 1 : 0)});
-}
-
-Totals Progress::reduce_totals() const {
+Totals Progress::reduce_totals() {
+  const std::uint32_t milliseconds =
+      (std::chrono::steady_clock::now() - last_save_time_) / std::chrono::milliseconds(1);
   Outbox<Totals> outbox(shard_.rank_count, {totals});
+  const Delivery<Totals> delivery =
+      exchange_records(shard_.communicator, outbox, {.summary = {milliseconds}});
+  unsaved_time_ = std::chrono::milliseconds(delivery.summaries[0][0]);
   Totals sum;
-  for (const Buffer<Totals>& message : exchange_records(shard_.communicator, outbox).messages)
-    sum += message[0];
+  for (const Buffer<Totals>& message : delivery.messages) sum += message[0];
   return sum;
 }
 
-void Progress::save_position(std::uint32_t sweep, StateId end_state) {
-  header_.sweep = sweep;
-  header_.end_state = end_state;
+bool Progress::is_save_due(double interval_fraction) const {
+  return task_.save_progress && unsaved_time_ >= interval_fraction * task_.progress_interval;
+}
+
+void Progress::save_state(const Totals::RowSums& sums) {
+  if (shard_.rank != 0) return;
   ByteWriter writer;
   writer.write_value(header_);
   writer.write_array(multiset_key_);
-  writer.write_value(reduce_totals());
+  for (const StateId position : positions_) writer.write_value(position);
+  writer.write_value(sums);
   writer.write_array(unproved_states);
   writer.write_array(key_segments);
-  if (shard_.rank == 0) task_.save_progress(writer.take_bytes());
+  writer.write_value(key_balance);
+  task_.save_progress(writer.take_bytes());
   last_save_time_ = std::chrono::steady_clock::now();
+}
+
+void Progress::report_position(std::uint32_t check, StateId end_state, StateId state_count) const {
+  const std::uint32_t last_check = get_signature_check(task_.quotient);
+  const bool skips_traces = check == kInputCheck && task_.quotient.traces.pass_count == 0;
+  constexpr std::array kNames = {"checking the input rows", "checking the hash rounds", "checking a jump"};
+  shard_.report_step({check == last_check ? "checking minimality" : kNames[std::min(check, kFirstJumpCheck)],
+                      end_state, state_count, last_check - check - (skips_traces ? 1 : 0)});
 }
 
 }  // namespace dfamin::verify

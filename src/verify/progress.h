@@ -9,79 +9,92 @@
 
 namespace dfamin::verify {
 
-/// Verification is a sequence of sweeps over rows: the input, the traces, one per jump, and the signatures.
-inline constexpr std::uint32_t kInputSweep = 0;
-inline constexpr std::uint32_t kTraceSweep = 1;
-inline constexpr std::uint32_t kFirstJumpSweep = 2;
-
-/// Collective: one exchange. Returns the element-wise sum of the `terms` of all ranks.
-template <typename Word, std::size_t kCount>
-std::array<Word, kCount> sum_over_ranks(Communicator& communicator, const std::array<Word, kCount>& terms) {
-  Outbox<Word> outbox(communicator.get_rank_count(), Buffer<Word>(terms));
-  std::array<Word, kCount> sums{};
-  for (const Buffer<Word>& message : exchange_records(communicator, outbox).messages)
-    std::ranges::transform(sums, message, sums.begin(), std::plus{});
-  return sums;
+/// The checks that sweep over rows have numbers: the input, the traces, one per jump, and the signatures.
+inline constexpr std::uint32_t kInputCheck = 0;
+inline constexpr std::uint32_t kTraceCheck = 1;
+inline constexpr std::uint32_t kFirstJumpCheck = 2;
+inline std::uint32_t get_signature_check(const Quotient& quotient) {
+  return kFirstJumpCheck + quotient.jumps.size();
 }
 
-/// Sums over the rows that have been checked.
+/// All sums of the checks, so that one exchange reduces them.
 struct Totals {
+  /// Over the rows that have been checked. They are saved with the positions of the checks.
+  struct RowSums {
+    std::uint64_t input_checksum = 0;
+    MultisetHash distant_members;
+    MultisetHash expected_members;           ///< Each output row, as often as it has distant members.
+    std::uint64_t member_count_balance = 0;  ///< The difference of the sizes of those multisets.
+    std::uint64_t trace_count = 0;
+    std::uint64_t jump_equation_count = 0;
+  };
+
   Totals& operator+=(const Totals& other);
 
-  std::uint64_t input_checksum = 0;
-  MultisetHash distant_members;
-  MultisetHash expected_members;           ///< Each output row, as often as it has distant members.
-  std::uint64_t member_count_balance = 0;  ///< The difference of the sizes of those multisets.
-  std::uint64_t trace_count = 0;
-  std::uint64_t jump_equation_count = 0;
+  RowSums rows;
   Uint128 signature_balance = 0;  ///< The signature hashes of children, less those of their parents.
+  Uint128 term_balance = 0;       ///< The same for the traces and the jumps.
+  std::uint64_t output_digest = 0;
+  std::uint64_t state_map_digest = 0;
+  StateId reachable_state_count = 0;
+  StateId root_count = 0;
+  std::uint64_t active_record_count = 0;  ///< Of all jumps.
+  std::uint64_t subblock_count = 0;
+  std::uint64_t key_count = 0;  ///< Of signatures.
 };
 
 /// The state of the checks that outlives an interruption. Its saved form is independent of the placement.
 class Progress {
  public:
-  /// Collective. Starts from `task.saved_progress` if that was saved for the same input and quotient.
-  Progress(const Shard& shard, const VerificationTask& task);
+  /// Collective: one broadcast, which no check precedes. Returns the `initial_state` of the constructor.
+  static Bytes broadcast_initial_state(const Shard& shard, const VerificationTask& task);
+
+  /// Starts from `task.saved_progress` if that was saved for the same input and quotient.
+  Progress(const Shard& shard, const VerificationTask& task, ByteSpan initial_state);
 
   /// The random key of all signature hashes. Equal on all ranks.
   std::uint64_t get_seed() const { return header_.seed; }
   /// The random key of the multisets of Totals. Equal on all ranks.
   const MultisetKey& get_multiset_key() const { return multiset_key_; }
+  /// Whether the quotient has search depths. Only rank 0 has its datasets.
+  bool has_search_depths() const { return header_.has_search_depths != 0; }
 
-  /// Returns the first state whose row `sweep` has not checked, or kNoState if the sweep is complete.
-  StateId get_resume_state(std::uint32_t sweep) const;
+  /// Returns the first state whose row `check` has not checked, or kNoState if it is complete.
+  StateId get_position(std::uint32_t check) const { return positions_[check]; }
+  void set_position(std::uint32_t check, StateId position) { positions_[check] = position; }
 
-  /// Collective. Returns whether this fraction of the task's `progress_interval` has passed on rank 0.
+  /// Collective: one exchange. Returns the sum of `totals` over all ranks.
+  Totals reduce_totals();
+
+  /// Returns whether this fraction of the task's `progress_interval` had passed on rank 0 at the last
+  /// reduce_totals.
   bool is_save_due(double interval_fraction = 1) const;
 
-  /// Collective. Saves the public members, and that `sweep` has checked all rows below `end_state`.
-  void save_position(std::uint32_t sweep, StateId end_state);
+  /// Saves the positions and the members below, with the `sums` of all ranks. Not collective.
+  void save_state(const Totals::RowSums& sums);
 
-  /// Shows users that `sweep` has checked `end_state` of its `state_count` rows.
-  void report_position(std::uint32_t sweep, StateId end_state, StateId state_count) const;
-
-  /// Collective. Returns the sum of `totals` over all ranks.
-  Totals reduce_totals() const;
+  /// Shows users that `check` has checked `end_state` of its `state_count` rows.
+  void report_position(std::uint32_t check, StateId end_state, StateId state_count) const;
 
   Totals totals;                         ///< This rank's share.
   Dataset unproved_states;               ///< Of ReachabilityCheck. Meaningful on rank 0.
-  std::vector<SegmentRef> key_segments;  ///< Of DistinctKeys. Meaningful on rank 0.
+  std::vector<SegmentRef> key_segments;  ///< Of DistinctKeys.
+  Uint128 key_balance = 0;               ///< The Totals::signature_balance of the keys in `key_segments`.
 
  private:
   struct Header {
     std::uint64_t task_fingerprint = 0;  ///< Covers the format version too.
     std::uint64_t seed = 0;
-    std::uint32_t sweep = kInputSweep;
-    StateId end_state = 0;
+    std::uint64_t has_search_depths = 0;
   };
-
-  void restore_or_initialize();
 
   const Shard& shard_;
   const VerificationTask& task_;
   Header header_;
+  Buffer<StateId> positions_;  ///< By check.
   MultisetKey multiset_key_;
   std::chrono::steady_clock::time_point last_save_time_ = std::chrono::steady_clock::now();
+  std::chrono::milliseconds unsaved_time_{};
 };
 
 }  // namespace dfamin::verify

@@ -16,19 +16,31 @@ namespace dfamin {
 namespace verify {
 namespace {
 
-/// Returns the output state of each local state, and lists the pieces that it read.
-Buffer<StateId> read_state_map(const Shard& shard, const Dataset& dataset, Buffer<VerifiedPiece>& verified) {
-  const std::vector<PieceLocation> pieces = locate_owned_pieces(shard, dataset);
-  const std::vector<SharedBytes> contents = read_pieces(shard.store, pieces);
+/// The columns of the input sweep, by LocalIndex.
+struct InputColumns {
   Buffer<StateId> state_map;
-  state_map.reserve(shard.local_state_count);
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    const auto records =
-        decode_column_piece(pieces[index], contents[index].bytes, sizeof(StateId)).reinterpret_as<StateId>();
-    verified.push_back({pieces[index], digest_state_map(pieces[index].first_state, records)});
-    state_map.append(records);
+  Buffer<std::uint32_t> search_depths;  ///< Empty if none are stored.
+};
+
+/// Collective. Lists the pieces of the state map in `verified`.
+InputColumns read_input_columns(const Shard& shard, const Quotient& quotient, Progress& progress,
+                                Buffer<VerifiedPiece>& verified) {
+  std::vector datasets{&quotient.state_map};
+  if (progress.has_search_depths()) datasets.push_back(&quotient.search_depths);
+  const auto pieces = locate_owned_pieces(shard, datasets);
+  std::vector<Bytes> records = read_located_columns(shard, pieces, sizeof(StateId));
+  records.resize(2);
+  InputColumns columns{std::move(records[0]).reinterpret_as<StateId>(),
+                       std::move(records[1]).reinterpret_as<std::uint32_t>()};
+  const StateId* entry = columns.state_map.data();
+  for (const PieceLocation& piece : pieces[0]) {
+    verified.push_back({piece, digest_state_map(piece.first_state, {entry, piece.row_count})});
+    progress.totals.state_map_digest += verified.back().digest;
+    entry += piece.row_count;
   }
-  return state_map;
+  progress.totals.reachable_state_count =
+      shard.local_state_count - std::ranges::count(columns.state_map, kNoState);
+  return columns;
 }
 
 /// Collective. Returns the pieces that cover this rank's chunks.
@@ -72,12 +84,12 @@ std::vector<PieceTask> make_input_tasks(const Context& context, std::span<const 
   return tasks;
 }
 
-/// The properties of the input rows share one sweep, and one lookup of their targets.
-void sweep_input_rows(const Context& context, std::span<const StateId> state_map,
-                      EquivalenceCheck& equivalence) {
+/// Collective. The properties of the input rows share one sweep, and one lookup of their targets. Returns the
+/// totals of all ranks.
+Totals sweep_input_rows(const Context& context, InputColumns columns, EquivalenceCheck& equivalence) {
   Progress& progress = context.progress;
-  const Buffer<StateId> member_counts = count_distant_members(context, state_map);
-  ReachabilityCheck reachability(context, state_map);
+  const Buffer<StateId> member_counts = count_distant_members(context, columns.state_map);
+  ReachabilityCheck reachability(context, columns.state_map, std::move(columns.search_depths));
   const auto check_batch = [&](const RowBatch& batch) {
     // Not earlier, because the first batch waits for its output rows.
     context.reader.start_reads();
@@ -86,67 +98,70 @@ void sweep_input_rows(const Context& context, std::span<const StateId> state_map
       equivalence.check_piece(piece, mapped_targets);
     });
   };
+  Totals totals;
   const auto finish_range = [&](StateId end_state) {
     const bool is_last = end_state == kNoState;
+    // Before the exchange, so that no rank saves the end of a sweep that fails.
     if (is_last) reachability.check_all_proved();
+    totals = progress.reduce_totals();
     // The last save stores no column, and spares a resumed run the whole setup of this sweep.
     if (!progress.is_save_due(is_last ? 0.1 : 1)) return;
     progress.unproved_states = is_last ? Dataset() : reachability.write_unproved_states();
-    progress.save_position(kInputSweep, end_state);
+    progress.set_position(kInputCheck, end_state);
+    progress.save_state(totals.rows);
   };
-  sweep_rows(context, {kInputSweep, make_input_tasks(context, state_map, reachability, member_counts),
-                       check_batch, finish_range});
+  // This sweep reads from storage, so spare memory does not enlarge its batches. Several batches overlap
+  // those reads, and leave tasks to steal from a rank that is unexpectedly slow.
+  sweep_rows(context, {kInputCheck, context.task.get_batch_bytes(),
+                       make_input_tasks(context, columns.state_map, reachability, member_counts), check_batch,
+                       finish_range});
+  return totals;
 }
 
-/// Collective. Returns the digests of the output pieces that this rank has read.
-Buffer<VerifiedPiece> check_input_rows(const Context& context, std::span<const StateId> state_map) {
-  Buffer<VerifiedPiece> verified_pieces;
-  EquivalenceCheck equivalence(context, verified_pieces);
-  const StateId resume_state = context.progress.get_resume_state(kInputSweep);
-  if (resume_state != 0)
-    visit_output_pieces(context, resume_state,
+/// Collective. Lists the output pieces that this rank has read in `verified`, and returns the totals of all
+/// ranks.
+Totals check_input_rows(const Context& context, InputColumns columns, Buffer<VerifiedPiece>& verified) {
+  EquivalenceCheck equivalence(context, verified);
+  const StateId position = context.progress.get_position(kInputCheck);
+  if (position != 0)
+    visit_output_pieces(context, position,
                         [&](const TaskPiece& piece) { equivalence.expand_output_piece(piece); });
-  if (resume_state != kNoState) sweep_input_rows(context, state_map, equivalence);
-  const Totals totals = context.progress.reduce_totals();
-  check_input_checksum(context, totals.input_checksum);
+  const Totals totals = position == kNoState ? context.progress.reduce_totals()
+                                             : sweep_input_rows(context, std::move(columns), equivalence);
+  check_input_checksum(context, totals.rows.input_checksum);
   EquivalenceCheck::check_distant_members(totals);
-  return verified_pieces;
+  return totals;
 }
 
-VerifiedResult run_checks(const Shard& shard, const VerificationTask& task) {
+VerifiedResult run_checks(const Shard& shard, const VerificationTask& task, ByteSpan initial_state) {
   const StoredAutomaton& output = task.quotient.output;
-  Progress progress(shard, task);
-  VerifiedResult result;
-  Buffer<StateId> state_map = read_state_map(shard, task.quotient.state_map, result.pieces.state_map);
-  const OutputLayout layout = check_numbering(shard, output.shape, state_map);
-  QuotientReader reader(shard, layout, task, state_map);
+  Progress progress(shard, task, initial_state);
+  VerifiedPieces pieces;
+  InputColumns columns = read_input_columns(shard, task.quotient, progress, pieces.state_map);
+  const OutputLayout layout = check_numbering(shard, output.shape, columns.state_map);
+  QuotientReader reader(shard, layout, task, columns.state_map);
   const Context context{shard, task, layout, reader, progress};
 
-  result.pieces.rows = check_input_rows(context, state_map);
-  std::array<std::uint64_t, 3> sums{0, state_map.size() - std::ranges::count(state_map, kNoState)};
-  for (const VerifiedPiece& piece : result.pieces.rows) sums[0] += piece.digest;
-  for (const VerifiedPiece& piece : result.pieces.state_map) sums[2] += piece.digest;
-  sums = sum_over_ranks(shard.communicator, sums);
-  result.digest = digest_shape(output.shape) + sums[0];
-  result.reachable_state_count = sums[1];
-  result.state_map_digest = sums[2];
-  state_map = {};
-
+  const Totals totals = check_input_rows(context, std::move(columns), pieces.rows);
   const Splits splits = check_lineage(context);
   SubblockTerms terms(context, splits);
-  check_traces(context, terms);
-  check_jumps(context, terms);
-  check_minimality(context, splits, terms);
-  return result;
+  OutputSweeps sweeps(context);
+  add_trace_check(context, terms, sweeps);
+  add_jump_checks(context, terms, sweeps);
+  check_minimality(context, splits, terms, sweeps);
+  return {digest_shape(output.shape) + totals.output_digest, totals.state_map_digest,
+          totals.reachable_state_count, std::move(pieces)};
 }
 
 }  // namespace
 }  // namespace verify
 
 VerifiedResult verify_quotient(const Shard& shard, const VerificationTask& task) {
+  const Bytes initial_state = verify::Progress::broadcast_initial_state(shard, task);
   VerifiedResult result;
-  verify::run_with_failure_propagation(
-      shard, [&](const Shard& checked_shard) { result = verify::run_checks(checked_shard, task); });
+  verify::run_with_failure_propagation(shard, [&](const Shard& checked_shard) {
+    result = verify::run_checks(checked_shard, task, initial_state);
+  });
   return result;
 }
 

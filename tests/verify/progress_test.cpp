@@ -6,7 +6,13 @@ namespace dfamin {
 namespace {
 
 constexpr StateId kBaseCount = 12;
-constexpr std::size_t kSweepOffset = 16;  ///< In saved progress.
+
+/// Edits the saved progress of `stored`, so that it skips `check`.
+void mark_check_complete(const StoredProof& stored, std::uint32_t check, Bytes& save) {
+  constexpr std::size_t kKeyOffset = 32;
+  const std::size_t key_size = verify::MultisetHasher::get_key_size(stored.input.shape.symbol_count);
+  std::memcpy(&save[kKeyOffset + key_size + check * sizeof(StateId)], &kNoState, sizeof(StateId));
+}
 
 /// Two copies of an automaton with enough symbols that the signature sweep saves its progress.
 Automaton make_doubled_automaton() {
@@ -46,11 +52,32 @@ TEST(ProgressTest, ResumesWithAnotherRankCount) {
       build_proof(make_doubled_automaton(), {{1, JumpRule::kDistance}, {2, JumpRule::kPathHash}}), kAccepted);
 }
 
+TEST(ProgressTest, ResumesSweepOfSeveralChecks) {
+  constexpr StateId kStateCount = 2 * kBaseCount;
+  std::vector<std::vector<StateId>> cycle;
+  for (StateId state = 0; state < kStateCount; ++state)
+    cycle.push_back({state == 0 ? 1U : 0U, (state + 1) % kStateCount});
+  // Enough for the records of the jump, but not for all rows.
+  constexpr std::size_t kBatchBytes = kStateCount * sizeof(JumpRecord) + 1;
+  // The keys of the cycle are not saved, so only the position of its jump advances.
+  for (const Automaton& input : {make_doubled_automaton(), make_automaton(cycle)}) {
+    StoredProof stored(build_proof(input, {{1, JumpRule::kDistance}}), /*is_remote=*/true);
+    std::vector<Bytes> saves;
+    const auto record_save = [&](Bytes save) { saves.push_back(std::move(save)); };
+    ASSERT_EQ(stored.get_verdict({2, kBatchBytes, {}, record_save}), kAccepted);
+    ASSERT_GT(saves.size(), 3);
+    for (const Bytes& save : saves) {
+      EXPECT_EQ(stored.get_verdict({1, 0, save}), kAccepted);
+      EXPECT_EQ(stored.get_verdict({3, 0, save}), kAccepted);
+    }
+  }
+}
+
 TEST(ProgressTest, RepeatsNoSavedBatch) {
   StoredProof stored(build_proof(make_doubled_automaton()));
   const std::vector<Bytes> saves = record_progress(stored, 1, {}, kAccepted);
-  // A chunk has two states.
-  ASSERT_EQ(saves.size(), kBaseCount + kBaseCount / 2);
+  // A chunk has two states, and the end of the last sweep is not saved.
+  ASSERT_EQ(saves.size(), kBaseCount + kBaseCount / 2 - 1);
   for (std::size_t index = 0; index < saves.size(); ++index) {
     EXPECT_EQ(record_progress(stored, 1, saves[index], kAccepted).size(), saves.size() - 1 - index);
   }
@@ -78,7 +105,7 @@ TEST(ProgressTest, FindsUnreachableStateAcrossInterruption) {
 TEST(ProgressTest, RejectsPositionThatSkipsSignatures) {
   StoredProof stored(claim_minimal(make_automaton({{0, 1, 2}, {1, 1, 1}, {1, 2, 2}}), {{}, {0, 0}, {0, 0}}));
   Bytes save = record_progress(stored, 1, {}, "equal signatures").back();
-  save[kSweepOffset] = std::byte{2};
+  mark_check_complete(stored, verify::get_signature_check(stored.quotient), save);
   record_progress(stored, 2, save, "3 subblocks have no signature");
 }
 
@@ -87,7 +114,7 @@ TEST(ProgressTest, RejectsPositionThatSkipsJumpEquations) {
   std::vector<Bytes> saves = record_progress(stored, 1, {}, kAccepted);
   Bytes& save = saves.at(kBaseCount - 1);  // The end of the input sweep.
   record_progress(stored, 2, save, kAccepted);
-  save[kSweepOffset] = std::byte{verify::kFirstJumpSweep};
+  mark_check_complete(stored, verify::kFirstJumpCheck, save);
   record_progress(stored, 2, save, "0 jump equations were checked");
 }
 

@@ -121,7 +121,7 @@ TEST(DistinctKeysTest, ComparesWholeKeysIfFingerprintsCollide) {
     keys.add_key({.lo = 7, .hi = shard.rank});
     EXPECT_FALSE(keys.has_duplicate(/*total_count=*/3000));
     if (shard.rank == 2) keys.add_key({.lo = 7, .hi = 1});
-    EXPECT_TRUE(keys.has_duplicate(/*total_count=*/3000));
+    EXPECT_TRUE(is_true_on_any_rank(communicator, keys.has_duplicate(/*total_count=*/3000)));
   });
 }
 
@@ -140,7 +140,8 @@ TEST(DistinctKeysTest, FindsOneRepetitionAmongRandomKeys) {
         for (int index = 0; index < 1000; ++index) keys.add_key({random(), random()});
         EXPECT_FALSE(keys.has_duplicate(/*total_count=*/3000));
         if (shard.rank == prefix % 3) keys.add_key(repeated);
-        EXPECT_TRUE(keys.has_duplicate(/*total_count=*/3000, /*slice_count=*/1 + prefix % 5));
+        EXPECT_TRUE(is_true_on_any_rank(
+            communicator, keys.has_duplicate(/*total_count=*/3000, /*slice_count=*/1 + prefix % 5)));
       }
     });
   }

@@ -28,6 +28,7 @@ void EquivalenceCheck::expand_output_piece(const TaskPiece& piece) {
   expand_table(*piece.rows, piece.rows->patch_targets, output_.table);
   verified_pieces_.push_back(
       {piece.location, digest_table(piece.location.first_state, piece.rows->symbol_count, output_.table)});
+  progress_.totals.output_digest += verified_pieces_.back().digest;
 }
 
 void EquivalenceCheck::begin_task(const PieceTask& task) {
@@ -37,8 +38,8 @@ void EquivalenceCheck::begin_task(const PieceTask& task) {
   StateId state = output_.range.first_state;
   for (const StateId count : task.get_column<StateId>(kMemberCountColumn)) {
     if (count != 0)
-      hasher_.add_table_row(state, output_.get_row(state), count, progress_.totals.expected_members);
-    progress_.totals.member_count_balance -= count;
+      hasher_.add_table_row(state, output_.get_row(state), count, progress_.totals.rows.expected_members);
+    progress_.totals.rows.member_count_balance -= count;
     ++state;
   }
 }
@@ -50,14 +51,15 @@ void EquivalenceCheck::check_piece(const RowPiece& piece, std::span<const StateI
     if (member.output_state >= output_.range.first_state) {
       check_equal_rows(member, {output_.get_row(member.output_state), 1 + piece.rows.symbol_count});
     } else {
-      hasher_.add_table_row(member.output_state, member.words, /*count=*/1, progress_.totals.distant_members);
-      ++progress_.totals.member_count_balance;
+      hasher_.add_table_row(member.output_state, member.words, /*count=*/1,
+                            progress_.totals.rows.distant_members);
+      ++progress_.totals.rows.member_count_balance;
     }
   }
 }
 
 void EquivalenceCheck::check_distant_members(const Totals& totals) {
-  if (totals.member_count_balance != 0 || totals.distant_members != totals.expected_members)
+  if (totals.rows.member_count_balance != 0 || totals.rows.distant_members != totals.rows.expected_members)
     fail_check("an output state and its members in other chunks have different rows");
 }
 

@@ -7,7 +7,7 @@
 namespace dfamin::verify {
 
 inline void add_input_checksum(const Context& context, const RowPiece& piece) {
-  context.progress.totals.input_checksum += checksum_packed_rows(piece.first_state, piece.rows);
+  context.progress.totals.rows.input_checksum += checksum_packed_rows(piece.first_state, piece.rows);
 }
 
 /// Every row has a term in the checksum, so this is also the coverage total of the input sweep.

@@ -32,83 +32,85 @@ void check_jump_headers(std::span<const JumpCertificate> jumps, std::uint32_t sy
   }
 }
 
-/// Collective. Checks the equation of each active state. Reads only the pieces that have one.
-void check_equations(const Context& context, const JumpCertificate& jump,
-                     const OutputArray<JumpRecord>& records, std::uint32_t sweep) {
-  const JumpValueLookup values(context.shard, context.layout, context.layout.get_ranges(),
-                               records.get_memory());
-  const auto add_records = [&](const Chunk& range, PieceTask& task) {
-    task.add_column(records.select_range(range));
-    return std::ranges::any_of(records.select_range(range), &JumpRecord::is_active);
-  };
+/// Checks the equation of each active state.
+class JumpCheck final : public OutputCheck {
+ public:
+  JumpCheck(const Context& context, std::uint32_t number, SubblockTerms& terms)
+      : OutputCheck(number),
+        context_(context),
+        jump_(context.task.quotient.jumps[number - kFirstJumpCheck]),
+        records_(context),
+        values_(context.shard, context.layout, context.layout.get_ranges(), records_.get_memory()) {
+    context.reader.visit_records<JumpRecord>(jump_.records, [&](const Chunk& range,
+                                                                std::span<const JumpRecord> stored) {
+      std::ranges::copy(stored, records_.select_range(range).begin());
+      context.progress.totals.active_record_count += std::ranges::count_if(stored, &JumpRecord::is_active);
+      add_terms(range, stored, terms);
+    });
+  }
 
-  Progress& progress = context.progress;
-  const auto check_batch = [&](const RowBatch& batch) {
+  bool add_columns(const Chunk& range, PieceTask& task) const override {
+    task.add_column(records_.select_range(range));
+    return std::ranges::any_of(records_.select_range(range), &JumpRecord::is_active);
+  }
+
+  void check_batch(const RowBatch& batch) override {
     Buffer<std::uint32_t> is_active;
     for (const RowPiece& piece : batch.pieces) {
-      for (const JumpRecord& record : piece.select_rows<JumpRecord>(0))
+      for (const JumpRecord& record : piece.select_rows<JumpRecord>(get_number()))
         is_active.push_back(record.is_active() ? 1 : 0);
     }
     const Buffer<std::uint64_t> target_values =
-        jump.rule == JumpRule::kPathHash ? fetch_symbol_values(values, batch, is_active, jump.symbol)
-                                         : fetch_greatest_values(values, batch, is_active);
+        jump_.rule == JumpRule::kPathHash ? fetch_symbol_values(values_, batch, is_active, jump_.symbol)
+                                          : fetch_greatest_values(values_, batch, is_active);
     const std::uint64_t* target_value = target_values.data();
     for (const RowPiece& piece : batch.pieces) {
-      for (StateId row = 0; row < piece.rows.get_row_count(); ++row, ++target_value) {
-        const JumpRecord& record = piece.select_rows<JumpRecord>(0)[row];
-        if (!record.is_active()) continue;
-        const std::uint64_t expected = evaluate_equation(jump.rule, record, *target_value);
-        if (record.value != expected) {
-          fail_check("jump of round {}: output state {} has value {:#x}, expected {:#x}", jump.round,
-                     piece.first_state + row, record.value, expected);
+      const std::span<const JumpRecord> records = piece.select_rows<JumpRecord>(get_number());
+      for (StateId row = 0; row < records.size(); ++row, ++target_value) {
+        if (!records[row].is_active()) continue;
+        const std::uint64_t expected = evaluate_equation(jump_.rule, records[row], *target_value);
+        if (records[row].value != expected) {
+          fail_check("jump of round {}: output state {} has value {:#x}, expected {:#x}", jump_.round,
+                     piece.first_state + row, records[row].value, expected);
         }
-        ++progress.totals.jump_equation_count;
+        ++context_.progress.totals.rows.jump_equation_count;
       }
     }
-  };
-  const auto finish_range = [&](StateId end_state) {
-    if (progress.is_save_due()) progress.save_position(sweep, end_state);
-  };
-  sweep_rows(context, {sweep, make_output_tasks(context, add_records), check_batch, finish_range});
-}
+  }
 
-void add_jump_terms(const Chunk& range, std::span<const JumpRecord> records, std::uint32_t jump_round,
-                    SubblockTerms& terms) {
-  terms.add_terms(range,
-                  [=](const Subblock& subblock,
-                      std::uint64_t& distinguishing) -> std::optional<SubblockTerms::CommonTerm> {
-                    if (subblock.round < jump_round) return std::nullopt;
-                    JumpRecord record = records[subblock.row];
-                    if (subblock.round == jump_round && record.is_active())
-                      distinguishing = std::exchange(record.value, 0);
-                    return {{join_words(record.parameter, record.source_tag), record.value}};
-                  });
-}
+  /// The coverage total of all jumps: a faulty saved position could skip equations.
+  void check_totals(const Totals& totals) const override {
+    const std::uint64_t count = totals.rows.jump_equation_count;
+    if (&jump_ == &context_.task.quotient.jumps.back() && count != totals.active_record_count)
+      fail_check("{} jump equations were checked, expected {}", count, totals.active_record_count);
+  }
+
+ private:
+  void add_terms(const Chunk& range, std::span<const JumpRecord> records, SubblockTerms& terms) const {
+    terms.add_terms(get_number(), range,
+                    [=, jump_round = jump_.round](const Subblock& subblock, std::uint64_t& distinguishing)
+                        -> std::optional<SubblockTerms::CommonTerm> {
+                      if (subblock.round < jump_round) return std::nullopt;
+                      JumpRecord record = records[subblock.row];
+                      if (subblock.round == jump_round && record.is_active())
+                        distinguishing = std::exchange(record.value, 0);
+                      return {{join_words(record.parameter, record.source_tag), record.value}};
+                    });
+  }
+
+  const Context& context_;
+  const JumpCertificate& jump_;
+  OutputArray<JumpRecord> records_;
+  JumpValueLookup values_;
+};
 
 }  // namespace
 
-void check_jumps(const Context& context, SubblockTerms& terms) {
+void add_jump_checks(const Context& context, SubblockTerms& terms, OutputSweeps& sweeps) {
   const std::vector<JumpCertificate>& jumps = context.task.quotient.jumps;
-  if (jumps.empty()) return;
   check_jump_headers(jumps, context.shard.shape.symbol_count);
-  const OutputArray<JumpRecord> records(context);
-  std::uint64_t active_count = 0;
-  for (std::uint32_t index = 0; index < jumps.size(); ++index) {
-    context.reader.visit_records<JumpRecord>(
-        jumps[index].records, [&](const Chunk& range, std::span<const JumpRecord> stored) {
-          std::ranges::copy(stored, records.select_range(range).begin());
-          active_count += std::ranges::count_if(stored, &JumpRecord::is_active);
-          add_jump_terms(range, stored, jumps[index].round, terms);
-        });
-    check_equations(context, jumps[index], records, kFirstJumpSweep + index);
-    terms.check_common_terms("the record of a jump");
-  }
-
-  // The coverage total: a faulty saved position could skip equations.
-  const auto [checked_count, expected_count] = sum_over_ranks(
-      context.shard.communicator, std::array{context.progress.totals.jump_equation_count, active_count});
-  if (checked_count != expected_count)
-    fail_check("{} jump equations were checked, expected {}", checked_count, expected_count);
+  for (std::uint32_t index = 0; index < jumps.size(); ++index)
+    sweeps.add_check<JumpCheck>(kFirstJumpCheck + index, terms);
 }
 
 }  // namespace dfamin::verify

@@ -2,11 +2,12 @@
 // r share the records of the jumps before round r, and the parameters of a jump in round r.
 #pragma once
 
+#include "verify/kernels/row_sweep.h"
 #include "verify/kernels/subblock_terms.h"
 
 namespace dfamin::verify {
 
 /// Collective. Sets the term of each subblock that is active in a jump of its round to its value.
-void check_jumps(const Context& context, SubblockTerms& terms);
+void add_jump_checks(const Context& context, SubblockTerms& terms, OutputSweeps& sweeps);
 
 }  // namespace dfamin::verify

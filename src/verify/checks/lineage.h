@@ -5,7 +5,9 @@
 
 namespace dfamin::verify {
 
-/// Collective. Returns the splits of the tree.
+/// Collective. Checks all but the number of trees, and returns their splits.
 Splits check_lineage(const Context& context);
+
+void check_root_count(const Totals& totals);
 
 }  // namespace dfamin::verify

@@ -1,8 +1,8 @@
 #include "verify/checks/minimality.h"
 
+#include "verify/checks/lineage.h"
 #include "verify/kernels/distinct_keys.h"
 #include "verify/kernels/keyed_hash.h"
-#include "verify/kernels/row_sweep.h"
 #include "verify/kernels/target_hashes.h"
 
 namespace dfamin::verify {
@@ -35,18 +35,32 @@ struct Signature {
 };
 
 /// Adds each signature of a batch to Totals::signature_balance and to `keys`.
-class SignatureHasher {
+class SignatureCheck final : public OutputCheck {
  public:
-  /// Collective.
-  SignatureHasher(const Context& context, const Splits& splits, DistinctKeys& keys)
-      : progress_(context.progress),
-        keys_(keys),
+  SignatureCheck(const Context& context, std::uint32_t number, const Splits& splits,
+                 const SubblockTerms& terms, std::optional<DistinctKeys>& keys)
+      : OutputCheck(number),
+        communicator_(context.shard.communicator),
+        progress_(context.progress),
+        splits_(splits),
+        terms_(terms),
+        keys_(keys.emplace(context.shard, progress_.key_segments, splits.get_subblock_count())),
         ancestry_(context, splits.get_lineage()),
-        hasher_(progress_.get_seed(), context.shard.shape.symbol_count) {}
+        hasher_(progress_.get_seed(), context.shard.shape.symbol_count) {
+    progress_.totals.subblock_count = splits.get_subblock_count();
+    progress_.totals.key_count = keys_.get_key_count();
+  }
 
-  void add_batch(const RowBatch& batch) {
-    const AncestorForest targets = ancestry_.fetch_ancestors(batch.patch_targets, [&] {
-      Buffer<Birth> limits(batch.patch_targets.size());
+  bool add_columns(const Chunk& range, PieceTask& task) const override {
+    task.add_column(splits_.select_lineage(range));
+    task.add_column(splits_.select_splits(range));
+    task.add_column(terms_.select_terms(range));
+    return true;
+  }
+
+  void check_batch(const RowBatch& batch) override {
+    const AncestorForest targets = ancestry_.fetch_ancestors(batch.targets, [&] {
+      Buffer<Birth> limits(batch.targets.states.size());
       for (const RowPiece& piece : batch.pieces) {
         load_subblocks(piece);
         spread_row_values(piece.rows, find_birth_limits(piece.rows, subblocks_),
@@ -60,17 +74,47 @@ class SignatureHasher {
           {piece.rows, {targets.nodes, piece.select_patches(targets.node_indexes)}, subblocks_},
           [&](std::span<const HashedSubblock> hashed) { add_subblocks(piece, hashed); });
     }
+    unsaved_patch_count_ += batch.targets.states.size();
+    progress_.totals.key_count = keys_.get_key_count();
+  }
+
+  /// Storing a key sends about as many bytes as fetching the ancestors of two or three patch targets. Keys
+  /// are saved only where that adds little to the work that it protects.
+  bool prepare_save(const Totals& totals) override {
+    constexpr std::size_t kMinPatchesPerSavedKey = 16;
+    const std::vector<Summary> counts = exchange_summaries(
+        communicator_, {static_cast<std::uint32_t>(unsaved_patch_count_ / kMinPatchesPerSavedKey),
+                        static_cast<std::uint32_t>(keys_.get_unsaved_count())});
+    if (sum_summaries(counts, 0) < sum_summaries(counts, 1)) return false;
+    keys_.save_keys();
+    progress_.key_balance = totals.signature_balance;
+    unsaved_patch_count_ = 0;
+    return true;
+  }
+
+  void check_totals(const Totals& totals) const override {
+    check_root_count(totals);
+    // The coverage total: both tests of the signatures would pass if a faulty position skipped the sweep.
+    const auto count =
+        static_cast<std::int64_t>(totals.subblock_count - totals.root_count - totals.key_count);
+    if (count != 0) fail_check("minimality is not proved: {} subblocks have no signature", count);
+    if (totals.term_balance != 0)
+      fail_check(
+          "minimality is not proved: an output state differs from its parent in its trace or the record of a "
+          "jump");
+    if (totals.signature_balance != 0)
+      fail_check("minimality is not proved: an output state differs from its parent before its birth_round");
   }
 
  private:
   void load_subblocks(const RowPiece& piece) {
-    list_subblocks(piece.first_state, piece.task.get_column<Lineage>(kLineageColumn),
-                   piece.task.get_column<SplitCount>(kSplitColumn), subblocks_);
+    list_subblocks(piece.first_state, piece.task.get_column<Lineage>(get_number() + kLineageColumn),
+                   piece.task.get_column<SplitCount>(get_number() + kSplitColumn), subblocks_);
   }
 
   void add_subblocks(const RowPiece& piece, std::span<const HashedSubblock> hashed_subblocks) {
     const std::uint64_t seed = progress_.get_seed();
-    const auto terms = piece.task.get_column<std::uint64_t>(kTermColumn);
+    const auto terms = piece.task.get_column<std::uint64_t>(get_number() + kTermColumn);
     Uint128 balance = 0;
     for (const auto& [index, hashes] : hashed_subblocks) {
       const Subblock& subblock = subblocks_.list[index];
@@ -82,77 +126,30 @@ class SignatureHasher {
     progress_.totals.signature_balance += balance;
   }
 
+  Communicator& communicator_;
   Progress& progress_;
+  const Splits& splits_;
+  const SubblockTerms& terms_;
   DistinctKeys& keys_;
   Ancestry ancestry_;
   TargetHasher hasher_;
   SubblockList subblocks_;
+  std::size_t unsaved_patch_count_ = 0;
 };
-
-/// Collective. Storing a key sends about as many bytes as fetching the ancestors of two or three patch
-/// targets. Keys are saved only where that adds little to the work that it protects.
-bool is_save_economical(const Context& context, std::size_t patch_count, std::size_t key_count) {
-  constexpr std::size_t kMinPatchesPerSavedKey = 16;
-  const std::vector<Summary> counts = exchange_summaries(
-      context.shard.communicator, {static_cast<std::uint32_t>(patch_count / kMinPatchesPerSavedKey),
-                                   static_cast<std::uint32_t>(key_count)});
-  return sum_summaries(counts, 0) >= sum_summaries(counts, 1);
-}
-
-/// Collective.
-void add_signatures(const Context& context, const Splits& splits, const SubblockTerms& terms,
-                    DistinctKeys& keys) {
-  Progress& progress = context.progress;
-  const std::uint32_t sweep = kFirstJumpSweep + context.task.quotient.jumps.size();
-  std::vector<PieceTask> tasks = make_output_tasks(context, [&](const Chunk& range, PieceTask& task) {
-    task.add_column(splits.select_lineage(range));
-    task.add_column(splits.select_splits(range));
-    task.add_column(terms.select_terms(range));
-    return true;
-  });
-  context.reader.release_output_pieces();
-
-  SignatureHasher hasher(context, splits, keys);
-  std::size_t unsaved_patch_count = 0;
-  const auto add_batch = [&](const RowBatch& batch) {
-    hasher.add_batch(batch);
-    unsaved_patch_count += batch.patch_targets.size();
-  };
-  const auto finish_range = [&](StateId end_state) {
-    if (!is_save_economical(context, unsaved_patch_count, keys.get_unsaved_count()) ||
-        !progress.is_save_due())
-      return;
-    keys.save_keys();
-    progress.save_position(sweep, end_state);
-    unsaved_patch_count = 0;
-  };
-  sweep_rows(context, {sweep, std::move(tasks), add_batch, finish_range});
-}
 
 }  // namespace
 
-void check_minimality(const Context& context, const Splits& splits, const SubblockTerms& terms) {
-  DistinctKeys keys(context.shard, context.progress.key_segments, splits.get_subblock_count());
-  add_signatures(context, splits, terms, keys);
+void check_minimality(const Context& context, const Splits& splits, const SubblockTerms& terms,
+                      OutputSweeps& sweeps) {
+  std::optional<DistinctKeys> keys;  // Takes no memory during the earlier sweeps.
+  sweeps.add_check<SignatureCheck>(get_signature_check(context.task.quotient), splits, terms, keys);
+  const std::uint64_t key_count = sweeps.run_checks().key_count;
 
-  // The coverage total: both tests of the signatures would pass if a faulty saved position skipped the sweep.
-  const auto [key_count, index_count, balance] = sum_over_ranks<Uint128, 3>(
-      context.shard.communicator,
-      {keys.get_key_count(), splits.get_subblock_count(), context.progress.totals.signature_balance});
-  constexpr std::size_t kRootCount = 1;
-  const auto missing_count = static_cast<std::int64_t>(index_count - kRootCount - key_count);
-  if (missing_count != 0)
-    fail_check("minimality is not proved: {} subblocks have no signature", missing_count);
-  if (balance != 0) {
-    fail_check(
-        "minimality is not proved: an output state differs from its parent before its birth_round, or in the "
-        "parameters of a jump");
-  }
   // This step is the peak of the verification, and a further exchange in memory costs almost nothing.
   const std::size_t slice_count =
       context.count_slices(DistinctKeys::kBytesPerKey * key_count / context.shard.shape.state_count,
                            context.shard.profile.shares_memory ? 8 << 20 : SIZE_MAX);
-  if (keys.has_duplicate(key_count, slice_count))
+  if (keys->has_duplicate(key_count, slice_count))
     fail_check("minimality is not proved: two subblocks of a split have equal signatures");
 }
 

@@ -2,11 +2,13 @@
 // of round r - 1. With the lineage and the jumps, that proves that no two output states are equivalent.
 #pragma once
 
+#include "verify/kernels/row_sweep.h"
 #include "verify/kernels/subblock_terms.h"
 
 namespace dfamin::verify {
 
-/// Collective. Requires check_lineage, check_traces and check_jumps.
-void check_minimality(const Context& context, const Splits& splits, const SubblockTerms& terms);
+/// Collective. Also runs the remaining checks of `sweeps`, which must have those of the traces and jumps.
+void check_minimality(const Context& context, const Splits& splits, const SubblockTerms& terms,
+                      OutputSweeps& sweeps);
 
 }  // namespace dfamin::verify

@@ -5,15 +5,15 @@
 
 namespace dfamin::verify {
 
-ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const StateId> state_map)
+ReachabilityCheck::ReachabilityCheck(const Context& context, std::span<const StateId> state_map,
+                                     Buffer<std::uint32_t> depths)
     : shard_(context.shard),
-      has_depths_(is_true_on_any_rank(shard_.communicator,
-                                      shard_.rank == 0 && !context.task.quotient.search_depths.empty())),
+      has_depths_(context.progress.has_search_depths()),
+      depths_(std::move(depths)),
       targets_(shard_),
       lookup_(shard_, shard_.placement, shard_.chunks, targets_.get_memory()) {
-  if (has_depths_) depths_ = read_column<Depth>(shard_, context.task.quotient.search_depths);
   Buffer<std::uint32_t> saved_flags;
-  if (context.progress.get_resume_state(kInputSweep) != 0)
+  if (context.progress.get_position(kInputCheck) != 0)
     saved_flags = read_column<std::uint32_t>(shard_, context.progress.unproved_states);
   for (const Chunk& chunk : shard_.chunks) {
     const std::span<Target> targets = targets_.select_range(chunk);
@@ -52,9 +52,9 @@ void ReachabilityCheck::find_source_depths(const RowPiece& piece, std::span<Dept
 }
 
 void ReachabilityCheck::visit_targets(const RowBatch& batch, PieceVisitor visit) const {
-  Buffer<Depth> source_depths(batch.patch_targets.size());
+  Buffer<Depth> source_depths(batch.targets.states.size());
   for (const RowPiece& piece : batch.pieces) find_source_depths(piece, piece.select_patches(source_depths));
-  const auto gather = lookup_.query_states(batch.patch_targets, source_depths);
+  const auto gather = lookup_.query_states(batch.targets, source_depths);
   Buffer<StateId> mapped_targets;
   for (const RowPiece& piece : batch.pieces) {
     piece.gather_patches(gather, mapped_targets);

@@ -10,7 +10,7 @@ namespace dfamin::verify {
 class ReachabilityCheck {
  public:
   /// Collective. Restores the saved progress. Targets can be visited after the next exchange.
-  ReachabilityCheck(const Context& context, std::span<const StateId> state_map);
+  ReachabilityCheck(const Context& context, std::span<const StateId> state_map, Buffer<std::uint32_t> depths);
 
   /// Returns the kSearchDepthColumn of a local `chunk`.
   std::span<const std::uint32_t> select_depths(const Chunk& chunk) const;

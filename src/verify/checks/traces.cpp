@@ -1,7 +1,6 @@
 #include "verify/checks/traces.h"
 
 #include "verify/kernels/expected_traces.h"
-#include "verify/kernels/row_sweep.h"
 
 namespace dfamin::verify {
 namespace {
@@ -42,7 +41,7 @@ void add_trace_terms(const Context& context, const OutputArray<Trace>& traces, S
       for (StateId row = 0; row < range.state_count; ++row)
         hashes[row] = extend_trace_hash(hashes[row], range_traces[row][pass]);
     }
-    terms.add_terms(range,
+    terms.add_terms(kTraceCheck, range,
                     [&](const Subblock& subblock,
                         std::uint64_t& distinguishing) -> std::optional<SubblockTerms::CommonTerm> {
                       if (subblock.round != 0) return {{hashes[subblock.row], 0}};
@@ -59,50 +58,59 @@ void check_trace(StateId state, const Trace& trace, const Trace& expected) {
              expected[pass]);
 }
 
-}  // namespace
+class TraceCheck final : public OutputCheck {
+ public:
+  TraceCheck(const Context& context, std::uint32_t number, SubblockTerms& terms)
+      : OutputCheck(number),
+        context_(context),
+        traces_(context),
+        lookup_(context.shard, context.layout, context.layout.get_ranges(), traces_.get_memory()),
+        summer_(context.task.quotient.traces.seed, context.shard.shape.symbol_count) {
+    read_traces(context, traces_);
+    add_trace_terms(context, traces_, terms);
+  }
 
-void check_traces(const Context& context, SubblockTerms& terms) {
-  const TraceCertificate& certificate = context.task.quotient.traces;
-  if (certificate.pass_count == 0) return;
-  if (certificate.pass_count > kMaxHashPassCount)
-    fail_check("the traces have pass_count {}, expected at most {}", certificate.pass_count,
-               kMaxHashPassCount);
-  const OutputArray<Trace> traces(context);
-  read_traces(context, traces);
-  add_trace_terms(context, traces, terms);
-  const CheckedLookup<Trace, OutputLayout, copy_trace> lookup(
-      context.shard, context.layout, context.layout.get_ranges(), traces.get_memory());
+  bool add_columns(const Chunk& range, PieceTask& task) const override {
+    task.add_column(traces_.select_range(range));
+    return true;
+  }
 
-  Progress& progress = context.progress;
-  DigitSummer summer(certificate.seed, context.shard.shape.symbol_count);
-  Buffer<Trace> target_traces;
-  const auto check_batch = [&](const RowBatch& batch) {
-    const auto gather = lookup.query_states(batch.patch_targets);
+  void check_batch(const RowBatch& batch) override {
+    const auto gather = lookup_.query_states(batch.targets);
     for (const RowPiece& piece : batch.pieces) {
-      piece.gather_patches(gather, target_traces);
-      const std::span<const DigitSums> sums = summer.sum_digits(piece.rows, target_traces);
-      const std::span<const Trace> own_traces = piece.select_rows<Trace>(0);
+      piece.gather_patches(gather, target_traces_);
+      const std::span<const DigitSums> sums = summer_.sum_digits(piece.rows, target_traces_);
+      const std::span<const Trace> own_traces = piece.select_rows<Trace>(get_number());
       const Buffer<Trace> expected =
-          compute_expected_traces(certificate, piece.rows.labels, own_traces, sums);
+          compute_expected_traces(context_.task.quotient.traces, piece.rows.labels, own_traces, sums);
       for (StateId row = 0; row < own_traces.size(); ++row)
         check_trace(piece.first_state + row, own_traces[row], expected[row]);
-      progress.totals.trace_count += own_traces.size();
+      context_.progress.totals.rows.trace_count += own_traces.size();
     }
-  };
-  const auto finish_range = [&](StateId end_state) {
-    if (progress.is_save_due()) progress.save_position(kTraceSweep, end_state);
-  };
-  const auto add_traces = [&](const Chunk& range, PieceTask& task) {
-    task.add_column(traces.select_range(range));
-    return true;
-  };
-  sweep_rows(context, {kTraceSweep, make_output_tasks(context, add_traces), check_batch, finish_range});
+  }
 
-  // The coverage total: a faulty saved position could skip rows.
-  if (const std::uint64_t count = progress.reduce_totals().trace_count;
-      count != context.layout.get_shape().state_count)
-    fail_check("{} traces were checked, expected {}", count, context.layout.get_shape().state_count);
-  terms.check_common_terms("its trace");
+  /// The coverage total: a faulty saved position could skip rows.
+  void check_totals(const Totals& totals) const override {
+    const StateId state_count = context_.layout.get_shape().state_count;
+    if (totals.rows.trace_count != state_count)
+      fail_check("{} traces were checked, expected {}", totals.rows.trace_count, state_count);
+  }
+
+ private:
+  const Context& context_;
+  OutputArray<Trace> traces_;
+  CheckedLookup<Trace, OutputLayout, copy_trace> lookup_;
+  DigitSummer summer_;
+  Buffer<Trace> target_traces_;
+};
+
+}  // namespace
+
+void add_trace_check(const Context& context, SubblockTerms& terms, OutputSweeps& sweeps) {
+  const std::uint32_t pass_count = context.task.quotient.traces.pass_count;
+  if (pass_count > kMaxHashPassCount)
+    fail_check("the traces have pass_count {}, expected at most {}", pass_count, kMaxHashPassCount);
+  if (pass_count != 0) sweeps.add_check<TraceCheck>(kTraceCheck, terms);
 }
 
 }  // namespace dfamin::verify

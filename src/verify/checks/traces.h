@@ -2,11 +2,12 @@
 // those of its targets (automaton/trace.h). The subblocks of a split after round 0 share their trace hash.
 #pragma once
 
+#include "verify/kernels/row_sweep.h"
 #include "verify/kernels/subblock_terms.h"
 
 namespace dfamin::verify {
 
 /// Collective. Sets the term of each subblock of round 0 to its trace hash.
-void check_traces(const Context& context, SubblockTerms& terms);
+void add_trace_check(const Context& context, SubblockTerms& terms, OutputSweeps& sweeps);
 
 }  // namespace dfamin::verify

@@ -52,28 +52,21 @@ void Ancestry::check_depths(const Chunk& range) const {
   }
 }
 
-AncestorForest Ancestry::fetch_ancestors(std::span<const StateId> output_states,
+AncestorForest Ancestry::fetch_ancestors(const StateList& output_states,
                                          const std::function<Buffer<Birth>()>& find_birth_limits) {
-  if (shared_nodes_) return {shared_nodes_->get_memory(), output_states};
-  plan_.reset();
-  Buffer<Birth> limits = find_birth_limits();
-  Buffer<StateId> states(output_states.size());
-  // State 0 stands for all states without a limit.
-  std::ranges::transform(output_states, limits, states.begin(),
-                         [](StateId state, Birth limit) { return limit == kNoBirthLimit ? 0 : state; });
-  plan_ = lookup_.plan_lookup(std::exchange(states, {}), std::exchange(limits, {}));
+  if (shared_nodes_) return {shared_nodes_->get_memory(), output_states.states};
+  const LookupPlan& plan = lookup_.get_plan(output_states);
+  const Buffer<Birth> limits = find_request_arguments(plan, find_birth_limits());
   fetched_nodes_ = {};
-  fetched_nodes_.reserve(2 * plan_->arguments.size());  // Usually enough for all levels.
-  fetch_level(*plan_, /*distance=*/0);
-  return {fetched_nodes_, plan_->plan.get_request_indexes()};
+  fetched_nodes_.reserve(2 * limits.size());  // Usually enough for all levels.
+  fetch_level(plan, limits, /*distance=*/0);
+  return {fetched_nodes_, plan.get_request_indexes()};
 }
 
-/// Appends a node for each request to `fetched_nodes_`, and then their ancestors up to the birth limits that
-/// are the arguments of the requests.
-void Ancestry::fetch_level(const CheckedPlan& checked, std::uint32_t distance) {
-  const auto& [plan, limits] = checked;
+/// Appends a node for each request to `fetched_nodes_`, and then their ancestors up to their `limits`.
+void Ancestry::fetch_level(const LookupPlan& plan, std::span<const Birth> limits, std::uint32_t distance) {
   if (limits.empty()) return;
-  Buffer<Origin> origins = lookup_.fetch_replies(checked);
+  Buffer<Origin> origins = lookup_.fetch_selected_replies(plan, limits);
 
   Buffer<AncestorNode>& nodes = fetched_nodes_;
   const std::uint32_t first_node = nodes.size();
@@ -99,11 +92,11 @@ void Ancestry::fetch_level(const CheckedPlan& checked, std::uint32_t distance) {
   }
 
   origins = {};
-  const CheckedPlan parent_plan =
-      lookup_.plan_lookup(std::exchange(parents, {}), std::exchange(parent_limits, {}));
+  const LookupPlan parent_plan = lookup_.plan_lookup(std::exchange(parents, {}));
+  parent_limits = find_request_arguments(parent_plan, parent_limits);
   for (std::size_t index = 0; index < children.size(); ++index)
-    nodes[children[index]].parent_index = nodes.size() + parent_plan.plan.get_request_indexes()[index];
-  fetch_level(parent_plan, distance + 1);
+    nodes[children[index]].parent_index = nodes.size() + parent_plan.get_request_indexes()[index];
+  fetch_level(parent_plan, parent_limits, distance + 1);
 }
 
 }  // namespace dfamin::verify

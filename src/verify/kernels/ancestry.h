@@ -16,7 +16,7 @@ inline constexpr Birth kRootBirth = 0;
 inline constexpr std::uint32_t kMaxRound = std::numeric_limits<Birth>::max() - 2;
 constexpr Birth get_birth(std::uint32_t round) { return round + 2; }
 /// The birth limit of a target that no signature reads.
-inline constexpr Birth kNoBirthLimit = get_birth(kMaxRound);
+inline constexpr Birth kNoBirthLimit = kUnselected;
 
 /// An output state in a copy of a subtree of the lineage.
 struct AncestorNode {
@@ -47,7 +47,7 @@ class Ancestry {
   /// `output_states`. A state's nearest ancestor whose birth is at most that limit may appear as a root, and
   /// with kNoBirthLimit any node may stand for the state. The result is valid until the next call, while
   /// `output_states` is.
-  AncestorForest fetch_ancestors(std::span<const StateId> output_states,
+  AncestorForest fetch_ancestors(const StateList& output_states,
                                  const std::function<Buffer<Birth>()>& find_birth_limits);
 
  private:
@@ -64,13 +64,12 @@ class Ancestry {
     return {needs_parent * birth, needs_parent * lineage.parent};
   }
 
-  void fetch_level(const CheckedPlan& checked, std::uint32_t distance);
+  void fetch_level(const LookupPlan& plan, std::span<const Birth> limits, std::uint32_t distance);
   void check_depths(const Chunk& range) const;
 
   std::optional<OutputArray<AncestorNode>> shared_nodes_;  ///< If ranks share arrays. Indexed by state.
   CheckedLookup<const Lineage, OutputLayout, get_origin> lookup_;  ///< Otherwise.
-  std::optional<CheckedPlan> plan_;  ///< Its requests are the first of `fetched_nodes_`.
-  Buffer<AncestorNode> fetched_nodes_;
+  Buffer<AncestorNode> fetched_nodes_;  ///< Starts with one for each request of the first level.
 };
 
 }  // namespace dfamin::verify

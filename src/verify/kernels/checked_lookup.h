@@ -7,11 +7,26 @@
 
 namespace dfamin::verify {
 
-/// The distinct states of a list, with the minimum of the arguments of each.
-struct CheckedPlan {
-  LookupPlan plan;
-  Buffer<std::uint32_t> arguments;  ///< By request.
+/// States that several lookups with the same layout request. The first of those plans for all.
+struct StateList {
+  std::span<const StateId> states;
+  mutable std::shared_ptr<const LookupPlan> plan;
 };
+
+/// The argument of a state whose reply is not needed.
+inline constexpr std::uint32_t kUnselected = std::numeric_limits<std::uint32_t>::max();
+
+/// Like LookupPlan::find_minimums, which the refinement uses. Empty `arguments` stand for zeros.
+inline Buffer<std::uint32_t> find_request_arguments(const LookupPlan& plan,
+                                                    std::span<const std::uint32_t> arguments) {
+  Buffer<std::uint32_t> minimums(plan.get_requested_keys().size(), arguments.empty() ? 0 : kUnselected);
+  const std::uint32_t* request = plan.get_request_indexes().data();
+  for (const std::uint32_t argument : arguments) {
+    std::uint32_t& minimum = minimums[*request++];
+    minimum = std::min(minimum, argument);
+  }
+  return minimums;
+}
 
 /// Evaluates `kAnswer(element, argument)` where the element of a state is. If `kAnswer` modifies an element,
 /// that must be atomic and idempotent. Its lifetime has the requirements of RankService::call_ranks, and no
@@ -30,55 +45,87 @@ class CheckedLookup {
         values_(values),
         service_(shard.communicator, std::bind_front(&CheckedLookup::answer_queries, this)) {}
 
-  /// Empty `arguments` stand for zeros.
-  CheckedPlan plan_lookup(std::span<const StateId> states, std::span<const std::uint32_t> arguments) const {
+  LookupPlan plan_lookup(std::span<const StateId> states) const {
     LookupPlan plan(shard_.rank_count, states, [this](StateId state) { return layout_.locate_state(state); });
     const std::span<const StateId> keys = plan.get_requested_keys();
     const std::span<const std::uint32_t> requests = plan.get_request_indexes();
-    Buffer<std::uint32_t> minimums(keys.size(), arguments.empty() ? 0 : UINT32_MAX);
     for (std::size_t index = 0; index < states.size(); ++index) {
-      const std::uint32_t request = requests[index];
-      if (request >= keys.size() || keys[request] != states[index])
+      if (requests[index] >= keys.size() || keys[requests[index]] != states[index])
         fail_check("a lookup has no request for state {}", states[index]);
-      if (!arguments.empty()) minimums[request] = std::min(minimums[request], arguments[index]);
     }
-    return {std::move(plan), std::move(minimums)};
+    return plan;
   }
 
-  /// Returns the reply to each request. Requires that the ranks do not share arrays.
-  Buffer<Reply> fetch_replies(const CheckedPlan& checked) const {
-    auto [replies, checksum] =
-        service_.fetch_replies(checked.plan, [&](StateId index, std::uint32_t request) {
-          return Query{index, checked.arguments[request]};
-        });
-    const std::span<const StateId> keys = checked.plan.get_requested_keys();
+  const LookupPlan& get_plan(const StateList& list) const {
+    if (!list.plan) list.plan = std::make_shared<LookupPlan>(plan_lookup(list.states));
+    return *list.plan;
+  }
+
+  /// `arguments` and the result are by request. Requires that the ranks do not share arrays.
+  Buffer<Reply> fetch_replies(const LookupPlan& plan, std::span<const std::uint32_t> arguments) const {
+    auto [replies, checksum] = service_.fetch_replies(plan, [&](StateId index, std::uint32_t request) {
+      return Query{index, arguments[request]};
+    });
+    const std::span<const StateId> keys = plan.get_requested_keys();
     for (std::size_t request = 0; request < keys.size(); ++request)
-      checksum -= hash_reply(keys[request], checked.arguments[request], replies[request]);
+      checksum -= hash_reply(keys[request], arguments[request], replies[request]);
     if (checksum != 0) fail_check("a lookup returned other values than the owners of its states sent");
     return std::move(replies);
   }
 
+  /// Like fetch_replies, but a request with the argument kUnselected is not sent, and its reply is zero.
+  Buffer<Reply> fetch_selected_replies(const LookupPlan& plan,
+                                       std::span<const std::uint32_t> arguments) const {
+    const std::size_t selected_count = arguments.size() - std::ranges::count(arguments, kUnselected);
+    if (selected_count == arguments.size()) return fetch_replies(plan, arguments);
+    // The selection is unpredictable, so the loop writes each request, and may overwrite it.
+    Buffer<std::uint32_t> requests(selected_count + 1);
+    for (std::uint32_t request = 0, count = 0; request < arguments.size(); ++request) {
+      requests[count] = request;
+      count += static_cast<std::uint32_t>(arguments[request] != kUnselected);
+    }
+    const auto select_values = [&](std::span<const std::uint32_t> values) {
+      Buffer<std::uint32_t> selected(selected_count);
+      for (std::size_t index = 0; index < selected_count; ++index) selected[index] = values[requests[index]];
+      return selected;
+    };
+    const LookupPlan selection = plan_lookup(select_values(plan.get_requested_keys()));
+    const Buffer<Reply> fetched =
+        fetch_replies(selection, find_request_arguments(selection, select_values(arguments)));
+    Buffer<Reply> replies(arguments.size(), Reply{});
+    for (std::size_t index = 0; index < selected_count; ++index)
+      replies[requests[index]] = fetched[selection.get_request_indexes()[index]];
+    return replies;
+  }
+
   /// Returns a function `gather(first, count, replies)`, which sets `replies` to the answers for `count` of
-  /// `states` and `arguments` from `first` on. A repeated state may get one answer, with the minimum of its
-  /// arguments. The function refers to both spans.
-  auto query_states(std::span<const StateId> states, std::span<const std::uint32_t> arguments = {}) const {
-    std::optional<CheckedPlan> checked;
-    if (!shares_arrays(shard_)) checked = plan_lookup(states, arguments);
-    Buffer<Reply> fetched = checked ? fetch_replies(*checked) : Buffer<Reply>();
-    return [=, values = values_.data(), checked = std::move(checked), fetched = std::move(fetched)](
-               std::size_t first, std::size_t count, Buffer<Reply>& replies) {
+  /// the states and `arguments` from `first` on. A repeated state may get one answer, with the minimum of its
+  /// arguments. With `omits_unselected`, the answer for kUnselected is arbitrary. The function refers to both
+  /// spans.
+  auto query_states(const StateList& list, std::span<const std::uint32_t> arguments = {},
+                    bool omits_unselected = false) const {
+    Buffer<Reply> fetched;
+    if (!shares_arrays(shard_)) {
+      const LookupPlan& plan = get_plan(list);
+      const Buffer<std::uint32_t> minimums = find_request_arguments(plan, arguments);
+      fetched = omits_unselected ? fetch_selected_replies(plan, minimums) : fetch_replies(plan, minimums);
+    }
+    return [=, values = values_.data(), fetched = std::move(fetched)](std::size_t first, std::size_t count,
+                                                                      Buffer<Reply>& replies) {
       replies.resize(count);
-      if (checked) {
-        return gather_replies(fetched.data(), checked->plan.get_request_indexes().subspan(first, count),
+      if (list.plan) {
+        return gather_replies(fetched.data(), list.plan->get_request_indexes().subspan(first, count),
                               replies.data(),
                               [](const Reply& reply, std::size_t /*index*/) { return reply; });
       }
-      gather_replies(values, states.subspan(first, count), replies.data(),
+      gather_replies(values, list.states.subspan(first, count), replies.data(),
                      [=](Value& value, std::size_t index) {
                        return kAnswer(value, arguments.empty() ? 0 : arguments[first + index]);
                      });
     };
   }
+
+  auto query_states(std::span<const StateId> states) const { return query_states(StateList{states}); }
 
  private:
   struct Query {

@@ -54,13 +54,10 @@ Outbox<std::uint64_t> find_repetitions(const Outbox<std::uint32_t>& messages, un
 DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t expected_count)
     : shard_(shard), segments_(segments) {
   for (Bucket& bucket : buckets_) bucket.keys.reserve(expected_count / kBucketCount * 65 / 64);
-  Outbox<SegmentRange> outbox(shard.rank_count);
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    const SegmentRef& segment = segments[index];
-    outbox[index % shard.rank_count].push_back({segment, 0, segment.size});
-  }
-  for (const SharedBytes& saved :
-       shard.store.read_ranges(exchange_records(shard.communicator, outbox).messages[0])) {
+  std::vector<SegmentRange> ranges;
+  for (std::size_t index = shard.rank; index < segments.size(); index += shard.rank_count)
+    ranges.push_back({segments[index], 0, segments[index].size});
+  for (const SharedBytes& saved : shard.store.read_ranges(ranges)) {
     for (const Key key : Bytes(saved.bytes).reinterpret_as<Key>()) add_key(key);
   }
   for (Bucket& bucket : buckets_) bucket.saved_count = bucket.keys.size();
@@ -141,7 +138,7 @@ bool DistinctKeys::has_duplicate(std::uint64_t total_count, std::size_t slice_co
   bool has_equal = false;
   for (std::size_t slice = 0; slice < slice_count; ++slice)
     has_equal |= search_slice(slice, slice_count, fingerprint_bits);
-  return is_true_on_any_rank(shard_.communicator, has_equal);
+  return has_equal;
 }
 
 }  // namespace dfamin::verify

@@ -14,7 +14,7 @@ class DistinctKeys {
   /// What has_duplicate needs for each key of a slice.
   static constexpr std::size_t kBytesPerKey = 40;
 
-  /// Collective. Restores the keys of `segments`, which is meaningful on rank 0 and empty on other ranks.
+  /// Restores this rank's share of the keys of `segments`, which is equal on all ranks.
   DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments, std::size_t expected_count);
 
   void add_key(Key key) {
@@ -28,10 +28,11 @@ class DistinctKeys {
   std::size_t get_key_count() const { return key_count_; }
   std::size_t get_unsaved_count() const { return key_count_ - saved_count_; }
 
-  /// Collective. Stores the unsaved keys, and appends their segments to `segments`.
+  /// Collective. Stores the unsaved keys, and appends their segments to `segments` on rank 0.
   void save_keys();
 
-  /// Collective. Exact, and equal on all ranks. `total_count` is the key count of all ranks.
+  /// Collective. Returns true on some rank exactly if two keys are equal. `total_count` is the key count of
+  /// all ranks.
   bool has_duplicate(std::uint64_t total_count, std::size_t slice_count = 1) const;
 
  private:

@@ -46,18 +46,14 @@ void check_column_hash(const PieceTask& task) {
 class SweepRunner {
  public:
   SweepRunner(const Context& context, RowSweep sweep)
-      : context_(context), sweep_(std::move(sweep)), is_input_sweep_(sweep_.number == kInputSweep) {}
+      : context_(context), sweep_(std::move(sweep)), is_input_sweep_(sweep_.check == kInputCheck) {}
 
   void run_ranges() {
-    StateId position = context_.progress.get_resume_state(sweep_.number);
+    StateId position = context_.progress.get_position(sweep_.check);
     take_tasks(position);
-    std::size_t batch_bytes = context_.task.get_batch_bytes();
-    // The input sweep is the longest, and reads from storage. Several batches overlap those reads, and leave
-    // tasks to steal from a rank that is unexpectedly slow.
-    if (!is_input_sweep_) batch_bytes = plan_memory(context_.shard, batch_bytes).sweep_batch_bytes;
     const TaskProcessor processor{std::bind_front(&SweepRunner::decode_piece, this),
                                   std::bind_front(&SweepRunner::process_batch, this),
-                                  batch_bytes / kBatchBytesPerPatch, append_column_hash};
+                                  sweep_.batch_bytes / kBatchBytesPerPatch, append_column_hash};
     while (position != kNoState) {
       report_position(position);
       position = std::ranges::min(exchange_summaries(context_.shard.communicator, {propose_range_end()}))[0];
@@ -95,7 +91,7 @@ class SweepRunner {
 
   void report_position(StateId state) {
     reported_state_ = std::max(reported_state_, state);
-    context_.progress.report_position(sweep_.number, reported_state_, get_shape(is_input_sweep_).state_count);
+    context_.progress.report_position(sweep_.check, reported_state_, get_shape(is_input_sweep_).state_count);
   }
 
   void decode_piece(const PieceTask& task, std::size_t index, ByteSpan encoded, PackedRows& rows) const {
@@ -119,11 +115,11 @@ class SweepRunner {
         patch_count += piece.rows->patch_targets.size();
       }
     }
-    if (pieces.size() == 1) return sweep_.check_batch({pieces, pieces[0].rows.patch_targets});
+    if (pieces.size() == 1) return sweep_.check_batch({pieces, {pieces[0].rows.patch_targets}});
     Buffer<StateId> patch_targets;
     patch_targets.reserve(patch_count);
     for (const RowPiece& piece : pieces) patch_targets.append(piece.rows.patch_targets);
-    sweep_.check_batch({pieces, patch_targets});
+    sweep_.check_batch({pieces, {patch_targets}});
   }
 
   const Context& context_;
@@ -133,12 +129,7 @@ class SweepRunner {
   StateId reported_state_ = 0;
 };
 
-}  // namespace
-
-void sweep_rows(const Context& context, RowSweep sweep) {
-  SweepRunner(context, std::move(sweep)).run_ranges();
-}
-
+/// Returns a task for each output piece of this rank for which `add_columns(range, task)` returns true.
 std::vector<PieceTask> make_output_tasks(const Context& context,
                                          absl::FunctionRef<bool(const Chunk&, PieceTask&)> add_columns) {
   std::vector<PieceTask> tasks;
@@ -148,6 +139,73 @@ std::vector<PieceTask> make_output_tasks(const Context& context,
     if (add_columns(range, task)) tasks.push_back(std::move(task));
   }
   return tasks;
+}
+
+/// Returns the size, per output state, of the arrays of the traces and of all jumps.
+std::size_t count_certificate_bytes(const Quotient& quotient) {
+  return (quotient.traces.pass_count == 0 ? 0 : kMaxHashPassCount * sizeof(TraceWord)) +
+         quotient.jumps.size() * sizeof(JumpRecord);
+}
+
+}  // namespace
+
+void sweep_rows(const Context& context, RowSweep sweep) {
+  SweepRunner(context, std::move(sweep)).run_ranges();
+}
+
+// The arrays of all checks may replace half of a batch. Ranks that share arrays neither plan lookups nor wait
+// long, so they would only need more memory.
+OutputSweeps::OutputSweeps(const Context& context)
+    : context_(context),
+      shares_sweeps_(!shares_arrays(context.shard) &&
+                     context.count_slices(2 * count_certificate_bytes(context.task.quotient)) == 1) {}
+
+bool OutputSweeps::can_join_sweep(std::uint32_t number) const {
+  const Progress& progress = context_.progress;
+  return checks_.empty() ||
+         (shares_sweeps_ && progress.get_position(number) == progress.get_position(checks_[0]->get_number()));
+}
+
+Totals OutputSweeps::run_checks() {
+  const auto checks = std::exchange(checks_, {});
+  const std::uint32_t last_number = checks.back()->get_number();
+  const bool is_last_sweep = last_number == get_signature_check(context_.task.quotient);
+  std::vector<PieceTask> tasks = make_output_tasks(context_, [&](const Chunk& range, PieceTask& task) {
+    bool is_needed = false;
+    for (const auto& check : checks) {
+      task.columns.resize(check->get_number());
+      is_needed |= check->add_columns(range, task);
+    }
+    return is_needed;
+  });
+  if (is_last_sweep) context_.reader.release_output_pieces();
+
+  const auto check_batch = [&](const RowBatch& batch) {
+    // The traces mostly need the network link, and the signatures the processor. So the ranks of a node
+    // take opposite orders.
+    for (std::size_t index = 0; index < checks.size(); ++index)
+      checks[context_.shard.rank % 2 == 0 ? index : checks.size() - 1 - index]->check_batch(batch);
+  };
+  Progress& progress = context_.progress;
+  std::optional<Totals> totals;
+  const auto finish_range = [&](StateId end_state) {
+    totals = progress.reduce_totals();
+    if (!progress.is_save_due() || (is_last_sweep && end_state == kNoState)) return;
+    bool has_advanced = false;
+    for (const auto& check : checks) {
+      if (!check->prepare_save(*totals)) continue;
+      progress.set_position(check->get_number(), end_state);
+      has_advanced = true;
+    }
+    if (has_advanced) progress.save_state(totals->rows);
+  };
+  std::size_t batch_bytes = plan_memory(context_.shard, context_.task.get_batch_bytes()).sweep_batch_bytes;
+  if (checks.size() > 1)
+    batch_bytes -= count_certificate_bytes(context_.task.quotient) * context_.layout.get_local_count();
+  sweep_rows(context_, {last_number, batch_bytes, std::move(tasks), check_batch, finish_range});
+  if (!totals) totals = progress.reduce_totals();
+  for (const auto& check : checks) check->check_totals(*totals);
+  return *totals;
 }
 
 void visit_output_pieces(const Context& context, StateId end_state,

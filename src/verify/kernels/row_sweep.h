@@ -34,7 +34,7 @@ struct RowPiece {
 /// Decoded pieces whose targets are looked up together. They may be those of another rank.
 struct RowBatch {
   std::span<const RowPiece> pieces;
-  std::span<const StateId> patch_targets;  ///< Of all `pieces`.
+  StateList targets;  ///< Of the patches of all `pieces`.
 };
 
 /// The columns of a task of the input sweep. Its pieces are those of one input chunk, followed by the output
@@ -49,7 +49,8 @@ enum InputColumn : std::uint8_t {
 /// A sweep advances through ascending ranges of states, which are the same on all ranks. The ranks wait for
 /// each other only between ranges, where progress can be saved.
 struct RowSweep {
-  std::uint32_t number;  ///< Selects the saved position at which it starts.
+  std::uint32_t check;  ///< It starts at the position of this check.
+  std::size_t batch_bytes;
   std::vector<PieceTask> tasks;
   /// Must not call a collective operation.
   std::function<void(const RowBatch&)> check_batch;
@@ -60,9 +61,51 @@ struct RowSweep {
 /// Collective: one exchange before each range, and one after it.
 void sweep_rows(const Context& context, RowSweep sweep);
 
-/// Returns a task for each output piece of this rank for which `add_columns(range, task)` returns true.
-std::vector<PieceTask> make_output_tasks(const Context& context,
-                                         absl::FunctionRef<bool(const Chunk&, PieceTask&)> add_columns);
+/// A check of the certificate against the output rows.
+class OutputCheck {
+ public:
+  explicit OutputCheck(std::uint32_t number) : number_(number) {}
+  virtual ~OutputCheck() = default;
+
+  /// Also the index of its first column in a task. Only the last check has several.
+  std::uint32_t get_number() const { return number_; }
+
+  /// Returns whether the check needs the rows of `range`. It may get them anyway.
+  virtual bool add_columns(const Chunk& range, PieceTask& task) const = 0;
+  /// Must not call a collective operation.
+  virtual void check_batch(const RowBatch& batch) = 0;
+  /// Collective. Returns whether a later run can resume the check after the batches so far.
+  virtual bool prepare_save(const Totals& /*totals*/) { return true; }
+  /// `totals` are those of all ranks, after the sweep.
+  virtual void check_totals(const Totals& totals) const = 0;
+
+ private:
+  std::uint32_t number_;
+};
+
+/// Runs checks in as few sweeps as memory allows. The checks of one sweep share its exchanges, its decoded
+/// rows and the plan of its lookups.
+class OutputSweeps {
+ public:
+  explicit OutputSweeps(const Context& context);
+
+  /// Collective. May run and destroy the earlier checks before it constructs this one. `number` ascends.
+  template <typename Check>
+  void add_check(std::uint32_t number, auto&... arguments) {
+    if (!can_join_sweep(number)) run_checks();
+    checks_.push_back(std::make_unique<Check>(context_, number, arguments...));
+  }
+
+  /// Collective. Requires a check that has not run. Returns the totals of all ranks.
+  Totals run_checks();
+
+ private:
+  bool can_join_sweep(std::uint32_t number) const;
+
+  const Context& context_;
+  bool shares_sweeps_;
+  std::vector<std::unique_ptr<OutputCheck>> checks_;
+};
 
 /// Collective. Calls `visit`, on any rank, with the output piece of each chunk that starts below `end_state`.
 void visit_output_pieces(const Context& context, StateId end_state,

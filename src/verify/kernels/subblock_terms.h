@@ -5,7 +5,8 @@
 namespace dfamin::verify {
 
 /// What the traces and the jumps contribute to the signatures. Each either distinguishes the subblocks of a
-/// split, or must be equal among them. Equality is checked right away, so one word per subblock remains.
+/// split, or must be equal among them. Equality goes into Totals::term_balance, so one word per subblock
+/// remains.
 class SubblockTerms {
  public:
   using CommonTerm = std::array<std::uint64_t, 2>;
@@ -14,22 +15,19 @@ class SubblockTerms {
 
   /// Calls `get_terms(subblock, distinguishing)` for each subblock of `range`. It may set `distinguishing`,
   /// and returns what the subblocks of the split must share, or nothing.
-  void add_terms(const Chunk& range, auto get_terms) {
+  void add_terms(std::uint32_t check, const Chunk& range, auto get_terms) {
     if (distinguishing_.empty()) distinguishing_.assign(splits_.get_subblock_count(), 0);
     list_subblocks(range.first_state, splits_.select_lineage(range), splits_.select_splits(range),
                    subblocks_);
     std::uint64_t* distinguishing = &distinguishing_[splits_.get_first_subblock(range)];
-    const std::uint64_t seed = context_.progress.get_seed();
+    // Each check has its own key, so that the differences of two checks do not cancel.
+    const std::uint64_t seed = hash_to_64_bits(context_.progress.get_seed(), std::uint64_t{check});
+    Uint128 balance = 0;
     for (const Subblock& subblock : subblocks_.list) {
       if (const std::optional<CommonTerm> common = get_terms(subblock, *distinguishing++))
-        balance_ += subblock.get_balance_term(seed, (*common)[0], (*common)[1]);
+        balance += subblock.get_balance_term(seed, (*common)[0], (*common)[1]);
     }
-  }
-
-  /// Collective. Checks the common terms since the last call.
-  void check_common_terms(std::string_view term_name) {
-    if (sum_over_ranks(context_.shard.communicator, std::array{std::exchange(balance_, 0)})[0] != 0)
-      fail_check("minimality is not proved: an output state differs from its parent in {}", term_name);
+    context_.progress.totals.term_balance += balance;
   }
 
   /// Returns the distinguishing term of each subblock of `range`, or nothing if none was ever added.
@@ -43,7 +41,6 @@ class SubblockTerms {
   const Context& context_;
   const Splits& splits_;
   Buffer<std::uint64_t> distinguishing_;
-  Uint128 balance_ = 0;
   SubblockList subblocks_;
 };
 

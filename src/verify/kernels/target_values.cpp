@@ -1,4 +1,3 @@
-// A target that no selected row needs is replaced by state 0, which is requested once.
 #include "verify/kernels/target_values.h"
 
 #include <numeric>
@@ -7,11 +6,6 @@
 #include "verify/kernels/row_edges.h"
 
 namespace dfamin::verify {
-namespace {
-
-StateId select_target(std::uint32_t is_needed, StateId target) { return is_needed != 0 ? target : 0; }
-
-}  // namespace
 
 Buffer<std::uint64_t> fetch_symbol_values(const JumpValueLookup& values, const RowBatch& batch,
                                           std::span<const std::uint32_t> is_selected, std::uint32_t symbol) {
@@ -33,7 +27,8 @@ Buffer<std::uint64_t> fetch_symbol_values(const JumpValueLookup& values, const R
     }
     piece_targets += rows.get_row_count();
   }
-  std::ranges::transform(is_selected, targets, targets.begin(), select_target);
+  // State 0 stands for the targets that no selected row needs.
+  std::ranges::transform(is_selected, targets, targets.begin(), std::multiplies{});
   Buffer<std::uint64_t> results;
   values.query_states(targets)(0, targets.size(), results);
   return results;
@@ -41,25 +36,29 @@ Buffer<std::uint64_t> fetch_symbol_values(const JumpValueLookup& values, const R
 
 Buffer<std::uint64_t> fetch_greatest_values(const JumpValueLookup& values, const RowBatch& batch,
                                             std::span<const std::uint32_t> is_selected) {
-  Buffer<StateId> targets(batch.patch_targets.size());
+  Buffer<std::uint32_t> arguments(batch.targets.states.size());
   std::size_t first_row = 0;
   for (const RowPiece& piece : batch.pieces) {
     // A patch is visible at most in its row and in the rows that refer to that, directly or not.
     Buffer<std::uint32_t> is_visible(is_selected.subspan(first_row, piece.rows.get_row_count()));
     for (std::size_t row = is_visible.size(); row-- > 0;)
       is_visible[piece.rows.references[row]] |= is_visible[row];
-    const std::span<StateId> piece_targets = piece.select_patches(targets);
-    spread_row_values(piece.rows, is_visible, piece_targets);
-    std::ranges::transform(piece_targets, piece.rows.patch_targets, piece_targets.begin(), select_target);
+    for (std::uint32_t& value : is_visible) value = value != 0 ? 0 : kUnselected;
+    spread_row_values(piece.rows, is_visible, piece.select_patches(arguments));
     first_row += is_visible.size();
   }
   Buffer<std::uint64_t> patch_values;
-  const auto gather = values.query_states(targets);
+  const auto gather = values.query_states(batch.targets, arguments, /*omits_unselected=*/true);
 
   Buffer<std::uint64_t> results;
+  results.reserve(is_selected.size());
   RowEdges edges;
   Buffer<std::uint32_t> patches;  // The patch that each transition comes from.
   for (const RowPiece& piece : batch.pieces) {
+    if (std::ranges::max(is_selected.subspan(results.size(), piece.rows.get_row_count())) == 0) {
+      results.resize(results.size() + piece.rows.get_row_count());
+      continue;
+    }
     piece.gather_patches(gather, patch_values);
     // Listing an edge costs as much as reading about ten transitions.
     if (edges.list_edges(piece.rows, /*max_mean_count=*/1 + piece.rows.symbol_count / 10)) {
@@ -71,7 +70,7 @@ Buffer<std::uint64_t> fetch_greatest_values(const JumpValueLookup& values, const
       }
       continue;
     }
-    const std::span<StateId> indexes = piece.select_patches(targets);
+    const std::span<StateId> indexes = piece.select_patches(arguments);
     std::iota(indexes.begin(), indexes.end(), 0);
     expand_table(piece.rows, indexes, patches);
     for (std::size_t row = 0; row < piece.rows.get_row_count(); ++row) {

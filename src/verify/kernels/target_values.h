@@ -1,5 +1,5 @@
-// Reads the values of the targets of output rows. `is_selected` and the results have one element per row of
-// `batch`. The result for a row that is not selected is arbitrary.
+// Reads the values of the targets of output rows. `is_selected`, of zeros and ones, and the results have one
+// element per row of `batch`. The result for a row that is not selected is arbitrary.
 #pragma once
 
 #include "verify/kernels/row_sweep.h"
