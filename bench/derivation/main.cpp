@@ -7,6 +7,7 @@
 
 #include "automaton/part_writer.h"
 #include "bench/support/read_automaton.h"
+#include "bench/support/run_tool.h"
 #include "generate/numbering.h"
 
 namespace dfamin {
@@ -91,11 +92,4 @@ int run_command(int argc, char** argv) {
 }  // namespace
 }  // namespace dfamin
 
-int main(int argc, char** argv) {
-  try {
-    return dfamin::run_command(argc, argv);
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "derive-automaton: {}\n", error.what());
-    return EXIT_FAILURE;
-  }
-}
+int main(int argc, char** argv) { return dfamin::run_tool(dfamin::run_command, argc, argv); }

@@ -5,6 +5,7 @@
 
 #include "bench/input_statistics/statistics.h"
 #include "bench/support/read_automaton.h"
+#include "bench/support/run_tool.h"
 #include "generate/generator.h"
 
 namespace dfamin {
@@ -58,11 +59,4 @@ int run_command(int argc, char** argv) {
 }  // namespace
 }  // namespace dfamin
 
-int main(int argc, char** argv) {
-  try {
-    return dfamin::run_command(argc, argv);
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "input-statistics: {}\n", error.what());
-    return EXIT_FAILURE;
-  }
-}
+int main(int argc, char** argv) { return dfamin::run_tool(dfamin::run_command, argc, argv); }

@@ -7,6 +7,7 @@
 #include "automaton/input_segment.h"
 #include "base/memory_store.h"
 #include "base/record_codec.h"
+#include "bench/support/run_tool.h"
 #include "collective/in_process.h"
 #include "engine/engine.h"
 
@@ -139,9 +140,4 @@ int run_command(int argc, char** argv) {
 }  // namespace
 }  // namespace dfamin
 
-int main(int argc, char** argv) try {
-  return dfamin::run_command(argc, argv);
-} catch (const std::exception& error) {
-  fmt::print(stderr, "traffic-benchmark: {}\n", error.what());
-  return EXIT_FAILURE;
-}
+int main(int argc, char** argv) { return dfamin::run_tool(dfamin::run_command, argc, argv); }

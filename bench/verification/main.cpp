@@ -6,6 +6,7 @@
 #include "automaton/input_segment.h"
 #include "base/clock.h"
 #include "base/memory_store.h"
+#include "bench/support/run_tool.h"
 #include "cli/allocator.h"
 #include "collective/in_process.h"
 #include "engine/local_engine.h"
@@ -57,10 +58,7 @@ int run_command(int argc, char** argv) {
 }  // namespace
 }  // namespace dfamin
 
-int main(int argc, char** argv) try {
+int main(int argc, char** argv) {
   dfamin::configure_allocator();
-  return dfamin::run_command(argc, argv);
-} catch (const std::exception& error) {
-  fmt::print(stderr, "verification-benchmark: {}\n", error.what());
-  return EXIT_FAILURE;
+  return dfamin::run_tool(dfamin::run_command, argc, argv);
 }
