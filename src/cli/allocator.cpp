@@ -53,6 +53,19 @@ std::uint64_t measure_usage() {
 
 void purge_free_memory() { mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0); }
 
+/// Leaves it to the MemoryBudget when freed memory returns to the kernel.
+void disable_decay() {
+  ssize_t no_decay = -1;
+  mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &no_decay, sizeof no_decay);
+}
+
+/// Touching one byte can make a whole huge page resident, which no allocation has announced. A small limit
+/// has no margin for that.
+void restrict_huge_pages(std::uint64_t limit_bytes) {
+  constexpr std::uint64_t kMinHugePageLimitBytes = 512 << 20;
+  if (limit_bytes < kMinHugePageLimitBytes) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+}
+
 extent_hooks_t* default_hooks = nullptr;
 
 /// jemalloc never unmaps memory. If it filled the address space under RLIMIT_AS, no thread could start again.
@@ -66,6 +79,18 @@ void* map_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size, std
     if (dfamin::get_resident_size().mapped_bytes + size + kStackReserveBytes > limit.rlim_cur) return nullptr;
   }
   return default_hooks->alloc(default_hooks, address, size, alignment, is_zeroed, is_committed, arena);
+}
+
+void install_extent_hooks() {
+  std::size_t size = sizeof(void*);
+  mallctl("arena.0.extent_hooks", &default_hooks, &size, nullptr, 0);
+  static extent_hooks_t hooks = *default_hooks;
+  hooks.alloc = map_extent;
+  // Called through custom hooks, the default one deadlocks jemalloc 5.3 if the first call of a thread frees a
+  // large block. On Linux, any adjacent extents may merge, which is what false means.
+  hooks.merge = [](extent_hooks_t*, void*, std::size_t, void*, std::size_t, bool, unsigned) { return false; };
+  extent_hooks_t* new_hooks = &hooks;
+  mallctl("arena.0.extent_hooks", nullptr, nullptr, &new_hooks, size);
 }
 
 /// A job starts a thread for each pending read. With the usual stacks of 8 MiB, those would use up the
@@ -124,24 +149,12 @@ extern "C" void* reallocarray(void* memory, std::size_t count, std::size_t eleme
 }
 // NOLINTEND(misc-new-delete-overloads,cert-dcl54-cpp,readability-inconsistent-declaration-parameter-name)
 
-void dfamin::enforce_memory_limit(std::uint64_t limit_bytes) {
+void dfamin::configure_node_memory(std::uint64_t limit_bytes) {
   get_process_budget().set_limit(limit_bytes, {measure_usage, purge_free_memory});
-  // Touching one byte can make a whole huge page resident, which no allocation has announced. A small limit
-  // has no margin for that.
-  constexpr std::uint64_t kMinHugePageLimitBytes = 512 << 20;
-  if (limit_bytes < kMinHugePageLimitBytes) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  disable_decay();
+  restrict_huge_pages(limit_bytes);
+  install_extent_hooks();
   limit_stack_size();
-  ssize_t no_decay = -1;
-  mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &no_decay, sizeof no_decay);
-  std::size_t size = sizeof(void*);
-  mallctl("arena.0.extent_hooks", &default_hooks, &size, nullptr, 0);
-  static extent_hooks_t hooks = *default_hooks;
-  hooks.alloc = map_extent;
-  // Called through custom hooks, the default one deadlocks jemalloc 5.3 if the first call of a thread frees a
-  // large block. On Linux, any adjacent extents may merge, which is what false means.
-  hooks.merge = [](extent_hooks_t*, void*, std::size_t, void*, std::size_t, bool, unsigned) { return false; };
-  extent_hooks_t* new_hooks = &hooks;
-  mallctl("arena.0.extent_hooks", nullptr, nullptr, &new_hooks, size);
 }
 
 void dfamin::configure_allocator() {
@@ -163,6 +176,6 @@ void dfamin::select_thread_arena(unsigned thread_index) {
 #else
 // A sanitizer supplies the allocator.
 void dfamin::configure_allocator() {}
-void dfamin::enforce_memory_limit(std::uint64_t /*limit_bytes*/) {}
+void dfamin::configure_node_memory(std::uint64_t /*limit_bytes*/) {}
 void dfamin::select_thread_arena(unsigned /*thread_index*/) {}
 #endif

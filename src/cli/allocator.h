@@ -7,9 +7,9 @@ namespace dfamin {
 /// Applies the allocator settings that need a call. Call it once, at the start of the process.
 void configure_allocator();
 
-/// Makes the process's MemoryBudget enforce `limit_bytes`, and decide alone when freed memory returns to the
-/// kernel. Call it before any other thread starts.
-void enforce_memory_limit(std::uint64_t limit_bytes);
+/// Makes the process's MemoryBudget enforce `limit_bytes`, and adapts the allocator, huge pages and thread
+/// stacks to a process that must survive a shortage. Call it before any other thread starts.
+void configure_node_memory(std::uint64_t limit_bytes);
 
 /// Makes the calling thread allocate from an arena that it shares with few other `thread_index` values. This
 /// trades some memory for less lock contention among the many ranks of one process.

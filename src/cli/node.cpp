@@ -21,7 +21,7 @@ void run_node(const std::string& config_file) {
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);  // The node's threads inherit the mask.
 
   NodeConfig config = load_node_config(config_file);
-  enforce_memory_limit(config.memory_limit_bytes);
+  configure_node_memory(config.memory_limit_bytes);
   const PeriodicTask idle_purge("purging idle memory", std::chrono::seconds(30), purge_idle_memory);
   const Node node(std::move(config));
   int signal_number = 0;
