@@ -24,8 +24,8 @@ constinit std::atomic<unsigned> job_thread_count = 0;
 constinit std::atomic<bool> has_recent_job = false;
 constinit thread_local bool is_job_thread = false;
 
-/// The services of a node need a fixed amount beyond the job's share. If a small limit leaves them less, the
-/// difference is taken from every share.
+}  // namespace
+
 std::uint64_t get_share_bytes(std::uint64_t limit_bytes, std::uint64_t percent) {
   constexpr std::uint64_t kServiceBytes = 32 << 20;
   const std::uint64_t margin_bytes = limit_bytes * (100 - kJobMemoryPercent) / 100;
@@ -33,14 +33,14 @@ std::uint64_t get_share_bytes(std::uint64_t limit_bytes, std::uint64_t percent) 
   return std::max(limit_bytes * percent / 100, missing_bytes) - missing_bytes;
 }
 
-}  // namespace
-
 std::string describe_shortage(const MemoryShortage& shortage) {
-  return fmt::format("out of memory: {} requested with {} in use, {}", format_bytes(shortage.requested_bytes),
-                     format_bytes(shortage.used_bytes),
-                     shortage.limit_bytes == 0 ? "and the kernel refused it"
-                                               : fmt::format("and a job may fill {}% of memory_limit_mib {}",
-                                                             kJobMemoryPercent, shortage.limit_bytes >> 20));
+  const std::string message =
+      fmt::format("out of memory: {} requested with {} in use", format_bytes(shortage.requested_bytes),
+                  format_bytes(shortage.used_bytes));
+  if (shortage.limit_bytes == 0) return message + ", and the kernel refused it";
+  return fmt::format("{}, and a job may fill {} of memory_limit_mib {}", message,
+                     format_bytes(get_share_bytes(shortage.limit_bytes, kJobMemoryPercent)),
+                     shortage.limit_bytes >> 20);
 }
 
 void MemoryBudget::set_limit(std::uint64_t limit_bytes, HeapOperations heap) {

@@ -18,6 +18,10 @@ inline constexpr std::uint64_t kJobMemoryPercent = 85;
 /// If the services of the node fill this share, its job must stop.
 inline constexpr std::uint64_t kNodeMemoryPercent = 92;
 
+/// Returns `percent` of `limit_bytes`. The services of a node need a fixed amount beyond the job's share. If
+/// a small limit leaves them less, the difference is taken from every share.
+std::uint64_t get_share_bytes(std::uint64_t limit_bytes, std::uint64_t percent);
+
 /// The operations of the allocator. They must not call MemoryBudget.
 struct HeapOperations {
   /// Returns the resident size that the process would have if it touched all allocated memory.
@@ -43,8 +47,6 @@ class MemoryBudget {
  public:
   /// Call it at most once, before other threads use the budget. Without it, every reservation succeeds.
   void set_limit(std::uint64_t limit_bytes, HeapOperations heap);
-  /// Returns 0 if there is no limit.
-  std::uint64_t get_limit_bytes() const { return limit_bytes_; }
 
   /// Announces an allocation of `size` bytes. If it would fill more than `percent` of the limit even after a
   /// purge, records a shortage and returns false. In either case, call finish_allocation afterwards.

@@ -34,9 +34,9 @@ TEST_F(MemoryBudgetTest, RefusesAtTheLimitAndMeasuresRarely) {
   EXPECT_LT(measurement_count, 10);
   EXPECT_FALSE(budget_.get_shortage());
   EXPECT_FALSE(allocate(10));
-  EXPECT_EQ(
-      describe_shortage(budget_.get_shortage().value_or(MemoryShortage{})),
-      "out of memory: 10.5 MB requested with 891 MB in use, and a job may fill 85% of memory_limit_mib 1000");
+  EXPECT_EQ(describe_shortage(budget_.get_shortage().value_or(MemoryShortage{})),
+            "out of memory: 10.5 MB requested with 891 MB in use, and a job may fill 891 MB of "
+            "memory_limit_mib 1000");
   EXPECT_TRUE(allocate(10, kNodeMemoryPercent));
 }
 
@@ -66,6 +66,8 @@ TEST_F(MemoryBudgetTest, LeavesAFixedMarginUnderASmallLimit) {
   budget.set_limit(132 * kMebibyte, {[] { return live_bytes; }, [] {}});
   EXPECT_TRUE(budget.begin_allocation(99 * kMebibyte, kJobMemoryPercent));
   EXPECT_FALSE(budget.begin_allocation(2 * kMebibyte, kJobMemoryPercent));
+  EXPECT_THAT(describe_shortage(budget.get_shortage().value_or(MemoryShortage{})),
+              testing::EndsWith("a job may fill 105 MB of memory_limit_mib 132"));
 }
 
 TEST_F(MemoryBudgetTest, CountsAllocationsThatAreInProgress) {
