@@ -19,6 +19,7 @@ class ProgressSink {
   virtual bool poll_checkpoint_timer() = 0;
 
   /// Commits `checkpoint` in the background. A later checkpoint supersedes one that is not yet committed.
+  /// One that equals the previous one, also of an earlier epoch, is ignored.
   virtual void commit_checkpoint(const Checkpoint& checkpoint) = 0;
 };
 

@@ -57,6 +57,25 @@ TEST_F(CommitterTest, ReplacedEpochAndDelayedWriteChangeNothing) {
   EXPECT_EQ(job.progress.committed_round, 12);
 }
 
+TEST_F(CommitterTest, UnchangedCheckpointIsNotCommitted) {
+  Committer old_committer = make_committer(start_epoch());
+  commit_round(old_committer, 9);
+  Committer committer = make_committer(start_epoch());
+  committer.set_resumed_checkpoint(encode_checkpoint(make_checkpoint(9)));
+  for (const std::uint32_t round : {9, 10}) {
+    const ProgressRecord expected = read_stored_job().progress;
+    committer.commit_checkpoint(make_checkpoint(round));
+    // The write that publishes this progress has also handled the checkpoint.
+    committer.report_progress({Phase::kRounds, round});
+    ASSERT_TRUE(wait_until([&] { return read_stored_job().progress.current.round == round; }));
+    const ProgressRecord actual = read_stored_job().progress;
+    EXPECT_EQ(actual.checkpoint, expected.checkpoint);
+    EXPECT_EQ(actual.checkpoint_epoch, expected.checkpoint_epoch);
+    EXPECT_EQ(actual.committed_at, expected.committed_at);
+    commit_round(committer, round + 1);
+  }
+}
+
 TEST_F(CommitterTest, FailedVerificationGetsOneNewAttemptFromTheStart) {
   Committer first_committer = make_committer(start_epoch());
   commit_round(first_committer, 9);

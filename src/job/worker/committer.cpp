@@ -1,5 +1,7 @@
 #include "job/worker/committer.h"
 
+#include <xxhash.h>
+
 #include "base/program_version.h"
 #include "job/records/manifests.h"
 
@@ -43,6 +45,10 @@ Committer::Committer(EtcdClient& etcd, SegmentStore& store, const Job& job)
       checkpoint_writer_(store, Retention::kScratch),
       task_("committing job " + job.name, 100ms, [this] { publish_if_due(); }) {}
 
+void Committer::set_resumed_checkpoint(ByteSpan encoded) {
+  stored_checksum_ = XXH3_64bits(encoded.data(), encoded.size());
+}
+
 void Committer::report_progress(const Progress& progress) {
   const std::lock_guard lock(mutex_);
   if (progress.phase != pending_.progress.current.phase) {
@@ -71,7 +77,6 @@ void Committer::commit_checkpoint(const Checkpoint& checkpoint) {
   auto copy = std::make_shared<const Checkpoint>(checkpoint);
   const std::lock_guard lock(mutex_);
   pending_.checkpoint = std::move(copy);
-  pending_.progress.committed_at = get_unix_time();
   task_.request_run();
 }
 
@@ -169,18 +174,30 @@ void Committer::publish_if_due() {
   }
 }
 
+std::optional<SegmentRef> Committer::store_checkpoint(const Checkpoint& checkpoint) {
+  const Bytes encoded = encode_checkpoint(checkpoint);
+  const std::uint64_t checksum = XXH3_64bits(encoded.data(), encoded.size());
+  if (checksum == stored_checksum_) return std::nullopt;
+  const SegmentRef segment = checkpoint_writer_.write_slices(encoded);
+  stored_checksum_ = checksum;
+  return segment;
+}
+
 void Committer::write_records(PendingWrite write) {
   if (write.checkpoint && write.checkpoint != stored_checkpoint_) {
     const Checkpoint& checkpoint = *write.checkpoint;
-    const SegmentRef segment = write.final_record
-                                   ? write_result_manifest(store_, {checkpoint.digest, checkpoint.row_index,
-                                                                    checkpoint.state_map_index})
-                                   : checkpoint_writer_.write_slices(encode_checkpoint(checkpoint));
+    const std::optional<SegmentRef> segment =
+        write.final_record ? write_result_manifest(store_, {checkpoint.digest, checkpoint.row_index,
+                                                            checkpoint.state_map_index})
+                           : store_checkpoint(checkpoint);
     stored_checkpoint_ = write.checkpoint;
-    const Progress committed = checkpoint.get_reported_progress();
-    const std::lock_guard lock(mutex_);
-    pending_.progress.record_commit({segment, committed.round, committed.phase}, job_.revision);
-    write.progress = pending_.progress;
+    if (segment) {
+      const Progress committed = checkpoint.get_reported_progress();
+      const std::lock_guard lock(mutex_);
+      pending_.progress.record_commit({*segment, committed.round, committed.phase}, job_.revision);
+      pending_.progress.committed_at = get_unix_time();
+      write.progress = pending_.progress;
+    }
   }
   if (write.final_record && write.final_record->attempt != epoch_record_.attempt) {
     write.progress = write.progress.make_next_attempt();

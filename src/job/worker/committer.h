@@ -18,6 +18,10 @@ class Committer {
   /// `job` has the epoch's record and the progress from which it resumes.
   Committer(EtcdClient& etcd, SegmentStore& store, const Job& job);
 
+  /// Call it before commit_checkpoint. A checkpoint that equals the previous one is not committed, because a
+  /// commit counts as progress, and a recurring error would never stall the job.
+  void set_resumed_checkpoint(ByteSpan encoded);
+
   // See ProgressSink.
   void report_progress(const Progress& progress);
   bool poll_checkpoint_timer();
@@ -52,6 +56,8 @@ class Committer {
   void set_usage(UsageSummary usage);
 
   void publish_if_due();
+  /// Returns nothing if `checkpoint` equals the previous one.
+  std::optional<SegmentRef> store_checkpoint(const Checkpoint& checkpoint);
   void write_records(PendingWrite write);
 
   EtcdClient& etcd_;
@@ -71,6 +77,7 @@ class Committer {
   Job job_;
   SliceWriter checkpoint_writer_;
   std::shared_ptr<const Checkpoint> stored_checkpoint_;
+  std::optional<std::uint64_t> stored_checksum_;
   bool is_epoch_over_ = false;
 
   PeriodicTask task_;
