@@ -16,7 +16,7 @@ MetricSample make_sample(std::string name, std::string help, auto value) {
 /// Only the progress, which is not mirrored, shows whether a stalled job has resumed.
 JobState read_job_state(EtcdClient& etcd, const Job& mirrored) {
   if (mirrored.record.state != JobState::kStalled || !mirrored.record.has_epoch())
-    return mirrored.record.state;
+    return mirrored.get_state();
   return find_job(etcd, mirrored.name).value_or(mirrored).get_state();
 }
 
@@ -57,7 +57,7 @@ void add_unfinished_job(EtcdClient& etcd, const Job& mirrored, std::vector<Metri
   samples.push_back(make_sample("job_age_seconds" + labels,
                                 "Time since the upload of an unfinished job began.",
                                 get_unix_time() - mirrored.record.created_at));
-  if (!mirrored.record.has_epoch() && mirrored.record.state != JobState::kStalled) return;
+  if (!mirrored.record.has_epoch() && mirrored.get_state() != JobState::kStalled) return;
   const std::optional<Job> job = find_job(etcd, mirrored.name);
   if (!job) return;
   samples.push_back(

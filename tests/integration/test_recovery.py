@@ -191,6 +191,29 @@ def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, e
     assert_recovers(cluster, status, expected_result)
 
 
+def test_stalled_job_is_queued_when_it_waits_only_for_another(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+
+    def submit_chain(name, state_count):
+        """The job has too many rounds to end during the test."""
+        path = tmp_path / f"{name}.dfa"
+        cluster.run("generate", "layered", "--states", state_count, "--symbols", 2,
+                    "--depth", state_count // 2, "-o", path)
+        cluster.run("submit", name, path, "--workers", 3, "--jumps", "off")
+
+    submit_chain("large", 4_000_000)
+    restart_with_setting(cluster, "memory_limit_mib", 200)
+    wait_for_status(cluster, "large", lambda job: job["state"] == "stalled")
+    submit_chain("small", 600_000)
+    wait_for_status(cluster, "small", lambda job: job["state"] == "running")
+    assert "waiting for nodes" in cluster.run_json("status", "large")["reason"]
+
+    restart_with_setting(cluster, "memory_limit_mib", 1024)
+    status = wait_for_status(cluster, "large", lambda job: job["state"] != "stalled")
+    assert (status["state"], status["reason"], status["queue_position"]) == ("queued", None, 1)
+    wait_until(lambda: cluster.read_metrics()['dfamin_jobs{state="queued"}'] == 1)
+
+
 def test_ended_jobs_and_abandoned_uploads_free_their_space(start_cluster, small_input):
     cluster = start_cluster(1)
     for name in ("deleted", "cancelled", "abandoned"):

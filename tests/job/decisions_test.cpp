@@ -144,6 +144,46 @@ TEST_F(FaultResponseTest, TransientErrorsBackOffUntilTheJobCommits) {
   EXPECT_EQ(job_.record.state, JobState::kRunning);
 }
 
+TEST_F(FaultResponseTest, DamagedScratchFilesStallTheJobOnlyIfTheyRecurOnANode) {
+  std::vector<double> delays;
+  for (const NodeId node_id : {0, 1, 2, 0, 0}) {
+    const Fault fault{.kind = FaultKind::kDamagedScratch, .cause = "damaged page", .reporter = node_id};
+    delays.push_back(apply_response(respond_to_fault(job_, retry_, fault, view_, /*now=*/0, kUnixTime)));
+    ASSERT_TRUE(start_epoch());
+    EXPECT_EQ(job_.get_state(), delays.back() == 0 ? JobState::kRunning : JobState::kStalled);
+  }
+  EXPECT_THAT(delays, ElementsAre(0, 0, 0, 0, 2));
+}
+
+TEST_F(FaultResponseTest, StalledJobIsQueuedOnceItWaitsOnlyForAnotherJob) {
+  const auto review_job = [&](double now) {
+    const std::optional record = review_stalled_job(job_.record, retry_, view_, now);
+    if (record) job_.record = decode_record(encode_record(*record)).get<JobRecord>();
+    return record ? describe_job(job_, make_snapshot({job_, make_job(2)})) : nlohmann::json();
+  };
+  repeat_fault(FaultKind::kTransientError, 1);
+  const double pause_end = inject_fault(FaultKind::kTransientError);
+  EXPECT_EQ(review_job(pause_end - 1), nullptr);
+  nlohmann::json status = review_job(pause_end);
+  EXPECT_EQ(status["state"], "queued");
+  EXPECT_EQ(status["reason"], nullptr);
+  EXPECT_EQ(status["queue_position"], 2);
+  EXPECT_EQ(review_job(pause_end), nullptr);
+
+  job_.record.specification.memory_bytes = get_usable_memory(view_, view_.get_healthy_node_ids());
+  view_.nodes[7].alive = view_.nodes[8].alive = false;
+  EXPECT_EQ(review_job(pause_end)["state"], "stalled");
+  view_.nodes[8].alive = true;
+  EXPECT_THAT(review_job(pause_end).value("reason", ""), HasSubstr("the 19 healthy ones"));
+  view_.nodes[7].alive = true;
+  EXPECT_EQ(review_job(pause_end)["state"], "queued");
+
+  ASSERT_TRUE(start_epoch());
+  EXPECT_EQ(job_.get_state(), JobState::kRunning);
+  EXPECT_EQ(inject_fault(FaultKind::kTransientError), 2 * pause_end);
+  EXPECT_EQ(job_.get_state(), JobState::kStalled);
+}
+
 TEST_F(FaultResponseTest, FifthInternalErrorAtOneCheckpointFailsTheJob) {
   repeat_fault(FaultKind::kInternalError, 4);
   inject_fault(FaultKind::kInternalError);

@@ -153,6 +153,10 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
 NodeAddress ClusterDirectory::create_node(NodeId node_id, const HostEntry& host, const NodeSettings& settings,
                                           const std::vector<NodeAddress>& seeds) const {
   const std::map<NodeId, NodeConfig> nodes = load_nodes();
+  if (nodes.size() >= kMaxNodeCount) {
+    throw InvalidInputError(
+        fmt::format("a cluster has at most {} nodes; use 'cluster remove' first", kMaxNodeCount));
+  }
   const NodeConfig& existing = nodes.begin()->second;
   NodeConfig config;
   config.cluster_name = existing.cluster_name;

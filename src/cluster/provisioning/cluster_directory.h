@@ -39,7 +39,8 @@ class ClusterDirectory {
   /// directory already holds a cluster or some of its files, or if ports conflict.
   void create_cluster(const std::vector<HostEntry>& hosts, const NodeSettings& settings) const;
 
-  /// Generates the directory of one more node. Throws InvalidInputError if its port is taken.
+  /// Generates the directory of one more node. Throws InvalidInputError if its port is taken, or if the
+  /// cluster has kMaxNodeCount nodes.
   NodeAddress create_node(NodeId node_id, const HostEntry& host, const NodeSettings& settings,
                           const std::vector<NodeAddress>& seeds) const;
 

@@ -59,6 +59,7 @@ void JobRecord::correct_recoveries(std::uint32_t discarded_round, std::uint32_t 
 void JobRecord::stall_job(const std::string& stall_reason, const std::string& interruption_cause,
                           double retry_time) {
   retry_at = retry_time;
+  is_requeued = false;
   state = JobState::kStalled;
   reason = truncate_message(stall_reason);
   interruption = truncate_message(interruption_cause);

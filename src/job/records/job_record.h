@@ -109,6 +109,7 @@ struct JobRecord {
   EpochPlan plan;
   MemoryHistory memory;
   double retry_at = 0;               ///< Until then, a stalled job gets no epoch.
+  bool is_requeued = false;          ///< A stalled job waits only for another one to end.
   std::string interruption;          ///< Why the last epoch ended, until the next one starts.
   std::vector<Recovery> recoveries;  ///< The latest ones.
   std::uint32_t recovery_count = 0;
@@ -185,7 +186,7 @@ struct ProgressRecord {
   std::vector<CheckpointRef> fallback_checkpoints;
 
   // The remaining fields are for display only.
-  double committed_at = 0;  ///< When the engine last produced a checkpoint.
+  double committed_at = 0;  ///< When the engine last stored a checkpoint.
   double advanced_at = 0;   ///< When it last reported progress or finished an exchange.
   Progress current;
   StepRecord step;
@@ -197,11 +198,12 @@ struct ProgressRecord {
 
 /// The records of one job at one etcd revision.
 struct Job {
-  /// A job that stalled on errors retries in new epochs, and runs again once one of them commits. Its record
-  /// cannot say so, because a change would end that epoch.
+  /// Returns the state that users see. A job that stalled on errors retries in new epochs, and runs again
+  /// once one of them commits. Its record cannot say so, because a change would end that epoch.
   JobState get_state() const {
-    const bool has_resumed = record.state == JobState::kStalled && progress.checkpoint_epoch == revision;
-    return has_resumed ? JobState::kRunning : record.state;
+    if (record.state != JobState::kStalled) return record.state;
+    if (record.is_requeued) return JobState::kQueued;
+    return progress.checkpoint_epoch == revision ? JobState::kRunning : JobState::kStalled;
   }
 
   /// Requires that the job has started. Returns the end of the time that `progress.phase_seconds` can cover.
@@ -244,11 +246,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial
                                                 in_memory_bytes, storage_bytes, requested_worker_count,
                                                 jump_mode, priority, queue_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specification, attempt,
-                                                rejection_count, plan, memory, retry_at, interruption,
-                                                recoveries, recovery_count, result, result_version,
-                                                minimal_shape, reachable_state_count, digest, created_at,
-                                                submitted_at, started_at, finished_at, excluded_nodes,
-                                                requeued_seconds)
+                                                rejection_count, plan, memory, retry_at, is_requeued,
+                                                interruption, recoveries, recovery_count, result,
+                                                result_version, minimal_shape, reachable_state_count, digest,
+                                                created_at, submitted_at, started_at, finished_at,
+                                                excluded_nodes, requeued_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
                                                 phase_bytes_sent, slow_nodes)

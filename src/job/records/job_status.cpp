@@ -66,13 +66,14 @@ nlohmann::json describe_step(const StepRecord& step, double idle_seconds) {
 }
 
 nlohmann::json find_queue_position(const Job& job, const JobSnapshot& snapshot) {
-  const auto is_ahead = [&](const auto& entry) {
-    const JobRecord& other = entry.second->record;
-    return other.state == JobState::kQueued &&
-           other.specification.get_queue_key() < job.record.specification.get_queue_key();
+  // As in select_next_job, a job that was paused by errors goes last.
+  const auto get_key = [](const Job& queued_job) {
+    return std::pair(queued_job.record.retry_at, queued_job.record.specification.get_queue_key());
   };
-  return include_if(job.record.state == JobState::kQueued,
-                    1 + std::ranges::count_if(snapshot.jobs, is_ahead));
+  const auto is_ahead = [&](const auto& entry) {
+    return entry.second->get_state() == JobState::kQueued && get_key(*entry.second) < get_key(job);
+  };
+  return include_if(job.get_state() == JobState::kQueued, 1 + std::ranges::count_if(snapshot.jobs, is_ahead));
 }
 
 }  // namespace

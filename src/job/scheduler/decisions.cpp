@@ -131,13 +131,27 @@ JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name) 
   return record;
 }
 
+std::optional<JobRecord> review_stalled_job(const JobRecord& record, const RetryState& retry,
+                                            const ClusterView& view, double now) {
+  if (retry.retry_time > now) return std::nullopt;
+  JobRecord reviewed = record;
+  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  reviewed.is_requeued = plan_epoch(record, view, {node_ids.begin(), node_ids.end()}).has_value();
+  if (!reviewed.is_requeued) reviewed.reason = describe_missing_memory(record, view);
+  if (reviewed.is_requeued == record.is_requeued && reviewed.reason == record.reason) return std::nullopt;
+  return reviewed;
+}
+
 FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, const ClusterView& view,
                                double now, double unix_time) {
   const SegmentRef checkpoint = job.progress.get_resume_checkpoint().segment;
   if (retry.checkpoint != checkpoint) retry = {checkpoint};
   if (fault.kind == FaultKind::kInternalError) ++retry.internal_error_count;
   if (fault.kind == FaultKind::kLostSegment) ++retry.lost_segment_count;
-  const bool is_error = fault.kind == FaultKind::kTransientError || fault.kind == FaultKind::kInternalError;
+  // A node discards its damaged files, so only its second report shows a lasting cause.
+  const bool is_error = fault.kind == FaultKind::kTransientError || fault.kind == FaultKind::kInternalError ||
+                        (fault.kind == FaultKind::kDamagedScratch &&
+                         !retry.damaged_scratch_nodes.insert(fault.reporter).second);
   if (is_error) ++retry.error_count;
 
   FaultResponse response{job.record, retry};
@@ -169,7 +183,7 @@ Job discard_lost_checkpoint(Job job) {
 
 std::optional<FaultResponse> respond_to_oom_kill(const Job& job, RetryState retry, const Probes& probes,
                                                  std::uint64_t plan_bytes, double now, double unix_time) {
-  FaultResponse response{job.record, retry};
+  FaultResponse response{job.record, std::move(retry)};
   MemoryHistory& memory = response.record.memory;
   std::string cause;
   for (const auto& [node_id, report] : probes) {
@@ -226,7 +240,8 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
     record.requeued_seconds += std::max(0.0, unix_time - job.get_last_activity_time());
   }
   // A job that stalled on errors stays stalled until the new epoch commits.
-  if (record.state != JobState::kStalled || retry.error_count < 2) {
+  if (std::exchange(record.is_requeued, false) || record.state != JobState::kStalled ||
+      retry.error_count < 2) {
     record.state = JobState::kRunning;
     record.reason.clear();
   }

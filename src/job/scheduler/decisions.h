@@ -22,6 +22,7 @@ struct RetryState {
   int error_count = 0;
   int internal_error_count = 0;
   int lost_segment_count = 0;
+  std::set<NodeId> damaged_scratch_nodes;
   double retry_time = 0;
 };
 using RetryStates = std::map<JobId, RetryState>;
@@ -42,6 +43,11 @@ const Job* select_preempting_job(const JobSnapshot& snapshot, const RetryStates&
 
 /// Returns `record` back in the queue. Its next epoch resumes from its checkpoint.
 JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name);
+
+/// A stalled job does not retry while another one runs. Returns its record without the reason if the pause is
+/// over and the healthy nodes suffice, or with current figures if they do not. Returns nothing for no change.
+std::optional<JobRecord> review_stalled_job(const JobRecord& record, const RetryState& retry,
+                                            const ClusterView& view, double now);
 
 struct FaultResponse {
   JobRecord record;  ///< If it still has an epoch, a new one replaces that at once.

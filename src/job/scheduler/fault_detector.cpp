@@ -62,6 +62,8 @@ FaultKind get_fault_kind(ErrorKind kind) {
       return FaultKind::kMemoryContention;
     case ErrorKind::kLostSegment:
       return FaultKind::kLostSegment;
+    case ErrorKind::kDamagedScratch:
+      return FaultKind::kDamagedScratch;
     default:
       return FaultKind::kInternalError;
   }
@@ -203,7 +205,8 @@ std::optional<Fault> FaultDetector::detect_error() const {
     Fault fault{.kind = get_fault_kind(error.kind),
                 .cause = fmt::format("node {}: {}", node_id, error.message),
                 .reporter = node_id};
-    if (error.kind == ErrorKind::kTransient) fault.suspects = {node_id};
+    if (error.kind == ErrorKind::kTransient || error.kind == ErrorKind::kDamagedScratch)
+      fault.suspects = {node_id};
     return fault;
   }
   return std::nullopt;

@@ -22,6 +22,7 @@ enum class FaultKind : std::uint8_t {
   kMemoryShortage,
   kMemoryContention,
   kLostSegment,
+  kDamagedScratch,
 };
 
 struct Fault {

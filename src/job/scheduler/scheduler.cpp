@@ -40,7 +40,10 @@ void Scheduler::schedule_jobs() {
     const Job* urgent_job =
         select_preempting_job(*snapshot, term_.retries, *job, now - term_.epoch_start_time, *view,
                               select_eligible_nodes(*view), now);
-    return urgent_job != nullptr ? preempt_job(*job, *urgent_job) : supervise_epoch(*job, *view);
+    if (urgent_job != nullptr) return preempt_job(*job, *urgent_job);
+    if (std::optional<Fault> fault = term_.monitor->check_participants(*view))
+      return handle_fault(*job, std::move(*fault), *view);
+    return review_stalled_jobs(*snapshot, *view);
   }
   term_.monitor.reset();
   if (const Job* job = select_next_job(*snapshot, term_.retries, get_clock_seconds()))
@@ -68,29 +71,37 @@ void Scheduler::preempt_job(Job job, const Job& urgent_job) {
   if (!job.record.has_epoch()) start_epoch(urgent_job, urgent_job.record.interruption);
 }
 
-void Scheduler::supervise_epoch(const Job& mirrored_job, const ClusterView& view) {
-  std::optional<Fault> fault = term_.monitor->check_participants(view);
-  if (!fault) return;
-  fault->cause = quorum_watch_.explain_fault(fault->cause, mirrored_job.revision, view, get_clock_seconds());
+void Scheduler::review_stalled_jobs(const JobSnapshot& snapshot, const ClusterView& view) {
+  for (const auto& [name, mirrored_job] : snapshot.jobs) {
+    if (mirrored_job->record.state != JobState::kStalled || mirrored_job->record.has_epoch()) continue;
+    Job job = *mirrored_job;
+    if (const auto record =
+            review_stalled_job(job.record, term_.retries.at(job.id), view, get_clock_seconds()))
+      write_record(job, [&] { return *record; });
+  }
+}
+
+void Scheduler::handle_fault(const Job& mirrored_job, Fault fault, const ClusterView& view) {
+  fault.cause = quorum_watch_.explain_fault(fault.cause, mirrored_job.revision, view, get_clock_seconds());
   std::optional<Job> job = find_job(node_.etcd, mirrored_job.name);
   // Storage would wait for these nodes until their leases expire.
-  if (fault->kind == FaultKind::kPartitioned) mark_nodes_down(node_.etcd, view, fault->suspects);
-  term_.monitor
-      .reset();  // Not earlier: the fault may have hit etcd too, and would have to be detected again.
+  if (fault.kind == FaultKind::kPartitioned) mark_nodes_down(node_.etcd, view, fault.suspects);
+  // Not earlier: the fault may have hit etcd too, and would have to be detected again.
+  term_.monitor.reset();
   if (!job || job->revision != mirrored_job.revision) return;
 
-  const std::vector<NodeId> excluded = exclude_suspects(*fault, job->record.plan);
+  const std::vector<NodeId> excluded = exclude_suspects(fault, job->record.plan);
   spdlog::warn("event=fault_detected job={} epoch={} excluded_nodes=[{}] cause=\"{}\"", job->name,
-               job->revision, fmt::join(excluded, ","), fault->cause);
+               job->revision, fmt::join(excluded, ","), fault.cause);
   // The job may need the memory of the slow nodes.
-  if (fault->kind == FaultKind::kSlow && !plan_epoch(job->record, view, select_eligible_nodes(view))) return;
+  if (fault.kind == FaultKind::kSlow && !plan_epoch(job->record, view, select_eligible_nodes(view))) return;
 
   RetryState& retry = term_.retries[job->id];
-  FaultResponse response = respond_to_fault(*job, retry, *fault, view, get_clock_seconds(), get_unix_time());
+  FaultResponse response = respond_to_fault(*job, retry, fault, view, get_clock_seconds(), get_unix_time());
   retry = response.retry;
   job->record = std::move(response.record);
   if (response.discards_checkpoint) return discard_checkpoint(*job);
-  if (job->record.has_epoch()) return start_epoch(*job, truncate_message(fault->cause));
+  if (job->record.has_epoch()) return start_epoch(*job, truncate_message(fault.cause));
   write_record(*job, [&] { return job->record; });
 }
 

@@ -32,7 +32,8 @@ class Scheduler {
   /// Returns whether this node is the coordinator and reaches etcd.
   bool update_term(const ClusterView& view);
   void preempt_job(Job job, const Job& urgent_job);
-  void supervise_epoch(const Job& mirrored_job, const ClusterView& view);
+  void review_stalled_jobs(const JobSnapshot& snapshot, const ClusterView& view);
+  void handle_fault(const Job& mirrored_job, Fault fault, const ClusterView& view);
   /// Writes the record of `job`, and drops its checkpoint unless it has just committed another.
   void discard_checkpoint(Job job);
   /// Returns the excluded nodes.

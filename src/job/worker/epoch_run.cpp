@@ -21,6 +21,7 @@ void lower_thread_priority() {
 
 ErrorKind classify_error(const std::exception& error) {
   if (dynamic_cast<const LostSegmentError*>(&error) != nullptr) return ErrorKind::kLostSegment;
+  if (dynamic_cast<const ScratchError*>(&error) != nullptr) return ErrorKind::kDamagedScratch;
   const bool is_transient = dynamic_cast<const UnavailableError*>(&error) != nullptr ||
                             dynamic_cast<const UnsupportedVersionError*>(&error) != nullptr ||
                             dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
@@ -202,7 +203,9 @@ std::optional<Checkpoint> EpochRun::start_committer() {
     return Checkpoint{.input = std::move(input.automaton), .input_checksum = input.checksum};
   }
   try {
-    return decode_checkpoint(read_slices(*store_, checkpoint));
+    const Bytes encoded = read_slices(*store_, checkpoint);
+    committer_->set_resumed_checkpoint(encoded);
+    return decode_checkpoint(encoded);
   } catch (const UnsupportedVersionError& error) {
     committer_->discard_checkpoint(error);
     return std::nullopt;

@@ -40,6 +40,7 @@ enum class ErrorKind : std::uint8_t {
   kMemoryShortage,    ///< The job would exceed memory_limit_mib.
   kMemoryContention,  ///< The job and the transfers of clients together would.
   kLostSegment,       ///< See LostSegmentError.
+  kDamagedScratch,    ///< See ScratchError.
 };
 
 struct EpochError {
