@@ -142,6 +142,7 @@ void add_node(const ClusterArguments& arguments) {
           : parse_host_entry(arguments.zone.empty() ? arguments.host : arguments.host + " " + arguments.zone);
   NodeSettings settings = arguments.get_node_settings();
   if (is_local && settings.thread_count == 0) settings.thread_count = newest.thread_count;
+  if (is_local && settings.memory_limit_bytes == 0) settings.memory_limit_bytes = newest.memory_limit_bytes;
   const NodeId node_id = ClusterAdmin(directory).add_node(host, settings);
   const std::string node_directory = directory.get_node_directory(node_id);
   if (is_local) {

@@ -57,7 +57,7 @@ void add_estimate_command(CLI::App& app) {
   command->add_option("--nodes", options->node_count, "Nodes of the cluster")
       ->type_name("N")
       ->required()
-      ->check(CLI::Range(std::size_t{1}, kMaxSizedNodeCount));
+      ->check(CLI::Range(1, kMaxNodeCount));
   command->add_option("--memory-mib", options->memory_mib, "Memory limit of each node")
       ->type_name("M")
       ->required()

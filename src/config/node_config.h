@@ -12,6 +12,8 @@
 
 namespace dfamin {
 
+inline constexpr int kMaxNodeCount = 1000;
+
 /// Where a node listens. Other machines connect to `host`.
 struct NodeAddress {
   NodeId id = 0;

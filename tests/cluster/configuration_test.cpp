@@ -78,6 +78,29 @@ TEST_F(ClusterDirectoryTest, RefusesConflictsAndExistingClusters) {
   EXPECT_THROW(create_cluster(1), InvalidInputError);
 }
 
+TEST_F(ClusterDirectoryTest, AddedNodeInheritsTheSettingsOfTheCluster) {
+  create_cluster(1);
+  NodeConfig config = get_config(0);
+  config.repair_delay = std::chrono::seconds(7);
+  config.disk_reserve_bytes = 5 << 20;
+  save_node_config(config, get_directory().get_node_config_file(0));
+  get_directory().create_node(1, {"b"}, {}, config.seeds);
+  const NodeConfig added = get_directory().load_nodes().at(1);
+  EXPECT_EQ(added.repair_delay, config.repair_delay);
+  EXPECT_EQ(added.disk_reserve_bytes, config.disk_reserve_bytes);
+}
+
+TEST_F(ClusterDirectoryTest, AddsNoNodeBeyondTheLimit) {
+  const ClusterDirectory& directory = get_directory();
+  directory.create_cluster(parse_hosts("a"), {});
+  for (NodeId node_id = 1; node_id < kMaxNodeCount; ++node_id)
+    fs::create_directory_symlink(directory.get_node_directory(0), directory.get_node_directory(node_id));
+  const auto create_node = [&] { directory.create_node(kMaxNodeCount, {"b"}, {}, get_config(0).seeds); };
+  EXPECT_THAT(create_node, ThrowsMessage<InvalidInputError>(HasSubstr("at most 1000 nodes")));
+  directory.retire_node(1);
+  EXPECT_NO_THROW(create_node());
+}
+
 TEST_F(ClusterDirectoryTest, NodeConfigErrorsNameTheKey) {
   create_cluster(1);
   const fs::path file = get_directory().get_node_config_file(0);

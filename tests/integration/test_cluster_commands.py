@@ -96,6 +96,8 @@ def test_result_survives_the_replacement_of_every_node(start_cluster, tmp_path):
         cluster.run("cluster", "remove", "--directory", cluster.directory, node_id)
     cluster.run("cluster", "remove", "--directory", cluster.directory, 0)
     assert list_nodes(cluster, "healthy") == list_nodes(cluster, "voter") == [3, 4, 5]
+    nodes = cluster.run_json("cluster", "status")["nodes"]
+    assert len({node["memory_limit_bytes"] >> 20 for node in nodes}) == 1
     assert download_result(cluster, tmp_path) == expected_result
 
 

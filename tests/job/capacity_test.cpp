@@ -3,6 +3,8 @@
 #include <random>
 
 #include "api/job_service.h"
+#include "base/memory_budget.h"
+#include "job/scheduler/sizing.h"
 #include "tests/job/test_view.h"
 
 namespace dfamin {
@@ -53,6 +55,19 @@ TEST(AdmissionTest, RefusesAShapeOnlyIfNoNodesCanStillMakeItFit) {
   EXPECT_THAT([&] { require_capacity_for_shape(kLargeShape, view, 3); },
               ThrowsMessage<JobRefusedError>(HasSubstr("has 65.1 GB of memory on 10 nodes")));
   EXPECT_NO_THROW(require_capacity_for_shape(kLargeShape, view, 400));
+}
+
+TEST(AdmissionTest, UsableMemoryLeavesAnIdleNodeRoomInTheShareOfAJob) {
+  constexpr std::uint64_t kIdleNodeBytes = 48 << 20;
+  for (std::uint64_t limit_bytes = 128 << 20; limit_bytes < kGibibyte; limit_bytes += 1 << 20)
+    ASSERT_LE(get_job_memory(limit_bytes) + kIdleNodeBytes, get_share_bytes(limit_bytes, kJobMemoryPercent));
+}
+
+TEST(SizingTest, SuggestsNoMoreNodesThanAClusterCanHave) {
+  const std::uint64_t limit_bytes =
+      size_cluster({kLargeShape}, kMaxNodeCount, kGibibyte).memory_bytes_per_node;
+  EXPECT_TRUE(size_cluster({kLargeShape}, 1, limit_bytes).min_node_count);
+  EXPECT_FALSE(size_cluster({kLargeShape}, 1, limit_bytes - (1 << 20)).min_node_count);
 }
 
 class UnequalNodesTest : public testing::TestWithParam<unsigned> {};

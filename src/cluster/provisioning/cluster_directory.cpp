@@ -165,6 +165,8 @@ NodeAddress ClusterDirectory::create_node(NodeId node_id, const HostEntry& host,
   config.tokens = existing.tokens;
   config.failure_timeout = existing.failure_timeout;
   config.upload_expiry = existing.upload_expiry;
+  config.repair_delay = existing.repair_delay;
+  config.disk_reserve_bytes = existing.disk_reserve_bytes;
   config.initial_hosts = existing.initial_hosts;
   config.seeds = seeds;
   PortAllocator ports;

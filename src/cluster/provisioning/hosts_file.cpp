@@ -10,6 +10,7 @@
 #include <regex>
 
 #include "base/errors.h"
+#include "config/node_config.h"
 #include "interchange/line_reader.h"
 
 namespace dfamin {

@@ -8,8 +8,6 @@
 
 namespace dfamin {
 
-inline constexpr int kMaxNodeCount = 1000;
-
 /// One node: `HOST[:PORT] [ZONE]`. An IPv6 address is written in brackets.
 struct HostEntry {
   std::string host;

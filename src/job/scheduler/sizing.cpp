@@ -48,7 +48,7 @@ ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
     return find_least_value(kMaxLimitMib, suffices).value_or(kMaxLimitMib) << 20;
   };
   const auto find_node_count = [&](std::uint64_t bytes) {
-    return find_least_value(kMaxSizedNodeCount, [&](std::size_t count) {
+    return find_least_value(kMaxNodeCount, [&](std::size_t count) {
       return get_cluster_memory(count, memory_limit_bytes) >= bytes;
     });
   };

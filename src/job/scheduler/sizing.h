@@ -3,18 +3,17 @@
 
 #include <optional>
 
+#include "config/node_config.h"
 #include "engine/resources.h"
 
 namespace dfamin {
-
-inline constexpr std::size_t kMaxSizedNodeCount = 100'000;
 
 struct ClusterSizing {
   // For the given node count.
   std::uint64_t memory_bytes_per_node = 0;     ///< The least memory limit that accepts the job.
   std::uint64_t in_memory_bytes_per_node = 0;  ///< The least with which it needs no scratch files.
   std::uint64_t disk_bytes_per_node = 0;       ///< With the given memory limit, the input included.
-  // For the given memory limit. Empty if kMaxSizedNodeCount are too few.
+  // For the given memory limit. Empty if kMaxNodeCount are too few.
   std::optional<std::size_t> min_node_count;
   std::optional<std::size_t> in_memory_node_count;
 };
