@@ -125,13 +125,8 @@ UploadSession UploadService::open_session(const std::string& name, const PartRan
   const JobKeys keys(name);
   const Part description = describe_part(part, "new");
   validate_parts({&description, 1});
-  if (node_.mirror.get_snapshot()->find_job(name) == nullptr) {
-    // While the cluster starts, the seeds show that there are more nodes than have registered.
-    std::size_t min_node_count = 0;
-    for (const NodeAddress& seed : node_.config.seeds)
-      min_node_count = std::max<std::size_t>(min_node_count, seed.id + 1);
-    require_capacity_for_shape(part.shape, *node_.membership.get_view(), min_node_count);
-  }
+  if (node_.mirror.get_snapshot()->find_job(name) == nullptr)
+    require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
   const TransactionResult result = node_.etcd.commit_transaction(
       {{compare_create_revision(keys.record, 0)},
        {make_put(keys.record, encode_record(JobRecord{.created_at = get_unix_time()})),
