@@ -325,6 +325,9 @@ components:
         last_progress_at: {type: [number, "null"], description: "Of the last step, exchange or uploaded segment."}
         last_checkpoint_at: {type: [number, "null"]}
         uploaded_state_count: {type: integer, description: "Only while the job is uploading, and not in lists."}
+        finished_state_count:
+          type: integer
+          description: Those of `uploaded_state_count` in finished parts. At `state_count`, the job can be submitted.
         phase_bytes_sent: {type: object, additionalProperties: {$ref: "#/components/schemas/PerNode"}}
         round: {type: integer, description: Refinement rounds executed.}
         committed_round: {type: integer, description: Never decreases within an attempt.}

@@ -46,8 +46,8 @@ wait_for_parts() {
   while true; do
     status=$(run_until_deadline status "$job" --json)
     [ "$(read_fields state "$status")" = uploading ] || return 0
-    uploaded_count=$(read_fields uploaded_state_count "$status")
-    if [ "${uploaded_count:-0}" -gt 0 ] && [ "$uploaded_count" -ge "$(read_fields state_count "$status")" ]; then
+    finished_count=$(read_fields finished_state_count "$status")
+    if [ "${finished_count:-0}" -gt 0 ] && [ "$finished_count" -ge "$(read_fields state_count "$status")" ]; then
       return 0
     fi
     sleep 1

@@ -52,10 +52,10 @@ std::string describe_position(const json& status) {
   if (status.at("state") == "uploading") {
     const double count = get_number(status, "uploaded_state_count");
     if (count == 0) return "no rows have arrived";
+    const bool has_all_parts =
+        get_number(status, "finished_state_count") == get_number(status, "state_count");
     return describe_state_share(status, "uploaded_state_count", "have arrived") +
-           (count == get_number(status, "state_count") && status.at("reason").is_null()
-                ? ", not yet submitted"
-                : "");
+           (has_all_parts && status.at("reason").is_null() ? ", not yet submitted" : "");
   }
   std::vector<std::string> items;
   if (get_number(status, "reached_state_count") > 0)

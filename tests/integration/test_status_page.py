@@ -83,6 +83,7 @@ def test_status_counts_the_rows_of_an_unfinished_part(cluster, job_name, tmp_pat
     cluster.run("upload", job_name, part, "--threads", 1, exit_code=2)
 
     wait_until(lambda: 0 < cluster.run_json("status", job_name)["uploaded_state_count"] < 200_000)
+    assert cluster.run_json("status", job_name)["finished_state_count"] == 0
     text = cluster.run("status", job_name).stdout
     assert "of 200k states have arrived" in text and "last_progress:" in text and "block_count" not in text
     assert "Complete parts: 0." in cluster.send_request("GET", f"/?job={job_name}").body.decode()

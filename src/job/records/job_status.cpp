@@ -145,6 +145,7 @@ void add_upload_progress(const UploadProgress& upload, nlohmann::json& status) {
   status["state_count"] = upload.shape.state_count;
   status["symbol_count"] = upload.shape.symbol_count;
   status["uploaded_state_count"] = upload.row_count;
+  status["finished_state_count"] = upload.finished_row_count;
   status["last_progress_at"] = include_if(upload.activity_time > 0, upload.activity_time);
 }
 

@@ -59,6 +59,7 @@ UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name) {
   for (const KeyValue& entry : result.entries[0]) {
     const auto range = decode_record(entry.value).at("range").get<PartRange>();
     progress.shape = range.shape;
+    progress.finished_row_count += range.row_count;
     ranges.emplace_back(range.first_state, range.get_end_state());
   }
   for (const KeyValue& entry : result.entries[1]) {

@@ -37,8 +37,9 @@ std::vector<PartRecord> split_into_members(std::span<const PartRecord> records);
 Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> parts);
 
 struct UploadProgress {
-  Shape shape;                  ///< Is zero until a segment has arrived.
-  std::uint64_t row_count = 0;  ///< Of the finished parts, and of the saved receipts of the others.
+  Shape shape;                           ///< Is zero until a segment has arrived.
+  std::uint64_t row_count = 0;           ///< Of the finished parts, and of the saved receipts of the others.
+  std::uint64_t finished_row_count = 0;  ///< Of the finished parts only.
   double activity_time = 0;
 };
 
