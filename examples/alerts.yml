@@ -21,7 +21,9 @@ groups:
         annotations:
           summary: A job has failed in the last 12 hours. Find it with `dfamin jobs`.
       - alert: DfaminJobWithoutProgress
-        expr: time() - max by (name) (dfamin_job_last_progress_timestamp_seconds) > 15 * 60
+        expr: time() - max by (name) (dfamin_job_last_progress_timestamp_seconds) > 10 * 60
+        # A job that resumes after waiting in the queue needs a moment for its next commit.
+        for: 5m
         labels: {severity: critical}
         annotations:
           summary: Job {{ $labels.name }} has made no progress for 15 minutes.

@@ -29,13 +29,16 @@ FAULTS = {
     "DfaminNotRedundant": {"dfamin_fully_redundant": "1x1600 0x200"},
 }
 NEVER_SUCCESSFUL_SERIES = HEALTHY_SERIES | {"dfamin_last_success_timestamp_seconds": "0x1800"}
+RESUMED_JOB_SERIES = HEALTHY_SERIES | {
+    'dfamin_job_last_progress_timestamp_seconds{name="nightly"}': "_x1799 100000x1"}
 NEW_CLUSTER_SERIES = {"dfamin_connected": "_x1700 1x100",
                       "dfamin_last_success_timestamp_seconds": "_x1700 0x100",
                       "dfamin_last_failure_timestamp_seconds": "_x1700 0x100"}
 
 
 @pytest.mark.parametrize("alert, series", [
-    (None, HEALTHY_SERIES), (None, NEW_CLUSTER_SERIES), ("DfaminNoRecentSuccess", NEVER_SUCCESSFUL_SERIES),
+    (None, HEALTHY_SERIES), (None, NEW_CLUSTER_SERIES), (None, RESUMED_JOB_SERIES),
+    ("DfaminNoRecentSuccess", NEVER_SUCCESSFUL_SERIES),
     *((alert, HEALTHY_SERIES | series) for alert, series in FAULTS.items())])
 def test_each_fault_fires_only_its_alert(alert, series, tmp_path):
     expected_samples = [{"labels": f'{{alertname="{alert}"}}', "value": 1}] if alert else []
