@@ -27,14 +27,9 @@ AuditRecord find_audit_record(const MirrorSnapshot& mirror) {
                                              : decode_record(entry->second.value).get<AuditRecord>();
 }
 
-bool are_all_nodes_alive(const ClusterView& view) {
-  return std::ranges::all_of(view.nodes,
-                             [](const auto& node) { return node.second.alive || node.second.removed; });
-}
-
 AuditRecord get_audit_record(const Membership& membership) {
   AuditRecord record = find_audit_record(*membership.get_mirror());
-  if (are_all_nodes_alive(*membership.get_view())) {
+  if (membership.get_view()->are_all_nodes_alive()) {
     std::erase_if(record.unreadable_jobs,
                   [](const UnreadableJob& job) { return job.readability == Readability::kUnreachable; });
   }

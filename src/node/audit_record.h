@@ -38,7 +38,4 @@ nlohmann::json describe_readability(Readability readability);
 /// Says what is wrong and what to do. Requires that `job` is not readable.
 std::string explain_readability(const Job& job, Readability readability);
 
-/// If so, a finding of Readability::kUnreachable is out of date. Ignores removed nodes.
-bool are_all_nodes_alive(const ClusterView& view);
-
 }  // namespace dfamin

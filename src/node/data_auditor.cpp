@@ -103,7 +103,7 @@ void DataAuditor::run_audit() {
   }
   // Readers ignore the findings of nodes that have returned since, so such a record would look complete
   // without their jobs.
-  if (are_all_nodes_alive(*node_.membership.get_view()) &&
+  if (node_.membership.get_view()->are_all_nodes_alive() &&
       std::ranges::count(record.unreadable_jobs, Readability::kUnreachable, &UnreadableJob::readability) != 0)
     return fault_digest_.reset();
   if (record == find_audit_record(*node_.membership.get_mirror())) return;

@@ -63,6 +63,8 @@ struct ClusterView {
   /// In increasing order.
   std::vector<NodeId> get_healthy_node_ids() const;
   bool is_healthy(NodeId node_id) const;
+  /// Ignores removed nodes.
+  bool are_all_nodes_alive() const;
   bool is_coordinator(NodeId node_id) const { return coordinator && coordinator->node_id == node_id; }
 };
 

@@ -18,6 +18,11 @@ bool ClusterView::is_healthy(NodeId node_id) const {
   return nodes.contains(node_id) && nodes.at(node_id).is_healthy();
 }
 
+bool ClusterView::are_all_nodes_alive() const {
+  return std::ranges::all_of(nodes,
+                             [](const auto& node) { return node.second.alive || node.second.removed; });
+}
+
 ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
                         const ClusterView& previous) {
   ClusterView view{.revision = revision};

@@ -13,10 +13,6 @@ static_assert(std::string_view(kHistoryPrefix).starts_with(kMirroredPrefix));
 /// A phase may exceed its expected time by this share of the whole job's before the estimate is withdrawn.
 constexpr double kMaxOverrunShare = 0.5;
 
-std::uint64_t count_transitions(const Shape& shape) {
-  return std::uint64_t{shape.state_count} * shape.symbol_count;
-}
-
 bool are_similar(std::uint64_t first, std::uint64_t second) {
   return first <= 2 * second && second <= 2 * first;
 }
@@ -34,7 +30,7 @@ std::optional<Operation> make_history_update(const std::string& name, const JobR
   const JobSummary summary{.name = name,
                            .state = record.state,
                            .finished_at = record.finished_at,
-                           .transition_count = count_transitions(record.specification.shape),
+                           .transition_count = record.specification.get_transition_count(),
                            .worker_count = progress.usage.workers.size(),
                            .phase_seconds = progress.phase_seconds};
   const std::string suffix =
@@ -44,7 +40,7 @@ std::optional<Operation> make_history_update(const std::string& name, const JobR
 
 std::optional<TimeEstimate> estimate_from_history(std::span<const JobSummary> history, const Job& job,
                                                   const std::map<std::string, double>& phase_seconds) {
-  const std::uint64_t transition_count = count_transitions(job.record.specification.shape);
+  const std::uint64_t transition_count = job.record.specification.get_transition_count();
   const std::size_t worker_count = job.record.plan.participants.size();
   const JobSummary* reference = nullptr;
   for (const JobSummary& summary : history) {

@@ -81,6 +81,8 @@ struct JobSpecification {
   std::int32_t priority = 0;
   Revision queue_position = 0;
 
+  std::uint64_t get_transition_count() const { return std::uint64_t{shape.state_count} * shape.symbol_count; }
+
   /// Jobs run in ascending order of this.
   std::pair<std::int64_t, Revision> get_queue_key() const {
     return {-std::int64_t{priority}, queue_position};

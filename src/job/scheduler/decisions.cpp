@@ -77,10 +77,9 @@ StartupState advance_startup(StartupState state, const ClusterView& view, double
   if (state.has_started) return state;
   const std::size_t healthy_count = view.get_healthy_node_ids().size();
   if (healthy_count == 0 || healthy_count > state.peak_healthy_node_count) state.last_join_time = now;
-  const bool is_complete = std::ranges::all_of(
-      view.nodes, [](const auto& entry) { return entry.second.alive || entry.second.removed; });
-  return {std::max(state.peak_healthy_node_count, healthy_count), state.last_join_time,
-          healthy_count > 0 && (is_complete || now > state.last_join_time + kJoinPauseSeconds)};
+  return {
+      std::max(state.peak_healthy_node_count, healthy_count), state.last_join_time,
+      healthy_count > 0 && (view.are_all_nodes_alive() || now > state.last_join_time + kJoinPauseSeconds)};
 }
 
 RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now,

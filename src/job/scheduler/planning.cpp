@@ -29,13 +29,9 @@ constexpr std::uint64_t kMinTransitionsPerRank = 1 << 18;
 /// is least where n is the square root of the transitions per thread of one node divided by this value.
 constexpr double kTransitionsPerSquaredNodeCount = 1 << 18;
 
-std::uint64_t get_transition_count(const Shape& shape) {
-  return std::uint64_t{shape.state_count} * shape.symbol_count;
-}
-
 /// 0 for a plain node, 1 for an etcd voter, 2 for the coordinator.
 int get_control_load(const ClusterView& view, NodeId node_id) {
-  if (view.coordinator && view.coordinator->node_id == node_id) return 2;
+  if (view.is_coordinator(node_id)) return 2;
   return view.nodes.at(node_id).voter ? 1 : 0;
 }
 
@@ -68,9 +64,8 @@ EpochPlan assign_shards(const JobRecord& record, const ClusterView& view, std::v
   const MemoryLayout layout =
       choose_layout(view, workers, std::max(get_ample_memory(record), record.specification.in_memory_bytes));
   std::erase_if(workers, [&](NodeId node_id) { return layout.get_share(view.nodes.at(node_id)) == 0; });
-  std::uint64_t rank_limit =
-      std::min<std::uint64_t>(kMaxRankCount - workers.size(),
-                              get_transition_count(record.specification.shape) / kMinTransitionsPerRank);
+  std::uint64_t rank_limit = std::min<std::uint64_t>(
+      kMaxRankCount - workers.size(), record.specification.get_transition_count() / kMinTransitionsPerRank);
   if (record.memory.reduction_count > 0)
     rank_limit = std::min(rank_limit, layout.total_bytes / kMinRankBytes);
   std::uint64_t total_thread_count = 0;
@@ -154,7 +149,7 @@ std::uint64_t estimate_new_fragment_bytes(const JobRecord& record) {
 
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {
   if (job.requested_worker_count > 0) return job.requested_worker_count;
-  const std::uint64_t single_node_load = get_transition_count(job.shape) / threads_per_node;
+  const std::uint64_t single_node_load = job.get_transition_count() / threads_per_node;
   if (single_node_load <= kSingleNodeTransitionsPerThread) return 1;
   const double latency_limit =
       std::sqrt(static_cast<double>(single_node_load) / kTransitionsPerSquaredNodeCount);
