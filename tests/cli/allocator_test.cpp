@@ -18,6 +18,7 @@ void free_blocks_in_new_threads() {
 
 TEST(AllocatorDeathTest, NewThreadFreesALargeBlockWithoutADeadlock) {
   constexpr unsigned kDeadlockTimeoutSeconds = 60;
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // jemalloc has a background thread.
   EXPECT_EXIT(
       {
         alarm(kDeadlockTimeoutSeconds);
