@@ -78,7 +78,7 @@ std::string describe_time_left(const json& status) {
   if (status.at("state") != "running") return "unknown until the job runs";
   if (has_reference) return "unknown: it is slower than job " + reference;
   return find_phase_index(format_field(status, "phase")) <= static_cast<int>(Phase::kRounds)
-             ? "unknown: no job of a similar size has completed"
+             ? "unknown: no complete job had a similar size and worker count"
              : "unknown until this step advances";
 }
 

@@ -68,7 +68,7 @@ TEST(JobStatusTest, HashRoundsAndJumpsShowProgressButNoEstimate) {
   EXPECT_EQ(job.progress.phase_seconds["rounds"], 15 + 4);
   const json status = describe_job(job, {});
   EXPECT_EQ(describe_position(status), "round 8, 1.2k blocks, jump, exchange 57");
-  EXPECT_EQ(describe_time_left(status), "unknown: no job of a similar size has completed");
+  EXPECT_EQ(describe_time_left(status), "unknown: no complete job had a similar size and worker count");
 }
 
 TEST(JobStatusTest, EstimateScalesTheLatestSimilarJobUntilItIsFarExceeded) {
