@@ -100,3 +100,8 @@ of 8 GiB, which have 130 bytes a state after the slack.
 
 A rank's buffers for one chunk are not in the estimate, because a term per rank would let another node lower what a cluster accepts. After a shortage a
 job gets at most one rank per 64 MiB instead. A trie of 4,096 symbols still failed on two nodes of 95 MiB.
+
+## The margin of a small node and planning
+Under 213 MiB, the budget leaves a node's services 32 MiB instead of 15%. Planning could subtract its 64 MiB from that lower share too, which makes 39 instead of 51 MiB
+usable at a limit of 135, and nothing up to 96. We kept 85%: both amounts are for the same connections and buffers, and an idle node takes only 37 MiB. At 128 MiB,
+the 45 MiB that planning counts leave 51 MiB of the job's share. A test checks that at least 48 remain at every limit from 128 MiB on.

@@ -74,3 +74,19 @@ the interrupted pass is repeated.
 Once a commit reset the error count, a job whose search kept running out of address space never stalled, and blocked the queue: each resumed search committed its
 unchanged checkpoint. The test that found it failed in 8 of 100 runs, mostly for another reason: the 8 MiB stacks of the verifier's reading threads used up the
 reserve of address space. Our first guess, the trial mapping that guards that reserve, made it 26 of 80. With stacks of 2 MiB and no repeated commit, none of 120 failed.
+
+That left the rule to each step of the engine. The committer now compares the checksum of a checkpoint with that of the previous one, also of the one
+from which the epoch resumed, and ignores a repetition. A collision would only skip one commit.
+
+## Obsolete reasons
+A stalled job does not retry while another one runs, so it said "waiting for nodes" 17 s after the last node had returned. The options:
+
+| option | why not |
+| --- | --- |
+| Store it as `queued`. | That drops its error counts and lets it preempt at once, so two failing jobs could take turns for ever. |
+| Derive the state in each status request. | Status, metrics and queue positions would each need the planner, and no revision would wake a waiting client. |
+
+Instead the scheduler reviews stalled jobs while it supervises an epoch. It sets `is_requeued`, which changes only the reported state, or renews the figures in the reason.
+
+Damaged scratch files on two nodes are found one after the other, at one checkpoint. That counted as a recurring error, and stalled the job for up to 6 s although
+each node had discarded its files. The first such report of each node no longer counts.

@@ -11,7 +11,8 @@
 namespace dfamin {
 namespace {
 
-/// The code, stacks, connections and storage buffers of a node.
+/// The code, stacks, connections and storage buffers of a node. It covers what get_share_bytes withholds
+/// under a small limit, which must not be subtracted twice. See journal/memory-limit.md.
 constexpr std::uint64_t kNodeOverheadBytes = 64 << 20;
 /// Erasure coding multiplies the bytes by up to 2.25, and a tenth of the disks may be unreachable.
 constexpr std::uint64_t kDiskBytesPerStoredPercent = 250;
