@@ -20,8 +20,7 @@ def count_coverage(history: History) -> Counter[str]:
         counts["other inputs refused"] += sum(reply.command == "submit_other_input"
                                               and reply.exit_code == BAD_INPUT_EXIT_CODE
                                               for reply in job.replies)
-        counts["tokens refused"] += sum(reply.command.startswith("unauthorized_") and "token" in reply.error
-                                        for reply in job.replies)
+        counts["tokens refused"] += sum("token" in reply.error for reply in job.select_unauthorized_replies())
         for recovery in max((status["recoveries"] for status in statuses), key=len, default=[]):
             counts["recoveries above round 0"] += recovery["resumed_from_round"] > 0
             counts["recoveries after preemption"] += "interrupted by job" in recovery["cause"]

@@ -10,6 +10,7 @@ from typing import Any
 from ..history import History, Reply, Status
 
 STATUS_COMMANDS = ("submit", "status", "wait", "cancel")
+UNAUTHORIZED_PREFIXES = ("wrong_token_", "read_only_token_")
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,9 @@ class JobHistory:
 
     def select_successes(self, command: str) -> list[Reply]:
         return [reply for reply in self.replies if reply.command == command and reply.exit_code == 0]
+
+    def select_unauthorized_replies(self) -> list[Reply]:
+        return [reply for reply in self.replies if reply.command.startswith(UNAUTHORIZED_PREFIXES)]
 
     def get_request_time(self, command: str) -> float:
         """Returns when `command` may first have taken effect, or infinity."""

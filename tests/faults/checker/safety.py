@@ -41,8 +41,10 @@ def check_other_input_is_refused(job: JobHistory) -> Iterator[str]:
 
 
 def check_token_is_required(job: JobHistory) -> Iterator[str]:
-    for reply in job.replies:
-        if reply.command.startswith("unauthorized_") and (reply.exit_code == 0 or reply.output):
+    for reply in job.select_unauthorized_replies():
+        if reply.command == "read_only_token_delete" and reply.output and not reply.output["existed"]:
+            continue  # The command has only read that there is no such job.
+        if reply.exit_code == 0 or reply.output:
             yield f"{describe_reply(reply)} was served"
 
 

@@ -36,7 +36,8 @@ def run_unauthorized_command(config_file: Path, history: HistoryWriter, job: str
     command, token = generator.choice(attempts)
     endpoint = generator.choice(list_endpoints(config_file))
     with connect_to_node(config_file, endpoint, history, token=token) as client:
-        client.run_command(command, job, "--retry-timeout", 0, recorded_command=f"unauthorized_{command}")
+        prefix = "wrong_token" if token == WRONG_TOKEN else "read_only_token"
+        client.run_command(command, job, "--retry-timeout", 0, recorded_command=f"{prefix}_{command}")
 
 
 def observe_cluster(config_file: Path, history: HistoryWriter, seed: str, stop: threading.Event) -> None:
