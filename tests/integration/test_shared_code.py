@@ -20,7 +20,7 @@ LOCAL_MUTANTS = [
            "const_cast<StateId&>(entries[0]) ^= 1;", r"out\.map: digest is"),
 ]
 CLUSTER_MUTANTS = [
-    Mutant("swapped_keys", "shard/lookup.cpp", "return values;",
+    Mutant("swapped_keys", "shard/lookup_plan.cpp", "return values;",
            "if (auto* key = std::ranges::find(values, 5000U); key + 1 < values.end() && key[1] == 5001) "
            "std::swap(key[0], key[1]);", "a lookup has no request"),
     Mutant("changed_reply", "collective/remote_calls.cpp", "append_sized_bytes(replies, *reply);",
