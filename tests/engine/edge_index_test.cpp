@@ -114,20 +114,24 @@ Bytes pack_digits_of(std::span<const StateId> states) {
 
 void expect_digits_in_exchanges(const Automaton& input, std::uint64_t exchange_count) {
   constexpr Rank kRankCount = 27;  // Nine nodes, and an incomplete last group of relays.
-  index_on_ranks(
-      input, kRankCount, {}, [&](const Shard& shard, const EdgeIndex& edges, const auto& communicator) {
-        Buffer<StateId> states;
-        Buffer<StateId> targets;
-        for (LocalIndex index{}; index < shard.local_state_count; ++index) {
-          states.push_back(shard.get_state(index));
-          targets.append(input.rows.get_row(states.back()));
-        }
-        sort_distinct_keys(targets);
-        const DigitExchange exchange(shard, {&edges, 1});
-        const std::uint64_t old_count = communicator.get_operation_count();
-        EXPECT_TRUE(exchange.exchange_digits(pack_digits_of(states)).at(0) == pack_digits_of(targets));
-        EXPECT_EQ(communicator.get_operation_count() - old_count, exchange_count);
-      });
+  index_on_ranks(input, kRankCount, {},
+                 [&](const Shard& shard, const EdgeIndex& edges, const auto& communicator) {
+                   Buffer<StateId> states;
+                   Buffer<StateId> targets;
+                   for (LocalIndex index{}; index < shard.local_state_count; ++index) {
+                     states.push_back(shard.get_state(index));
+                     targets.append(input.rows.get_row(states.back()));
+                   }
+                   sort_distinct_keys(targets);
+                   const DigitExchange exchange(shard, {&edges, 1});
+                   const std::uint64_t old_count = communicator.get_operation_count();
+                   const auto exchange_messages = [&](Outbox<std::byte>& messages) {
+                     messages = shard.communicator.exchange_bytes(std::move(messages), 0, {}).messages;
+                   };
+                   EXPECT_TRUE(exchange.exchange_digits(pack_digits_of(states), exchange_messages).at(0) ==
+                               pack_digits_of(targets));
+                   EXPECT_EQ(communicator.get_operation_count() - old_count, exchange_count);
+                 });
 }
 
 TEST(DigitExchange, UsesRelaysOnlyIfFewRanksOwnMostTargets) {

@@ -64,7 +64,13 @@ TEST(Skew, DeliversEachSampledSubblockOfAHugeBlockOnce) {
       words[index] = shard.get_state(index) % kWordCount;
 
     const std::uint64_t old_bytes = communicator.get_received_bytes();
-    EXPECT_EQ(estimate_pass_gain(shard, subscriptions, Buffer<std::uint64_t>(words.size(), 0), words),
+    const auto sample = sample_subblocks(shard, subscriptions, Buffer<std::uint64_t>(words.size(), 0), words);
+    const auto exchange_messages = [&](const Summary& summary, Outbox<SampledSubblock>& outbox) {
+      auto [messages, summaries] = exchange_records(shard.communicator, outbox, {.summary = summary});
+      outbox = std::move(messages);
+      return summaries;
+    };
+    EXPECT_EQ(estimate_pass_gain(shard, sample, exchange_messages),
               kSampleSpacing * (kStateCount - kStateCount / kWordCount));
     EXPECT_LT(communicator.get_received_bytes() - old_bytes, 3 * kSubblockBytes * kWordCount);
   });

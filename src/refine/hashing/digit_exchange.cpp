@@ -91,9 +91,7 @@ bool are_relays_profitable(const Shard& shard, const Requests& requests) {
   constexpr std::uint64_t kMinImbalance = 3;
   if (shard.profile.shares_memory) return false;
   Outbox<std::uint64_t> digit_counts(shard.rank_count, {0});
-  using Load = std::array<std::uint64_t, 2>;
-  Load load{};
-  auto& [received_count, sent_count] = load;
+  std::uint64_t received_count = 0;
   for (const Buffer<StateRange>& request : requests) {
     for (const StateRange range : request) {
       const Rank owner = shard.placement.locate_state(range.first).rank;
@@ -101,12 +99,16 @@ bool are_relays_profitable(const Shard& shard, const Requests& requests) {
       received_count += range.count;
     }
   }
+  std::uint64_t sent_count = 0;
   for (const auto& message : exchange_records(shard.communicator, digit_counts).messages)
     sent_count += message[0];
-  load = all_reduce_value(shard.communicator, load, [](Load left, Load right) {
-    return Load{std::max(left[0], right[0]), std::max(left[1], right[1])};
-  });
-  return sent_count > kMinImbalance * received_count;
+  const auto saturate_count = [](std::uint64_t count) -> std::uint32_t {
+    return std::min<std::uint64_t>(count, UINT32_MAX);
+  };
+  const std::vector<Summary> loads = exchange_summaries(
+      shard.communicator, {saturate_count(sent_count / kMinImbalance), saturate_count(received_count)});
+  const std::uint32_t max_sent_load = std::ranges::max(loads)[0];
+  return std::ranges::all_of(loads, [&](const Summary& load) { return max_sent_load > load[1]; });
 }
 
 RankRange get_relay_group(const Shard& shard) {
@@ -145,15 +147,20 @@ DigitExchange::DigitExchange(const Shard& shard, std::span<const EdgeIndex> inde
   std::ranges::reverse(hops_);
 }
 
-std::vector<Bytes> DigitExchange::exchange_digits(Bytes digits) const {
+std::vector<Bytes> DigitExchange::exchange_digits(
+    Bytes digits, absl::FunctionRef<void(Outbox<std::byte>&)> exchange_messages) const {
   for (auto hop = hops_.begin();; ++hop) {
-    digits.append(std::array<std::byte, DigitSelection::kPaddingBytes>{});
+    digits.append(std::array<std::byte, kDigitPaddingBytes>{});
     std::vector<Bytes> messages;
     for (const DigitSelection& selection : hop->selections)
       messages.push_back(selection.copy_digits(digits.data()));
     if (hop + 1 == hops_.end()) return messages;
-    digits =
-        concatenate_messages(communicator_.exchange_bytes(std::move(messages), 0, hop->options).messages);
+    if (hop == hops_.begin()) {
+      exchange_messages(messages);
+    } else {
+      messages = communicator_.exchange_bytes(std::move(messages), 0, hop->options).messages;
+    }
+    digits = concatenate_messages(std::move(messages));
   }
 }
 

@@ -25,8 +25,10 @@ class DigitExchange {
   DigitExchange(const Shard& shard, std::span<const EdgeIndex> indexes);
 
   /// Collective. `digits` has the packed digits of the local states. Returns, for each index, the packed
-  /// digits of its distinct targets in ascending order.
-  std::vector<Bytes> exchange_digits(Bytes digits) const;
+  /// digits of its distinct targets in ascending order. The first exchange is a call of `exchange_messages`,
+  /// which replaces the messages by the received ones, and may send others with them.
+  std::vector<Bytes> exchange_digits(Bytes digits,
+                                     absl::FunctionRef<void(Outbox<std::byte>&)> exchange_messages) const;
 
  private:
   Communicator& communicator_;

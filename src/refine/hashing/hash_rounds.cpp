@@ -2,8 +2,10 @@
 
 #include "refine/hash_coefficients.h"
 #include "refine/hashing/digit_exchange.h"
+#include "refine/hashing/digit_kernels.h"
 #include "refine/hashing/digit_sums.h"
 #include "refine/hashing/pass_gain.h"
+#include "refine/rounds/mixed_exchange.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
@@ -13,21 +15,14 @@ namespace {
 constexpr std::uint64_t kSeedIndex = std::uint64_t{1} << 30;
 /// Gains fall from pass to pass. Below this one, the next pass costs more than the rounds that it saves.
 constexpr std::uint64_t kMinGainPerState = 3;
+/// The rounds that finish between the exchanges of estimate_pass_gain.
+constexpr std::uint32_t kSpeculativeRoundCount = 2;
 /// The write of a pass has this many rounds of the next one to become durable.
 constexpr std::uint32_t kCommitDelay = 3;
+static_assert(kCommitDelay > kSpeculativeRoundCount);
 
-/// Returns the last digit of each of `words`, packed. Their number is a multiple of kDigitsPerByte.
-Bytes pack_last_digits(std::span<const TraceWord> words) {
-  Bytes digits(words.size() / kDigitsPerByte);
-  const TraceWord* word = words.data();
-  for (std::byte& byte : digits) {
-    std::uint32_t bits = 0;
-    for (unsigned shift = 0; shift < 8; shift += kDigitBits) bits |= (*word++ & kDigitMask) << shift;
-    byte = static_cast<std::byte>(bits);
-  }
-  return digits;
-}
-
+/// An exchange waits for the slowest node even if it is empty. So the messages that conclude a pass are
+/// piggybacked on the digits of the next pass, and a round takes one exchange in all.
 class HashRounds {
  public:
   HashRounds(const RefineContext& context, std::span<const EdgeIndex> indexes,
@@ -49,12 +44,19 @@ class HashRounds {
 
   IndexedBuffer<LocalIndex, std::uint64_t> run_passes() {
     context_.report_phase(Phase::kRounds);
-    restore_passes();
-    for (std::uint32_t pass = traces_.pass_count; pass == 0 || finish_pass(pass - 1); ++pass) {
-      compute_pass(pass);
-      start_write();
+    if (traces_.pass_count == 0) {
+      append_digits(Buffer<DigitSum>(histories_.size(), 0), histories_.data(), words_.data());
+      count_round();
+      finish_pass();
+    } else {
+      restore_passes();
     }
-    commit_pass();
+    while (evaluate_pass()) {
+      run_rounds_until(kCommitDelay);
+      commit_pass(/*may_start_round=*/true);
+      finish_pass();
+    }
+    commit_pass(/*may_start_round=*/false);
     return std::move(hashes_);
   }
 
@@ -63,52 +65,79 @@ class HashRounds {
 
   void extend_hashes() { std::ranges::transform(hashes_, words_, hashes_.begin(), extend_trace_hash); }
 
-  /// Returns whether another pass is profitable.
-  bool finish_pass(std::uint32_t pass) {
+  /// Adds the finished pass to `hashes_`, and returns whether another is profitable. May start the first
+  /// three rounds of that one speculatively.
+  bool evaluate_pass() {
+    const std::uint32_t pass_count = round_count_ / kHashRoundsPerPass;
     // The first pass starts from a single block, of which no sample can be taken.
-    const bool has_next = pass + 1 < kMaxHashPassCount &&
-                          (pass == 0 || estimate_pass_gain(shard_, subscriptions_, hashes_, get_words()) >=
-                                            kMinGainPerState * shard_.shape.state_count);
+    if (pass_count == 1 || pass_count == kMaxHashPassCount) {
+      extend_hashes();
+      return pass_count == 1;
+    }
+    Buffer<SampledSubblock> sample = sample_subblocks(shard_, subscriptions_, hashes_, get_words());
     extend_hashes();
-    return has_next;
+    const auto exchange_subblocks = [this](const Summary& summary, Outbox<SampledSubblock>& outbox) {
+      return exchange_messages(summary, outbox, /*may_start_round=*/true);
+    };
+    return estimate_pass_gain(shard_, std::move(sample), exchange_subblocks) >=
+           kMinGainPerState * shard_.shape.state_count;
   }
 
-  void compute_pass(std::uint32_t pass) {
-    for (std::uint32_t round = 0; round < kHashRoundsPerPass; ++round) {
-      shard_.report_step({"hashing"});
-      if (pass + round == 0) {
-        append_digits(histories_.data(), words_.data(), Buffer<DigitSum>(histories_.size(), 0).data(),
-                      histories_.size());
-      } else {
-        compute_round();
-      }
-      context_.sink.report_progress({Phase::kRounds, pass * kHashRoundsPerPass + round + 1});
-      if (round + 1 == kCommitDelay) commit_pass();
-    }
+  /// Returns when `count` rounds of the current pass are finished. Requires that fewer are.
+  void run_rounds_until(std::uint32_t count) {
+    do {
+      if (!target_digits_) start_round({});
+      finish_round();
+    } while (round_count_ % kHashRoundsPerPass != count % kHashRoundsPerPass);
   }
 
-  void compute_round() {
-    const std::vector<Bytes> target_digits = exchange_.exchange_digits(pack_last_digits(words_));
+  void finish_pass() {
+    run_rounds_until(kHashRoundsPerPass);
+    start_write();
+  }
+
+  /// As exchange_mixed_records. In shared memory, an exchange is too cheap to be worth a speculative round.
+  template <typename Record>
+  std::vector<Summary> exchange_messages(const Summary& summary, Outbox<Record>& outbox,
+                                         bool may_start_round) {
+    if (!may_start_round || shard_.profile.shares_memory)
+      return exchange_mixed_records(shard_, summary, outbox);
+    finish_round();
+    return start_round(summary, outbox);
+  }
+
+  /// Exchanges the last digits, and with them the arguments of exchange_mixed_records.
+  std::vector<Summary> start_round(const Summary& summary, auto&... outboxes) {
+    shard_.report_step({"hashing"});
+    std::vector<Summary> summaries;
+    target_digits_ = exchange_.exchange_digits(pack_last_digits(words_), [&](Outbox<std::byte>& digits) {
+      summaries = exchange_mixed_records(shard_, summary, digits, outboxes...);
+    });
+    return summaries;
+  }
+
+  /// Computes the digits of the started round, if any.
+  void finish_round() {
+    if (!target_digits_) return;
     for (std::size_t index = 0; index < digit_sums_.size(); ++index) {
-      digit_sums_[index].sum_digits(
-          target_digits[index], [&](LocalIndex first, std::span<const DigitSum> sums) {
-            append_digits(&histories_[first], &words_[first], sums.data(), sums.size());
-          });
+      digit_sums_[index].sum_digits(std::move((*target_digits_)[index]),
+                                    [&](LocalIndex first, std::span<const DigitSum> sums) {
+                                      append_digits(sums, &histories_[first], &words_[first]);
+                                    });
     }
+    target_digits_.reset();
+    count_round();
   }
 
-  static void append_digits(std::uint32_t* __restrict histories, TraceWord* __restrict words,
-                            const DigitSum* __restrict sums, std::size_t count) {
-    for (std::size_t index = 0; index < count; ++index) {
-      const std::uint32_t digit = compute_digit(histories[index], sums[index]);
-      histories[index] = extend_history(histories[index], digit);
-      words[index] = words[index] << kDigitBits | digit;
-    }
+  /// Rounds that may be speculative are not reported, because the reported round must not decrease.
+  void count_round() {
+    if (round_count_++ % kHashRoundsPerPass >= kSpeculativeRoundCount)
+      context_.sink.report_progress({Phase::kRounds, round_count_});
   }
 
-  /// Reads all saved passes at once. The last of them still needs finish_pass.
+  /// Reads all saved passes at once. The last of them still needs evaluate_pass.
   void restore_passes() {
-    if (traces_.pass_count == 0) return;
+    round_count_ = traces_.pass_count * kHashRoundsPerPass;
     std::vector<const Dataset*> datasets;
     for (const Dataset& dataset : std::span(traces_.passes).first(traces_.pass_count))
       datasets.push_back(&dataset);
@@ -134,10 +163,14 @@ class HashRounds {
   }
 
   /// Waits for the last start_write, if any.
-  void commit_pass() {
+  void commit_pass(bool may_start_round) {
     if (!pending_write_.valid()) return;
     pending_write_.get();
-    collect_segments(shard_, writer_, traces_.passes[traces_.pass_count++]);
+    Outbox<DatasetSegment> outbox(shard_.rank_count);
+    outbox[0].append(writer_.take_segments());
+    exchange_messages({}, outbox, may_start_round);
+    const Buffer<DatasetSegment> segments = concatenate_messages(std::move(outbox));
+    traces_.passes[traces_.pass_count++].assign(segments.begin(), segments.end());
     context_.commit_checkpoint();
   }
 
@@ -146,7 +179,9 @@ class HashRounds {
   const Subscriptions& subscriptions_;
   TraceCertificate& traces_;
   DigitExchange exchange_;
-  std::vector<DigitSums> digit_sums_;  ///< By index.
+  std::vector<DigitSums> digit_sums_;                ///< By index.
+  std::uint32_t round_count_ = 0;                    ///< The finished rounds of all passes.
+  std::optional<std::vector<Bytes>> target_digits_;  ///< Of a round that is started but not finished.
   IndexedBuffer<LocalIndex, std::uint32_t> histories_;
   IndexedBuffer<LocalIndex, TraceWord> words_;       ///< The last kHashRoundsPerPass digits. Padded.
   IndexedBuffer<LocalIndex, std::uint64_t> hashes_;  ///< Of the finished passes.

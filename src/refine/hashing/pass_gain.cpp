@@ -1,7 +1,5 @@
 #include "refine/hashing/pass_gain.h"
 
-#include "refine/sort.h"
-
 namespace dfamin {
 namespace {
 
@@ -12,15 +10,7 @@ constexpr std::uint64_t kHotDegreePerSymbol = 64;
 /// A rank sends at most this many subblocks of one block directly to the block's rank.
 constexpr std::size_t kMaxDirectSubblockCount = 64;
 
-struct Subblock {
-  auto get_key() const { return std::tuple(high_hash, low_hash, word); }
-  std::uint64_t get_block() const { return pack_pair(high_hash, low_hash); }
-
-  std::uint32_t high_hash;
-  std::uint32_t low_hash;  ///< Odd for hot states, and a multiple of kSampleSpacing for others.
-  std::uint32_t word;
-  std::array<std::uint32_t, 2> in_degree;  ///< A 64-bit sum.
-};
+using Subblock = SampledSubblock;
 
 std::uint64_t get_in_degree(const Subblock& subblock) {
   return std::bit_cast<std::uint64_t>(subblock.in_degree);
@@ -28,7 +18,7 @@ std::uint64_t get_in_degree(const Subblock& subblock) {
 
 /// Sorts `subblocks` and combines equal ones.
 void combine_subblocks(Buffer<Subblock>& subblocks) {
-  std::ranges::sort(subblocks, {}, &Subblock::get_key);
+  std::ranges::sort(subblocks, {}, [](const Subblock& subblock) { return subblock.get_key(); });
   std::size_t count = 0;
   for (Subblock subblock : subblocks) {
     if (count != 0 && subblocks[count - 1].get_key() == subblock.get_key())
@@ -42,9 +32,11 @@ void combine_subblocks(Buffer<Subblock>& subblocks) {
 /// Collective. Returns the combined subblocks of the blocks that hash to this rank. A huge block has up to
 /// 2^16 subblocks on every rank. Those are first combined on ranks chosen by hash, so that the block's rank
 /// receives each once and not once per rank.
-Buffer<Subblock> group_by_block(const Shard& shard, Buffer<Subblock> sample) {
+Buffer<Subblock> group_by_block(const Shard& shard, Buffer<Subblock> sample,
+                                SubblockExchange exchange_messages) {
   const auto exchange_subblocks = [&](Outbox<Subblock>& outbox) {
-    Buffer<Subblock> received = concatenate_messages(exchange_records(shard.communicator, outbox).messages);
+    exchange_messages({}, outbox);
+    Buffer<Subblock> received = concatenate_messages(std::move(outbox));
     combine_subblocks(received);
     return received;
   };
@@ -69,8 +61,8 @@ Buffer<Subblock> group_by_block(const Shard& shard, Buffer<Subblock> sample) {
 
 }  // namespace
 
-std::uint64_t estimate_pass_gain(const Shard& shard, const Subscriptions& subscriptions,
-                                 std::span<const std::uint64_t> hashes, std::span<const TraceWord> words) {
+Buffer<Subblock> sample_subblocks(const Shard& shard, const Subscriptions& subscriptions,
+                                  std::span<const std::uint64_t> hashes, std::span<const TraceWord> words) {
   Buffer<Subblock> sample;
   for (LocalIndex index{}; index < words.size(); ++index) {
     const std::uint32_t in_degree = subscriptions.get_in_degree(index);
@@ -79,7 +71,12 @@ std::uint64_t estimate_pass_gain(const Shard& shard, const Subscriptions& subscr
       sample.push_back(
           {get_high(hashes[index]), get_low(hashes[index]) | (is_hot ? 1 : 0), words[index], {in_degree, 0}});
   }
-  sample = group_by_block(shard, std::move(sample));
+  return sample;
+}
+
+std::uint64_t estimate_pass_gain(const Shard& shard, Buffer<Subblock> sample,
+                                 SubblockExchange exchange_messages) {
+  sample = group_by_block(shard, std::move(sample), exchange_messages);
 
   // Each subblock but the heaviest of its block would have been renumbered.
   std::uint64_t gain = 0;
@@ -90,7 +87,9 @@ std::uint64_t estimate_pass_gain(const Shard& shard, const Subscriptions& subscr
     gain += std::min(heaviest, get_in_degree(subblock)) * (subblock.low_hash % 2 == 1 ? 1 : kSampleSpacing);
     heaviest = std::max(heaviest, get_in_degree(subblock));
   }
-  return all_reduce_value(shard.communicator, gain);
+  Outbox<Subblock> no_messages(shard.rank_count);
+  const std::vector<Summary> gains = exchange_messages({get_high(gain), get_low(gain)}, no_messages);
+  return (sum_summaries(gains, 0) << 32) + sum_summaries(gains, 1);
 }
 
 }  // namespace dfamin
