@@ -1,8 +1,11 @@
 // The reference of a row is found by a greedy search that starts at the previous row. Each step takes a
 // target in which the row differs from the best candidate so far, and tries the last row that had a patch
 // with that target. journal/row-coding.md compares this with locality-sensitive hashing and an exhaustive
-// search.
+// search. The search compares a one-byte hash of each target, its *fingerprint*. A collision costs compression
+// only, because the patches come from the targets themselves.
 #include "automaton/packed_rows.h"
+
+#include <hwy/aligned_allocator.h>
 
 #include <numeric>
 
@@ -46,6 +49,34 @@ constexpr std::uint32_t kLiteralRunLength = 16;
 /// the branches on its length.
 enum class RowWidth : std::uint8_t { kPartialMask, kFullMask, kSeveralMasks };
 
+constexpr simd::CappedTag<std::uint8_t, kSymbolsPerMask> kByteTag;
+
+/// Returns the mask of the 64 `fingerprints` that equal the vectors of `get_other(index)`.
+template <typename GetOther>
+HWY_INLINE SymbolMask match_fingerprints(const std::uint8_t* fingerprints, GetOther get_other) {
+  SymbolMask mask = 0;
+  for (std::size_t index = 0; index < kSymbolsPerMask; index += simd::Lanes(kByteTag)) {
+    mask |= get_mask_bits(kByteTag, simd::Eq(simd::LoadU(kByteTag, fingerprints + index), get_other(index)))
+            << index;
+  }
+  return mask;
+}
+
+HWY_INLINE SymbolMask find_different_fingerprints(const std::uint8_t* left, const std::uint8_t* right) {
+  return ~match_fingerprints(left, [=](std::size_t index) HWY_ATTR { return simd::LoadU(kByteTag, right + index); });
+}
+
+HWY_INLINE SymbolMask find_fingerprint(const std::uint8_t* fingerprints, std::uint8_t value) {
+  return match_fingerprints(fingerprints, [=](std::size_t) HWY_ATTR { return simd::Set(kByteTag, value); });
+}
+
+/// The compiler vectorizes it.
+HWY_INLINE void compute_fingerprints(const StateId* HWY_RESTRICT targets, std::size_t count,
+                                     std::uint8_t* HWY_RESTRICT fingerprints) {
+  if (count < kSymbolsPerMask) std::fill_n(fingerprints, kSymbolsPerMask, 0);
+  for (std::size_t index = 0; index < count; ++index) fingerprints[index] = targets[index] * 0x9E3779B1U >> 24;
+}
+
 template <RowWidth kWidth>
 class RowPacker {
  public:
@@ -54,7 +85,15 @@ class RowPacker {
         source_rows_(task.source_rows),
         symbol_count_(packed.symbol_count),
         max_patch_count_(task.max_patch_count),
-        packed_(packed) {}
+        packed_(packed),
+        fingerprints_(hwy::AllocateAligned<std::uint8_t>((packed.get_row_count() + 1) * get_stride())) {
+    if (!fingerprints_) throw std::bad_alloc();
+    for (std::size_t row = 0; row < packed.get_row_count() && !task.rows.targets.empty(); ++row) {
+      visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
+        compute_fingerprints(get_row(row) + first, count, get_fingerprints(row) + first);
+      });
+    }
+  }
 
   /// Requires that the arrays of `packed_` have room for one patch per transition.
   void pack_row(std::uint32_t row) {
@@ -103,6 +142,12 @@ class RowPacker {
     return targets_ + (source_rows_.empty() ? row : source_rows_[row]) * symbol_count_;
   }
 
+  /// The fingerprints of a row are padded with zeros to whole masks.
+  std::size_t get_stride() const {
+    return kWidth == RowWidth::kSeveralMasks ? hwy::RoundUpTo(symbol_count_, kSymbolsPerMask) : kSymbolsPerMask;
+  }
+  std::uint8_t* get_fingerprints(std::size_t row) const { return &fingerprints_[row * get_stride()]; }
+
   /// Calls `visit(first_symbol, count)` for the symbols of each mask.
   template <typename Visit>
   HWY_INLINE void visit_masks(Visit visit) const {
@@ -113,10 +158,11 @@ class RowPacker {
     }
   }
 
-  HWY_INLINE std::uint32_t count_differences(const StateId* left, const StateId* right) const {
+  HWY_INLINE std::uint32_t estimate_distance(std::size_t left_row, std::size_t right_row) const {
     std::uint32_t total = 0;
-    visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
-      total += std::popcount(find_differences(left + first, right + first, count));
+    visit_masks([&](std::uint32_t first, std::uint32_t /*count*/) HWY_ATTR {
+      total += std::popcount(
+          find_different_fingerprints(get_fingerprints(left_row) + first, get_fingerprints(right_row) + first));
     });
     return total;
   }
@@ -128,32 +174,31 @@ class RowPacker {
     max_target_ = std::max(max_target_, target);
   }
 
-  /// Returns `row` if no candidate has a transition in common with it.
   std::uint32_t find_reference(std::uint32_t row) {
     if (row == 0) return row;
     std::uint32_t best_row = row - 1;
-    std::uint32_t best_distance = count_differences(get_row(row), get_row(best_row));
+    std::uint32_t best_distance = estimate_distance(row, best_row);
     unsigned probe_count = 0;
     visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
       const StateId* targets = get_row(row) + first;
-      SymbolMask differences = find_differences(targets, get_row(best_row) + first, count);
+      const std::uint8_t* fingerprints = get_fingerprints(row) + first;
+      SymbolMask differences = find_different_fingerprints(fingerprints, get_fingerprints(best_row) + first);
       for (SymbolMask probed = find_greater_values(targets, count, max_target_);
            (differences & ~probed) != 0 && probe_count < kMaxProbeCount; ++probe_count) {
         // Alternating between both ends finds nearer rows than a scan in one direction.
         const SymbolMask unprobed = differences & ~probed;
-        const StateId target =
-            targets[probe_count % 2 == 0 ? std::countr_zero(unprobed) : std::bit_width(unprobed) - 1];
-        probed |= find_value(targets, count, target);
-        const std::uint32_t candidate = get_last_row(target);
-        const std::uint32_t distance = count_differences(get_row(row), get_row(candidate));
+        const unsigned symbol = probe_count % 2 == 0 ? std::countr_zero(unprobed) : std::bit_width(unprobed) - 1;
+        probed |= find_fingerprint(fingerprints, fingerprints[symbol]);
+        const std::uint32_t candidate = get_last_row(targets[symbol]);
+        const std::uint32_t distance = estimate_distance(row, candidate);
         if (distance < best_distance) {
           best_row = candidate;
           best_distance = distance;
-          differences = find_differences(targets, get_row(candidate) + first, count);
+          differences = find_different_fingerprints(fingerprints, get_fingerprints(candidate) + first);
         }
       }
     });
-    return best_distance < symbol_count_ ? best_row : row;
+    return best_row;
   }
 
   void add_literal_row(std::uint32_t row, const StateId* targets) {
@@ -164,16 +209,25 @@ class RowPacker {
     patch_count_ += symbol_count_;
   }
 
+  /// Ignores a `reference` that has no transition in common with `row`.
   void add_patched_row(std::uint32_t row, std::uint32_t reference) {
-    packed_.references[row] = reference;
+    packed_.references[row] = row;
     visit_masks([&](std::uint32_t first, std::uint32_t count) HWY_ATTR {
       const StateId* targets = get_row(row) + first;
       SymbolMask mask = reference == row ? get_full_mask(count)
                                          : find_differences(targets, get_row(reference) + first, count);
+      if (mask != get_full_mask(count)) packed_.references[row] = reference;
+      const std::uint8_t* fingerprints = get_fingerprints(row) + first;
       while (mask != 0) {
-        const StateId target = targets[std::countr_zero(mask)];
+        const unsigned symbol = std::countr_zero(mask);
+        const StateId target = targets[symbol];
         record_target(target, row);
-        mask ^= add_patch({mask & find_value(targets, count, target), first}, mask & -mask, target);
+        const SymbolMask lowest = mask & -mask;
+        if ((mask & (mask - 1) & find_fingerprint(fingerprints, fingerprints[symbol])) == 0) {
+          mask ^= add_patch({lowest, first}, lowest, target);
+        } else {
+          mask ^= add_patch({mask & find_value(targets, count, target), first}, lowest, target);
+        }
       }
     });
   }
@@ -209,6 +263,7 @@ class RowPacker {
   std::uint32_t symbol_count_;
   std::uint32_t max_patch_count_;  ///< A row that needs more becomes literal.
   PackedRows& packed_;
+  decltype(hwy::AllocateAligned<std::uint8_t>(0)) fingerprints_;
   std::size_t reserved_set_count_ = 0;
   std::size_t patch_count_ = 0;
   std::uint32_t literal_run_ = 0;

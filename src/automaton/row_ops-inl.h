@@ -39,7 +39,7 @@ HWY_INLINE SymbolMask get_mask_bits(Tag tag, simd::Mask<Tag> mask) {
   std::array<std::uint8_t, sizeof(SymbolMask)> bits{};
   simd::StoreMaskBits(tag, mask, bits.data());
   // Loading more bytes than were stored would stall on store forwarding.
-  std::conditional_t<(simd::MaxLanes(Tag()) > 8), std::uint16_t, std::uint8_t> stored = 0;
+  hwy::UnsignedFromSize<(simd::MaxLanes(Tag()) + 7) / 8> stored = 0;
   std::memcpy(&stored, bits.data(), sizeof stored);
   return stored;
 }
