@@ -224,7 +224,7 @@ Bytes encode_rows(const PackedRows& packed, bool compress) {
   return writer.take_bytes();
 }
 
-void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer) {
+void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer, bool has_scattered_targets) {
   const PatchList list = list_patches(packed);
   writer.write_value(compress ? PieceForm::kCompressed : PieceForm::kPlain);
   if (compress) {
@@ -233,6 +233,7 @@ void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer) {
     compress_symbol_sets(packed, writer);
     compress_numbers(list.counts, writer);
     compress_symbols(list.symbols, packed.symbol_count, writer);
+    if (has_scattered_targets) return compress_scattered_targets(packed.patch_targets, writer);
     compress_targets(packed, writer);
   } else {
     writer.write_array(packed.labels);

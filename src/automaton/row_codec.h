@@ -6,8 +6,9 @@
 
 namespace dfamin {
 
-/// The first byte of a piece of rows. row_set.h codes the permuted form, and this file the others.
-enum class PieceForm : std::uint8_t { kPlain = 1, kCompressed = 2, kPermuted = 3 };
+/// The first byte of a piece of rows. row_set.h codes the permuted form, and this file the others. No
+/// release has written form 3.
+enum class PieceForm : std::uint8_t { kPlain = 1, kCompressed = 2, kPermuted = 4 };
 
 inline bool is_permuted_piece(ByteSpan encoded) {
   return ByteReader(encoded).read_value<PieceForm>() == PieceForm::kPermuted;
@@ -15,7 +16,8 @@ inline bool is_permuted_piece(ByteSpan encoded) {
 
 /// With `compress`, minimizes bytes, for disks and networks. Without, minimizes time, for memory.
 Bytes encode_rows(const PackedRows& packed, bool compress);
-void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer);
+/// With `has_scattered_targets`, only the repetition of targets is compressed, which is faster.
+void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer, bool has_scattered_targets = false);
 
 /// Decodes either form into `packed`. Throws CorruptDataError unless the result has `symbol_count` symbols
 /// and satisfies every invariant of PackedRows. Does not check the range of the targets.

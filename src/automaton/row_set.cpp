@@ -1,6 +1,4 @@
-// A permuted piece is its form byte, its states, a table of its targets in order of first use, and
-// its rows as encode_rows writes them, with indexes into that table as targets. A scattered target then takes
-// its four bytes once per piece. An uncompressed piece has an empty table, and the targets themselves.
+// A permuted piece is its form byte, its states, and its rows as encode_rows writes them.
 #include "automaton/row_set.h"
 
 #include <fmt/core.h>
@@ -8,30 +6,10 @@
 #include <numeric>
 
 #include "automaton/row_codec.h"
-#include "base/hash.h"
 #include "base/record_codec.h"
 
 namespace dfamin {
 namespace {
-
-/// Returns a table of `targets` in order of first use, and replaces each by its index in it. A collision in
-/// the direct-mapped cache only repeats an entry. New targets are unpredictable, so the loop has no branch.
-Buffer<StateId> index_targets(std::span<StateId> targets) {
-  const unsigned slot_bits = std::bit_width(targets.size() + 1) + 1;
-  Buffer<std::uint32_t> slots(std::size_t{1} << slot_bits, targets.size());
-  Buffer<StateId> table(targets.size() + 1);
-  table.back() = kNoState;
-  std::uint32_t count = 0;
-  for (StateId& target : targets) {
-    std::uint32_t& slot = slots[hash_to_slot(target, slot_bits)];
-    const auto is_new = static_cast<std::uint32_t>(table[slot] != target);
-    table[count] = target;
-    target = slot ^= (slot ^ count) & -is_new;
-    count += is_new;
-  }
-  table.resize(count);
-  return table;
-}
 
 void require_below(const Piece& piece, std::string_view name, std::span<const StateId> values,
                    std::size_t limit) {
@@ -74,12 +52,11 @@ Buffer<std::uint32_t> list_numbers(std::uint32_t first, std::size_t count) {
   return numbers;
 }
 
-Bytes encode_permuted_piece(PackedRowSet packed, bool compress) {
+Bytes encode_permuted_piece(const PackedRowSet& packed, bool compress) {
   ByteWriter writer;
   writer.write_value(PieceForm::kPermuted);
   writer.write_array(encode_records(packed.states));
-  writer.write_array(encode_records(compress ? index_targets(packed.rows.patch_targets) : Buffer<StateId>()));
-  encode_rows(packed.rows, compress, writer);
+  encode_rows(packed.rows, compress, writer, /*has_scattered_targets=*/true);
   return writer.take_bytes();
 }
 
@@ -113,12 +90,10 @@ const PackedRowSet& RowSetCodec::pack_piece(const RowSet& set, std::span<const s
 
 const PackedRowSet& RowSetCodec::decode_piece(const Piece& piece) {
   ByteReader reader(piece.encoded.bytes);
-  Buffer<StateId> table;
   const bool is_permuted = is_permuted_piece(piece.encoded.bytes);
   if (is_permuted) {
     reader.read_value<PieceForm>();
-    for (Buffer<StateId>* states : {&packed_.states, &table})
-      *states =
+    packed_.states =
           decode_records(reader.read_bytes(reader.read_value<std::uint64_t>())).reinterpret_as<StateId>();
   }
   decode_rows(reader.get_remaining(), shape_.symbol_count, packed_.rows);
@@ -126,10 +101,6 @@ const PackedRowSet& RowSetCodec::decode_piece(const Piece& piece) {
   if (packed_.states.size() != piece.row_count || packed_.rows.get_row_count() != piece.row_count) {
     throw CorruptDataError(
         fmt::format("piece at state {} does not have {} rows", piece.first_state, piece.row_count));
-  }
-  if (!table.empty()) {
-    require_below(piece, "target index", packed_.rows.patch_targets, table.size());
-    for (StateId& target : packed_.rows.patch_targets) target = table[target];
   }
   require_below(piece, "state", packed_.states, shape_.state_count);
   require_below(piece, "target", packed_.rows.patch_targets, shape_.state_count);

@@ -37,7 +37,7 @@ using RowIndexes = Buffer<std::uint32_t>;
 Buffer<std::uint32_t> list_numbers(std::uint32_t first, std::size_t count);
 
 /// `compress` is as in encode_rows.
-Bytes encode_permuted_piece(PackedRowSet packed, bool compress);
+Bytes encode_permuted_piece(const PackedRowSet& packed, bool compress);
 
 /// Converts between the forms of the rows of one automaton. Each result is valid until the next call.
 class RowSetCodec {

@@ -1,6 +1,7 @@
 #include "automaton/row_streams.h"
 
 #include "automaton/zstd_frame.h"
+#include "base/hash.h"
 #include "base/record_codec.h"
 #include "base/varint.h"
 
@@ -12,7 +13,7 @@ constexpr std::size_t kMaxSymbolSetCount = 1 << 16;
 /// Rows with more patches than this on average have too little structure for TargetModel.
 constexpr std::size_t kMaxModeledPatchCount = 24;
 
-enum class TargetCoding : std::uint8_t { kModeled, kBitPacked };
+enum class TargetCoding : std::uint8_t { kModeled, kBitPacked, kCached };
 
 void write_stream(ByteSpan stream, ByteWriter& writer) {
   writer.write_value<std::uint32_t>(stream.size());
@@ -126,6 +127,38 @@ class TargetModel {
   StateId max_target_ = 0;
 };
 
+/// TargetCoding::kCached has a direct-mapped cache of recent targets, and three streams: a bit for each
+/// target that is set for a miss, the missed targets, and the slots of the hits. Misses are unpredictable, so
+/// neither the encoder nor the decoder branches on them.
+constexpr unsigned kCacheSlotBits = 13;
+constexpr std::size_t kCacheSlotCount = 1 << kCacheSlotBits;
+constexpr std::size_t kFlagsPerWord = 64;
+
+void decompress_cached_targets(ByteReader& reader, std::size_t count, Buffer<StateId>& targets) {
+  const std::size_t word_count = (count + kFlagsPerWord - 1) / kFlagsPerWord;
+  const auto miss_flags = decompress_frame(read_stream(reader), word_count * sizeof(std::uint64_t))
+                              .reinterpret_as<std::uint64_t>();
+  // The missed targets follow the cache, so that one index selects from either.
+  Buffer<StateId> values(kCacheSlotCount, 0);
+  values.append(decode_records(read_stream(reader)).reinterpret_as<StateId>());
+  auto slots = decode_records(read_stream(reader)).reinterpret_as<std::uint32_t>();
+  std::size_t miss_count = 0;
+  for (const std::uint64_t flags : miss_flags) miss_count += std::popcount(flags);
+  if (miss_flags.size() != word_count || values.size() != kCacheSlotCount + miss_count ||
+      miss_count + slots.size() != count ||
+      (count % kFlagsPerWord != 0 && miss_flags.back() >> count % kFlagsPerWord != 0))
+    throw CorruptDataError("streams of cached targets disagree in their sizes");
+  slots.push_back(0);
+  targets.resize(count);
+  for (std::size_t index = 0, hit_count = 0; index < count; ++index) {
+    const std::size_t is_miss = miss_flags[index / kFlagsPerWord] >> index % kFlagsPerWord & 1;
+    const std::size_t slot = slots[hit_count] % kCacheSlotCount;
+    const StateId target = values[slot ^ ((slot ^ (kCacheSlotCount + index - hit_count)) & -is_miss)];
+    targets[index] = values[hash_to_slot(target, kCacheSlotBits)] = target;
+    hit_count += 1 - is_miss;
+  }
+}
+
 }  // namespace
 
 void compress_numbers(std::span<const std::uint16_t> numbers, ByteWriter& writer) {
@@ -212,8 +245,34 @@ void compress_targets(const PackedRows& packed, ByteWriter& writer) {
   write_stream(bit_packed, writer);
 }
 
+void compress_scattered_targets(std::span<const StateId> targets, ByteWriter& writer) {
+  std::array<StateId, kCacheSlotCount> cache{};
+  Buffer<std::uint64_t> miss_flags;
+  Buffer<StateId> misses(targets.size());
+  Buffer<std::uint32_t> slots(targets.size());
+  std::size_t miss_count = 0;
+  for (std::size_t first = 0; first < targets.size(); first += kFlagsPerWord) {
+    std::uint64_t flags = 0;
+    for (std::size_t index = first; index < std::min(first + kFlagsPerWord, targets.size()); ++index) {
+      const StateId target = misses[miss_count] = targets[index];
+      const std::uint32_t slot = slots[index - miss_count] = hash_to_slot(target, kCacheSlotBits);
+      const auto is_miss = static_cast<std::uint64_t>(std::exchange(cache[slot], target) != target);
+      flags |= is_miss << index % kFlagsPerWord;
+      miss_count += is_miss;
+    }
+    miss_flags.push_back(flags);
+  }
+  writer.write_value(TargetCoding::kCached);
+  write_stream(compress_bytes(std::as_bytes(std::span(miss_flags))), writer);
+  write_stream(encode_records(std::span(misses).first(miss_count)), writer);
+  write_stream(encode_records(std::span(slots).first(targets.size() - miss_count)), writer);
+}
+
 void decompress_targets(ByteReader& reader, PackedRows& packed) {
-  if (reader.read_value<TargetCoding>() == TargetCoding::kBitPacked) {
+  const auto coding = reader.read_value<TargetCoding>();
+  if (coding == TargetCoding::kCached)
+    return decompress_cached_targets(reader, packed.patch_symbols.size(), packed.patch_targets);
+  if (coding == TargetCoding::kBitPacked) {
     packed.patch_targets = decode_records(read_stream(reader)).reinterpret_as<StateId>();
     return;
   }

@@ -26,7 +26,9 @@ void compress_symbol_sets(const PackedRows& packed, ByteWriter& writer);
 void decompress_symbol_sets(ByteReader& reader, PackedRows& packed);
 
 void compress_targets(const PackedRows& packed, ByteWriter& writer);
-/// Requires that the other fields of `packed` are valid.
+/// For targets that repeat, but whose values predict nothing.
+void compress_scattered_targets(std::span<const StateId> targets, ByteWriter& writer);
+/// Reads either coding. Requires that the other fields of `packed` are valid.
 void decompress_targets(ByteReader& reader, PackedRows& packed);
 
 }  // namespace dfamin
