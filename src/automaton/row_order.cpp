@@ -1,6 +1,7 @@
 // Similar rows have long common prefixes, which a comparison sort would scan again and again. This multikey
 // quicksort compares each row of a group with a pivot once, and sorts the *offset-value codes* of their first
-// differences (Conner, 1977). Rows with equal codes form a group with a longer common prefix.
+// differences (Conner, 1977). Rows with equal codes form a group with a longer common prefix. The pivot is the
+// majority of several rows: a rare target in it would leave most of the group undivided.
 #include "automaton/row_order.h"
 
 #include <fmt/core.h>
@@ -26,6 +27,14 @@ std::uint32_t find_first_difference(const StateId* left, const StateId* right,
   return first;
 }
 
+/// Sets each target of `majority` to one that two of the `rows` share, or else to that of the last.
+void find_majority(std::array<const StateId*, 3> rows, std::size_t symbol_count, StateId* HWY_RESTRICT majority) {
+  for (std::size_t symbol = 0; symbol < symbol_count; ++symbol) {
+    const std::array targets{rows[0][symbol], rows[1][symbol], rows[2][symbol]};
+    majority[symbol] = targets[0] == targets[1] ? targets[0] : targets[2];
+  }
+}
+
 }  // namespace dfamin::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -33,6 +42,7 @@ HWY_AFTER_NAMESPACE();
 namespace dfamin {
 
 HWY_EXPORT(find_first_difference);
+HWY_EXPORT(find_majority);
 
 namespace {
 
@@ -44,6 +54,36 @@ void sort_numbers(std::span<std::uint64_t> numbers) {
   thread_local const hwy::Sorter sorter;
   sorter(numbers.data(), numbers.size(), hwy::SortAscending());
 }
+
+/// Builds a row in which each target is that of some row of a group, so that any group is divided by it.
+class PivotBuilder {
+ public:
+  explicit PivotBuilder(std::size_t symbol_count)
+      : symbol_count_(symbol_count), majorities_(kMaxSampleSize / 2 * symbol_count) {}
+
+  /// `get_targets(index)` returns a row of the group. The result is valid until the next call.
+  template <typename GetTargets>
+  const StateId* build_pivot(std::size_t row_count, GetTargets get_targets) {
+    std::size_t count = 1;
+    while (count < kMaxSampleSize && 3 * count * count < row_count) count *= 3;
+    std::array<const StateId*, kMaxSampleSize> rows;
+    for (std::size_t index = 0, spacing = row_count / count; index < count; ++index)
+      rows[index] = get_targets(index * spacing + spacing / 2);
+    for (StateId* majority = majorities_.data(); count > 1; count /= 3) {
+      for (std::size_t index = 0; index < count; index += 3) {
+        HWY_DYNAMIC_DISPATCH(find_majority)({rows[index], rows[index + 1], rows[index + 2]}, symbol_count_, majority);
+        rows[index / 3] = std::exchange(majority, majority + symbol_count_);
+      }
+    }
+    return rows[0];
+  }
+
+ private:
+  static constexpr std::size_t kMaxSampleSize = 27;
+
+  std::size_t symbol_count_;
+  Buffer<StateId> majorities_;
+};
 
 }  // namespace
 
@@ -122,10 +162,12 @@ RowIndexes RowOrder::sort_rows(const RowSet& set, std::span<const std::uint32_t>
   std::iota(entries.begin(), entries.end(), 0);
   std::vector<std::span<std::uint64_t>> groups;
   if (!entries.empty()) groups.emplace_back(entries);
+  PivotBuilder pivot_builder(set.rows.symbol_count);
   while (!groups.empty()) {
     const std::span<std::uint64_t> group = groups.back();
     groups.pop_back();
-    const StateId* pivot = set.rows.get_row(get_row(group[group.size() / 2])).data();
+    const StateId* pivot = pivot_builder.build_pivot(
+ group.size(), [&](std::size_t index) { return set.rows.get_row(get_row(group[index])).data(); });
     for (std::size_t index = 0; index < group.size(); ++index) {
       if (index + kPrefetchDistance < group.size())
         set.rows.prefetch_row(get_row(group[index + kPrefetchDistance]));
