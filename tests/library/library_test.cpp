@@ -5,6 +5,7 @@
 
 #include <array>
 #include <future>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -38,6 +39,35 @@ TEST(MinimizeTest, MergesStatesAndMapsUnreachableOnes) {
   EXPECT_EQ(result.table, (Table{{3, 2, 0}, {0, 0, 1}, {1, 1, 1, 2, 2, 2}}));
   EXPECT_EQ(result.digest, compute_digest(result.table));
   EXPECT_THAT(result.state_map, ElementsAre(0, 1, 1, 2, kUnreachableState));
+}
+
+TEST(MinimizeTest, RestoresTheNumberingOfALargeScatteredInput) {
+  // Random copies of few rows satisfy the rule of docs/numbering.md. Only one state in kSpacing is reachable.
+  constexpr std::uint32_t kRowCount = 1 << 13;
+  constexpr std::uint32_t kSpacing = 1 << 9;
+  constexpr std::uint32_t kSymbolCount = 8;
+  std::mt19937 random(GTEST_FLAG_GET(random_seed));
+  Table compact{{kRowCount, kSymbolCount, 0}};
+  for (std::uint32_t row = 0; row < kRowCount; ++row) {
+    compact.labels.push_back(row % 2);
+    for (std::uint32_t symbol = 0; symbol < kSymbolCount; ++symbol)
+      compact.targets.push_back(random() % kRowCount);
+  }
+  const MinimizeResult expected = minimize_table(compact, {.needs_state_map = true});
+
+  Table scattered{{kRowCount * kSpacing, kSymbolCount, 0}};
+  std::vector<std::uint32_t> expected_state_map;
+  for (std::uint32_t state = 0; state < kRowCount * kSpacing; ++state) {
+    const std::size_t row = state % kSpacing == 0 ? state / kSpacing : random() % kRowCount;
+    expected_state_map.push_back(state % kSpacing == 0 ? expected.state_map[row] : kUnreachableState);
+    scattered.labels.push_back(compact.labels[row]);
+    for (std::uint32_t symbol = 0; symbol < kSymbolCount; ++symbol)
+      scattered.targets.push_back(compact.targets[row * kSymbolCount + symbol] * kSpacing);
+  }
+  const MinimizeResult actual = minimize_table(scattered, {.thread_count = 2, .needs_state_map = true});
+  EXPECT_TRUE(actual.table == expected.table);
+  EXPECT_EQ(actual.digest, expected.digest);
+  EXPECT_TRUE(actual.state_map == expected_state_map);
 }
 
 TEST(MinimizeTest, RunsConcurrentlyAndReportsOnTheCallingThread) {
