@@ -87,7 +87,7 @@ ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const 
     require(is_permuted_piece(piece.encoded.bytes) ||
                 range.first_state >> chunk_bits == (range.get_end_state() - 1) >> chunk_bits,
             "crosses a chunk boundary");
-    const auto& [states, rows] = codec.decode_piece(piece);
+    const auto& [states, rows, window_count] = codec.decode_piece(piece);
     valid.min_state = std::min({valid.min_state, range.first_state, std::ranges::min(states)});
     valid.max_state = std::max({valid.max_state, range.get_end_state() - 1, std::ranges::max(states)});
     unpack_table(rows, table);

@@ -1,4 +1,4 @@
-// In an output with permuted pieces, each row stays in the *window* of its state: an aligned range of states.
+// In an output with permuted pieces, each row stays in the *window* of its state: a range of states.
 // So a reader restores the order of the rows with the memory of one window.
 #pragma once
 
@@ -10,19 +10,33 @@
 
 namespace dfamin {
 
-/// The greater the share of the states in a window, the more similar are its rows. An output has 32 to 64
-/// windows, or more if one would exceed 2^28 transitions.
-constexpr unsigned get_window_bits(const Shape& shape) {
-  const int state_limit = static_cast<int>(std::bit_width(shape.state_count)) - 6;
-  const int transition_limit = 28 - static_cast<int>(std::bit_width(shape.symbol_count - 1));
-  return std::max(std::min(state_limit, transition_limit), 2);
-}
+/// Window i of n has the states of `--part i/n`.
+class OutputWindows {
+ public:
+  /// Throws CorruptDataError if a window would be empty, or have over 1.5 GiB of targets.
+  OutputWindows(const Shape& shape, std::uint32_t count);
 
-/// Returns the states of all windows that overlap `range`.
-StateRange extend_to_windows(const Shape& shape, StateRange range);
+  /// The fewer the windows, the more similar are the rows of each. There are at least 32. Up to four times
+  /// the minimum serve to align them with `part_count` parts.
+  static OutputWindows choose_windows(const Shape& shape, std::uint32_t part_count);
 
-/// Throws CorruptDataError unless all positions and `states` of a `piece` are in one window.
-void require_single_window(const Shape& shape, StateRange piece, std::span<const StateId> states);
+  std::uint32_t get_count() const { return count_; }
+  std::uint32_t find_window(StateId state) const {
+    return ((state + std::uint64_t{1}) * count_ - 1) / state_count_;
+  }
+  StateId get_first_state(std::uint64_t window) const { return window * state_count_ / count_; }
+
+  /// Returns the states of all windows that overlap `range`.
+  StateRange extend_range(StateRange range) const;
+
+  /// Throws CorruptDataError unless `set` has this window count, and one window has all its states and
+  /// positions.
+  void require_single_window(StateId first_position, const PackedRowSet& set) const;
+
+ private:
+  StateId state_count_;
+  std::uint32_t count_;
+};
 
 /// Turns the permuted pieces of an output into the rows of a `range`, in order. Not thread-safe.
 class WindowAssembler {
@@ -32,8 +46,9 @@ class WindowAssembler {
 
   WindowAssembler(const Shape& shape, StateRange range, unsigned thread_count, RowConsumer consume);
 
-  /// Takes the pieces of extend_to_windows(`range`) in order. The last piece of a window passes its rows to
-  /// `consume`. Throws CorruptDataError. Only a digest shows that no state occurs in place of another.
+  /// Takes the pieces of OutputWindows::extend_range(`range`) in order. The last piece of a window passes its
+  /// rows to `consume`. Throws CorruptDataError. Only a digest shows that no state occurs in place of
+  /// another.
   void add_piece(const Piece& piece);
 
   /// Returns digest_rows of the rows of the finished windows that are outside of `range`.
@@ -43,7 +58,8 @@ class WindowAssembler {
   Shape shape_;
   StateRange range_;
   RowConsumer consume_;
-  DenseRows rows_;  ///< Of the states of the current window that are in `range_`.
+  std::optional<OutputWindows> windows_;  ///< Of the first piece.
+  DenseRows rows_;                        ///< Of the states of the current window that are in `range_`.
   std::uint64_t skipped_digest_ = 0;
   OrderedPipeline<std::optional<RowSetCodec>, std::uint64_t> pipeline_;
 };

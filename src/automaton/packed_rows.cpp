@@ -1,8 +1,8 @@
 // The reference of a row is found by a greedy search that starts at the previous row. Each step takes a
 // target in which the row differs from the best candidate so far, and tries the last row that had a patch
 // with that target. journal/row-coding.md compares this with locality-sensitive hashing and an exhaustive
-// search. The search compares a one-byte hash of each target, its *fingerprint*. A collision costs compression
-// only, because the patches come from the targets themselves.
+// search. The search compares a one-byte hash of each target, its *fingerprint*. A collision costs
+// compression only, because the patches come from the targets themselves.
 #include "automaton/packed_rows.h"
 
 #include <hwy/aligned_allocator.h>
@@ -63,7 +63,8 @@ HWY_INLINE SymbolMask match_fingerprints(const std::uint8_t* fingerprints, GetOt
 }
 
 HWY_INLINE SymbolMask find_different_fingerprints(const std::uint8_t* left, const std::uint8_t* right) {
-  return ~match_fingerprints(left, [=](std::size_t index) HWY_ATTR { return simd::LoadU(kByteTag, right + index); });
+  return ~match_fingerprints(
+      left, [=](std::size_t index) HWY_ATTR { return simd::LoadU(kByteTag, right + index); });
 }
 
 HWY_INLINE SymbolMask find_fingerprint(const std::uint8_t* fingerprints, std::uint8_t value) {
@@ -74,7 +75,8 @@ HWY_INLINE SymbolMask find_fingerprint(const std::uint8_t* fingerprints, std::ui
 HWY_INLINE void compute_fingerprints(const StateId* HWY_RESTRICT targets, std::size_t count,
                                      std::uint8_t* HWY_RESTRICT fingerprints) {
   if (count < kSymbolsPerMask) std::fill_n(fingerprints, kSymbolsPerMask, 0);
-  for (std::size_t index = 0; index < count; ++index) fingerprints[index] = targets[index] * 0x9E3779B1U >> 24;
+  for (std::size_t index = 0; index < count; ++index)
+    fingerprints[index] = targets[index] * 0x9E3779B1U >> 24;
 }
 
 template <RowWidth kWidth>
@@ -144,7 +146,8 @@ class RowPacker {
 
   /// The fingerprints of a row are padded with zeros to whole masks.
   std::size_t get_stride() const {
-    return kWidth == RowWidth::kSeveralMasks ? hwy::RoundUpTo(symbol_count_, kSymbolsPerMask) : kSymbolsPerMask;
+    return kWidth == RowWidth::kSeveralMasks ? hwy::RoundUpTo(symbol_count_, kSymbolsPerMask)
+                                             : kSymbolsPerMask;
   }
   std::uint8_t* get_fingerprints(std::size_t row) const { return &fingerprints_[row * get_stride()]; }
 
@@ -161,8 +164,8 @@ class RowPacker {
   HWY_INLINE std::uint32_t estimate_distance(std::size_t left_row, std::size_t right_row) const {
     std::uint32_t total = 0;
     visit_masks([&](std::uint32_t first, std::uint32_t /*count*/) HWY_ATTR {
-      total += std::popcount(
-          find_different_fingerprints(get_fingerprints(left_row) + first, get_fingerprints(right_row) + first));
+      total += std::popcount(find_different_fingerprints(get_fingerprints(left_row) + first,
+                                                         get_fingerprints(right_row) + first));
     });
     return total;
   }
@@ -187,7 +190,8 @@ class RowPacker {
            (differences & ~probed) != 0 && probe_count < kMaxProbeCount; ++probe_count) {
         // Alternating between both ends finds nearer rows than a scan in one direction.
         const SymbolMask unprobed = differences & ~probed;
-        const unsigned symbol = probe_count % 2 == 0 ? std::countr_zero(unprobed) : std::bit_width(unprobed) - 1;
+        const unsigned symbol =
+            probe_count % 2 == 0 ? std::countr_zero(unprobed) : std::bit_width(unprobed) - 1;
         probed |= find_fingerprint(fingerprints, fingerprints[symbol]);
         const std::uint32_t candidate = get_last_row(targets[symbol]);
         const std::uint32_t distance = estimate_distance(row, candidate);
@@ -371,7 +375,8 @@ void keep_rows(DenseRows& rows, std::span<const StateId> selected) {
   rows.resize_rows(selected.size(), rows.symbol_count);
 }
 
-void select_rows(const PackedRows& source, std::span<const StateId> selected, PackedRows& packed) {
+void select_rows(const PackedRows& source, std::span<const StateId> selected, PackedRows& packed,
+                 const DenseRows* source_rows) {
   if (selected.size() == source.get_row_count()) {
     packed = source;
     return;
@@ -386,8 +391,10 @@ void select_rows(const PackedRows& source, std::span<const StateId> selected, Pa
     packed.references[row] = new_rows[source.references[selected[row]]];
   }
   DenseRows rows;
-  if (std::ranges::count(packed.references, kNoReference) != 0) unpack_rows(source, rows);
-  run_packing_task({rows, get_max_patch_count(source.symbol_count, /*compress=*/true), &source, selected},
+  if (source_rows == nullptr && std::ranges::count(packed.references, kNoReference) != 0)
+    unpack_rows(source, rows);
+  run_packing_task({source_rows == nullptr ? rows : *source_rows,
+                    get_max_patch_count(source.symbol_count, /*compress=*/true), &source, selected},
                    packed);
 }
 

@@ -55,8 +55,9 @@ void list_symbol_sets(const PackedRows& rows, Buffer<SymbolSet>& sets);
 void pack_rows(const DenseRows& rows, PackedRows& packed, bool compress = true);
 
 /// Packs the rows of `source` at the ascending offsets `selected`. Only a row whose reference is not selected
-/// needs a search for another one.
-void select_rows(const PackedRows& source, std::span<const StateId> selected, PackedRows& packed);
+/// needs a search for another one. A caller that has unpacked `source` passes that as `source_rows`.
+void select_rows(const PackedRows& source, std::span<const StateId> selected, PackedRows& packed,
+                 const DenseRows* source_rows = nullptr);
 
 /// Expands `packed`, with `patch_values[i]` in place of `packed.patch_targets[i]`. This applies a function
 /// to every target at the cost of one evaluation per patch.

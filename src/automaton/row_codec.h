@@ -17,7 +17,8 @@ inline bool is_permuted_piece(ByteSpan encoded) {
 /// With `compress`, minimizes bytes, for disks and networks. Without, minimizes time, for memory.
 Bytes encode_rows(const PackedRows& packed, bool compress);
 /// With `has_scattered_targets`, only the repetition of targets is compressed, which is faster.
-void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer, bool has_scattered_targets = false);
+void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer,
+                 bool has_scattered_targets = false);
 
 /// Decodes either form into `packed`. Throws CorruptDataError unless the result has `symbol_count` symbols
 /// and satisfies every invariant of PackedRows. Does not check the range of the targets.

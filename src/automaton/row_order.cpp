@@ -1,7 +1,7 @@
 // Similar rows have long common prefixes, which a comparison sort would scan again and again. This multikey
 // quicksort compares each row of a group with a pivot once, and sorts the *offset-value codes* of their first
-// differences (Conner, 1977). Rows with equal codes form a group with a longer common prefix. The pivot is the
-// majority of several rows: a rare target in it would leave most of the group undivided.
+// differences (Conner, 1977). Rows with equal codes form a group with a longer common prefix. The pivot is
+// the majority of several rows: a rare target in it would leave most of the group undivided.
 #include "automaton/row_order.h"
 
 #include <fmt/core.h>
@@ -28,7 +28,8 @@ std::uint32_t find_first_difference(const StateId* left, const StateId* right,
 }
 
 /// Sets each target of `majority` to one that two of the `rows` share, or else to that of the last.
-void find_majority(std::array<const StateId*, 3> rows, std::size_t symbol_count, StateId* HWY_RESTRICT majority) {
+void find_majority(std::array<const StateId*, 3> rows, std::size_t symbol_count,
+                   StateId* HWY_RESTRICT majority) {
   for (std::size_t symbol = 0; symbol < symbol_count; ++symbol) {
     const std::array targets{rows[0][symbol], rows[1][symbol], rows[2][symbol]};
     majority[symbol] = targets[0] == targets[1] ? targets[0] : targets[2];
@@ -71,7 +72,8 @@ class PivotBuilder {
       rows[index] = get_targets(index * spacing + spacing / 2);
     for (StateId* majority = majorities_.data(); count > 1; count /= 3) {
       for (std::size_t index = 0; index < count; index += 3) {
-        HWY_DYNAMIC_DISPATCH(find_majority)({rows[index], rows[index + 1], rows[index + 2]}, symbol_count_, majority);
+        HWY_DYNAMIC_DISPATCH(find_majority)
+        ({rows[index], rows[index + 1], rows[index + 2]}, symbol_count_, majority);
         rows[index / 3] = std::exchange(majority, majority + symbol_count_);
       }
     }
@@ -167,7 +169,7 @@ RowIndexes RowOrder::sort_rows(const RowSet& set, std::span<const std::uint32_t>
     const std::span<std::uint64_t> group = groups.back();
     groups.pop_back();
     const StateId* pivot = pivot_builder.build_pivot(
- group.size(), [&](std::size_t index) { return set.rows.get_row(get_row(group[index])).data(); });
+        group.size(), [&](std::size_t index) { return set.rows.get_row(get_row(group[index])).data(); });
     for (std::size_t index = 0; index < group.size(); ++index) {
       if (index + kPrefetchDistance < group.size())
         set.rows.prefetch_row(get_row(group[index + kPrefetchDistance]));

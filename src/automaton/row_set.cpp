@@ -1,4 +1,4 @@
-// A permuted piece is its form byte, its states, and its rows as encode_rows writes them.
+// A permuted piece is its form byte, its window count, its states, and its rows as encode_rows writes them.
 #include "automaton/row_set.h"
 
 #include <fmt/core.h>
@@ -10,6 +10,12 @@
 
 namespace dfamin {
 namespace {
+
+/// Returns the window count.
+std::uint32_t read_header(ByteReader& reader) {
+  reader.read_value<PieceForm>();
+  return reader.read_value<std::uint32_t>();
+}
 
 void require_below(const Piece& piece, std::string_view name, std::span<const StateId> values,
                    std::size_t limit) {
@@ -55,9 +61,15 @@ Buffer<std::uint32_t> list_numbers(std::uint32_t first, std::size_t count) {
 Bytes encode_permuted_piece(const PackedRowSet& packed, bool compress) {
   ByteWriter writer;
   writer.write_value(PieceForm::kPermuted);
+  writer.write_value(packed.window_count);
   writer.write_array(encode_records(packed.states));
   encode_rows(packed.rows, compress, writer, /*has_scattered_targets=*/true);
   return writer.take_bytes();
+}
+
+std::uint32_t read_window_count(ByteSpan encoded) {
+  ByteReader reader(encoded);
+  return read_header(reader);
 }
 
 std::vector<std::span<const std::uint32_t>> RowSetCodec::split_into_pieces(
@@ -84,6 +96,7 @@ const PackedRowSet& RowSetCodec::pack_piece(const RowSet& set, std::span<const s
     dense_.rows.labels[row] = set.rows.labels[indexes[row]];
     std::ranges::copy(set.rows.get_row(indexes[row]), dense_.rows.get_row(row).data());
   }
+  packed_.window_count = window_count_;
   pack_rows(dense_.rows, packed_.rows, compress_);
   return packed_;
 }
@@ -91,10 +104,10 @@ const PackedRowSet& RowSetCodec::pack_piece(const RowSet& set, std::span<const s
 const PackedRowSet& RowSetCodec::decode_piece(const Piece& piece) {
   ByteReader reader(piece.encoded.bytes);
   const bool is_permuted = is_permuted_piece(piece.encoded.bytes);
+  packed_.window_count = is_permuted ? read_header(reader) : 1;
   if (is_permuted) {
-    reader.read_value<PieceForm>();
     packed_.states =
-          decode_records(reader.read_bytes(reader.read_value<std::uint64_t>())).reinterpret_as<StateId>();
+        decode_records(reader.read_bytes(reader.read_value<std::uint64_t>())).reinterpret_as<StateId>();
   }
   decode_rows(reader.get_remaining(), shape_.symbol_count, packed_.rows);
   if (!is_permuted) packed_.states = list_numbers(piece.first_state, packed_.rows.get_row_count());

@@ -28,6 +28,7 @@ struct RowSet {
 struct PackedRowSet {
   Buffer<StateId> states;
   PackedRows rows;
+  std::uint32_t window_count = 1;  ///< Of the dataset. See output_window.h.
 };
 
 /// Offsets of rows in a RowSet.
@@ -39,10 +40,15 @@ Buffer<std::uint32_t> list_numbers(std::uint32_t first, std::size_t count);
 /// `compress` is as in encode_rows.
 Bytes encode_permuted_piece(const PackedRowSet& packed, bool compress);
 
+/// Returns the `window_count` of a permuted piece. Throws CorruptDataError.
+std::uint32_t read_window_count(ByteSpan encoded);
+
 /// Converts between the forms of the rows of one automaton. Each result is valid until the next call.
 class RowSetCodec {
  public:
-  explicit RowSetCodec(const Shape& shape, bool compress = true) : shape_(shape), compress_(compress) {}
+  /// `compress` and `window_count` apply to the pieces that it packs.
+  explicit RowSetCodec(const Shape& shape, bool compress = true, std::uint32_t window_count = 1)
+      : shape_(shape), compress_(compress), window_count_(window_count) {}
 
   /// The most `indexes` that one call accepts.
   std::size_t get_max_row_count() const { return std::size_t{1} << get_chunk_bits(shape_); }
@@ -65,6 +71,7 @@ class RowSetCodec {
  private:
   Shape shape_;
   bool compress_;
+  std::uint32_t window_count_;
   PackedRowSet packed_;
   RowSet dense_;
 };

@@ -73,10 +73,14 @@ std::uint64_t clip_digest(const ResultPiece& piece, StateRange range, std::uint3
   return digest;
 }
 
-bool has_permuted_rows(ApiClient& client, const JobResult& result, StateRange range) {
-  return range.row_count > 0 &&
-         is_permuted_piece(
-             fetch_window(client, result, ResultDataset::kRows, {range.first_state, 1})[0].encoded.bytes);
+/// Returns nothing if the pieces of `range` are not permuted.
+std::optional<OutputWindows> fetch_output_windows(ApiClient& client, const JobResult& result,
+                                                  StateRange range) {
+  if (range.row_count == 0) return std::nullopt;
+  const SharedBytes encoded =
+      fetch_window(client, result, ResultDataset::kRows, {range.first_state, 1})[0].encoded;
+  if (!is_permuted_piece(encoded.bytes)) return std::nullopt;
+  return OutputWindows(result.shape, read_window_count(encoded.bytes));
 }
 
 }  // namespace
@@ -114,11 +118,11 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
     map_writer->validate_entries(map_digest);
   }
   std::uint64_t range_digest = digest_shape(result.shape);
-  const bool is_permuted = has_permuted_rows(client, result, range);
-  const StateRange positions = is_permuted ? extend_to_windows(result.shape, range) : range;
+  const std::optional<OutputWindows> windows = fetch_output_windows(client, result, range);
+  const StateRange positions = windows ? windows->extend_range(range) : range;
   fetch_pieces(client, result, ResultDataset::kRows, positions, [&](const ResultPiece& piece) {
     part_writer.add_piece(piece);
-    range_digest += is_permuted ? piece.digest : clip_digest(piece, range, result.shape.symbol_count);
+    range_digest += windows ? piece.digest : clip_digest(piece, range, result.shape.symbol_count);
     observe(std::uint64_t{piece.row_count} * range.row_count / positions.row_count);
   });
   range_digest -= part_writer.get_skipped_digest();

@@ -102,7 +102,7 @@ class RenumberingRun {
 
  private:
   RenumberingTask make_verification_task() const {
-    return {renumbering_, checkpoint_.input, context_.get_packed_row_count(), context_.batch_state_count};
+    return {renumbering_, checkpoint_.input, context_.batch_state_count};
   }
 
   void commit_stage(RenumberingStage stage) {

@@ -55,14 +55,10 @@ SortedRange sort_input(const Context& context, const PieceRange& input, const Ro
   const Splitters splitters = sample_splitters(context, input, order);
   RowSetCodec codec(shard.shape, shard.profile.compresses_segments);
   RowShuffle shuffle(shard);
-  RowSet batch(shard.shape.symbol_count);
-  batch.reserve_rows(context.batch_row_count + codec.get_max_row_count());
   input.visit_batches("shuffling rows", [&](std::span<const Piece> pieces) {
-    batch.clear_rows();
-    for (const Piece& piece : pieces) batch.append_rows(codec.unpack_piece(piece));
-    shuffle.exchange_rows(batch, splitters.assign_buckets(batch));
+    shuffle.add_pieces(pieces, splitters);
+    shuffle.exchange_rows();
   });
-  batch = RowSet();
 
   const std::vector<Summary> row_counts = exchange_summaries(shard.communicator, {shuffle.get_row_count()});
   SortedRange range{static_cast<StateId>(sum_summaries(std::span(row_counts).first(shard.rank), 0))};

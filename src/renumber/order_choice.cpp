@@ -51,7 +51,8 @@ RowSet read_sample(const Shard& shard, const PieceRange& input, bool is_permuted
 PackedSize measure_buckets(const Shard& shard, const RowSet& rows, std::span<const RowIndexes> buckets,
                            const RowOrder& order) {
   RowShuffle shuffle(shard);
-  shuffle.exchange_rows(rows, buckets);
+  shuffle.add_rows(rows, buckets);
+  shuffle.exchange_rows();
   RowSetCodec codec(shard.shape);
   PackedSize size;
   shuffle.sort_buckets(order, [&](const RowSet& set, std::span<const std::uint32_t> indexes) {

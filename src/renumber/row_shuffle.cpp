@@ -1,5 +1,7 @@
 #include "renumber/row_shuffle.h"
 
+#include "automaton/row_codec.h"
+
 namespace dfamin::renumber {
 namespace {
 
@@ -13,12 +15,21 @@ RowSetCodec make_message_codec(const Shard& shard) {
   return RowSetCodec(shard.shape, /*compress=*/!shard.profile.shares_memory);
 }
 
+void write_piece(std::uint32_t bucket, std::size_t row_count, const Bytes& encoded, ByteWriter& message) {
+  message.write_value(PieceHeader{bucket, static_cast<StateId>(row_count)});
+  message.write_array(encoded);
+}
+
 void write_rows(RowSetCodec& codec, std::uint32_t bucket, const RowSet& set,
                 std::span<const std::uint32_t> indexes, ByteWriter& message) {
-  for (const std::span<const std::uint32_t> piece : codec.split_into_pieces(indexes)) {
-    message.write_value(PieceHeader{bucket, static_cast<StateId>(piece.size())});
-    message.write_array(codec.encode_piece(set, piece));
-  }
+  for (const std::span<const std::uint32_t> piece : codec.split_into_pieces(indexes))
+    write_piece(bucket, piece.size(), codec.encode_piece(set, piece), message);
+}
+
+std::size_t count_rows(const std::ranges::range auto& pieces) {
+  std::size_t row_count = 0;
+  for (const Piece& piece : pieces) row_count += piece.row_count;
+  return row_count;
 }
 
 void visit_message(ByteSpan message, absl::FunctionRef<void(std::uint32_t bucket, const Piece&)> visit) {
@@ -56,16 +67,56 @@ Splitters choose_splitters(const Shard& shard, const RowSet& sample, const std::
           decode_messages(std::array{shard.communicator.broadcast_bytes(encode_message(splitters.bounds))})};
 }
 
-void RowShuffle::exchange_rows(const RowSet& set, std::span<const RowIndexes> buckets) {
+RowShuffle::RowShuffle(const Shard& shard) : shard_(shard), messages_(shard.rank_count) {}
+
+ByteWriter& RowShuffle::get_message(std::uint64_t bucket, std::size_t bucket_count) {
+  const std::uint64_t midpoint = ((2 * bucket + 1) << 31) / bucket_count;
+  return messages_[shard_.placement.get_shares().find_owner(midpoint, 32)];
+}
+
+void RowShuffle::add_rows(const RowSet& set, std::span<const RowIndexes> buckets) {
   RowSetCodec codec = make_message_codec(shard_);
-  std::vector<ByteWriter> writers(shard_.rank_count);
-  for (std::uint64_t bucket = 0; bucket < buckets.size(); ++bucket) {
-    const std::uint64_t midpoint = ((2 * bucket + 1) << 31) / buckets.size();
-    write_rows(codec, bucket, set, buckets[bucket],
-               writers[shard_.placement.get_shares().find_owner(midpoint, 32)]);
+  for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket)
+    write_rows(codec, bucket, set, buckets[bucket], get_message(bucket, buckets.size()));
+}
+
+void RowShuffle::add_pieces(std::span<const Piece> pieces, const Splitters& splitters) {
+  // A piece that an uploader has sorted falls into few buckets, and most rows keep their patches there. The
+  // rows of smaller selections compress only together with those of other pieces.
+  constexpr std::size_t kMaxSelectionsPerPiece = 32;
+  RowSetCodec codec(shard_.shape);
+  PackedRowSet selection;
+  RowSet other_rows(shard_.shape.symbol_count);
+  std::vector<RowIndexes> other_buckets(splitters.get_bucket_count());
+  // Only the pages that are used become resident.
+  other_rows.reserve_rows(count_rows(pieces));
+  for (const Piece& piece : pieces) {
+    const PackedRowSet& packed = codec.decode_piece(piece);
+    const RowSet& set = codec.unpack_piece(packed);
+    const std::vector<RowIndexes> buckets = splitters.assign_buckets(set);
+    for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
+      const RowIndexes& rows = buckets[bucket];
+      if (rows.size() > codec.get_max_row_count() / kMaxSelectionsPerPiece &&
+          is_permuted_piece(piece.encoded.bytes)) {
+        selection.states.clear();
+        for (const std::uint32_t row : rows) selection.states.push_back(set.states[row]);
+        select_rows(packed.rows, rows, selection.rows, &set.rows);
+        write_piece(bucket, rows.size(), encode_permuted_piece(selection, !shard_.profile.shares_memory),
+                    get_message(bucket, buckets.size()));
+        continue;
+      }
+      for (const std::uint32_t row : rows) {
+        other_buckets[bucket].push_back(other_rows.get_row_count());
+        other_rows.append_row(set, row);
+      }
+    }
   }
+  add_rows(other_rows, other_buckets);
+}
+
+void RowShuffle::exchange_rows() {
   std::vector<Bytes> messages(shard_.rank_count);
-  std::ranges::transform(writers, messages.begin(), &ByteWriter::take_bytes);
+  std::ranges::transform(messages_, messages.begin(), &ByteWriter::take_bytes);
   messages = shard_.communicator.exchange_bytes(std::move(messages), /*word_count=*/0, {}).messages;
   for (Bytes& message : messages) {
     visit_message(std::exchange(message, {}), [&](std::uint32_t bucket, const Piece& piece) {
@@ -81,8 +132,7 @@ void RowShuffle::sort_buckets(const RowOrder& order, BucketVisitor visit) {
   RowSetCodec codec(shard_.shape);
   RowSet set(shard_.shape.symbol_count);
   for (auto& [bucket, pieces] : std::exchange(bucket_pieces_, {})) {
-    std::size_t row_count = 0;
-    for (const Piece& piece : pieces) row_count += piece.row_count;
+    const std::size_t row_count = count_rows(pieces);
     // Growing the buffers in place would copy them.
     if (row_count > set.states.capacity()) set = RowSet(shard_.shape.symbol_count);
     set.clear_rows();

@@ -22,10 +22,15 @@ class RowShuffle {
  public:
   using BucketVisitor = absl::FunctionRef<void(const RowSet&, std::span<const std::uint32_t> sorted_indexes)>;
 
-  explicit RowShuffle(const Shard& shard) : shard_(shard) {}
+  explicit RowShuffle(const Shard& shard);
 
-  /// Collective. Adds the rows at `buckets[b]` to bucket b. All calls pass the same number of buckets.
-  void exchange_rows(const RowSet& set, std::span<const RowIndexes> buckets);
+  /// Queues the rows at `buckets[b]` for bucket b. All calls pass the same number of buckets.
+  void add_rows(const RowSet& set, std::span<const RowIndexes> buckets);
+  /// Queues each row of `pieces` for its bucket.
+  void add_pieces(std::span<const Piece> pieces, const Splitters& splitters);
+
+  /// Collective. Delivers the queued rows.
+  void exchange_rows();
 
   /// Of all buckets of this rank.
   StateId get_row_count() const { return row_count_; }
@@ -34,7 +39,10 @@ class RowShuffle {
   void sort_buckets(const RowOrder& order, BucketVisitor visit);
 
  private:
+  ByteWriter& get_message(std::uint64_t bucket, std::size_t bucket_count);
+
   const Shard& shard_;
+  std::vector<ByteWriter> messages_;  ///< By rank.
   std::map<std::uint32_t, std::vector<LoadedPiece>> bucket_pieces_;
   std::uint64_t byte_count_ = 0;
   ScratchWriter scratch_writer_{shard_.memory.scratch_space, "buckets"};

@@ -12,34 +12,73 @@ void require_adjacent(StateId end_state, StateId next_state) {
   }
 }
 
+/// Returns the first position of each rank, and then `state_count`.
+std::vector<std::uint64_t> divide_positions(const Shard& shard, StateId state_count) {
+  std::vector<std::uint64_t> bounds{0};
+  for (Rank rank = 0; rank < shard.rank_count; ++rank)
+    bounds.push_back(shard.placement.get_shares().get_first_value(rank + 1, 32) * state_count >> 32);
+  return bounds;
+}
+
+/// The positions from the first piece of a range to its last.
+struct Extent {
+  StateId first_state = 0;
+  StateId end_state = 0;
+};
+
+Extent join_pieces(std::span<const PieceLocation> pieces) {
+  if (pieces.empty()) return {};
+  Extent extent{pieces[0].first_state, pieces[0].first_state};
+  for (const PieceLocation& piece : pieces)
+    require_adjacent(std::exchange(extent.end_state, piece.first_state + piece.row_count), piece.first_state);
+  return extent;
+}
+
+/// Collective.
+void require_coverage(const Shard& shard, std::span<const PieceRange> ranges) {
+  Outbox<Extent> extents(shard.rank_count);
+  for (const PieceRange& range : ranges) extents[0].push_back(join_pieces(range.get_locations()));
+  extents = exchange_records(shard.communicator, extents).messages;
+  for (std::size_t index = 0; index < ranges.size() && shard.rank == 0; ++index) {
+    StateId end_state = 0;
+    for (const Buffer<Extent>& message : extents) {
+      if (const Extent extent = message[index]; extent.end_state != 0)
+        require_adjacent(std::exchange(end_state, extent.end_state), extent.first_state);
+    }
+    require_adjacent(end_state, ranges[index].get_shape().state_count);
+  }
+}
+
 }  // namespace
 
-PieceRange::PieceRange(const Shard& shard, const StoredAutomaton& automaton, std::size_t batch_row_count)
-    : shard_(shard), shape_(automaton.shape) {
-  const StateId state_count = automaton.shape.state_count;
-  std::vector<std::uint64_t> bounds{0};
-  std::uint64_t max_row_count = 0;
-  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
-    bounds.push_back(shard.placement.get_shares().get_first_value(rank + 1, 32) * state_count >> 32);
-    max_row_count = std::max(max_row_count, bounds[rank + 1] - bounds[rank]);
+std::vector<PieceRange> PieceRange::locate_automata(const Shard& shard,
+                                                    std::span<const StoredAutomaton* const> automata,
+                                                    std::size_t batch_row_count) {
+  std::vector<const Dataset*> datasets;
+  std::vector<std::vector<std::uint64_t>> bounds;
+  for (const StoredAutomaton* automaton : automata) {
+    datasets.push_back(&automaton->rows);
+    bounds.push_back(divide_positions(shard, automaton->shape.state_count));
   }
-  const auto get_rank = [&](std::size_t /*dataset*/, StateId state) {
-    return static_cast<Rank>(std::ranges::upper_bound(bounds, std::min(state, state_count - 1)) -
-                             bounds.begin() - 1);
+  const auto get_rank = [&](std::size_t dataset, StateId state) {
+    const auto inner_bounds = std::span(bounds[dataset]).subspan(1, shard.rank_count - 1);
+    return static_cast<Rank>(std::ranges::upper_bound(inner_bounds, state) - inner_bounds.begin());
   };
-  locations_ = std::move(distribute_pieces(shard, std::array{&automaton.rows}, get_rank)[0]);
-
-  const StateId first_state = locations_.empty() ? 0 : locations_[0].first_state;
-  StateId end_state = first_state;
-  for (const PieceLocation& piece : locations_)
-    require_adjacent(std::exchange(end_state, piece.first_state + piece.row_count), piece.first_state);
-  const std::vector<Summary> summaries = exchange_summaries(shard.communicator, {first_state, end_state});
-  end_state = 0;
-  for (const Summary& summary : summaries) {
-    if (summary[1] != 0) require_adjacent(std::exchange(end_state, summary[1]), summary[0]);
+  std::vector<PieceRange> ranges;
+  for (std::vector<PieceLocation>& locations : distribute_pieces(shard, datasets, get_rank)) {
+    const std::size_t index = ranges.size();
+    ranges.push_back({shard, automata[index]->shape, std::move(locations), bounds[index], batch_row_count});
   }
-  require_adjacent(end_state, state_count);
+  require_coverage(shard, ranges);
+  return ranges;
+}
 
+PieceRange::PieceRange(const Shard& shard, const Shape& shape, std::vector<PieceLocation> locations,
+                       std::span<const std::uint64_t> bounds, std::size_t batch_row_count)
+    : shard_(shard), shape_(shape), locations_(std::move(locations)) {
+  std::uint64_t max_row_count = 0;
+  for (Rank rank = 0; rank < shard.rank_count; ++rank)
+    max_row_count = std::max(max_row_count, bounds[rank + 1] - bounds[rank]);
   const std::uint64_t batch_count = (max_row_count - 1) / batch_row_count + 1;
   for (std::uint64_t batch = 1; batch <= batch_count; ++batch) {
     const std::uint64_t batch_end =
@@ -53,7 +92,7 @@ void PieceRange::visit_batches(std::string_view step_name, BatchVisitor visit,
                                const PieceFilter& filter) const {
   const auto start_read = [&](std::size_t batch) {
     return std::async(shard_.store.is_remote() ? std::launch::async : std::launch::deferred,
-                      &PieceRange::read_batch, this, batch, filter);
+                      &PieceRange::read_batch, this, (batch + shard_.rank) % get_batch_count(), filter);
   };
   std::future<std::vector<Piece>> next_pieces = start_read(0);
   for (std::size_t batch = 0; batch < get_batch_count(); ++batch) {

@@ -13,9 +13,15 @@ class PieceRange {
   using PieceFilter = std::function<bool(const PieceLocation&)>;
   using BatchVisitor = absl::FunctionRef<void(std::span<const Piece>)>;
 
-  /// Collective. A batch has about `batch_row_count` rows at most. Throws CorruptDataError unless the pieces
-  /// cover each position once.
-  PieceRange(const Shard& shard, const StoredAutomaton& automaton, std::size_t batch_row_count);
+  /// Collective. A batch has about `batch_row_count` rows at most. Throws CorruptDataError on some rank
+  /// unless the pieces cover each position once.
+  PieceRange(const Shard& shard, const StoredAutomaton& automaton, std::size_t batch_row_count)
+      : PieceRange(std::move(locate_automata(shard, std::array{&automaton}, batch_row_count)[0])) {}
+
+  /// The constructor for several `automata`, at the latency of one.
+  static std::vector<PieceRange> locate_automata(const Shard& shard,
+                                                 std::span<const StoredAutomaton* const> automata,
+                                                 std::size_t batch_row_count);
 
   const Shape& get_shape() const { return shape_; }
   /// Equal on all ranks.
@@ -23,11 +29,15 @@ class PieceRange {
   std::span<const PieceLocation> get_locations() const { return locations_; }
 
   /// Calls `visit` once per batch, even for an empty one, and reads the next batch meanwhile. Reports the
-  /// step `step_name`. If there is a `filter`, reads only the pieces that it accepts.
+  /// step `step_name`. If there is a `filter`, reads only the pieces that it accepts. Ranks start at
+  /// different batches: those of sorted rows would otherwise all go to the same few ranks at once.
   void visit_batches(std::string_view step_name, BatchVisitor visit,
                      const PieceFilter& filter = nullptr) const;
 
  private:
+  PieceRange(const Shard& shard, const Shape& shape, std::vector<PieceLocation> locations,
+             std::span<const std::uint64_t> bounds, std::size_t batch_row_count);
+
   std::vector<Piece> read_batch(std::size_t batch, const PieceFilter& filter) const;
 
   const Shard& shard_;

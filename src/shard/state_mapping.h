@@ -1,7 +1,6 @@
 #pragma once
 
 #include "shard/distributed_array.h"
-#include "shard/shard_io.h"
 
 namespace dfamin {
 
@@ -22,7 +21,6 @@ class StateMapping {
 
   // The writes are collective.
   void set_local_values(std::span<const StateId> values);
-  void load_values(const Dataset& column) { set_local_values(read_column<StateId>(shard_, column)); }
   /// Lowers the value of each of `states` but kNoState to its element of `bounds`, unless it is lower.
   void lower_values(std::span<const StateId> states, std::span<const StateId> bounds);
 

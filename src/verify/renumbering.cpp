@@ -2,7 +2,9 @@
 
 #include "automaton/digest.h"
 #include "automaton/output_window.h"
+#include "automaton/row_codec.h"
 #include "shard/piece_range.h"
+#include "shard/piece_tasks.h"
 #include "shard/state_mapping.h"
 #include "verify/checks/numbering.h"
 #include "verify/failure_propagation.h"
@@ -14,38 +16,72 @@ namespace dfamin {
 namespace verify {
 namespace {
 
+/// The automata whose rows are hashed. A copy has only the first two.
+enum AutomatonIndex : std::uint32_t { kInternalInput, kUserInput, kInternalOutput, kUserOutput };
+constexpr std::array kAutomatonIndexes{kInternalInput, kUserInput, kInternalOutput, kUserOutput};
+
+constexpr bool is_internal(AutomatonIndex index) {
+  return index == kInternalInput || index == kInternalOutput;
+}
+
 /// One rank's terms of what the checks compare.
 struct RenumberingTotals {
-  /// The hashes of one side of the comparison.
-  struct Hashes {
-    Hashes operator+(const Hashes& other) const {
-      return {state_map + other.state_map, input + other.input, output + other.output};
-    }
-
-    MultisetHash state_map, input, output;
-  };
-
   RenumberingTotals operator+(const RenumberingTotals& other) const {
-    return {user + other.user,
-            internal + other.internal,
-            input_checksum + other.input_checksum,
-            output_digest + other.output_digest,
-            state_map_digest + other.state_map_digest,
-            reachable_state_count + other.reachable_state_count};
+    RenumberingTotals sum{internal_state_map + other.internal_state_map,
+                          user_state_map + other.user_state_map,
+                          piece_balance + other.piece_balance,
+                          input_checksum + other.input_checksum,
+                          output_digest + other.output_digest,
+                          state_map_digest + other.state_map_digest,
+                          reachable_state_count + other.reachable_state_count,
+                          std::min(min_window_count, other.min_window_count),
+                          std::max(max_window_count, other.max_window_count)};
+    std::ranges::transform(rows, other.rows, sum.rows.begin(), std::plus());
+    return sum;
   }
 
-  Hashes user, internal;
+  MultisetHash internal_state_map, user_state_map;
+  std::uint64_t piece_balance = 0;  ///< hash_location of the located pieces, less that of the hashed ones.
   std::uint64_t input_checksum = 0;
   std::uint64_t output_digest = 0;
   std::uint64_t state_map_digest = 0;
   std::uint64_t reachable_state_count = 0;
+  std::uint32_t min_window_count = UINT32_MAX;
+  std::uint32_t max_window_count = 0;
+  std::array<MultisetHash, kAutomatonIndexes.size()> rows;  ///< All in the user's numbering.
 };
 
-struct ExpandedPiece {
-  const PieceLocation& location;
-  std::span<const StateId> states;
-  std::span<const std::uint32_t> table;
+std::uint64_t hash_location(AutomatonIndex automaton, const PieceLocation& piece) {
+  return mix_bits(mix_bits(automaton) + piece.first_state);
+}
+
+/// This rank's pieces of a stored column of states.
+struct LoadedColumn {
+  std::vector<PieceLocation> pieces;
+  Buffer<StateId> values;
 };
+
+/// Collective. `datasets[i]` has a value for each state of `shards[i]`.
+std::vector<LoadedColumn> load_columns(std::span<const Shard* const> shards,
+                                       std::span<const Dataset* const> datasets) {
+  const auto get_rank = [&](std::size_t index, StateId state) {
+    return shards[index]->placement.locate_state(std::min(state, shards[index]->shape.state_count - 1)).rank;
+  };
+  std::vector<LoadedColumn> columns;
+  std::vector<PieceLocation> all_pieces;
+  for (std::vector<PieceLocation>& pieces : distribute_pieces(*shards[0], datasets, get_rank)) {
+    require_chunk_coverage(*shards[columns.size()], pieces);
+    all_pieces.insert(all_pieces.end(), pieces.begin(), pieces.end());
+    columns.push_back({std::move(pieces)});
+  }
+  std::vector<SharedBytes> contents = read_pieces(shards[0]->store, all_pieces);
+  for (auto content = contents.begin(); LoadedColumn & column : columns) {
+    for (const PieceLocation& piece : column.pieces)
+      column.values.append(decode_column_piece(piece, std::exchange(*content++, {}).bytes, sizeof(StateId))
+                               .reinterpret_as<StateId>());
+  }
+  return columns;
+}
 
 StateId copy_state(StateId& state, std::uint32_t /*argument*/) { return state; }
 
@@ -54,15 +90,14 @@ StateId copy_state(StateId& state, std::uint32_t /*argument*/) { return state; }
 class CheckedColumn {
  public:
   /// Collective. A collective operation must follow the last lookup.
-  CheckedColumn(const Shard& shard, const Shape& shape, const Dataset& column, std::size_t batch_size)
+  CheckedColumn(const Shard& shard, const Shape& shape, std::size_t batch_size)
       : mapping_(shard, shape, batch_size),
         lookup_(get_shard(), get_shard().placement, get_shard().chunks, mapping_.get_array().get_memory()),
-        batch_size_(batch_size) {
-    mapping_.load_values(column);
-  }
+        batch_size_(batch_size) {}
 
   const Shard& get_shard() const { return mapping_.get_shard(); }
-  Buffer<StateId> copy_local_values() const { return mapping_.copy_local_values(); }
+  /// Collective.
+  void set_local_values(std::span<const StateId> values) { mapping_.set_local_values(values); }
 
   /// As StateMapping::map_states.
   void map_states(std::span<StateId> states) const {
@@ -86,148 +121,192 @@ class CheckedColumn {
   std::size_t batch_size_;
 };
 
-/// This rank's shares of an automaton in both numberings. Hashing them needs no collective operation.
-struct RangePair {
-  /// Collective.
-  RangePair(const Shard& shard, const StoredAutomaton& internal_automaton,
-            const StoredAutomaton& user_automaton, std::size_t batch_row_count)
-      : internal(shard, internal_automaton, batch_row_count), user(shard, user_automaton, batch_row_count) {
-    const Shape& actual = internal_automaton.shape;
-    const Shape& expected = user_automaton.shape;
-    if (actual.state_count != expected.state_count || actual.symbol_count != expected.symbol_count) {
-      fail_check("renumbering: an internal automaton has {} states and {} symbols, expected {} and {}",
-                 actual.state_count, actual.symbol_count, expected.state_count, expected.symbol_count);
-    }
-  }
-
-  PieceRange internal, user;
-};
-
 class RenumberingCheck {
  public:
-  /// Collective.
-  RenumberingCheck(const Shard& shard, const RenumberingTask& task)
+  /// Collective. `automata` are in the order of AutomatonIndex. A null column is the identity.
+  RenumberingCheck(const Shard& shard, const RenumberingTask& task,
+                   std::span<const StoredAutomaton* const> automata, CheckedColumn* user_states = nullptr,
+                   CheckedColumn* user_output_states = nullptr)
       : shard_(shard),
         task_(task),
+        user_states_(user_states),
+        user_output_states_(user_output_states),
         hasher_(shard.communicator, shard.shape.symbol_count),
-        inputs_(shard, task.internal_input, task.renumbering.user_input, task.batch_row_count) {}
-
-  /// `user_states` is null for the identity.
-  void add_inputs(const CheckedColumn* user_states) {
-    StateId start_state = task_.internal_input.shape.start_state;
-    if (user_states != nullptr) user_states->map_states({&start_state, 1});
-    if (start_state != shard_.shape.start_state)
-      fail_check("renumbering: the start state is {}, expected {}", start_state, shard_.shape.start_state);
-    totals_.internal.input = hash_internal_rows("checking the internal input", inputs_.internal, user_states);
-    totals_.user.input = hash_user_rows("checking the input", inputs_.user, [&](const ExpandedPiece& piece) {
-      totals_.input_checksum += checksum_table(piece.states, piece.table);
-    });
+        ranges_(PieceRange::locate_automata(shard, automata, kMaxStateCount)) {
+    for (const StoredAutomaton* automaton : automata) codecs_.emplace_back(automaton->shape);
+    for (std::size_t internal = 0; internal < automata.size(); internal += 2) {
+      const Shape& actual = automata[internal]->shape;
+      const Shape& expected = automata[internal + 1]->shape;
+      if (actual.state_count != expected.state_count || actual.symbol_count != expected.symbol_count) {
+        fail_check("renumbering: an internal automaton has {} states and {} symbols, expected {} and {}",
+                   actual.state_count, actual.symbol_count, expected.state_count, expected.symbol_count);
+      }
+    }
   }
 
-  Buffer<VerifiedPiece> add_outputs(const RangePair& outputs, const CheckedColumn& user_output_states) {
-    totals_.internal.output =
-        hash_internal_rows("checking the internal output", outputs.internal, &user_output_states);
-    Buffer<VerifiedPiece> pieces;
-    totals_.user.output =
-        hash_user_rows("checking the output", outputs.user, [&](const ExpandedPiece& piece) {
-          require_single_window(outputs.user.get_shape(),
-                                {piece.location.first_state, piece.location.row_count}, piece.states);
-          pieces.push_back({piece.location, digest_table(piece.states, piece.table)});
-          totals_.output_digest += pieces.back().digest;
-        });
-    return pieces;
-  }
+  /// Collective. Loads both permutations too.
+  Buffer<VerifiedPiece> add_state_maps(const Dataset& state_map_column) {
+    const Renumbering& renumbering = task_.renumbering;
+    const Shard& shard = user_states_->get_shard();
+    std::vector<LoadedColumn> columns =
+        load_columns(std::array{&user_output_states_->get_shard(), &shard, &shard, &shard},
+                     std::array{&renumbering.user_output_states, &renumbering.user_states,
+                                &renumbering.internal_state_map, &state_map_column});
+    const Buffer<StateId>& user_states = columns[1].values;
+    Buffer<StateId>& output_states = columns[2].values;
+    const LoadedColumn& state_map = columns[3];
+    user_output_states_->set_local_values(std::exchange(columns[0], {}).values);
+    user_states_->set_local_values(user_states);
+    check_numbering(shard, ranges_[kUserOutput].get_shape(), state_map.values);
+    totals_.reachable_state_count = state_map.values.size() - std::ranges::count(state_map.values, kNoState);
 
-  /// Collective.
-  Buffer<VerifiedPiece> add_state_maps(const Dataset& column, const Shape& output_shape,
-                                       const CheckedColumn& user_states,
-                                       const CheckedColumn& user_output_states) {
-    const Shard& shard = user_states.get_shard();
-    Buffer<StateId> output_states = read_column<StateId>(shard, task_.renumbering.internal_state_map);
-    user_output_states.map_states(output_states);
-    hasher_.add_pairs(user_states.copy_local_values(), output_states, totals_.internal.state_map);
-
-    const std::vector<PieceLocation> locations = locate_owned_pieces(shard, column);
+    user_output_states_->map_states(output_states);
+    hasher_.add_pairs(user_states, output_states, totals_.internal_state_map);
     Buffer<VerifiedPiece> pieces;
-    output_states.clear();
-    for (const SharedBytes& encoded : read_pieces(shard.store, locations)) {
-      const PieceLocation& piece = locations[pieces.size()];
-      const auto values =
-          decode_column_piece(piece, encoded.bytes, sizeof(StateId)).reinterpret_as<StateId>();
-      hasher_.add_pairs(list_numbers(piece.first_state, piece.row_count), values, totals_.user.state_map);
+    for (std::span<const StateId> remaining = state_map.values;
+         const PieceLocation& piece : state_map.pieces) {
+      const std::span<const StateId> values = remaining.first(piece.row_count);
+      remaining = remaining.subspan(piece.row_count);
+      hasher_.add_pairs(list_numbers(piece.first_state, piece.row_count), values, totals_.user_state_map);
       pieces.push_back({piece, digest_state_map(piece.first_state, values)});
       totals_.state_map_digest += pieces.back().digest;
-      output_states.append(values);
     }
-    check_numbering(shard, output_shape, output_states);
-    totals_.reachable_state_count = output_states.size() - std::ranges::count(output_states, kNoState);
     return pieces;
+  }
+
+  /// Collective. Hashes the rows of all automata. Returns the pieces of the user's output that this rank has
+  /// hashed.
+  Buffer<VerifiedPiece> add_rows() {
+    StateId start_state = task_.internal_input.shape.start_state;
+    if (user_states_ != nullptr) user_states_->map_states({&start_state, 1});
+    if (start_state != shard_.shape.start_state)
+      fail_check("renumbering: the start state is {}, expected {}", start_state, shard_.shape.start_state);
+    std::vector<PieceTask> tasks = list_tasks();
+    for (const PieceTask& task : tasks)
+      totals_.piece_balance += hash_location(get_automaton(task), task.pieces[0].location);
+    Step step{"checking rows", 0, tasks.size()};
+    const auto decode_piece = [&](const PieceTask& task, std::size_t /*index*/, ByteSpan encoded,
+                                  PackedRows& rows) {
+      const AutomatonIndex automaton = get_automaton(task);
+      const PieceLocation& location = task.pieces[0].location;
+      const PackedRowSet& set =
+          codecs_[automaton].decode_piece({location.first_state, location.row_count, {.bytes = encoded}});
+      // The user's rows need no lookups, and so no batch.
+      if (!is_internal(automaton)) return hash_user_piece(automaton, location, set);
+      if (is_permuted_piece(encoded))
+        fail_check("renumbering: the internal piece at state {} is permuted", location.first_state);
+      rows = set.rows;
+    };
+    const auto process_batch = [&](std::span<const PieceTask> batch) {
+      hash_internal_pieces(kInternalInput, batch, user_states_);
+      hash_internal_pieces(kInternalOutput, batch, user_output_states_);
+      step.done_count = std::min<std::uint64_t>(step.done_count + batch.size(), step.total_count);
+      shard_.report_step(step);
+    };
+    shard_.report_step(step);
+    run_piece_tasks(shard_, std::move(tasks),
+                    {.decode_piece = decode_piece,
+                     .process_batch = process_batch,
+                     .max_batch_patch_count = task_.batch_state_count,
+                     .min_batch_count = kMinBatchCount});
+    return std::move(output_pieces_);
   }
 
   /// Collective. Returns the totals of all ranks.
   RenumberingTotals compare_totals() const {
     const RenumberingTotals totals = all_reduce_value(shard_.communicator, totals_);
+    if (totals.piece_balance != 0) fail_check("renumbering: a piece was not hashed exactly once");
     if (totals.input_checksum != task_.renumbering.user_input_checksum) {
       fail_check("the stored input has checksum {:016x}, expected {:016x}", totals.input_checksum,
                  task_.renumbering.user_input_checksum);
     }
-    if (totals.user.state_map != totals.internal.state_map)
+    if (totals.min_window_count < totals.max_window_count)
+      fail_check("renumbering: output pieces have the window counts {} and {}", totals.min_window_count,
+                 totals.max_window_count);
+    if (totals.user_state_map != totals.internal_state_map)
       fail_check("renumbering: the state map does not correspond to the internal one");
-    if (totals.user.input != totals.internal.input)
+    if (totals.rows[kUserInput] != totals.rows[kInternalInput])
       fail_check("renumbering: the input does not correspond to the internal one");
-    if (totals.user.output != totals.internal.output)
+    if (totals.rows[kUserOutput] != totals.rows[kInternalOutput])
       fail_check("renumbering: the output does not correspond to the internal one");
     return totals;
   }
 
  private:
-  MultisetHash hash_user_rows(std::string_view step_name, const PieceRange& range,
-                              absl::FunctionRef<void(const ExpandedPiece&)> visit) const {
-    MultisetHash hash;
-    RowSetCodec codec(range.get_shape());
-    Buffer<std::uint32_t> table;
-    auto location = range.get_locations().begin();
-    range.visit_batches(step_name, [&](std::span<const Piece> pieces) {
-      for (const Piece& piece : pieces) {
-        const auto& [states, rows] = codec.decode_piece(piece);
-        expand_table(rows, rows.patch_targets, table);
-        hasher_.add_rows(states, table, hash);
-        visit({*location++, states, table});
-      }
+  /// A batch of internal rows then has at most about half of a rank's share of an automaton.
+  static constexpr std::size_t kMinBatchCount = 8;
+
+  static AutomatonIndex get_automaton(const PieceTask& task) { return task.get_column<AutomatonIndex>(0)[0]; }
+
+  /// Returns a task for each piece. The internal ones come first, which leaves those without lookups to
+  /// thieves. The user's input is usually cached, so it alternates with the output, which is read meanwhile.
+  std::vector<PieceTask> list_tasks() const {
+    std::vector<PieceTask> tasks;
+    for (const AutomatonIndex& automaton : std::span(kAutomatonIndexes).first(ranges_.size())) {
+      for (const PieceLocation& piece : ranges_[automaton].get_locations())
+        tasks.emplace_back(PieceTask{piece.first_state, {{piece}}}).add_column(std::span(&automaton, 1));
+    }
+    std::ranges::stable_sort(tasks, {}, [&](const PieceTask& task) {
+      const AutomatonIndex automaton = get_automaton(task);
+      return is_internal(automaton)
+                 ? -1
+                 : static_cast<double>(task.first_state) / ranges_[automaton].get_shape().state_count;
     });
-    return hash;
+    return tasks;
   }
 
-  /// Hashes the rows as they are in the numbering `user_states`, unless that is null.
-  MultisetHash hash_internal_rows(std::string_view step_name, const PieceRange& range,
-                                  const CheckedColumn* user_states) const {
-    MultisetHash hash;
-    RowSetCodec codec(range.get_shape());
-    const auto hash_batch = [&](std::span<const Piece> pieces) {
-      std::vector<PackedRows> packed_pieces;
-      Buffer<StateId> states;  // For each piece, those of its rows and then those of its patches.
-      for (const Piece& piece : pieces) {
-        const PackedRowSet& set = codec.decode_piece(piece);
-        states.append(set.states);
-        states.append(set.rows.patch_targets);
-        packed_pieces.push_back(set.rows);
-      }
-      if (user_states != nullptr) user_states->map_states(states);
-      Buffer<std::uint32_t> table;
-      for (std::span<const StateId> remaining = states; const PackedRows& packed : packed_pieces) {
-        expand_table(packed, remaining.subspan(packed.get_row_count(), packed.patch_targets.size()), table);
-        hasher_.add_rows(remaining.first(packed.get_row_count()), table, hash);
-        remaining = remaining.subspan(packed.get_row_count() + packed.patch_targets.size());
-      }
-    };
-    range.visit_batches(step_name, hash_batch);
-    return hash;
+  void hash_piece(AutomatonIndex automaton, const PieceLocation& location, const PackedRows& rows,
+                  std::span<const StateId> states, std::span<const StateId> patch_targets) {
+    expand_table(rows, patch_targets, table_);
+    hasher_.add_rows(states, table_, totals_.rows[automaton]);
+    totals_.piece_balance -= hash_location(automaton, location);
+  }
+
+  void hash_user_piece(AutomatonIndex automaton, const PieceLocation& location, const PackedRowSet& set) {
+    hash_piece(automaton, location, set.rows, set.states, set.rows.patch_targets);
+    if (automaton == kUserInput) {
+      totals_.input_checksum += checksum_table(set.states, table_);
+      return;
+    }
+    OutputWindows(ranges_[kUserOutput].get_shape(), set.window_count)
+        .require_single_window(location.first_state, set);
+    totals_.min_window_count = std::min(totals_.min_window_count, set.window_count);
+    totals_.max_window_count = std::max(totals_.max_window_count, set.window_count);
+    output_pieces_.push_back({location, digest_table(set.states, table_)});
+    totals_.output_digest += output_pieces_.back().digest;
+  }
+
+  /// Hashes the rows of `automaton` in `batch` as they are in the numbering `user_states`, unless that is
+  /// null.
+  void hash_internal_pieces(AutomatonIndex automaton, std::span<const PieceTask> batch,
+                            const CheckedColumn* user_states) {
+    std::vector<const TaskPiece*> pieces;
+    Buffer<StateId> states;  // For each piece, those of its rows and then those of its patches.
+    for (const PieceTask& task : batch) {
+      if (get_automaton(task) != automaton) continue;
+      const TaskPiece* piece = pieces.emplace_back(task.pieces.data());
+      states.append(list_numbers(piece->location.first_state, piece->location.row_count));
+      states.append(piece->rows->patch_targets);
+    }
+    if (user_states != nullptr && !states.empty()) user_states->map_states(states);
+    for (std::span<const StateId> remaining = states; const TaskPiece* piece : pieces) {
+      const std::size_t row_count = piece->location.row_count;
+      const std::size_t patch_count = piece->rows->patch_targets.size();
+      hash_piece(automaton, piece->location, *piece->rows, remaining.first(row_count),
+                 remaining.subspan(row_count, patch_count));
+      remaining = remaining.subspan(row_count + patch_count);
+    }
   }
 
   const Shard& shard_;
   const RenumberingTask& task_;
+  CheckedColumn* user_states_;
+  CheckedColumn* user_output_states_;
   MultisetHasher hasher_;
-  RangePair inputs_;
+  std::vector<PieceRange> ranges_;
+  std::vector<RowSetCodec> codecs_;
+  Buffer<std::uint32_t> table_;  ///< Of the last hashed piece.
+  Buffer<VerifiedPiece> output_pieces_;
   RenumberingTotals totals_;
 };
 
@@ -236,8 +315,9 @@ class RenumberingCheck {
 
 void verify_copy(const Shard& shard, const RenumberingTask& task) {
   verify::run_with_failure_propagation(shard, [&](const Shard& checked_shard) {
-    verify::RenumberingCheck check(checked_shard, task);
-    check.add_inputs(nullptr);
+    verify::RenumberingCheck check(checked_shard, task,
+                                   std::array{&task.internal_input, &task.renumbering.user_input});
+    check.add_rows();
     check.compare_totals();
   });
 }
@@ -248,18 +328,15 @@ VerifiedResult verify_renumbering(const Shard& shard, const RenumberingTask& tas
   verify::run_with_failure_propagation(shard, [&](const Shard& checked_shard) {
     const Renumbering& renumbering = task.renumbering;
     shard.report_step({"checking the state map"});
-    const verify::CheckedColumn user_states(checked_shard, shard.shape, renumbering.user_states,
-                                            task.batch_state_count);
-    const verify::CheckedColumn user_output_states(checked_shard, renumbering.internal_output.shape,
-                                                   renumbering.user_output_states, task.batch_state_count);
-    const verify::RangePair outputs(checked_shard, renumbering.internal_output, output, task.batch_row_count);
-
-    verify::RenumberingCheck check(checked_shard, task);
-    result.pieces.state_map = check.add_state_maps(state_map, output.shape, user_states, user_output_states);
-    // The input is usually cached. So half of a node's ranks compute while the others wait for the output.
-    if (shard.rank % 2 == 0) check.add_inputs(&user_states);
-    result.pieces.rows = check.add_outputs(outputs, user_output_states);
-    if (shard.rank % 2 == 1) check.add_inputs(&user_states);
+    verify::CheckedColumn user_states(checked_shard, shard.shape, task.batch_state_count);
+    verify::CheckedColumn user_output_states(checked_shard, renumbering.internal_output.shape,
+                                             task.batch_state_count);
+    verify::RenumberingCheck check(
+        checked_shard, task,
+        std::array{&task.internal_input, &renumbering.user_input, &renumbering.internal_output, &output},
+        &user_states, &user_output_states);
+    result.pieces.state_map = check.add_state_maps(state_map);
+    result.pieces.rows = check.add_rows();
     const verify::RenumberingTotals totals = check.compare_totals();
     result.digest = digest_shape(output.shape) + totals.output_digest;
     result.state_map_digest = totals.state_map_digest;

@@ -11,7 +11,6 @@ namespace dfamin {
 struct RenumberingTask {
   const Renumbering& renumbering;
   const StoredAutomaton& internal_input;
-  std::size_t batch_row_count;    ///< A rank holds about this many rows at once.
   std::size_t batch_state_count;  ///< A rank looks up at most this many states at once.
 };
 

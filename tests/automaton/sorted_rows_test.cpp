@@ -58,8 +58,9 @@ TEST(PermutedPieceTest, RoundTripsAndRejectsInvalidPieces) {
 TEST(WindowAssemblerTest, RestoresAnyRangeAndDigestsTheOtherRows) {
   const Automaton automaton = make_automaton(5000, 7);
   const RowSet set = make_row_set(automaton);
-  const StateId window_size = StateId{1} << get_window_bits(automaton.shape);
-  RowSetCodec codec(automaton.shape);
+  const OutputWindows windows(automaton.shape, 37);
+  const StateId window_size = windows.get_first_state(1);
+  RowSetCodec codec(automaton.shape, /*compress=*/true, windows.get_count());
   for (const StateRange range : {StateRange{0, 5000}, {1, 2}, {window_size - 1, 700}, {4999, 1}, {300, 0}}) {
     RowSet actual(7);
     WindowAssembler assembler(automaton.shape, range, 3, [&](StateId row_count, const auto& produce) {
@@ -69,9 +70,9 @@ TEST(WindowAssemblerTest, RestoresAnyRangeAndDigestsTheOtherRows) {
       produce(first_state, rows);
       actual.append_rows(list_numbers(first_state, row_count), rows);
     });
-    const StateRange positions = extend_to_windows(automaton.shape, range);
+    const StateRange positions = windows.extend_range(range);
     for (StateId position = positions.first_state; position < positions.get_end_state();) {
-      RowIndexes rows = list_numbers(position, std::min(window_size, 5000 - position));
+      RowIndexes rows = list_numbers(position, windows.extend_range({position, 1}).row_count);
       std::ranges::shuffle(rows, std::mt19937(position));
       for (const std::span<const std::uint32_t> piece : codec.split_into_pieces(rows)) {
         assembler.add_piece(
@@ -87,6 +88,26 @@ TEST(WindowAssemblerTest, RestoresAnyRangeAndDigestsTheOtherRows) {
   WindowAssembler assembler(automaton.shape, {0, 5000}, 1, nullptr);
   EXPECT_THROW(assembler.add_piece({0, 1, share_bytes(codec.encode_piece(set, RowIndexes{window_size}))}),
                CorruptDataError);
+  const Bytes other_window_count = RowSetCodec(automaton.shape).encode_piece(set, RowIndexes{0});
+  EXPECT_THROW(assembler.add_piece({0, 1, {.bytes = other_window_count}}), CorruptDataError);
+}
+
+TEST(OutputWindowsTest, AlignWithThePartsOfTheNodesWithinTheirSizeLimit) {
+  const Shape shape{1'941'746'001, 64};
+  for (const auto& [part_count, expected_count] :
+       {std::pair{1U, 309U}, {40, 320}, {400, 400}, {1000, 1000}}) {
+    const OutputWindows windows = OutputWindows::choose_windows(shape, part_count);
+    EXPECT_EQ(windows.get_count(), expected_count);
+    for (std::uint32_t index = 0; index < part_count; ++index) {
+      const StateRange part =
+          select_part_range(std::to_string(index) + "/" + std::to_string(part_count), shape.state_count);
+      EXPECT_EQ(windows.extend_range(part), part);
+    }
+  }
+  EXPECT_EQ(OutputWindows::choose_windows({5000, 64}, 1000).get_count(), 32);
+  EXPECT_EQ(OutputWindows::choose_windows({3, 64}, 2).get_count(), 3);
+  EXPECT_THROW(OutputWindows(shape, 308), CorruptDataError);
+  EXPECT_THROW(OutputWindows({3, 64}, 4), CorruptDataError);
 }
 
 /// Reads a part that has the first rows of an automaton of kMinSortedStateCount states.

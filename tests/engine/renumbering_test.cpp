@@ -132,8 +132,7 @@ class RenumberingCheckTest : public testing::Test {
     const Rank rank_count = 1 + random() % 4;
     const Placement placement(input.shape, rank_count);
     const ExecutionProfile profile{.shares_memory = random() % 2 == 0};
-    const RenumberingTask task{checkpoint.renumbering, checkpoint.input, 50 + random() % 200,
-                               100 + random() % 900};
+    const RenumberingTask task{checkpoint.renumbering, checkpoint.input, 100 + random() % 900};
     try {
       run_in_process(rank_count, [&](Communicator& communicator) {
         const Shard shard(communicator, store, placement, profile);
@@ -158,6 +157,19 @@ class RenumberingCheckTest : public testing::Test {
     Automaton automaton = load_automaton(store, stored);
     mutate_values(random() % 4 == 0 ? automaton.rows.labels : automaton.rows.targets);
     stored = store_automaton(store, automaton);
+  }
+
+  /// The first piece declares the first of the `window_counts`, and all others the second.
+  void store_output_in_windows(Checkpoint& checkpoint, std::array<std::uint32_t, 2> window_counts) {
+    const Automaton output = load_automaton(store, correct.quotient.output);
+    RowSet set(output.shape.symbol_count);
+    set.append_rows(list_numbers(0, output.shape.state_count), output.rows);
+    DatasetWriter writer(store, Retention::kResult);
+    for (const std::span<const StateId> states : RowSetCodec(output.shape).split_into_pieces(set.states)) {
+      RowSetCodec codec(output.shape, /*compress=*/true, window_counts[states[0] == 0 ? 0 : 1]);
+      writer.add_piece(states[0], states.size(), codec.encode_piece(set, states));
+    }
+    checkpoint.quotient.output.rows = writer.take_segments();
   }
 
   void edit_column(Dataset& column, const std::function<void(std::span<StateId>)>& edit) {
@@ -228,9 +240,10 @@ TEST_F(RenumberingCheckTest, RejectsWrongShapesAndLayouts) {
   EXPECT_THAT(verify_checkpoint(mutants[2]), HasSubstr("a gap or an overlap"));
   mutants[3].quotient.output.rows.push_back(correct.quotient.output.rows[0]);
   EXPECT_THAT(verify_checkpoint(mutants[3]), HasSubstr("a gap or an overlap"));
-  mutants[4].quotient.output.rows =
-      store_in_permuted_pieces(store, load_automaton(store, correct.quotient.output), random);
+  store_output_in_windows(mutants[4], {100, 100});
   EXPECT_THAT(verify_checkpoint(mutants[4]), HasSubstr("several windows"));
+  store_output_in_windows(mutants[4], {2, 1});
+  EXPECT_THAT(verify_checkpoint(mutants[4]), HasSubstr("the window counts 1 and 2"));
   ++mutants[5].renumbering.user_input_checksum;
   EXPECT_THAT(verify_checkpoint(mutants[5]), HasSubstr("the stored input has checksum"));
 }
