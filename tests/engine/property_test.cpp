@@ -284,12 +284,15 @@ TEST(EngineProperty, ResumesTheReachabilitySearch) {
   std::uint64_t resumed_search_count = 0;
   for_each_seed(kSearchCount, [&](RandomEngine& random) {
     const Automaton input = make_scrambled_cycles(random, 400);
-    SimulatedJob job(input, 4 + random() % 4, random());
-    for (std::uint64_t limit = 100; !job.run_epoch({}, limit); limit += limit / 8) {
-      resumed_search_count += job.get_checkpoint().progress.phase == Phase::kReachability;
-      job.change_membership();
+    for (const std::uint64_t first_limit : {100, 40}) {
+      SimulatedJob job(input, 4 + random() % 4, random());
+      for (std::uint64_t limit = first_limit; !job.run_epoch({}, limit); limit += limit / 8) {
+        resumed_search_count += job.get_checkpoint().progress.phase == Phase::kReachability &&
+                                !job.get_checkpoint().quotient.search_depths.empty();
+        job.change_membership();
+      }
+      expect_minimal_output(job, minimize_with_moore(input));
     }
-    expect_minimal_output(job, minimize_with_moore(input));
   });
   EXPECT_GE(resumed_search_count, kSearchCount / 2);
 }

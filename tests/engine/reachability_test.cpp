@@ -8,6 +8,7 @@
 #include "base/memory_store.h"
 #include "collective/in_process.h"
 #include "generate/generator.h"
+#include "refine/jumps/state_depths.h"
 #include "tests/engine/faulty_communicator.h"
 #include "tests/engine/simulated_job.h"
 #include "tests/support/moore.h"
@@ -43,7 +44,36 @@ void expect_valid_depths(const Automaton& input, std::span<const std::uint32_t> 
   EXPECT_TRUE(is_proved == is_reachable);
 }
 
-/// Checks the result against a sequential search, and returns the number of collective operations.
+/// Returns the distances from the start, or kNoState.
+std::vector<std::uint32_t> compute_distances(const Automaton& input) {
+  std::vector<std::uint32_t> distances(input.shape.state_count, kNoState);
+  std::vector<StateId> queue{input.shape.start_state};
+  distances[queue[0]] = 0;
+  for (std::size_t head = 0; head < queue.size(); ++head) {
+    for (const StateId target : input.rows.get_row(queue[head])) {
+      if (distances[target] != kNoState) continue;
+      distances[target] = distances[queue[head]] + 1;
+      queue.push_back(target);
+    }
+  }
+  return distances;
+}
+
+void expect_shortest_path_tree(const Automaton& input, std::span<const std::uint32_t> distances,
+                               const Shard& shard, const StateDepths& tree) {
+  for (LocalIndex index{}; index < shard.local_state_count; ++index) {
+    const StateId state = shard.get_state(index);
+    const StateId parent = tree.parents[index];
+    ASSERT_EQ(tree.depths[index], distances[state]) << "state " << state;
+    ASSERT_EQ(parent == kNoState, distances[state] == 0 || distances[state] == kNoState) << "state " << state;
+    if (parent == kNoState) continue;
+    ASSERT_EQ(distances[parent] + 1, distances[state]) << "state " << state;
+    ASSERT_NE(std::ranges::count(input.rows.get_row(parent), state), 0) << "state " << state;
+  }
+}
+
+/// Checks the reachable states and then the exact depths against a sequential search. Returns the greater
+/// number of collective operations.
 std::uint64_t check_search(const Automaton& input, Rank rank_count, bool shares_memory,
                            const RefineOptions& options) {
   MemoryStore store;
@@ -51,6 +81,7 @@ std::uint64_t check_search(const Automaton& input, Rank rank_count, bool shares_
   const Dataset dataset = store_in_random_pieces(store, input, random);
   const Placement placement(input.shape, rank_count);
   const std::vector<bool> expected = find_reachable_with_queue(input);
+  const std::vector<std::uint32_t> distances = compute_distances(input);
   Dataset depths;
   std::uint64_t operation_count = 0;
   run_in_process(rank_count, [&](Communicator& inner) {
@@ -60,7 +91,10 @@ std::uint64_t check_search(const Automaton& input, Rank rank_count, bool shares_
     rows.load_chunks(shard, shard.rank == 0 ? dataset : Dataset());
     Checkpoint checkpoint;
     ReachedCountSink sink;
-    const Bitmap is_reachable = find_reachable_states({shard, options, rows, checkpoint, sink});
+    const RefineContext context{shard, options, rows, checkpoint, sink};
+    const Bitmap is_reachable = find_reachable_states(context);
+    const std::uint64_t reachability_count = communicator.get_operation_count();
+    expect_shortest_path_tree(input, distances, shard, compute_exact_depths(context, /*is_resumed=*/false));
     StateId wrong_count = 0;
     for (LocalIndex index{}; index < shard.local_state_count; ++index) {
       wrong_count += is_reachable.test_bit(index) != expected[shard.get_state(index)];
@@ -69,7 +103,7 @@ std::uint64_t check_search(const Automaton& input, Rank rank_count, bool shares_
     EXPECT_EQ(sink.reached_count, std::ranges::count(expected, true));
     if (shard.rank != 0) return;
     depths = checkpoint.quotient.search_depths;
-    operation_count = communicator.get_operation_count();
+    operation_count = std::max(reachability_count, communicator.get_operation_count() - reachability_count);
   });
   if (!depths.empty()) expect_valid_depths(input, load_column<std::uint32_t>(store, depths), expected);
   return operation_count;
@@ -106,13 +140,15 @@ Automaton make_chains_with_back_edges(RandomEngine& random, StateId width, State
   });
 }
 
-/// Two symbols count up, two stay and one counts down. All select a random column.
-Automaton make_two_way_counter(RandomEngine& random, StateId width, StateId depth) {
-  return make_columns(random, width, depth, 5, [&](StateId layer, StateId, auto get_state, auto row) {
-    for (std::uint32_t symbol = 0; symbol < row.size(); ++symbol) {
-      row[symbol] = get_state((layer + depth + 1 - symbol / 2) % depth, random() % width);
-    }
-  });
+/// Of every five symbols, two count up, two stay and one counts down. All select a random column.
+Automaton make_two_way_counter(RandomEngine& random, StateId width, StateId depth,
+                               std::uint32_t symbol_count = 5) {
+  return make_columns(
+      random, width, depth, symbol_count, [&](StateId layer, StateId, auto get_state, auto row) {
+        for (std::uint32_t symbol = 0; symbol < row.size(); ++symbol) {
+          row[symbol] = get_state((layer + depth + 1 - symbol % 5 / 2) % depth, random() % width);
+        }
+      });
 }
 
 TEST(ReachabilityTest, TakesFewOperationsOnDeepAutomata) {
@@ -143,6 +179,14 @@ TEST(ReachabilityTest, PassesTheLevelsOfARuleSetWithOneForest) {
             ->generate_automaton();
     EXPECT_LT(check_search(input, kRankCount, /*shares_memory=*/false, {}), 160);
   }
+}
+
+// With 64 ranks, few levels are passed within a rank. A search by levels takes over 1,500 operations.
+TEST(ReachabilityTest, PassesTheLevelsOfIncompressibleRows) {
+  RandomEngine random(2);
+  const Automaton input = make_two_way_counter(random, 40, kDepth, 20);
+  EXPECT_LT(check_search(input, 64, /*shares_memory=*/false, {.batch_record_count = 1U << 17}),
+            kMaxOperationCount);
 }
 
 // Each row is a patch on the one before it, which is unreachable. Most targets are inherited or replaced.

@@ -121,7 +121,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope&
   if (!can_distances_help(scope)) return std::nullopt;
   begin_jump();
   scope.shard.report_step({"jump: depths"});
-  if (!exact_depths_) exact_depths_ = compute_exact_depths(scope);
+  if (!exact_depths_) exact_depths_ = compute_exact_depths(context_, scope.is_resumed);
   scope.shard.report_step({"jump"});
   const auto failure_count =
       std::ranges::count_if(context_.checkpoint.quotient.jumps, [&](const JumpCertificate& jump) {

@@ -1,7 +1,6 @@
 #include "refine/jumps/state_depths.h"
 
-#include "refine/jumps/relaxation.h"
-#include "refine/search/offer_cache.h"
+#include "refine/search/depth_search.h"
 #include "refine/search/parents.h"
 #include "refine/search/pointer_jumping.h"
 
@@ -36,10 +35,6 @@ bool is_breadth_first(const RefineContext& context, std::span<const std::uint32_
   return all_reduce_value(shard.communicator, balance) >= 0;
 }
 
-/// The length of a value is the complement of a depth, so that 0 is infinite.
-constexpr std::uint64_t encode_depth(std::uint32_t depth) { return pack_pair(~depth, 0); }
-constexpr std::uint32_t decode_depth(std::uint64_t value) { return ~get_high(value); }
-
 /// Collective. Each reachable state but the start has a predecessor with a lower key, and the others have
 /// kNoState.
 Buffer<std::uint32_t> read_search_keys(const RefineContext& context) {
@@ -52,147 +47,94 @@ Buffer<std::uint32_t> read_search_keys(const RefineContext& context) {
   return keys;
 }
 
-/// A breadth-first search by policy iteration. At intervals, it replaces the parents that are no shallower
-/// than their children, and carries the depths down that tree by pointer jumping. The states that it has not
-/// reached by the first interval take their parents from the proof of reachability, so a few intervals
-/// usually suffice.
-class DepthSearch {
- public:
-  /// The depths of `bounds` are upper bounds, and exceed those of the parents.
-  DepthSearch(const JumpScope& scope, const ForwardEdges& edges, StateDepths bounds)
-      : context_(scope.context),
-        shard_(scope.shard),
-        edges_(edges),
-        relaxation_(context_, encode_depths(std::move(bounds.depths)), scope.is_resumed),
-        cache_(shard_.shape.state_count),
-        parents_(std::move(bounds.parents)),
-        improvers_(parents_.size(), kNoState) {}
-
-  /// Collective.
-  StateDepths find_depths() && {
-    bool is_spanning = false;
-    while (relaxation_.run_step(std::bind_front(&DepthSearch::expand_states, this),
-                                std::bind_front(&DepthSearch::receive_offers, this))) {
-      if (relaxation_.is_save_due())
-        save_column<std::uint32_t>(context_, copy_depths(), context_.checkpoint.jump_progress.depths);
-      if (!relaxation_.is_forest_due()) continue;
-      replace_deep_parents();
-      if (!std::exchange(is_spanning, true)) attach_unreached_states();
-      relaxation_.follow_forest(parents_);
-    }
-    replace_deep_parents();
-    return {copy_depths(), std::move(parents_)};
+/// `depth` is the least that the states of the path offer to its first one.
+struct DepthLink {
+  void append_path(const DepthLink& suffix) {
+    depth = std::min<std::uint64_t>(depth, std::uint64_t{suffix.depth} + length);
+    next = suffix.next;
+    length = next == kNoState ? 0 : length + suffix.length;  // 0 takes no bytes in a message.
   }
+  void close_cycle() { next = kNoState; }
 
- private:
-  static Buffer<std::uint64_t> encode_depths(Buffer<std::uint32_t> depths) {
-    Buffer<std::uint64_t> values(depths.size());
-    std::ranges::transform(depths, values.begin(), encode_depth);
-    return values;
-  }
-
-  Buffer<std::uint32_t> copy_depths() const {
-    Buffer<std::uint32_t> depths(shard_.local_state_count);
-    std::ranges::transform(relaxation_.get_values(), depths.begin(), decode_depth);
-    return depths;
-  }
-
-  void replace_deep_parents() {
-    const std::span<const std::uint64_t> values = relaxation_.get_values();
-    Worklist worklist(context_);
-    worklist.keep_states([&](LocalIndex index) {
-      return improvers_[index] != kNoState && parents_[index] != kNoState &&
-             parents_[index] != improvers_[index];
-    });
-    worklist.look_up_targets(
-        values, [&](LocalIndex index) { return parents_[index]; },
-        [&](LocalIndex index, std::uint64_t parent_value) {
-          if (parent_value > values[index]) improvers_[index] = kNoState;
-        });
-    for (LocalIndex index{}; index < parents_.size(); ++index) {
-      if (improvers_[index] != kNoState) parents_[index] = std::exchange(improvers_[index], kNoState);
-    }
-  }
-
-  void attach_unreached_states() {
-    const Buffer<StateId> parents = build_spanning_tree(context_, edges_, read_search_keys(context_));
-    for (LocalIndex index{}; index < parents.size(); ++index) {
-      if (relaxation_.get_values()[index] == 0) parents_[index] = parents[index];
-    }
-  }
-
-  /// The `state` of an offer is a LocalIndex, and its argument is the predecessor.
-  void receive_offers(std::span<const Offer> offers) {
-    for (const Offer& offer : offers) {
-      if (offer.get_value() <= relaxation_.get_values()[offer.state]) continue;
-      relaxation_.raise_value(LocalIndex(offer.state), offer.get_value());
-      improvers_[offer.state] = offer.argument;
-    }
-  }
-
-  void expand_states(std::span<const LocalIndex> indexes) {
-    const std::span<const std::uint64_t> values = relaxation_.get_values();
-    for (std::size_t offset = 0; offset < indexes.size(); ++offset) {
-      // The states of a group have equal values.
-      const auto is_covered = [values, value = values[indexes[offset]]](LocalIndex index) {
-        return values[index] >= value;
-      };
-      if (offset % ForwardEdges::kGroupSize == 0) edges_.prefetch_group(indexes.subspan(offset), is_covered);
-      offer_to_targets(indexes[offset], edges_.get_targets(indexes[offset], is_covered));
-    }
-  }
-
-  void offer_to_targets(LocalIndex index, std::span<const StateId> targets) {
-    const std::uint64_t value = relaxation_.get_values()[index];
-    const StateId state = shard_.get_state(index);
-    for (const StateId target : cache_.insert_offers(targets, decode_depth(value), state)) {
-      const StateLocation owner = shard_.placement.locate_state(target);
-      const Offer offer{owner.index, state, get_high(value) - 1, 0};
-      if (owner.rank == shard_.rank) {
-        receive_offers({&offer, 1});
-      } else {
-        relaxation_.send_offer(owner.rank, offer);
-      }
-    }
-  }
-
-  const RefineContext& context_;
-  const Shard& shard_;
-  const ForwardEdges& edges_;
-  Relaxation relaxation_;
-  OfferCache cache_;
-  Buffer<StateId> parents_;
-  /// The predecessor that last lowered the depth of each state since replace_deep_parents, or kNoState.
-  Buffer<StateId> improvers_;
+  StateId next;
+  std::uint32_t length;
+  std::uint32_t depth;
 };
 
-/// Collective. Returns the saved bounds, or else that of the start alone.
-StateDepths load_depth_bounds(const RefineContext& context, const ForwardEdges& edges) {
-  const Shard& shard = context.shard;
-  if (auto depths = load_saved_column<std::uint32_t>(shard, context.checkpoint.jump_progress.depths)) {
-    Buffer<StateId> parents = build_spanning_tree(context, edges, *depths);
-    return {*std::move(depths), std::move(parents)};
+/// Collective. Carries the depths of `forest` down its trees by pointer jumping.
+Buffer<DepthLink> follow_parents(const RefineContext& context, const StateDepths& forest) {
+  Buffer<DepthLink> links(forest.parents.size());
+  for (LocalIndex index{}; index < links.size(); ++index)
+    links[index] = {forest.parents[index], 1, forest.depths[index]};
+  follow_acyclic_paths(context, links);
+  return links;
+}
+
+/// Collective. Replaces the parents that are no shallower than their children by the `improvers`.
+void replace_deep_parents(const RefineContext& context, Buffer<StateId> improvers, StateDepths& forest) {
+  Buffer<StateId>& parents = forest.parents;
+  Worklist worklist(context);
+  worklist.keep_states([&](LocalIndex index) {
+    return improvers[index] != kNoState && parents[index] != kNoState && parents[index] != improvers[index];
+  });
+  worklist.look_up_targets<std::uint32_t>(
+      forest.depths, [&](LocalIndex index) { return parents[index]; },
+      [&](LocalIndex index, std::uint32_t parent_depth) {
+        if (parent_depth < forest.depths[index]) improvers[index] = kNoState;
+      });
+  for (LocalIndex index{}; index < parents.size(); ++index) {
+    if (improvers[index] != kNoState) parents[index] = improvers[index];
   }
-  StateDepths bounds{Buffer<std::uint32_t>(shard.local_state_count, kNoState),
-                     Buffer<StateId>(shard.local_state_count, kNoState)};
-  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
-  if (start.rank == shard.rank) bounds.depths[start.index] = 0;
-  return bounds;
+}
+
+/// Collective. Gives the unvisited states their parents in the proof of reachability.
+void attach_unvisited_states(const RefineContext& context, const DepthSearch& search, StateDepths& forest) {
+  const Buffer<StateId> parents = build_spanning_tree(context, search.get_edges(), read_search_keys(context));
+  for (LocalIndex index{}; index < parents.size(); ++index) {
+    if (!search.is_visited(index)) forest.parents[index] = parents[index];
+  }
+}
+
+/// Collective. Finishes `search`, whose depths are those of `forest`, by policy iteration: at intervals, it
+/// improves the parents and carries the depths down their tree. The intervals grow geometrically, so that
+/// takes a bounded share of the exchanges.
+void iterate_parents(const RefineContext& context, DepthSearch& search, StateDepths& forest) {
+  // About half the exchanges of follow_parents.
+  const std::uint64_t min_interval = context.options.jump_mode == JumpMode::kForced ? 1 : 16;
+  for (std::uint64_t step_count = 0, interval = 0;; step_count += interval) {
+    interval = std::max(min_interval, step_count / 4);
+    const bool has_work = search.run_steps(interval);
+    replace_deep_parents(context, search.take_improvers(), forest);
+    if (!has_work) return;
+    if (step_count == 0) attach_unvisited_states(context, search, forest);
+    const Buffer<DepthLink> links = follow_parents(context, forest);
+    for (LocalIndex index{}; index < links.size(); ++index) search.lower_depth(index, links[index].depth);
+  }
 }
 
 }  // namespace
 
-StateDepths compute_exact_depths(const JumpScope& scope) {
-  JumpProgress& progress = scope.context.checkpoint.jump_progress;
-  const ForwardEdges edges(scope.context);
-  StateDepths bounds = load_depth_bounds(scope.context, edges);
-  if (progress.has_exact_depths != 0) return bounds;
-  StateDepths result = DepthSearch(scope, edges, std::move(bounds)).find_depths();
-  if (scope.shard.profile.is_resumable) {
+StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed) {
+  const Shard& shard = context.shard;
+  JumpProgress& progress = context.checkpoint.jump_progress;
+  std::optional<Buffer<std::uint32_t>> saved_depths =
+      load_saved_column<std::uint32_t>(shard, progress.depths);
+  const bool is_saved = saved_depths.has_value();
+  StateDepths forest{is_saved ? *std::move(saved_depths)
+                              : Buffer<std::uint32_t>(shard.local_state_count, kUnvisitedDepth)};
+  const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
+  if (start.rank == shard.rank) forest.depths[start.index] = 0;
+
+  DepthSearch search(context, DepthGoal::kShortest, forest.depths, is_resumed);
+  forest.parents = is_saved ? build_spanning_tree(context, search.get_edges(), forest.depths)
+                            : Buffer<StateId>(shard.local_state_count, kNoState);
+  if (progress.has_exact_depths != 0) return forest;
+  iterate_parents(context, search, forest);
+  if (shard.profile.is_resumable) {
     progress.has_exact_depths = 1;
-    save_column<std::uint32_t>(scope.context, result.depths, progress.depths);
+    save_column<std::uint32_t>(context, forest.depths, progress.depths);
   }
-  return result;
+  return forest;
 }
 
 std::optional<StateDepths> estimate_depths(const JumpScope& scope, std::uint32_t root_in_degree) {
@@ -201,14 +143,12 @@ std::optional<StateDepths> estimate_depths(const JumpScope& scope, std::uint32_t
       all_reduce_value(shard.communicator, scope.context.checkpoint.quotient.search_depths.size()) == 0;
   if (!is_ordered || shard.shape.start_state != 0) return std::nullopt;
   StateDepths result{.parents = select_lowest_parents(scope.context)};
-  Buffer<LengthLink> links(shard.local_state_count);
-  for (LocalIndex index{}; index < links.size(); ++index) {
+  result.depths.resize(shard.local_state_count);
+  for (LocalIndex index{}; index < shard.local_state_count; ++index) {
     if (scope.subscriptions.get_in_degree(index) >= root_in_degree) result.parents[index] = kNoState;
-    links[index] = {result.parents[index], result.parents[index] == kNoState ? 0U : 1U};
+    result.depths[index] = result.parents[index] == kNoState ? 0 : kUnvisitedDepth;
   }
-  follow_acyclic_paths(scope.context, links);
-  result.depths.resize(links.size());
-  std::ranges::transform(links, result.depths.begin(), &LengthLink::length);
+  std::ranges::transform(follow_parents(scope.context, result), result.depths.begin(), &DepthLink::depth);
   if (!is_breadth_first(scope.context, result.depths)) return std::nullopt;
   return result;
 }

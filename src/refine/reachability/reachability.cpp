@@ -1,8 +1,7 @@
 #include "refine/reachability/reachability.h"
 
-#include "refine/reachability/level_search.h"
 #include "refine/reachability/order_proof.h"
-#include "refine/reachability/search_monitor.h"
+#include "refine/reachability/shortcut_schedule.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
@@ -32,11 +31,10 @@ std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, P
   }
   if (depths && !is_finished) {
     shard.report_step({"searching"});
-    // The commit tells the next epoch that the search was interrupted. Repeating it would count as progress,
-    // and a recurring error would never stall the job.
+    context.commit_checkpoint();  // Tells the next epoch that the search was interrupted.
     const bool is_resumed = committed_phase == Phase::kReachability;
-    if (!is_resumed) context.commit_checkpoint();
-    search_by_levels(context, *depths, is_resumed);
+    DepthSearch search(context, DepthGoal::kAny, *depths, is_resumed);
+    search_with_shortcuts(context, search);
     stored_depths = write_column<std::uint32_t>(shard, *depths, Retention::kScratch);
   }
   return depths;

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "refine/recent_states.h"
 #include "refine/sort.h"
 #include "shard/lookup.h"
 
@@ -37,18 +38,21 @@ std::uint32_t add_saturating(std::uint32_t left, std::uint32_t right) {
 
 class Clustering {
  public:
-  Clustering(const RefineContext& context, LocalSearch& search)
+  Clustering(const RefineContext& context, const DepthSearch& search)
       : shard_(context.shard),
         search_(search),
-        members_(search.state.list_unvisited_states()),
+        visited_states_(shard_.shape.state_count),
         roots_(shard_.local_state_count, kNoState),
         state_sizes_(shard_.local_state_count),
         sizes_(shard_.local_state_count, 0),
         outbox_(shard_.rank_count) {
     std::uint64_t size = 0;
-    for (const LocalIndex index : members_) {
+    for (LocalIndex index{}; index < shard_.local_state_count; ++index) {
+      if (search.is_visited(index)) continue;
+      members_.push_back(index);
       roots_[index] = shard_.get_state(index);
-      size += sizes_[index] = state_sizes_[index] = kWordsPerState + search.edges.get_targets(index).size();
+      size += sizes_[index] = state_sizes_[index] =
+          kWordsPerState + search.get_edges().get_targets(index).size();
     }
     total_size_ = all_reduce_value(shard_.communicator, size);
     const std::uint64_t batch_size = context.options.batch_record_count;
@@ -64,6 +68,9 @@ class Clustering {
     do {
       propose_joins(phase, members_, edges_per_state_);
     } while (join_clusters(min_large_size) > kMaxRemainingJoinCount && ++phase < kMaxPhaseCount);
+    // A small cluster is left if its priority exceeds those of its large neighbours.
+    propose_joins(++phase, members_, edges_per_state_, /*reverses_priorities=*/true);
+    join_clusters(min_large_size);
     do {
       Buffer<LocalIndex> sample;
       for (const LocalIndex index : members_) {
@@ -72,16 +79,12 @@ class Clustering {
           sample.push_back(index);
       }
       propose_joins(phase, sample, 1);
-    } while (join_clusters(std::numeric_limits<std::uint64_t>::max()) != 0 && ++phase < 2 * kMaxPhaseCount);
+    } while (join_large_clusters() && ++phase < 2 * kMaxPhaseCount);
   }
 
   /// Collective. Fills one rank after the other, so that none gets more than three times its capacity.
   Buffer<Rank> assign_ranks() {
-    const auto fits_rank = [&](LocalIndex index) {
-      return sizes_[index] != 0 && sizes_[index] <= 2 * capacity_;
-    };
-    std::uint64_t own_size = 0;
-    for (const LocalIndex index : members_) own_size += fits_rank(index) ? sizes_[index] : 0;
+    const std::uint64_t own_size = sum_fitting_sizes();
     const Buffer<std::uint64_t> rank_sizes =
         all_gather_records<std::uint64_t>(shard_.communicator, {&own_size, 1});
     std::uint64_t offset = std::reduce(rank_sizes.begin(), rank_sizes.begin() + shard_.rank);
@@ -97,6 +100,14 @@ class Clustering {
   }
 
  private:
+  bool fits_rank(LocalIndex root) const { return sizes_[root] != 0 && sizes_[root] <= 2 * capacity_; }
+
+  std::uint64_t sum_fitting_sizes() const {
+    std::uint64_t size = 0;
+    for (const LocalIndex index : members_) size += fits_rank(index) ? sizes_[index] : 0;
+    return size;
+  }
+
   void send_to_root(StateId root, std::uint32_t value) {
     const StateLocation owner = shard_.placement.locate_state(root);
     outbox_[owner.rank].push_back({owner.index, value});
@@ -123,12 +134,13 @@ class Clustering {
     std::size_t edge = random_bits * row.size() >> 32;
     for (std::size_t count = 0; count < row.size() && targets.size() < end_size; ++count) {
       edge = edge + 1 == row.size() ? 0 : edge + 1;
-      if (!search_.known_states.contains_state(row[edge])) targets.push_back(row[edge]);
+      if (!visited_states_.contains_state(row[edge])) targets.push_back(row[edge]);
     }
   }
 
   /// Collective. For each sampled edge between two clusters, tells the one of lower priority about the other.
-  void propose_joins(std::uint32_t phase, std::span<const LocalIndex> sources, std::size_t edges_per_source) {
+  void propose_joins(std::uint32_t phase, std::span<const LocalIndex> sources, std::size_t edges_per_source,
+                     bool reverses_priorities = false) {
     Buffer<StateId> source_roots;
     Buffer<StateId> targets;
     for (const LocalIndex index : sources) {
@@ -136,7 +148,7 @@ class Clustering {
       for (const bool skips_inherited : {true, false}) {
         if (targets.size() != source_roots.size()) break;
         const std::span<const StateId> row =
-            search_.edges.get_targets(index, [=](LocalIndex) { return skips_inherited; });
+            search_.get_edges().get_targets(index, [=](LocalIndex) { return skips_inherited; });
         sample_unknown_targets(row, get_high(mix_bits(pack_pair(phase, index))), edges_per_source, targets);
       }
       while (source_roots.size() < targets.size()) source_roots.push_back(roots_[index]);
@@ -147,10 +159,11 @@ class Clustering {
 
     for (std::size_t edge = 0; edge < targets.size(); ++edge) {
       if (target_roots[edge] == kNoState) {
-        search_.known_states.insert_state(targets[edge]);
+        visited_states_.insert_state(targets[edge]);
       } else if (target_roots[edge] != source_roots[edge]) {
-        const auto [lower, higher] =
-            std::ranges::minmax(source_roots[edge], target_roots[edge], {}, mix_bits);
+        StateId lower = source_roots[edge];
+        StateId higher = target_roots[edge];
+        if ((mix_bits(lower) > mix_bits(higher)) != reverses_priorities) std::swap(lower, higher);
         if (told_roots.insert_state(lower)) send_to_root(lower, higher);
       }
     }
@@ -184,8 +197,20 @@ class Clustering {
     return sum_summaries(delivery.summaries, 0);
   }
 
+  /// Collective. All clusters accept a proposal, unless fewer states would then fit a rank. Returns whether
+  /// any did.
+  bool join_large_clusters() {
+    auto old_clusters = std::pair(roots_, sizes_);
+    const std::uint64_t old_size = sum_fitting_sizes();
+    if (join_clusters(std::numeric_limits<std::uint64_t>::max()) == 0) return false;
+    if (all_reduce_value(shard_.communicator, old_size - sum_fitting_sizes()) == 0) return true;
+    std::tie(roots_, sizes_) = std::move(old_clusters);
+    return false;
+  }
+
   const Shard& shard_;
-  LocalSearch& search_;
+  const DepthSearch& search_;
+  RecentStates visited_states_;        ///< Some that a lookup has found visited.
   Buffer<LocalIndex> members_;         ///< The unvisited states.
   Buffer<StateId> roots_;              ///< By LocalIndex. kNoState for a visited state.
   Buffer<std::uint16_t> state_sizes_;  ///< By LocalIndex.
@@ -198,7 +223,7 @@ class Clustering {
 
 }  // namespace
 
-Buffer<Rank> assign_clusters_to_ranks(const RefineContext& context, LocalSearch& search) {
+Buffer<Rank> assign_clusters_to_ranks(const RefineContext& context, const DepthSearch& search) {
   Clustering clustering(context, search);
   clustering.grow_clusters();
   return clustering.assign_ranks();

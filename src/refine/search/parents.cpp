@@ -84,6 +84,22 @@ Buffer<StateId> build_spanning_tree(const RefineContext& context, const ForwardE
   return parents;
 }
 
+Buffer<StateId> select_random_parents(const RefineContext& context, const ForwardEdges& edges) {
+  constexpr std::size_t kOffersPerState = 8;  // Leaves one state in 3,000 of a random graph without a parent.
+  return list_sources(accept_least_offers(context, [&](const Chunk& chunk, auto offer_parent) {
+    for_each_state(chunk, [&](LocalIndex index) {
+      const StateId source = context.shard.get_state(index);
+      const std::span<const StateId> targets = edges.get_targets(index);
+      const std::size_t count = std::min(kOffersPerState, targets.size());
+      for (std::uint32_t key = 0; key < count; ++key) {
+        const StateId target =
+            targets[(get_low(mix_bits(source)) + key * targets.size() / count) % targets.size()];
+        if (target != source) offer_parent(target, key, source);
+      }
+    });
+  }));
+}
+
 Buffer<StateId> select_lowest_parents(const RefineContext& context) {
   RecentStates offered_states(context.shard.shape.state_count);
   return list_sources(accept_least_offers(context, [&](const Chunk& chunk, auto offer_parent) {

@@ -37,6 +37,9 @@ Buffer<StateId> select_parents(const RefineContext& context, const ForwardEdges&
 Buffer<StateId> build_spanning_tree(const RefineContext& context, const ForwardEdges& edges,
                                     std::span<const std::uint32_t> keys);
 
+/// Collective. The parent of a state is a random predecessor, within a sample of the transitions.
+Buffer<StateId> select_random_parents(const RefineContext& context, const ForwardEdges& edges);
+
 /// Collective. The parent of a state is its lowest predecessor, if that is lower than the state.
 Buffer<StateId> select_lowest_parents(const RefineContext& context);
 

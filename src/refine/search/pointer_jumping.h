@@ -20,15 +20,6 @@ concept PathLink = Serializable<Link> && requires(Link link) {
   link.close_cycle();
 };
 
-/// A path of `length` transitions.
-struct LengthLink {
-  void append_path(const LengthLink& suffix) { *this = {suffix.next, length + suffix.length}; }
-  void close_cycle() { next = kNoState; }
-
-  StateId next;
-  std::uint32_t length;
-};
-
 /// Extends each link until it leaves this rank.
 template <PathLink Link>
 void follow_local_paths(const Shard& shard, Buffer<Link>& links) {
@@ -61,18 +52,11 @@ void follow_local_paths(const Shard& shard, Buffer<Link>& links) {
   }
 }
 
-struct StepLimit {
-  std::uint32_t max_step_count = kNoState;
-  /// Stop when no state has arrived for three steps. In a forest, that means that all have.
-  bool stops_without_progress = false;
-};
-
 /// Collective. Extends the link of each state by that of its next state, while `continues(state, next)`.
 template <PathLink Link, typename Continues>
 void extend_links(const RefineContext& context, Buffer<Link>& links, Continues continues,
-                  StepLimit limit = {}) {
+                  std::uint32_t max_step_count = kNoState) {
   Worklist worklist(context);
-  std::uint64_t last_count = 0;
   for (std::uint32_t step = 0;; ++step) {
     worklist.keep_states([&](LocalIndex index) {
       Link& link = links[index];
@@ -80,29 +64,18 @@ void extend_links(const RefineContext& context, Buffer<Link>& links, Continues c
       if (link.next == state) link.close_cycle();
       return link.next != kNoState && continues(state, link.next);
     });
-    if (step == limit.max_step_count) return;
+    if (step == max_step_count) return;
     // The test costs half as much as a step, so it is made only before every third one.
-    if (step % 3 == 2) {
-      const std::uint64_t count = worklist.count_states();
-      if (count == 0 || (std::exchange(last_count, count) == count && limit.stops_without_progress)) return;
-    }
+    if (step % 3 == 2 && worklist.count_states() == 0) return;
     worklist.look_up_targets<Link>(
         links, [&](LocalIndex index) -> StateId { return links[index].next; },
         [&](LocalIndex index, const Link& suffix) { links[index].append_path(suffix); });
   }
 }
 
-/// Collective. Extends each link to the first state of higher pseudo-random priority on its path. So the
-/// state of highest priority on a cycle closes it, and no other does.
-template <PathLink Link>
-void link_to_higher_priorities(const RefineContext& context, Buffer<Link>& links, StepLimit limit = {}) {
-  extend_links(
-      context, links, [](StateId state, StateId next) { return mix_bits(next) < mix_bits(state); }, limit);
-}
-
-/// Collective. Extends each of `links`, which are by LocalIndex, to the end of its path. A link whose path
-/// enters a cycle may stay unfinished. Takes about log2(length) + 3 steps, in which only a pseudo-random
-/// sample of the states goes far.
+/// Collective. Extends each of `links`, which are by LocalIndex, to the end of its path. Requires that there
+/// is no cycle, or that `append_path` ends a path that has passed around one. Takes about log2(length) + 3
+/// steps, in which only a pseudo-random sample of the states goes far.
 template <PathLink Link>
 void follow_acyclic_paths(const RefineContext& context, Buffer<Link>& links) {
   constexpr std::uint64_t kSampleSpacing = 8;
@@ -110,15 +83,17 @@ void follow_acyclic_paths(const RefineContext& context, Buffer<Link>& links) {
   const auto continues = [](StateId state, StateId next) {
     return mix_bits(state) % kSampleSpacing == 0 || mix_bits(next) % kSampleSpacing != 0;
   };
-  extend_links(context, links, continues, {.stops_without_progress = true});
-  extend_links(context, links, [](StateId, StateId) { return true; }, {.max_step_count = 1});
+  extend_links(context, links, continues);
+  extend_links(
+      context, links, [](StateId, StateId) { return true; }, /*max_step_count=*/1);
 }
 
 /// Collective. Like follow_acyclic_paths, for any graph and in twice the steps.
 template <PathLink Link>
 void follow_paths(const RefineContext& context, Buffer<Link>& links) {
   follow_local_paths(context.shard, links);
-  link_to_higher_priorities(context, links);
+  // The state of highest pseudo-random priority on a cycle closes it, and no other does.
+  extend_links(context, links, [](StateId state, StateId next) { return mix_bits(next) < mix_bits(state); });
   extend_links(context, links, [](StateId, StateId) { return true; });
 }
 

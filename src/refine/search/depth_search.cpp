@@ -1,0 +1,226 @@
+#include "refine/search/depth_search.h"
+
+namespace dfamin {
+namespace {
+
+constexpr LocalIndex kShortcutIndex{kNoState};
+/// A step in which all ranks together send at most this many offers predicts a sparse exchange.
+constexpr std::uint64_t kMaxSparseOfferCount = 4096;
+// Poor depths may fall in every step. After this many repeated expansions per state, a rank therefore repeats
+// only its shallowest states, as a breadth-first search does: one level a step, or this many states.
+constexpr std::size_t kRepetitionsPerState = 4;
+constexpr std::size_t kRepetitionsPerStep = 256;
+/// A frontier with more than this fraction of the states is sorted, to read their rows sequentially.
+constexpr std::size_t kMaxSortedGap = 64;
+
+enum Counter { kVisitedCount, kOfferCount, kHasWork, kIsSaveDue };
+
+bool uses_known_states(const RefineContext& context, DepthGoal goal) {
+  return goal == DepthGoal::kAny &&
+         (context.shard.shape.state_count <= context.options.max_bitmap_state_count ||
+          context.shard.rank_count <= context.options.max_bitmap_rank_count);
+}
+
+/// Once the ranks send this many offers each, it costs less to tell them all visited states.
+std::uint32_t get_sharing_threshold(const Shard& shard) { return shard.shape.state_count / 32 + 16; }
+
+}  // namespace
+
+DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span<std::uint32_t> depths,
+                         bool is_resumed)
+    : context_(context),
+      shard_(context.shard),
+      is_exact_(goal == DepthGoal::kShortest),
+      edges_(context),
+      depths_(depths),
+      is_visited_(depths.size()),
+      unvisited_count_(shard_.shape.state_count),
+      is_queued_(depths.size()),
+      repetition_budget_(context.options.jump_mode == JumpMode::kForced
+                             ? depths.size() / 4
+                             : kRepetitionsPerState * depths.size()),
+      cache_(uses_known_states(context, goal) ? 1 : shard_.shape.state_count),
+      batch_offer_count_(context.options.batch_record_count),
+      outbox_(shard_.rank_count),
+      save_timer_(context, is_resumed) {
+  if (uses_known_states(context, goal)) {
+    known_states_.emplace(shard_.shape.state_count);
+    batch_offer_count_ = std::min(batch_offer_count_, get_sharing_threshold(shard_));
+  }
+  for (LocalIndex index{}; index < depths.size(); ++index)
+    lower_depth(index, std::exchange(depths[index], kUnvisitedDepth));
+}
+
+bool DepthSearch::run_steps(std::uint64_t step_count, Shortcut* shortcut) {
+  if (is_exact_ && improvers_.empty()) improvers_.assign(depths_.size(), kNoState);
+  for (; step_count != 0; --step_count) {
+    if (!run_step(shortcut)) return false;
+  }
+  if (expanded_count_ == frontier_.size()) {
+    frontier_ = {};
+    expanded_count_ = 0;
+    next_frontier_ = Buffer<LocalIndex>(next_frontier_);  // A copy has no spare capacity.
+  }
+  return true;
+}
+
+bool DepthSearch::run_step(Shortcut* shortcut) {
+  expand_frontier(shortcut);
+  Summary summary{};
+  summary[kVisitedCount] = visited_count_;
+  summary[kHasWork] = offer_count_ != 0 || !deferred_.empty() ? 1 : 0;
+  summary[kOfferCount] = std::exchange(offer_count_, 0);
+  summary[kIsSaveDue] = save_timer_.poll_timer() ? 1 : 0;
+  const Delivery<Offer> delivery =
+      exchange_records(shard_.communicator, outbox_, {.summary = summary, .is_sparse = is_sparse_});
+
+  const StateId visited_count = sum_summaries(delivery.summaries, kVisitedCount);
+  unvisited_count_ = shard_.shape.state_count - visited_count;
+  if (!is_exact_) context_.report_reached_states(visited_count);
+  for (const Buffer<Offer>& message : delivery.messages) {
+    for (const Offer& offer : message) {
+      if (offer.index == kShortcutIndex) {
+        shortcut->visit_descendants(offer.source, offer.depth);
+      } else {
+        accept_offer(offer);
+      }
+    }
+  }
+  if (sum_summaries(delivery.summaries, kHasWork) == 0 || (unvisited_count_ == 0 && !is_exact_)) return false;
+  if (shortcut != nullptr) shortcut->finish_step();
+  const std::uint64_t offer_count = sum_summaries(delivery.summaries, kOfferCount);
+  is_sparse_ = offer_count <= kMaxSparseOfferCount;
+  if (known_states_ && 2 * offer_count / shard_.rank_count >= get_sharing_threshold(shard_))
+    known_states_->insert_visited_states(shard_, is_visited_);
+  if (sum_summaries(delivery.summaries, kIsSaveDue) != 0) {
+    Checkpoint& checkpoint = context_.checkpoint;
+    save_column<std::uint32_t>(
+        context_, depths_, is_exact_ ? checkpoint.jump_progress.depths : checkpoint.quotient.search_depths);
+  }
+  return true;
+}
+
+/// Leaves states in the frontier only if the outbox is full.
+void DepthSearch::expand_frontier(const Shortcut* shortcut) {
+  for (std::size_t repetition_count = 0; offer_count_ < batch_offer_count_;) {
+    if (expanded_count_ == frontier_.size()) {
+      if (next_frontier_.empty() && repetition_count < kRepetitionsPerStep)
+        repetition_count += queue_deferred_level();
+      if (next_frontier_.empty()) return;
+      frontier_.swap(next_frontier_);
+      next_frontier_.clear();
+      expanded_count_ = 0;
+      if (frontier_.size() * kMaxSortedGap > depths_.size()) sort_keys(std::span(frontier_));
+    }
+    const std::span<const LocalIndex> group = std::span(frontier_).subspan(
+        expanded_count_, std::min(ForwardEdges::kGroupSize, frontier_.size() - expanded_count_));
+    expanded_count_ += group.size();
+    expand_group(group);
+    if (shortcut == nullptr) continue;
+    for (const LocalIndex index : group) {
+      for (const Rank rank : shortcut->get_subscribers(index))
+        send_offer(rank, {kShortcutIndex, depths_[index], shard_.get_state(index)});
+    }
+  }
+}
+
+void DepthSearch::expand_group(std::span<const LocalIndex> group) {
+  std::uint32_t depth = depths_[group[0]];
+  const auto is_covered = [&](LocalIndex reference) {
+    return is_visited(reference) && (!is_exact_ || depths_[reference] <= depth);
+  };
+  for (const LocalIndex index : group) __builtin_prefetch(&depths_[index]);
+  edges_.prefetch_group(group, is_covered);
+  for (const LocalIndex index : group) {
+    is_queued_.clear_bit(index);
+    depth = depths_[index];
+    const StateId source = shard_.get_state(index);
+    for (const StateId target : filter_targets(edges_.get_targets(index, is_covered), depth + 1, source)) {
+      const StateLocation owner = shard_.placement.locate_state(target);
+      const Offer offer{owner.index, depth + 1, is_exact_ ? source : 0};
+      if (owner.rank == shard_.rank) {
+        accept_offer(offer);
+      } else {
+        send_offer(owner.rank, offer);
+      }
+    }
+  }
+}
+
+void DepthSearch::expand_replica(StateId state, std::uint32_t depth, std::span<const StateId> targets) {
+  const StateLocation owner = shard_.placement.locate_state(state);
+  send_offer(owner.rank, {owner.index, depth, kNoState});
+  // A local target too must wait for the exchange that gives `state` its depth.
+  for (const StateId target : filter_targets(targets, depth + 1, state)) {
+    const StateLocation location = shard_.placement.locate_state(target);
+    send_offer(location.rank, {location.index, depth + 1, 0});
+  }
+}
+
+inline std::span<const StateId> DepthSearch::filter_targets(std::span<const StateId> targets,
+                                                            std::uint32_t depth, StateId source) {
+  return known_states_ ? known_states_->insert_states(targets)
+                       : cache_.insert_offers(targets, is_exact_ ? depth : 0, source);
+}
+
+inline void DepthSearch::send_offer(Rank rank, const Offer& offer) {
+  outbox_[rank].push_back(offer);
+  ++offer_count_;
+}
+
+inline void DepthSearch::accept_offer(const Offer& offer) {
+  if (is_exact_) {
+    if (offer.depth >= depths_[offer.index]) return;
+    improvers_[offer.index] = offer.source;
+  } else if (offer.source == kNoState) {
+    is_queued_.set_bit(offer.index);  // Keeps it out of the frontier.
+  } else if (is_visited(offer.index)) {
+    return;
+  }
+  lower_depth(offer.index, offer.depth);
+}
+
+void DepthSearch::lower_depth(LocalIndex index, std::uint32_t depth) {
+  if (depth >= (is_visited(index) ? depths_[index] : kUnvisitedDepth)) return;
+  depths_[index] = depth;
+  if (!is_visited(index)) {
+    is_visited_.set_bit(index);
+    ++visited_count_;
+    queue_state(index);
+  } else if (is_exact_ && !is_queued_.test_bit(index)) {
+    if (repetition_budget_ == 0) return defer_state(index);
+    --repetition_budget_;
+    queue_state(index);
+  }
+}
+
+inline void DepthSearch::queue_state(LocalIndex index) {
+  if (!is_queued_.test_bit(index)) next_frontier_.push_back(index);
+  is_queued_.set_bit(index);
+}
+
+void DepthSearch::defer_state(LocalIndex index) {
+  const std::size_t capacity = depths_.size() + depths_.size() / 4;
+  deferred_.reserve(capacity);
+  if (deferred_.size() == capacity) {
+    const auto is_stale = [&](std::uint64_t entry) { return ~get_high(entry) != depths_[get_low(entry)]; };
+    deferred_.resize(std::remove_if(deferred_.begin(), deferred_.end(), is_stale) - deferred_.begin());
+    std::ranges::make_heap(deferred_);
+  }
+  deferred_.push_back(pack_pair(~depths_[index], index));
+  std::ranges::push_heap(deferred_);
+}
+
+/// Moves the shallowest deferred states to the empty `next_frontier_`, and returns their number.
+std::size_t DepthSearch::queue_deferred_level() {
+  for (; !deferred_.empty(); deferred_.resize(deferred_.size() - 1)) {
+    const std::uint32_t depth = ~get_high(deferred_[0]);
+    const LocalIndex index(get_low(deferred_[0]));
+    if (!next_frontier_.empty() && depth != depths_[next_frontier_[0]]) break;
+    if (depth == depths_[index]) queue_state(index);
+    std::ranges::pop_heap(deferred_);
+  }
+  return next_frontier_.size();
+}
+
+}  // namespace dfamin
