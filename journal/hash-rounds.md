@@ -90,3 +90,45 @@ Streaming the runs alone takes 0.4 ns. The copy was later removed: see [compact-
 Block numbers may not depend on the machine count, so the state count stands for it. On one thread, 64 hash rounds and their
 verification cost about as much as the touches that they save: 4.9 + 1.6 s against 4.6 + 1.6 s for rounds and verification of the
 independent input with 4 million states (single runs, busy machine).
+
+## Waiting in hash rounds
+On 400 machines, 64 hash rounds took 19 s in 94 operations, while the mean node was busy for about 5 s. A trace of the second independent generator on 24
+machines, with 5 million states each, divides a pass of 1.05 s:
+
+| part | seconds | cause |
+| --- | ---: | --- |
+| eight sweeps | 0.72 | The mean rank needs 32 ms of processor time for one. The machines' means range from 19 to 58. |
+| the write of the traces | 0.2 | It takes about 110 ms of a node's processor time, on threads that preempt the ranks. |
+| the stop decision and the commit | 0.12 | Four global operations, each of which costs 80 to 95 ms on 400 machines. |
+
+### Piggybacking
+The three exchanges of the stop decision now travel with the first three rounds of the next pass, and the commit with the fourth. That leaves 63 of 88 operations,
+with the same bytes, passes and numbering. An early stop discards two sweeps and three exchanges of digits, during which the last write becomes durable. Deciding
+by an earlier window of rounds would waste nothing, but change the numbering. Ranks in shared memory do not speculate.
+
+### Overlap that was not built
+| idea | why not |
+| --- | --- |
+| Sum the runs into local targets during the exchange. | **Wrong guess:** that there are many. On one of 800 ranks they are 0.0% and 0.1% of the runs of the independent generators, and 11% of those of `ids`. |
+| Interleave two pipelines. | Each round needs the digits of the one before from most nodes, so the chain of exchanges is as long for the same depth. |
+| Sum the digits of each peer as they arrive. | That needs direct messages. A rank has targets on over half of 400 nodes, with a median of 1 to 2 KB each, and a message costs 0.1 to 0.5 ms. |
+| Compress the traces. | Deflate leaves 43% of the first pass, and 74 to 87% of the others (second independent generator, 10 million states). |
+
+### The sweep against its roofline
+Nanoseconds a run for one of 800 ranks at 2 billion states. Medians of nine alternating sweeps, on an overloaded Xeon:
+
+| version | second generator | first | `ids` |
+| --- | ---: | ---: | ---: |
+| only reading the entries | 0.73 | 0.61 | 0.72 |
+| scalar (last in 3f9b374) | 3.58 | 3.49 | 3.55 |
+| **AVX-512 decodes batches of 256, and omits digits of 0** | 2.75 | 2.74 | 2.73 |
+| the same, interleaved with the updates | 2.81 | 2.74 | 2.91 |
+| interleaved, without omitting | 3.36 | 3.35 | 3.51 |
+| interleaved, with prefetching of the differences | 3.43 | 3.39 | 3.29 |
+| interleaved, with one update for a run of one row | 2.97 | 3.00 | 3.20 |
+
+Decoding takes 1.1 to 1.2 ns. The rest is the two updates of a run, which are hardly faster if all differences fit the first-level cache. With AVX2, the vector
+version gains nothing, so it keeps the scalar loop. Unrolling the prefix sums, and wider vectors for appending and packing the digits, took those steps from about 3.9 to 2.6 ns a state.
+
+On an idle EPYC without AVX-512, the rounds of `minimize` did not change measurably: 3.76, 4.02 and 3.16 s before, and 3.96, 3.05 and 3.60 after (second generator,
+20 million states, 8 threads).

@@ -89,11 +89,11 @@ class DistributedArray {
     }
   }
 
+ private:
   LookupPlan plan_lookup(std::span<const StateId> states) const {
     return {shard_.rank_count, states, [this](StateId state) { return layout_.locate_state(state); }};
   }
 
- private:
   const Shard& shard_;
   const Layout& layout_;
   std::shared_ptr<Buffer<Value>> values_;

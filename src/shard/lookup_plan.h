@@ -34,9 +34,6 @@ class LookupPlan {
   /// For each of the original keys, the index of its request.
   std::span<const std::uint32_t> get_request_indexes() const { return request_indexes_; }
 
-  /// `values` has an element for each of the original keys. Returns their minimum for each request.
-  Buffer<std::uint32_t> find_minimums(std::span<const std::uint32_t> values) const;
-
   /// Returns `make_message(local_index, request)` for each request, by owner.
   template <typename MakeMessage>
   auto make_messages(MakeMessage make_message) const {
@@ -78,6 +75,9 @@ class LookupPlan {
   };
 
   LookupPlan(Rank rank_count, std::span<const StateId> keys);
+
+  /// `values` has an element for each of the original keys. Returns their minimum for each request.
+  Buffer<std::uint32_t> find_minimums(std::span<const std::uint32_t> values) const;
 
   Rank rank_count_;
   Buffer<std::uint32_t> request_indexes_;
