@@ -1,5 +1,6 @@
 #include "engine/engine.h"
 
+#include "engine/certificate_cache.h"
 #include "engine/input_hash.h"
 #include "engine/renumbering.h"
 #include "engine/result_index.h"
@@ -41,13 +42,24 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
   if (shard.rank != 0) checkpoint = decode_checkpoint(encoded);
 }
 
+/// The copies last through the rounds, so they get only memory that nothing else could need.
+std::uint64_t get_certificate_cache_capacity(const Shard& shard) {
+  constexpr std::uint64_t kReservedBytesPerState = 400;
+  // The traces of all passes, the lineage and a jump.
+  constexpr std::uint64_t kMaxBytesPerState = 32;
+  if (!shard.store.is_remote()) return 0;
+  return std::min(shard.memory.get_spare_bytes(kReservedBytesPerState * shard.local_state_count),
+                  kMaxBytesPerState * shard.local_state_count);
+}
+
 /// Refines and verifies `checkpoint.input`, which `shard` describes.
 VerifiedResult minimize_input(const Shard& shard, Checkpoint& checkpoint, RefineOptions options,
                               ProgressSink& sink, ShardCache& cache) {
   if (options.seed != kFirstSeed) options.input_hash = hash_input(shard, checkpoint.input.rows);
   const bool loads_input = checkpoint.progress.phase < Phase::kVerification;
-  compute_quotient(shard, checkpoint, shard.profile.shares_memory ? adapt_to_shared_memory(options) : options,
-                   sink, cache);
+  CertificateCache certificate_store(shard.store, get_certificate_cache_capacity(shard));
+  compute_quotient(shard, certificate_store, checkpoint,
+                   shard.profile.shares_memory ? adapt_to_shared_memory(options) : options, sink, cache);
 
   sink.report_progress(checkpoint.get_reported_progress());
   const Bytes saved_progress = checkpoint.verification_progress;
@@ -60,7 +72,7 @@ VerifiedResult minimize_input(const Shard& shard, Checkpoint& checkpoint, Refine
                         save_progress};
   task.batch_bytes = options.verification_batch_bytes;
   if (loads_input) task.take_loaded_input = [&] { return std::exchange(cache, {}).input.take_pieces(); };
-  return verify_quotient(shard, task);
+  return verify_quotient(Shard(shard, certificate_store, shard.placement), task);
 }
 
 }  // namespace

@@ -21,10 +21,10 @@ StateMap find_state_map(const RefineContext& context, ShardCache& cache) {
 
 }  // namespace
 
-void compute_quotient(const Shard& shard, Checkpoint& checkpoint, const RefineOptions& options,
-                      ProgressSink& sink, ShardCache& cache) {
+void compute_quotient(const Shard& shard, SegmentStore& certificate_store, Checkpoint& checkpoint,
+                      const RefineOptions& options, ProgressSink& sink, ShardCache& cache) {
   if (checkpoint.progress.phase >= Phase::kVerification) return;
-  const RefineContext context{shard, options, cache.input, checkpoint, sink};
+  const RefineContext context{shard, options, cache.input, checkpoint, sink, certificate_store};
   context.report_phase(Phase::kLoad);
   cache.input.load_chunks(shard, checkpoint.input.rows);
 

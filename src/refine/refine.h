@@ -14,7 +14,7 @@ struct ShardCache {
 /// Collective. Advances `checkpoint` to Phase::kVerification: reachability, rounds, the state map and the
 /// output rows. All ranks have the same `checkpoint`, except that only rank 0 has its datasets and its log.
 /// Unless `checkpoint` was in that phase already, `cache.input` then has the rows of `shard`.
-void compute_quotient(const Shard& shard, Checkpoint& checkpoint, const RefineOptions& options,
-                      ProgressSink& sink, ShardCache& cache);
+void compute_quotient(const Shard& shard, SegmentStore& certificate_store, Checkpoint& checkpoint,
+                      const RefineOptions& options, ProgressSink& sink, ShardCache& cache);
 
 }  // namespace dfamin

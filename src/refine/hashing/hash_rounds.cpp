@@ -35,7 +35,7 @@ class HashRounds {
         histories_(shard_.local_state_count),
         words_(count_digit_bytes(histories_.size()) * kDigitsPerByte, 0),
         hashes_(shard_.local_state_count, 0),
-        writer_(shard_.store, Retention::kScratch) {
+        writer_(context.certificate_store, Retention::kScratch) {
     for (const EdgeIndex& edges : indexes) digit_sums_.emplace_back(shard_, edges, traces_.seed);
     context.input.for_each_label(shard_, [&](LocalIndex index, Label label) {
       histories_[index] = start_history(traces_.seed, label);

@@ -142,7 +142,7 @@ class BirthRounds {
 StateMap::StateMap(const RefineContext& context, const Partition& partition)
     : output_states(partition.size(), kNoState),
       writers_(std::in_place, DatasetWriter(context.shard.store, Retention::kResult),
-               DatasetWriter(context.shard.store, Retention::kScratch)) {
+               DatasetWriter(context.certificate_store, Retention::kScratch)) {
   const Shard& shard = context.shard;
   const BlockLayout layout(shard.shape.state_count, shard.placement.get_shares());
   const std::vector<Slice> slices = plan_slices(context);
