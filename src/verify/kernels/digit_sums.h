@@ -23,7 +23,6 @@ class DigitSummer {
  private:
   Buffer<DigitSum> coefficients_;  ///< By symbol.
   Buffer<SymbolSet> sets_;
-  Buffer<StateId> patch_indexes_;
   Buffer<std::uint32_t> row_patches_;  ///< The patch that each transition comes from.
   Buffer<DigitSums> sums_;
 };

@@ -110,6 +110,12 @@ void expand_table(const PackedRows& rows, std::span<const std::uint32_t> patch_v
   HWY_DYNAMIC_DISPATCH(expand_all_rows)(rows, patch_values.data(), table.data());
 }
 
+void expand_patch_indexes(const PackedRows& rows, Buffer<std::uint32_t>& table) {
+  Buffer<std::uint32_t> indexes(rows.patch_targets.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  expand_table(rows, indexes, table);
+}
+
 std::uint64_t checksum_packed_rows(StateId first_state, const PackedRows& packed) {
   return HWY_DYNAMIC_DISPATCH(checksum_in_slots)(first_state, packed);
 }

@@ -12,6 +12,9 @@ void decode_patch_symbols(const PackedRows& rows, Buffer<SymbolSet>& sets);
 void expand_table(const PackedRows& rows, std::span<const std::uint32_t> patch_values,
                   Buffer<std::uint32_t>& table);
 
+/// Like expand_table, with the index of the patch that each transition comes from.
+void expand_patch_indexes(const PackedRows& rows, Buffer<std::uint32_t>& table);
+
 /// Returns checksum_rows of the expanded `packed`.
 std::uint64_t checksum_packed_rows(StateId first_state, const PackedRows& packed);
 

@@ -1,7 +1,5 @@
 #include "verify/kernels/row_edges.h"
 
-#include <optional>
-
 #include "verify/kernels/expanded_rows.h"
 
 namespace dfamin::verify {
@@ -68,12 +66,14 @@ void find_patch_minimums(const PackedRows& rows, std::span<const std::uint32_t> 
                          std::span<std::uint32_t> patch_values) {
   spread_row_values(rows, row_values, patch_values);
   // A row can lower an inherited patch only if its value is below that of its reference.
-  std::optional<RowEdges> edges;
+  Buffer<std::uint32_t> table;
   for (std::size_t row = 0; row < row_values.size(); ++row) {
-    if (row_values[row] >= row_values[rows.references[row]]) continue;
-    if (!edges) edges.emplace().list_edges(rows);
-    for (const RowEdge& edge : edges->get_edges(row))
-      patch_values[edge.patch] = std::min(patch_values[edge.patch], row_values[row]);
+    const std::uint32_t value = row_values[row];
+    if (value >= row_values[rows.references[row]]) continue;
+    if (table.empty()) expand_patch_indexes(rows, table);
+    const std::size_t row_size = 1 + rows.symbol_count;
+    for (const std::uint32_t patch : std::span(table).subspan(row * row_size + 1, rows.symbol_count))
+      patch_values[patch] = std::min(patch_values[patch], value);
   }
 }
 

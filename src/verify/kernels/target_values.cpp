@@ -70,9 +70,7 @@ Buffer<std::uint64_t> fetch_greatest_values(const JumpValueLookup& values, const
       }
       continue;
     }
-    const std::span<StateId> indexes = piece.select_patches(arguments);
-    std::iota(indexes.begin(), indexes.end(), 0);
-    expand_table(piece.rows, indexes, patches);
+    expand_patch_indexes(piece.rows, patches);
     for (std::size_t row = 0; row < piece.rows.get_row_count(); ++row) {
       const auto row_patches =
           std::span(patches).subspan(row * (1 + piece.rows.symbol_count) + 1,
