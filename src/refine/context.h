@@ -30,7 +30,7 @@ struct RefineContext {
   /// The current state of the job. Only rank 0 has the datasets and the log; the rest is equal on all ranks.
   Checkpoint& checkpoint;
   ProgressSink& sink;
-  SegmentStore& certificate_store;  ///< Like `shard.store`, but may keep a copy for the verifier.
+  SegmentStore& certificate_store = shard.store;  ///< May keep a copy for the verifier.
 };
 
 }  // namespace dfamin
