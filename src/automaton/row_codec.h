@@ -16,7 +16,7 @@ inline bool is_permuted_piece(ByteSpan encoded) {
 
 /// With `compress`, minimizes bytes, for disks and networks. Without, minimizes time, for memory.
 Bytes encode_rows(const PackedRows& packed, bool compress);
-/// With `has_scattered_targets`, only the repetition of targets is compressed, which is faster.
+/// With `has_scattered_targets`, targets are predicted only from a cache of recent ones, which is faster.
 void encode_rows(const PackedRows& packed, bool compress, ByteWriter& writer,
                  bool has_scattered_targets = false);
 

@@ -26,7 +26,7 @@ void compress_symbol_sets(const PackedRows& packed, ByteWriter& writer);
 void decompress_symbol_sets(ByteReader& reader, PackedRows& packed);
 
 void compress_targets(const PackedRows& packed, ByteWriter& writer);
-/// For targets that repeat, but whose values predict nothing.
+/// For targets that may equal or be near an earlier one, but have no other structure.
 void compress_scattered_targets(std::span<const StateId> targets, ByteWriter& writer);
 /// Reads either coding. Requires that the other fields of `packed` are valid.
 void decompress_targets(ByteReader& reader, PackedRows& packed);

@@ -55,6 +55,24 @@ TEST(PermutedPieceTest, RoundTripsAndRejectsInvalidPieces) {
   }
 }
 
+TEST(PermutedPieceTest, CompressesRepeatedAndNearbyTargets) {
+  constexpr StateId kRowCount = 4001;
+  const Shape shape{kMaxStateCount, 8};
+  // Each target is in one of 500 ranges of `range_size` states. A hit takes its offset and two bytes at most.
+  for (const auto& [range_size, max_bits_per_target] : {std::pair{1U, 17U}, {64, 24}, {1U << 23, 33}}) {
+    RowSet set(shape.symbol_count);
+    set.states = list_numbers(0, kRowCount);
+    set.rows.labels.assign(kRowCount, 0);
+    for (std::uint32_t index = 0; index < kRowCount * shape.symbol_count; ++index)
+      set.rows.targets.push_back(mix_bits(mix_bits(index) % 500) % (kMaxStateCount - range_size) +
+                                 mix_bits(~index) % range_size);
+    RowSetCodec codec(shape);
+    const Bytes encoded = codec.encode_piece(set, set.states);
+    EXPECT_LE(8 * encoded.size(), max_bits_per_target * set.rows.targets.size()) << range_size;
+    EXPECT_TRUE(codec.unpack_piece({0, kRowCount, {.bytes = encoded}}).rows == set.rows) << range_size;
+  }
+}
+
 TEST(WindowAssemblerTest, RestoresAnyRangeAndDigestsTheOtherRows) {
   const Automaton automaton = make_automaton(5000, 7);
   const RowSet set = make_row_set(automaton);
