@@ -34,7 +34,7 @@ cheapest step so far, and `n` is the state count. The generated inputs have 2 mi
 
 - Only our `ids` needs an allowance in proportion to `n`. At 0.3 `n` it sends 119 bytes a state in place of 34, and gains no time.
 - A fixed share of `n` would ruin deep inputs on one machine: thousands of batches would each waste it. So the allowance grows
-  with `n^2`, as the cost of an exchange does. It is 0.12 `n` at 2 billion states, and almost nothing at 10 million.
+  with `n^2`, as the cost of an exchange does. It is 0.06 `n` at 2 billion states, and almost nothing at 10 million.
 - Recognizing hot states that are alone would save at most 5% of the exchanges. It was not built.
 
 **Our first rule was too generous.** It allowed as much waste as the plain rounds cost, and kept any batch of two rounds
@@ -53,6 +53,48 @@ Operations of all ordinary rounds, and their bytes a state, from `traffic-benchm
 The first generator gains nothing at this size: it renumbers hot states until the last round. The final rule is stricter than the first
 only in small jobs. With it, batches change the processor time of `minimize` on one thread by 0 to 3%, on `layered` and the first two
 inputs. Those are medians of three runs on a loaded machine, where runs differ by 10%.
+
+## Vetoes
+On 400 machines those batches still took 731 exchanges for 370 rounds. Almost all ended by the limit on waste. When the front of a literal
+reaches its first symbols, it touches whole blocks near the root of the trie. They do not split, but their speculation touches everything within three steps.
+
+We counted the exchanges from the 11th round after the hash rounds, on one rank, with the limits that 2 billion states get. *Long literals* is the
+second generator with 30 million states and 3,000 rules, 3% of them long, which gives about as many long literals as its full size. Our `ids` and the first
+generator (depth 300) have 9 million states. Each cell has exchanges, and millions of touches:
+
+| | long literals, 387 rounds | our `ids`, 572 | first generator, 268 |
+| --- | --- | --- | --- |
+| before | 719, 54 | 1,132, 25 | 355, 14 |
+| an exchange priced 8 times higher, and twice the cap on waste | 646, 111 | 1,132, 118 | 341, 18 |
+| **that and vetoes** | 484, 34 | 814, 39 | 330, 16 |
+
+The goal of 1.1 exchanges a round is missed. In the first 150 rounds of our `ids`, dozens of literals end in each round, and most rounds have a
+conflict: some deep state shares the block of a pivot, but continues its own literal on the changed symbol. Such a round takes three exchanges, as a plain one does.
+
+The variants, in a prototype with the old limits, no pauses, and hot states from an in-degree of 1,024:
+
+| who vetoes what | long literals | our `ids` |
+| --- | ---: | ---: |
+| nobody | 696 | 1,090 |
+| a state that is much hotter than its changed targets | 682 | 1,005 |
+| only if it is also a pivot | 612 | 951 |
+| the same, but for its own block only | 638 | 1,004 |
+| without pivots, and only if the batch would otherwise end | 604 | 1,009 |
+| without pivots, and exact changes carry blocks | 528 | 877 |
+| **with pivots, and exact changes carry blocks** | 470 | 798 |
+| the same, with one election after round 0 | 514 | 839 |
+| the same as the best, with hot states from 256 | 520 | 862 |
+
+- We first blamed the conflicts on real splits. Most came from the child index, which is almost always 1. Unrelated literals then have equal
+  fingerprints in the first step, one veto silences them all, and the next batch fails in the same way.
+- Pivots alone took 602 exchanges on the first generator (with pauses), against 335 with both conditions. We suppose that the hot states of its counter tie, so that a pivot leaves some block in each round.
+- A veto for one block leaves the cold states that inherit the transition. Each starts a vain front of its own.
+- An election is two steps old when it takes effect, so pivots are no function of the partition, and the log has to hold them.
+- Vain changes kept one batch running for 18 steps after the last split. A flag now ends it. The tables predate that.
+
+**Deferral was not built.** Announcing a conflicting subblock at the end of the batch would avoid the restart. But the states that look alike to their predecessors
+are then no subtree of the lineage, once the part that retains the number sends a change. The certificate would need a list of names for each block.
+Deferring the split of hot blocks needs only a small change in the verifier, but stops the fronts: the deep states of a literal are in the blocks of their hot failure states.
 
 ## Tree rounds stay
 We had hoped that batches would replace them. But where speculation spreads quickly, a batch ends after a step or two, and a round

@@ -8,7 +8,7 @@ namespace {
 
 /// Raise it with any change to the fields or to the meaning of what they name. A job that has a checkpoint of
 /// another version recomputes from its input.
-constexpr FormatVersion kCheckpointFormat{"checkpoint", 5};
+constexpr FormatVersion kCheckpointFormat{"checkpoint", 6};
 
 /// Calls `visit` on every field but the jumps, in the stored order.
 void visit_fields(auto& checkpoint, auto visit) {

@@ -36,6 +36,7 @@ struct JumpProgress {
 struct BatchSchedule {
   std::uint32_t next_round = 0;
   std::uint32_t backoff_round_count = 0;  ///< The plain rounds that followed the last batch, if it failed.
+  std::uint64_t cost_until_election = 0;  ///< What batches must cost before they elect pivots again.
 };
 
 /// Everything that is needed to resume a job, on any number of ranks. It names only durable segments.

@@ -25,6 +25,8 @@ struct RefineOptions {
   std::uint32_t min_hashed_state_count = 1U << 23;
   /// Smaller inputs get no round batches, for the same reason (journal/round-batches.md).
   std::uint32_t min_batched_state_count = 1U << 23;
+  /// A state is hot if it has this many times the mean in-degree (rounds/hot_states.h).
+  std::uint32_t hot_degree_factor = 32;
   /// The keys of a block that was born with at least this many members may be spread over all ranks.
   std::uint32_t heavy_block_size = 1U << 14;
   /// A rank sends about this many records in one exchange, at most.

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "generate/generator.h"
 #include "tests/engine/simulated_job.h"
 #include "tests/support/moore.h"
 
@@ -23,6 +24,7 @@ RefineOptions choose_numbering(RandomEngine& random, JumpMode jump_mode) {
   if (random() % 2 == 0) {
     options.min_batched_state_count = 0;
     options.heavy_block_size = 2U << random() % 12;
+    options.hot_degree_factor = 1 + std::countr_zero(options.heavy_block_size) % 3;
   }
   return options;
 }
@@ -169,30 +171,82 @@ TEST(EngineProperty, MinimizesDeepAutomataWithoutJumps) {
   });
 }
 
+/// Checks that batches run the plain rounds, with one numbering on any ranks and after crashes. Returns
+/// whether that numbering differs from the plain one.
+bool check_batches(const Automaton& input, const RefineOptions& options, RandomEngine& random) {
+  SimulatedJob plain(input, 1, random());
+  plain.run_epoch({.jump_mode = JumpMode::kOff});
+  SimulatedJob single(input, 1, random());
+  single.run_epoch(options);
+  const std::uint64_t expected_digest = single.get_checkpoint().progress.numbering_digest;
+
+  SimulatedJob job(input, choose_rank_count(random), random());
+  for (std::uint64_t limit = 60; !job.run_epoch(choose_limits(random, options), limit + random() % limit);
+       limit += limit / 4)
+    job.change_membership();
+  EXPECT_EQ(job.get_checkpoint().block_counts, plain.get_checkpoint().block_counts);
+  EXPECT_EQ(job.get_checkpoint().digest, plain.get_checkpoint().digest);
+  EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected_digest);
+  return expected_digest != plain.get_checkpoint().progress.numbering_digest;
+}
+
+RefineOptions choose_batch_options(RandomEngine& random) {
+  return {.jump_mode = JumpMode::kOff,
+          .min_batched_state_count = 0,
+          .hot_degree_factor = 1U << random() % 3,
+          .heavy_block_size = 2U << random() % 12};
+}
+
 TEST(EngineProperty, BatchesRunTheSameRoundsOnAnyRanksAndAfterCrashes) {
   std::uint64_t renumbered_case_count = 0;
   for_each_seed(kCaseCount / 10, [&](RandomEngine& random) {
     const Automaton input = random() % 4 == 0 ? make_chain_of_hot_states(random, 50 + random() % 200)
                                               : make_deep_automaton(random, 400);
-    SimulatedJob plain(input, 1, random());
-    plain.run_epoch({.jump_mode = JumpMode::kOff});
-    const RefineOptions options{
-        .jump_mode = JumpMode::kOff, .min_batched_state_count = 0, .heavy_block_size = 2U << random() % 12};
-    SimulatedJob single(input, 1, random());
-    single.run_epoch(options);
-    const std::uint64_t expected_digest = single.get_checkpoint().progress.numbering_digest;
-    renumbered_case_count += expected_digest != plain.get_checkpoint().progress.numbering_digest;
-
-    SimulatedJob job(input, choose_rank_count(random), random());
-    for (std::uint64_t limit = 60; !job.run_epoch(choose_limits(random, options), limit + random() % limit);
-         limit += limit / 4)
-      job.change_membership();
-    EXPECT_EQ(job.get_checkpoint().block_counts, plain.get_checkpoint().block_counts);
-    EXPECT_EQ(job.get_checkpoint().digest, plain.get_checkpoint().digest);
-    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected_digest);
+    renumbered_case_count += check_batches(input, choose_batch_options(random), random) ? 1 : 0;
   });
   // Otherwise the digests would not show where the batches end.
   EXPECT_GT(renumbered_case_count, kCaseCount / 40);
+}
+
+// The literals of a rule set lead back to hot states, which cause vetoes and conflicts.
+TEST(EngineProperty, VetoesKeepTheRoundsExactOnAnyRanksAndAfterCrashes) {
+  for_each_seed(kCaseCount / 100, [](RandomEngine& random) {
+    RefineOptions options = choose_batch_options(random);
+    options.heavy_block_size = RefineOptions().heavy_block_size;
+    const GeneratorOptions rule_set{
+        .family = "ids", .state_count = 8000, .symbol_count = 16, .seed = random()};
+    check_batches(make_generator(rule_set)->generate_automaton(), options, random);
+  });
+}
+
+/// Symbol i starts a literal of 3 (i + 1) such symbols in state 0, to which every mismatch returns.
+Automaton make_literals(std::uint32_t literal_count) {
+  std::string start_row = "0:";
+  std::string other_rows;
+  for (StateId literal = 0, state = 1; literal < literal_count; ++literal) {
+    start_row += " " + std::to_string(state);
+    for (const StateId last_state = state + 3 * literal + 2; state <= last_state; ++state) {
+      other_rows += state == last_state ? " / 1:" : " / 0:";
+      for (StateId symbol = 0; symbol < literal_count; ++symbol)
+        other_rows += " " + std::to_string(symbol == literal && state != last_state ? state + 1 : 0);
+    }
+  }
+  return parse_automaton(start_row + other_rows);
+}
+
+TEST(EngineProperty, VetoesKeepABatchRunningWhenALiteralReachesAHotState) {
+  constexpr std::uint32_t kLiteralCount = 60;
+  const auto count_operations = [input = make_literals(kLiteralCount)](std::uint32_t hot_degree_factor) {
+    SimulatedJob job(input, 4, 1);
+    job.run_epoch({.jump_mode = JumpMode::kOff,
+                   .min_batched_state_count = 0,
+                   .hot_degree_factor = hot_degree_factor,
+                   .narrow_state_count = 0});
+    return job.get_operation_count();
+  };
+  // The end of a batch costs two exchanges.
+  EXPECT_GT(count_operations(kNoState),
+            count_operations(RefineOptions().hot_degree_factor) + 1.5 * kLiteralCount);
 }
 
 Automaton make_chain(StateId last_state) {

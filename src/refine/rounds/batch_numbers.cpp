@@ -2,16 +2,23 @@
 
 namespace dfamin {
 
-BatchNumbers::BatchNumbers(BlockId first_block, std::size_t step_count, Outbox<StateId> end_blocks)
-    : first_block_(first_block), end_blocks_(std::move(end_blocks)), offsets_(end_blocks_) {
+BatchNumbers::BatchNumbers(BlockId first_block, std::size_t step_count,
+                           const Outbox<StepNumbering>& numberings)
+    : first_block_(first_block),
+      end_blocks_(numberings.size(), Buffer<StateId>(step_count, 0)),
+      offsets_(end_blocks_) {
+  for (Rank owner = 0; owner < numberings.size(); ++owner) {
+    for (const StepNumbering& numbering : numberings[owner])
+      end_blocks_[owner][numbering.step] = numbering.new_block_count;
+  }
   StateId next_block = first_block;
   for (std::size_t step = 0; step < step_count; ++step) {
     const StateId step_start = next_block;
     for (Rank owner = 0; owner < end_blocks_.size(); ++owner) {
-      if (end_blocks_[owner].empty()) continue;
       const StateId start = step == 0 ? first_block : end_blocks_[owner][step - 1];
       offsets_[owner][step] = next_block - start;
-      next_block += end_blocks_[owner][step] - start;
+      next_block += end_blocks_[owner][step];
+      end_blocks_[owner][step] += start;
     }
     new_block_counts_.push_back(next_block - step_start);
   }

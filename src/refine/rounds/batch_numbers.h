@@ -8,8 +8,8 @@ namespace dfamin {
 /// by owner.
 class BatchNumbers {
  public:
-  /// `end_blocks` is BatchReplies::end_blocks, by owner.
-  BatchNumbers(BlockId first_block, std::size_t step_count, Outbox<StateId> end_blocks);
+  /// `numberings` are by owner.
+  BatchNumbers(BlockId first_block, std::size_t step_count, const Outbox<StepNumbering>& numberings);
 
   /// By step.
   const Buffer<StateId>& get_new_block_counts() const { return new_block_counts_; }
@@ -27,8 +27,10 @@ class BatchNumbers {
   std::size_t find_step(Rank owner, BlockId block, std::size_t min_step) const;
 
   BlockId first_block_;
-  Outbox<StateId> end_blocks_;
-  Outbox<StateId> offsets_;  ///< By owner and step.
+  // By owner and step:
+  Outbox<StateId> end_blocks_;  ///< The provisional number after the last new block.
+  Outbox<StateId> offsets_;
+
   Buffer<StateId> new_block_counts_;
 };
 

@@ -9,6 +9,27 @@ BlockId get_listed_block(Assignment assignment) {
   return can_split(assignment.size_class) ? assignment.get_block() : kNoBlock;
 }
 
+/// Returns, for each of `node_count` values of Key::order, 0, 1 or 2 if `keys` have no, one or several
+/// distinct vetoed values.
+Buffer<std::uint8_t> count_vetoed_subblocks(const Outbox<Key>& keys, std::size_t node_count,
+                                            const StepValues& values) {
+  Buffer<std::uint8_t> counts(node_count, 0);
+  if (!values.has_vetoes()) return counts;
+  Buffer<std::uint64_t> first_values(node_count);
+  for (const Buffer<Key>& message : keys) {
+    for (const Key& key : message) {
+      const std::uint64_t value = values.get_value(key);
+      if (!values.is_vetoed(value)) continue;
+      if (counts[key.order] == 0) {
+        counts[key.order] = 1;
+        first_values[key.order] = value;
+      }
+      if (value != first_values[key.order]) counts[key.order] = 2;
+    }
+  }
+  return counts;
+}
+
 }  // namespace
 
 BatchOwner::BatchOwner(const RoundScope& scope)
@@ -16,8 +37,7 @@ BatchOwner::BatchOwner(const RoundScope& scope)
       key_nodes_(scope.shard.rank_count),
       numbering_{scope.options.heavy_block_size},
       next_block_(scope.get_next_block()),
-      replies_{Outbox<Assignment>(scope.shard.rank_count),
-               Outbox<StepRemainderMove>(scope.shard.rank_count)} {}
+      replies_(scope.shard.rank_count) {}
 
 void BatchOwner::for_each_holder(const Node& node, auto visit) const {
   if (node.last_holder == kNoLink) {
@@ -28,9 +48,10 @@ void BatchOwner::for_each_holder(const Node& node, auto visit) const {
     visit(holders_[link].rank);
 }
 
-void BatchOwner::split_blocks(StepKeys keys) {
+bool BatchOwner::split_blocks(StepKeys keys, const StepValues& values) {
   Outbox<Key> messages = find_nodes(std::move(keys));
   const Buffer<std::uint64_t> touched_nodes = order_nodes(messages);
+  const Buffer<std::uint8_t> vetoed_counts = count_vetoed_subblocks(messages, touched_nodes.size(), values);
   const KeyGroups groups = scope_.grouper.group_keys(std::move(messages));
 
   // The subblocks inherit the block of their node before its remainder may get a new one.
@@ -41,15 +62,25 @@ void BatchOwner::split_blocks(StepKeys keys) {
   }
   numbering_ = {numbering_.heavy_block_size};
   Buffer<NumberingDecision> decisions(touched_nodes.size());
-  for (std::size_t index = 0; index < decisions.size(); ++index)
-    number_node(get_low(touched_nodes[index]), groups.tallies[index], decisions[index]);
+  bool has_conflict = false;
+  for (std::size_t index = 0; index < decisions.size(); ++index) {
+    const std::uint32_t node = get_low(touched_nodes[index]);
+    number_node(node, groups.tallies[index], decisions[index]);
+    has_conflict |= vetoed_counts[index] + (nodes_[node].weighted_size == 0 ? 0 : 1) > 1;
+  }
   const Buffer<Assignment> assignments = assign_subblocks(groups, decisions, numbering_.heavy_block_size);
   for (std::size_t index = 0; index < assignments.size(); ++index) {
     if (assignments[index].has_new_block())
       nodes_[first_node + index].block = get_listed_block(assignments[index]);
   }
   record_keys(groups, assignments, first_node);
-  end_blocks_.push_back(next_block_ += numbering_.new_block_count);
+  if (numbering_.new_block_count != 0) {
+    numberings_.push_back(
+        {step_, numbering_.split_block_count, numbering_.new_block_count, numbering_.renumbered_size});
+  }
+  next_block_ += numbering_.new_block_count;
+  ++step_;
+  return has_conflict;
 }
 
 /// Returns all `keys` by source, with the index of their node as Key::order.
@@ -99,8 +130,7 @@ void BatchOwner::number_node(std::uint32_t node_index, const Tally& tally, Numbe
   decision.base += next_block_;
   node.weighted_size = outcome.remainder_size;
   if (!outcome.remainder_assignment.has_new_block()) return;
-  const StepRemainderMove move{static_cast<std::uint32_t>(end_blocks_.size()),
-                               {node.block, outcome.remainder_assignment.add_base(next_block_)}};
+  const StepRemainderMove move{step_, {node.block, outcome.remainder_assignment.add_base(next_block_)}};
   for_each_holder(node, [&](Rank holder) { replies_.moves[holder].push_back(move); });
   node.block = get_listed_block(move.move.assignment);
 }
@@ -121,10 +151,8 @@ void BatchOwner::record_keys(const KeyGroups& groups, std::span<const Assignment
 }
 
 BatchReplies BatchOwner::take_replies() {
-  key_nodes_.clear();
-  if (next_block_ == scope_.get_next_block()) end_blocks_.clear();  // Keeps the messages empty.
-  replies_.end_blocks.assign(scope_.shard.rank_count, end_blocks_);
-  return std::move(replies_);
+  std::ranges::fill(replies_.numberings, std::exchange(numberings_, {}));
+  return std::exchange(replies_, BatchReplies(scope_.shard.rank_count));
 }
 
 Outbox<BlockMemberCount> BatchOwner::announce_blocks(absl::FunctionRef<BlockId(BlockId)> resolve_block) {

@@ -4,7 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "refine/rounds/round_scope.h"
+#include "refine/rounds/batch_changes.h"
 
 namespace dfamin {
 
@@ -22,26 +22,37 @@ struct StepRemainderMove {
   RemainderMove move;
 };
 
-/// What an owner sends at the end of a batch, by rank. New blocks have *provisional* numbers, which count
+/// The counts of one owner in one step. See Numbering.
+struct StepNumbering {
+  std::uint32_t step;
+  StateId split_block_count;
+  StateId new_block_count;
+  StateId renumbered_size;
+};
+
+/// The answers of an owner, by rank and ascending by step. New blocks have *provisional* numbers, which count
 /// only those of one owner, from RoundScope::get_next_block.
 struct BatchReplies {
-  Outbox<Assignment> assignments;   ///< One for each key.
-  Outbox<StepRemainderMove> moves;  ///< Ascending by step.
-  /// For each step, the provisional number after its last new block. Empty if there are no new blocks.
-  Outbox<StateId> end_blocks;
+  explicit BatchReplies(Rank rank_count)
+      : assignments(rank_count), moves(rank_count), numberings(rank_count) {}
+
+  Outbox<Assignment> assignments;  ///< One for each key.
+  Outbox<StepRemainderMove> moves;
+  Outbox<StepNumbering> numberings;  ///< Of the steps that have new blocks.
 };
 
 class BatchOwner {
  public:
   explicit BatchOwner(const RoundScope& scope);
 
-  /// Runs the steps "split" and "number" of the next round.
-  void split_blocks(StepKeys keys);
+  /// Runs the steps "split" and "number" of the next round. Returns whether there is a conflict: a block with
+  /// two subblocks that are untouched, or vetoed in `values`.
+  bool split_blocks(StepKeys keys, const StepValues& values);
 
-  /// The counts of the last step.
-  const Numbering& get_numbering() const { return numbering_; }
+  /// Whether the last step has made a new block.
+  bool has_split() const { return numbering_.new_block_count != 0; }
 
-  /// Ends the batch.
+  /// Returns the replies to the steps since the last call.
   BatchReplies take_replies();
 
   /// Updates the sizes of the old blocks, and returns the announcements of the new ones.
@@ -77,9 +88,10 @@ class BatchOwner {
   absl::flat_hash_map<std::uint32_t, std::uint32_t> root_nodes_;  ///< By the order of an old block.
   Buffer<HolderLink> holders_;
   std::vector<Buffer<std::uint32_t>> key_nodes_;  ///< By source, the node that each of its keys led to.
-  Numbering numbering_;
-  StateId next_block_;  ///< Provisional.
-  Buffer<StateId> end_blocks_;
+  std::uint32_t step_ = 0;
+  Numbering numbering_;               ///< Of `step_`.
+  StateId next_block_;                ///< Provisional.
+  Buffer<StepNumbering> numberings_;  ///< Since take_replies.
   BatchReplies replies_;
 };
 

@@ -10,8 +10,8 @@ constexpr std::uint64_t kStepTouchedDivisor = 32;
 constexpr std::uint64_t kRenumberedDivisor = 64;
 /// Speculative changes are longer than exact ones. Beyond this cost, their bytes outweigh two exchanges.
 constexpr std::uint64_t kStepCostDivisor = 16;
-/// This cost takes about as long as the two exchanges of a restart, which ends the waste.
-constexpr std::uint64_t kWastedCostDivisor = 32;
+/// Bounds the waste of a batch where a large job runs on few machines, whose exchanges are fast.
+constexpr std::uint64_t kWastedCostDivisor = 16;
 /// A batch cannot spread a heavy block, so one owner may receive a key for each of its touched states.
 constexpr std::uint64_t kStepHeavyDivisor = 2048;
 /// A batch holds up to 70 bytes per touched state until it ends, and so needs less memory than a wide round.
@@ -27,6 +27,8 @@ constexpr std::uint32_t kMaxBackoffRoundCount = 16;
 /// A batch of this length saves over half of the exchanges, and so is worth its cost even where
 /// estimate_exchange_cost denies that: the job may run on many more machines than it needs.
 constexpr std::uint32_t kLongBatchRoundCount = 6;
+/// An election costs about 2 for each hot state, so elections add at most a sixteenth to the batches.
+constexpr std::uint64_t kElectionCostFactor = 32;
 
 std::uint64_t get_limit(std::uint64_t state_count, std::uint64_t divisor) {
   return state_count / divisor + kMinLimit;
@@ -35,7 +37,7 @@ std::uint64_t get_limit(std::uint64_t state_count, std::uint64_t divisor) {
 /// Returns the propagation cost that takes as long as an empty exchange, on a cluster with 5 million states a
 /// machine. Both the count of the ranks and the time of an exchange grow with the state count.
 std::uint64_t estimate_exchange_cost(std::uint64_t state_count) {
-  return (state_count * state_count >> 36) + 4 * kMinLimit;
+  return (state_count * state_count >> 33) + 4 * kMinLimit;
 }
 
 /// A touch costs about 4, so a wider round takes longer than the two exchanges that a batch saves, and a
@@ -69,38 +71,53 @@ void schedule_after_round(Checkpoint& checkpoint, const RoundTotals& totals) {
   if (is_wide || is_tiny) postpone_batch(checkpoint, 1);
 }
 
-void schedule_after_batch(Checkpoint& checkpoint, std::uint32_t round_count, std::uint64_t propagation_cost) {
-  // Speculation makes a change about 1.5 times as expensive.
-  const std::uint64_t saved_cost =
-      2 * (round_count - 1) * estimate_exchange_cost(checkpoint.input.shape.state_count);
-  const bool has_paid = round_count >= kLongBatchRoundCount || saved_cost > propagation_cost / 2;
+void schedule_after_batch(Checkpoint& checkpoint, std::uint32_t round_count, std::uint64_t propagation_cost,
+                          StateId hot_state_count) {
+  const std::uint64_t exchange_cost = estimate_exchange_cost(checkpoint.input.shape.state_count);
+  std::uint64_t& cost_until_election = checkpoint.batch_schedule.cost_until_election;
+  if (cost_until_election == 0) cost_until_election = kElectionCostFactor * hot_state_count;
+  cost_until_election -= std::min(cost_until_election, propagation_cost + round_count * exchange_cost);
+
+  // Speculation makes a change about 1.5 times as expensive. A batch of one round saves no exchange, but the
+  // chance that the next one is longer is worth an eighth of one.
+  const bool has_paid =
+      round_count >= kLongBatchRoundCount ||
+      (round_count > 0 && 2 * exchange_cost * (round_count - 1) + exchange_cost / 8 > propagation_cost / 2);
   std::uint32_t& backoff_round_count = checkpoint.batch_schedule.backoff_round_count;
   backoff_round_count = has_paid ? 0 : std::clamp(2 * backoff_round_count, 1U, kMaxBackoffRoundCount);
   postpone_batch(checkpoint, backoff_round_count);
 }
 
-StepVerdict BatchBudget::judge_step(const StepCounts& counts) const {
+StepVerdict BatchBudget::judge_share(const StepCounts& counts) const {
   if (counts.touched_count > get_limit(state_count_, kStepTouchedDivisor) ||
       counts.heavy_count > get_limit(state_count_, kStepHeavyDivisor))
     return StepVerdict::kDiscard;
-  BatchBudget next = *this;
-  next.add_step(counts);
-  const std::uint64_t max_wasted_cost =
-      std::min((next.plain_cost_ + estimate_exchange_cost(state_count_)) / 4,
-               get_limit(state_count_, kWastedCostDivisor));
-  const bool is_affordable = counts.propagation_cost <= get_limit(state_count_, kStepCostDivisor) &&
-                             next.totals_.propagation_cost <= next.plain_cost_ + max_wasted_cost &&
-                             next.totals_.touched_count <= get_limit(state_count_, kBatchTouchedDivisor) &&
-                             next.totals_.heavy_count <= get_limit(state_count_, kBatchHeavyDivisor);
+  const bool is_affordable =
+      counts.propagation_cost < kMaxPropagationCost &&
+      counts.propagation_cost <= get_limit(state_count_, kStepCostDivisor) &&
+      totals_.touched_count + counts.touched_count <= get_limit(state_count_, kBatchTouchedDivisor) &&
+      totals_.heavy_count + counts.heavy_count <= get_limit(state_count_, kBatchHeavyDivisor);
   return is_affordable ? StepVerdict::kContinue : StepVerdict::kFinish;
+}
+
+void BatchBudget::add_changes(std::uint64_t cost) {
+  totals_.propagation_cost += cost;
+  min_cost_ = std::min(min_cost_, cost);
+  plain_cost_ += min_cost_;
+}
+
+StepVerdict BatchBudget::judge_step(const StepCounts& counts) const {
+  const std::uint64_t plain_cost = plain_cost_ + min_cost_;
+  const std::uint64_t max_wasted_cost = std::min((plain_cost + estimate_exchange_cost(state_count_)) / 4,
+                                                 get_limit(state_count_, kWastedCostDivisor));
+  const bool is_affordable =
+      totals_.propagation_cost + counts.propagation_cost <= plain_cost + max_wasted_cost;
+  return std::max(judge_share(counts), is_affordable ? StepVerdict::kContinue : StepVerdict::kFinish);
 }
 
 void BatchBudget::add_step(const StepCounts& counts) {
   totals_.touched_count += counts.touched_count;
   totals_.heavy_count += counts.heavy_count;
-  totals_.propagation_cost += counts.propagation_cost;
-  plain_cost_ += min_cost_;
-  min_cost_ = std::min(min_cost_, counts.propagation_cost);
 }
 
 }  // namespace dfamin

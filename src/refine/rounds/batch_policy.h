@@ -12,22 +12,39 @@ inline constexpr std::uint32_t kMaxBatchRoundCount = 32;
 /// Whether a batch starts in round `context.checkpoint.progress.round`.
 bool is_batch_due(const RefineContext& context);
 
+/// Whether the next batch elects pivots (hot_states.h).
+inline bool is_election_due(const Checkpoint& checkpoint) {
+  return checkpoint.batch_schedule.cost_until_election == 0;
+}
+
 /// Postpones the next batch if the round of `totals`, which `checkpoint` has just counted, is too wide or too
 /// narrow for one.
 void schedule_after_round(Checkpoint& checkpoint, const RoundTotals& totals);
 
 /// Postpones the next batch unless the last one has paid. `checkpoint` has just counted its `round_count`
-/// rounds. `propagation_cost` is that of all its steps.
-void schedule_after_batch(Checkpoint& checkpoint, std::uint32_t round_count, std::uint64_t propagation_cost);
+/// rounds, which is 0 if its first step was discarded. `propagation_cost` is that of all its steps.
+/// `hot_state_count` decides when the next election is due.
+void schedule_after_batch(Checkpoint& checkpoint, std::uint32_t round_count, std::uint64_t propagation_cost,
+                          StateId hot_state_count);
 
 /// The cost of propagating a change of a state: 1 for sending it, and 1 for every 16 transitions into it.
 constexpr std::uint32_t get_propagation_cost(std::uint32_t in_degree) { return 1 + in_degree / 16; }
 
+/// The cost of sending one record to all ranks, of which there is about one for every 2^21 states.
+constexpr std::uint32_t estimate_broadcast_cost(StateId state_count) { return 1 + (state_count >> 23); }
+
+/// No step may cost this much, so costs can saturate here.
+inline constexpr std::uint32_t kMaxPropagationCost = (1U << 27) - 1;
+
+constexpr std::uint32_t saturate_cost(std::uint64_t cost) {
+  return std::min<std::uint64_t>(cost, kMaxPropagationCost);
+}
+
 /// Sums over the touched states of one step of a batch.
 struct StepCounts {
   std::uint64_t touched_count = 0;
-  std::uint64_t heavy_count = 0;  ///< The states of heavy blocks.
-  std::uint64_t propagation_cost = 0;
+  std::uint64_t heavy_count = 0;       ///< The states of heavy blocks.
+  std::uint64_t propagation_cost = 0;  ///< An upper bound: it includes the cold states with a vetoed value.
 };
 
 enum class StepVerdict {
@@ -39,25 +56,27 @@ enum class StepVerdict {
 /// The limits of one batch.
 class BatchBudget {
  public:
-  /// No step may cost this much, so costs can saturate here.
-  static constexpr std::uint32_t kMaxCost = (1U << 29) - 1;
-
   explicit BatchBudget(StateId state_count) : state_count_(state_count) {}
 
-  /// Sets the propagation cost of the exact changes that started the batch.
-  void set_exact_cost(std::uint64_t cost) { min_cost_ = cost; }
+  /// Judges the `counts` of one rank, before add_changes. The whole step gets no milder verdict.
+  StepVerdict judge_share(const StepCounts& counts) const;
 
-  /// Larger `counts` never get a milder verdict, so a rank can judge its own share in advance.
+  /// Charges the propagation `cost` of the changes that have started the next step.
+  void add_changes(std::uint64_t cost);
+
+  /// Follows add_changes. Larger `counts` never get a milder verdict.
   StepVerdict judge_step(const StepCounts& counts) const;
 
   void add_step(const StepCounts& counts);
+
+  /// The cost is the sum over add_changes.
   const StepCounts& get_totals() const { return totals_; }
 
  private:
   std::uint64_t state_count_;
   StepCounts totals_;
   /// The least cost of any step so far estimates that of a plain round.
-  std::uint64_t min_cost_ = kMaxCost;
+  std::uint64_t min_cost_ = kMaxPropagationCost;
   std::uint64_t plain_cost_ = 0;  ///< The sum of `min_cost_` over the steps.
 };
 

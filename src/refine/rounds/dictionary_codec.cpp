@@ -18,6 +18,7 @@ struct CodedKey {
 
 struct CodedChange {
   StateId state;
+  std::uint32_t in_degree;
   std::uint32_t entry;
 };
 
@@ -32,7 +33,7 @@ Bytes encode_fingerprints(const Buffer<Record>& records, Fingerprint Record::*me
   Buffer<decltype(make_coded(Record{}, 0))> coded(records.size());
   for (std::size_t index = 0; index < records.size(); ++index) {
     const Fingerprint& fingerprint = records[index].*member;
-    std::uint32_t& entry = table[hash_to_slot(fingerprint[1], table_bits)];
+    std::uint32_t& entry = table[hash_to_slot(fingerprint.end()[-2], table_bits)];
     auto differing_bits = static_cast<std::uint32_t>(entry == 0);
     for (std::size_t word = 0; word < fingerprint.size(); ++word)
       differing_bits |= dictionary[entry][word] ^ fingerprint[word];
@@ -75,10 +76,10 @@ Bytes encode_with_dictionary(const Buffer<Key>& keys) {
   });
 }
 
-Bytes encode_with_dictionary(const Buffer<SpeculativeChange>& changes) {
-  return encode_fingerprints(changes, &SpeculativeChange::fingerprint_hash,
-                             [](const SpeculativeChange& change, std::uint32_t entry) {
-                               return CodedChange{change.state, entry};
+Bytes encode_with_dictionary(const Buffer<BatchChange>& changes) {
+  return encode_fingerprints(changes, &BatchChange::value,
+                             [](const BatchChange& change, std::uint32_t entry) {
+                               return CodedChange{change.state, change.in_degree, entry};
                              });
 }
 
@@ -89,10 +90,10 @@ void decode_with_dictionary(ByteSpan encoded, Buffer<Key>& keys) {
       });
 }
 
-void decode_with_dictionary(ByteSpan encoded, Buffer<SpeculativeChange>& changes) {
-  changes = decode_fingerprints<CodedChange, decltype(SpeculativeChange::fingerprint_hash)>(
+void decode_with_dictionary(ByteSpan encoded, Buffer<BatchChange>& changes) {
+  changes = decode_fingerprints<CodedChange, decltype(BatchChange::value)>(
       encoded, [](CodedChange change, auto hash) {
-        return SpeculativeChange{change.state, hash};
+        return BatchChange{change.state, hash, change.in_degree};
       });
 }
 

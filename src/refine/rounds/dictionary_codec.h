@@ -8,10 +8,10 @@
 namespace dfamin {
 
 Bytes encode_with_dictionary(const Buffer<Key>& keys);
-Bytes encode_with_dictionary(const Buffer<SpeculativeChange>& changes);
+Bytes encode_with_dictionary(const Buffer<BatchChange>& changes);
 
 /// The inverses of encode_with_dictionary. They throw CorruptDataError.
 void decode_with_dictionary(ByteSpan encoded, Buffer<Key>& keys);
-void decode_with_dictionary(ByteSpan encoded, Buffer<SpeculativeChange>& changes);
+void decode_with_dictionary(ByteSpan encoded, Buffer<BatchChange>& changes);
 
 }  // namespace dfamin

@@ -60,7 +60,7 @@ void Fingerprints::attach_indexes(std::span<const EdgeIndex> indexes) {
 }
 
 void Fingerprints::add_changes(std::span<const ChildChange> changes) { add_to_predecessors(changes); }
-void Fingerprints::add_changes(std::span<const SpeculativeChange> changes) { add_to_predecessors(changes); }
+void Fingerprints::add_changes(std::span<const BatchChange> changes) { add_to_predecessors(changes); }
 
 void Fingerprints::add_row(Position position, std::span<const StateId> child_indexes) {
   add_to_state(position, std::inner_product(child_indexes.begin(), child_indexes.end(),

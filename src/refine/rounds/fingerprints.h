@@ -23,8 +23,8 @@ struct StateFingerprint {
 
 /// The fingerprints of one round: for each state, the sum of coefficient(symbol) * value modulo 2^128 over
 /// its transitions into states that just changed. The members of a block agreed on the blocks of all targets
-/// one round ago, so those values alone decide the split. With random coefficients, the leading bits are a
-/// strongly universal hash of them (multilinear hashing).
+/// one round ago, so those values alone decide the split. With random coefficients, the leading bits are an
+/// almost universal hash of them (multilinear hashing).
 ///
 /// The sum is linear, which saves work twice. A set of symbols has one coefficient, the sum of those of its
 /// symbols. And a run of positions takes two additions to a difference array, whatever its length.
@@ -42,7 +42,7 @@ class Fingerprints {
   /// Adds the value of each of `changes` to the predecessors of its state. A state changes at most once in a
   /// round. Requires attach_indexes, unless there are no changes.
   void add_changes(std::span<const ChildChange> changes);
-  void add_changes(std::span<const SpeculativeChange> changes);
+  void add_changes(std::span<const BatchChange> changes);
 
   /// Adds the changes of all targets of one state: for each symbol the target's child index, or 0.
   void add_row(Position position, std::span<const StateId> child_indexes);

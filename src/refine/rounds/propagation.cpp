@@ -33,12 +33,22 @@ const Subscriptions& Propagator::index_edges() {
 
 void Propagator::deliver_messages(PendingMessages pending, const RoundPlan& plan) {
   if (plan.gathers_changes && !subscriptions_) {
-    gather_changes(pending.changes);
-    return send_messages({}, std::move(pending.member_counts));
+    gather_changes(std::exchange(pending.changes, {}));
+  } else {
+    index_edges();
+    if (pending.all_changes) return fingerprints_.add_changes(*pending.all_changes);
   }
-  index_edges();
-  if (pending.all_changes) return fingerprints_.add_changes(*pending.all_changes);
-  send_messages(std::move(pending.changes), std::move(pending.member_counts));
+  send_messages<ChildChange>(
+      std::move(pending.changes), std::move(pending.member_counts),
+      [this](std::span<const ChildChange> changes) { fingerprints_.add_changes(changes); });
+}
+
+void Propagator::send_batch_changes(Buffer<BatchChange> changes,
+                                    std::vector<Outbox<BlockMemberCount>> member_counts,
+                                    ChangeReceiver<BatchChange> receive) {
+  std::vector<Buffer<BatchChange>> pages;
+  pages.push_back(std::move(changes));
+  send_messages(std::move(pages), std::move(member_counts), receive);
 }
 
 /// A plain Moore round, in which each state reads the blocks of its targets. The fingerprints equal those
@@ -81,15 +91,18 @@ void Propagator::gather_changes(const ChangePages& changes) {
   }
 }
 
-void Propagator::send_messages(ChangePages changes, std::vector<Outbox<BlockMemberCount>> member_counts) {
+template <typename StateChange>
+void Propagator::send_messages(std::vector<Buffer<StateChange>> changes,
+                               std::vector<Outbox<BlockMemberCount>> member_counts,
+                               ChangeReceiver<StateChange> receive) {
   const Shard& shard = context_.shard;
   if (shard.rank_count == 1) {
-    for (const Buffer<ChildChange>& page : std::exchange(changes, {})) fingerprints_.add_changes(page);
+    for (const Buffer<StateChange>& page : std::exchange(changes, {})) receive(page);
   }
   auto page = changes.begin();
-  std::span<const ChildChange> unsent_changes;  // Of `page`, if some are sent.
+  std::span<const StateChange> unsent_changes;  // Of `page`, if some are sent.
   for (bool has_more = true; has_more;) {
-    Outbox<ChildChange> change_messages(shard.rank_count);
+    Outbox<StateChange> change_messages(shard.rank_count);
     for (std::int64_t copy_budget = context_.options.batch_record_count;
          page != changes.end() && copy_budget > 0;) {
       if (unsent_changes.empty()) unsent_changes = *page;
@@ -104,7 +117,7 @@ void Propagator::send_messages(ChangePages changes, std::vector<Outbox<BlockMemb
     }
     const Summary summary{page == changes.end() && member_counts.empty() ? 0U : 1U};
     has_more = sum_summaries(exchange_mixed_records(shard, summary, change_messages, count_messages), 0) != 0;
-    fingerprints_.add_changes(concatenate_messages(std::move(change_messages)));
+    receive(concatenate_messages(std::move(change_messages)));
     for (const Buffer<BlockMemberCount>& message : count_messages)
       partition_.get_block_table().add_blocks(message);
   }

@@ -45,9 +45,20 @@ class Propagator {
   /// Collective. Also enters the new blocks in the block tables of their owners.
   void deliver_messages(PendingMessages pending, const RoundPlan& plan);
 
+  template <typename StateChange>
+  using ChangeReceiver = absl::FunctionRef<void(std::span<const StateChange>)>;
+
+  /// Collective. Takes the place of deliver_messages at the start of a round batch, and passes the changes
+  /// for this rank to `receive`. Requires index_edges.
+  void send_batch_changes(Buffer<BatchChange> changes, std::vector<Outbox<BlockMemberCount>> member_counts,
+                          ChangeReceiver<BatchChange> receive);
+
  private:
   void gather_changes(const ChangePages& changes);
-  void send_messages(ChangePages changes, std::vector<Outbox<BlockMemberCount>> member_counts);
+  template <typename StateChange>
+  void send_messages(std::vector<Buffer<StateChange>> changes,
+                     std::vector<Outbox<BlockMemberCount>> member_counts,
+                     ChangeReceiver<StateChange> receive);
 
   const RefineContext& context_;
   std::span<EdgeIndex> indexes_;

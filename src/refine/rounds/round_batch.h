@@ -3,11 +3,16 @@
 // A plain round waits for the new blocks before it tells the predecessors of their members. In a batch, every
 // touched state instead tells its predecessors a hash of its fingerprint at once. Two members of a block send
 // equal hashes exactly if they stay together, so the next fingerprints split the blocks as a plain round
-// would. The price is that states which keep their block send too. The keys of each *step* travel in the same
-// exchange, and one reply at the end has the numbers of all steps.
+// would. The keys of each *step* travel in the same exchange, and the numbers are applied at the end.
+//
+// The price is that states which keep their block send too. So a hot state that expects to keep its block
+// *vetoes* its hash, and all ranks drop every change with that hash. That is exact while each block has at
+// most one silent subblock. Otherwise the block's owner reports a *conflict*, which ends the batch.
 #pragma once
 
 #include "refine/rounds/batch_policy.h"
+#include "refine/rounds/hot_states.h"
+#include "refine/rounds/propagation.h"
 #include "refine/rounds/round_scope.h"
 
 namespace dfamin {
@@ -20,18 +25,17 @@ struct BatchResult {
 };
 
 struct BatchTask {
-  const Subscriptions& subscriptions;
+  Propagator& propagator;
+  HotStates& hot_states;
   Fingerprints& fingerprints;
   KeyCollector& collector;
-  std::uint64_t exact_cost;  ///< sum_propagation_costs of the changes that started the first round.
   std::uint32_t max_round_count;
+  bool elects_pivots;  ///< Has no effect if no round is run.
 };
 
-/// Returns the propagation cost (batch_policy.h) of the local `changes`.
-std::uint64_t sum_propagation_costs(const Shard& shard, const Subscriptions& subscriptions,
-                                    const ChangePages& changes);
-
-/// Collective. `keys` are those of the first round, and stay valid if no round is run.
-BatchResult run_round_batch(const RoundScope& scope, const BatchTask& task, RoundKeys& keys);
+/// Collective. Delivers `pending`, which the previous round has left. If no round is run, `keys` are set to
+/// those of the first one.
+BatchResult run_round_batch(const RoundScope& scope, const BatchTask& task, PendingMessages pending,
+                            RoundKeys& keys);
 
 }  // namespace dfamin

@@ -58,6 +58,15 @@ void replay_update(Member& member, const MemberUpdate& update) {
 
 void RoundLog::append_updates(std::span<const MemberUpdate> updates) {
   for (const MemberUpdate& update : updates) digest_ += mix_bits(pack_pair(update.state, update.block));
+  store_updates(updates);
+}
+
+// An update without a block marks a pivot.
+void RoundLog::append_pivots(std::span<const StateId> pivots) {
+  for (const StateId state : pivots) store_updates(std::array{MemberUpdate{state, kNoBlock, {}}});
+}
+
+void RoundLog::store_updates(std::span<const MemberUpdate> updates) {
   if (!context_.shard.profile.is_resumable) return;
   updates_.append(updates);
   if (updates_.size() >= kSectionUpdateCount) encode_updates();
@@ -196,11 +205,12 @@ void RoundLog::commit_cut(std::span<const Bytes> reports) {
   context_.sink.commit_checkpoint(cut.checkpoint);
 }
 
-void replay_log(const RefineContext& context, Partition& partition) {
+Buffer<StateId> replay_log(const RefineContext& context, Partition& partition) {
   constexpr std::uint64_t kEncodedUpdateBytes = 4;
   context.shard.report_step({"replaying the log"});
   const Shard& shard = context.shard;
   const Buffer<SegmentRef> segments = assign_segments(context);
+  Buffer<StateId> pivots;
   const SegmentRef* end = segments.begin();
   for (bool has_more = true; has_more;) {
     const SegmentRef* first = end;
@@ -219,11 +229,17 @@ void replay_log(const RefineContext& context, Partition& partition) {
     const Delivery<MemberUpdate> delivery =
         exchange_records(shard.communicator, outbox, {.summary = {end == segments.end() ? 0U : 1U}});
     for (const Buffer<MemberUpdate>& message : delivery.messages) {
-      for (const MemberUpdate& update : message)
-        replay_update(partition[shard.placement.locate_state(update.state).index], update);
+      for (const MemberUpdate& update : message) {
+        if (update.block == kNoBlock) {
+          pivots.push_back(update.state);
+        } else {
+          replay_update(partition[shard.placement.locate_state(update.state).index], update);
+        }
+      }
     }
     has_more = sum_summaries(delivery.summaries, 0) != 0;
   }
+  return pivots;
 }
 
 }  // namespace dfamin

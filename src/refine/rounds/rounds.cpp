@@ -28,7 +28,7 @@ class Refinement {
   /// Collective.
   Refinement(const RefineContext& context, std::span<EdgeIndex> indexes,
              std::optional<Subscriptions> subscriptions, RankPartition& partition, StateId reachable_count,
-             TraceHashes trace_hashes)
+             TraceHashes trace_hashes, Buffer<StateId> logged_pivots)
       : context_(context),
         progress_(context.checkpoint.progress),
         indexes_(indexes),
@@ -41,7 +41,8 @@ class Refinement {
         scope_{context.shard, context.options, progress_, partition, grouper_, log_},
         tree_round_(scope_),
         jump_planner_(context),
-        trace_hashes_(std::move(trace_hashes)) {
+        trace_hashes_(std::move(trace_hashes)),
+        logged_pivots_(std::move(logged_pivots)) {
     if (progress_.round > 0) {
       last_round_.pending.changes =
           partition_.list_changes(BlockId(context.checkpoint.get_first_block(progress_.round - 1)));
@@ -57,26 +58,22 @@ class Refinement {
     const RoundPlan plan = choose_round_plan(context_, last_round_.totals, reachable_count_);
     const std::uint32_t max_round_count = get_max_round_count();
     const bool tries_batch = max_round_count > 1;
-    const std::uint64_t exact_cost =
-        tries_batch
-            ? sum_propagation_costs(context_.shard, propagator_.index_edges(), last_round_.pending.changes)
-            : 0;
-
-    // 1. Propagate, and 2. fingerprint.
-    RoundKeys keys = progress_.round == 0 ? collect_initial_keys() : collect_keys(plan);
-    if (keys.key_count > context_.shard.local_state_count / kMaxPeakKeySpacing) release_memory();
-
-    // 3. Split, and 4. number.
+    RoundKeys keys;
     BatchResult batch;
     if (tries_batch) {
-      batch = run_round_batch(
-          scope_, {propagator_.index_edges(), fingerprints_, collector_, exact_cost, max_round_count}, keys);
+      batch = run_batch(max_round_count, keys);
+    } else {
+      // 1. Propagate, and 2. fingerprint.
+      keys = progress_.round == 0 ? collect_initial_keys() : collect_keys(plan);
     }
-    if (batch.new_block_counts.empty()) {
+    const std::uint32_t batched_round_count = batch.new_block_counts.size();
+    if (batched_round_count == 0) {
+      if (keys.key_count > context_.shard.local_state_count / kMaxPeakKeySpacing) release_memory();
+      // 3. Split, and 4. number.
       batch.last_round = split_blocks(std::move(keys), plan);
       batch.new_block_counts = {batch.last_round.totals.new_block_count};
     }
-    record_rounds(std::move(batch), tries_batch);
+    record_rounds(std::move(batch), tries_batch ? std::optional(batched_round_count) : std::nullopt);
   }
 
   /// Collective.
@@ -87,6 +84,17 @@ class Refinement {
   std::uint32_t get_max_round_count() const {
     if (!is_batch_due(context_) || jump_planner_.get_next_check_round() <= progress_.round) return 1;
     return std::min(kMaxBatchRoundCount, jump_planner_.get_next_check_round() - progress_.round);
+  }
+
+  BatchResult run_batch(std::uint32_t max_round_count, RoundKeys& keys) {
+    if (!hot_states_) {
+      hot_states_.emplace(context_, indexes_, propagator_.index_edges(), partition_,
+                          std::exchange(logged_pivots_, {}));
+    }
+    return run_round_batch(scope_,
+                           {propagator_, *hot_states_, fingerprints_, collector_, max_round_count,
+                            is_election_due(context_.checkpoint)},
+                           std::move(last_round_.pending), keys);
   }
 
   /// States with label 0 and no trace stay untouched, and so form the remainder of the root block.
@@ -132,7 +140,8 @@ class Refinement {
     return std::move(*result);
   }
 
-  void record_rounds(BatchResult rounds, bool has_tried_batch) {
+  /// `batched_round_count` is set if a batch was tried.
+  void record_rounds(BatchResult rounds, std::optional<std::uint32_t> batched_round_count) {
     last_round_ = std::move(rounds.last_round);
     for (const StateId new_block_count : rounds.new_block_counts) {
       if (is_stable(context_.checkpoint, reachable_count_)) break;  // A batch notices that only at its end.
@@ -140,9 +149,9 @@ class Refinement {
       ++progress_.round;
     }
     schedule_after_round(context_.checkpoint, last_round_.totals);
-    if (has_tried_batch) {
-      schedule_after_batch(context_.checkpoint, rounds.new_block_counts.size(),
-                           rounds.totals.propagation_cost);
+    if (batched_round_count) {
+      schedule_after_batch(context_.checkpoint, *batched_round_count, rounds.totals.propagation_cost,
+                           hot_states_->get_total_count());
     }
     context_.report_phase(Phase::kRounds);
     const StateId renumbered_size = last_round_.pending.all_changes ? 0 : last_round_.totals.renumbered_size;
@@ -163,12 +172,14 @@ class Refinement {
   TreeRound tree_round_;
   JumpPlanner jump_planner_;
   RoundResult last_round_;
-  TraceHashes trace_hashes_;  ///< Until round 0.
+  TraceHashes trace_hashes_;             ///< Until round 0.
+  Buffer<StateId> logged_pivots_;        ///< Until the first batch.
+  std::optional<HotStates> hot_states_;  ///< From the first batch on.
 };
 
-/// Collective. Returns the partition after the rounds of the checkpoint.
-Partition restore_partition(const RefineContext& context, const Bitmap& is_reachable,
-                            StateId reachable_count) {
+/// Collective. Returns the partition after the rounds of the checkpoint, and the pivots of this rank.
+std::pair<Partition, Buffer<StateId>> restore_partition(const RefineContext& context,
+                                                        const Bitmap& is_reachable, StateId reachable_count) {
   const SizeClass root_class =
       reachable_count < context.options.heavy_block_size ? SizeClass::kLight : SizeClass::kHeavy;
   Partition partition(context.shard.local_state_count);
@@ -177,8 +188,9 @@ Partition restore_partition(const RefineContext& context, const Bitmap& is_reach
     partition[index] =
         is_reachable.test_bit(index) ? Member{state, kRootBlock, kNoBlock, root_class} : Member{state};
   }
-  if (context.checkpoint.progress.round > 0) replay_log(context, partition);
-  return partition;
+  Buffer<StateId> pivots;
+  if (context.checkpoint.progress.round > 0) pivots = replay_log(context, partition);
+  return {std::move(partition), std::move(pivots)};
 }
 
 /// Collective.
@@ -197,7 +209,7 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
   context.report_phase(Phase::kIndex);
   const StateId reachable_count = count_reachable_states(shard, is_reachable);
   if (is_stable(context.checkpoint, reachable_count))
-    return restore_partition(context, is_reachable, reachable_count);
+    return restore_partition(context, is_reachable, reachable_count).first;
 
   update_edge_indexes(shard, context.input, indexes);
   // The rounds of an input with random targets may never need an index, and its in-degrees differ little.
@@ -209,11 +221,11 @@ Partition run_rounds(const RefineContext& context, const Bitmap& is_reachable,
         shard.shape.state_count >= context.options.min_hashed_state_count)
       trace_hashes = run_hash_rounds(context, indexes, *subscriptions);
   }
-  RankPartition partition(context, indexes, subscriptions ? &*subscriptions : nullptr,
-                          restore_partition(context, is_reachable, reachable_count));
+  auto [members, pivots] = restore_partition(context, is_reachable, reachable_count);
+  RankPartition partition(context, indexes, subscriptions ? &*subscriptions : nullptr, std::move(members));
   {
     Refinement refinement(context, indexes, std::move(subscriptions), partition, reachable_count,
-                          std::move(trace_hashes));
+                          std::move(trace_hashes), std::move(pivots));
     context.report_phase(Phase::kRounds);
     while (!is_stable(context.checkpoint, reachable_count)) refinement.run_round();
     refinement.flush_log();

@@ -28,11 +28,13 @@ struct ChildChange {
 using ChangePages = std::vector<Buffer<ChildChange>>;
 
 /// Takes the place of a ChildChange within a round batch, where the new blocks are not known yet.
-struct SpeculativeChange {
-  std::uint64_t get_value() const { return std::bit_cast<std::uint64_t>(fingerprint_hash); }
+struct BatchChange {
+  std::uint64_t get_value() const { return std::bit_cast<std::uint64_t>(value); }
 
   StateId state;
-  std::array<std::uint32_t, 2> fingerprint_hash;
+  /// A hash of the state's fingerprint if the change is speculative, and otherwise its block.
+  std::array<std::uint32_t, 2> value;
+  std::uint32_t in_degree;  ///< In a message, 0 if it is too low to matter (HotStates::get_sent_degree).
 };
 
 }  // namespace dfamin
