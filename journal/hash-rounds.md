@@ -106,6 +106,9 @@ The three exchanges of the stop decision now travel with the first three rounds 
 with the same bytes, passes and numbering. An early stop discards two sweeps and three exchanges of digits, during which the last write becomes durable. Deciding
 by an earlier window of rounds would waste nothing, but change the numbering. Ranks in shared memory do not speculate.
 
+On 100 machines the difference is within the noise of single runs: 13.0 s, against 13.6 and 12.6 before. A node sent 115 instead of 142 and 150 MB, probably because
+nearly empty exchanges no longer lower the radix. We keep the change for larger clusters, where an operation costs more, but did not time it there by itself.
+
 ### Overlap that was not built
 | idea | why not |
 | --- | --- |
@@ -120,15 +123,17 @@ Nanoseconds a run for one of 800 ranks at 2 billion states. Medians of nine alte
 | version | second generator | first | `ids` |
 | --- | ---: | ---: | ---: |
 | only reading the entries | 0.73 | 0.61 | 0.72 |
-| scalar (last in 3f9b374) | 3.58 | 3.49 | 3.55 |
-| **AVX-512 decodes batches of 256, and omits digits of 0** | 2.75 | 2.74 | 2.73 |
+| **scalar** | 3.58 | 3.49 | 3.55 |
+| AVX-512 decodes batches of 256, and omits digits of 0 (in 84bc89f) | 2.75 | 2.74 | 2.73 |
 | the same, interleaved with the updates | 2.81 | 2.74 | 2.91 |
 | interleaved, without omitting | 3.36 | 3.35 | 3.51 |
 | interleaved, with prefetching of the differences | 3.43 | 3.39 | 3.29 |
 | interleaved, with one update for a run of one row | 2.97 | 3.00 | 3.20 |
 
 Decoding takes 1.1 to 1.2 ns. The rest is the two updates of a run, which are hardly faster if all differences fit the first-level cache. With AVX2, the vector
-version gains nothing, so it keeps the scalar loop. Unrolling the prefix sums, and wider vectors for appending and packing the digits, took those steps from about 3.9 to 2.6 ns a state.
+version gains nothing. The same commit unrolled the prefix sums and used wider vectors to append and pack the digits, which took those steps from about 3.9 to 2.6 ns a state.
 
-On an idle EPYC without AVX-512, the rounds of `minimize` did not change measurably: 3.76, 4.02 and 3.16 s before, and 3.96, 3.05 and 3.60 after (second generator,
-20 million states, 8 threads).
+**Wrong guess:** that this would carry over to other machines. On the 100 machines, a binary that alternated its kernels by round needed 30.3 ms of processor time a round with
+the vector version, and 30.3 to 31.6 with three other ways of prefetching. The old code needed 30, and the unchanged steps of both jobs took equal times. The scalar fallback, which read packed digits,
+needed 34.5. On an idle EPYC without AVX-512, the rounds of `minimize` took 3.76, 4.02 and 3.16 s before, and 3.96, 3.05 and 3.60 after (second generator, 20 million states,
+8 threads). So we removed the new kernels.

@@ -150,7 +150,7 @@ DigitExchange::DigitExchange(const Shard& shard, std::span<const EdgeIndex> inde
 std::vector<Bytes> DigitExchange::exchange_digits(
     Bytes digits, absl::FunctionRef<void(Outbox<std::byte>&)> exchange_messages) const {
   for (auto hop = hops_.begin();; ++hop) {
-    digits.append(std::array<std::byte, kDigitPaddingBytes>{});
+    digits.append(std::array<std::byte, DigitSelection::kPaddingBytes>{});
     std::vector<Bytes> messages;
     for (const DigitSelection& selection : hop->selections)
       messages.push_back(selection.copy_digits(digits.data()));

@@ -24,14 +24,17 @@ void DigitSelection::add_range(std::uint32_t first, std::uint32_t count) {
 
 Bytes DigitSelection::copy_digits(const std::byte* source) const {
   if (digit_count_ == 0) return {};
-  Bytes digits(count_digit_bytes(digit_count_) + kDigitPaddingBytes);
+  Bytes digits(count_digit_bytes(digit_count_) + kPaddingBytes);
   std::byte* output = digits.data();
   std::uint64_t pending = 0;  // The bits of the byte at `output`.
   unsigned pending_count = 0;
   const std::uint8_t* count = counts_.data();
   for (const std::uint32_t first : firsts_) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, source + first / kDigitsPerByte, sizeof word);
     const unsigned bit_count = *count++ * kDigitBits;
-    pending |= (load_digits(source, first) & ((std::uint64_t{1} << bit_count) - 1)) << pending_count;
+    pending |= (word >> first % kDigitsPerByte * kDigitBits & ((std::uint64_t{1} << bit_count) - 1))
+               << pending_count;
     std::memcpy(output, &pending, sizeof pending);
     pending_count += bit_count;
     output += pending_count / 8;

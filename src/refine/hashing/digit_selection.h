@@ -11,22 +11,15 @@ constexpr std::size_t count_digit_bytes(std::size_t digit_count) {
   return (digit_count + kDigitsPerByte - 1) / kDigitsPerByte;
 }
 
-/// The bytes that load_digits may read after the last digit.
-inline constexpr std::size_t kDigitPaddingBytes = 8;
-
-/// Returns at least 56 bits of `packed_digits`, from the digit `first` on.
-inline std::uint64_t load_digits(const std::byte* packed_digits, std::size_t first) {
-  std::uint64_t word = 0;
-  std::memcpy(&word, packed_digits + first / kDigitsPerByte, sizeof word);
-  return word >> first % kDigitsPerByte * kDigitBits;
-}
-
 /// A sequence of ranges in an array of packed digits. Copying takes one step per range, not per digit.
 class DigitSelection {
  public:
+  /// The bytes that copy_digits may read after the last digit.
+  static constexpr std::size_t kPaddingBytes = 8;
+
   void add_range(std::uint32_t first, std::uint32_t count);
 
-  /// Returns the selected digits of `source`, packed. Requires kDigitPaddingBytes after `source`.
+  /// Returns the selected digits of `source`, packed.
   Bytes copy_digits(const std::byte* source) const;
 
  private:

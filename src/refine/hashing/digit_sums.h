@@ -15,13 +15,13 @@ class DigitSums {
   DigitSums(const Shard& shard, const EdgeIndex& edges, std::uint64_t seed);
 
   /// Calls `visit` with the sums of the states of each chunk. `packed_digits` is a result of DigitExchange.
-  void sum_digits(Bytes packed_digits, Visitor visit);
+  void sum_digits(ByteSpan packed_digits, Visitor visit);
 
  private:
   const Shard& shard_;
   const EdgeIndex& edges_;
-  Buffer<std::uint32_t> hash_coefficients_;  ///< The sum of each symbol set.
-  Buffer<DigitSum> differences_;             ///< By position. 0 between calls.
+  Buffer<DigitSum> set_weights_;
+  Buffer<DigitSum> differences_;  ///< By position. 0 between calls.
 };
 
 }  // namespace dfamin

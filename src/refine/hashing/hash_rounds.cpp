@@ -2,7 +2,6 @@
 
 #include "refine/hash_coefficients.h"
 #include "refine/hashing/digit_exchange.h"
-#include "refine/hashing/digit_kernels.h"
 #include "refine/hashing/digit_sums.h"
 #include "refine/hashing/pass_gain.h"
 #include "refine/rounds/mixed_exchange.h"
@@ -20,6 +19,27 @@ constexpr std::uint32_t kSpeculativeRoundCount = 2;
 /// The write of a pass has this many rounds of the next one to become durable.
 constexpr std::uint32_t kCommitDelay = 3;
 static_assert(kCommitDelay > kSpeculativeRoundCount);
+
+/// Returns the last digit of each of `words`, packed. Their number is a multiple of kDigitsPerByte.
+Bytes pack_last_digits(std::span<const TraceWord> words) {
+  Bytes digits(words.size() / kDigitsPerByte);
+  const TraceWord* word = words.data();
+  for (std::byte& byte : digits) {
+    std::uint32_t bits = 0;
+    for (unsigned shift = 0; shift < 8; shift += kDigitBits) bits |= (*word++ & kDigitMask) << shift;
+    byte = static_cast<std::byte>(bits);
+  }
+  return digits;
+}
+
+void append_digits(std::uint32_t* __restrict histories, TraceWord* __restrict words,
+                   const DigitSum* __restrict sums, std::size_t count) {
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::uint32_t digit = compute_digit(histories[index], sums[index]);
+    histories[index] = extend_history(histories[index], digit);
+    words[index] = words[index] << kDigitBits | digit;
+  }
+}
 
 /// An exchange waits for the slowest node even if it is empty. So the messages that conclude a pass are
 /// piggybacked on the digits of the next pass, and a round takes one exchange in all.
@@ -45,7 +65,8 @@ class HashRounds {
   IndexedBuffer<LocalIndex, std::uint64_t> run_passes() {
     context_.report_phase(Phase::kRounds);
     if (traces_.pass_count == 0) {
-      append_digits(Buffer<DigitSum>(histories_.size(), 0), histories_.data(), words_.data());
+      append_digits(histories_.data(), words_.data(), Buffer<DigitSum>(histories_.size(), 0).data(),
+                    histories_.size());
       count_round();
       finish_pass();
     } else {
@@ -120,10 +141,10 @@ class HashRounds {
   void finish_round() {
     if (!target_digits_) return;
     for (std::size_t index = 0; index < digit_sums_.size(); ++index) {
-      digit_sums_[index].sum_digits(std::move((*target_digits_)[index]),
-                                    [&](LocalIndex first, std::span<const DigitSum> sums) {
-                                      append_digits(sums, &histories_[first], &words_[first]);
-                                    });
+      digit_sums_[index].sum_digits(
+          std::move((*target_digits_)[index]), [&](LocalIndex first, std::span<const DigitSum> sums) {
+            append_digits(&histories_[first], &words_[first], sums.data(), sums.size());
+          });
     }
     target_digits_.reset();
     count_round();
