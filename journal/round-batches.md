@@ -71,6 +71,17 @@ generator (depth 300) have 9 million states. Each cell has exchanges, and millio
 The goal of 1.1 exchanges a round is missed. In the first 150 rounds of our `ids`, dozens of literals end in each round, and most rounds have a
 conflict: some deep state shares the block of a pivot, but continues its own literal on the changed symbol. Such a round takes three exchanges, as a plain one does.
 
+With the real limits of these sizes, `traffic-benchmark --ranks 8 --jumps off` counts these operations and bytes a state in all ordinary rounds:
+
+| input | before | now |
+| --- | --- | --- |
+| our `ids`, 9 million states | 1,427, 27.2 | 962, 29.3 |
+| the second generator, 12 million | 446, 13.8 | 431, 14.7 |
+| the first generator with depth 300, 9 million | 814, 10.2 | 813, 11.0 |
+
+Vetoes do not help the Snort and ET Open bounded repeats. From round 64 on, with the limits of 2 billion states, they take 783 and 871 exchanges for about 443 rounds.
+The discarded steps that we looked at touch too many states of heavy blocks, which a batch cannot spread.
+
 The variants, in a prototype with the old limits, no pauses, and hot states from an in-degree of 1,024:
 
 | who vetoes what | long literals | our `ids` |
