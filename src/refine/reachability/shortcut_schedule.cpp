@@ -9,6 +9,7 @@ namespace {
 
 /// The steps over which the rate of the search is measured.
 constexpr std::uint64_t kRateInterval = 8;
+constexpr double kMinRateGrowth = 1.125;
 /// Half the exchanges of a shortcut. It is priced below its cost, because the rate of a rule set keeps
 /// falling.
 constexpr std::uint64_t kMinShortcutCost = 24;
@@ -56,8 +57,7 @@ class ShortcutSchedule {
     for (unsigned forest_count = 1;; ++forest_count) {
       const StateId old_count = search_.get_unvisited_count();
       ForestShortcut forest(context_, search_, *graph_);
-      if (!run_steps_while_accelerating(forest) || !run_steps_until_slow(kRateInterval, &forest))
-        return false;
+      if (!run_steps_until_slow(kRateInterval, &forest)) return false;
       if (forest_count >= min_forest_count &&
           search_.get_unvisited_count() > kMaxUnvisitedFraction * old_count)
         return true;
@@ -75,26 +75,20 @@ class ShortcutSchedule {
   }
 
   /// Runs `step_count` steps, and then more until their rate leaves enough steps to repay a shortcut, or they
-  /// have cost two shortcuts.
+  /// have cost two shortcuts. A `shortcut` also stays while the rate grows, as it does with many small trees.
   bool run_steps_until_slow(std::uint64_t step_count, Shortcut* shortcut = nullptr) {
-    if (context_.options.jump_mode == JumpMode::kForced) return search_.run_steps(2, shortcut);
-    for (std::uint64_t extra_count = 0;; extra_count += step_count) {
+    if (context_.options.jump_mode == JumpMode::kForced)
+      return search_.run_steps(shortcut == nullptr ? 2 : 5, shortcut);
+    double last_rate = 0;
+    for (std::uint64_t extra_count = 0;; step_count = kRateInterval) {
       const StateId old_count = search_.get_unvisited_count();
       if (!search_.run_steps(step_count, shortcut)) return false;
       const StateId count = search_.get_unvisited_count();
+      const double rate = (old_count - count) / static_cast<double>(step_count);
+      if (shortcut != nullptr && rate > kMinRateGrowth * std::exchange(last_rate, rate)) continue;
       const std::uint64_t cost = estimate_shortcut_cost();
-      if (count > (old_count - count) * cost / step_count || extra_count >= 2 * cost) return true;
-      step_count = kRateInterval;
-    }
-  }
-
-  /// Many small trees speed a search up only gradually.
-  bool run_steps_while_accelerating(Shortcut& shortcut) {
-    for (StateId last_gain = 0;;) {
-      const StateId old_count = search_.get_unvisited_count();
-      if (!search_.run_steps(kRateInterval, &shortcut)) return false;
-      const StateId gain = old_count - search_.get_unvisited_count();
-      if (gain - gain / 8 <= std::exchange(last_gain, gain)) return true;
+      if (count > rate * static_cast<double>(cost) || extra_count >= 2 * cost) return true;
+      extra_count += kRateInterval;
     }
   }
 

@@ -62,9 +62,11 @@ Buffer<StateId> select_parents(const RefineContext& context, const ForwardEdges&
 }
 
 Buffer<StateId> build_spanning_tree(const RefineContext& context, const ForwardEdges& edges,
-                                    std::span<const std::uint32_t> keys) {
+                                    Buffer<std::uint32_t> keys) {
   Buffer<std::uint64_t> offers = offer_keys(context, edges, keys);
-  Buffer<std::uint32_t> leaf_keys(keys);
+  for (LocalIndex index{}; index < keys.size(); ++index) {
+    if (keys[index] == 0 || keys[index] == kNoState) offers[index] = pack_pair(kNoState, kNoState);
+  }
   const auto notify_parents = [&](const Chunk& chunk, Outbox<LocalIndex>& outbox) {
     for_each_state(chunk, [&](LocalIndex index) {
       if (get_low(offers[index]) == kNoState) return;
@@ -72,14 +74,13 @@ Buffer<StateId> build_spanning_tree(const RefineContext& context, const ForwardE
       outbox[parent.rank].push_back(parent.index);
     });
   };
-  exchange_by_chunk<LocalIndex>(context, notify_parents,
-                                [&](LocalIndex parent) { leaf_keys[parent] = kNoState; });
+  exchange_by_chunk<LocalIndex>(context, notify_parents, [&](LocalIndex parent) { keys[parent] = kNoState; });
 
-  const Buffer<std::uint64_t> leaf_offers = offer_keys(context, edges, leaf_keys);
-  Buffer<StateId> parents = std::move(leaf_keys);
-  for (LocalIndex index{}; index < keys.size(); ++index) {
-    if (get_high(leaf_offers[index]) == get_high(offers[index])) offers[index] = leaf_offers[index];
-    parents[index] = keys[index] == 0 || keys[index] == kNoState ? kNoState : get_low(offers[index]);
+  const Buffer<std::uint64_t> leaf_offers = offer_keys(context, edges, keys);
+  Buffer<StateId> parents = std::move(keys);
+  for (LocalIndex index{}; index < parents.size(); ++index) {
+    const bool is_tie = get_high(leaf_offers[index]) == get_high(offers[index]);
+    parents[index] = get_low(is_tie ? leaf_offers[index] : offers[index]);
   }
   return parents;
 }

@@ -35,7 +35,7 @@ Buffer<StateId> select_parents(const RefineContext& context, const ForwardEdges&
 /// each of them has key 0 or a predecessor with a lower key. A tie goes to a predecessor that would otherwise
 /// have no child, so that a chain that lags one level behind a parallel one keeps its own edges.
 Buffer<StateId> build_spanning_tree(const RefineContext& context, const ForwardEdges& edges,
-                                    std::span<const std::uint32_t> keys);
+                                    Buffer<std::uint32_t> keys);
 
 /// Collective. The parent of a state is a random predecessor, within a sample of the transitions.
 Buffer<StateId> select_random_parents(const RefineContext& context, const ForwardEdges& edges);
