@@ -172,6 +172,20 @@ TEST(ReachabilityTest, TakesFewOperationsOnDeepAutomata) {
   }
 }
 
+// The first tree of the exact depths is poor if the search enters a chain through its end. The clusters make
+// that rare, but do not exclude it, so the limit is for the mean (journal/reachability.md).
+TEST(ReachabilityTest, SeldomEntersAChainThroughItsEnd) {
+  constexpr std::uint64_t kSeedCount = 16;
+  std::uint64_t operation_count = 0;
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    RandomEngine random(seed);
+    const Automaton input = make_chains_with_back_edges(random, 12, kDepth);
+    operation_count += check_search(input, kRankCount, /*shares_memory=*/false,
+                                    {.batch_record_count = input.shape.state_count / 2});
+  }
+  EXPECT_LT(operation_count / kSeedCount, kMaxOperationCount);
+}
+
 TEST(ReachabilityTest, PassesTheLevelsOfARuleSetWithOneForest) {
   for (const auto numbering : {StateNumbering::kInterleaved, StateNumbering::kHashed}) {
     const Automaton input =

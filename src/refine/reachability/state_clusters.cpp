@@ -41,14 +41,14 @@ class Clustering {
   Clustering(const RefineContext& context, const DepthSearch& search)
       : shard_(context.shard),
         search_(search),
-        visited_states_(shard_.shape.state_count),
+        expanded_states_(shard_.shape.state_count),
         roots_(shard_.local_state_count, kNoState),
         state_sizes_(shard_.local_state_count),
         sizes_(shard_.local_state_count, 0),
         outbox_(shard_.rank_count) {
     std::uint64_t size = 0;
     for (LocalIndex index{}; index < shard_.local_state_count; ++index) {
-      if (search.is_visited(index)) continue;
+      if (search.is_expanded(index)) continue;
       members_.push_back(index);
       roots_[index] = shard_.get_state(index);
       size += sizes_[index] = state_sizes_[index] =
@@ -57,7 +57,7 @@ class Clustering {
     total_size_ = all_reduce_value(shard_.communicator, size);
     const std::uint64_t batch_size = context.options.batch_record_count;
     capacity_ = std::max(kBatchesPerRank * batch_size, total_size_ / shard_.rank_count + 1);
-    edges_per_state_ = std::max<std::size_t>(1, batch_size / 4 / (members_.size() + 1));
+    sample_size_ = batch_size / 4;
   }
 
   /// Collective.
@@ -66,11 +66,18 @@ class Clustering {
     const std::uint64_t min_large_size = capacity_ / kClustersPerRank + 1;
     std::uint32_t phase = 0;
     do {
-      propose_joins(phase, members_, edges_per_state_);
+      propose_joins(phase, members_, get_edges_per_source(members_));
     } while (join_clusters(min_large_size) > kMaxRemainingJoinCount && ++phase < kMaxPhaseCount);
-    // A small cluster is left if its priority exceeds those of its large neighbours.
-    propose_joins(++phase, members_, edges_per_state_, /*reverses_priorities=*/true);
-    join_clusters(min_large_size);
+    // A small cluster is left if its priority exceeds those of its large neighbours, or by the luck of the
+    // samples. It would delay its chain, which a longer path could then enter first.
+    for (const bool reverses_priorities : {true, false, true}) {
+      Buffer<LocalIndex> small_roots;
+      for (const LocalIndex index : members_) {
+        if (sizes_[index] != 0 && sizes_[index] < min_large_size) small_roots.push_back(index);
+      }
+      propose_joins(phase, small_roots, get_edges_per_source(small_roots), reverses_priorities);
+      join_clusters(min_large_size);
+    }
     do {
       Buffer<LocalIndex> sample;
       for (const LocalIndex index : members_) {
@@ -100,6 +107,10 @@ class Clustering {
   }
 
  private:
+  std::size_t get_edges_per_source(std::span<const LocalIndex> sources) const {
+    return std::max<std::size_t>(1, sample_size_ / (sources.size() + 1));
+  }
+
   bool fits_rank(LocalIndex root) const { return sizes_[root] != 0 && sizes_[root] <= 2 * capacity_; }
 
   std::uint64_t sum_fitting_sizes() const {
@@ -134,7 +145,7 @@ class Clustering {
     std::size_t edge = random_bits * row.size() >> 32;
     for (std::size_t count = 0; count < row.size() && targets.size() < end_size; ++count) {
       edge = edge + 1 == row.size() ? 0 : edge + 1;
-      if (!visited_states_.contains_state(row[edge])) targets.push_back(row[edge]);
+      if (!expanded_states_.contains_state(row[edge])) targets.push_back(row[edge]);
     }
   }
 
@@ -159,7 +170,7 @@ class Clustering {
 
     for (std::size_t edge = 0; edge < targets.size(); ++edge) {
       if (target_roots[edge] == kNoState) {
-        visited_states_.insert_state(targets[edge]);
+        expanded_states_.insert_state(targets[edge]);
       } else if (target_roots[edge] != source_roots[edge]) {
         StateId lower = source_roots[edge];
         StateId higher = target_roots[edge];
@@ -210,14 +221,14 @@ class Clustering {
 
   const Shard& shard_;
   const DepthSearch& search_;
-  RecentStates visited_states_;        ///< Some that a lookup has found visited.
-  Buffer<LocalIndex> members_;         ///< The unvisited states.
-  Buffer<StateId> roots_;              ///< By LocalIndex. kNoState for a visited state.
+  RecentStates expanded_states_;       ///< Some that a lookup has found expanded.
+  Buffer<LocalIndex> members_;         ///< The states that are not expanded.
+  Buffer<StateId> roots_;              ///< By LocalIndex. kNoState for an expanded state.
   Buffer<std::uint16_t> state_sizes_;  ///< By LocalIndex.
   Buffer<std::uint32_t> sizes_;        ///< By LocalIndex: that of the cluster for a root, and otherwise 0.
   std::uint64_t total_size_ = 0;
-  std::uint64_t capacity_ = 0;       ///< Of a rank.
-  std::size_t edges_per_state_ = 0;  ///< In the sample of a phase.
+  std::uint64_t capacity_ = 0;   ///< Of a rank.
+  std::size_t sample_size_ = 0;  ///< The edges that this rank samples in a phase.
   Outbox<RootMessage> outbox_;
 };
 

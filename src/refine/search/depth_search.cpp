@@ -174,6 +174,8 @@ inline void DepthSearch::accept_offer(const Offer& offer) {
     improvers_[offer.index] = offer.source;
   } else if (offer.source == kNoState) {
     is_queued_.set_bit(offer.index);  // Keeps it out of the frontier.
+    lower_depth(offer.index, offer.depth);
+    return is_queued_.clear_bit(offer.index);
   } else if (is_visited(offer.index)) {
     return;
   }

@@ -58,6 +58,7 @@ class DepthSearch {
 
   const ForwardEdges& get_edges() const { return edges_; }
   bool is_visited(LocalIndex index) const { return is_visited_.test_bit(index); }
+  bool is_expanded(LocalIndex index) const { return is_visited(index) && !is_queued_.test_bit(index); }
   /// As of the last exchange. Equal on all ranks.
   StateId get_unvisited_count() const { return unvisited_count_; }
 
