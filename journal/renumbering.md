@@ -77,7 +77,7 @@ direct-mapped table of targets without branches, in place of an exact one, cut t
 
 The prototype built the output from the input's pieces, which needs the input again and 8 to 14 lookups a row. Dividing the internal output by
 window needs about 5 bytes of lookups a row, and gives an unsorted input a sorted output too. Ranks store their pieces themselves, so there is no
-second shuffle. Aligned windows made a header for them unnecessary.
+second shuffle.
 
 ## The check
 An exact check would look up every patch of the user's input. Multiset hashes need lookups only on the internal side. The prototype's
@@ -102,7 +102,49 @@ That misses the goal of 1.5 times the native job. The decision cost the native o
 other ran 633 rounds in place of 73. The trace also showed that the check read the input from storage again, which cost 2 s, and that each batch
 waited for the slowest machine. Both were repaired afterwards.
 
+## Making the stage cheaper
+On 400 machines the stage cost 73 s. A byte a state costs 1/16 s there, and storage sends 2.2 times its content. A permuted row of 48 bytes is
+stored, read and shuffled as input (12.6 s), and stored and read back as output (about 9 s). The stage's 5.4 µs a state cost the mean rank 13 s, and its 73
+operations 6 s. So the roofline was about 41 s, and the rest was the uploader's sort, stragglers and skew. **The goal of halving the cost was missed.**
+
+Unless stated, these figures are for 2.5 million consecutive rows of `sharded` with 2 billion states. Times are processor ns a row with AVX2, from single runs on a loaded machine.
+
+| change | before | after |
+| --- | ---: | ---: |
+| The packer compares one-byte fingerprints. Native pieces grow by 0.2 to 0.3%, and et_mixed_large from 1.06 to 1.10 bytes a row. | 480 ns | 263 |
+| A cache of targets replaces the table, whose indexes were coded twice: encoding / decoding. | 552 / 244 ns | 250 / 151 |
+| The cache holds prefixes, and each piece chooses their length. Hashed numberings neither gain nor lose. | 48.1 bytes | 41.2 |
+| The same, for a sample of et_mixed_large in a sharded numbering. | 31.1 bytes | 27.5 |
+| The sort's pivot is the majority of up to 27 rows (best of five runs). | 355 ns | 309 |
+| The shuffle splits a sorted piece without packing its rows again. | 1,116 ns, 42.4 bytes | 828, 43.2 |
+| The state map is scattered once, as distances from the smallest members (8 million hashed states). | 23 operations, 12.4 bytes | 18, 10.8 |
+| The check locates its eight datasets in two steps. | 28 operations | 14 |
+
+Splitting loses if a batch spans many of the uploader's windows, because packing again merges them: with 25 windows a batch, 36 bytes were sent in place of 27.
+
+Each batch of the shuffle was a quarter of a sorted window, so 97% of its rows went to one quarter of the ranks, the same for all senders. Ranks now start
+at different batches. A part of the download overlapped 2.2 windows of 2^22 states on average, to get the rows of 1.2. Windows now are the parts.
+
+With 8 million hashed states on 4 ranks, the stage took 5,686, 5,182 and 5,374 ns a state before, and in alternating runs 4,528, 4,164 and 3,793 after.
+These are seconds of single runs with 500 million states on the same 100 machines, whose speed varies by about 15%. The prefixes came later.
+
+| | before | after |
+| --- | ---: | ---: |
+| upload | 15.8 | 15.1 |
+| load | 20.4 | 15.8 |
+| of which the shuffle | 8.5 | 4.7 |
+| of which the sort | 4.3 | 4.0 |
+| translating the output, now with stealing | 9.0 | 5.2 |
+| hashing the rows in the check, likewise | 7.0 | 5.4 |
+| download | 14.1 | 11.6 |
+
+The upload barely gained, although the uploader's processor time fell by a fifth here. We have no profile of it on those machines; the first touch of the window and the
+stored bytes are the suspects. Smaller windows do not help: limits of 384, 200 and 96 MiB took 54, 63 and 72 bytes a row in place of 48.
+
 ## Not done
+- A node could keep the segments that it has received, and so save the read of the input: 2.7 s on 100 machines.
+- The sort waits for the slowest rank, which takes twice the mean. Its buckets cannot be stolen.
 - Rows with one or two distinct targets, such as those of bounded repeats, keep a scattered order, and send three times the native bytes. A second
   numbering in the preorder of the search forest repaired that in a prototype.
-- The sort has no checkpoint inside it, nor has the translation of the result or its check.
+- The sort has no checkpoint inside it, nor has the translation of the result or its check. Storing the shuffled rows would send
+  95 bytes a state, or 6 s in every job, to save about 9 s after a fault in the next few seconds.
