@@ -63,7 +63,8 @@ TEST(TraceTest, RejectsEveryChangedBitThatWouldSeparateEquivalentStates) {
   for (unsigned bit = 0; bit < 16 * passes.size(); ++bit) {
     Passes forged = passes;
     forged[bit / 16].back() ^= 1U << bit % 16;
-    EXPECT_THAT(StoredProof(claim_distinct_traces(input, forged)).get_verdict({1 + bit % 3}),
+    EXPECT_THAT(StoredProof(claim_distinct_traces(input, forged), /*is_remote=*/bit % 2 == 0)
+                    .get_verdict({1 + bit % 3}),
                 HasSubstr("trace word"));
   }
 }
