@@ -1,9 +1,9 @@
-# Promise audit
+# Promise audit of `beaa0af`
 
 A model that wrote none of the product's code listed the promises, extended the [fault harness](../docs/testing.md#fault-harness), and
 checked each promise. A first pass ran while the code was changing. The final pass began on `ee823c7`. After three more small fixes, it repeated a part of its
 local runs, and ran on real machines, with **the final code, `beaa0af`. No pass found a wrong result or a lost job.**
-"Script" is a test that is not in the repository. The audits of [0.2.0](promise-audit-0.2.0.md) and [0.1.0](promise-audit-0.1.0.md) have their own files.
+"Script" is a test that is not in the repository. The audits of [0.2.0](promise-audit-0.2.0.md) and [0.1.0](promise-audit-0.1.0.md) have their own files, and so has the [next one](promise-audit.md).
 
 ## Final pass
 
