@@ -1,0 +1,73 @@
+# Promise audit
+
+A model that wrote none of the product's code listed the promises, extended the [fault harness](../docs/testing.md#fault-harness), and
+checked each promise. The first pass ran while the code was changing, and **found no violation. It is not a check of the final code.**
+"Script" is a test that is not in the repository. The audits of [`beaa0af`](promise-audit-beaa0af.md), [0.2.0](promise-audit-0.2.0.md) and
+[0.1.0](promise-audit-0.1.0.md) have their own files.
+
+## First pass
+
+All runs shared one 32-core machine. They cover `7f12a9c` to `fd8fd05`, of which only the last has vetoes.
+
+| run | extent | result |
+| --- | --- | --- |
+| campaigns | 29 schedules, with 128 faults and 681 jobs; 3 faults missed their trigger | all passed |
+| script: the differential test | 52 inputs, each in `minimize` at two thread counts and on two clusters, one of them near the least memory; 7 had 2^23 states or more, and none was renumbered | no difference from a sequential Hopcroft minimizer, or in `numbering_digest`; `attempt` 1 |
+| script: parsing | 756 inputs as parts, CSV or AT&T text, some compressed; 500 were invalid. A second parser decides what damaged parts mean. | none misread, in `minimize` or `submit` |
+| script: the audit for real machines, on loopback addresses | 8 clusters of 4 to 20 nodes, on `7f12a9c` | one [false alarm](#defects-of-the-harness) |
+
+## Promises
+
+The evidence is from the first pass.
+
+| promise | evidence | result |
+| --- | --- | --- |
+| A complete job is exactly minimal, verified and fully written | `download_bytes`, `early_download`; the differential script | holds |
+| An accepted job is never lost, and resumes from its committed round | `job_retained`, `completion`, `committed_round`, `resumed_round`, with faults in batches, hash rounds, the search, jumps, steals, the renumbering and spills | holds |
+| Numbering and output are equal on any machines, with any memory | `result_fields`; the differential script | holds |
+| No partial or wrong result without a majority | the same rules, under faults of most or all nodes | holds |
+| Final states and deletions are final; faults fail no job; a name has one input; jobs keep their order | `end_final`, `deletion_final`, `no_failure`, `input_identity`, `queue_order` | holds |
+| Progress without a random 10%, or one zone in three | 4 `tenth` and 4 `zone` schedules | holds |
+| Progress without an adjacent third | the script on loopback addresses | holds |
+| A node with an old or empty disk catches up before it votes or answers; confirmed data is not lost | 2 `disk` schedules, and those above. The observers ask single nodes. | holds |
+| A lost checkpoint is recomputed, with the same result and numbering | 4 `checkpoint` schedules: 18 losses, 18 recomputed jobs | holds |
+| A wrong token is refused, and the read-only one changes nothing | `authorization`: 1,513 refusals | holds |
+| Files are not misread | the parsing script | holds |
+| Jobs complete on unequal nodes, under frequent kills, and with damaged scratch files or full disks | `unequal`, `frequent`, `spill`, `damaged_scratch` | holds |
+| A node stays within its memory; a stalled job gives its reason | `memory_limit`, `stall_reason` | holds |
+| An upgrade keeps results, uploads and jobs | one `upgrade` schedule from 0.2.0; the script, from both releases | holds |
+| A check against wrong merges is exact, or has a proved bound below 2^-64 | The previous audit reviewed the proofs. | the verifier's later changes are not reviewed here |
+| A first start without a voter; token rotation; slow links and IPv6 | the authors' tests | not checked |
+| The times and sizes of [performance.md](../docs/performance.md) | | not checked |
+
+## The failed progress check of the previous audit
+
+On real machines, [one `minority_progress` check failed](promise-audit-beaa0af.md#on-real-machines): no new job completed within a fault of 50 s. That history was not
+examined again. Two controls on three nodes show that **the check was wrong in both directions**:
+
+| control | a new job within 50 s | longest time without an advance |
+| --- | --- | --- |
+| no fault; three clients, whose jobs complete about every 15 s | fails in 62 of 140 intervals | 2.8 s |
+| small jobs; a majority is paused for 33 of the 50 s | passes | 33.3 s |
+
+It measured the length of the queue. The rule itself is unchanged, but **its interval on real machines grew from a fixed 50 s to at most 180 s**, the limit of the local schedules.
+In exchange, the new rule `stall` fails any 30 s in which no job reaches a phase, a step or a committed round for the first time. It passes the first control and fails the second.
+
+A second model reviewed and accepted that. It found two gaps in the script, which are closed: the report passed if an interval was missing, and short faults could not fail `stall`.
+One fault now lasts at least 55 s. The local schedules do not apply `stall`, and no mutation tests it.
+
+## The collision bound of round batches
+
+- **Each figure was too small by a factor of 2.** Keys are truncated sums, so they can also agree if the leading bits of the difference are all 1. With 16-bit coefficients and 8 leading
+  bits, the values 1 and 3 collide with 1.34 x 2^-8, and 64 and 192 with 1.5 x 2^-8.
+- A speculative hash of 0, which equals that of an untouched state, was omitted. It fits in the corrected figure.
+- The result, 2^-11 for the largest jobs, is an estimate: it takes a keyed bijection for a random permutation. It concerns only the chance of a second attempt. Safety rests on the verifier.
+- Vetoes add no case. Values keep 64 bits and a key for each round, and an owner ends the batch if a block has two silent subblocks.
+
+[algorithm.md](../docs/algorithm.md#collisions) has the corrections.
+
+## Defects of the harness
+
+- `authorization` at first took every successful `delete` with the read-only token for a violation. The job had been deleted 30 ms earlier, and the command had only read that. The rule now allows exactly this case.
+- The first parsing script mixed arcs of three and four columns, which dfamin refuses as ambiguous. That run is not counted.
+- The [weaknesses](promise-audit-beaa0af.md#weaknesses-of-the-harness) of the previous audit remain. CI runs none of the four new kinds of schedule.
