@@ -160,3 +160,56 @@ loaded machine, as single runs:
 | its `sink` | 236 / 44 | 558 / 49 | 300 / 54 |
 | `ids`, hashed | 602 / 264 | 1,035 / 73 | 408 / 79 |
 | chains with back edges | 628 / 107 | 1,737 / 174 | 401 / 113 |
+
+## One search
+Reachability had a level search, a shared bitmap, a forest, paths and clusters, and the depths had a search of their own: 2,331 lines. Now one search
+serves both, with two shortcuts, in about 1,850. The shared bitmap, the paths, the second search and the cutting of cycles were last in a0e85e7.
+
+### Contraction does not replace the clusters
+The first plan was one shortcut: contract each cycle of parents, let it choose an entering edge, and repeat, as Edmonds' algorithm does. A sequential model
+counted the steps that remain after 1 / 8 such phases, on 1 million states:
+
+| parent | chains with back edges | tangle | two-way counter | `mixed`, hashed |
+| --- | --- | --- | --- | --- |
+| of greatest in-degree | 9,973 / 9,981 | 11,353 / 7,365 | 5,688 / 958 | 13,323 / 2 |
+| random | 9,982 / 9,982 | 6,067 / 6,391 | 2,131 / 10 | 13,223 / 415 |
+
+It solves neither of the first two, so it would have been a third shortcut. We did not build it.
+
+### Results
+Exchanges / bytes a state on 16 ranks unless stated, with 1 or 2 million states, as single runs:
+
+| input | reachability before | after | exact depths before | after |
+| --- | --- | --- | --- | --- |
+| second generator's `ids`, 24 million states, 200 ranks | 112 / 11 | 49 / 12 | | |
+| the same with 2 million | 64 / 8 | 49 / 14 | 104 / 15 | 103 / 14 |
+| `ids`, hashed | 82 / 28 | 61 / 39 | 68 / 69 | 119 / 86 |
+| `literal` | 178 / 32 | 70 / 37 | 79 / 29 | 78 / 28 |
+| `mixed`, interleaved | 888 / 24 | 497 / 23 | 252 / 24 | 191 / 18 |
+| second generator's `chain` | 235 / 8 | 112 / 9 | 132 / 7 | 131 / 7 |
+| its `sink` | 126 / 39 | 102 / 44 | 151 / 98 | 107 / 77 |
+| its `tangle` | 1,855 / 82 | 380 / 208 | 1,465 / 956 | 220 / 544 |
+| chains with back edges | 373 / 87 | 229 / 145 | 317 / 276 | 136 / 163 |
+| two-way counter, 50 states wide | 340 / 34 | 344 / 202 | 1,741 / 1,039 | 402 / 610 |
+| the same, 500 wide, 3 million states, 100 ranks | 307 / 96 | 178 / 225 | | |
+| lattice, 500,000 states | 1,337 / 76 | 1,302 / 318 | 351 / 934 | 243 / 673 |
+
+Whole jobs were not timed. The processor time of the first line rose from 882 to about 1,000 ns a state on a loaded machine. Branch-free pointer jumping gained nothing.
+
+| part | verdict |
+| --- | --- |
+| order proof | Kept: 7 exchanges and 73 ns a state on a real rule set, where a forest takes about 50 and 750. |
+| known states | Kept. Without them `random` sends 118 bytes a state in place of 24, and takes 1,190 ns in place of 542 on one thread. |
+| clusters | Kept: nothing else solves the chains. Large ones no longer join beyond a rank's capacity, so they now also solve the tangle and narrow counters, one cluster at a time. |
+| paths | Replaced by random parents and clusters. That is a loss for the narrow two-way counter: its whole job sends 661 bytes a state in place of 556, and on 100 ranks the slowest ranks' processor time in the search is 4.5 times as long. |
+| shared bitmap | Deleted. On 16 threads, the slowest ranks' processor time in the search about doubles for `mixed` and both chains. |
+| cutting cycles | A link now carries its hottest ancestor, and ends when that occurs twice. It has 20 bytes in place of 12, and saves 11 exchanges or more. |
+
+### Chains with a common end
+The exact depths start from the tree of reachability. If one chain is delayed, the search enters it through its end, that tree is useless there, and the depths take an
+exchange a level. This happened for 10 of 16 seeds of twelve chains of 6,000 states. Copying the frontier into the clusters, and joining the last small clusters,
+left two seeds with about 2,400 exchanges. Nothing bounds this case: the exact search has no clusters, because a jump has no memory for them.
+
+### Memory of the exact depths
+Peak bytes a state before / after, on 6 ranks with batches of an eighth of the states: the second generator's `ids` 63 / 54, hashed `mixed` 83 / 71, hashed `ids`
+112 / 103, chains with back edges 182 / 145. The part that varies is `ForwardEdges`, which cannot use scratch files.

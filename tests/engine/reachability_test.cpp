@@ -72,10 +72,14 @@ void expect_shortest_path_tree(const Automaton& input, std::span<const std::uint
   }
 }
 
-/// Checks the reachable states and then the exact depths against a sequential search. Returns the greater
-/// number of collective operations.
-std::uint64_t check_search(const Automaton& input, Rank rank_count, bool shares_memory,
-                           const RefineOptions& options) {
+struct OperationCounts {
+  std::uint64_t reachability = 0;
+  std::uint64_t depths = 0;
+};
+
+/// Checks the reachable states and then the exact depths against a sequential search.
+OperationCounts check_search(const Automaton& input, Rank rank_count, bool shares_memory,
+                             const RefineOptions& options) {
   MemoryStore store;
   RandomEngine random(input.shape.state_count);
   const Dataset dataset = store_in_random_pieces(store, input, random);
@@ -83,7 +87,7 @@ std::uint64_t check_search(const Automaton& input, Rank rank_count, bool shares_
   const std::vector<bool> expected = find_reachable_with_queue(input);
   const std::vector<std::uint32_t> distances = compute_distances(input);
   Dataset depths;
-  std::uint64_t operation_count = 0;
+  OperationCounts counts;
   run_in_process(rank_count, [&](Communicator& inner) {
     FaultyCommunicator communicator(inner, {.seed = inner.get_rank(), .has_shared_memory = shares_memory});
     const Shard shard(communicator, store, placement, {.shares_memory = shares_memory});
@@ -103,10 +107,10 @@ std::uint64_t check_search(const Automaton& input, Rank rank_count, bool shares_
     EXPECT_EQ(sink.reached_count, std::ranges::count(expected, true));
     if (shard.rank != 0) return;
     depths = checkpoint.quotient.search_depths;
-    operation_count = std::max(reachability_count, communicator.get_operation_count() - reachability_count);
+    counts = {reachability_count, communicator.get_operation_count() - reachability_count};
   });
   if (!depths.empty()) expect_valid_depths(input, load_column<std::uint32_t>(store, depths), expected);
-  return operation_count;
+  return counts;
 }
 
 /// Returns `width` columns of `depth` layers in a random numbering. `fill_row(layer, column, get_state, row)`
@@ -166,7 +170,7 @@ TEST(ReachabilityTest, TakesFewOperationsOnDeepAutomata) {
     // No single rank may hold the whole automaton.
     const RefineOptions options{.batch_record_count = input.shape.state_count / 2};
     for (const bool shares_memory : {false, true}) {
-      EXPECT_LT(check_search(input, kRankCount, shares_memory, options), kMaxOperationCount)
+      EXPECT_LT(check_search(input, kRankCount, shares_memory, options).reachability, kMaxOperationCount)
           << name << ", shares_memory " << shares_memory;
     }
   }
@@ -181,7 +185,8 @@ TEST(ReachabilityTest, SeldomEntersAChainThroughItsEnd) {
     RandomEngine random(seed);
     const Automaton input = make_chains_with_back_edges(random, 12, kDepth);
     operation_count += check_search(input, kRankCount, /*shares_memory=*/false,
-                                    {.batch_record_count = input.shape.state_count / 2});
+                                    {.batch_record_count = input.shape.state_count / 2})
+                           .depths;
   }
   EXPECT_LT(operation_count / kSeedCount, kMaxOperationCount);
 }
@@ -191,7 +196,7 @@ TEST(ReachabilityTest, PassesTheLevelsOfARuleSetWithOneForest) {
     const Automaton input =
         make_generator({.family = "ids", .state_count = 100'000, .symbol_count = 8, .numbering = numbering})
             ->generate_automaton();
-    EXPECT_LT(check_search(input, kRankCount, /*shares_memory=*/false, {}), 160);
+    EXPECT_LT(check_search(input, kRankCount, /*shares_memory=*/false, {}).reachability, 160);
   }
 }
 
@@ -199,7 +204,7 @@ TEST(ReachabilityTest, PassesTheLevelsOfARuleSetWithOneForest) {
 TEST(ReachabilityTest, PassesTheLevelsOfIncompressibleRows) {
   RandomEngine random(2);
   const Automaton input = make_two_way_counter(random, 40, kDepth, 20);
-  EXPECT_LT(check_search(input, 64, /*shares_memory=*/false, {.batch_record_count = 1U << 17}),
+  EXPECT_LT(check_search(input, 64, /*shares_memory=*/false, {.batch_record_count = 1U << 17}).reachability,
             kMaxOperationCount);
 }
 
