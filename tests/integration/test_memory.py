@@ -81,11 +81,11 @@ def test_smaller_node_gets_a_smaller_share(start_small_cluster, tmp_path):
 
 def test_job_that_cannot_fit_fails_with_the_figures_and_the_queue_moves_on(start_small_cluster, tmp_path):
     # The estimate is small, but the buffers of a rank for rows of 4,096 symbols are not.
-    cluster = start_small_cluster(1, 79)
-    cluster.run("submit", "wide", write_wide_tree(tmp_path / "wide.dfa", 8500, 4096))
+    cluster = start_small_cluster(1, 82)
+    cluster.run("submit", "wide", write_wide_tree(tmp_path / "wide.dfa", 17_000, 4096))
     cluster.run("submit", "next", write_table(tmp_path / "next.dfa", [(0, 1), (1, 0)]), "--wait")
     message = cluster.run("wait", "wide", exit_code=1).stderr
-    assert re.search(r"failed.* more than the cluster's [\d.]+ MB .* in use.* memory_limit_mib 79", message)
+    assert re.search(r"failed.* more than the cluster's [\d.]+ MB .* in use.* memory_limit_mib 82", message)
     cluster.run("download", "next", "-o", tmp_path / "result.dfa")  # Transfers are no longer paused.
 
 
