@@ -1,7 +1,7 @@
 # Promise audit
 
 A model that wrote none of the product's code listed the promises, extended the [fault harness](../docs/testing.md#fault-harness), and
-checked each promise. The first pass ran while the code was changing, and **found no violation. It is not a check of the final code.**
+checked each promise. The first pass ran while the code was changing, and **found no violation in merged code. It is not a check of the final code.**
 "Script" is a test that is not in the repository. The audits of [`beaa0af`](promise-audit-beaa0af.md), [0.2.0](promise-audit-0.2.0.md) and
 [0.1.0](promise-audit-0.1.0.md) have their own files.
 
@@ -15,6 +15,9 @@ All runs shared one 32-core machine. They cover `7f12a9c` to `fd8fd05`, of which
 | script: the differential test | 52 inputs, each in `minimize` at two thread counts and on two clusters, one of them near the least memory; 7 had 2^23 states or more, and none was renumbered | no difference from a sequential Hopcroft minimizer, or in `numbering_digest`; `attempt` 1 |
 | script: parsing | 756 inputs as parts, CSV or AT&T text, some compressed; 500 were invalid. A second parser decides what damaged parts mean. | none misread, in `minimize` or `submit` |
 | script: the audit for real machines, on loopback addresses | 8 clusters of 4 to 20 nodes, on `7f12a9c` | one [false alarm](#defects-of-the-harness) |
+
+A last build added three unmerged commits to `a8d24c5`. The script's upgrades and its 150 kills passed, and all its triggers fired. Two of three schedules passed. **`memory1` failed**:
+admission, which one of those commits extended by the buffers for wide rows, refused a job of that schedule. `fd8fd05` had passed it.
 
 ## Promises
 
