@@ -148,3 +148,11 @@ stored bytes are the suspects. Smaller windows do not help: limits of 384, 200 a
   numbering in the preorder of the search forest repaired that in a prototype.
 - The sort has no checkpoint inside it, nor has the translation of the result or its check. Storing the shuffled rows would send
   95 bytes a state, or 6 s in every job, to save about 9 s after a fault in the next few seconds.
+
+## One atypical part
+The first independent generator's `ids` with 70 million states took 8.7 s to load on 20 machines, where other inputs took under 1 s. The last of its 20 parts
+passed the uploader's trial with a gain of 7.2, against the threshold of 4.5. The whole input has 1.5, so the job kept the numbering, and copied all rows to restore the
+order of that one part. Trials of our `ids` with 100 million states give 15 (`interleaved`), 39 (`sharded`) and 74 (`hashed`).
+
+The uploader now demands twice the threshold. That makes the copy rarer, but an input with one very scattered part still pays for it. The full remedy is to copy only the
+permuted windows, which is not built.

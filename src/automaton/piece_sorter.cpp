@@ -20,6 +20,9 @@ constexpr std::size_t kMinSortedBytesPerRow = 32;
 /// The compression is judged by the mean of this many pieces.
 constexpr std::size_t kJudgedPieceCount = 8;
 constexpr std::size_t kTrialsPerWindow = 4;
+/// One sorted window makes a job that keeps its numbering copy the whole input. An unsorted one only takes
+/// more storage. So a trial must pay for that copy too.
+constexpr double kMinTrialGainRatio = 2;
 /// A trial packs one in this many pieces.
 constexpr std::size_t kTrialPieceSpacing = 8;
 /// A bucket is one thread's task, and fits the cache better than a window.
@@ -132,7 +135,7 @@ class PieceSorter {
       unsorted_size.add_piece(codec.pack_piece(rows_, unsorted[index]).rows);
       sorted_patch_count += codec.pack_piece(rows_, sorted[index]).rows.patch_targets.size();
     }
-    return is_sorting_profitable(unsorted_size, sorted_patch_count);
+    return is_sorting_profitable(unsorted_size, sorted_patch_count, kMinTrialGainRatio);
   }
 
   void abandon_window() {

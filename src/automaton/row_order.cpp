@@ -100,7 +100,8 @@ void PackedSize::add_piece(const PackedRows& rows) {
   line_count += std::unique(lines.begin(), lines.end()) - lines.begin();
 }
 
-bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count) {
+bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count,
+                           double min_gain_ratio) {
   // The unit is the refinement's cost of one patch. See journal/renumbering.md.
   constexpr double kLineCost = 2;
   constexpr double kRenumberingCostPerRow = 4.5;
@@ -109,7 +110,8 @@ bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patc
   const double cost = patch_count + kLineCost * static_cast<double>(unsorted.line_count);
   const double saved_share =
       (patch_count - kSortedPatchCost * static_cast<double>(sorted_patch_count)) / patch_count;
-  return saved_share * cost >= kRenumberingCostPerRow * static_cast<double>(unsorted.row_count);
+  return saved_share * cost >=
+         min_gain_ratio * kRenumberingCostPerRow * static_cast<double>(unsorted.row_count);
 }
 
 RowOrder::RowOrder(Buffer<std::uint32_t> symbols)

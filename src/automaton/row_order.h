@@ -22,8 +22,9 @@ struct PackedSize {
   std::uint64_t line_count = 0;
 };
 
-/// Whether renumbering saves more work than it costs. See docs/numbering.md.
-bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count);
+/// Whether renumbering saves at least `min_gain_ratio` times the work that it costs. See docs/numbering.md.
+bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count,
+                           double min_gain_ratio = 1);
 
 /// Orders rows lexicographically by their targets on a list of symbols, and then by their states.
 class RowOrder {
