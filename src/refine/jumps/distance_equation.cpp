@@ -23,57 +23,68 @@ struct DepthRanges {
   std::uint32_t max_state_depth = 0;
 };
 
-/// Collective. Each state reports its depth to the block `select_block(member)`, unless that is kNoBlock.
-/// Calls `receive(slot, depth)` for the owned blocks, at least with the least depth of each.
-template <typename SelectBlock, typename Receive>
-void report_depths(const JumpScope& scope, std::span<const std::uint32_t> depths, SelectBlock select_block,
-                   Receive receive) {
+/// The least depths of the members of a block, and of the states that left it in the last round.
+struct MinDepths {
+  std::uint32_t member_depth = kNoState;
+  std::uint32_t departed_depth = kNoState;
+};
+
+/// Collective. Lowers the elements of `owned_blocks`, on all ranks, by the states of `chunks`.
+void report_depths(const JumpScope& scope, std::span<const Chunk> chunks,
+                   std::span<const std::uint32_t> depths, std::span<MinDepths> owned_blocks) {
   struct Report {
     LocalIndex slot;
     std::uint32_t depth;
+    std::uint32_t has_departed;
   };
-  for (const std::span<const Chunk> batch : plan_state_batches(scope.context)) {
-    Buffer<std::uint64_t> pairs;
-    for (const Chunk& chunk : batch) {
-      for_each_state(chunk, [&](LocalIndex index) {
-        if (const BlockId block = select_block(scope.partition.get_member(index)); block != kNoBlock)
-          pairs.push_back(pack_pair(block, depths[index]));
-      });
-    }
+  Outbox<Report> outbox(scope.shard.rank_count);
+  const auto append_reports = [&](std::span<std::uint64_t> pairs, bool has_departed) {
     sort_keys(pairs);
-    Outbox<Report> outbox(scope.shard.rank_count);
     for (std::size_t index = 0; index < pairs.size(); ++index) {
       if (index != 0 && get_high(pairs[index]) == get_high(pairs[index - 1])) continue;
       const StateLocation owner = scope.partition.get_layout().locate_block(BlockId(get_high(pairs[index])));
-      outbox[owner.rank].push_back({owner.index, get_low(pairs[index])});
+      outbox[owner.rank].push_back({owner.index, get_low(pairs[index]), has_departed ? 1U : 0U});
     }
-    for (const Buffer<Report>& message : exchange_records(scope.shard.communicator, outbox).messages) {
-      for (const Report report : message) receive(report.slot, report.depth);
+  };
+  Buffer<std::uint64_t> members;
+  Buffer<std::uint64_t> departures;
+  scope.for_each_member(chunks, [&](LocalIndex index, const Member& member) {
+    if (member.size_class != SizeClass::kLeaf) members.push_back(pack_pair(member.block, depths[index]));
+    if (scope.is_newest(member.block)) departures.push_back(pack_pair(member.parent_block, depths[index]));
+  });
+  append_reports(members, /*has_departed=*/false);
+  append_reports(departures, /*has_departed=*/true);
+  for (const Buffer<Report>& message : exchange_records(scope.shard.communicator, outbox).messages) {
+    for (const Report report : message) {
+      MinDepths& block = owned_blocks[report.slot];
+      std::uint32_t& depth = report.has_departed != 0 ? block.departed_depth : block.member_depth;
+      depth = std::min(depth, report.depth);
     }
   }
 }
 
+/// Collective. Describes the blocks that this rank owns.
+Buffer<BlockDepth> describe_owned_blocks(const JumpScope& scope, std::span<const std::uint32_t> depths) {
+  Buffer<MinDepths> min_depths(scope.block_sizes.size(), MinDepths{});
+  for (const std::span<const Chunk> batch : plan_state_batches(scope.context))
+    report_depths(scope, batch, depths, min_depths);
+  Buffer<BlockDepth> blocks(min_depths.size());
+  for (std::size_t slot = 0; slot < blocks.size(); ++slot) {
+    const auto [member_depth, departed_depth] = min_depths[slot];
+    // If the shallow members have left, the block that kept its number is the one that marks a chain's end.
+    blocks[slot] = {member_depth, member_depth != kNoState && scope.block_sizes[slot] > 1,
+                    departed_depth < member_depth};
+  }
+  return blocks;
+}
+
 /// Collective. Describes the block of each state.
 Buffer<BlockDepth> find_block_depths(const JumpScope& scope, std::span<const std::uint32_t> depths) {
-  Buffer<BlockDepth> owned_blocks(scope.block_sizes.size(), BlockDepth{});
-  report_depths(
-      scope, depths,
-      [](const Member& member) { return member.size_class == SizeClass::kLeaf ? kNoBlock : member.block; },
-      [&](LocalIndex slot, std::uint32_t depth) {
-        owned_blocks[slot] = {std::min(owned_blocks[slot].depth, depth), scope.block_sizes[slot] > 1};
-      });
-  // If the shallow members have left, the block that kept its number is the one that marks a chain's end.
-  report_depths(
-      scope, depths,
-      [&](const Member& member) { return scope.is_newest(member.block) ? member.parent_block : kNoBlock; },
-      [&](LocalIndex slot, std::uint32_t depth) {
-        if (depth < owned_blocks[slot].depth) owned_blocks[slot].is_source = 1;
-      });
-  Buffer<BlockDepth> blocks = scope.look_up_blocks<BlockDepth>(owned_blocks, {});
-  for (LocalIndex index{}; index < blocks.size(); ++index) {
+  Buffer<BlockDepth> blocks = scope.look_up_blocks<BlockDepth>(describe_owned_blocks(scope, depths), {});
+  scope.for_each_member(scope.shard.chunks, [&](LocalIndex index, const Member& member) {
     if (blocks[index].is_active == 0) blocks[index].depth = depths[index];
-    if (scope.is_newest(scope.partition.get_member(index).block)) blocks[index].is_source = 1;
-  }
+    if (scope.is_newest(member.block)) blocks[index].is_source = 1;
+  });
   return blocks;
 }
 
@@ -97,24 +108,22 @@ DistanceEquation make_distance_equation(const JumpScope& scope, std::span<const 
   const Buffer<BlockDepth> blocks = find_block_depths(scope, depths);
   const DepthRanges ranges = find_depth_ranges(scope.shard, blocks, depths);
   const bool leads_away = (ranges.max_block_depth < ranges.max_state_depth / 2) != reverses_direction;
-  DistanceEquation equation{leads_away ? Direction::kAwayFromStart : Direction::kTowardStart,
-                            Buffer<std::uint32_t>(blocks.size(), JumpRecord::kFixed),
-                            {},
-                            Buffer<std::uint64_t>(blocks.size(), 0)};
+  JumpColumns columns{.parameters = Buffer<std::uint32_t>(blocks.size(), JumpRecord::kFixed),
+                      .values = Buffer<std::uint64_t>(blocks.size(), 0)};
   for (LocalIndex index{}; index < blocks.size(); ++index) {
     const BlockDepth block = blocks[index];
     const BlockId number = scope.partition.get_member(index).block;
     std::uint32_t length = leads_away ? 0 : block.depth;
     if (leads_away ? scope.is_newest(number) : block.is_source != 0) {
       if (leads_away) length = scope.shard.shape.state_count;
-      equation.values[index] = pack_pair(
+      columns.values[index] = pack_pair(
           length, make_source_tag(number, block.depth, ranges.min_source_depth, ranges.max_source_depth));
     }
     if (block.is_active == 0) continue;
-    equation.parameters[index] = length;
-    if (equation.values[index] != 0) equation.source_tags.push_back({index, get_low(equation.values[index])});
+    columns.parameters[index] = length;
+    if (columns.values[index] != 0) columns.source_tags.push_back({index, get_low(columns.values[index])});
   }
-  return equation;
+  return {leads_away ? Direction::kAwayFromStart : Direction::kTowardStart, std::move(columns)};
 }
 
 }  // namespace dfamin

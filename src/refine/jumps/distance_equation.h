@@ -4,6 +4,7 @@
 // *sources*, and send a length and a tag backward.
 #pragma once
 
+#include "refine/jumps/jump_columns.h"
 #include "refine/jumps/jump_scope.h"
 
 namespace dfamin {
@@ -11,28 +12,18 @@ namespace dfamin {
 /// Where the rounds carry information.
 enum class Direction {
   /// A source sends its depth. A state on a shortest path from the start to a source thus gets its own depth,
-  /// and no
-  /// detour through a shallow state can offer more. A block refuses lengths below its own depth, so the
-  /// values do not
-  /// spread from the shallow states to all their predecessors.
+  /// and no detour through a shallow state can offer more. A block refuses lengths below its own depth, so
+  /// the
+  /// values do not spread from the shallow states to all their predecessors.
   kTowardStart,
   /// All sources send the same length, and no block refuses any. So a state learns its plain distance to the
-  /// nearest
-  /// source.
+  /// nearest source.
   kAwayFromStart,
 };
 
-/// The fields of the JumpRecord of each state, by LocalIndex.
 struct DistanceEquation {
-  struct SourceTag {
-    LocalIndex index;
-    std::uint32_t tag;
-  };
-
   Direction direction{};
-  Buffer<std::uint32_t> parameters;
-  Buffer<SourceTag> source_tags;  ///< Only those that are not 0.
-  Buffer<std::uint64_t> values;   ///< At first, those that the states have without any transition.
+  JumpColumns columns;  ///< With the values that the states have without any transition.
 };
 
 /// Returns a nonzero tag for a source whose depth is from `min_depth` to `max_depth`. Of two sources on one

@@ -7,10 +7,6 @@
 namespace dfamin {
 namespace {
 
-/// The solver builds shortcuts if it has taken this many steps, and still expands values of this length.
-constexpr std::uint64_t kShortcutStep = 6;
-constexpr std::uint32_t kMinShortcutLength = 32;
-
 constexpr std::uint32_t kMinHotInDegree = 64;
 
 /// Sends the values backward along the transitions.
@@ -20,52 +16,42 @@ constexpr std::uint32_t kMinHotInDegree = 64;
 /// is for the predecessors.
 class DistanceSolver {
  public:
-  DistanceSolver(const JumpScope& scope, const StateDepths& forest, std::span<const std::uint32_t> parameters,
-                 Buffer<std::uint64_t> values)
+  /// Collective.
+  DistanceSolver(const JumpScope& scope, const StateDepths& forest, Direction direction,
+                 std::span<const std::uint32_t> parameters, Buffer<std::uint64_t> values)
       : scope_(scope),
         forest_(forest),
+        direction_(direction),
         parameters_(parameters),
         relaxation_(scope.context, std::move(values), scope.is_resumed) {
-    reset_min_values();
+    if (direction == Direction::kTowardStart && scope.shard.rank_count > 1)
+      shortcuts_.emplace(scope.context, forest.parents, forest.depths, parameters);
+    min_values_.reserve(scope.shard.chunks.size() << scope.shard.chunk_bits);
+    for (const EdgeIndex& edges : scope.indexes) {
+      for (std::uint32_t position = 0; position < edges.get_position_count(); ++position) {
+        const bool is_used = edges.get_state(position) != kNoState;
+        min_values_.push_back(
+            pack_pair(is_used ? parameters[scope.get_source(edges, position)] : kNoState, 0));
+      }
+    }
   }
 
   /// Collective.
-  Buffer<std::uint64_t> solve_values(Direction direction) && {
-    const RefineContext& context = scope_.context;
-    Dataset& saved_values = context.checkpoint.jump_progress.values;
-    const bool is_forced = context.options.jump_mode == JumpMode::kForced;
+  Buffer<std::uint64_t> solve_values() && {
+    Dataset& saved_values = scope_.context.checkpoint.jump_progress.values;
     std::optional<Buffer<StateId>> target_parents;
-    for (std::uint64_t step = 1; relaxation_.run_step(std::bind_front(&DistanceSolver::expand_states, this),
-                                                      std::bind_front(&DistanceSolver::receive_offers, this));
-         ++step) {
-      if (relaxation_.is_save_due()) save_column(context, relaxation_.get_values(), saved_values);
-      if (direction == Direction::kAwayFromStart) {
-        if (!relaxation_.is_forest_due()) continue;
-        if (!target_parents) target_parents = select_target_parents();
-        relaxation_.follow_forest(*target_parents);
-      } else if (!shortcuts_ && (is_forced || (step >= kShortcutStep &&
-                                               relaxation_.get_max_length() >= kMinShortcutLength))) {
-        min_values_ = {};  // The construction reuses their memory.
-        shortcuts_.emplace(context, forest_.parents, forest_.depths, parameters_);
-        reset_min_values();
-      }
+    while (relaxation_.run_step(std::bind_front(&DistanceSolver::expand_states, this),
+                                std::bind_front(&DistanceSolver::receive_offers, this))) {
+      if (relaxation_.is_save_due()) save_column(scope_.context, relaxation_.get_values(), saved_values);
+      if (direction_ == Direction::kTowardStart || !relaxation_.is_forest_due()) continue;
+      if (!target_parents) target_parents = select_target_parents();
+      relaxation_.follow_forest(*target_parents);
     }
     saved_values.clear();
     return relaxation_.take_values();
   }
 
  private:
-  void reset_min_values() {
-    min_values_.reserve(scope_.shard.chunks.size() << scope_.shard.chunk_bits);
-    for (const EdgeIndex& edges : scope_.indexes) {
-      for (std::uint32_t position = 0; position < edges.get_position_count(); ++position) {
-        const bool is_used = edges.get_state(position) != kNoState;
-        min_values_.push_back(
-            pack_pair(is_used ? parameters_[scope_.get_source(edges, position)] : kNoState, 0));
-      }
-    }
-  }
-
   /// Returns the parents of the states that accept any value and have a transition to their parent.
   Buffer<StateId> select_target_parents() const {
     Buffer<StateId> parents(parameters_.size(), kNoState);
@@ -151,6 +137,7 @@ class DistanceSolver {
 
   const JumpScope& scope_;
   const StateDepths& forest_;
+  Direction direction_;
   std::span<const std::uint32_t> parameters_;
   Relaxation relaxation_;
   /// By Position: a value below which no offer can raise the state. Most offers of a hot target end at this
@@ -162,19 +149,15 @@ class DistanceSolver {
 
 }  // namespace
 
-Buffer<JumpRecord> solve_distances(const JumpScope& scope, const StateDepths& depths,
-                                   DistanceEquation equation) {
+JumpColumns solve_distances(const JumpScope& scope, const StateDepths& depths, DistanceEquation equation) {
+  JumpColumns& columns = equation.columns;
   if (auto saved =
           load_saved_column<std::uint64_t>(scope.shard, scope.context.checkpoint.jump_progress.values))
-    equation.values = *std::move(saved);
-  const Buffer<std::uint64_t> values =
-      DistanceSolver(scope, depths, equation.parameters, std::move(equation.values))
-          .solve_values(equation.direction);
-  Buffer<JumpRecord> records(values.size());
-  for (std::size_t index = 0; index < records.size(); ++index)
-    records[index] = {equation.parameters[index], 0, values[index]};
-  for (const auto [index, tag] : equation.source_tags) records[index].source_tag = tag;
-  return records;
+    columns.values = *std::move(saved);
+  columns.values =
+      DistanceSolver(scope, depths, equation.direction, columns.parameters, std::move(columns.values))
+          .solve_values();
+  return std::move(columns);
 }
 
 }  // namespace dfamin

@@ -5,9 +5,8 @@
 
 namespace dfamin {
 
-/// Collective. Returns the records of a kDistance jump, by LocalIndex. Continues from
+/// Collective. Returns the records of a kDistance jump. Continues from
 /// `scope.context.checkpoint`, and saves its progress there, which requires that all rounds are committed.
-Buffer<JumpRecord> solve_distances(const JumpScope& scope, const StateDepths& depths,
-                                   DistanceEquation equation);
+JumpColumns solve_distances(const JumpScope& scope, const StateDepths& depths, DistanceEquation equation);
 
 }  // namespace dfamin

@@ -1,5 +1,6 @@
 #include "refine/jumps/jump_planner.h"
 
+#include "base/record_codec.h"
 #include "refine/jumps/distances.h"
 #include "refine/jumps/jump_schedule.h"
 #include "refine/jumps/path_hashes.h"
@@ -43,6 +44,21 @@ bool prefers_path_hash(const JumpScope& scope) {
              kLargeBlockSize * block_count;
 }
 
+/// Starts to store a JumpRecord for each state.
+void append_records(const Shard& shard, const JumpColumns& columns, DatasetWriter& writer) {
+  const JumpColumns::SourceTag* source = columns.source_tags.begin();
+  Buffer<JumpRecord> records;
+  for (const Chunk& chunk : shard.chunks) {
+    records.clear();
+    for_each_state(chunk, [&](LocalIndex index) {
+      const bool has_tag = source != columns.source_tags.end() && source->index == index;
+      records.push_back({columns.parameters[index], has_tag ? source++->tag : 0, columns.values[index]});
+    });
+    writer.add_piece(chunk.first_state, chunk.state_count, encode_records(records));
+  }
+  writer.flush_segment();
+}
+
 }  // namespace
 
 std::uint32_t JumpPlanner::get_next_check_round() const {
@@ -65,6 +81,7 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
   const auto begin_jump = [&] {
     log.flush_rounds();  // A crash must repeat the jump alone.
     round.partition.release_memory();
+    round.fingerprints.release_memory();
     build_edge_entries(context_.shard, context_.input, round.indexes, kJumpBytesPerState);
   };
   std::optional<Jump> jump;
@@ -112,7 +129,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_early_jump(const JumpScope& sc
   scope.shard.report_step({"jump"});
   return Jump{
       .rule = JumpRule::kDistance,
-      .records = solve_distances(
+      .columns = solve_distances(
           scope, *depths, make_distance_equation(scope, depths->depths, /*reverses_direction=*/false))};
 }
 
@@ -128,33 +145,35 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope&
         return jump.rule == JumpRule::kDistance && has_failed(context_, jump);
       });
   return Jump{.rule = JumpRule::kDistance,
-              .records = solve_distances(
+              .columns = solve_distances(
                   scope, *exact_depths_,
                   make_distance_equation(scope, exact_depths_->depths, failure_count % 3 == 2))};
 }
 
 std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope& scope,
                                                                  BeginJump begin_jump) const {
-  const Buffer<StateId> block_sizes = scope.look_up_blocks<StateId>(scope.block_sizes, 1);
+  Buffer<StateId> block_sizes = scope.look_up_blocks<StateId>(scope.block_sizes, 1);
   const std::optional<std::uint32_t> symbol =
       is_forced() ? find_path_symbol(scope, block_sizes, 2, 1)
                   : find_path_symbol(scope, block_sizes, kLargeBlockSize, kProbedPathLength);
   if (!symbol) return std::nullopt;
   begin_jump();
   scope.shard.report_step({"jump"});
-  return Jump{JumpRule::kPathHash, *symbol, compute_path_hashes(scope, block_sizes, *symbol)};
+  return Jump{JumpRule::kPathHash, *symbol, compute_path_hashes(scope, std::move(block_sizes), *symbol)};
 }
 
 void JumpPlanner::apply_jump(const Jump& jump, const JumpRound& round) const {
   const Shard& shard = context_.shard;
-  for (LocalIndex index{}; index < jump.records.size(); ++index) {
-    const JumpRecord& record = jump.records[index];
-    if (record.is_active() && record.value != 0)
-      round.fingerprints.add_value(round.partition.get_position(shard.get_state(index)), record.value);
+  const JumpColumns& columns = jump.columns;
+  DatasetWriter writer(shard.store, Retention::kScratch);
+  append_records(shard, columns, writer);
+  for (LocalIndex index{}; index < columns.values.size(); ++index) {
+    if (columns.parameters[index] != JumpRecord::kFixed && columns.values[index] != 0)
+      round.fingerprints.add_value(round.partition.get_local_position(index), columns.values[index]);
   }
-  context_.checkpoint.quotient.jumps.push_back(
-      {context_.checkpoint.progress.round, jump.rule, jump.symbol,
-       write_column<JumpRecord>(shard, jump.records, Retention::kScratch)});
+  JumpCertificate certificate{context_.checkpoint.progress.round, jump.rule, jump.symbol};
+  collect_segments(shard, writer, certificate.records);
+  context_.checkpoint.quotient.jumps.push_back(std::move(certificate));
 }
 
 }  // namespace dfamin

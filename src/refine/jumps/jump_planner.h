@@ -1,5 +1,6 @@
 #pragma once
 
+#include "refine/jumps/jump_columns.h"
 #include "refine/jumps/jump_scope.h"
 #include "refine/jumps/state_depths.h"
 #include "refine/rounds/fingerprints.h"
@@ -34,7 +35,7 @@ class JumpPlanner {
   struct Jump {
     JumpRule rule{};
     std::uint32_t symbol = 0;
-    Buffer<JumpRecord> records;
+    JumpColumns columns;
   };
 
   /// Collective. Called once a jump is certain: commits the rounds, and makes room.

@@ -12,6 +12,12 @@ namespace dfamin {
 struct JumpScope {
   bool is_newest(BlockId block) const { return block != kNoBlock && block >= first_newest_block; }
 
+  /// Calls `visit(index, member)` for each state of `chunks`.
+  void for_each_member(std::span<const Chunk> chunks, auto visit) const {
+    for (const Chunk& chunk : chunks)
+      for_each_state(chunk, [&](LocalIndex index) { visit(index, partition.get_member(index)); });
+  }
+
   Buffer<LocalIndex> list_newest_members() const {
     Buffer<LocalIndex> members;
     for (LocalIndex index{}; index < shard.local_state_count; ++index) {
@@ -32,14 +38,11 @@ struct JumpScope {
     for (const std::span<const Chunk> batch : plan_state_batches(context)) {
       Buffer<LocalIndex> members;
       Buffer<StateId> blocks;
-      for (const Chunk& chunk : batch) {
-        for_each_state(chunk, [&](LocalIndex index) {
-          const Member member = partition.get_member(index);
-          if (member.size_class == SizeClass::kLeaf) return;
-          members.push_back(index);
-          blocks.push_back(member.block);
-        });
-      }
+      for_each_member(batch, [&](LocalIndex index, const Member& member) {
+        if (member.size_class == SizeClass::kLeaf) return;
+        members.push_back(index);
+        blocks.push_back(member.block);
+      });
       const Buffer<Value> found = look_up_values(shard.communicator, values, blocks, [&](StateId block) {
         return partition.get_layout().locate_block(BlockId(block));
       });

@@ -43,8 +43,7 @@ struct HashLink {
 
 }  // namespace
 
-Buffer<JumpRecord> compute_path_hashes(const JumpScope& scope, std::span<const StateId> block_sizes,
-                                       std::uint32_t symbol) {
+JumpColumns compute_path_hashes(const JumpScope& scope, Buffer<StateId> block_sizes, std::uint32_t symbol) {
   Buffer<HashLink> links(block_sizes.size());
   for (LocalIndex index{}; index < links.size(); ++index)
     links[index] = {kNoState, 0, scope.partition.get_member(index).block};
@@ -55,12 +54,12 @@ Buffer<JumpRecord> compute_path_hashes(const JumpScope& scope, std::span<const S
       });
   follow_paths(scope.context, links);
 
-  Buffer<JumpRecord> records(links.size());
-  for (LocalIndex index{}; index < records.size(); ++index) {
-    records[index] = {.value = links[index].sum};
-    if (block_sizes[index] > 1) records[index].parameter = scope.partition.get_member(index).block;
-  }
-  return records;
+  JumpColumns columns{.parameters = std::move(block_sizes), .values = Buffer<std::uint64_t>(links.size())};
+  scope.for_each_member(scope.shard.chunks, [&](LocalIndex index, const Member& member) {
+    columns.parameters[index] = columns.parameters[index] > 1 ? member.block : JumpRecord::kFixed;
+    columns.values[index] = links[index].sum;
+  });
+  return columns;
 }
 
 }  // namespace dfamin

@@ -15,7 +15,7 @@ constexpr std::uint64_t kMaxSparseOfferCount = 512;
 /// About half the exchanges of follow_forest.
 constexpr std::uint64_t kMinForestInterval = 16;
 
-enum Counter { kIsBusy, kMaxLength, kOfferCount, kIsSaveDue };
+enum Counter { kIsBusy, kOfferCount, kIsSaveDue };
 
 /// `value` is the greatest that the states of the path offer to its first one.
 struct ValueLink {
@@ -65,7 +65,6 @@ bool Relaxation::run_step(absl::FunctionRef<void(std::span<const LocalIndex>)> e
 
   Summary summary{};
   summary[kIsBusy] = offer_count_ != 0 || !queue_.empty() ? 1 : 0;
-  summary[kMaxLength] = first_length;
   summary[kOfferCount] = offer_count_;
   summary[kIsSaveDue] = save_timer_.poll_timer() ? 1 : 0;
   Delivery<Offer> delivery =
@@ -73,8 +72,6 @@ bool Relaxation::run_step(absl::FunctionRef<void(std::span<const LocalIndex>)> e
   for (Buffer<Offer>& message : delivery.messages) {
     if (!message.empty()) receive(message);
   }
-  max_length_ = 0;
-  for (const Summary& source : delivery.summaries) max_length_ = std::max(max_length_, source[kMaxLength]);
   is_sparse_ = sum_summaries(delivery.summaries, kOfferCount) <= kMaxSparseOfferCount;
   is_save_due_ = sum_summaries(delivery.summaries, kIsSaveDue) != 0;
   if (sum_summaries(delivery.summaries, kIsBusy) != 0) return true;

@@ -71,9 +71,6 @@ class Relaxation {
   /// Whether to save the values after this step.
   bool is_save_due() const { return is_save_due_; }
 
-  /// The greatest length that any rank expanded in the last step.
-  std::uint32_t get_max_length() const { return max_length_; }
-
  private:
   void queue_state(LocalIndex index) {
     is_queued_.set_bit(index);
@@ -99,7 +96,6 @@ class Relaxation {
   std::uint64_t step_count_ = 0;
   std::uint64_t min_forest_interval_;
   std::uint64_t forest_step_;
-  std::uint32_t max_length_ = 0;
   bool is_deferring_ = true;
   bool is_sparse_ = false;
   bool is_save_due_ = false;

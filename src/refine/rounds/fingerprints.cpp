@@ -154,13 +154,31 @@ void Fingerprints::add_to_state(std::uint32_t position, Uint128 term) {
   if (!is_dense()) marks_.append(std::array{position, position + 1});
 }
 
+void Fingerprints::release_memory() {
+  if (differences_.size() != position_count_) return;
+  if (!marks_.empty()) {
+    if (std::cmp_less(std::ranges::count(differences_, 0), position_count_ / 2)) return;
+    marks_.clear();
+    for (std::size_t position = 0; position < position_count_; ++position) {
+      if (differences_[position] == 0) continue;
+      differences_[marks_.size()] = differences_[position];
+      marks_.push_back(position);
+    }
+  }
+  differences_.resize(marks_.size());
+  differences_.shrink_to_fit();
+}
+
 void Fingerprints::allocate_differences() {
-  if (differences_.empty()) differences_.assign(position_count_, 0);
+  if (differences_.size() == position_count_) return;
+  const Buffer<Uint128> marked = std::exchange(differences_, Buffer<Uint128>(position_count_, 0));
+  for (std::size_t index = 0; index < marked.size(); ++index) differences_[marks_[index]] = marked[index];
 }
 
 bool Fingerprints::is_dense() const { return marks_.size() * kMaxDenseMarkSpacing >= position_count_; }
 
 void Fingerprints::drain_states(Visitor visit) {
+  if (!marks_.empty()) allocate_differences();
   StateBatch batch(visit);
   if (is_dense()) {
     drain_all_positions(batch);

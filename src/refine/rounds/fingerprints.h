@@ -57,8 +57,8 @@ class Fingerprints {
   /// resets all fingerprints.
   void drain_states(Visitor visit);
 
-  /// Frees 16 bytes a state until the next addition. Requires that all fingerprints are drained.
-  void release_memory() { differences_ = {}; }
+  /// Frees up to 16 bytes a state until the next addition or drain_states.
+  void release_memory();
 
  private:
   struct ChangedRun {
@@ -86,7 +86,9 @@ class Fingerprints {
   std::span<const EdgeIndex> indexes_;
   Buffer<Uint128> symbol_coefficients_;  ///< Followed by those for a label, and the two halves of a value.
   Buffer<Uint128> set_coefficients_;     ///< For the symbol sets of each index.
-  Buffer<Uint128> differences_;          ///< The fingerprint of each position minus that of the one before.
+  /// The fingerprint of each position minus that of the one before. After release_memory, only those of
+  /// `marks_`.
+  Buffer<Uint128> differences_;
   /// Unless is_dense, includes the positions whose difference is not 0. May have repetitions.
   Buffer<std::uint32_t> marks_;
 };
