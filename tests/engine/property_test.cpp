@@ -224,11 +224,12 @@ Automaton make_literals(std::uint32_t literal_count) {
   std::string start_row = "0:";
   std::string other_rows;
   for (StateId literal = 0, state = 1; literal < literal_count; ++literal) {
-    start_row += " " + std::to_string(state);
+    start_row.append(" ").append(std::to_string(state));
     for (const StateId last_state = state + 3 * literal + 2; state <= last_state; ++state) {
       other_rows += state == last_state ? " / 1:" : " / 0:";
       for (StateId symbol = 0; symbol < literal_count; ++symbol)
-        other_rows += " " + std::to_string(symbol == literal && state != last_state ? state + 1 : 0);
+        other_rows.append(" ").append(
+            std::to_string(symbol == literal && state != last_state ? state + 1 : 0));
     }
   }
   return parse_automaton(start_row + other_rows);

@@ -15,7 +15,7 @@ constexpr std::uint32_t kWithheldFlag = 1U << Piggyback::kFlagBits;
 constexpr std::uint32_t kConflictFlag = kWithheldFlag << 1;  ///< Of the previous step.
 constexpr std::uint32_t kSplitFlag = kWithheldFlag << 2;     ///< The previous round had new blocks.
 constexpr unsigned kPreviousCostShift = Piggyback::kFlagBits + 3;
-static_assert(std::countl_zero(kMaxPropagationCost) >= kPreviousCostShift);
+static_assert(std::countl_zero(kMaxPropagationCost) >= int{kPreviousCostShift});
 
 /// The messages of one step, by rank.
 struct StepMessages {
