@@ -115,12 +115,27 @@ def test_estimate_names_the_least_limit_that_accepts_the_job(start_small_cluster
     assert status["minimal_state_count"] == expected["minimal_state_count"]
 
 
+def get_least_limit_mib(dfamin, path, node_count):
+    estimate = dfamin.run_json("estimate", path, "--nodes", node_count, "--memory-mib", 1)
+    return estimate["memory_bytes_per_node"] // MEBIBYTE
+
+
+def test_jump_with_exact_depths_fits_the_least_limit(start_small_cluster, dfamin, tmp_path):
+    path = tmp_path / "deep.dfa"
+    depth = 50_000
+    expected = dfamin.run_json("generate", "literal", "--states", 6_000_000, "--depth", depth,
+                               "--symbols", 8, "-o", path)
+    cluster = start_small_cluster(2, get_least_limit_mib(dfamin, path, 2), thread_count=2)
+    status = cluster.run_json("submit", "deep", path, "--wait")
+    assert status["minimal_state_count"] == expected["minimal_state_count"]
+    assert status["round"] < depth / 10
+
+
 def test_uploads_do_not_fail_a_job_that_barely_fits(start_small_cluster, dfamin, tmp_path):
     path, other_path = tmp_path / "input.dfa", tmp_path / "other.dfa"
     expected = dfamin.run_json("generate", "ids", "--states", 10**6, "-o", path)
     dfamin.run("generate", "random", "--states", 100_000, "-o", other_path)
-    estimate = dfamin.run_json("estimate", path, "--nodes", 2, "--memory-mib", 1)
-    cluster = start_small_cluster(2, estimate["memory_bytes_per_node"] // MEBIBYTE)
+    cluster = start_small_cluster(2, get_least_limit_mib(dfamin, path, 2))
     cluster.run("upload", "tight", path)
     with ThreadPoolExecutor() as executor:
         job = executor.submit(cluster.run_json, "submit", "tight", "--wait")
