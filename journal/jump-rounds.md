@@ -184,3 +184,17 @@ state, where the whole jump took 106.
 The depths and values are bounds that only tighten, so any snapshot is a valid start. The first generator's `chain` with 4 million states on 5
 local nodes, with a worker killed every 5 to 10 s, now took 45 s and five kills (one run); 0.2.0 never finished. A path hash is not saved: it is
 one pointer jumping.
+
+### The cost of the early jump
+These are single runs on `ids` with 6 million states and 32 ranks in one process, with the size limits of hash rounds and of the early jump removed.
+Both precede the new search for the depths.
+
+| step | exchanges, before / after | bytes a state, before / after |
+| --- | ---: | ---: |
+| probes | 6 / 6 | 1.2 / 1.2 |
+| depths | 33 / 33 | 4.3 / 4.4 |
+| parameters | 5 / 4 | 3.1 / 3.1 |
+| shortcuts and values | 53 / 51 | 5.7 / 6.2 |
+
+Wrong guess: that building the shortcuts at once, and not after six steps, would save six exchanges. It saved two, and sends more, so it gains no time.
+We kept it because it removes two thresholds. Carrying the 19 exchanges of the construction within the solver's steps is untried.

@@ -101,6 +101,30 @@ of 8 GiB, which have 130 bytes a state after the slack.
 A rank's buffers for one chunk are not in the estimate, because a term per rank would let another node lower what a cluster accepts. After a shortage a
 job gets at most one rank per 64 MiB instead. A trie of 4,096 symbols still failed on two nodes of 95 MiB.
 
+## Jumps at the least limit
+Between rounds a rank held about 56 bytes a state, of which 16 were fingerprints, almost all 0. A jump now keeps only the others, and builds its
+records one chunk at a time. These are single runs on two nodes of two threads, at the limit that `dfamin estimate` names. "After" includes the new
+[search](reachability.md) for the depths, but the first three inputs also completed without it.
+
+| input | million states | bytes a state | before | after |
+| --- | ---: | ---: | --- | --- |
+| `counter --depth 50000` | 5 | 102 | failed | complete |
+| `literal --depth 50000` | 5 | 104 | failed | complete |
+| chain, second independent generator | 6 | 104 | failed | complete |
+| `mixed --depth 50000 --numbering hashed` | 5 | 108 | not run | complete |
+| chain, first independent generator | 1.5 | 288 | complete after one shortage | complete after two |
+| tangle, second independent generator | 1.5 | 360 | complete after one shortage | the same |
+| `mixed --depth 3000 --numbering sharded` | 5 | 125 | failed | **failed** in its jump |
+
+We did not profile the last input again. The likely cause is the search for exact depths, whose edges cannot spill: it adds about 50 bytes a state
+and 6 a patch. Admitting that would take about 130 bytes a state for `ids`, which is all that 40 machines of 8 GiB have.
+
+## Admitting the buffers for wide rows (withdrawn)
+A trie of 8,500 states and 4,096 symbols is accepted on one node of 79 MiB. It failed on 104 MiB, and completed on 119. We subtracted buffers from each
+node at admission: 64 bytes for each transition of a chunk beyond 2^18, and 8 KiB for each symbol beyond 256. Two such tries then completed at their least
+limits, 131 and 170 MiB. But the rule refused `ids --symbols 4096` on five nodes of 135 MiB, where it completes. The shape alone does not tell the two apart.
+Most failures were at one allocation of 16 MiB, which we did not identify; bounding that is the next thing to try.
+
 ## The margin of a small node and planning
 Under 213 MiB, the budget leaves a node's services 32 MiB instead of 15%. Planning could subtract its 64 MiB from that lower share too, which makes 39 instead of 51 MiB
 usable at a limit of 135, and nothing up to 96. We kept 85%: both amounts are for the same connections and buffers, and an idle node takes only 37 MiB. At 128 MiB,
