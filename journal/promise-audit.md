@@ -1,13 +1,40 @@
 # Promise audit
 
 A model that wrote none of the product's code listed the promises, extended the [fault harness](../docs/testing.md#fault-harness), and
-checked each promise. The first pass ran while the code was changing, and **found no violation in merged code. It is not a check of the final code.**
+checked each promise. The final pass, on `148bc98`, found **no wrong result and no lost data, but [one failure of progress](#no-progress-under-frequent-kills)**, which is not fixed.
 "Script" is a test that is not in the repository. The audits of [`beaa0af`](promise-audit-beaa0af.md), [0.2.0](promise-audit-0.2.0.md) and
 [0.1.0](promise-audit-0.1.0.md) have their own files.
 
+## Final pass
+
+The tested program is the release build of `148bc98`. A separate build of that commit had the same SHA-256.
+
+### On one machine
+
+CI shared the 32 cores, and the load average reached 95.
+
+| run | extent | result |
+| --- | --- | --- |
+| campaigns | 34 schedules, with 180 faults and 375 jobs; 5 faults missed their trigger. Two upgrade from each release. | 33 passed, also `memory1`; **`frequent41000` failed** |
+| script: the differential test | 42 inputs, in four runs each; 6 had 2^23 states or more, 9 jumped, and 1 was renumbered | no difference |
+| script: parsing | 447 inputs, of which 307 were invalid | none misread |
+
+Epochs were interrupted in round batches (12), hash rounds (4), the search (7), the depths of a jump (40), the jump itself (2), the shuffle (37), the translation (1),
+the restoration of the numbering (6) and the check of the state map (7). One schedule, which is not in the repository, aimed three faults each at `restoring rows` and
+`checking rows`; the traces show one interruption in each. There were 16 faults after a steal, 7 recoveries from damaged scratch files, 15 recomputed jobs and 1,811 refused tokens.
+
+### No progress under frequent kills
+
+`frequent41000` kills a node every 3 s during `mixed --states 8400000 --symbols 4 --depth 3000`. No job completed within 180 s (`minority_progress`).
+The job reached round 1,187 after 39 s, and stayed there for 140 s. After the last kill it completed in 16 s, with the right result.
+
+A jump commits nothing before its end. Each epoch rebuilt the index, replayed the log, and was killed in `jump: depths` at the latest. In the last epoch, the jump ended
+after 8.5 s, of which a rank computed for 1.8 s, so the machine's load contributed. The limit is general: **a job does not advance while faults come faster than a recovery and
+its next jump take.** The schedule is unchanged, and was not repeated on this commit.
+
 ## First pass
 
-All runs shared one 32-core machine. They cover `7f12a9c` to `fd8fd05`, of which only the last has vetoes.
+The code was still changing. All runs shared one 32-core machine. They cover `7f12a9c` to `fd8fd05`, of which only the last has vetoes.
 
 | run | extent | result |
 | --- | --- | --- |
@@ -21,7 +48,7 @@ admission, which one of those commits extended by the buffers for wide rows, ref
 
 ## Promises
 
-The evidence is from the first pass.
+The evidence is from the final pass.
 
 | promise | evidence | result |
 | --- | --- | --- |
@@ -30,15 +57,16 @@ The evidence is from the first pass.
 | Numbering and output are equal on any machines, with any memory | `result_fields`; the differential script | holds |
 | No partial or wrong result without a majority | the same rules, under faults of most or all nodes | holds |
 | Final states and deletions are final; faults fail no job; a name has one input; jobs keep their order | `end_final`, `deletion_final`, `no_failure`, `input_identity`, `queue_order` | holds |
-| Progress without a random 10%, or one zone in three | 4 `tenth` and 4 `zone` schedules | holds |
-| Progress without an adjacent third | the script on loopback addresses | holds |
-| A node with an old or empty disk catches up before it votes or answers; confirmed data is not lost | 2 `disk` schedules, and those above. The observers ask single nodes. | holds |
-| A lost checkpoint is recomputed, with the same result and numbering | 4 `checkpoint` schedules: 18 losses, 18 recomputed jobs | holds |
-| A wrong token is refused, and the read-only one changes nothing | `authorization`: 1,513 refusals | holds |
+| Progress without a random 10%, or one zone in three | one `tenth` and one `zone` schedule | holds |
+| Progress without an adjacent third | one `adjacent` schedule | holds |
+| A node with an old or empty disk catches up before it votes or answers; confirmed data is not lost | one `disk` schedule, and those above. The observers ask single nodes. | holds |
+| A lost checkpoint is recomputed, with the same result and numbering | 3 `checkpoint` schedules: 13 losses | holds |
+| A wrong token is refused, and the read-only one changes nothing | `authorization`: 1,811 refusals | holds |
 | Files are not misread | the parsing script | holds |
-| Jobs complete on unequal nodes, under frequent kills, and with damaged scratch files or full disks | `unequal`, `frequent`, `spill`, `damaged_scratch` | holds |
+| Jobs complete on unequal nodes, and with damaged scratch files or full disks | `unequal`, `spill` | holds |
+| Jobs complete under frequent kills | 3 `frequent` schedules | **[fails](#no-progress-under-frequent-kills) in one** |
 | A node stays within its memory; a stalled job gives its reason | `memory_limit`, `stall_reason` | holds |
-| An upgrade keeps results, uploads and jobs | one `upgrade` schedule from 0.2.0; the script, from both releases | holds |
+| An upgrade keeps results, uploads and jobs | two `upgrade` schedules from each release | holds |
 | A check against wrong merges is exact, or has a proved bound below 2^-64 | The previous audit reviewed the proofs. | the verifier's later changes are not reviewed here |
 | A first start without a voter; token rotation; slow links and IPv6 | the authors' tests | not checked |
 | The times and sizes of [performance.md](../docs/performance.md) | | not checked |
