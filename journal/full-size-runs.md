@@ -1,9 +1,8 @@
 # The full job on any input, and on 40 machines
 
-[performance.md](../docs/performance.md) has the runs, of commit `9c5423f`. Later commits of the release change only the handling of errors, small
-memory limits and the stack size.
+The first series ran commit `9c5423f`. [performance.md](../docs/performance.md) has [the second](#second-series), of `148bc98`.
 
-| case | target | release 0.2.0 | now |
+| case | target | release 0.2.0 | first series |
 | --- | ---: | ---: | ---: |
 | the second independent generator's `ids`, 400 machines | 90 s | 419 | 149, 134, 128 |
 | our `ids` | 60 s | 110 | 93 |
@@ -38,3 +37,38 @@ Seconds, without any overlap:
 ## What we would try next
 Only fewer global barriers help against pauses. Hash rounds have fixed message patterns, so a rank could start a round's sums as the digits of each peer arrive.
 Narrow rounds touch so few states that a tenth of the machines could run them, if the index of the blocks that can still split were moved there.
+
+## Second series
+It adds vetoes in round batches, one search, one exchange a hash round, the verifier's shared sweep and a cheaper renumbering. It ran on other machines than the
+first, so only the counts are comparable. Each cell has the first series, and then the second:
+
+| | second generator | first generator | our `ids` | `sharded` |
+| --- | --- | --- | --- | --- |
+| seconds | 149, 134, 128; 120, 121, 111 | 81; 92 | 93; 90 | 222; 226 |
+| operations | 1,028; 760 | 414; 359 | 350; 286 | 1,650; 1,514 |
+| bytes a state | 240; 262 | 192; 224 | 273; 274 | 443; 499 |
+| verification, s | 11; 8 | 8; 7 | 21; 16 | 49; 34 |
+| roofline as above, s | 61; 51 | 43; 40 | 53; 46 | 112; 108 |
+
+**The targets of 90 and 60 s are still missed.** The second generator's narrow rounds took 518 exchanges and 56 s, in place of 731 and 71.
+
+**Wrong guess:** our `ids` with 9 million states and the limits of 2 billion had predicted about 320 fewer exchanges in narrow rounds. The whole `sharded` job saved 136.
+It and the first generator also send 13 and 17% more, probably because batches may now waste more. We did not measure those limits by themselves on a cluster.
+
+### One or two slow machines
+One machine took 3.7 times the median in the hash rounds of `sharded`, and 6.5 times in its later rounds. It had about a third of its cores, and the fault detector
+did not exclude it. We replayed the traces without the machines that were slowest in the search and the index. Seconds of each operation's slowest node:
+
+| machines left out | second generator | first generator | our `ids` | `sharded` |
+| ---: | ---: | ---: | ---: | ---: |
+| 0 | 73 | 73 | 72 | 163 |
+| 2 | 71 | 55 | 59 | 130 |
+| 20 | 67 | 53 | 60 | 126 |
+
+A recovery takes about 6 s, so leaving out two would have gained 8 to 26 s in three of four jobs. On 100 machines, leaving out five gained 3 to 13 s before that cost. That contradicts our
+[earlier replay](machine-pauses.md#leaving-out-slow-machines), and is the next thing to build: exclude a node once the delay that it has caused exceeds the cost of a recovery.
+The slowest machine changed from job to job, so the rule must work within one.
+
+### Ideas of the first series
+- Overlap in hash rounds has nothing to start on: almost no run has a local target ([hash-rounds.md](hash-rounds.md)).
+- Moving narrow rounds to 40 machines would send each about 2.5 GB of index, or 30 s by our estimate. We did not build it.

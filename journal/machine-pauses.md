@@ -67,3 +67,22 @@ With the heap kept, an exchange of a few KB still took about 80 ms there. In 654
 exchanges of one node are multiples of 5.15 s apart, and up to 75 ms late. The product has no task of that period. The guests' kernel runs DAMON with an aggregation
 interval of 5 s, which fits, but we did not turn it off to prove that. Under full load, a sleeping probe also woke 15 to 35 ms late at multiples of 100 ms, as under a
 processor quota of the host. With 400 machines that each pause for 1% of the time, four are paused at any moment.
+
+## Scheduling within a machine
+**Wrong guess: DAMON does not pause a machine.** On 24 machines, it reclaimed only unmapped page cache, for 20 to 40 ms of processor time in each 5 s. Probes that slept
+for 2 ms showed no delay of that period, at real-time, normal or low priority. So the 5.15 s remain unexplained. The probes did show two other delays:
+
+- Under load, both cores stop for about 22 ms at multiples of 100 ms, for 0.1 to 1.5% of the time.
+- Four of twelve idle machines woke 10 to 40 ms late about once a second or more often. Which ones changed within minutes.
+
+The second independent generator's `ids`, 120 million states, in two series on those machines:
+
+| variant | job, s |
+| --- | --- |
+| unchanged | 46.8, 70.5 |
+| ranks at nice 0 in place of 5 | 52.3, 68.7 |
+| each rank pinned to a core | 50.7, 65.4 |
+| no spinning, and time slices of 0.1 ms for the I/O threads | 52.4, 65.5 |
+| all three | 53.6 |
+
+The machines drifted by 50% in six minutes, and no variant stands out from that. We kept none.
