@@ -24,7 +24,7 @@ The candidate is `ee823c7`. One series compared it with 0.2.0 and with its own `
 | other families, 0.4 million states | 13: native, sharded | 6: native |
 
 To fit into half an hour, a virtual machine of 32 AMD EPYC cores ran 14 to 16 one-thread comparisons at once, or 3 to 6 clusters.
-All digests were equal. [benchmarks.md](../docs/benchmarks.md#current-ratios) has the ratios of each group.
+All digests were equal.
 
 ## Results
 
@@ -71,3 +71,26 @@ The worst cases, as the median and range in seconds:
   Chain A on the cluster, in the second series, gave 0.38 against 0.1.0 and 0.45 against `--jumps off` in single runs on another machine.
 - **The corpus stops at 8.8 million states.** It reaches hash rounds, batches and renumbering, but not the early jump, which starts at 2^26 states.
   A local cluster also has almost no latency, so it understates what fewer exchanges save.
+
+## A series under less load
+
+The candidate is `148bc98`, with all three baselines in one rotation, three runs each, and the new seed 70419. An otherwise idle machine of 32 cores ran
+8 comparisons or 4 clusters at once. All digests were equal. [benchmarks.md](../docs/benchmarks.md#current-ratios) has the ratios of each group.
+
+**Two of 54 rule sets exceed 1.2, and one of 30 other inputs exceeds 1.5.**
+
+| input | mode | ratio | candidate | baseline | which | rounds |
+| --- | --- | ---: | --- | --- | --- | ---: |
+| Zeek long offset | one thread | 1.25 | 0.09 (0.08-0.09) | 0.07 (0.07-0.08) | 0.1.0 | 739 / 626 |
+| Snort dot-star, sharded | one thread | 1.22 | 2.36 (1.96-2.43) | 1.93 (1.88-2.00) | `--jumps off` | 31 / 31 |
+| rules B, 1 million | cluster | 1.11 | 0.91 (0.87-1.04) | 0.82 (0.79-0.86) | 0.1.0 | |
+| `literal` | one thread | 1.60 | 0.96 (0.75-0.97) | 0.60 (0.57-0.65) | 0.1.0 | 18 / 34 |
+| chain B, sharded | one thread | 1.40 | 0.83 (0.83-0.95) | 0.60 (0.59-0.89) | `--jumps off` | 182 / 10,006 |
+| `counter` | one thread | 1.35 | 0.73 (0.68-0.77) | 0.54 (0.51-0.68) | 0.1.0 | 19 / 34 |
+| `mixed` | cluster | 1.20 | 0.52 (0.49-0.67) | 0.43 (0.43-0.55) | 0.2.0 | |
+
+- Zeek and `literal` lost in the earlier series too. In a profile of `literal` before the new search, the exact depths took a quarter of the job.
+- Snort runs the same rounds in the same binary on both sides, so it is probably noise.
+- Against the releases alone, the generated rule sets take 0.83 of the time of 0.1.0 and 0.72 of that of 0.2.0 on one thread, as geometric means. The public ones take 0.96 and 0.76.
+- For lack of time, the series has no inputs of 8.8 million states, so their sharded case stays unresolved. It also lacks depth-first numberings, three products,
+  and, on the cluster, the public rule sets and sharded rules B.
