@@ -7,7 +7,7 @@ checked each promise. The final pass, on `148bc98`, found **no wrong result and 
 
 ## Final pass
 
-The tested program is the release build of `148bc98`. A separate build of that commit had the same SHA-256.
+The tested program is the release build of `148bc98`. A separate build of that commit had the same SHA-256. The mutations were not run.
 
 ### On one machine
 
@@ -23,6 +23,29 @@ Epochs were interrupted in round batches (12), hash rounds (4), the search (7), 
 the restoration of the numbering (6) and the check of the state map (7). One schedule, which is not in the repository, aimed three faults each at `restoring rows` and
 `checking rows`; the traces show one interruption in each. There were 16 faults after a steal, 7 recoveries from damaged scratch files, 15 recomputed jobs and 1,811 refused tokens.
 
+### On real machines
+
+A script ran 8 clusters on 20 virtual machines of 2 cores, with the clients on another. The checker found **no violation** in their 144 jobs.
+The times are in seconds, for each cluster. Clusters shared the machines, whose traffic went through tunnels.
+
+| clusters | interval | until a new job was downloaded | longest stall (limit 30) |
+| --- | --- | --- | --- |
+| 20 nodes of 0.1.0; of 0.2.0 | before the upgrade | 13; 6 | 3.8; 1.9 |
+| | after an upgrade under load | **70; 91** | 2.2; 2.1 |
+| 20 unequal nodes; 20 in three zones | no fault | 4; 1 | 0.7; 0.7 |
+| | a third has no power for 55 s, and returns with empty disks | 13; 14 | 1.6; 2.5 |
+| | a third is cut off | 37; 11 | 8.1; 7.4 |
+| | 10% are cut off, and return with old disks | 18; 13 | 2.5; 5.9 |
+| | a third is paused | 23; 11 | 5.3; 5.5 |
+| 20 unequal nodes; 9 that renumber; 4 that spill | 18, 11 and 31 kills in chosen steps | 25; 22; 31 | 3.9; 6.1; 12.1 |
+| 5 nodes, `ids` | 33 kills, one every 3 s | 13 | 10.6 |
+
+The second pair also survived a partition without a majority that ended in a power loss of all servers. The memory peak closest to its limit was 164 of 175 MiB.
+
+- **Two triggers never fired**: `jump` and `second_hash_pass`. Jumps were interrupted only on one machine.
+- Both times after the upgrade exceed the [former limit](#the-failed-progress-check-of-the-previous-audit) of 50 s. The new jobs waited behind
+  `layered --states 60000 --symbols 4 --depth 3000`, whose 2,996 rounds took 26 to 61 s.
+
 ### No progress under frequent kills
 
 `frequent41000` kills a node every 3 s during `mixed --states 8400000 --symbols 4 --depth 3000`. No job completed within 180 s (`minority_progress`).
@@ -30,7 +53,10 @@ The job reached round 1,187 after 39 s, and stayed there for 140 s. After the la
 
 A jump commits nothing before its end. Each epoch rebuilt the index, replayed the log, and was killed in `jump: depths` at the latest. In the last epoch, the jump ended
 after 8.5 s, of which a rank computed for 1.8 s, so the machine's load contributed. The limit is general: **a job does not advance while faults come faster than a recovery and
-its next jump take.** The schedule is unchanged, and was not repeated on this commit.
+its next jump take.** The schedule is unchanged.
+
+To look for a regression, it ran again after CI had ended: twice on `148bc98` and three times on `7f12a9c`. All five passed, which does not cancel the failure.
+The older build was not tried under the same load.
 
 ## First pass
 
@@ -57,16 +83,16 @@ The evidence is from the final pass.
 | Numbering and output are equal on any machines, with any memory | `result_fields`; the differential script | holds |
 | No partial or wrong result without a majority | the same rules, under faults of most or all nodes | holds |
 | Final states and deletions are final; faults fail no job; a name has one input; jobs keep their order | `end_final`, `deletion_final`, `no_failure`, `input_identity`, `queue_order` | holds |
-| Progress without a random 10%, or one zone in three | one `tenth` and one `zone` schedule | holds |
-| Progress without an adjacent third | one `adjacent` schedule | holds |
+| Progress without a random 10%, or one zone in three | one `tenth` and one `zone` schedule; real machines | holds |
+| Progress without an adjacent third | one `adjacent` schedule; real machines | holds |
 | A node with an old or empty disk catches up before it votes or answers; confirmed data is not lost | one `disk` schedule, and those above. The observers ask single nodes. | holds |
 | A lost checkpoint is recomputed, with the same result and numbering | 3 `checkpoint` schedules: 13 losses | holds |
-| A wrong token is refused, and the read-only one changes nothing | `authorization`: 1,811 refusals | holds |
+| A wrong token is refused, and the read-only one changes nothing | `authorization`: 2,373 refusals | holds |
 | Files are not misread | the parsing script | holds |
 | Jobs complete on unequal nodes, and with damaged scratch files or full disks | `unequal`, `spill` | holds |
-| Jobs complete under frequent kills | 3 `frequent` schedules | **[fails](#no-progress-under-frequent-kills) in one** |
+| Jobs complete under frequent kills | 3 `frequent` schedules; real machines | **[fails](#no-progress-under-frequent-kills) in one** |
 | A node stays within its memory; a stalled job gives its reason | `memory_limit`, `stall_reason` | holds |
-| An upgrade keeps results, uploads and jobs | two `upgrade` schedules from each release | holds |
+| An upgrade keeps results, uploads and jobs | two `upgrade` schedules from each release; real machines | holds |
 | A check against wrong merges is exact, or has a proved bound below 2^-64 | The previous audit reviewed the proofs. | the verifier's later changes are not reviewed here |
 | A first start without a voter; token rotation; slow links and IPv6 | the authors' tests | not checked |
 | The times and sizes of [performance.md](../docs/performance.md) | | not checked |
