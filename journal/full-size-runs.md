@@ -71,7 +71,7 @@ The slowest machine changed from job to job, so the rule must work within one.
 
 ### 40 machines: probably a regression
 Our `ids` had taken 580 s. This time one node ran out of memory in the depths of the early jump, after 322 s. The job recovered with a lower memory plan, and we stopped it after
-912 s, at 42% of its last sweep. We suspect the one search, whose links take 20 bytes in place of 12, but have not confirmed that. **It is not fixed.**
+912 s, at 42% of its last sweep. We suspect `estimate_depths`, which has held 20 bytes a state in place of 12 since the one search, but have not confirmed that. **It is not fixed.**
 
 These machines may also have been slower. Some lacked AVX-512, and on 16 of the same set the second generator took 43 to 51 s, in place of 31 to 32. On 100 of them, its `chain` took 55 to 76 s in place of
 54 to 57, and its `sink` 58 to 71 in place of 50. We did not run the earlier commit there, so the code may be the cause too.
