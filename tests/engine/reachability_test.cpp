@@ -44,21 +44,6 @@ void expect_valid_depths(const Automaton& input, std::span<const std::uint32_t> 
   EXPECT_TRUE(is_proved == is_reachable);
 }
 
-/// Returns the distances from the start, or kNoState.
-std::vector<std::uint32_t> compute_distances(const Automaton& input) {
-  std::vector<std::uint32_t> distances(input.shape.state_count, kNoState);
-  std::vector<StateId> queue{input.shape.start_state};
-  distances[queue[0]] = 0;
-  for (std::size_t head = 0; head < queue.size(); ++head) {
-    for (const StateId target : input.rows.get_row(queue[head])) {
-      if (distances[target] != kNoState) continue;
-      distances[target] = distances[queue[head]] + 1;
-      queue.push_back(target);
-    }
-  }
-  return distances;
-}
-
 void expect_shortest_path_tree(const Automaton& input, std::span<const std::uint32_t> distances,
                                const Shard& shard, const StateDepths& tree) {
   for (LocalIndex index{}; index < shard.local_state_count; ++index) {

@@ -61,4 +61,19 @@ inline MooreResult minimize_with_moore(const Automaton& input) {
   return result;
 }
 
+/// Returns the distances from the start, or kNoState.
+inline std::vector<std::uint32_t> compute_distances(const Automaton& input) {
+  std::vector<std::uint32_t> distances(input.shape.state_count, kNoState);
+  std::vector<StateId> queue{input.shape.start_state};
+  distances[queue[0]] = 0;
+  for (std::size_t head = 0; head < queue.size(); ++head) {
+    for (const StateId target : input.rows.get_row(queue[head])) {
+      if (distances[target] != kNoState) continue;
+      distances[target] = distances[queue[head]] + 1;
+      queue.push_back(target);
+    }
+  }
+  return distances;
+}
+
 }  // namespace dfamin

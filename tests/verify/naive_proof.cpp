@@ -13,16 +13,7 @@ using Signature = std::vector<std::uint32_t>;
 
 /// Unreachable states get depth 1.
 std::vector<std::uint32_t> find_search_depths(const Automaton& input) {
-  std::vector<std::uint32_t> depths(input.shape.state_count, kNoState);
-  std::vector<StateId> queue{input.shape.start_state};
-  depths[queue[0]] = 0;
-  for (std::size_t head = 0; head < queue.size(); ++head) {
-    for (const StateId target : input.rows.get_row(queue[head])) {
-      if (depths[target] != kNoState) continue;
-      depths[target] = depths[queue[head]] + 1;
-      queue.push_back(target);
-    }
-  }
+  std::vector<std::uint32_t> depths = compute_distances(input);
   std::ranges::replace(depths, kNoState, 1);
   return depths;
 }
