@@ -32,6 +32,10 @@ struct NodeInfo {
   bool voter = false;
   /// Of the node's latest registration, which also follows each loss of its lease.
   Revision registration_revision = 0;
+  /// The node is removed, and no stored data depends on it any more. Final.
+  bool drained = false;
+  /// The node is removed, and the operator has accepted the loss of the data that depends on it.
+  bool data_loss_accepted = false;
 
   bool has_lease() const { return alive || standby; }
   bool is_healthy() const { return alive && !removed; }

@@ -54,7 +54,10 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
     const bool has_lease = entries.contains(make_node_key(get_lease_prefix(node.version), node_id));
     node.alive = has_lease && node.version == view.version;
     node.standby = has_lease && !node.alive;
-    node.removed = entries.contains(make_node_key(kRemovedPrefix, node_id));
+    const auto removal = entries.find(make_node_key(kRemovedPrefix, node_id));
+    node.removed = removal != entries.end();
+    node.drained = node.removed && removal->second.value == kDrainedValue;
+    node.data_loss_accepted = node.removed && removal->second.value == kDataLossAcceptedValue;
     node.voter = voters.current.contains(node_id);
   }
   return view;

@@ -10,7 +10,7 @@ namespace dfamin {
 inline constexpr const char* kViewPrefix = "mirrored/cluster/v1/";
 static_assert(std::string_view(kViewPrefix).starts_with(kMirroredPrefix));
 inline constexpr const char* kNodePrefix = "mirrored/cluster/v1/node/";        // NodeInfo.
-inline constexpr const char* kRemovedPrefix = "mirrored/cluster/v1/removed/";  // Empty.
+inline constexpr const char* kRemovedPrefix = "mirrored/cluster/v1/removed/";  // Empty, or as below.
 inline constexpr const char* kPendingPrefix = "mirrored/cluster/v1/pending/";  // NodeAddress.
 inline constexpr const char* kCoordinatorKey =
     "mirrored/cluster/v1/coordinator";                                   // NodeId; under the node's lease.
@@ -18,7 +18,13 @@ inline constexpr const char* kVotersKey = "mirrored/cluster/v1/voters";  // Vote
 /// The cluster's version. It is no pending node, despite its prefix.
 inline constexpr const char* kVersionKey = "mirrored/cluster/v1/pending/version";
 
+// The values under kRemovedPrefix that stand for NodeInfo::data_loss_accepted and NodeInfo::drained.
+inline constexpr const char* kDataLossAcceptedValue = "data-loss-accepted";
+inline constexpr const char* kDrainedValue = "drained";
+
 inline constexpr const char* kDrainedPrefix = "cluster/v1/drained/";  // Empty.
+/// The text that says why a removed node is not drained yet.
+inline constexpr const char* kDrainObstaclePrefix = "cluster/v1/drain-obstacle/";
 
 struct VoterRecord {
   std::set<NodeId> current;
