@@ -7,7 +7,8 @@
 namespace dfamin::verify {
 namespace {
 
-constexpr std::uint32_t kProgressVersion = 7;
+/// Progress of another version is ignored. The sums of version 7 can cover rows beyond its positions.
+constexpr std::uint32_t kProgressVersion = 8;
 
 std::uint64_t fingerprint_task(const VerificationTask& task) {
   const Quotient& quotient = task.quotient;
@@ -69,16 +70,15 @@ Progress::Progress(const Shard& shard, const VerificationTask& task, ByteSpan in
   multiset_key_ = reader.read_array<MultisetKey>();
   if (!is_resumed) return;
   for (StateId& position : positions_) position = reader.read_value<StateId>();
-  const auto sums = reader.read_value<Totals::RowSums>();
+  row_sums_ = reader.read_value<Totals::RowSums>();
   unproved_states = reader.read_array<Dataset>();
   key_segments = reader.read_array<std::vector<SegmentRef>>();
-  key_balance = reader.read_value<Uint128>();
-  if (shard.rank == 0) totals = {.rows = sums, .signature_balance = key_balance};
+  key_balance_ = reader.read_value<Uint128>();
+  if (shard.rank == 0) totals = {.rows = row_sums_, .signature_balance = key_balance_};
 }
 
 Totals Progress::reduce_totals() {
-  const std::uint32_t milliseconds =
-      (std::chrono::steady_clock::now() - last_save_time_) / std::chrono::milliseconds(1);
+  const std::uint32_t milliseconds = (task_.get_time() - last_save_time_) / std::chrono::milliseconds(1);
   Outbox<Totals> outbox(shard_.rank_count, {totals});
   const Delivery<Totals> delivery =
       exchange_records(shard_.communicator, outbox, {.summary = {milliseconds}});
@@ -88,22 +88,34 @@ Totals Progress::reduce_totals() {
   return sum;
 }
 
+Totals Progress::finish_range(std::span<const std::uint32_t> checks, StateId end_state) {
+  const Totals sum = reduce_totals();
+  for (const std::uint32_t check : checks) positions_[check] = end_state;
+  row_sums_ = sum.rows;
+  return sum;
+}
+
+void Progress::record_saved_keys(StateId end_state, Uint128 signature_balance) {
+  positions_.back() = end_state;
+  key_balance_ = signature_balance;
+}
+
 bool Progress::is_save_due(double interval_fraction) const {
   return task_.save_progress && unsaved_time_ >= interval_fraction * task_.progress_interval;
 }
 
-void Progress::save_state(const Totals::RowSums& sums) {
+void Progress::save_state() {
   if (shard_.rank != 0) return;
   ByteWriter writer;
   writer.write_value(header_);
   writer.write_array(multiset_key_);
   for (const StateId position : positions_) writer.write_value(position);
-  writer.write_value(sums);
+  writer.write_value(row_sums_);
   writer.write_array(unproved_states);
   writer.write_array(key_segments);
-  writer.write_value(key_balance);
+  writer.write_value(key_balance_);
   task_.save_progress(writer.take_bytes());
-  last_save_time_ = std::chrono::steady_clock::now();
+  last_save_time_ = task_.get_time();
 }
 
 void Progress::report_position(std::uint32_t check, StateId end_state, StateId state_count) const {

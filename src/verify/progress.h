@@ -61,17 +61,23 @@ class Progress {
 
   /// Returns the first state whose row `check` has not checked, or kNoState if it is complete.
   StateId get_position(std::uint32_t check) const { return positions_[check]; }
-  void set_position(std::uint32_t check, StateId position) { positions_[check] = position; }
 
   /// Collective: one exchange. Returns the sum of `totals` over all ranks.
   Totals reduce_totals();
+
+  /// Like reduce_totals, and advances `checks` to `end_state`. These are all the checks that have added to
+  /// Totals::rows since the previous call, so the saved sums cover exactly the rows below the positions.
+  Totals finish_range(std::span<const std::uint32_t> checks, StateId end_state);
+
+  /// Advances the signature check, whose keys below `end_state` are now in `key_segments`.
+  void record_saved_keys(StateId end_state, Uint128 signature_balance);
 
   /// Returns whether this fraction of the task's `progress_interval` had passed on rank 0 at the last
   /// reduce_totals.
   bool is_save_due(double interval_fraction = 1) const;
 
-  /// Saves the positions and the members below, with the `sums` of all ranks. Not collective.
-  void save_state(const Totals::RowSums& sums);
+  /// Saves the positions, their sums and the members below. Not collective.
+  void save_state();
 
   /// Shows users that `check` has checked `end_state` of its `state_count` rows.
   void report_position(std::uint32_t check, StateId end_state, StateId state_count) const;
@@ -79,7 +85,6 @@ class Progress {
   Totals totals;                         ///< This rank's share.
   Dataset unproved_states;               ///< Of ReachabilityCheck. Meaningful on rank 0.
   std::vector<SegmentRef> key_segments;  ///< Of DistinctKeys.
-  Uint128 key_balance = 0;               ///< The Totals::signature_balance of the keys in `key_segments`.
 
  private:
   struct Header {
@@ -92,8 +97,10 @@ class Progress {
   const VerificationTask& task_;
   Header header_;
   Buffer<StateId> positions_;  ///< By check.
+  Totals::RowSums row_sums_;   ///< Of all ranks, below `positions_`.
+  Uint128 key_balance_ = 0;    ///< The Totals::signature_balance of the keys in `key_segments`.
   MultisetKey multiset_key_;
-  std::chrono::steady_clock::time_point last_save_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point last_save_time_ = task_.get_time();
   std::chrono::milliseconds unsaved_time_{};
 };
 

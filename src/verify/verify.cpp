@@ -103,12 +103,12 @@ Totals sweep_input_rows(const Context& context, InputColumns columns, Equivalenc
     const bool is_last = end_state == kNoState;
     // Before the exchange, so that no rank saves the end of a sweep that fails.
     if (is_last) reachability.check_all_proved();
-    totals = progress.reduce_totals();
+    totals = progress.finish_range(std::array{kInputCheck}, end_state);
+    if (is_last) progress.unproved_states.clear();
     // The last save stores no column, and spares a resumed run the whole setup of this sweep.
     if (!progress.is_save_due(is_last ? 0.1 : 1)) return;
-    progress.unproved_states = is_last ? Dataset() : reachability.write_unproved_states();
-    progress.set_position(kInputCheck, end_state);
-    progress.save_state(totals.rows);
+    if (!is_last) progress.unproved_states = reachability.write_unproved_states();
+    progress.save_state();
   };
   // This sweep reads from storage, so spare memory does not enlarge its batches. Several batches overlap
   // those reads, and leave tasks to steal from a rank that is unexpectedly slow.

@@ -45,6 +45,8 @@ struct VerificationTask {
   /// Returns this rank's pieces of `input` in ascending order, which spares reading them again. They are
   /// checked like stored ones. Called at most once. Empty on all ranks or on none.
   std::function<std::vector<LoadedPiece>()> take_loaded_input;
+  /// The clock of `progress_interval`.
+  std::function<std::chrono::steady_clock::time_point()> get_time = std::chrono::steady_clock::now;
 };
 
 struct VerifiedResult {

@@ -37,6 +37,7 @@ std::vector<Bytes> record_progress(StoredProof& stored, Rank rank_count, ByteSpa
 
 /// Expects the same verdict after resuming from each save, and after resuming once more.
 void expect_verdict_after_resumption(const Proof& proof, const std::string& expected) {
+  expect_verdict_after_sparse_saves(proof, expected);
   StoredProof stored(proof);
   const std::vector<Bytes> saves = record_progress(stored, 2, {}, expected);
   ASSERT_GT(saves.size(), 3);
@@ -71,6 +72,11 @@ TEST(ProgressTest, ResumesSweepOfSeveralChecks) {
       EXPECT_EQ(stored.get_verdict({3, 0, save}), kAccepted);
     }
   }
+}
+
+TEST(ProgressTest, CountsEachRowOnceIfSomeRangeEndsAreNotSaved) {
+  expect_verdict_after_sparse_saves(build_proof(make_doubled_automaton(), {{1, JumpRule::kDistance}}),
+                                    kAccepted);
 }
 
 TEST(ProgressTest, RepeatsNoSavedBatch) {

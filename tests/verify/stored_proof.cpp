@@ -107,6 +107,13 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
                           options.save_progress,
                           std::chrono::milliseconds(0),
                           options.batch_bytes};
+    if (options.save_seed) {
+      task.progress_interval = std::chrono::seconds(1);
+      task.get_time = [random = std::mt19937(*options.save_seed),
+                       time = std::chrono::steady_clock::time_point()]() mutable {
+        return time += std::chrono::seconds(random() % 3 == 0 ? 1 : 0);
+      };
+    }
     std::vector<LoadedPiece> loaded;
     if (options.edit_loaded_input) {
       visit_pieces(store, input.rows, [&](const Piece& piece) {
@@ -135,6 +142,32 @@ std::vector<Dataset*> StoredProof::list_datasets() {
                                  &quotient.search_depths};
   for (JumpCertificate& jump : quotient.jumps) datasets.push_back(&jump.records);
   return datasets;
+}
+
+void expect_verdict_after_sparse_saves(const Proof& proof, const std::string& expected) {
+  constexpr std::uint32_t kSeedCount = 8;
+  // The first gives each check its own sweep, and the second lets checks share a sweep of several ranges.
+  const std::array<std::size_t, 2> batch_sizes{1, proof.state_map.size() * sizeof(JumpRecord) + 1};
+  StoredProof stored(proof, /*is_remote=*/true);
+  const auto list_saves = [&](std::uint32_t seed, ByteSpan saved_progress) {
+    std::vector<Bytes> saves;
+    EXPECT_THAT(stored.get_verdict({.rank_count = 1 + seed % 3,
+                                    .batch_bytes = batch_sizes[seed % 2],
+                                    .saved_progress = saved_progress,
+                                    .save_progress = [&](Bytes save) { saves.push_back(std::move(save)); },
+                                    .save_seed = seed}),
+                HasSubstr(expected))
+        << "seed " << seed;
+    return saves;
+  };
+  std::uint32_t next_seed = kSeedCount;
+  for (std::uint32_t seed = 0; seed < kSeedCount; ++seed) {
+    for (const Bytes& save : list_saves(seed, {})) {
+      const std::vector<Bytes> later_saves = list_saves(next_seed++, save);
+      if (!later_saves.empty()) list_saves(next_seed / 2, later_saves.back());
+    }
+  }
+  EXPECT_GT(next_seed, 2 * kSeedCount);
 }
 
 void expect_verdict(const Proof& proof, const std::string& expected) {

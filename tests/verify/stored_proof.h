@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <optional>
 #include <string>
 
 #include "base/memory_store.h"
@@ -22,6 +23,8 @@ struct RunOptions {
   std::function<void(Bytes)> save_progress;  ///< Called as often as possible.
   /// If set, each rank passes its input pieces in memory, after this has edited them, and no input dataset.
   std::function<void(std::vector<LoadedPiece>&)> edit_loaded_input;
+  /// If set, a save is due only at the range ends that this seed selects.
+  std::optional<std::uint32_t> save_seed;
 };
 
 /// A Proof in a SegmentStore. The input has two pieces per chunk.
@@ -44,5 +47,8 @@ struct StoredProof {
 
 /// Expects a verdict that contains `expected`, on several rank counts and with both kinds of store.
 void expect_verdict(const Proof& proof, const std::string& expected);
+
+/// Likewise after resuming from each save of runs that save at some range ends and not at others.
+void expect_verdict_after_sparse_saves(const Proof& proof, const std::string& expected);
 
 }  // namespace dfamin

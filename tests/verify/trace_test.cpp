@@ -45,6 +45,14 @@ Automaton make_chain(StateId depth, StateId copy_count) {
   return make_automaton(rows);
 }
 
+TEST(TraceTest, CountsEachTraceOnceIfSomeRangeEndsAreNotSaved) {
+  const Automaton input = make_chain(12, 0);
+  Proof proof = claim_distinct_traces(input, compute_traces(input, 4));
+  // The sweep of this jump saves progress after that of the traces.
+  proof.jumps = build_proof(input, {{1, JumpRule::kDistance}}).jumps;
+  expect_verdict_after_sparse_saves(proof, kAccepted);
+}
+
 TEST(TraceTest, AcceptsTracesThatSeparateAllStates) {
   const Automaton input = make_chain(12, 0);
   for (const std::uint32_t pass_count : {4U, kMaxHashPassCount})

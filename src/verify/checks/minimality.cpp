@@ -80,14 +80,14 @@ class SignatureCheck final : public OutputCheck {
 
   /// Storing a key sends about as many bytes as fetching the ancestors of two or three patch targets. Keys
   /// are saved only where that adds little to the work that it protects.
-  bool prepare_save(const Totals& totals) override {
+  bool prepare_save(const Totals& totals, StateId end_state) override {
     constexpr std::size_t kMinPatchesPerSavedKey = 16;
     const std::vector<Summary> counts = exchange_summaries(
         communicator_, {static_cast<std::uint32_t>(unsaved_patch_count_ / kMinPatchesPerSavedKey),
                         static_cast<std::uint32_t>(keys_.get_unsaved_count())});
     if (sum_summaries(counts, 0) < sum_summaries(counts, 1)) return false;
     keys_.save_keys();
-    progress_.key_balance = totals.signature_balance;
+    progress_.record_saved_keys(end_state, totals.signature_balance);
     unsaved_patch_count_ = 0;
     return true;
   }

@@ -188,16 +188,15 @@ Totals OutputSweeps::run_checks() {
   };
   Progress& progress = context_.progress;
   std::optional<Totals> totals;
+  std::vector<std::uint32_t> summed_checks(checks.size());
+  std::ranges::transform(checks, summed_checks.begin(), &OutputCheck::get_number);
+  if (is_last_sweep) summed_checks.pop_back();
   const auto finish_range = [&](StateId end_state) {
-    totals = progress.reduce_totals();
+    totals = progress.finish_range(summed_checks, end_state);
     if (!progress.is_save_due() || (is_last_sweep && end_state == kNoState)) return;
     bool has_advanced = false;
-    for (const auto& check : checks) {
-      if (!check->prepare_save(*totals)) continue;
-      progress.set_position(check->get_number(), end_state);
-      has_advanced = true;
-    }
-    if (has_advanced) progress.save_state(totals->rows);
+    for (const auto& check : checks) has_advanced |= check->prepare_save(*totals, end_state);
+    if (has_advanced) progress.save_state();
   };
   std::size_t batch_bytes = plan_memory(context_.shard, context_.task.get_batch_bytes()).sweep_batch_bytes;
   if (checks.size() > 1)

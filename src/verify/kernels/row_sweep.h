@@ -74,8 +74,8 @@ class OutputCheck {
   virtual bool add_columns(const Chunk& range, PieceTask& task) const = 0;
   /// Must not call a collective operation.
   virtual void check_batch(const RowBatch& batch) = 0;
-  /// Collective. Returns whether a later run can resume the check after the batches so far.
-  virtual bool prepare_save(const Totals& /*totals*/) { return true; }
+  /// Collective. Returns whether a later run can resume the check at `end_state`.
+  virtual bool prepare_save(const Totals& /*totals*/, StateId /*end_state*/) { return true; }
   /// `totals` are those of all ranks, after the sweep.
   virtual void check_totals(const Totals& totals) const = 0;
 
