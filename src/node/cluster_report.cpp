@@ -76,19 +76,12 @@ std::vector<VoterReport> fetch_reports(const NodeContext& context, const Cluster
   return fetch_voter_reports(context.transport, addresses);
 }
 
-/// A lease outlasts the quorum by seconds. Silent voters may also just be busy, so etcd decides.
-bool has_lost_quorum(const NodeContext& context, const ClusterView& view,
-                     const std::map<NodeId, NodeStatus>& statuses) {
-  int reply_surplus = 0;
-  for (const auto& [node_id, node] : view.nodes) {
-    if (node.voter) reply_surplus += statuses.contains(node_id) ? 1 : -1;
-  }
-  try {
-    if (reply_surplus <= 0) confirm_quorum(context.etcd);
-    return false;
-  } catch (const UnavailableError&) {
-    return true;
-  }
+/// A lease outlasts the quorum by seconds, and a voter's node may reply although its member is down.
+bool has_quorum(EtcdClient& etcd) try {
+  confirm_quorum(etcd);
+  return true;
+} catch (const UnavailableError&) {
+  return false;
 }
 
 }  // namespace
@@ -97,8 +90,8 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   bool is_connected = context.membership.is_connected();
   ClusterView view = *context.membership.get_view();
   if (!is_connected) view = make_disconnected_view(std::move(view), context.config);
-  const std::map<NodeId, NodeStatus> statuses = poller.fetch_statuses(view);
-  if (is_connected && has_lost_quorum(context, view, statuses)) {
+  const std::map<NodeId, NodeStatus> statuses = poller.fetch_fresh_statuses(view);
+  if (is_connected && !has_quorum(context.etcd)) {
     is_connected = false;
     view.coordinator.reset();
   }

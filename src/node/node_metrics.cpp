@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/machine.h"
+#include "etcd/client/etcd_admin.h"
 #include "job/records/job_table.h"
 #include "node/audit_record.h"
 
@@ -67,8 +68,9 @@ void add_unfinished_job(EtcdClient& etcd, const Job& mirrored, std::vector<Metri
   if (mirrored.record.has_epoch()) add_job_progress(*job, samples);
 }
 
-/// Throws UnavailableError if the coordinator cannot read the progress.
+/// Throws UnavailableError if etcd has no quorum.
 std::vector<MetricSample> collect_cluster_metrics(const NodeContext& node) {
+  confirm_quorum(node.etcd);
   const auto snapshot = node.mirror.get_snapshot();
   const AuditRecord audit = get_audit_record(node.membership);
   const auto is_unreadable = [&](const auto& job) {

@@ -1,5 +1,7 @@
 #include "job/scheduler/status_poller.h"
 
+#include <thread>
+
 #include "base/machine.h"
 #include "job/worker/worker_report.h"
 
@@ -11,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr auto kSampleInterval = 2s;
 constexpr auto kStatusTimeout = 1s;
 constexpr auto kCacheTimePerNode = 10ms;
+constexpr auto kPollPausePerNode = 1ms;
 
 }  // namespace
 
@@ -28,11 +31,26 @@ NodeStatus StatusPoller::get_local_status() const {
 
 std::map<NodeId, NodeStatus> StatusPoller::fetch_statuses(const ClusterView& view) {
   const std::lock_guard lock(mutex_);
-  if (Clock::now() < expiry_time_) return statuses_;
-  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
-  statuses_ = call_peers<NodeStatus>(node_.transport, node_ids, kNodeStatusMethod, {}, kStatusTimeout);
-  expiry_time_ = Clock::now() + kCacheTimePerNode * std::ssize(node_ids);
+  if (Clock::now() >= poll_end_time_ + kCacheTimePerNode * std::ssize(view.get_healthy_node_ids()))
+    poll_nodes(view);
   return statuses_;
+}
+
+std::map<NodeId, NodeStatus> StatusPoller::fetch_fresh_statuses(const ClusterView& view) {
+  const auto call_time = Clock::now();
+  const std::lock_guard lock(mutex_);
+  if (poll_start_time_ < call_time) {
+    std::this_thread::sleep_until(poll_end_time_ + kPollPausePerNode * std::ssize(view.nodes));
+    poll_nodes(view);
+  }
+  return statuses_;
+}
+
+void StatusPoller::poll_nodes(const ClusterView& view) {
+  poll_start_time_ = Clock::now();
+  statuses_ = call_peers<NodeStatus>(node_.transport, view.get_healthy_node_ids(), kNodeStatusMethod, {},
+                                     kStatusTimeout);
+  poll_end_time_ = Clock::now();
 }
 
 void StatusPoller::sample_process() {

@@ -29,14 +29,20 @@ class StatusPoller {
   /// Of the healthy nodes that answer within a second. Cached for 10 ms per node, which bounds the calls per
   /// second.
   std::map<NodeId, NodeStatus> fetch_statuses(const ClusterView& view);
+  /// Likewise, but from a poll that starts after this call. Concurrent calls share a poll, and polls are 1 ms
+  /// per node apart.
+  std::map<NodeId, NodeStatus> fetch_fresh_statuses(const ClusterView& view);
 
  private:
+  /// Requires that `mutex_` is held.
+  void poll_nodes(const ClusterView& view);
   void sample_process();
 
   NodeContext node_;
-  std::mutex mutex_;  ///< Guards the next two members.
+  std::mutex mutex_;  ///< Guards the next three members.
   std::map<NodeId, NodeStatus> statuses_;
-  Clock::time_point expiry_time_;
+  Clock::time_point poll_start_time_;
+  Clock::time_point poll_end_time_;
 
   std::atomic<std::uint64_t> resident_bytes_ = 0;
   std::atomic<double> cpu_load_ = 0;
