@@ -1,5 +1,5 @@
 // dfamin cluster up, down, init, bootstrap, status, wait, add, remove and recover.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 
@@ -9,6 +9,7 @@
 #include "cluster/provisioning/bootstrap.h"
 #include "cluster/provisioning/cluster_admin.h"
 #include "cluster/provisioning/local_cluster.h"
+#include "config/node_files.h"
 #include "etcd/supervisor/etcd_command.h"
 
 namespace dfamin {
@@ -74,7 +75,9 @@ void start_cluster(const ClusterArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
   if (!directory.has_cluster()) {
     if (arguments.node_count == 0) throw InvalidInputError("--nodes is required to create a cluster");
-    directory.create_cluster(allocate_loopback_hosts(arguments.node_count), arguments.get_node_settings());
+    const File lock = directory.acquire_lock();
+    if (!directory.has_cluster())
+      directory.create_cluster(allocate_loopback_hosts(arguments.node_count), arguments.get_node_settings());
   }
   const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
   if (arguments.node_count != 0 && arguments.node_count != nodes.size()) {
@@ -99,14 +102,36 @@ void start_cluster(const ClusterArguments& arguments) {
              directory.get_client_config_file().string());
 }
 
+bool is_node_answering(ClientConfig client, const NodeConfig& node) try {
+  client.endpoints = {node.address.get_api_url()};
+  ApiClient(client, {.timeout = 0ms}).get_cluster_status();
+  return true;
+} catch (const UnavailableError&) {
+  return false;
+}
+
 void stop_cluster(const ClusterArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
-  stop_local_nodes(directory, directory.load_nodes());
+  const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
+  stop_local_nodes(directory, nodes);
+  std::vector<std::string> names;
+  for (const auto& [node_id, node] : nodes) {
+    // A node that has ever run from this directory has left its lock file.
+    if (!fs::exists(NodeFiles(node).lock) &&
+        (!is_loopback_host(node.address.host) || is_node_answering(arguments.load_client(), node)))
+      names.push_back(fmt::format("node {} ({})", node_id, node.address.host));
+  }
+  if (!names.empty()) {
+    throw InvalidInputError(
+        fmt::format("cannot stop nodes that do not run from {} on this machine: {}; stop them on their hosts",
+                    directory.get_path().string(), fmt::join(names, ", ")));
+  }
 }
 
 void initialize_cluster(const ClusterArguments& arguments) {
   const std::vector<HostEntry> hosts = read_hosts_file(arguments.hosts_file);
   const ClusterDirectory directory(arguments.directory);
+  const File lock = directory.acquire_lock();
   directory.create_cluster(hosts, arguments.get_node_settings());
   for (NodeId node_id = 0; node_id < hosts.size(); ++node_id)
     fmt::print("{} {}\n", hosts[node_id].host, directory.get_node_directory(node_id).string());
@@ -131,6 +156,8 @@ void wait_for_nodes(const ClusterArguments& arguments) {
 
 void add_node(const ClusterArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
+  directory.load_nodes();  // Rejects a wrong path before the lock creates it.
+  std::optional<File> lock = directory.acquire_lock();
   const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
   const NodeConfig& newest = nodes.rbegin()->second;
   const bool is_local = arguments.host.empty();
@@ -144,6 +171,7 @@ void add_node(const ClusterArguments& arguments) {
   if (is_local && settings.thread_count == 0) settings.thread_count = newest.thread_count;
   if (is_local && settings.memory_limit_bytes == 0) settings.memory_limit_bytes = newest.memory_limit_bytes;
   const NodeId node_id = ClusterAdmin(directory).add_node(host, settings);
+  lock.reset();
   const std::string node_directory = directory.get_node_directory(node_id);
   if (is_local) {
     start_nodes(directory, {{node_id, load_node_config(directory.get_node_config_file(node_id))}}, arguments);
@@ -159,6 +187,7 @@ void remove_node(const ClusterArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
   ClusterAdmin(directory).remove_node(arguments.node_id,
                                       std::chrono::seconds(arguments.removal_timeout_seconds));
+  const File lock = directory.acquire_lock();
   if (const fs::path config_file = directory.get_node_config_file(arguments.node_id);
       fs::exists(config_file)) {
     stop_local_nodes(directory, {{arguments.node_id, load_node_config(config_file)}});

@@ -34,11 +34,22 @@ EtcdClientOptions make_operator_options(const ClusterDirectory& directory) {
   return options;
 }
 
+/// Reserves the ID of `address` against commands that use another copy of the cluster's directory.
+void claim_node_id(EtcdClient& etcd, const NodeAddress& address) {
+  const std::string key = make_node_key(kPendingPrefix, address.id);
+  const std::string value = nlohmann::json(address).dump();
+  Transaction claim{.on_success = {make_put(key, value)}, .on_failure = {make_get(key)}};
+  for (const char* prefix : {kPendingPrefix, kNodePrefix, kRemovedPrefix})
+    claim.conditions.push_back(compare_create_revision(make_node_key(prefix, address.id), 0));
+  const TransactionResult result = etcd.commit_transaction(claim);
+  if (!result.succeeded && std::ranges::count(result.entries.at(0), value, &KeyValue::value) == 0) {
+    throw UnavailableError(
+        fmt::format("another `cluster add` has taken node ID {}; repeat this command", address.id));
+  }
+}
+
 /// Returns what the removal of `node_id` still waits for, or an empty string.
 std::string advance_removal(EtcdClient& etcd, NodeId node_id) try {
-  const std::string removed_key = make_node_key(kRemovedPrefix, node_id);
-  etcd.commit_transaction({{compare_create_revision(removed_key, 0)},
-                           {make_put(removed_key, ""), make_delete(make_node_key(kPendingPrefix, node_id))}});
   if (!etcd.get_key(make_node_key(kNodePrefix, node_id))) return {};
   const std::optional<KeyValue> voters = etcd.get_key(kVotersKey);
   if (!voters || nlohmann::json::parse(voters->value).get<VoterRecord>().current.contains(node_id))
@@ -62,24 +73,24 @@ NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& setting
     if (node.address.host == host.host && node.zone == host.zone && is_repeated) return node_id;
     highest_id = std::max(highest_id, node_id);
   }
-  for (const KeyValue& entry : etcd_.get_prefix(kRemovedPrefix).entries)
-    highest_id = std::max(highest_id, parse_node_key(entry.key));
-  const NodeAddress address = directory_.create_node(highest_id + 1, host, settings, choose_seeds(view));
+  if (!view.removed_nodes.empty()) highest_id = std::max(highest_id, *view.removed_nodes.rbegin());
+  std::optional<NodeId> claimed_id;  // By a command that was interrupted before it wrote the directory.
+  for (const NodeAddress& pending : view.pending_nodes) {
+    highest_id = std::max(highest_id, pending.id);
+    if (pending.host == host.host && pending.api_port == host.api_port.value_or(pending.api_port) &&
+        !std::filesystem::exists(directory_.get_node_config_file(pending.id)))
+      claimed_id = pending.id;
+  }
+  const NodeId node_id = claimed_id.value_or(highest_id + 1);
+  directory_.create_node(node_id, host, settings, choose_seeds(view),
+                         std::bind_front(claim_node_id, std::ref(etcd_)));
   update_seeds(view);
-  etcd_.put_key(make_node_key(kPendingPrefix, address.id), nlohmann::json(address).dump());
-  return address.id;
+  return node_id;
 }
 
 void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout) {
   const auto deadline = Clock::now() + timeout;
-  const ClusterView view = fetch_view(etcd_);
-  if (!view.nodes.contains(node_id) && !directory_.load_nodes().contains(node_id) &&
-      !etcd_.get_key(make_node_key(kRemovedPrefix, node_id))) {
-    throw InvalidInputError(fmt::format("the cluster has no node {}", node_id));
-  }
-  if (view.get_healthy_node_ids().size() == (view.is_healthy(node_id) ? 1 : 0)) {
-    throw InvalidInputError(fmt::format("cannot remove node {}: no other node is healthy", node_id));
-  }
+  begin_removal(node_id);
   for (std::string logged_obstacle;; std::this_thread::sleep_for(kPollInterval)) {
     const std::string obstacle = advance_removal(etcd_, node_id);
     if (obstacle.empty()) break;
@@ -90,7 +101,32 @@ void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout) {
     if (std::exchange(logged_obstacle, obstacle) != obstacle)
       spdlog::info("removing node {}: {}", node_id, obstacle);
   }
+  const File lock = directory_.acquire_lock();
   update_seeds(fetch_view(etcd_));
+}
+
+void ClusterAdmin::begin_removal(NodeId node_id) {
+  const File lock = directory_.acquire_lock();
+  const std::string prefix = kRemovedPrefix;
+  for (const auto deadline = Clock::now() + kBaseTimeout;; std::this_thread::sleep_for(kPollInterval)) {
+    const ClusterView view = fetch_view(etcd_);
+    if (view.removed_nodes.contains(node_id)) return;
+    if (!view.nodes.contains(node_id) && !directory_.load_nodes().contains(node_id) &&
+        std::ranges::count(view.pending_nodes, node_id, &NodeAddress::id) == 0) {
+      throw InvalidInputError(fmt::format("the cluster has no node {}", node_id));
+    }
+    if (view.get_healthy_node_ids().size() == (view.is_healthy(node_id) ? 1 : 0))
+      throw InvalidInputError(fmt::format("cannot remove node {}: no other node is healthy", node_id));
+    // Concurrent commands must not each rely on the node that the other removes.
+    const Transaction removal{
+        {compare_no_write_after(prefix, prefix + '~', view.revision)},
+        {make_put(make_node_key(prefix, node_id), ""), make_delete(make_node_key(kPendingPrefix, node_id))}};
+    try {
+      if (etcd_.commit_transaction(removal).succeeded) return;
+    } catch (const UnavailableError&) {
+      if (Clock::now() > deadline) throw;
+    }
+  }
 }
 
 /// The voters, and evenly spaced other nodes that can name the voters' successors.
@@ -99,7 +135,7 @@ std::vector<NodeAddress> ClusterAdmin::choose_seeds(const ClusterView& view) con
   std::vector<NodeAddress> others;
   for (const auto& [node_id, config] : directory_.load_nodes()) {
     const NodeInfo node = view.nodes.contains(node_id) ? view.nodes.at(node_id) : NodeInfo{config.address};
-    if (!node.removed) (node.voter ? seeds : others).push_back(node.address);
+    if (!view.removed_nodes.contains(node_id)) (node.voter ? seeds : others).push_back(node.address);
   }
   const std::size_t other_count =
       std::min(others.size(), kMaxSeedCount - std::min(seeds.size(), kMaxSeedCount));

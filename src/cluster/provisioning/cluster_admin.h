@@ -13,12 +13,14 @@ class ClusterAdmin {
 
   /// Generates the directory of a new node, which joins when it is started. IDs are never reused. If a node
   /// generated for `host` has not joined yet, or has exactly the given port, returns that node instead.
+  /// The caller holds the lock of the directory.
   NodeId add_node(const HostEntry& host, const NodeSettings& settings);
 
   /// Marks the node as removed, and waits until it is no voter and no data depends on it. Safe to repeat.
   void remove_node(NodeId node_id, std::chrono::seconds timeout);
 
  private:
+  void begin_removal(NodeId node_id);
   std::vector<NodeAddress> choose_seeds(const ClusterView& view) const;
   void update_seeds(const ClusterView& view) const;
 

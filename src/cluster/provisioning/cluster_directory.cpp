@@ -2,7 +2,9 @@
 
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include "cluster/membership/voter_selection.h"
 #include "config/credentials.h"
@@ -93,6 +95,13 @@ TransportCredentials ClusterDirectory::get_operator_credentials() const {
   return {path_ / "authority/ca.pem", path_ / "authority/operator.pem", path_ / "authority/operator.key"};
 }
 
+File ClusterDirectory::acquire_lock() const {
+  create_private_directory(path_);
+  File file(path_ / "lock", O_RDWR | O_CREAT, kPrivateFileMode);
+  if (flock(file.get_descriptor(), LOCK_EX) != 0) throw_file_error("lock", path_ / "lock");
+  return file;
+}
+
 bool ClusterDirectory::has_cluster() const { return fs::exists(get_client_config_file()); }
 
 std::map<NodeId, NodeConfig> ClusterDirectory::load_nodes() const {
@@ -150,8 +159,10 @@ void ClusterDirectory::create_cluster(const std::vector<HostEntry>& hosts,
   write_client_config();
 }
 
-NodeAddress ClusterDirectory::create_node(NodeId node_id, const HostEntry& host, const NodeSettings& settings,
-                                          const std::vector<NodeAddress>& seeds) const {
+NodeAddress ClusterDirectory::create_node(
+    NodeId node_id, const HostEntry& host, const NodeSettings& settings,
+    const std::vector<NodeAddress>& seeds,
+    const std::function<void(const NodeAddress&)>& claim_address) const {
   const std::map<NodeId, NodeConfig> nodes = load_nodes();
   if (nodes.size() >= kMaxNodeCount) {
     throw InvalidInputError(
@@ -180,6 +191,7 @@ NodeAddress ClusterDirectory::create_node(NodeId node_id, const HostEntry& host,
   }
   if (host.api_port) ports.reserve_port(host.host, *host.api_port);
   config.address = ports.assign_address(node_id, host);
+  claim_address(config.address);
   write_node(config, settings);
   write_client_config();
   return config.address;

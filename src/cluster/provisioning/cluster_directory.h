@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "api/client_config.h"
+#include "base/file.h"
 #include "cluster/provisioning/hosts_file.h"
 #include "config/node_config.h"
 
@@ -31,6 +33,9 @@ class ClusterDirectory {
   /// They give access to etcd.
   TransportCredentials get_operator_credentials() const;
 
+  /// Creates the directory if necessary, and waits for the lock that serializes the commands that change it.
+  [[nodiscard]] File acquire_lock() const;
+
   bool has_cluster() const;
   /// Throws InvalidInputError unless the directory holds a cluster.
   std::map<NodeId, NodeConfig> load_nodes() const;
@@ -40,9 +45,11 @@ class ClusterDirectory {
   void create_cluster(const std::vector<HostEntry>& hosts, const NodeSettings& settings) const;
 
   /// Generates the directory of one more node. Throws InvalidInputError if its port is taken, or if the
-  /// cluster has kMaxNodeCount nodes.
-  NodeAddress create_node(NodeId node_id, const HostEntry& host, const NodeSettings& settings,
-                          const std::vector<NodeAddress>& seeds) const;
+  /// cluster has kMaxNodeCount nodes. Writes nothing if `claim_address` throws.
+  NodeAddress create_node(
+      NodeId node_id, const HostEntry& host, const NodeSettings& settings,
+      const std::vector<NodeAddress>& seeds,
+      const std::function<void(const NodeAddress&)>& claim_address = [](const NodeAddress&) {}) const;
 
   /// Renames node-I to removed-node-I.
   void retire_node(NodeId node_id) const;

@@ -1,0 +1,110 @@
+"""A cluster of `cluster init` whose nodes run from copies of their directories, as on real machines."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tomllib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, wait_until
+
+
+class MachineCluster(LocalCluster):
+    """A context manager. `options` are those of `cluster init` and `cluster add`."""
+
+    def __init__(self, root: Path, node_count: int, *options: str | Path) -> None:
+        super().__init__(root / "cluster", node_count)
+        self.root = root
+        self.options = ("--threads", "1", "--memory-mib", "512", *options)
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._subnet = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+        self.create_directory()
+
+    def __enter__(self) -> "MachineCluster":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop_processes(self.processes)
+        for directory in list(self.root.rglob("etcd")):
+            shutil.rmtree(directory, ignore_errors=True)
+
+    def create_directory(self) -> None:
+        hosts_file = self.root / "hosts.txt"
+        hosts_file.write_text("".join(f"{self.get_host(node_id)}\n" for node_id in range(self.node_count)))
+        self.run_operator("init", "--hosts", hosts_file, *self.options)
+
+    def get_host(self, node_id: int) -> str:
+        return f"{self._subnet}.{node_id + 10}"
+
+    def get_address(self, node_id: int = 0) -> tuple[str, int]:
+        return self.get_host(node_id), 7400
+
+    def get_machine(self, node_id: int) -> Path:
+        return self.root / f"machine-{node_id}"
+
+    def read_log(self, node_id: int) -> str:
+        return (self.root / f"node-{node_id}.log").read_text(errors="replace")
+
+    def load_node_config(self, node_id: int) -> dict[str, Any]:
+        return tomllib.loads((self.get_machine(node_id) / "node.toml").read_text())
+
+    def run_operator(self, command: str, *arguments: object, exit_code: int | None = 0) -> Any:
+        return self.run("cluster", command, "--directory", self.directory, *arguments, exit_code=exit_code)
+
+    def start_processes(self, node_ids: Iterable[int], prefix: Iterable[str] = ()) -> None:
+        for node_id in node_ids:
+            machine = self.get_machine(node_id)
+            if not machine.exists():
+                shutil.copytree(self.directory / f"node-{node_id}", machine)
+            with open(self.root / f"node-{node_id}.log", "a") as log:
+                self.processes[node_id] = subprocess.Popen(
+                    [*prefix, BINARY, "node", "--config", machine / "node.toml"], stdout=log, stderr=log,
+                    start_new_session=True)
+
+    def stop_processes(self, node_ids: Iterable[int], signal_number: int = signal.SIGKILL) -> None:
+        processes = [self.processes.pop(node_id) for node_id in list(node_ids)]
+        for process in processes:
+            (os.killpg if signal_number == signal.SIGKILL else os.kill)(process.pid, signal_number)
+        for process in processes:
+            process.wait(TIMEOUT_SECONDS)
+
+    def start_all(self) -> None:
+        """Starts the stopped nodes, and waits until all vote and hold their data."""
+        self.start_processes(set(range(self.node_count)) - set(self.processes))
+        wait_until(self._is_settled)
+
+    def grow_to(self, node_count: int) -> None:
+        for node_id in range(self.node_count, node_count):
+            self.run_operator("add", self.get_host(node_id), *self.options)
+        self.node_count = node_count
+        self.start_all()
+
+    def simulate_reboot(self, node_id: int) -> None:
+        path = self.get_machine(node_id) / "run/seal.json"
+        path.write_text(json.dumps({**json.loads(path.read_text()), "boot_id": "previous"}))
+
+    def get_status(self) -> Any:
+        return json.loads(self.run("cluster", "status", "--json", exit_code=None).stdout or "{}")
+
+    def wait_for_problem(self, text: str) -> str:
+        """Returns the first problem that contains `text`."""
+        lines = wait_until(lambda: [line for line in self.get_status().get("problems", []) if text in line])
+        return str(lines[0])
+
+    def get_job_code(self, name: str, node_id: int) -> int:
+        """Returns the HTTP status of a request for the job, or 0 if the node does not answer."""
+        try:
+            return int(self.send_request("GET", f"/v1/jobs/{name}", node_id=node_id).status)
+        except OSError:
+            return 0
+
+    def _is_settled(self) -> bool:
+        status = self.get_status()
+        nodes = [node for node in status.get("nodes", []) if node["state"] == "healthy"]
+        return (len(nodes) == self.node_count and status["fully_redundant"] and not status["problems"]
+                and sum(node["voter"] for node in nodes) == min(self.node_count, 9))
