@@ -2,95 +2,19 @@
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
-
-#include <cinttypes>
-#include <cstdio>
+#include <sys/statvfs.h>
 
 #include "base/file.h"
-#include "base/format_version.h"
 
 namespace dfamin::storage {
-namespace {
 
 namespace fs = std::filesystem;
 
-/// A damaged header hides the records that follow it, so the pack size bounds the resulting repair.
-constexpr std::uint64_t kMaxPackSize = 64 << 20;
-
-/// The only write path of storage. Creates the pack if `offset` is 0.
-void write_durably(const fs::path& path, std::uint64_t offset, std::span<const Bytes> records) {
-  const bool is_new = offset == 0;
-  const File file(path, O_WRONLY | (is_new ? O_CREAT | O_EXCL : 0), kPrivateFileMode);
-  if (const std::uint64_t size = file.get_size(); size != offset) {
-    throw CorruptDataError(fmt::format("{} has {} bytes, expected {}", path.string(), size, offset));
-  }
-  for (const Bytes& record : records) {
-    file.write_at(offset, record);
-    offset += record.size();
-  }
-  file.sync_to_disk();
-  if (is_new) sync_directory(path.parent_path());
-}
-
-bool read_verified(const File& pack, std::uint64_t record_offset, const FragmentRange& range, Bytes& output) {
-  const SegmentRef& segment = range.fragment.segment;
-  const std::uint64_t first_block = range.offset / kBlockSize;
-  const std::uint64_t end_block = count_blocks(range.offset + range.size);
-  const std::uint64_t block_offset = first_block * kBlockSize;
-  Bytes checksums((end_block - first_block) * kChecksumSize);
-  Bytes blocks(std::min(end_block * kBlockSize, get_fragment_size(segment)) - block_offset);
-  const auto read_fully = [&](std::uint64_t offset, Bytes& bytes) {
-    return pack.read_at(record_offset + offset, bytes) == bytes.size();
-  };
-  const bool is_intact = read_fully(kRecordHeaderSize + first_block * kChecksumSize, checksums) &&
-                         read_fully(get_payload_offset(segment) + block_offset, blocks) &&
-                         verify_blocks(range.fragment, first_block, blocks, checksums);
-  if (is_intact) output.append(ByteSpan(blocks).subspan(range.offset - block_offset, range.size));
-  return is_intact;
-}
-
-/// Whether `error` means that stored bytes are gone, unlike for example a lack of file descriptors.
-bool is_data_loss(const std::system_error& error) {
-  return error.code() == std::errc::no_such_file_or_directory || error.code() == std::errc::io_error;
-}
-
-}  // namespace
-
-struct FragmentDisk::Group {
-  struct Location {
-    std::uint32_t pack_number = 0;
-    std::uint64_t offset = 0;
-  };
-
-  std::mutex mutex;  ///< Guards the next four members.
-  bool is_loaded = false;
-  std::set<std::uint32_t> pack_numbers;
-  std::set<std::uint32_t> newer_pack_numbers;  ///< Those with a record of a newer version. Never deleted.
-  std::map<FragmentId, Location> index;
-
-  // Guarded by `write_mutex_`.
-  Location next_location;  ///< Offset 0 starts a new pack.
-  std::uint64_t used_bytes = 0;
-};
-
 FragmentDisk::FragmentDisk(fs::path directory, std::uint64_t reserved_bytes)
     : directory_(std::move(directory)), reserved_bytes_(reserved_bytes) {
-  fs::create_directories(directory_);
-  sync_directory(directory_ / "..");
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
-    std::uint64_t job_id = 0;
-    std::uint8_t retention = 0;
-    std::uint32_t pack_number = 0;
-    if (std::sscanf(entry.path().filename().c_str(), "%" SCNu64 "-%" SCNu8 "-%" SCNu32, &job_id, &retention,
-                    &pack_number) != 3) {
-      continue;
-    }
-    std::shared_ptr<Group>& group = groups_[{job_id, Retention{retention}}];
-    if (!group) group = std::make_shared<Group>();
-    group->pack_numbers.insert(pack_number);
-    group->used_bytes += entry.file_size();
-    used_bytes_ += entry.file_size();
-  }
+  fs::create_directories(directory_.parent_path());
+  const std::scoped_lock lock(maintenance_mutex_);
+  list_directory();
 }
 
 void FragmentDisk::append_records(const SegmentGroup& key, std::span<const Bytes> records) {
@@ -100,155 +24,132 @@ void FragmentDisk::append_records(const SegmentGroup& key, std::span<const Bytes
   if (!is_live(key)) {
     throw UnavailableError(fmt::format("the segments of job {} have been deleted", key.job_id));
   }
+  if (const std::string error = get_directory_error(); !error.empty()) throw UnavailableError(error);
   if (const std::uint64_t free_bytes = get_free_bytes(); free_bytes < size) {
     throw UnavailableError(fmt::format("disk is full: {} bytes are free beyond the reserve of {}, {} needed",
                                        free_bytes, reserved_bytes_, size));
   }
-
-  const std::shared_ptr<Group> group = find_or_create_group(key);
-  Group::Location location = std::exchange(group->next_location, {});
-  if (location.offset == 0) {
-    const std::scoped_lock lock(group->mutex);
-    location.pack_number = group->pack_numbers.empty() ? 0 : *group->pack_numbers.rbegin() + 1;
-    group->pack_numbers.insert(location.pack_number);
-  }
-  write_durably(get_pack_path(key, location.pack_number), location.offset, records);
-  group->used_bytes += size;
-  used_bytes_ += size;
-
-  const std::scoped_lock lock(group->mutex);
-  for (const Bytes& record : records) {
-    group->index[parse_record_header(record).value()] = location;
-    location.offset += record.size();
-  }
-  if (location.offset < kMaxPackSize) group->next_location = location;
+  find_or_create_group(key)->append_records(records);
 }
 
 bool FragmentDisk::read_range(const FragmentRange& range, Bytes& output) {
-  const SegmentGroup key = range.fragment.get_group();
-  const std::shared_ptr<Group> group = find_group(key);
-  if (!group) return false;
-  std::unique_lock lock(group->mutex);
-  const auto entry = group->index.find(range.fragment);
-  if (entry == group->index.end()) return false;
-  const Group::Location location = entry->second;
-  lock.unlock();
+  const std::shared_ptr<PackGroup> group = find_group(range.fragment.get_group());
+  return group && group->read_range(range, output);
+}
 
-  validate_range(range.offset, range.size, get_fragment_size(range.fragment.segment));
-  const fs::path path = get_pack_path(key, location.pack_number);
-  try {
-    if (read_verified(File(path, O_RDONLY), location.offset, range, output)) return true;
-  } catch (const std::system_error& error) {
-    if (!is_data_loss(error)) throw;
-  }
-  lock.lock();
-  if (group->index.erase(range.fragment) > 0) {
-    ++corrupt_count_;
-    spdlog::warn("corrupt fragment: path={} offset={}", path.string(), location.offset);
-  }
-  return false;
+FragmentPresence FragmentDisk::probe_fragment(const FragmentId& fragment) {
+  const std::shared_ptr<PackGroup> group = find_group(fragment.get_group());
+  const FragmentPresence result = group ? group->probe_fragment(fragment) : FragmentPresence();
+  const bool may_be_unlisted = result.presence == Presence::kAbsent && !get_directory_error().empty();
+  return may_be_unlisted ? FragmentPresence{Presence::kInUnreadablePack} : result;
 }
 
 bool FragmentDisk::lacks_fragment(const FragmentId& fragment) {
-  if (!is_live(fragment.get_group())) return false;
-  const std::shared_ptr<Group> group = find_group(fragment.get_group());
-  if (!group) return true;
-  const std::scoped_lock lock(group->mutex);
-  return !group->index.contains(fragment);
+  const std::shared_ptr<PackGroup> group = find_group(fragment.get_group());
+  return is_live(fragment.get_group()) && !(group && group->has_fragment(fragment));
 }
 
 std::vector<FragmentId> FragmentDisk::list_fragments() {
   std::vector<FragmentId> fragments;
   for (const auto& [key, group] : copy_groups()) {
-    const std::scoped_lock lock(group->mutex);
-    load_index(key, *group);
-    for (const auto& entry : group->index) fragments.push_back(entry.first);
+    if (is_live(key)) std::ranges::copy(group->list_fragments(), std::back_inserter(fragments));
   }
   return fragments;
 }
 
+std::optional<FragmentId> FragmentDisk::find_unverified_fragment() {
+  for (const auto& [key, group] : copy_groups()) {
+    if (const std::optional<FragmentId> fragment = group->find_unverified_fragment()) return fragment;
+  }
+  return std::nullopt;
+}
+
+void FragmentDisk::evict_packs() {
+  for (const auto& [key, group] : copy_groups()) group->evict_packs();
+}
+
+void FragmentDisk::refresh_index() {
+  const std::scoped_lock lock(maintenance_mutex_);
+  list_directory();
+  for (const auto& [key, group] : copy_groups()) group->refresh_packs();
+  delete_dead_groups();
+}
+
+std::string FragmentDisk::get_directory_error() const {
+  const std::scoped_lock lock(groups_mutex_);
+  return directory_error_;
+}
+
 void FragmentDisk::retain_groups(const LiveGroups& live_groups) {
-  const std::scoped_lock write_lock(write_mutex_);
   {
+    const std::scoped_lock write_lock(write_mutex_);
     const std::scoped_lock groups_lock(groups_mutex_);
     live_groups_ = live_groups;
   }
-  for (const auto& [key, group] : copy_groups()) {
-    if (is_live(key)) continue;
-    const std::scoped_lock lock(group->mutex);
-    load_index(key, *group);
-    group->index.clear();
-    for (const std::uint32_t pack_number : group->pack_numbers) {
-      if (!group->newer_pack_numbers.contains(pack_number)) fs::remove(get_pack_path(key, pack_number));
+  const std::scoped_lock lock(maintenance_mutex_);
+  delete_dead_groups();
+}
+
+std::uint64_t FragmentDisk::get_free_bytes() const {
+  struct statvfs status {};
+  if (statvfs(directory_.c_str(), &status) != 0 || (status.f_files > 0 && status.f_favail == 0)) return 0;
+  const std::uint64_t available_bytes = status.f_bavail * status.f_frsize;
+  return available_bytes - std::min(available_bytes, reserved_bytes_);
+}
+
+void FragmentDisk::list_directory() {
+  std::string message;
+  try {
+    fs::create_directory(directory_);
+    const FileStamp stamp = read_file_stamp(directory_);
+    if (stamp.device != directory_stamp_.device || stamp.inode != directory_stamp_.inode) {
+      // An earlier process may have died before it synced the entry of a pack.
+      sync_directory(directory_);
+      sync_directory(directory_ / "..");
+      directory_stamp_ = stamp;
     }
-    used_bytes_ -= group->used_bytes;
-    const std::scoped_lock groups_lock(groups_mutex_);
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+      if (const auto pack = PackGroup::parse_pack_name(entry.path().filename()))
+        find_or_create_group(pack->first)->add_pack(pack->second);
+    }
+  } catch (const std::system_error& error) {
+    if (is_resource_shortage(error) && directory_stamp_ != FileStamp()) throw;
+    message = error.what();
+    if (message != get_directory_error()) spdlog::warn("unreadable fragment directory: {}", message);
+  }
+  const std::scoped_lock lock(groups_mutex_);
+  directory_error_ = std::move(message);
+}
+
+void FragmentDisk::delete_dead_groups() {
+  for (const auto& [key, group] : copy_groups()) {
+    if (is_live(key) || !group->delete_packs()) continue;
+    const std::scoped_lock lock(groups_mutex_);
     groups_.erase(key);
   }
 }
 
-std::uint64_t FragmentDisk::get_free_bytes() const {
-  std::error_code error;
-  const std::uint64_t available_bytes = fs::space(directory_, error).available;
-  return error || available_bytes < reserved_bytes_ ? 0 : available_bytes - reserved_bytes_;
-}
-
-fs::path FragmentDisk::get_pack_path(const SegmentGroup& key, std::uint32_t pack_number) const {
-  return directory_ / fmt::format("{}-{}-{}.pack", key.job_id, static_cast<int>(key.retention), pack_number);
-}
-
-bool FragmentDisk::is_live(const SegmentGroup& key) {
+bool FragmentDisk::is_live(const SegmentGroup& key) const {
   const std::scoped_lock lock(groups_mutex_);
   return key.job_id >= live_groups_.job_id_limit || live_groups_.groups.contains(key);
 }
 
-FragmentDisk::Groups FragmentDisk::copy_groups() {
+FragmentDisk::Groups FragmentDisk::copy_groups() const {
   const std::scoped_lock lock(groups_mutex_);
   return groups_;
 }
 
-std::shared_ptr<FragmentDisk::Group> FragmentDisk::find_group(const SegmentGroup& key) {
-  std::unique_lock groups_lock(groups_mutex_);
-  const auto entry = groups_.find(key);
-  if (entry == groups_.end()) return nullptr;
-  std::shared_ptr<Group> group = entry->second;
-  groups_lock.unlock();
-  const std::scoped_lock lock(group->mutex);
-  load_index(key, *group);
-  return group;
-}
-
-std::shared_ptr<FragmentDisk::Group> FragmentDisk::find_or_create_group(const SegmentGroup& key) {
-  if (std::shared_ptr<Group> group = find_group(key)) return group;
-  const auto group = std::make_shared<Group>();
-  group->is_loaded = true;
+std::shared_ptr<PackGroup> FragmentDisk::find_group(const SegmentGroup& key) const {
   const std::scoped_lock lock(groups_mutex_);
-  return groups_[key] = group;
+  const auto entry = groups_.find(key);
+  return entry == groups_.end() ? nullptr : entry->second;
 }
 
-void FragmentDisk::load_index(const SegmentGroup& key, Group& group) const {
-  if (group.is_loaded) return;
-  // Ascending order lets a repaired record replace the corrupt one.
-  for (const std::uint32_t pack_number : group.pack_numbers) {
-    try {
-      const File pack(get_pack_path(key, pack_number), O_RDONLY);
-      const std::uint64_t pack_size = pack.get_size();
-      std::array<std::byte, kRecordHeaderSize> header;
-      for (std::uint64_t offset = 0; pack.read_at(offset, header) == header.size();) {
-        const std::optional<FragmentId> fragment = parse_record_header(header);
-        if (!fragment || get_record_size(fragment->segment) > pack_size - offset) break;
-        group.index[*fragment] = {pack_number, offset};
-        offset += get_record_size(fragment->segment);
-      }
-    } catch (const std::system_error& error) {
-      if (!is_data_loss(error)) throw;
-      spdlog::warn("unreadable pack: {}", error.what());
-    } catch (const UnsupportedVersionError& error) {
-      spdlog::error("{} is left unchanged: {}", get_pack_path(key, pack_number).string(), error.what());
-      group.newer_pack_numbers.insert(pack_number);
-    }
-  }
-  group.is_loaded = true;
+std::shared_ptr<PackGroup> FragmentDisk::find_or_create_group(const SegmentGroup& key) {
+  const std::scoped_lock lock(groups_mutex_);
+  std::shared_ptr<PackGroup>& group = groups_[key];
+  if (!group) group = std::make_shared<PackGroup>(directory_, key, counters_);
+  return group;
 }
 
 }  // namespace dfamin::storage

@@ -1,20 +1,13 @@
 #pragma once
 
-#include <atomic>
-#include <filesystem>
-#include <map>
 #include <memory>
-#include <mutex>
-#include <span>
-#include <vector>
 
-#include "storage/fragment_record.h"
+#include "storage/pack_group.h"
 
 namespace dfamin::storage {
 
-/// The fragments on one node: for each segment group, append-only pack files of records, and an index in
-/// memory that is rebuilt from the record headers on first use. A process never appends to a pack of an
-/// earlier process or after a failed write, so a torn record is always the last of its pack. Thread-safe.
+/// The fragments on one node: a directory with the packs of each segment group. A fault of a pack costs only
+/// its fragments. Methods that read throw only for a lack of descriptors or memory. Thread-safe.
 class FragmentDisk {
  public:
   FragmentDisk(std::filesystem::path directory, std::uint64_t reserved_bytes);
@@ -23,43 +16,62 @@ class FragmentDisk {
   /// the group has been deleted, or I/O fails.
   void append_records(const SegmentGroup& key, std::span<const Bytes> records);
 
-  /// Appends the verified bytes of `range` to `output`. Returns false if the fragment is absent or corrupt.
-  /// A corrupt fragment is absent from then on.
+  /// Appends the verified bytes of `range` to `output`. Returns false if the fragment is absent, unreadable
+  /// or corrupt. A corrupt fragment is absent from then on, and the others of its pack are unverified.
   bool read_range(const FragmentRange& range, Bytes& output);
 
-  /// Whether `fragment` is absent although its group has not been deleted.
+  /// Also compares the fragment's pack with its file.
+  FragmentPresence probe_fragment(const FragmentId& fragment);
+  /// Whether `fragment` is absent or in an unreadable pack, although its group has not been deleted.
   bool lacks_fragment(const FragmentId& fragment);
   /// The fragments of one segment are adjacent.
   std::vector<FragmentId> list_fragments();
 
+  /// A record that this process has not written, or whose pack has changed, is unverified until it has been
+  /// read as a whole.
+  std::optional<FragmentId> find_unverified_fragment();
+  bool has_unverified_fragments() const { return counters_.unverified_count > 0; }
+  /// Makes the next reads of all packs go to the device.
+  void evict_packs();
+
+  /// Brings the index up to date with the directory, and repeats the deletions that have failed.
+  void refresh_index();
+  /// Why the directory could not be listed at the last attempt, or an empty string.
+  std::string get_directory_error() const;
+
   void retain_groups(const LiveGroups& live_groups);
 
-  std::uint64_t get_used_bytes() const { return used_bytes_; }
+  std::uint64_t get_used_bytes() const { return counters_.used_bytes; }
+  /// 0 if the file system has no free inode.
   std::uint64_t get_free_bytes() const;
-  std::uint64_t get_corrupt_count() const { return corrupt_count_; }
+  /// The fragments that were found corrupt, missing or unreadable.
+  std::uint64_t get_corrupt_count() const { return counters_.corrupt_count; }
 
  private:
-  struct Group;
-  using Groups = std::map<SegmentGroup, std::shared_ptr<Group>>;
+  using Groups = std::map<SegmentGroup, std::shared_ptr<PackGroup>>;
 
-  std::filesystem::path get_pack_path(const SegmentGroup& key, std::uint32_t pack_number) const;
-  bool is_live(const SegmentGroup& key);
-  Groups copy_groups();
-  /// Returns the group with its index loaded, or null if it has no packs.
-  std::shared_ptr<Group> find_group(const SegmentGroup& key);
-  std::shared_ptr<Group> find_or_create_group(const SegmentGroup& key);
-  /// Requires that the mutex of `group` is held.
-  void load_index(const SegmentGroup& key, Group& group) const;
+  // These require that `maintenance_mutex_` is held.
+  void list_directory();
+  void delete_dead_groups();
+
+  bool is_live(const SegmentGroup& key) const;
+  Groups copy_groups() const;
+  /// Returns null if the group has no packs.
+  std::shared_ptr<PackGroup> find_group(const SegmentGroup& key) const;
+  std::shared_ptr<PackGroup> find_or_create_group(const SegmentGroup& key);
 
   const std::filesystem::path directory_;
   const std::uint64_t reserved_bytes_;
-  std::atomic<std::uint64_t> used_bytes_ = 0;
-  std::atomic<std::uint64_t> corrupt_count_ = 0;
+  DiskCounters counters_;
 
-  std::mutex write_mutex_;   ///< Serializes appends and deletions. Locked first.
-  std::mutex groups_mutex_;  ///< Guards the members below. Locked last, and never held during I/O.
+  std::mutex write_mutex_;        ///< Serializes appends, and is held to change `live_groups_`.
+  std::mutex maintenance_mutex_;  ///< Serializes listings and deletions, and guards the next member.
+  FileStamp directory_stamp_;     ///< As of the last listing.
+
+  mutable std::mutex groups_mutex_;  ///< Guards the members below. Locked last, and never held during I/O.
   LiveGroups live_groups_;
   Groups groups_;
+  std::string directory_error_;
 };
 
 }  // namespace dfamin::storage

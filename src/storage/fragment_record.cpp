@@ -13,10 +13,11 @@ namespace {
 
 constexpr FormatVersion kFragmentFormat{"fragment", 1};
 constexpr std::array<char, 7> kMagic = {'D', 'F', 'A', 'F', 'R', 'A', 'G'};
+constexpr std::uint8_t kVersionDigit = '0' + kFragmentFormat.current;
 
 struct RecordHeader {
   std::array<char, 7> magic = kMagic;
-  std::uint8_t version_digit = '0' + kFragmentFormat.current;
+  std::uint8_t version_digit = kVersionDigit;
   FragmentId fragment;
   std::uint64_t checksum = 0;
 };
@@ -95,10 +96,21 @@ std::vector<Bytes> encode_segment(std::uint64_t job_id, const SegmentRef& segmen
 std::optional<FragmentId> parse_record_header(ByteSpan bytes) {
   if (bytes.size() < kRecordHeaderSize) return std::nullopt;
   const auto header = ByteReader(bytes).read_value<RecordHeader>();
-  if (header.magic != kMagic || header.version_digit <= '0') return std::nullopt;
-  kFragmentFormat.require_readable(header.version_digit - '0');
-  if (header.checksum != hash_identity(header.fragment)) return std::nullopt;
-  return header.fragment;
+  const bool is_intact = header.magic == kMagic && header.version_digit == kVersionDigit &&
+                         header.checksum == hash_identity(header.fragment) &&
+                         get_locator(header.fragment.segment).data_count > 0 &&
+                         header.fragment.segment.size <= kMaxMessageSize;
+  return is_intact ? std::make_optional(header.fragment) : std::nullopt;
+}
+
+std::uint8_t parse_newer_version(ByteSpan bytes) {
+  if (bytes.size() < kRecordHeaderSize) return 0;
+  const auto header = ByteReader(bytes).read_value<RecordHeader>();
+  return header.magic == kMagic && header.version_digit > kVersionDigit ? header.version_digit - '0' : 0;
+}
+
+std::string describe_newer_version(std::uint8_t version) {
+  return fmt::format("the fragment format has version {}, expected {}", version, kFragmentFormat.current);
 }
 
 bool verify_blocks(const FragmentId& fragment, std::uint64_t first_block, ByteSpan blocks,

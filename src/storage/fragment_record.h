@@ -24,6 +24,7 @@ struct FragmentId {
   std::uint64_t index = 0;
 
   SegmentGroup get_group() const { return {job_id, get_locator(segment).retention}; }
+  bool operator==(const FragmentId&) const = default;
   bool operator<(const FragmentId& other) const {
     return std::tie(job_id, segment.locator, segment.size, index) <
            std::tie(other.job_id, other.segment.locator, other.segment.size, other.index);
@@ -49,8 +50,13 @@ Bytes make_record(const FragmentId& fragment, ByteSpan payload);
 /// Returns the records of all fragments that the locator of `segment` counts.
 std::vector<Bytes> encode_segment(std::uint64_t job_id, const SegmentRef& segment, ByteSpan content);
 
-/// Returns nothing unless `bytes` starts with an intact header. Throws UnsupportedVersionError.
+/// Returns nothing unless `bytes` starts with an intact header of a known version.
 std::optional<FragmentId> parse_record_header(ByteSpan bytes);
+/// Returns the version of the header at the start of `bytes` if it is a newer one, or else 0. No checksum
+/// covers the version.
+std::uint8_t parse_newer_version(ByteSpan bytes);
+/// Names `version` and the version of this program.
+std::string describe_newer_version(std::uint8_t version);
 
 /// Checks consecutive blocks of a payload, the first of which has the index `first_block`.
 bool verify_blocks(const FragmentId& fragment, std::uint64_t first_block, ByteSpan blocks,

@@ -38,7 +38,7 @@ FragmentServer::~FragmentServer() {
 }
 
 void FragmentServer::retain_groups(LiveGroups live_groups) {
-  boost::asio::post(maintenance_pool_, [this, live_groups = std::move(live_groups)] {
+  boost::asio::post(deletion_pool_, [this, live_groups = std::move(live_groups)] {
     try {
       disk_.retain_groups(live_groups);
     } catch (const std::exception& error) {

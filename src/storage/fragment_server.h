@@ -46,6 +46,7 @@ class FragmentServer {
   boost::asio::thread_pool write_pool_{1};
   boost::asio::thread_pool read_pool_{2};
   boost::asio::thread_pool maintenance_pool_{1};
+  boost::asio::thread_pool deletion_pool_{1};
 };
 
 }  // namespace dfamin::storage

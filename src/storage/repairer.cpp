@@ -42,7 +42,7 @@ void Repairer::report_status(StorageStatus& status) const {
   const std::shared_ptr<const PlacementView> view = node_.tracker.get_view();
   const Topology& topology = view->placement->get_topology();
   // Read before the triggers, which then include the corruption that the scrub has found.
-  const bool has_scrubbed = has_scrubbed_;
+  const bool has_scrubbed = has_refreshed_index_ && !node_.disk.has_unverified_fragments();
   const bool is_repaired = view->is_settled && get_completed_triggers() == get_triggers(*view);
   status.missing_fragment_count = missing_count_;
   status.repaired_fragment_count = repaired_count_;
@@ -116,6 +116,8 @@ void Repairer::run_tick() {
   const std::shared_ptr<const PlacementView> view = node_.tracker.get_view();
   if (view->placement->get_version() == 0 || view->cluster_size == 0) return;
   try {
+    node_.disk.refresh_index();
+    has_refreshed_index_ = true;
     start_scrub_if_due();
     if (!is_busy() || Clock::now() >= next_notification_time_) notify_lagging_nodes(*view);
     if (Clock::now() >= next_pass_time_ || get_completed_triggers() != get_triggers(*view)) run_pass(*view);
@@ -241,20 +243,22 @@ bool Repairer::rebuild_fragment(const FragmentId& fragment) {
 
 void Repairer::start_scrub_if_due() {
   if (unscrubbed_fragments_.empty() && Clock::now() >= next_scrub_time_) {
+    node_.disk.evict_packs();
     unscrubbed_fragments_ = node_.disk.list_fragments();
     next_scrub_time_ = Clock::now() + node_.options.scrub_interval;
   }
 }
 
 void Repairer::scrub_until(Clock::time_point deadline) {
-  while (!unscrubbed_fragments_.empty() && Clock::now() < deadline) {
-    const FragmentId fragment = unscrubbed_fragments_.back();
-    unscrubbed_fragments_.pop_back();
+  while (Clock::now() < deadline) {
+    const std::optional<FragmentId> unverified = node_.disk.find_unverified_fragment();
+    if (!unverified && unscrubbed_fragments_.empty()) return;
+    const FragmentId fragment = unverified ? *unverified : unscrubbed_fragments_.back();
     const std::uint64_t size = get_fragment_size(fragment.segment);
     Bytes payload;
     if (node_.disk.read_range({fragment, 0, size}, payload)) throttle_transfer(size);
+    if (!unverified) unscrubbed_fragments_.pop_back();
   }
-  if (unscrubbed_fragments_.empty()) has_scrubbed_ = true;
 }
 
 }  // namespace dfamin::storage

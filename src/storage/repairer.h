@@ -59,7 +59,7 @@ class Repairer {
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<std::uint64_t> missing_count_ = 0;
   std::atomic<std::uint64_t> repaired_count_ = 0;
-  std::atomic<bool> has_scrubbed_ = false;  ///< The fragments that the process started with are verified.
+  std::atomic<bool> has_refreshed_index_ = false;  ///< The packs that the process started with are scanned.
 
   mutable std::mutex mutex_;                    ///< Guards this group of members.
   std::optional<Triggers> completed_triggers_;  ///< Of the last pass, if it left nothing to rebuild.
@@ -70,7 +70,7 @@ class Repairer {
   Clock::time_point next_notification_time_{};
   Clock::time_point next_pass_time_{};
   Clock::time_point next_transfer_time_{};
-  Clock::time_point next_scrub_time_{};
+  Clock::time_point next_scrub_time_ = Clock::now() + node_.options.scrub_interval;
   Triggers started_triggers_;  ///< Of the last pass.
   /// Peers of any placement version that may know segments of which this node has no fragment.
   std::set<NodeId> unchecked_peers_;

@@ -1,0 +1,153 @@
+#include "storage/pack_file.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/file.h"
+
+namespace dfamin::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Each failed read of a bad sector can take seconds.
+constexpr unsigned kMaxScanErrorCount = 32;
+constexpr std::size_t kPayloadChunkSize = 256 << 10;
+
+FileStamp make_stamp(const struct stat& status) {
+  return {status.st_dev, status.st_ino, static_cast<std::uint64_t>(status.st_size),
+          status.st_ctim.tv_sec * std::nano::den + status.st_ctim.tv_nsec};
+}
+
+FileStamp read_descriptor_stamp(const File& file) {
+  struct stat status {};
+  if (fstat(file.get_descriptor(), &status) != 0) throw_file_error("stat", file.get_path());
+  return make_stamp(status);
+}
+
+void evict_pages(const File& file) { posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED); }
+
+class PackScanner {
+ public:
+  PackScanner(const fs::path& path, const SegmentGroup& group) : file_(path, O_RDONLY), group_(group) {}
+
+  PackContent scan_records(bool reads_payloads) {
+    // An earlier process may have died before its sync. After a failed one, Linux keeps the unwritten pages
+    // as clean, and the next sync succeeds.
+    record_errors([&] { file_.sync_to_disk(); });
+    evict_pages(file_);
+    for (std::uint64_t offset = 0; offset < size_ && error_count_ < kMaxScanErrorCount;) {
+      const std::uint64_t begin = std::exchange(offset, (offset / kBlockSize + 1) * kBlockSize);
+      record_errors([&] { offset = find_record(begin, offset); });
+    }
+    if (reads_payloads) record_errors([&] { read_all_bytes(); });
+    if (!content_.record_offsets.empty()) content_.newer_version = 0;
+    return std::move(content_);
+  }
+
+ private:
+  void record_errors(const auto& operation) try { operation(); } catch (const std::system_error& error) {
+    content_.error = error.what();
+    ++error_count_;
+  }
+
+  /// Lists the first record that starts from `begin` to `end`, and returns its end, or else `end`.
+  std::uint64_t find_record(std::uint64_t begin, std::uint64_t end) {
+    Bytes bytes(end - begin + kRecordHeaderSize - 1);
+    bytes.resize(file_.read_at(begin, bytes));
+    for (std::size_t index = 0; index + kRecordHeaderSize <= bytes.size(); ++index) {
+      const ByteSpan header = ByteSpan(bytes).subspan(index);
+      content_.newer_version = std::max(content_.newer_version, parse_newer_version(header));
+      const std::optional<FragmentId> fragment = parse_record_header(header);
+      const std::uint64_t offset = begin + index;
+      if (fragment && fragment->get_group() == group_ &&
+          get_record_size(fragment->segment) <= size_ - offset) {
+        content_.record_offsets.emplace_back(*fragment, offset);
+        return offset + get_record_size(fragment->segment);
+      }
+    }
+    return end;
+  }
+
+  void read_all_bytes() const {
+    Bytes chunk(kPayloadChunkSize);
+    for (std::uint64_t offset = 0; offset < size_; offset += chunk.size()) file_.read_at(offset, chunk);
+  }
+
+  const File file_;
+  const SegmentGroup group_;
+  const std::uint64_t size_ = file_.get_size();
+  PackContent content_;
+  unsigned error_count_ = 0;
+};
+
+}  // namespace
+
+FileStamp read_file_stamp(const fs::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) throw_file_error("stat", path);
+  return make_stamp(status);
+}
+
+bool is_resource_shortage(const std::system_error& error) {
+  return std::ranges::count(std::array{EMFILE, ENFILE, ENOMEM, ENOSPC, EDQUOT}, error.code().value()) > 0;
+}
+
+PackContent scan_pack(const fs::path& path, const SegmentGroup& group, bool reads_payloads) {
+  return PackScanner(path, group).scan_records(reads_payloads);
+}
+
+FileStamp append_to_pack(const fs::path& path, const FileStamp& expected, std::span<const Bytes> records) {
+  const bool is_new = expected.size == 0;
+  const File file(path, O_WRONLY | (is_new ? O_CREAT | O_EXCL : 0), kPrivateFileMode);
+  if (!is_new && read_descriptor_stamp(file) != expected)
+    throw CorruptDataError(fmt::format("{} has changed since its last write", path.string()));
+  try {
+    std::uint64_t offset = expected.size;
+    for (const Bytes& record : records) {
+      file.write_at(offset, record);
+      offset += record.size();
+    }
+    file.sync_to_disk();
+    if (is_new) sync_directory(path.parent_path());
+    return read_descriptor_stamp(file);
+  } catch (const std::system_error&) {
+    if ((is_new ? unlink(path.c_str())
+                : ftruncate(file.get_descriptor(), static_cast<off_t>(expected.size))) != 0)
+      spdlog::warn("cannot remove the unsynced records of {}", path.string());
+    throw;
+  }
+}
+
+bool read_from_pack(const fs::path& path, std::uint64_t record_offset, const FragmentRange& range,
+                    Bytes& output) {
+  const File pack(path, O_RDONLY);
+  const auto read_fully = [&](std::uint64_t offset, std::span<std::byte> bytes) {
+    return pack.read_at(record_offset + offset, bytes) == bytes.size();
+  };
+  std::array<std::byte, kRecordHeaderSize> header{};
+  if (range.offset == 0 && !(read_fully(0, header) && parse_record_header(header) == range.fragment))
+    return false;
+
+  const SegmentRef& segment = range.fragment.segment;
+  const std::uint64_t first_block = range.offset / kBlockSize;
+  const std::uint64_t end_block = count_blocks(range.offset + range.size);
+  const std::uint64_t block_offset = first_block * kBlockSize;
+  Bytes checksums((end_block - first_block) * kChecksumSize);
+  Bytes blocks(std::min(end_block * kBlockSize, get_fragment_size(segment)) - block_offset);
+  const bool is_intact = read_fully(kRecordHeaderSize + first_block * kChecksumSize, checksums) &&
+                         read_fully(get_payload_offset(segment) + block_offset, blocks) &&
+                         verify_blocks(range.fragment, first_block, blocks, checksums);
+  if (is_intact) output.append(ByteSpan(blocks).subspan(range.offset - block_offset, range.size));
+  return is_intact;
+}
+
+void evict_cached_pages(const fs::path& path) try {
+  evict_pages(File(path, O_RDONLY));
+} catch (const std::system_error& error) {
+  spdlog::debug("cached pages remain: {}", error.what());
+}
+
+}  // namespace dfamin::storage

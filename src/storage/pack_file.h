@@ -1,0 +1,54 @@
+// The I/O on one pack: an append-only file of fragment records. Failures throw std::system_error.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <system_error>
+#include <vector>
+
+#include "storage/fragment_record.h"
+
+namespace dfamin::storage {
+
+/// Changes if a file is replaced, written or truncated, or gets other permissions.
+struct FileStamp {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t size = 0;
+  std::int64_t change_nanoseconds = 0;
+
+  bool operator==(const FileStamp&) const = default;
+};
+
+FileStamp read_file_stamp(const std::filesystem::path& path);
+
+/// Whether `error` is a lack of descriptors, memory or disk space, which says nothing about stored bytes.
+bool is_resource_shortage(const std::system_error& error);
+
+struct PackContent {
+  std::vector<std::pair<FragmentId, std::uint64_t>> record_offsets;
+  /// Set if no record has a known version, and some record has this newer one.
+  std::uint8_t newer_version = 0;
+  /// Set if the pack was not synced or not read completely.
+  std::string error;
+};
+
+/// Syncs the pack, and lists the records of `group` that have an intact header on the device, also behind
+/// damage. With `reads_payloads`, an I/O error in any byte of the pack is reported.
+PackContent scan_pack(const std::filesystem::path& path, const SegmentGroup& group, bool reads_payloads);
+
+/// The only write path of storage. Creates the pack if `expected.size` is 0, and returns once `records` are
+/// durable. A failure removes them again. Throws CorruptDataError if the pack's stamp is not `expected`.
+FileStamp append_to_pack(const std::filesystem::path& path, const FileStamp& expected,
+                         std::span<const Bytes> records);
+
+/// Appends `range` to `output` and returns true if its checksums match. A range at offset 0 also requires an
+/// intact header.
+bool read_from_pack(const std::filesystem::path& path, std::uint64_t record_offset,
+                    const FragmentRange& range, Bytes& output);
+
+/// Makes the next reads of the pack go to the device. Leaves any failure to those reads.
+void evict_cached_pages(const std::filesystem::path& path);
+
+}  // namespace dfamin::storage
