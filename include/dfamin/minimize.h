@@ -39,7 +39,7 @@ struct MinimizeResult {
 };
 
 /// Returns the minimal automaton of `input` after an independent verifier has accepted it. Throws InputError,
-/// CancelledError or std::bad_alloc, and std::runtime_error if verification fails twice. No thread outlives
+/// CancelledError or std::bad_alloc, and std::runtime_error if verification fails 7 times. No thread outlives
 /// the call, and calls may run concurrently.
 MinimizeResult minimize_table(const Table& input, const MinimizeSettings& settings = {});
 

@@ -6,7 +6,6 @@
 namespace dfamin {
 namespace {
 
-constexpr std::uint32_t kMaxAttemptCount = 2;
 /// A thread with fewer transitions costs more in synchronization than it saves.
 constexpr std::uint64_t kMinTransitionsPerRank = 1U << 19;
 
@@ -53,7 +52,7 @@ LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& inpu
           observer.stop_token);
       return result;
     } catch (const VerificationError& error) {
-      if (result.attempt == kMaxAttemptCount) throw;
+      if (result.attempt == kMaxSeedCount) throw;
       if (observer.report_retry) observer.report_retry(error);
     }
   }

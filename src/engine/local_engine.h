@@ -27,7 +27,7 @@ struct LocalObserver {
 };
 
 /// Minimizes and verifies `input` on up to `thread_count` threads of this process. A failed verification
-/// gets one more attempt with the next seed; a second one throws VerificationError.
+/// gets another attempt with the next seed. That of the last of kMaxSeedCount throws VerificationError.
 LocalResult minimize_in_process(SegmentStore& store, const StoredAutomaton& input,
                                 std::uint64_t input_checksum, unsigned thread_count, RefineOptions options,
                                 const LocalObserver& observer = {});

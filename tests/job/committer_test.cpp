@@ -76,16 +76,24 @@ TEST_F(CommitterTest, UnchangedCheckpointIsNotCommitted) {
   }
 }
 
-TEST_F(CommitterTest, FailedVerificationGetsOneNewAttemptFromTheStart) {
+TEST_F(CommitterTest, FailedVerificationGetsSixNewAttemptsFromTheStart) {
   Committer first_committer = make_committer(start_epoch());
   commit_round(first_committer, 9);
   first_committer.reject_result(VerificationError("wrong merge"));
-  const Job job = wait_for_state(JobState::kQueued);
+  Job job = wait_for_state(JobState::kQueued);
   EXPECT_EQ(job.record.attempt, 2);
   EXPECT_EQ(job.progress.checkpoint, SegmentRef{});
 
-  Committer second_committer = make_committer(start_epoch(job.record));
-  second_committer.reject_result(VerificationError("missed merge"));
+  for (std::uint32_t attempt = 3; attempt <= 7; ++attempt) {
+    Committer committer = make_committer(start_epoch(job.record));
+    committer.reject_result(VerificationError("wrong merge"));
+    job = wait_for_state(JobState::kQueued);
+    ASSERT_EQ(job.record.attempt, attempt);
+    EXPECT_EQ(job.record.rejection_count, attempt - 1);
+  }
+
+  Committer last_committer = make_committer(start_epoch(job.record));
+  last_committer.reject_result(VerificationError("missed merge"));
   EXPECT_THAT(wait_for_state(JobState::kFailed).record.reason, testing::HasSubstr("missed merge"));
 }
 

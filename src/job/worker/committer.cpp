@@ -4,6 +4,7 @@
 
 #include "base/program_version.h"
 #include "job/records/manifests.h"
+#include "refine/options.h"
 
 namespace dfamin {
 namespace {
@@ -19,7 +20,6 @@ constexpr double kProgressIntervalSeconds = 0.5;
 /// A job that ends sooner writes only its result.
 constexpr double kMinCommitIntervalSeconds = 0.1;
 constexpr double kWriteFailureTimeoutSeconds = 10;
-constexpr std::uint32_t kMaxAttempts = 2;
 
 void log_outcome(const Job& job) {
   for (const auto& [phase, bytes_sent] : job.progress.usage.phase_bytes_sent) {
@@ -112,9 +112,9 @@ void Committer::reject_result(const VerificationError& error) {
   JobRecord record = epoch_record_;
   spdlog::critical("event=verification_failed job={} attempt={} error=\"{}\"", name_, record.attempt,
                    error.what());
-  if (++record.rejection_count == kMaxAttempts) {
+  if (++record.rejection_count >= kMaxSeedCount) {
     record.end_job(JobState::kFailed,
-                   fmt::format("verification failed in {} attempts: {}", kMaxAttempts, error.what()));
+                   fmt::format("verification failed in {} attempts: {}", kMaxSeedCount, error.what()));
   }
   end_attempt(std::move(record));
 }
