@@ -106,8 +106,9 @@ const PackedRowSet& RowSetCodec::decode_piece(const Piece& piece) {
   const bool is_permuted = is_permuted_piece(piece.encoded.bytes);
   packed_.window_count = is_permuted ? read_header(reader) : 1;
   if (is_permuted) {
-    packed_.states =
-        decode_records(reader.read_bytes(reader.read_value<std::uint64_t>())).reinterpret_as<StateId>();
+    packed_.states = decode_records(reader.read_bytes(reader.read_value<std::uint64_t>()),
+                                    piece.row_count * sizeof(StateId))
+                         .reinterpret_as<StateId>();
   }
   decode_rows(reader.get_remaining(), shape_.symbol_count, packed_.rows);
   if (!is_permuted) packed_.states = list_numbers(piece.first_state, packed_.rows.get_row_count());

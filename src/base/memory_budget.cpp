@@ -82,8 +82,16 @@ bool MemoryBudget::try_begin_transfer(std::uint64_t size) {
   const bool fits = limit_bytes_ == 0 || transfer_bytes_ + size <= limit_bytes_ / kTransferMemoryDivisor;
   if (mode == TransferMode::kPaused || (transfer_bytes_ != 0 && (mode == TransferMode::kSerial || !fits)))
     return false;
+  // A transfer that exceeds the whole share may borrow what the job leaves.
+  if (!fits && !has_unused_memory(size)) return false;
   transfer_bytes_ += size;
   return true;
+}
+
+bool MemoryBudget::has_unused_memory(std::uint64_t size) {
+  const std::lock_guard lock(measurement_mutex_);
+  heap_.purge_free_memory();
+  return heap_.measure_usage() + size <= get_share_bytes(limit_bytes_, kJobMemoryPercent);
 }
 
 void MemoryBudget::record_failure(std::uint64_t size) {

@@ -13,6 +13,8 @@
 
 namespace dfamin {
 
+/// Below this limit, the services of a node do not fit their share.
+inline constexpr std::uint64_t kMinMemoryLimitBytes = 128 << 20;
 /// A job may fill this share of the limit. The rest is for etcd, the kernel and the services of the node.
 inline constexpr std::uint64_t kJobMemoryPercent = 85;
 /// If the services of the node fill this share, its job must stop.
@@ -47,6 +49,8 @@ class MemoryBudget {
  public:
   /// Call it at most once, before other threads use the budget. Without it, every reservation succeeds.
   void set_limit(std::uint64_t limit_bytes, HeapOperations heap);
+  /// Returns 0 if there is no limit.
+  std::uint64_t get_limit_bytes() const { return limit_bytes_; }
 
   /// Announces an allocation of `size` bytes. If it would fill more than `percent` of the limit even after a
   /// purge, records a shortage and returns false. In either case, call finish_allocation afterwards.
@@ -70,6 +74,7 @@ class MemoryBudget {
   void clear_shortage();
 
  private:
+  bool has_unused_memory(std::uint64_t size);
   void record_shortage(const MemoryShortage& shortage);
 
   std::uint64_t limit_bytes_ = 0;

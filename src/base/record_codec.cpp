@@ -268,13 +268,15 @@ Bytes encode_records(ByteSpan records, std::uint32_t word_count) {
   return encoded;
 }
 
-Bytes decode_records(ByteSpan encoded) {
+Bytes decode_records(ByteSpan encoded, std::size_t max_size) {
   ByteReader reader(encoded);
   const std::size_t word_count = reader.read_value<std::uint8_t>();
   const std::uint64_t record_count = read_varint(reader);
   if (word_count == 0 || record_count / kBlockSize > encoded.size() / word_count / 2) {
     throw CorruptDataError("record count exceeds what the encoded size can hold");
   }
+  if (record_count * word_count * sizeof(Word) > max_size)
+    throw CorruptDataError("record count exceeds the expected one");
   Buffer<Word> words(record_count * word_count);
   Block block;
   for (std::size_t first = 0; first < record_count; first += kBlockSize) {

@@ -21,7 +21,7 @@ Bytes encode_records(const Records& records) {
   return encode_records(std::as_bytes(std::span(records)), sizeof(Record) / kWordSize);
 }
 
-/// The inverse of encode_records. Throws CorruptDataError.
-Bytes decode_records(ByteSpan encoded);
+/// The inverse of encode_records. Throws CorruptDataError, also if the records exceed `max_size` bytes.
+Bytes decode_records(ByteSpan encoded, std::size_t max_size = SIZE_MAX);
 
 }  // namespace dfamin

@@ -3,12 +3,19 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/memory_budget.h"
 #include "server/limits.h"
 
 namespace dfamin {
+
+ConnectionTable::ConnectionTable(std::uint64_t memory_limit_bytes)
+    : max_session_count_(memory_limit_bytes == 0
+                             ? SIZE_MAX
+                             : std::max<std::size_t>(memory_limit_bytes, kMinMemoryLimitBytes) /
+                                   kSessionMemoryDivisor / kSessionBytes) {}
 
 bool ConnectionTable::add_connection(int descriptor) {
   const std::scoped_lock lock(mutex_);
@@ -23,8 +30,25 @@ bool ConnectionTable::add_connection(int descriptor) {
   return true;
 }
 
+bool ConnectionTable::try_begin_session(int descriptor, Clock::time_point now) {
+  const std::scoped_lock lock(mutex_);
+  if (sessions_.size() < max_session_count_) return sessions_.emplace(descriptor, now).second;
+  std::tuple victim(ConnectionState::kBusy, Clock::time_point::min(), 0);
+  for (const auto& [other_descriptor, start_time] : sessions_) {
+    const auto entry = entries_.find(other_descriptor);
+    if (entry == entries_.end() || !start_time || now < *start_time + kMinSessionDuration) continue;
+    victim = std::min(victim, {entry->second.state, entry->second.deadline, other_descriptor});
+  }
+  if (const auto [state, deadline, victim_descriptor] = victim; state != ConnectionState::kBusy) {
+    shutdown(victim_descriptor, SHUT_RDWR);
+    sessions_[victim_descriptor].reset();
+  }
+  return false;
+}
+
 void ConnectionTable::remove_connection(int descriptor) {
   const std::scoped_lock lock(mutex_);
+  sessions_.erase(descriptor);
   if (const auto node = entries_.extract(descriptor)) release_memory(node.mapped());
 }
 

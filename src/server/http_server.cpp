@@ -1,5 +1,6 @@
 #include "server/http_server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -13,6 +14,7 @@
 
 #include "api/protocol.h"
 #include "base/clock.h"
+#include "base/memory_budget.h"
 #include "base/periodic_task.h"
 #include "net/listener.h"
 #include "server/connection_table.h"
@@ -43,7 +45,7 @@ struct EventLoop : asio::thread_pool {
 struct ServerContext {
   Router router;
   asio::ssl::context tls_context{asio::ssl::context::tlsv13_server};
-  ConnectionTable connections;
+  ConnectionTable connections{get_process_budget().get_limit_bytes()};
   std::array<EventLoop, kEventLoopCount> event_loops;
   /// Indexed by RequestClass.
   std::array<WorkerPool, 3> worker_pools{WorkerPool(kMaxControlThreadCount),
@@ -76,18 +78,19 @@ std::string format_response_header(const HttpResponse& response, bool keep_alive
   return text.str();
 }
 
+bool has_client_left(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
 /// Serves the requests of one socket, one at a time, on the event loop of the socket.
 class Connection {
  public:
-  Connection(ServerContext& context, tcp::socket socket)
-      : context_(context),
-        descriptor_(socket.native_handle()),
-        stream_(std::move(socket), context.tls_context) {}
-  ~Connection() { context_.connections.remove_connection(descriptor_); }
+  Connection(ServerContext& context, tcp::socket& socket)
+      : context_(context), descriptor_(socket.native_handle()), stream_(socket, context.tls_context) {}
 
   /// Throws boost::system::system_error when the connection ends.
   awaitable<void> serve_requests() {
-    if (!context_.connections.add_connection(descriptor_)) co_return;
     stream_.next_layer().set_option(tcp::no_delay(true));
     setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof kMaxUnsentBytes);
     co_await stream_.async_handshake(asio::ssl::stream_base::server, use_awaitable);
@@ -120,7 +123,7 @@ class Connection {
     const bool send_heartbeats = request.count(kHeartbeatHeader) > 0;
     Bytes body = co_await read_body(parser.content_length().value_or(0), send_heartbeats);
     // A node that was paused finds requests that their clients have since sent to other nodes.
-    if (has_client_left()) co_return false;
+    if (has_client_left(descriptor_)) co_return false;
     const HttpResponse response = co_await run_handler(std::move(handler), std::move(body), send_heartbeats);
     const std::string header = format_response_header(response, request.keep_alive());
     co_await write_bytes(view_as_bytes(header));
@@ -158,9 +161,11 @@ class Connection {
           fmt::format("the request body has {} bytes, expected at most {}", size, handler.max_body_size));
     }
     set_state(ConnectionState::kBusy, kBodyProgressTimeout);
-    const bool is_large = handler.request_class == RequestClass::kTransfer || size > kMaxSmallBodySize;
-    if (is_large &&
-        !context_.connections.reserve_memory(descriptor_, std::max(size, kMinTransferReservation))) {
+    const bool is_transfer = handler.request_class == RequestClass::kTransfer;
+    // The values that are parsed from a JSON body take at most as much memory as its text.
+    const std::uint64_t reserved_bytes = std::max(is_transfer ? size : 2 * size, kMinTransferReservation);
+    if ((is_transfer || size > kMaxSmallBodySize) &&
+        !context_.connections.reserve_memory(descriptor_, reserved_bytes)) {
       throw HttpError(http_status::kTooManyRequests,
                       "the node has too many transfers in progress, or a job needs its memory");
     }
@@ -233,24 +238,31 @@ class Connection {
     while (true) co_await socket.async_read_some(buffer_.prepare(kMaxHeaderSize), use_awaitable);
   }
 
-  bool has_client_left() const {
-    pollfd request{.fd = descriptor_, .events = POLLRDHUP};
-    return poll(&request, 1, 0) > 0;
-  }
-
   void set_state(ConnectionState state, Clock::duration timeout) {
     context_.connections.set_state(descriptor_, state, Clock::now() + timeout);
   }
 
   ServerContext& context_;
   const int descriptor_;
-  asio::ssl::stream<tcp::socket> stream_;
+  asio::ssl::stream<tcp::socket&> stream_;
   bool is_script_request_ = false;  ///< Whether the latest request came from the page, with credentials.
   boost::beast::flat_buffer buffer_{kMaxHeaderSize};
 };
 
 awaitable<void> serve_connection(ServerContext& context, tcp::socket socket) {
-  Connection connection(context, std::move(socket));
+  const int descriptor = socket.native_handle();
+  if (!context.connections.add_connection(descriptor)) co_return;
+  const absl::Cleanup remove_connection =
+      std::bind_front(&ConnectionTable::remove_connection, &context.connections, descriptor);
+  co_await socket.async_wait(tcp::socket::wait_read, use_awaitable);
+  asio::steady_timer timer(socket.get_executor());
+  for (;;) {
+    if (has_client_left(descriptor)) co_return;  // Or the table has shut the socket down.
+    if (context.connections.try_begin_session(descriptor, Clock::now())) break;
+    timer.expires_after(kSessionPollInterval);
+    co_await timer.async_wait(use_awaitable);
+  }
+  Connection connection(context, socket);
   co_await connection.serve_requests();
 }
 

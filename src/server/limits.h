@@ -9,7 +9,15 @@ namespace dfamin {
 inline constexpr std::size_t kMaxConnectionCount = 1024;
 inline constexpr std::size_t kMaxHeaderSize = 8 << 10;
 
-/// Bodies up to this size need no admission: the connection count bounds their memory.
+/// A connection has a *session* from its first byte on: TLS buffers, a header and a small body.
+inline constexpr std::size_t kSessionBytes = 192 << 10;
+/// All sessions get the memory limit divided by this.
+inline constexpr std::size_t kSessionMemoryDivisor = 16;
+/// A session is not evicted earlier, so that a burst of clients can finish their handshakes.
+inline constexpr std::chrono::milliseconds kMinSessionDuration{500};
+inline constexpr std::chrono::milliseconds kSessionPollInterval{50};
+
+/// Bodies up to this size need no admission: the session count bounds their memory.
 inline constexpr std::size_t kMaxSmallBodySize = 64 << 10;
 /// Of the JSON list of finished parts, which has one receipt per uploaded segment.
 inline constexpr std::size_t kMaxPartListSize = 64 << 20;

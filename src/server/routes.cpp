@@ -10,6 +10,7 @@
 #include "automaton/digest.h"
 #include "server/limits.h"
 #include "server/metrics.h"
+#include "server/request_body.h"
 #include "server/status_page.h"
 
 namespace dfamin {
@@ -37,21 +38,6 @@ Integer parse_parameter(const RouteRequest& request, const std::string& name,
                                         std::numeric_limits<Integer>::max()));
   }
   return value;
-}
-
-template <typename Value>
-Value parse_body(const RouteRequest& request) {
-  try {
-    const json document = json::parse(view_as_text(request.body));
-    auto value = document.get<Value>();
-    // The conversion silently narrows numbers.
-    if (json(value) != document) {
-      throw InvalidInputError("the request body has an unknown field or a number out of range");
-    }
-    return value;
-  } catch (const json::exception& error) {
-    throw InvalidInputError(fmt::format("invalid request body: {:.200}", error.what()));
-  }
 }
 
 HttpResponse get_status_page(JobService& service, RouteRequest& request) {
@@ -92,7 +78,7 @@ HttpResponse wait_for_status(JobService& service, RouteRequest& request) {
 }
 
 HttpResponse begin_upload(JobService& service, RouteRequest& request) {
-  return make_json_response(service.begin_upload(request.job_name, parse_body<PartRange>(request)));
+  return make_json_response(service.begin_upload(request.job_name, parse_body<PartRange>(request.body)));
 }
 
 HttpResponse store_segment(JobService& service, RouteRequest& request) {
@@ -112,13 +98,13 @@ HttpResponse list_parts(JobService& service, RouteRequest& request) {
 
 HttpResponse finish_parts(JobService& service, RouteRequest& request) {
   service.finish_parts(request.job_name, parse_parameter<JobId>(request, "job_id"),
-                       parse_body<std::vector<FinishedPart>>(request));
+                       parse_part_list(std::move(request.body)));
   return make_json_response(json::object());
 }
 
 HttpResponse record_refusal(JobService& service, RouteRequest& request) {
   service.record_refusal(request.job_name, parse_parameter<JobId>(request, "job_id"),
-                         parse_body<Refusal>(request));
+                         parse_body<Refusal>(request.body));
   return make_json_response(json::object());
 }
 

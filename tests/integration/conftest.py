@@ -41,6 +41,20 @@ def start_cluster(tmp_path_factory):
 
 
 @pytest.fixture
+def start_small_cluster(tmp_path):
+    clusters = []
+
+    def start(node_count, memory_mib, thread_count=1):
+        clusters.append(LocalCluster(tmp_path / "cluster", node_count))
+        clusters[0].start_nodes("--threads", thread_count, "--memory-mib", memory_mib)
+        return clusters[0]
+
+    yield start
+    clusters[0].stop_nodes()
+    shutil.rmtree(clusters[0].directory)
+
+
+@pytest.fixture
 def load_files(dfamin, tmp_path):
     """A function that returns the rows and the start state that `convert` reads from its arguments."""
     def convert_to_table(*arguments):

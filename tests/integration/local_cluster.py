@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import re
 import signal
 import ssl
 import subprocess
@@ -30,6 +31,10 @@ def wait_until(get_value):
 def run_program(*arguments, **options):
     """Returns the standard output of a program that must succeed. `options` are those of subprocess.run."""
     return subprocess.check_output(arguments, text=True, timeout=TIMEOUT_SECONDS, **options)
+
+
+def read_process_bytes(process_id, field):
+    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[1]) << 10
 
 
 class CommandRunner:

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/memory_budget.h"
 #include "cluster/membership/voter_selection.h"
 #include "job/scheduler/capacity.h"
 
@@ -45,7 +46,8 @@ ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
     const auto suffices = [&](std::uint64_t limit_mib) {
       return get_cluster_memory(node_count, limit_mib << 20) >= bytes;
     };
-    return find_least_value(kMaxLimitMib, suffices).value_or(kMaxLimitMib) << 20;
+    return std::max(find_least_value(kMaxLimitMib, suffices).value_or(kMaxLimitMib) << 20,
+                    kMinMemoryLimitBytes);
   };
   const auto find_node_count = [&](std::uint64_t bytes) {
     return find_least_value(kMaxNodeCount, [&](std::size_t count) {
