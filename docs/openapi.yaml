@@ -302,6 +302,9 @@ components:
           description: "Explains `stalled`, `failed`, `data_status`, and a refused command while `uploading`."
           type: [string, "null"]
         refused_input: {type: [string, "null"], description: Why the job last refused a different input.}
+        exceeds_cluster_memory:
+          description: The job is stalled because it ran out of memory on all nodes together. It resumes when memory is added.
+          type: boolean
         data_status:
           description: Set if some of the input, or of a complete job's result, cannot be read.
           enum: [unreachable, lost, null]

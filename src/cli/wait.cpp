@@ -50,6 +50,11 @@ void show_events(ProgressDisplay& display, const json& previous, const json& sta
   }
 }
 
+/// Whether the job has ended, or needs an operator before it can.
+bool is_wait_over(const json& status) {
+  return has_job_ended(status) || status.value("exceeds_cluster_memory", false);
+}
+
 /// Updates `status` until the job ends or `deadline` passes.
 void poll_status(const ClientOptions& options, JobId job_id, Clock::time_point deadline, json& status) {
   ProgressDisplay display;
@@ -66,7 +71,7 @@ void poll_status(const ClientOptions& options, JobId job_id, Clock::time_point d
     display.show_progress(format_field(status, status.at("state") == "running" ? "phase" : "state"),
                           estimate_fraction(status), describe_progress(status));
     const auto remaining = std::chrono::ceil<milliseconds>(deadline - Clock::now());
-    if (has_job_ended(status) || remaining.count() <= 0) return;
+    if (is_wait_over(status) || remaining.count() <= 0) return;
     try {
       next_status =
           client.wait_for_status(options.job_name, status.at("revision"), std::min(remaining, kPollTimeout));
@@ -102,7 +107,7 @@ void wait_for_job(const ClientOptions& options, JobId job_id, double timeout_sec
       fmt::format("job {} has the state {}", options.job_name, format_field(status, "state"));
   if (!status.at("reason").is_null()) message += ": " + format_field(status, "reason");
   throw std::runtime_error(
-      has_job_ended(status) ? message : fmt::format("timeout after {} s: {}", timeout_seconds, message));
+      is_wait_over(status) ? message : fmt::format("timeout after {} s: {}", timeout_seconds, message));
 }
 
 void add_wait_command(CLI::App& app) {

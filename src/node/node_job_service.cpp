@@ -5,6 +5,7 @@
 #include "job/records/job_status.h"
 #include "job/records/job_table.h"
 #include "job/records/part_table.h"
+#include "job/scheduler/decisions.h"
 #include "job/transfer/input_identity.h"
 #include "job/transfer/result_reader.h"
 #include "job/transfer/submission.h"
@@ -146,6 +147,7 @@ class NodeJobService : public JobService {
   nlohmann::json report_job(const Job& job) const {
     nlohmann::json status = describe_job(job, *node_.mirror.get_snapshot());
     const Readability readability = get_audit_record(node_.membership).get_readability(job);
+    status["exceeds_cluster_memory"] = exceeds_cluster_memory(job.record, *node_.membership.get_view());
     status["data_status"] = describe_readability(readability);
     if (readability != Readability::kReadable) status["reason"] = explain_readability(job, readability);
     return status;

@@ -4,31 +4,15 @@ import os
 import random
 import re
 import resource
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
-from local_cluster import LocalCluster, wait_until
+from local_cluster import read_process_bytes, wait_until
 from small_automata import write_table
 
 MEBIBYTE = 1 << 20
 SPILLING_LIMIT_MIB = 215
-
-
-@pytest.fixture
-def start_small_cluster(tmp_path):
-    clusters = []
-
-    def start(node_count, memory_mib, thread_count=1):
-        clusters.append(LocalCluster(tmp_path / "cluster", node_count))
-        clusters[0].start_nodes("--threads", thread_count, "--memory-mib", memory_mib)
-        return clusters[0]
-
-    yield start
-    clusters[0].stop_nodes()
-    shutil.rmtree(clusters[0].directory)
 
 
 def restart_with_limit(cluster, node_ids, limit_mib):
@@ -37,10 +21,6 @@ def restart_with_limit(cluster, node_ids, limit_mib):
         path = cluster.directory / f"node-{node_id}/node.toml"
         path.write_text(re.sub(r"limit_mib = \d+", f"limit_mib = {limit_mib}", path.read_text()))
     cluster.start_nodes()
-
-
-def read_process_bytes(process_id, field):
-    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[1]) << 10
 
 
 def write_wide_tree(path, state_count, symbol_count):
@@ -79,14 +59,21 @@ def test_smaller_node_gets_a_smaller_share(start_small_cluster, tmp_path):
     assert status["minimal_state_count"] == expected["minimal_state_count"]
 
 
-def test_job_that_cannot_fit_fails_with_the_figures_and_the_queue_moves_on(start_small_cluster, tmp_path):
+def test_job_that_cannot_fit_stalls_with_the_figures_and_the_queue_moves_on(start_small_cluster, tmp_path):
     # The estimate is small, but the buffers of a rank for rows of 4,096 symbols are not.
-    cluster = start_small_cluster(1, 82)
-    cluster.run("submit", "wide", write_wide_tree(tmp_path / "wide.dfa", 17_000, 4096))
+    cluster = start_small_cluster(1, 128)
+    restart_with_limit(cluster, [0], 82)
+    path = write_wide_tree(tmp_path / "wide.dfa", 17_000, 4096)
+    cluster.run("submit", "wide", path)
     cluster.run("submit", "next", write_table(tmp_path / "next.dfa", [(0, 1), (1, 0)]), "--wait")
     message = cluster.run("wait", "wide", exit_code=1).stderr
-    assert re.search(r"failed.* more than the cluster's [\d.]+ MB .* in use.* memory_limit_mib 82", message)
+    assert re.search(r"stalled.* more than the cluster's [\d.]+ MB .* in use.* memory_limit_mib 82", message)
     cluster.run("download", "next", "-o", tmp_path / "result.dfa")  # Transfers are no longer paused.
+
+    restart_with_limit(cluster, [0], 1024)
+    expected = cluster.run_json("minimize", path, "-o", tmp_path / "minimal.dfa")
+    status = cluster.run_json("wait", "wide")
+    assert (status["digest"], status["attempt"]) == (expected["digest"], 1)
 
 
 def test_job_that_clearly_cannot_fit_is_refused_at_its_first_part(start_small_cluster, tmp_path):

@@ -1,6 +1,7 @@
 #include "job/worker/committer.h"
 
 #include "base/memory_store.h"
+#include "job/records/epoch_fence.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {
@@ -39,6 +40,21 @@ class CommitterTest : public ClusterTest {
  private:
   MemoryStore store_;
 };
+
+TEST_F(CommitterTest, DelayedStartOfAnEpochFailsAfterAnotherJobHasStarted) {
+  for (const char* name : {"first", "second"})
+    get_etcd(0).put_key(JobKeys(name).record, encode_record(JobRecord{.state = JobState::kQueued}));
+  const auto start_job = [&](const char* name, Revision snapshot_revision) {
+    Job job = read_job(get_etcd(0), name);
+    JobUpdate update{.record = JobRecord{.state = JobState::kRunning}};
+    fence_epoch_start(update, snapshot_revision);
+    return update_job(get_etcd(0), job, update);
+  };
+  const Revision revision = read_job(get_etcd(0), "second").revision;
+  EXPECT_EQ(start_job("second", revision), UpdateOutcome::kApplied);
+  EXPECT_EQ(start_job("first", revision), UpdateOutcome::kFenced);
+  EXPECT_EQ(start_job("first", read_job(get_etcd(0), "second").revision), UpdateOutcome::kApplied);
+}
 
 TEST_F(CommitterTest, ReplacedEpochAndDelayedWriteChangeNothing) {
   Job replaced = start_epoch();

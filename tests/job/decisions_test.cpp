@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "job/records/job_status.h"
 #include "tests/job/test_view.h"
 
@@ -122,9 +124,10 @@ TEST(QueueTest, PriorityPrecedesTheOrderOfSubmission) {
 TEST(QueueTest, OnlyAJobOfHigherPriorityThatCanRunPreempts) {
   const Job running_job = make_job(1, JobState::kRunning);
   Job job = make_job(2);
-  const auto preempts = [&](double epoch_seconds, const std::set<NodeId>& eligible_nodes) {
+  const auto preempts = [&](double epoch_seconds, const std::set<NodeId>& eligible_nodes,
+                            double first_commit_seconds = 20) {
     return select_preempting_job(make_snapshot({running_job, job}), {}, running_job, epoch_seconds,
-                                 make_view(3), eligible_nodes, 0) != nullptr;
+                                 first_commit_seconds, make_view(3), eligible_nodes, 0) != nullptr;
   };
   EXPECT_FALSE(preempts(100, {0}));
   job.record.specification.priority = 1;
@@ -134,6 +137,9 @@ TEST(QueueTest, OnlyAJobOfHigherPriorityThatCanRunPreempts) {
   job.record.state = JobState::kStalled;
   EXPECT_FALSE(preempts(59, {0, 1}));
   EXPECT_TRUE(preempts(60, {0, 1}));
+  EXPECT_FALSE(preempts(1000, {0, 1}, /*first_commit_seconds=*/INFINITY));
+  EXPECT_FALSE(preempts(199, {0, 1}, /*first_commit_seconds=*/100));
+  EXPECT_TRUE(preempts(200, {0, 1}, /*first_commit_seconds=*/100));
 }
 
 TEST_F(FaultResponseTest, TransientErrorsBackOffUntilTheJobCommits) {
@@ -191,7 +197,7 @@ TEST_F(FaultResponseTest, FifthInternalErrorAtOneCheckpointFailsTheJob) {
   EXPECT_EQ(job_.record.reason, "the cause");
 }
 
-TEST_F(FaultResponseTest, ShortageBringsMoreNodesAndSmallerBatchesUntilTheJobFails) {
+TEST_F(FaultResponseTest, ShortageBringsMoreNodesAndSmallerBatchesUntilTheJobStalls) {
   std::vector<std::size_t> worker_counts;
   std::vector<std::uint64_t> batch_mebibytes;
   std::vector<TransferMode> transfer_modes;
@@ -205,9 +211,43 @@ TEST_F(FaultResponseTest, ShortageBringsMoreNodesAndSmallerBatchesUntilTheJobFai
   EXPECT_THAT(batch_mebibytes, ElementsAre(512, 128, 32, 8, 8));
   using enum TransferMode;
   EXPECT_THAT(transfer_modes, ElementsAre(kConcurrent, kSerial, kSerial, kSerial, kPaused));
-  EXPECT_EQ(job_.record.state, JobState::kFailed);
+  EXPECT_EQ(job_.record.state, JobState::kStalled);
+  EXPECT_TRUE(exceeds_cluster_memory(job_.record, view_));
   EXPECT_EQ(job_.record.reason,
-            "job does not fit: it needs more than the cluster's 145 GB of usable memory; the cause");
+            "job does not fit: it needs more than the cluster's 145 GB of usable memory, and resumes when "
+            "memory is added; the cause");
+}
+
+TEST_F(FaultResponseTest, JobThatFitsNoPlanGoesLastAndIsTriedAgainWithinAMinuteOrOnMoreMemory) {
+  repeat_fault(FaultKind::kMemoryShortage, 4);
+  inject_fault(FaultKind::kMemoryShortage);
+  EXPECT_EQ(get_id(select_next_job(make_snapshot({job_, make_job(2)}),
+                                   {{job_.id, {.error_count = retry_.error_count, .retry_time = 1}}}, 60)),
+            2);
+  expire_shortages(job_.record, retry_, view_, /*now=*/10);
+  EXPECT_FALSE(start_epoch());
+  expire_shortages(job_.record, retry_, view_, /*now=*/55);
+  ASSERT_TRUE(start_epoch());
+  EXPECT_FALSE(exceeds_cluster_memory(job_.record, view_));
+
+  inject_fault(FaultKind::kMemoryShortage);
+  EXPECT_TRUE(exceeds_cluster_memory(job_.record, view_));
+  view_ = make_view(21);
+  EXPECT_FALSE(exceeds_cluster_memory(job_.record, view_));
+  EXPECT_TRUE(start_epoch());
+}
+
+TEST_F(FaultResponseTest, JobThatKeepsLosingWorkersWithoutACommitStalls) {
+  for (int index = 0; index < 8; ++index) {
+    EXPECT_EQ(inject_fault(FaultKind::kLost), 0);
+    job_.record.add_recovery({.time = kUnixTime});
+  }
+  retry_ = {};  // The coordinator is lost too.
+  EXPECT_EQ(inject_fault(FaultKind::kLost), 1);
+  EXPECT_THAT(job_.record.reason, HasSubstr("8 recoveries without a commit"));
+  ASSERT_TRUE(start_epoch());
+  job_.progress.committed_at = kUnixTime + 1;
+  EXPECT_EQ(inject_fault(FaultKind::kLost), 0);
 }
 
 TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
@@ -216,6 +256,7 @@ TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
   inject_fault(FaultKind::kMemoryShortage);
   EXPECT_FALSE(job_.record.has_ended());
   EXPECT_FALSE(start_epoch());
+  EXPECT_FALSE(exceeds_cluster_memory(job_.record, view_));
   EXPECT_THAT(describe_missing_memory(job_.record, view_), HasSubstr("needs more than 137 GB"));
   view_.nodes[7].alive = true;
   ASSERT_TRUE(start_epoch());

@@ -15,11 +15,15 @@ constexpr double kJoinPauseSeconds = 2;
 /// The retries of a stalled job leave a job of lower priority this long to make progress.
 constexpr double kMinEpochSecondsBeforeRetry = 60;
 
+constexpr int kMinStalledErrorCount = 2;
 constexpr double kMaxErrorRetrySeconds = 15;
 /// An error that is no outage and recurs this often at one checkpoint would recur for ever.
 constexpr int kMaxInternalErrorCount = 5;
 
 constexpr std::uint32_t kMaxBatchReductionCount = 3;
+constexpr double kShortageExpirySeconds = 50;
+/// Beyond this count, the job itself probably causes the loss of its workers.
+constexpr int kMaxRecoveriesWithoutCommit = 8;
 
 /// A segment that was missing once may be of an epoch's uncommitted work, or have been moving between nodes.
 constexpr int kMaxLostSegmentCount = 2;
@@ -65,10 +69,21 @@ void respond_to_shortage(JobRecord& record, const Fault& fault, const ClusterVie
     return;
   }
   memory.required_bytes = memory.exhausted_bytes + 1;
-  if (get_memory_of_larger_nodes(view, memory.insufficient_thread_bytes) >= memory.required_bytes) return;
-  record.end_job(JobState::kFailed,
-                 fmt::format("job does not fit: it needs more than the cluster's {} of usable memory; {}",
-                             format_bytes(memory.exhausted_bytes), fault.cause));
+}
+
+bool fits_healthy_nodes(const JobRecord& record, const ClusterView& view) {
+  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
+  return plan_epoch(record, view, {node_ids.begin(), node_ids.end()}).has_value();
+}
+
+/// The record has them, because a job that kills its workers may kill the coordinator too.
+int count_recoveries_since_commit(const Job& job) {
+  const std::vector<Recovery>& recoveries = job.record.recoveries;
+  const auto precedes_commit = [&](const Recovery& recovery) {
+    return recovery.time <= job.progress.committed_at ||
+           recovery.resumed_from_round != job.progress.get_resume_checkpoint().round;
+  };
+  return std::find_if(recoveries.rbegin(), recoveries.rend(), precedes_commit) - recoveries.rbegin();
 }
 
 }  // namespace
@@ -108,14 +123,16 @@ const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retri
 }
 
 const Job* select_preempting_job(const JobSnapshot& snapshot, const RetryStates& retries,
-                                 const Job& running_job, double epoch_seconds, const ClusterView& view,
-                                 const std::set<NodeId>& eligible_nodes, double now) {
+                                 const Job& running_job, double epoch_seconds, double first_commit_seconds,
+                                 const ClusterView& view, const std::set<NodeId>& eligible_nodes,
+                                 double now) {
+  // Each retry makes the running job repeat its work up to a commit, which must not take most of its time.
+  const bool allows_retry = epoch_seconds >= std::max(kMinEpochSecondsBeforeRetry, 2 * first_commit_seconds);
   JobSnapshot urgent_jobs;
   for (const auto& [name, job] : snapshot.jobs) {
     const JobRecord& record = job->record;
     if (record.is_waiting() && record.specification.priority > running_job.record.specification.priority &&
-        (record.state == JobState::kQueued || epoch_seconds >= kMinEpochSecondsBeforeRetry) &&
-        plan_epoch(record, view, eligible_nodes)) {
+        (record.state == JobState::kQueued || allows_retry) && plan_epoch(record, view, eligible_nodes)) {
       urgent_jobs.jobs[name] = job;
     }
   }
@@ -134,8 +151,7 @@ std::optional<JobRecord> review_stalled_job(const JobRecord& record, const Retry
                                             const ClusterView& view, double now) {
   if (retry.retry_time > now) return std::nullopt;
   JobRecord reviewed = record;
-  const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
-  reviewed.is_requeued = plan_epoch(record, view, {node_ids.begin(), node_ids.end()}).has_value();
+  reviewed.is_requeued = fits_healthy_nodes(record, view);
   if (!reviewed.is_requeued) reviewed.reason = describe_missing_memory(record, view);
   if (reviewed.is_requeued == record.is_requeued && reviewed.reason == record.reason) return std::nullopt;
   return reviewed;
@@ -156,13 +172,28 @@ FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fa
   FaultResponse response{job.record, retry};
   if (fault.kind == FaultKind::kMemoryShortage || fault.kind == FaultKind::kMemoryContention) {
     respond_to_shortage(response.record, fault, view);
+    response.retry.shortage_expiry_time = now + kShortageExpirySeconds;
+    if (!fits_healthy_nodes(response.record, view)) {
+      response.retry.error_count = std::max(retry.error_count, kMinStalledErrorCount);
+      pause_job(response, "", fault.cause, 0, now, unix_time);
+      response.record.reason = describe_missing_memory(response.record, view);
+    }
+  } else if (const int count = count_recoveries_since_commit(job);
+             fault.kind == FaultKind::kLost && count >= kMaxRecoveriesWithoutCommit) {
+    response.retry.error_count = std::max(retry.error_count, kMinStalledErrorCount);
+    pause_job(response,
+              fmt::format("{}, after {} recoveries without a commit: check what stops the job's workers, "
+                          "such as an out-of-memory killer",
+                          fault.cause, count),
+              fault.cause, std::min(std::ldexp(1.0, count - kMaxRecoveriesWithoutCommit), kMaxRetrySeconds),
+              now, unix_time);
   } else if (fault.kind == FaultKind::kLostSegment && retry.lost_segment_count >= kMaxLostSegmentCount) {
     response.record.stall_job(fault.cause, fault.cause);
     response.retry = {};
     response.discards_checkpoint = true;
   } else if (retry.internal_error_count >= kMaxInternalErrorCount) {
     response.record.end_job(JobState::kFailed, fault.cause);
-  } else if (is_error && retry.error_count > 1) {
+  } else if (is_error && retry.error_count >= kMinStalledErrorCount) {
     pause_job(response, fault.cause, fault.cause,
               std::min(std::ldexp(0.5, retry.error_count), kMaxErrorRetrySeconds), now, unix_time);
   }
@@ -240,7 +271,7 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
   }
   // A job that stalled on errors stays stalled until the new epoch commits.
   if (std::exchange(record.is_requeued, false) || record.state != JobState::kStalled ||
-      retry.error_count < 2) {
+      retry.error_count < kMinStalledErrorCount) {
     record.state = JobState::kRunning;
     record.reason.clear();
   }
@@ -251,7 +282,23 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
   return record;
 }
 
+void expire_shortages(JobRecord& job, const RetryState& retry, const ClusterView& view, double now) {
+  if (now < retry.shortage_expiry_time || fits_healthy_nodes(job, view)) return;
+  job.memory.required_bytes = job.memory.insufficient_thread_bytes = 0;
+}
+
+bool exceeds_cluster_memory(const JobRecord& job, const ClusterView& view) {
+  return job.state == JobState::kStalled && !job.has_epoch() && job.memory.required_bytes > 0 &&
+         view.get_healthy_node_ids() == list_member_ids(view) && !fits_healthy_nodes(job, view);
+}
+
 std::string describe_missing_memory(const JobRecord& job, const ClusterView& view) {
+  if (exceeds_cluster_memory(job, view)) {
+    return truncate_message(
+        fmt::format("job does not fit: it needs more than the cluster's {} of usable memory, and resumes "
+                    "when memory is added; {}",
+                    format_bytes(job.memory.exhausted_bytes), job.interruption));
+  }
   const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
   return fmt::format(
       "waiting for nodes: the job needs {}{} of memory on reachable nodes, and the {} healthy ones have {}",

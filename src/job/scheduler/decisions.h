@@ -24,6 +24,7 @@ struct RetryState {
   int lost_segment_count = 0;
   std::set<NodeId> damaged_scratch_nodes;
   double retry_time = 0;
+  double shortage_expiry_time = 0;  ///< See expire_shortages.
 };
 using RetryStates = std::map<JobId, RetryState>;
 
@@ -36,10 +37,11 @@ RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& 
 const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now);
 
 /// Returns the job that should interrupt the epoch of `running_job`, which is `epoch_seconds` old, or null.
-/// It has a higher priority, and fits `eligible_nodes`.
+/// It has a higher priority, and fits `eligible_nodes`. `first_commit_seconds` is the age of the epoch at
+/// which it was first known to have committed, or infinite.
 const Job* select_preempting_job(const JobSnapshot& snapshot, const RetryStates& retries,
-                                 const Job& running_job, double epoch_seconds, const ClusterView& view,
-                                 const std::set<NodeId>& eligible_nodes, double now);
+                                 const Job& running_job, double epoch_seconds, double first_commit_seconds,
+                                 const ClusterView& view, const std::set<NodeId>& eligible_nodes, double now);
 
 /// Returns `record` back in the queue. Its next epoch resumes from its checkpoint.
 JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name);
@@ -55,9 +57,8 @@ struct FaultResponse {
   bool discards_checkpoint = false;  ///< See discard_lost_checkpoint.
 };
 
-/// After a memory shortage the job gets smaller batches and more nodes, and transfers slow down. It fails
-/// only if the smallest batches do not fit on all nodes of the cluster while transfers are paused, so that
-/// neither lost nodes nor other clients fail it.
+/// After a memory shortage the job gets smaller batches and more nodes, and transfers slow down. It stalls
+/// if the smallest batches do not fit on the healthy nodes while transfers are paused. No shortage fails it.
 FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fault, const ClusterView& view,
                                double now, double unix_time);
 
@@ -87,6 +88,14 @@ std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, c
 /// Returns the record of `job` in a new epoch. `interruption` is the cause of the recovery, or empty.
 JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
                       const std::string& interruption, double unix_time);
+
+/// Lets a job without a plan try the nodes again on which it ran out of memory a while ago, because the
+/// shortage may have had a passing cause.
+void expire_shortages(JobRecord& job, const RetryState& retry, const ClusterView& view, double now);
+
+/// Whether `job` is stalled because it ran out of memory, and has no other plan although all nodes are
+/// healthy.
+bool exceeds_cluster_memory(const JobRecord& job, const ClusterView& view);
 
 /// Returns the reason of a job for which there is no plan.
 std::string describe_missing_memory(const JobRecord& job, const ClusterView& view);

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "cluster/membership/eviction.h"
-#include "job/records/job_table.h"
+#include "job/records/epoch_fence.h"
 #include "job/scheduler/link_survey.h"
 #include "job/scheduler/planning.h"
 
@@ -12,6 +14,7 @@ namespace {
 
 constexpr std::chrono::minutes kResignationDuration{1};
 constexpr double kMemoryRetrySeconds = 1;
+constexpr double kCommitCheckIntervalSeconds = 20;
 
 }  // namespace
 
@@ -30,19 +33,22 @@ void Scheduler::schedule_jobs() {
   if (!startup_.has_started || !update_term(*view)) return;
   const auto snapshot = node_.mirror.get_snapshot();
   if (snapshot->revision < term_.required_mirror_revision) return;
+  term_.snapshot_revision = snapshot->revision;
   term_.retries = update_retry_states(*snapshot, term_.retries, get_clock_seconds(), get_unix_time());
   if (const Job* job = snapshot->find_job_with_epoch()) {
     if (!term_.monitor || term_.monitor->get_epoch() != job->revision) {
       term_.monitor = std::make_unique<EpochMonitor>(node_.transport, *job);
-      term_.epoch_start_time = get_clock_seconds();
+      term_.epoch_start_time = term_.commit_check_time = get_clock_seconds();
+      term_.first_commit_seconds = INFINITY;
     }
     const double now = get_clock_seconds();
     const Job* urgent_job =
-        select_preempting_job(*snapshot, term_.retries, *job, now - term_.epoch_start_time, *view,
-                              select_eligible_nodes(*view), now);
+        select_preempting_job(*snapshot, term_.retries, *job, now - term_.epoch_start_time,
+                              term_.first_commit_seconds, *view, select_eligible_nodes(*view), now);
     if (urgent_job != nullptr) return preempt_job(*job, *urgent_job);
     if (std::optional<Fault> fault = term_.monitor->check_participants(*view))
       return handle_fault(*job, std::move(*fault), *view);
+    check_first_commit(*job);
     return review_stalled_jobs(*snapshot, *view);
   }
   term_.monitor.reset();
@@ -64,6 +70,17 @@ bool Scheduler::update_term(const ClusterView& view) {
     term_ = {*view.coordinator, latest_revision};
   }
   return true;
+}
+
+void Scheduler::check_first_commit(const Job& mirrored_job) {
+  const double now = get_clock_seconds();
+  if (std::isfinite(term_.first_commit_seconds) ||
+      now < term_.commit_check_time + kCommitCheckIntervalSeconds)
+    return;
+  term_.commit_check_time = now;
+  const std::optional<Job> job = find_job(node_.etcd, mirrored_job.name);
+  if (job && job->progress.checkpoint_epoch == mirrored_job.revision)
+    term_.first_commit_seconds = now - term_.epoch_start_time;
 }
 
 void Scheduler::preempt_job(Job job, const Job& urgent_job) {
@@ -136,6 +153,7 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
                                         select_eligible_nodes(*node_.membership.get_view()).size()) {
     term_.exclusions.clear_exclusions(get_clock_seconds());
   }
+  expire_shortages(job.record, term_.retries[job.id], *node_.membership.get_view(), get_clock_seconds());
   Probes probes;
   const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job, probes);
   const auto view = node_.membership.get_view();
@@ -157,8 +175,8 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
 
   retry.retry_time = get_clock_seconds() + kMemoryRetrySeconds;
   if (const std::string reason = describe_missing_memory(job.record, *view);
-      job.record.reason != reason || job.record.has_epoch()) {
-    job.record.stall_job(reason, interruption);
+      job.record.reason != reason || job.record.has_epoch() || job.get_state() != JobState::kStalled) {
+    job.record.stall_job(reason, interruption, job.record.retry_at);
     write_record(job, [&] { return job.record; });
   }
   task_.request_run();
@@ -197,8 +215,9 @@ std::optional<EpochPlan> Scheduler::plan_on_reachable_nodes(const Job& job, Prob
 
 void Scheduler::write_record(Job& job, const std::function<JobRecord()>& make_record) {
   for (;;) {
-    const UpdateOutcome outcome =
-        update_job(node_.etcd, job, {.record = make_record(), .conditions = {term_.coordinator.get_fence()}});
+    JobUpdate update{.record = make_record(), .conditions = {term_.coordinator.get_fence()}};
+    if (update.record->has_epoch()) fence_epoch_start(update, term_.snapshot_revision);
+    const UpdateOutcome outcome = update_job(node_.etcd, job, std::move(update));
     if (outcome == UpdateOutcome::kFenced) return;
     if (outcome == UpdateOutcome::kApplied) break;
   }

@@ -26,11 +26,15 @@ class Scheduler {
     RetryStates retries;
     std::unique_ptr<EpochMonitor> monitor;
     double epoch_start_time = 0;  ///< Of `monitor`.
+    double commit_check_time = 0;
+    double first_commit_seconds = 0;  ///< See select_preempting_job.
+    Revision snapshot_revision = 0;   ///< Of the snapshot on which the current decision rests.
   };
 
   void schedule_jobs();
   /// Returns whether this node is the coordinator and reaches etcd.
   bool update_term(const ClusterView& view);
+  void check_first_commit(const Job& mirrored_job);
   void preempt_job(Job job, const Job& urgent_job);
   void review_stalled_jobs(const JobSnapshot& snapshot, const ClusterView& view);
   void handle_fault(const Job& mirrored_job, Fault fault, const ClusterView& view);
