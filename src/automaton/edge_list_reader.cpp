@@ -153,7 +153,8 @@ class RowAssembler {
 /// The labels and the records of a part, read independently.
 class EdgeListStream {
  public:
-  explicit EdgeListStream(const Part& part) : part_(part), labels_(part.path), records_(part.path) {
+  explicit EdgeListStream(const Part& part)
+      : part_(part), labels_(part.get_file()), records_(part.get_file()) {
     labels_.skip_bytes(kPartHeaderSize);
     records_.skip_bytes(kPartHeaderSize);
     size_ += records_.skip_bytes(get_labels_size(part.range));
@@ -299,7 +300,7 @@ void validate_edge_list_size(const Part& part, std::uint64_t size, bool is_trunc
   const std::uint64_t record_count = (size - labels_size) / sizeof(EdgeRecord);
   if (!is_truncated && size == labels_size + record_count * sizeof(EdgeRecord)) return;
   if (record_count == 0) reject_state(part, part.range.first_state, "file is truncated in the first record");
-  PartStream stream(part.path);
+  PartStream stream(part.get_file());
   stream.skip_bytes(kPartHeaderSize + labels_size + (record_count - 1) * sizeof(EdgeRecord));
   const StreamSlice source = stream.take_slice(sizeof(StateId));
   Bytes scratch;

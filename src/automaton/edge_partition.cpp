@@ -68,13 +68,14 @@ void EdgePartition::append_records(Bucket& bucket, std::span<const std::uint64_t
 }
 
 void EdgePartition::spill_bucket(Bucket& bucket) {
+  std::uint64_t offset = 0;
   {
     const std::scoped_lock lock(spill_mutex_);
     if (!spill_file_) spill_file_.emplace(create_scratch_file(std::filesystem::temp_directory_path()));
-    bucket.spill_offsets.push_back(spill_size_);
+    offset = spill_size_;
     spill_size_ += bucket.records.size();
   }
-  spill_file_->write_at(bucket.spill_offsets.back(), bucket.records);
+  bucket.spill_blocks.push_back(write_spill_block(*spill_file_, offset, bucket.records));
   bucket.records.clear();
 }
 
@@ -104,10 +105,8 @@ void EdgePartition::drain_bucket(StateId source,
   const StateId first_source = source >> bucket_bits_ << bucket_bits_;
   Bytes packed = std::exchange(bucket.records, {});
   unpack_records(packed, first_source, visit);
-  for (const std::uint64_t offset : bucket.spill_offsets) {
-    packed.resize(bucket_capacity_ * format_.size);
-    if (spill_file_->read_at(offset, packed) != packed.size())
-      throw CorruptDataError("the temporary file of edge records is truncated");
+  for (const SpillBlock& block : bucket.spill_blocks) {
+    read_spill_block(*spill_file_, block, packed);
     unpack_records(packed, first_source, visit);
   }
 }

@@ -8,7 +8,7 @@ namespace dfamin {
 
 /// Groups the edge records of a part into buckets, which are aligned ranges of whole chunks of sources. A
 /// record is kept in the fewest bytes that hold its row in the bucket, its symbol and its target. Records
-/// beyond `memory_bytes` go to an unnamed temporary file.
+/// beyond `memory_bytes` go to an unnamed temporary file, with checksums.
 class EdgePartition {
  public:
   EdgePartition(const Part& part, std::size_t memory_bytes);
@@ -25,9 +25,9 @@ class EdgePartition {
 
  private:
   struct Bucket {
-    std::mutex mutex;  ///< Guards the other fields while records are added.
-    Bytes records;     ///< Has the capacity for all of them and for the padding, or none.
-    std::vector<std::uint64_t> spill_offsets;  ///< Each of `bucket_capacity_` records.
+    std::mutex mutex;                      ///< Guards the other fields while records are added.
+    Bytes records;                         ///< Has the capacity for all of them and for the padding, or none.
+    std::vector<SpillBlock> spill_blocks;  ///< Each of `bucket_capacity_` records.
   };
 
   /// The bits of a packed record, from the lowest: target, symbol, row.

@@ -68,8 +68,9 @@ void validate_header(const std::string& path, const Header& header) {
   }
 }
 
-Part open_part(const std::string& path) {
-  PartStream stream(path);
+Part open_part(const InputFile& file) {
+  const std::string& path = file.path;
+  PartStream stream(file);
   const StreamSlice slice = stream.take_slice(sizeof(Header));
   if (slice.get_size() < sizeof(Header)) {
     throw InvalidInputError(fmt::format("{}: header is truncated to {} bytes, expected {}", path,
@@ -84,6 +85,7 @@ Part open_part(const std::string& path) {
        static_cast<StateId>(header.start_state)},
       {static_cast<StateId>(header.first_state), static_cast<StateId>(header.row_count)},
       {header.magic == kTableMagic ? PartLayout::kTable : PartLayout::kEdgeList, stream.is_compressed()}};
+  part.version = file.version;
   if (!stream.is_compressed()) {
     const auto validate_size = header.magic == kTableMagic ? validate_table_size : validate_edge_list_size;
     validate_size(part, stream.skip_bytes(UINT64_MAX), /*is_truncated=*/false);
@@ -139,8 +141,10 @@ Bytes encode_part_header(const Part& part) {
 
 std::vector<Part> open_parts(std::span<const std::string> inputs) {
   if (inputs.empty()) throw InvalidInputError("no input file is given");
+  // All versions are taken first, so that the files have existed together.
+  const std::vector<InputFile> files(inputs.begin(), inputs.end());
   std::vector<Part> parts;
-  std::ranges::transform(inputs, std::back_inserter(parts), open_part);
+  std::ranges::transform(files, std::back_inserter(parts), open_part);
   sort_parts(parts);
   validate_parts(parts);
   return parts;

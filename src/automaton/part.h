@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "automaton/types.h"
+#include "base/input_file.h"
 
 namespace dfamin {
 
@@ -35,6 +36,9 @@ struct Part {
   StateRange range;
   PartFormat format;
   std::shared_ptr<const DenseRows> rows;  ///< If set, the valid rows of `range`, and no file is read.
+  FileVersion version;                    ///< Of the file that the header came from.
+
+  InputFile get_file() const { return {path, version}; }
 };
 
 /// Returns the format that the extension of `path` stands for: .dfa, .edges, .dfa.zst or .edges.zst.

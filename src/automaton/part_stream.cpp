@@ -1,8 +1,7 @@
 #include "automaton/part_stream.h"
 
 #include <fmt/core.h>
-
-#include <system_error>
+#include <zstd_errors.h>
 
 #include "automaton/file_extension.h"
 
@@ -11,19 +10,6 @@ namespace {
 
 constexpr std::uint16_t kGzipMagic = 0x8B1F;
 
-File open_input_file(const std::string& path) {
-  try {
-    if (path == kStandardStreamPath) return open_standard_input();
-    if (std::filesystem::exists(path) && !std::filesystem::is_regular_file(path)) {
-      throw InvalidInputError(
-          fmt::format("{}: input is not a regular file; pass a pipe as standard input, with -", path));
-    }
-    return {path, O_RDONLY};
-  } catch (const std::system_error& error) {
-    throw InvalidInputError(error.what());
-  }
-}
-
 }  // namespace
 
 const std::byte* StreamSlice::read_bytes(std::size_t offset, std::size_t size, Bytes& scratch) const {
@@ -31,13 +17,13 @@ const std::byte* StreamSlice::read_bytes(std::size_t offset, std::size_t size, B
   if (file_ == nullptr) return content_.data() + offset;
   scratch.resize(size);
   if (file_->read_at(offset_ + offset, scratch) != size) {
-    throw InvalidInputError(fmt::format("{}: file shrank while it was read", file_->get_path().string()));
+    throw InvalidInputError(fmt::format("{}: file shrank while it was read", file_->get_path()));
   }
   return scratch.data();
 }
 
-PartStream::PartStream(const std::string& path)
-    : path_(path), file_(open_input_file(path)), file_size_(file_.get_size()) {
+PartStream::PartStream(const InputFile& input)
+    : path_(input.path), file_(input), file_size_(file_.get_size()) {
   std::uint32_t magic = 0;
   file_.read_at(0, std::as_writable_bytes(std::span(&magic, 1)));
   if (magic == ZSTD_MAGICNUMBER || (magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
@@ -50,8 +36,8 @@ PartStream::PartStream(const std::string& path)
     constexpr int kGzipWindowBits = 16 + MAX_WBITS;
     gzip_stream_.reset(new z_stream{});
     if (inflateInit2(gzip_stream_.get(), kGzipWindowBits) != Z_OK) throw std::bad_alloc();
-  } else if (file_size_ == 0 && !parse_file_extension(path).compression.empty()) {
-    throw InvalidInputError(fmt::format("{}: compressed file is truncated to 0 bytes", path));
+  } else if (file_size_ == 0 && !parse_file_extension(path_).compression.empty()) {
+    throw InvalidInputError(fmt::format("{}: compressed file is truncated to 0 bytes", path_));
   }
   if (is_compressed()) input_storage_.resize(ZSTD_DStreamInSize());
 }
@@ -65,6 +51,13 @@ StreamSlice PartStream::take_slice(std::size_t size) {
   if (is_compressed()) return StreamSlice(decompress_bytes(size));
   const std::uint64_t offset = file_offset_;
   return {file_, offset, skip_bytes(size)};
+}
+
+std::string PartStream::take_text(std::size_t size) {
+  const StreamSlice slice = take_slice(size);
+  Bytes scratch;
+  const std::span<const char> text = slice.read_elements<char>(0, slice.get_size(), scratch);
+  return {text.begin(), text.end()};
 }
 
 std::uint64_t PartStream::skip_bytes(std::uint64_t size) {
@@ -81,6 +74,7 @@ std::uint64_t PartStream::skip_bytes(std::uint64_t size) {
 
 bool PartStream::decode_zstd(ZSTD_outBuffer& output) {
   const std::size_t status = ZSTD_decompressStream(context_.get(), &output, &input_);
+  if (ZSTD_getErrorCode(status) == ZSTD_error_memory_allocation) throw std::bad_alloc();
   if (ZSTD_isError(status) != 0) {
     throw InvalidInputError(fmt::format("{}: zstd stream is corrupt before byte {}: {}", path_, file_offset_,
                                         ZSTD_getErrorName(status)));

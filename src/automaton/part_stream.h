@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "base/file.h"
+#include "base/input_reader.h"
 
 namespace dfamin {
 
@@ -15,7 +15,7 @@ namespace dfamin {
 /// on access, so that slices are read in parallel and into the cache of the thread that processes them.
 class StreamSlice {
  public:
-  StreamSlice(const File& file, std::uint64_t offset, std::size_t size)
+  StreamSlice(const InputReader& file, std::uint64_t offset, std::size_t size)
       : file_(&file), offset_(offset), size_(size) {}
   explicit StreamSlice(Bytes content) : size_(content.size()), content_(std::move(content)) {}
 
@@ -30,7 +30,7 @@ class StreamSlice {
  private:
   const std::byte* read_bytes(std::size_t offset, std::size_t size, Bytes& scratch) const;
 
-  const File* file_ = nullptr;
+  const InputReader* file_ = nullptr;
   std::uint64_t offset_ = 0;
   std::size_t size_;
   Bytes content_;
@@ -40,10 +40,10 @@ class StreamSlice {
 inline constexpr std::size_t kReadBlockBytes = 128 << 10;
 
 /// Reads a plain, zstd or gzip file, or standard input for kStandardStreamPath. Throws InvalidInputError if
-/// the file is not a readable regular file, or its compressed stream is corrupt or followed by other bytes.
+/// the InputReader does, or if the compressed stream is corrupt or followed by other bytes.
 class PartStream {
  public:
-  explicit PartStream(const std::string& path);
+  explicit PartStream(const InputFile& input);
 
   bool is_compressed() const { return context_ || gzip_stream_; }
   /// Requires is_compressed.
@@ -51,6 +51,9 @@ class PartStream {
 
   /// Consumes `size` bytes, or as many as remain.
   StreamSlice take_slice(std::size_t size);
+
+  /// As take_slice, but returns a copy.
+  std::string take_text(std::size_t size);
 
   /// Returns the number of bytes skipped.
   std::uint64_t skip_bytes(std::uint64_t size);
@@ -69,7 +72,7 @@ class PartStream {
   bool decode_gzip(ZSTD_outBuffer& output);
 
   std::string path_;
-  File file_;
+  InputReader file_;
   std::uint64_t file_size_;
   std::uint64_t file_offset_ = 0;
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{nullptr, ZSTD_freeDCtx};

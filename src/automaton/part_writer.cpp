@@ -109,7 +109,7 @@ class PartWriter::Implementation {
     if (part_.format.is_compressed) compress_frame(std::exchange(header, {}), kCompressionLevel, header);
     file_->append_bytes(header);
     if (part_.format.is_compressed && part_.format.layout == PartLayout::kEdgeList) {
-      record_file_.emplace(create_scratch_file(std::filesystem::absolute(part_.path).parent_path()));
+      record_file_.emplace(create_scratch_file(file_->get_path().parent_path()));
     }
   }
 
@@ -146,21 +146,22 @@ class PartWriter::Implementation {
     file_->sync_to_disk();
   }
 
-  std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest) {
+  std::uint64_t finish_file(std::optional<std::uint64_t> expected_digest) {
     pipeline_.drain_results();
     require_complete_range(part_.range, next_state_);
     require_digest(part_.path, digest_, expected_digest);
     if (record_file_) append_record_file(*record_file_);
-    file_->commit_file();
     return digest_;
   }
+
+  std::unique_ptr<AtomicFile> take_file() { return std::move(file_); }
 
  private:
   void write_rows(const FormattedRows& formatted) {
     digest_ += formatted.digest;
     file_->append_bytes(formatted.rows);
     if (record_file_) {
-      record_file_->write_at(records_size_, formatted.records);
+      record_blocks_.push_back(write_spill_block(*record_file_, records_size_, formatted.records));
     } else {
       file_->write_at(kPartHeaderSize + part_.range.row_count * sizeof(Label) + records_size_,
                       formatted.records);
@@ -169,9 +170,10 @@ class PartWriter::Implementation {
   }
 
   void append_record_file(const File& record_file) {
-    Bytes block(kReadBlockBytes);
-    for (std::uint64_t offset = 0; offset < records_size_; offset += block.size()) {
-      file_->append_bytes({block.data(), record_file.read_at(offset, block)});
+    Bytes frame;
+    for (const SpillBlock& block : record_blocks_) {
+      read_spill_block(record_file, block, frame);
+      file_->append_bytes(frame);
     }
   }
 
@@ -179,6 +181,7 @@ class PartWriter::Implementation {
   std::unique_ptr<AtomicFile> file_;
   /// Holds the records of a compressed edge list until the size of the labels before them is known.
   std::optional<File> record_file_;
+  std::vector<SpillBlock> record_blocks_;
   std::uint64_t records_size_ = 0;
   StateId next_state_;
   std::uint64_t digest_;
@@ -204,8 +207,16 @@ void PartWriter::add_piece(const Piece& piece) { implementation_->add_piece(piec
 void PartWriter::sync_rows() { implementation_->sync_rows(); }
 
 std::uint64_t PartWriter::commit_file(std::optional<std::uint64_t> expected_digest) {
-  return implementation_->commit_file(expected_digest);
+  const std::uint64_t digest = finish_file(expected_digest);
+  take_file()->commit_file();
+  return digest;
 }
+
+std::uint64_t PartWriter::finish_file(std::optional<std::uint64_t> expected_digest) {
+  return implementation_->finish_file(expected_digest);
+}
+
+std::unique_ptr<AtomicFile> PartWriter::take_file() { return implementation_->take_file(); }
 
 void StateMapWriter::add_piece(const Piece& piece) {
   const StateRange range = clip_piece(piece, range_, next_state_);
@@ -214,7 +225,7 @@ void StateMapWriter::add_piece(const Piece& piece) {
   const Buffer<StateId> entries = decode_records(piece.encoded.bytes).reinterpret_as<StateId>();
   require_piece_size(piece, entries.size() == piece.row_count);
   digest_ += digest_state_map(piece.first_state, entries);
-  file_.append_bytes(
+  file_->append_bytes(
       std::as_bytes(std::span(entries).subspan(range.first_state - piece.first_state, range.row_count)));
 }
 

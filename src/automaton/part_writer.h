@@ -41,6 +41,11 @@ class PartWriter {
   /// the automaton. Throws CorruptDataError if rows are missing or that is not `expected_digest`.
   std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest = std::nullopt);
 
+  /// As commit_file, but leaves the commit to the caller of take_file.
+  std::uint64_t finish_file(std::optional<std::uint64_t> expected_digest);
+  /// Requires finish_file.
+  std::unique_ptr<AtomicFile> take_file();
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
@@ -50,7 +55,10 @@ class PartWriter {
 class StateMapWriter {
  public:
   StateMapWriter(const std::string& path, StateRange range)
-      : path_(path), file_(path), range_(range), next_state_(range.first_state) {}
+      : path_(path),
+        file_(std::make_unique<AtomicFile>(path)),
+        range_(range),
+        next_state_(range.first_state) {}
 
   /// As PartWriter::add_piece, for a piece that is encoded by encode_records.
   void add_piece(const Piece& piece);
@@ -59,11 +67,12 @@ class StateMapWriter {
   /// digest_state_map over the pieces that overlap the range.
   void validate_entries(std::uint64_t expected_digest) const;
   /// Requires validate_entries.
-  void commit_file() { file_.commit_file(); }
+  std::unique_ptr<AtomicFile> take_file() { return std::move(file_); }
+  void commit_file() { file_->commit_file(); }
 
  private:
   std::string path_;
-  AtomicFile file_;
+  std::unique_ptr<AtomicFile> file_;
   StateRange range_;
   StateId next_state_;
   std::uint64_t digest_ = 0;

@@ -63,7 +63,7 @@ void validate_table_size(const Part& part, std::uint64_t size, bool is_truncated
 
 void read_table(const Part& part, const ReadOptions& options, const PieceEncoder& encode,
                 const PieceConsumer& consume) {
-  PartStream stream(part.path);
+  PartStream stream(part.get_file());
   stream.skip_bytes(kPartHeaderSize);
   OrderedPipeline<Scratch, InputPiece> pipeline(options.thread_count, consume);
   std::uint64_t size = 0;

@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "base/serialization.h"
+#include "base/symbolic_links.h"
 
 namespace dfamin {
 namespace {
@@ -21,17 +22,16 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t kWritebackBytes = 4 << 20;
-constexpr std::size_t kCopyBlockBytes = 1 << 20;
 
 std::atomic<bool> is_standard_output_written = false;
 
-/// Follows symbolic links, so that the rename replaces the target of a link.
-fs::path resolve_output_path(const fs::path& path) {
-  if (path == kStandardStreamPath) return path;
+fs::path resolve_output_path(const fs::path& path, LinkPolicy link_policy) {
+  const std::vector<fs::path> paths = follow_output_links(path);
+  fs::path resolved = link_policy == LinkPolicy::kFollow ? paths.back() : paths.front();
+  if (resolved == kStandardStreamPath) return resolved;
   if (fs::exists(path) && !fs::is_regular_file(path)) {
     throw InvalidInputError(fmt::format("{}: output exists and is not a regular file", path.string()));
   }
-  fs::path resolved = fs::weakly_canonical(fs::absolute("." / path));
   if (!path.has_filename() || !fs::is_directory(resolved.parent_path())) {
     throw InvalidInputError(fmt::format("{}: output is not a file in an existing directory", path.string()));
   }
@@ -79,23 +79,15 @@ std::string get_descriptor_path(const File& file) {
   return fmt::format("/proc/self/fd/{}", file.get_descriptor());
 }
 
-File copy_standard_input() {
-  File file = create_scratch_file(fs::temp_directory_path());
-  Bytes block(kCopyBlockBytes);
-  std::uint64_t offset = 0;
-  while (const std::size_t size = std::fread(block.data(), 1, block.size(), stdin)) {
-    file.write_at(offset, {block.data(), size});
-    offset += size;
-  }
-  if (std::ferror(stdin) != 0) throw_file_error("read", "standard input");
-  return file;
-}
-
-void copy_to_standard_output(const File& file) {
+void copy_to_standard_output(const File& file, std::vector<SpillBlock> blocks) {
+  std::ranges::sort(blocks, {}, &SpillBlock::offset);
+  Bytes content;
+  // A prefix of AT&T text is valid, so damage must be found before the first byte is written.
+  for (const SpillBlock& block : blocks) read_spill_block(file, block, content);
   is_standard_output_written = true;
-  Bytes block(kCopyBlockBytes);
-  for (std::uint64_t offset = 0; const std::size_t size = file.read_at(offset, block); offset += size) {
-    if (std::fwrite(block.data(), 1, size, stdout) != size || std::fflush(stdout) != 0) {
+  for (const SpillBlock& block : blocks) {
+    read_spill_block(file, block, content);
+    if (std::fwrite(content.data(), 1, block.size, stdout) != block.size || std::fflush(stdout) != 0) {
       throw_file_error("write to", "standard output");
     }
   }
@@ -149,8 +141,8 @@ void File::sync_to_disk() const {
   if (fsync(descriptor_) != 0) throw_file_error("sync", path_);
 }
 
-AtomicFile::AtomicFile(const fs::path& path, mode_t mode)
-    : path_(resolve_output_path(path)),
+AtomicFile::AtomicFile(const fs::path& path, mode_t mode, LinkPolicy link_policy)
+    : path_(resolve_output_path(path, link_policy)),
       temporary_path_(make_temporary_path(path_.parent_path() / ".dfamin")),
       file_(create_replacement_file(path_, temporary_path_, mode)) {}
 
@@ -161,7 +153,9 @@ void AtomicFile::reserve_space(std::uint64_t offset, std::uint64_t size) const {
             static_cast<off_t>(size));
 }
 
-void AtomicFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
+void AtomicFile::write_at(std::uint64_t offset, ByteSpan bytes) {
+  if (bytes.empty()) return;
+  if (path_ == kStandardStreamPath) return spill_blocks_.push_back(write_spill_block(file_, offset, bytes));
   file_.write_at(offset, bytes);
   const auto first_offset = static_cast<off_t>(offset / kWritebackBytes * kWritebackBytes);
   const auto end_offset = static_cast<off_t>((offset + bytes.size()) / kWritebackBytes * kWritebackBytes);
@@ -176,8 +170,7 @@ void AtomicFile::append_bytes(ByteSpan bytes) {
   append_offset_ += bytes.size();
 }
 
-void AtomicFile::commit_file() {
-  if (path_ == kStandardStreamPath) return copy_to_standard_output(file_);
+const fs::path& AtomicFile::stage_file() {
   file_.sync_to_disk();
   if (file_.get_path() != temporary_path_) {
     const std::string source = get_descriptor_path(file_);
@@ -185,7 +178,12 @@ void AtomicFile::commit_file() {
       throw_file_error("create", temporary_path_);
     }
   }
-  if (rename(temporary_path_.c_str(), path_.c_str()) != 0) throw_file_error("create", path_);
+  return temporary_path_;
+}
+
+void AtomicFile::commit_file() {
+  if (path_ == kStandardStreamPath) return copy_to_standard_output(file_, std::move(spill_blocks_));
+  if (rename(stage_file().c_str(), path_.c_str()) != 0) throw_file_error("create", path_);
   sync_directory(path_.parent_path());
 }
 
@@ -198,11 +196,6 @@ File create_scratch_file(const fs::path& directory) {
   File file(make_temporary_path(directory / ".dfamin"), O_CREAT | O_EXCL | O_RDWR, kPrivateFileMode);
   fs::remove(file.get_path());
   return file;
-}
-
-File open_standard_input() {
-  static const File kCopy = copy_standard_input();
-  return {get_descriptor_path(kCopy), O_RDONLY};
 }
 
 bool has_written_standard_output() { return is_standard_output_written; }

@@ -7,8 +7,10 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/buffer.h"
+#include "base/spill_block.h"
 
 namespace dfamin {
 
@@ -45,13 +47,17 @@ class File {
   int descriptor_;
 };
 
+/// Whether an output replaces the target of a symbolic link at its path, or the link itself.
+enum class LinkPolicy : std::uint8_t { kFollow, kReplace };
+
 /// An output file that appears, or replaces an existing one, only when it is complete and durable. With the
 /// default `mode`, it keeps the permissions of the file that it replaces. For kStandardStreamPath, the
 /// content waits in $TMPDIR until commit_file copies it to standard output.
 class AtomicFile {
  public:
   /// Throws InvalidInputError if `path` has no parent directory, or exists and is not a regular file.
-  explicit AtomicFile(const std::filesystem::path& path, mode_t mode = kDefaultFileMode);
+  explicit AtomicFile(const std::filesystem::path& path, mode_t mode = kDefaultFileMode,
+                      LinkPolicy link_policy = LinkPolicy::kFollow);
   ~AtomicFile();
 
   /// Absolute and without symbolic links, or kStandardStreamPath.
@@ -61,12 +67,16 @@ class AtomicFile {
   void reserve_space(std::uint64_t offset, std::uint64_t size) const;
 
   /// Also starts the writeback of large files, which shortens the wait in commit_file.
-  void write_at(std::uint64_t offset, ByteSpan bytes) const;
+  void write_at(std::uint64_t offset, ByteSpan bytes);
 
   /// Writes after the bytes of the previous call.
   void append_bytes(ByteSpan bytes);
 
   void sync_to_disk() const { file_.sync_to_disk(); }
+
+  /// Syncs the file, and returns a hidden name of it beside get_path(), which the caller may rename instead
+  /// of calling commit_file. Not for standard output.
+  const std::filesystem::path& stage_file();
 
   /// Syncs the file, gives it its name, and syncs the directory.
   void commit_file();
@@ -76,6 +86,7 @@ class AtomicFile {
   std::filesystem::path temporary_path_;
   File file_;
   std::uint64_t append_offset_ = 0;
+  std::vector<SpillBlock> spill_blocks_;  ///< Only for standard output.
 };
 
 /// Returns `prefix` with a random suffix.
@@ -83,9 +94,6 @@ std::filesystem::path make_temporary_path(const std::filesystem::path& prefix);
 
 /// Returns an empty private file on the file system of `directory`, which is deleted when it is closed.
 File create_scratch_file(const std::filesystem::path& directory);
-
-/// Returns a seekable copy of standard input, which the first call makes in $TMPDIR.
-File open_standard_input();
 
 /// Whether an AtomicFile was committed to standard output.
 bool has_written_standard_output();

@@ -55,11 +55,9 @@ void add_estimate_command(CLI::App& app) {
       app.add_subcommand("estimate", "From some parts of an automaton, estimate the cluster that it needs");
   add_input_options(*command, *options, "PART");
   command->add_option("--nodes", options->node_count, "Nodes of the cluster")
-      ->type_name("N")
       ->required()
       ->check(CLI::Range(1, kMaxNodeCount));
   command->add_option("--memory-mib", options->memory_mib, "Memory limit of each node")
-      ->type_name("M")
       ->required()
       ->check(CLI::Range(std::uint64_t{1}, kMaxMemoryMib));
   command->callback([options] { run_estimate(*options); });

@@ -32,6 +32,7 @@ Input open_automaton(const std::vector<std::string>& inputs, const TextOptions& 
 
 TextOptions make_output_options(const Input& input, TextOptions options) {
   options.symbol_names = input.symbol_names;
+  options.protected_files = input.protected_files;
   options.has_att_input = input.is_att();
   return options;
 }

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
 #include <cstdlib>
 
 #include "base/errors.h"
@@ -13,14 +12,32 @@
 #include "base/units.h"
 #include "cli/allocator.h"
 #include "cli/commands.h"
+#include "cli/standard_streams.h"
 
 namespace {
 
 constexpr int kBadInputExitCode = 2;
 
+/// CLI11 would read an integer with a leading zero as octal, and an empty value as 0.
+void require_decimal_integers(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (!type_name.starts_with("INT") && !type_name.starts_with("UINT")) continue;
+    option->transform([](std::string text) {
+      const std::size_t index = text.find_first_of("0123456789");
+      if (index == std::string::npos)
+        throw CLI::ValidationError(fmt::format("\"{}\" is not an integer", text));
+      while (text[index] == '0' && std::isdigit(static_cast<unsigned char>(text[index + 1])) != 0)
+        text.erase(index, 1);
+      return text;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) require_decimal_integers(*subcommand);
+}
+
 int run_command(int argc, char** argv) {
+  dfamin::prepare_standard_streams();
   dfamin::configure_allocator();
-  std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("dfamin"));
 
   CLI::App app("Minimizes deterministic automata, in one process or on a cluster.", "dfamin");
@@ -37,11 +54,13 @@ int run_command(int argc, char** argv) {
   dfamin::add_job_control_commands(app);
   dfamin::add_cluster_commands(app);
   dfamin::add_node_command(app);
+  require_decimal_integers(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? EXIT_SUCCESS : kBadInputExitCode;
+    if (app.exit(error) != 0) return kBadInputExitCode;
   }
+  dfamin::flush_standard_output();
   return EXIT_SUCCESS;
 }
 

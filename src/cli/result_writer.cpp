@@ -35,9 +35,12 @@ void ResultWriter::start_writing(const Checkpoint& checkpoint) {
 
 void ResultWriter::commit_files(const Checkpoint& verified) {
   const PendingFiles files = pending_files_.get();
-  if (files.state_map) files.state_map->validate_entries(verified.state_map_digest);
-  files.automaton->commit_file(verified.digest);
-  if (files.state_map) files.state_map->commit_file();
+  DerivedFiles derived_files;
+  if (files.state_map) {
+    files.state_map->validate_entries(verified.state_map_digest);
+    derived_files.push_back(files.state_map->take_file());
+  }
+  files.automaton->commit_file(verified.digest, std::move(derived_files));
 }
 
 ResultWriter::PendingFiles ResultWriter::write_files(const Checkpoint& checkpoint,

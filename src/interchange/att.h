@@ -7,6 +7,8 @@
 
 namespace dfamin {
 
+class LineWriter;
+
 struct AttAcceptor {
   Automaton automaton;  ///< Has a sink for the transitions that the file omits.
   SymbolNames symbol_names;
@@ -25,9 +27,9 @@ class UnknownSymbolError : public InvalidInputError {
 /// Reads the file twice, and keeps only the table in memory. Throws InvalidInputError.
 AttAcceptor read_att(const std::string& path, const TextOptions& options);
 
-/// Writes the transitions that do not lead to the dead state, and the symbol table. The start state comes
-/// first. Unless the dialect starts_on_first_line, it exchanges its number with state 0.
-void write_att(const std::string& path, const Automaton& automaton, const TextOptions& options);
+/// Writes the transitions that do not lead to the dead state, and returns the names for the symbol table. The
+/// start state comes first. Unless the dialect starts_on_first_line, it exchanges its number with state 0.
+SymbolNames write_att(LineWriter& writer, const Automaton& automaton, const TextOptions& options);
 
 /// Returns the number of states of `minimal` without its dead state, which is how OpenFst and foma count.
 StateId count_trimmed_states(const Automaton& minimal);

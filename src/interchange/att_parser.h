@@ -19,7 +19,7 @@ struct AttLine {
 
 class AttParser {
  public:
-  AttParser(const std::string& path, const TextOptions& options) : reader_(path), options_(options) {}
+  AttParser(const InputFile& file, const TextOptions& options) : reader_(file), options_(options) {}
 
   /// The result is valid until the next call. Throws InvalidInputError for a weight, a transducer arc,
   /// ambiguous columns or a second automaton.

@@ -37,7 +37,7 @@ struct StateUse {
 class AttReader {
  public:
   AttReader(const std::string& path, const TextOptions& options)
-      : path_(path), options_(options), symbol_names_(options.symbol_names) {}
+      : path_(path), file_(path), options_(options), symbol_names_(options.symbol_names) {}
 
   AttAcceptor read_acceptor() {
     scan_file();
@@ -48,7 +48,7 @@ class AttReader {
     if (!has_numerals_ && !has_table() && !starts_at_state_zero(options_.dialect)) check_zero_among_names();
     allocate_rows(has_names ? resolve_names() : resolve_numbers());
     if (!uses_.empty()) uses_[start_state_].is_entered = true;
-    AttParser parser(path_, options_);
+    AttParser parser(file_, options_);
     while (const std::optional line = parser.parse_line()) apply_line(*line, parser.get_reader());
     complete_rows();
     const Shape shape{static_cast<StateId>(rows_.get_row_count()), rows_.symbol_count, start_state_};
@@ -59,7 +59,7 @@ class AttReader {
   bool has_table() const { return !options_.symbol_names.empty() || !options_.symbol_aliases.empty(); }
 
   void scan_file() {
-    AttParser parser(path_, options_);
+    AttParser parser(file_, options_);
     while (const std::optional line = parser.parse_line()) {
       const std::uint64_t line_number = parser.get_reader().get_line_number();
       if (line_count_++ == 0) {
@@ -315,6 +315,7 @@ class AttReader {
   }
 
   const std::string& path_;
+  const InputFile file_;
   const TextOptions& options_;
 
   // The results of the first pass.

@@ -19,19 +19,18 @@ StateId find_sink(const Automaton& automaton) {
 
 class AttWriter {
  public:
-  AttWriter(const std::string& path, const Automaton& automaton, const TextOptions& options)
-      : path_(path),
-        automaton_(automaton),
+  AttWriter(LineWriter& writer, const Automaton& automaton, const TextOptions& options)
+      : automaton_(automaton),
         shape_(automaton.shape),
         options_(options),
-        writer_(path),
+        writer_(writer),
         names_(options.symbol_names.empty() ? make_numeral_names(shape_.symbol_count) : options.symbol_names),
         sink_(find_sink(automaton)) {
     for (const std::string& name : names_) spellings_.push_back(encode_symbol_name(name, options.dialect));
     if (sink_ != kNoState && !can_omit_sink()) sink_ = kNoState;
   }
 
-  void write_files() {
+  SymbolNames write_lines() {
     for (const std::uint32_t symbol : find_excluded_symbols())
       write_arc(shape_.start_state, sink_, spellings_[symbol]);
     // A reader gives the sink the number of the label target.
@@ -51,12 +50,10 @@ class AttWriter {
       }
     }
     if (!arc_labels.empty()) writer_.write_line(FMT_COMPILE("{}"), get_number(label_target));
-    writer_.flush_buffer();
 
     // The table numbers the labels densely, because OpenFst truncates arc labels to 32 signed bits.
     for (const Label label : arc_labels) names_.push_back(format_label_name(label));
-    if (path_ != kStandardStreamPath) write_symbol_table(path_, names_, options_.dialect);
-    writer_.commit_file();
+    return names_;
   }
 
  private:
@@ -126,11 +123,10 @@ class AttWriter {
     }
   }
 
-  const std::string& path_;
   const Automaton& automaton_;
   const Shape& shape_;
   const TextOptions& options_;
-  LineWriter writer_;
+  LineWriter& writer_;
   SymbolNames names_;
   SymbolNames spellings_;
   StateId sink_;  ///< The state that is omitted, or kNoState.
@@ -138,8 +134,8 @@ class AttWriter {
 
 }  // namespace
 
-void write_att(const std::string& path, const Automaton& automaton, const TextOptions& options) {
-  AttWriter(path, automaton, options).write_files();
+SymbolNames write_att(LineWriter& writer, const Automaton& automaton, const TextOptions& options) {
+  return AttWriter(writer, automaton, options).write_lines();
 }
 
 StateId count_trimmed_states(const Automaton& minimal) {

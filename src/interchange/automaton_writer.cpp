@@ -5,7 +5,9 @@
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
 #include "automaton/table_memory.h"
+#include "base/symbolic_links.h"
 #include "interchange/att.h"
+#include "interchange/companion_tables.h"
 #include "interchange/csv.h"
 #include "interchange/dot_writer.h"
 #include "interchange/output_path.h"
@@ -16,15 +18,19 @@ namespace dfamin {
 AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, StateRange range,
                                  unsigned thread_count, TextOptions options,
                                  std::unique_ptr<AtomicFile> part_file)
-    : path_(path),
+    : path_(is_standard_output(path) ? kStandardStreamPath : path),
+      resolved_paths_(follow_output_links(path_)),
       range_(range),
       options_(std::move(options)),
-      format_(select_output_format(path, options_)),
+      format_(select_output_format(path_, options_)),
       collected_{shape, {.symbol_count = shape.symbol_count}},
       windows_(shape, range, thread_count, std::bind_front(&AutomatonWriter::add_rows, this)) {
   validate_name_count(options_.symbol_names, shape);
   if (!format_) {
-    part_writer_.emplace(path, shape, range, thread_count, std::move(part_file));
+    if (!part_file || part_file->get_path() != resolved_paths_.back())
+      part_file =
+          std::make_unique<AtomicFile>(resolved_paths_.back(), kDefaultFileMode, LinkPolicy::kReplace);
+    part_writer_.emplace(path_, shape, range, thread_count, std::move(part_file));
     return;
   }
   if (!is_edge_list(format_) && range.row_count != shape.state_count) {
@@ -60,17 +66,17 @@ void AutomatonWriter::sync_rows() {
   if (part_writer_) part_writer_->sync_rows();
 }
 
-std::uint64_t AutomatonWriter::commit_file(std::optional<std::uint64_t> expected_digest) {
+std::uint64_t AutomatonWriter::commit_file(std::optional<std::uint64_t> expected_digest,
+                                           DerivedFiles derived_files) {
   const std::uint64_t digest =
-      part_writer_ ? part_writer_->commit_file(expected_digest) : commit_text(expected_digest);
-  if ((part_writer_ || is_edge_list(format_)) && path_ != kStandardStreamPath) {
-    if (options_.symbol_names.empty()) {
-      // An old table would name the symbols of this file.
-      while (const std::optional table_path = find_symbol_table(path_)) std::filesystem::remove(*table_path);
-    } else {
-      write_symbol_table(path_, options_.symbol_names, options_.dialect);
-    }
-  }
+      part_writer_ ? part_writer_->finish_file(expected_digest) : digest_collected_rows(expected_digest);
+  FileGroup group{.main_file = part_writer_ ? part_writer_->take_file() : nullptr,
+                  .derived_files = std::move(derived_files)};
+  const SymbolNames names = part_writer_ ? options_.symbol_names : write_text(group);
+  if (format_ != TextFormat::kDot && path_ != kStandardStreamPath)
+    std::ranges::move(prepare_symbol_tables(resolved_paths_, names, options_),
+                      std::back_inserter(group.companions));
+  commit_file_group(std::move(group));
   return digest;
 }
 
@@ -82,22 +88,37 @@ void AutomatonWriter::collect_rows(StateId first_state, const DenseRows& rows) {
   }
 }
 
-std::uint64_t AutomatonWriter::commit_text(std::optional<std::uint64_t> expected_digest) const {
+std::uint64_t AutomatonWriter::digest_collected_rows(std::optional<std::uint64_t> expected_digest) const {
   if (get_next_state() != range_.get_end_state()) {
     throw CorruptDataError(fmt::format("{}: the row of state {} is missing", path_, get_next_state()));
   }
   const std::uint64_t digest =
       digest_shape(collected_.shape) + digest_rows(range_.first_state, collected_.rows);
   require_digest(path_, digest, expected_digest);
-  if (format_ == TextFormat::kAtt) {
-    write_att(path_, collected_, options_);
-  } else if (format_ == TextFormat::kDot) {
-    write_dot(path_, collected_, options_.symbol_names);
-  } else {
-    write_csv(path_, format_ == TextFormat::kCsv ? ',' : '\t', collected_.rows, range_.first_state,
-              collected_.shape.start_state);
-  }
   return digest;
+}
+
+SymbolNames AutomatonWriter::write_text(FileGroup& group) const {
+  const auto create_writer = [&](const std::string& resolved_path) {
+    return LineWriter(path_,
+                      std::make_unique<AtomicFile>(resolved_path, kDefaultFileMode, LinkPolicy::kReplace));
+  };
+  LineWriter writer = create_writer(resolved_paths_.back());
+  SymbolNames names = options_.symbol_names;
+  if (format_ == TextFormat::kAtt) {
+    names = write_att(writer, collected_, options_);
+  } else if (format_ == TextFormat::kDot) {
+    write_dot(writer, collected_, names);
+  } else {
+    LineWriter labels = create_writer(get_label_path(resolved_paths_.back()));
+    write_csv(writer, labels, format_ == TextFormat::kCsv ? ',' : '\t', collected_.rows, range_.first_state,
+              collected_.shape.start_state);
+    for (const std::filesystem::path& path : resolved_paths_)
+      group.companions.push_back({get_label_path(path)});
+    group.companions.back().file = labels.take_file();
+  }
+  group.main_file = writer.take_file();
+  return names;
 }
 
 }  // namespace dfamin

@@ -3,6 +3,7 @@
 
 #include "automaton/output_window.h"
 #include "automaton/part_writer.h"
+#include "base/file_group.h"
 #include "interchange/text_format.h"
 
 namespace dfamin {
@@ -12,7 +13,7 @@ namespace dfamin {
 class AutomatonWriter {
  public:
   /// Throws InvalidInputError if the format of `path` cannot hold `range` of an automaton of `shape`.
-  /// `part_file` is passed to the PartWriter.
+  /// `part_file` is passed to the PartWriter, if `path` still leads to it.
   AutomatonWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count,
                   TextOptions options = {.must_keep_states = true},
                   std::unique_ptr<AtomicFile> part_file = nullptr);
@@ -23,14 +24,19 @@ class AutomatonWriter {
   /// See WindowAssembler::get_skipped_digest.
   std::uint64_t get_skipped_digest() const { return windows_.get_skipped_digest(); }
   void sync_rows();
-  std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest = std::nullopt);
+  /// Replaces the output, its label file, its symbol table and `derived_files` as one FileGroup.
+  std::uint64_t commit_file(std::optional<std::uint64_t> expected_digest = std::nullopt,
+                            DerivedFiles derived_files = {});
 
  private:
   StateId get_next_state() const { return range_.first_state + collected_.rows.get_row_count(); }
   void collect_rows(StateId first_state, const DenseRows& rows);
-  std::uint64_t commit_text(std::optional<std::uint64_t> expected_digest) const;
+  std::uint64_t digest_collected_rows(std::optional<std::uint64_t> expected_digest) const;
+  /// Adds the main file and the label file to `group`, and returns the names for the symbol table.
+  SymbolNames write_text(FileGroup& group) const;
 
-  std::string path_;
+  std::string path_;                                   ///< Its extension selects the format.
+  std::vector<std::filesystem::path> resolved_paths_;  ///< From follow_output_links.
   StateRange range_;
   TextOptions options_;
   std::optional<TextFormat> format_;

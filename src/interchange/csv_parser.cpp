@@ -71,9 +71,9 @@ bool is_data_line(std::string_view line) {
 
 /// Returns the line number of the header, which is the last one before the data, or 0. NumPy writes it as a
 /// comment.
-std::uint64_t find_header_line(const std::string& path) {
+std::uint64_t find_header_line(const InputFile& file) {
   std::uint64_t line_number = 0;
-  for (LineReader reader(path); reader.read_line() && reader.get_line_number() <= kMaxTitleLineCount;) {
+  for (LineReader reader(file); reader.read_line() && reader.get_line_number() <= kMaxTitleLineCount;) {
     if (is_data_line(reader.get_line())) break;
     if (!is_header_line(reader.get_line())) continue;
     line_number = reader.get_line_number();
@@ -113,26 +113,26 @@ std::string remove_zero_fraction(std::string_view field) {
 
 }  // namespace
 
-bool CsvParser::has_header(const std::string& path) { return find_header_line(path) > 0; }
+bool CsvParser::has_header(const std::string& path) { return find_header_line(InputFile(path)) > 0; }
 
 bool CsvParser::has_rows(const std::string& path) {
   try {
-    LineReader reader(path);
+    LineReader reader{InputFile(path)};
     return reader.read_line() && (is_data_line(reader.get_line()) || has_header(path));
   } catch (const InvalidInputError&) {
     return false;
   }
 }
 
-CsvParser::CsvParser(const std::string& path) : reader_(path) {
-  const std::uint64_t header_line_number = find_header_line(path);
+CsvParser::CsvParser(const InputFile& file) : reader_(file) {
+  const std::uint64_t header_line_number = find_header_line(file);
   if (!reader_.read_line())
-    throw InvalidInputError(fmt::format("{}: file is empty, {}", path, kExpectedHeader));
+    throw InvalidInputError(fmt::format("{}: file is empty, {}", file.path, kExpectedHeader));
   if (header_line_number == 0 && is_data_line(reader_.get_line())) {
     reader_.reject_line(fmt::format("header is missing, {}", kExpectedHeader));
   }
   while (reader_.get_line_number() < header_line_number) reader_.require_unchanged_file(reader_.read_line());
-  parse_header(path);
+  parse_header(file.path);
 }
 
 void CsvParser::parse_header(const std::string& path) {

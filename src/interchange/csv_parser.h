@@ -22,7 +22,7 @@ struct CsvColumn;
 class CsvParser {
  public:
   /// Reads the header, which determines the separator and the order of the columns.
-  explicit CsvParser(const std::string& path);
+  explicit CsvParser(const InputFile& file);
 
   bool has_column(std::uint32_t CsvRow::*field) const;
   bool is_label_file() const { return has_column(&CsvRow::label); }

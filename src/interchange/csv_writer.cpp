@@ -11,13 +11,11 @@ std::string get_label_path(const std::string& edge_path) {
   return (is_compressed ? get_label_path(path) : path.string() + ".labels") + extension;
 }
 
-void write_csv(const std::string& path, char separator, const DenseRows& rows, StateId first_state,
-               StateId start_state) {
+void write_csv(LineWriter& edges, LineWriter& labels, char separator, const DenseRows& rows,
+               StateId first_state, StateId start_state) {
   const auto write_row = [separator](LineWriter& writer, auto first, auto second, auto third) {
     writer.write_line(FMT_COMPILE("{}{}{}{}{}"), first, separator, second, separator, third);
   };
-  LineWriter edges(path);
-  LineWriter labels(get_label_path(path));
   write_row(edges, "source", "symbol", "target");
   write_row(labels, "state", "label", "start");
   for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
@@ -26,9 +24,6 @@ void write_csv(const std::string& path, char separator, const DenseRows& rows, S
     std::uint32_t symbol = 0;
     for (const StateId target : rows.get_row(row)) write_row(edges, state, symbol++, target);
   }
-  edges.flush_buffer();  // A full disk is detected before either file is replaced.
-  labels.commit_file();
-  edges.commit_file();
 }
 
 }  // namespace dfamin

@@ -4,8 +4,6 @@
 
 #include <map>
 
-#include "interchange/line_writer.h"
-
 namespace dfamin {
 namespace {
 
@@ -28,8 +26,7 @@ std::string format_symbols(const std::vector<std::uint32_t>& symbols, const Symb
 
 }  // namespace
 
-void write_dot(const std::string& path, const Automaton& automaton, const SymbolNames& symbol_names) {
-  LineWriter writer(path);
+void write_dot(LineWriter& writer, const Automaton& automaton, const SymbolNames& symbol_names) {
   writer.write_line(FMT_COMPILE("digraph automaton {{\n  rankdir=LR;\n  node [shape=circle];"));
   writer.write_line(FMT_COMPILE("  start [shape=point];\n  start -> {};"), automaton.shape.start_state);
   for (StateId state = 0; state < automaton.shape.state_count; ++state) {
@@ -46,7 +43,6 @@ void write_dot(const std::string& path, const Automaton& automaton, const Symbol
     }
   }
   writer.write_line(FMT_COMPILE("}}"));
-  writer.commit_file();
 }
 
 }  // namespace dfamin

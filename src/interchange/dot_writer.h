@@ -1,6 +1,7 @@
 #pragma once
 
 #include "automaton/types.h"
+#include "interchange/line_writer.h"
 #include "interchange/text_format.h"
 
 namespace dfamin {
@@ -9,6 +10,6 @@ namespace dfamin {
 inline constexpr StateId kMaxDotStateCount = 1000;
 
 /// Writes a Graphviz graph with one edge per source and target.
-void write_dot(const std::string& path, const Automaton& automaton, const SymbolNames& symbol_names);
+void write_dot(LineWriter& writer, const Automaton& automaton, const SymbolNames& symbol_names);
 
 }  // namespace dfamin

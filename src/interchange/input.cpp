@@ -1,9 +1,9 @@
 #include "interchange/input.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include "interchange/att.h"
+#include "interchange/companion_tables.h"
 #include "interchange/csv.h"
 #include "interchange/input_files.h"
 #include "interchange/symbol_table.h"
@@ -11,26 +11,23 @@
 namespace dfamin {
 namespace {
 
-/// Returns the names in the symbol tables that were written beside `paths`.
-SymbolNames read_companion_names(std::span<const std::string> paths, const Shape& shape, AttDialect dialect) {
-  SymbolNames names;
-  for (const std::string& path : paths) {
-    const std::optional table_path = find_symbol_table(path);
-    if (!table_path) {
-      for (const std::string& owner : list_symbol_table_owners(path)) {
-        spdlog::warn("{0}: {1} is not used, because it belongs to {2}; for its names, add --symbol-table {1}",
-                     path, get_symbol_table_path(owner), owner);
+/// Takes the names of `input` from the symbol tables that were written beside its files.
+void read_companion_names(Input& input, AttDialect dialect) {
+  std::string first_table_path;
+  for (const std::string& path : input.files) {
+    for (const std::string& table_path : find_symbol_tables(path)) {
+      TextOptions table = read_symbol_table(table_path, dialect);
+      validate_name_count(table.symbol_names, input.parts[0].shape, table_path);
+      if (first_table_path.empty()) {
+        first_table_path = table_path;
+        input.symbol_names = std::move(table.symbol_names);
+      } else if (input.symbol_names != table.symbol_names) {
+        throw InvalidInputError(
+            fmt::format("{}: symbol names differ from those in {}", table_path, first_table_path));
       }
-      continue;
+      input.protected_files.push_back(table.protected_files[0]);
     }
-    SymbolNames table_names = read_symbol_table(*table_path, dialect).symbol_names;
-    validate_name_count(table_names, shape, *table_path);
-    if (!names.empty() && names != table_names) {
-      throw InvalidInputError(fmt::format("{}: symbol names differ from those of another part", *table_path));
-    }
-    names = std::move(table_names);
   }
-  return names;
 }
 
 Part make_memory_part(const std::string& path, Automaton automaton) {
@@ -40,23 +37,42 @@ Part make_memory_part(const std::string& path, Automaton automaton) {
           .rows = std::make_shared<const DenseRows>(std::move(automaton.rows))};
 }
 
+void read_edge_lists(Input& input) {
+  std::vector<std::string> paths = input.files;
+  for (const std::string& label_path : find_label_files(input.files)) {
+    input.protected_files.emplace_back(label_path);
+    paths.push_back(label_path);
+  }
+  input.parts = {make_memory_part(paths[0], read_csv(paths))};
+}
+
 }  // namespace
 
 Input open_input(std::span<const std::string> paths, const TextOptions& options) {
   const auto [format, files] = find_input_files(paths);
+  const std::vector<InputFile> versions(files.begin(), files.end());
+  Input input{
+      .symbol_names = options.symbol_names, .files = files, .protected_files = options.protected_files};
   if (format == InputFormat::kAtt) {
     AttAcceptor acceptor = read_att(files[0], options);
-    return {{make_memory_part(files[0], std::move(acceptor.automaton))},
-            std::move(acceptor.symbol_names),
-            acceptor.file_state_count,
-            files};
+    input.parts = {make_memory_part(files[0], std::move(acceptor.automaton))};
+    input.symbol_names = std::move(acceptor.symbol_names);
+    input.file_state_count = acceptor.file_state_count;
+  } else if (format == InputFormat::kPart) {
+    input.parts = open_parts(files);
+  } else {
+    read_edge_lists(input);
+    // Unlike a missing part, a missing edge file can leave a valid automaton.
+    if (find_input_files(paths).paths != files)
+      throw InvalidInputError(fmt::format("{}: the list of input files changed while it was read", paths[0]));
   }
-  Input input{format == InputFormat::kPart ? open_parts(files)
-                                           : std::vector{make_memory_part(files[0], read_csv(files))},
-              options.symbol_names, std::nullopt, files};
-  const Shape& shape = input.parts[0].shape;
-  if (input.symbol_names.empty()) input.symbol_names = read_companion_names(files, shape, options.dialect);
-  validate_name_count(input.symbol_names, shape);
+  if (!input.is_att()) {
+    if (input.symbol_names.empty()) read_companion_names(input, options.dialect);
+    validate_name_count(input.symbol_names, input.parts[0].shape);
+  }
+  // Files that were read one after the other belong together only if all still exist.
+  for (const InputFile& file : versions) file.require_unchanged();
+  for (const InputFile& file : input.protected_files) file.require_unchanged();
   return input;
 }
 

@@ -11,6 +11,7 @@ struct Input {
   SymbolNames symbol_names;
   std::optional<StateId> file_state_count;  ///< Of AT&T text, before a sink is added.
   std::vector<std::string> files;
+  std::vector<InputFile> protected_files;  ///< Those of the options, and the implicit inputs.
 
   bool is_att() const { return file_state_count.has_value(); }
 };

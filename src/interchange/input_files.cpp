@@ -9,9 +9,8 @@
 #include "automaton/file_extension.h"
 #include "automaton/part.h"
 #include "automaton/part_stream.h"
-#include "base/serialization.h"
+#include "interchange/companion_tables.h"
 #include "interchange/csv_parser.h"
-#include "interchange/symbol_table.h"
 #include "interchange/text_format.h"
 
 namespace dfamin {
@@ -41,10 +40,7 @@ constexpr ForeignFormat kForeignFormats[] = {
 
 /// Returns the first bytes of the uncompressed content.
 std::string read_prefix(const std::string& path) {
-  PartStream stream(path);
-  const StreamSlice slice = stream.take_slice(kPartHeaderSize);
-  Bytes scratch;
-  return std::string(view_as_text(slice.read_elements<std::byte>(0, slice.get_size(), scratch)));
+  return PartStream(InputFile(path)).take_text(kPartHeaderSize);
 }
 
 bool has_part_magic(std::string_view prefix) {
@@ -90,6 +86,8 @@ bool is_marker(const fs::path& path) {
                                            // File managers, editors and version control.
                                            ".DS_Store", "._*", "Thumbs.db", "desktop.ini", ".#*", "~$*",
                                            ".~lock.*#", ".*.swp", ".ipynb_checkpoints", ".git*",
+                                           // Temporary files of this program.
+                                           ".dfamin-*.tmp", ".dfamin-*.lock",
                                            // Notes and checksums.
                                            "README", "README.md", "README.txt", "MD5SUMS", "SHA*SUMS",
                                            "*.md5", "*.sha256"};
@@ -116,7 +114,7 @@ void require_data_file(const std::string& path) {
 void erase_symbol_tables(std::vector<std::string>& paths) {
   std::set<std::string> table_paths;
   for (const std::string& path : paths) {
-    if (const std::optional table_path = find_symbol_table(path)) table_paths.insert(*table_path);
+    std::ranges::move(list_candidate_tables(path), std::inserter(table_paths, table_paths.end()));
   }
   std::erase_if(paths, [&](const std::string& path) { return table_paths.contains(path); });
 }

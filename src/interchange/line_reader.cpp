@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
+#include "base/file_group.h"
 #include "base/numbers.h"
 
 namespace dfamin {
@@ -29,8 +30,13 @@ std::string describe_nondeterminism(StateId state, std::string_view symbol, Stat
                      first_target, second_target, symbol);
 }
 
-LineReader::LineReader(const std::string& path) : path_(path), stream_(path) {
+LineReader::LineReader(const InputFile& file) : path_(file.path), stream_(file) {
   read_block();
+  if (remaining_.starts_with(kPlaceholderPrefix)) {
+    throw InvalidInputError(fmt::format(
+        "{}: the command that writes this file was interrupted or is still running; write its output again",
+        path_));
+  }
   if (remaining_.starts_with(kByteOrderMark)) remaining_.remove_prefix(kByteOrderMark.size());
 }
 

@@ -35,7 +35,7 @@ class LineReader {
  public:
   using Fields = std::span<const std::string_view>;
 
-  explicit LineReader(const std::string& path);
+  explicit LineReader(const InputFile& file);
 
   /// Advances to the next line that is not blank, which invalidates all views. Returns false at the end.
   bool read_line();

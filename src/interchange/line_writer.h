@@ -9,11 +9,12 @@
 
 namespace dfamin {
 
-/// Writes a text file atomically, and compresses it if `path` ends in ".zst".
+/// Writes a text file, and compresses it if `path` ends in ".zst".
 class LineWriter {
  public:
-  explicit LineWriter(const std::string& path)
-      : file_(path), is_compressed_(parse_file_extension(path).compression == ".zst") {}
+  /// `file` is an empty file for `path`.
+  LineWriter(const std::string& path, std::unique_ptr<AtomicFile> file)
+      : file_(std::move(file)), is_compressed_(parse_file_extension(path).compression == ".zst") {}
 
   /// `format` is the result of FMT_COMPILE.
   template <typename Format, typename... Arguments>
@@ -23,23 +24,24 @@ class LineWriter {
     if (buffer_.size() >= kBlockBytes) flush_buffer();
   }
 
-  void flush_buffer() {
-    const ByteSpan text = std::as_bytes(std::span(buffer_.data(), buffer_.size()));
-    Bytes frame;
-    if (is_compressed_) compress_frame(text, /*level=*/1, frame);
-    file_.append_bytes(is_compressed_ ? frame : text);
-    buffer_.clear();
-  }
-
-  void commit_file() {
+  /// Returns the complete file, for the caller to commit.
+  std::unique_ptr<AtomicFile> take_file() {
     flush_buffer();
-    file_.commit_file();
+    return std::move(file_);
   }
 
  private:
   static constexpr std::size_t kBlockBytes = 1 << 20;
 
-  AtomicFile file_;
+  void flush_buffer() {
+    const ByteSpan text = std::as_bytes(std::span(buffer_.data(), buffer_.size()));
+    Bytes frame;
+    if (is_compressed_) compress_frame(text, /*level=*/1, frame);
+    file_->append_bytes(is_compressed_ ? frame : text);
+    buffer_.clear();
+  }
+
+  std::unique_ptr<AtomicFile> file_;
   bool is_compressed_;
   fmt::memory_buffer buffer_;
 };

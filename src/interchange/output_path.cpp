@@ -8,6 +8,7 @@
 #include "automaton/part.h"
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/symbolic_links.h"
 #include "interchange/csv.h"
 #include "interchange/symbol_table.h"
 
@@ -42,16 +43,10 @@ void validate_state_map_extension(const std::string& path) {
   }
 }
 
-bool is_same_file(const std::string& first, const std::string& second) {
-  std::error_code ignored;
-  return first != kStandardStreamPath && second != kStandardStreamPath &&
-         fs::equivalent(first, second, ignored);
-}
-
 }  // namespace
 
 std::optional<TextFormat> select_output_format(const std::string& path, const TextOptions& options) {
-  if (path == kStandardStreamPath) {
+  if (is_standard_output(path)) {
     const bool is_att =
         options.has_att_input || options.dialect != AttDialect::kPortable || !options.symbol_names.empty();
     return is_att ? std::optional(TextFormat::kAtt) : std::nullopt;
@@ -70,27 +65,31 @@ std::optional<TextFormat> select_output_format(const std::string& path, const Te
 void validate_output_paths(const OutputPaths& paths, const TextOptions& options,
                            std::span<const std::string> input_files) {
   const std::optional format = select_output_format(paths.output, options);
-  std::vector files{paths.output};
-  if (is_edge_list(format)) files.push_back(get_label_path(paths.output));
-  if (format != TextFormat::kDot && paths.output != kStandardStreamPath)
-    files.push_back(get_symbol_table_path(paths.output));
-  if (!paths.state_map.empty()) files.push_back(paths.state_map);
-  if (!paths.report.empty()) files.push_back(paths.report);
-
   const auto is_input = [&](const std::string& file) {
     return std::ranges::any_of(input_files,
                                [&](const std::string& input) { return is_same_file(file, input); });
   };
-  const bool is_in_place = is_input(paths.output);
   std::set<fs::path> resolved_paths;
-  for (const std::string& file : files) {
-    if (!resolved_paths.insert(AtomicFile(file).get_path()).second) {
+  const auto add_file = [&](const std::string& file, LinkPolicy link_policy, bool replaces_input) {
+    if (!resolved_paths.insert(AtomicFile(file, kDefaultFileMode, link_policy).get_path()).second)
       throw InvalidInputError(fmt::format("{}: two outputs name the same file", file));
-    }
-    if (((!is_in_place || file == paths.state_map) && is_input(file)) ||
-        is_same_file(file, options.lossy_table_path)) {
-      throw InvalidInputError(fmt::format("{}: an output would replace this input", file));
-    }
+    if (replaces_input) throw InvalidInputError(fmt::format("{}: an output would replace this input", file));
+  };
+  add_file(paths.output, LinkPolicy::kFollow, options.is_protected(paths.output));
+  const std::vector<fs::path> output_paths = follow_output_links(paths.output);
+  if (is_edge_list(format)) {
+    const bool replaces_labels = std::ranges::any_of(output_paths, [&](const fs::path& path) {
+      return is_input(get_label_path(path)) || options.is_protected(get_label_path(path));
+    });
+    add_file(get_label_path(output_paths.back()), LinkPolicy::kReplace,
+             replaces_labels && !is_input(paths.output));
+  }
+  if (format != TextFormat::kDot && output_paths.back() != kStandardStreamPath) {
+    const std::string table = get_symbol_table_path(output_paths.back());
+    add_file(table, LinkPolicy::kReplace, is_input(table) || is_same_file(table, options.lossy_table_path));
+  }
+  for (const std::string& file : {paths.state_map, paths.report}) {
+    if (!file.empty()) add_file(file, LinkPolicy::kFollow, is_input(file) || options.is_protected(file));
   }
   validate_state_map_extension(paths.state_map);
   if (!paths.report.empty() && fs::path(paths.report).extension() != ".json")

@@ -18,8 +18,8 @@ struct OutputPaths {
 };
 
 /// Finds an unusable path before the work instead of after it. No file of `paths`, label file or symbol table
-/// may replace another of them. Nor may they replace `input_files`, unless the automaton is replaced in
-/// place.
+/// may replace another of them. Nor may they replace `input_files` or a protected file, unless the automaton
+/// is replaced in place.
 void validate_output_paths(const OutputPaths& paths, const TextOptions& options = {},
                            std::span<const std::string> input_files = {});
 

@@ -2,13 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <fmt/core.h>
 
 #include <set>
 
-#include "automaton/file_extension.h"
 #include "base/numbers.h"
 #include "interchange/line_reader.h"
-#include "interchange/line_writer.h"
 
 namespace dfamin {
 namespace {
@@ -80,11 +79,11 @@ SymbolNames make_numeral_names(std::uint32_t symbol_count) {
 }
 
 TextOptions read_symbol_table(const std::string& path, AttDialect dialect) {
-  TextOptions options{dialect};
+  TextOptions options{.dialect = dialect, .protected_files = {InputFile(path)}};
   std::map<std::uint64_t, std::string> names;
   std::set<std::string> seen_names;
   bool is_lossy = false;
-  for (LineReader reader(path); reader.read_line();) {
+  for (LineReader reader(options.protected_files[0]); reader.read_line();) {
     auto [name, number] = parse_table_entry(reader);
     if (name.starts_with(kLabelNamePrefix)) continue;
     // A table has the escapes that OpenFst needs, also for a dialect that has none.
@@ -120,38 +119,31 @@ void validate_name_count(const SymbolNames& names, const Shape& shape, std::stri
   }
 }
 
-std::vector<std::string> list_symbol_table_owners(const std::string& automaton_path) {
-  if (automaton_path == kStandardStreamPath) return {};
-  const std::string plain_path = automaton_path.substr(
-      0, automaton_path.size() - parse_file_extension(automaton_path).compression.size());
-  std::vector owners{automaton_path};
-  for (const char* extension : {"", ".zst", ".gz"}) {
-    if (plain_path + extension != automaton_path) owners.push_back(plain_path + extension);
+std::string format_symbol_table(const SymbolNames& names, AttDialect dialect) {
+  std::string table = "<eps>\t0\n";
+  std::size_t number = 0;
+  for (const std::string& name : names) {
+    table += fmt::format(
+        "{}\t{}\n", encode_symbol_name(name, dialect == AttDialect::kFoma ? AttDialect::kPortable : dialect),
+        ++number);
   }
-  std::erase_if(owners, [](const std::string& owner) {
-    std::error_code ignored;
-    return !std::filesystem::exists(get_symbol_table_path(owner), ignored);
-  });
-  return owners;
+  return table;
 }
 
-std::optional<std::string> find_symbol_table(const std::string& automaton_path) {
-  for (const std::string& owner : list_symbol_table_owners(automaton_path)) {
-    if (owner == automaton_path || !std::filesystem::exists(owner)) return get_symbol_table_path(owner);
-  }
-  return std::nullopt;
+bool has_symbol_names(const std::string& path, const SymbolNames& names, AttDialect dialect) {
+  const auto first_label =
+      std::ranges::find_if(names, [](const std::string& name) { return name.starts_with(kLabelNamePrefix); });
+  std::set<std::string> missing_labels(first_label, names.end());
+  for (LineReader reader{InputFile(path)}; reader.read_line();)
+    missing_labels.erase(parse_table_entry(reader).name);
+  const auto decode_name = [&](const std::string& name) { return decode_symbol_name(name, dialect); };
+  return missing_labels.empty() &&
+         std::ranges::equal(read_symbol_table(path, dialect).symbol_names,
+                            std::span(names.begin(), first_label), {}, decode_name, decode_name);
 }
 
 void write_symbol_table(const std::string& automaton_path, const SymbolNames& names, AttDialect dialect) {
-  LineWriter writer(get_symbol_table_path(automaton_path));
-  writer.write_line(FMT_COMPILE("<eps>\t0"));
-  std::size_t number = 0;
-  for (const std::string& name : names) {
-    writer.write_line(
-        FMT_COMPILE("{}\t{}"),
-        encode_symbol_name(name, dialect == AttDialect::kFoma ? AttDialect::kPortable : dialect), ++number);
-  }
-  writer.commit_file();
+  write_file_atomically(get_symbol_table_path(automaton_path), format_symbol_table(names, dialect));
 }
 
 }  // namespace dfamin

@@ -46,13 +46,10 @@ inline std::string get_symbol_table_path(const std::string& automaton_path) {
   return automaton_path + ".syms";
 }
 
-/// Returns the files with a symbol table whose names differ from `automaton_path` at most in the extension
-/// of gzip or zstd. They need not exist.
-std::vector<std::string> list_symbol_table_owners(const std::string& automaton_path);
+std::string format_symbol_table(const SymbolNames& names, AttDialect dialect);
 
-/// Returns the table beside `automaton_path`, or else the one that was left behind when the file was
-/// compressed or decompressed in place.
-std::optional<std::string> find_symbol_table(const std::string& automaton_path);
+/// Whether the table `path` can serve for `names`, which may end with those of labels.
+bool has_symbol_names(const std::string& path, const SymbolNames& names, AttDialect dialect);
 
 /// Writes the file get_symbol_table_path(automaton_path).
 void write_symbol_table(const std::string& automaton_path, const SymbolNames& names,

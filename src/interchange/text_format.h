@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/input_file.h"
+
 namespace dfamin {
 
 enum class TextFormat { kAtt, kCsv, kTsv, kDot };
@@ -53,6 +55,10 @@ struct TextOptions {
   bool must_keep_states = false;
   /// Makes standard output AT&T text even without a dialect or symbol names.
   bool has_att_input = false;
+  /// Symbol tables and label files that were read without being an INPUT. No output replaces or removes them.
+  std::vector<InputFile> protected_files;
+
+  bool is_protected(const std::filesystem::path& path) const;
 };
 
 }  // namespace dfamin

@@ -4,7 +4,7 @@
 
 #include "automaton/digest.h"
 #include "automaton/part_reader.h"
-#include "automaton/part_writer.h"
+#include "interchange/automaton_writer.h"
 #include "interchange/input_files.h"
 #include "interchange/output_path.h"
 #include "library/boundary.h"
@@ -94,7 +94,7 @@ class PartFileWriter::Implementation {
   }
 
   Part part_;
-  PartWriter writer_;
+  AutomatonWriter writer_;
   DenseRows pending_;
   StateId row_count_ = 0;  ///< Includes `pending_`.
 };

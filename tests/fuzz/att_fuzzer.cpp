@@ -2,6 +2,7 @@
 
 #include "automaton/equivalence.h"
 #include "interchange/att.h"
+#include "interchange/line_writer.h"
 #include "interchange/symbol_table.h"
 #include "tests/fuzz/text_input.h"
 
@@ -33,8 +34,12 @@ constexpr std::string_view kFragments[] = {"0 1 1 1\n",
 
 /// Any exception is a failure: a file that was written must be readable.
 void require_round_trip(const std::string& path, const AttAcceptor& acceptor, AttDialect dialect) noexcept {
-  write_att(path, acceptor.automaton,
-            {.dialect = dialect, .symbol_names = acceptor.symbol_names, .must_keep_states = true});
+  LineWriter writer(path, std::make_unique<AtomicFile>(path));
+  const SymbolNames names =
+      write_att(writer, acceptor.automaton,
+                {.dialect = dialect, .symbol_names = acceptor.symbol_names, .must_keep_states = true});
+  writer.take_file()->commit_file();
+  write_symbol_table(path, names, dialect);
   const Automaton restored = read_att(path, read_symbol_table(path + ".syms", dialect)).automaton;
   require_property(restored.shape.state_count == acceptor.automaton.shape.state_count);
   require_property(restored.shape.symbol_count == acceptor.automaton.shape.symbol_count);

@@ -60,7 +60,7 @@ HostEntry parse_host_entry(const std::string& text) {
 std::vector<HostEntry> read_hosts_file(const std::filesystem::path& file) {
   std::vector<HostEntry> entries;
   bool has_header = false;
-  for (LineReader reader(file); reader.read_line();) {
+  for (LineReader reader{InputFile(file)}; reader.read_line();) {
     const std::string line(reader.get_line().substr(0, reader.get_line().find('#')));
     const std::vector<std::string> fields =
         absl::StrSplit(line, absl::ByAnyChar(" \t,;\""), absl::SkipEmpty());

@@ -1,0 +1,180 @@
+#include "base/file_group.h"
+
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <functional>
+
+#include "base/serialization.h"
+#include "base/symbolic_links.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Serializes the processes that replace one main file. The lock file exists only while it is held.
+class GroupLock {
+ public:
+  explicit GroupLock(const fs::path& main_path) {
+    const std::string name = main_path.filename();
+    path_ =
+        main_path.parent_path() / fmt::format(".dfamin-{:016x}.lock", XXH3_64bits(name.data(), name.size()));
+    while (!acquire_lock(file_.emplace(path_, O_CREAT | O_RDWR | O_NOFOLLOW))) {
+    }
+  }
+  ~GroupLock() { unlink(path_.c_str()); }
+
+ private:
+  /// Returns false if the previous holder has removed `file`.
+  bool acquire_lock(const File& file) const {
+    if (flock(file.get_descriptor(), LOCK_EX) != 0) {
+      if (errno == EINTR) return false;
+      if (errno != ENOLCK && errno != ENOSYS) throw_file_error("lock", path_);  // Some mounts have no locks.
+    }
+    struct stat status {};
+    if (fstat(file.get_descriptor(), &status) != 0 && errno != ESTALE) throw_file_error("stat", path_);
+    const ino_t inode = status.st_ino;
+    if (stat(path_.c_str(), &status) == 0) return status.st_ino == inode;
+    if (errno != ENOENT) throw_file_error("stat", path_);
+    return false;
+  }
+
+  fs::path path_;
+  std::optional<File> file_;
+};
+
+/// A companion or a derived file. Each content has a hidden name beside `path`, or an empty one if absent.
+struct Replacement {
+  fs::path path;
+  fs::path new_content;
+  fs::path old_content;
+  std::unique_ptr<AtomicFile> placeholder;  ///< Null for a derived file.
+  fs::path placeholder_content;
+  bool is_invalidated = false;
+};
+
+/// Renames `content` to `path`, or removes `path` if `content` is empty.
+void install_content(const fs::path& content, const fs::path& path) {
+  if (content.empty()) {
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) throw_file_error("remove", path);
+  } else if (rename(content.c_str(), path.c_str()) != 0) {
+    throw_file_error("create", path);
+  }
+}
+
+class GroupCommit {
+ public:
+  ~GroupCommit() {
+    for (const Replacement& replacement : replacements_) {
+      if (!replacement.is_invalidated && !replacement.old_content.empty())
+        unlink(replacement.old_content.c_str());
+    }
+  }
+
+  void prepare_companion(const CompanionFile& companion) {
+    if (!companion.file && !has_directory_entry(companion.path)) return;
+    Replacement& replacement = add_replacement(companion.path, companion.file.get());
+    std::string message = fmt::format("{}; write the output again", kPlaceholderPrefix);
+    if (!replacement.old_content.empty()) {
+      // Hard links are refused by FAT, and for the file of another user.
+      if (link(replacement.path.c_str(), replacement.old_content.c_str()) != 0) {
+        fs::copy_file(replacement.path, replacement.old_content);
+        File(replacement.old_content, O_RDONLY).sync_to_disk();
+      }
+      message += fmt::format("; the previous content is in {}", replacement.old_content.filename().string());
+    }
+    replacement.placeholder =
+        std::make_unique<AtomicFile>(companion.path, kDefaultFileMode, LinkPolicy::kReplace);
+    replacement.placeholder->append_bytes(view_as_bytes(message + "\n"));
+    replacement.placeholder_content = replacement.placeholder->stage_file();
+  }
+
+  void prepare_derived_file(AtomicFile& file) { add_replacement(file.get_path(), &file); }
+
+  void replace_files(AtomicFile& main_file, const fs::path& main_content) {
+    const bool is_file = main_file.get_path() != kStandardStreamPath;
+    const bool is_replaced = try_step([&] {
+      std::for_each(replacements_.rbegin(), replacements_.rend(), invalidate_file);
+      if (is_file) return install_content(main_content, main_file.get_path());
+      main_file.commit_file();
+    });
+    if (is_replaced && is_file) try_step([&] { sync_directory(main_file.get_path().parent_path()); });
+    for (Replacement& replacement : replacements_) {
+      if (!replacement.is_invalidated) continue;
+      const auto install = [&] {
+        install_content(is_replaced ? replacement.new_content : replacement.old_content, replacement.path);
+        replacement.is_invalidated = false;
+      };
+      if (!try_step(install) && !try_step(install)) break;
+      try_step([&] { sync_directory(replacement.path.parent_path()); });
+    }
+    if (first_error_) std::rethrow_exception(first_error_);
+  }
+
+ private:
+  Replacement& add_replacement(const fs::path& path, AtomicFile* file) {
+    return replacements_.emplace_back(Replacement{
+        path, file != nullptr ? file->stage_file() : fs::path(),
+        has_directory_entry(path) ? make_temporary_path(path.parent_path() / ".dfamin") : fs::path()});
+  }
+
+  static void invalidate_file(Replacement& replacement) {
+    if (replacement.placeholder) {
+      install_content(replacement.placeholder_content, replacement.path);
+    } else if (!replacement.old_content.empty()) {
+      install_content(replacement.path, replacement.old_content);
+    }
+    replacement.is_invalidated = true;
+    sync_directory(replacement.path.parent_path());
+  }
+
+  /// Returns whether `step` succeeded.
+  bool try_step(const std::function<void()>& step) {
+    try {
+      step();
+      return true;
+    } catch (const std::exception&) {
+      if (!first_error_) first_error_ = std::current_exception();
+      return false;
+    }
+  }
+
+  std::vector<Replacement> replacements_;
+  std::exception_ptr first_error_;
+};
+
+}  // namespace
+
+std::unique_ptr<AtomicFile> make_atomic_file(const fs::path& path, std::string_view content) {
+  auto file = std::make_unique<AtomicFile>(path);
+  file->append_bytes(view_as_bytes(content));
+  return file;
+}
+
+void commit_file_group(FileGroup group) {
+  // Standard output cannot be restored, so it receives a derived file only after all others are replaced.
+  std::unique_ptr<AtomicFile> streamed_file;
+  std::optional<GroupLock> lock;
+  fs::path main_content;
+  for (std::unique_ptr<AtomicFile>& file : group.derived_files) {
+    if (file->get_path() == kStandardStreamPath) streamed_file.swap(file);
+    if (file) file->sync_to_disk();  // A kill during the long syncs leaves no named temporary file.
+  }
+  if (group.main_file->get_path() != kStandardStreamPath) {
+    main_content = group.main_file->stage_file();
+    lock.emplace(group.main_file->get_path());
+  }
+  GroupCommit commit;
+  for (const CompanionFile& companion : group.companions) commit.prepare_companion(companion);
+  for (const std::unique_ptr<AtomicFile>& file : group.derived_files) {
+    if (file) commit.prepare_derived_file(*file);
+  }
+  commit.replace_files(*group.main_file, main_content);
+  if (streamed_file) streamed_file->commit_file();
+}
+
+}  // namespace dfamin

@@ -1,0 +1,37 @@
+// Replaces a file and the files that belong to it as one unit (docs/formats.md).
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/file.h"
+
+namespace dfamin {
+
+/// A file that the meaning of the main file depends on, even by its absence: labels or symbol names.
+struct CompanionFile {
+  std::filesystem::path path;        ///< Absolute. A link at this path is itself replaced or removed.
+  std::unique_ptr<AtomicFile> file;  ///< Null removes `path`.
+};
+
+/// Files that describe the main file, and may be absent: a state map or a report. They appear in order.
+using DerivedFiles = std::vector<std::unique_ptr<AtomicFile>>;
+
+struct FileGroup {
+  std::unique_ptr<AtomicFile> main_file;
+  std::vector<CompanionFile> companions;
+  DerivedFiles derived_files;
+};
+
+/// The start of a *placeholder*, which stands in for a companion while the main file is replaced.
+inline constexpr std::string_view kPlaceholderPrefix = "INVALID: dfamin has not finished replacing this file";
+
+/// Returns a file that has `content` and is not yet committed.
+std::unique_ptr<AtomicFile> make_atomic_file(const std::filesystem::path& path, std::string_view content);
+
+/// Replaces the main file by one rename. At any time, also after a kill or a power loss, each companion
+/// belongs to the main file or is a placeholder, and each derived file belongs to it or is absent. After an
+/// exception all files are old or all are new, unless the file system refuses that too.
+void commit_file_group(FileGroup group);
+
+}  // namespace dfamin

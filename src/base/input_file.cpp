@@ -1,0 +1,115 @@
+#include "base/input_file.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <cstdio>
+
+#include "base/errors.h"
+#include "base/input_reader.h"
+
+namespace dfamin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kCopyBlockBytes = 32 << 10;
+
+class StandardInputCopy {
+ public:
+  StandardInputCopy() {
+    Bytes content(kCopyBlockBytes);
+    for (std::size_t size = kCopyBlockBytes; size == kCopyBlockBytes; size_ += size) {
+      size = std::fread(content.data(), 1, content.size(), stdin);
+      if (std::ferror(stdin) != 0) throw_file_error("read", "standard input");
+      blocks_.push_back(write_spill_block(file_, size_, {content.data(), size}));
+    }
+  }
+
+  std::uint64_t get_size() const { return size_; }
+
+  std::size_t read_at(std::uint64_t offset, std::span<std::byte> bytes) const {
+    Bytes content;
+    std::size_t total = 0;
+    while (total < bytes.size() && offset + total < size_) {
+      const SpillBlock& block = blocks_[(offset + total) / kCopyBlockBytes];
+      read_spill_block(file_, block, content);
+      const std::size_t first_index = offset + total - block.offset;
+      const std::size_t count = std::min(block.size - first_index, bytes.size() - total);
+      std::copy_n(&content[first_index], count, &bytes[total]);
+      total += count;
+    }
+    return total;
+  }
+
+ private:
+  File file_ = create_scratch_file(fs::temp_directory_path());
+  std::vector<SpillBlock> blocks_;  ///< All but the last have kCopyBlockBytes.
+  std::uint64_t size_ = 0;
+};
+
+const StandardInputCopy& get_standard_input() {
+  static const StandardInputCopy kCopy;
+  return kCopy;
+}
+
+File open_regular_file(const std::string& path) {
+  try {
+    if (fs::exists(path) && !fs::is_regular_file(path)) {
+      throw InvalidInputError(
+          fmt::format("{}: input is not a regular file; pass a pipe as standard input, with -", path));
+    }
+    return {path, O_RDONLY};
+  } catch (const std::system_error& error) {
+    throw InvalidInputError(error.what());
+  }
+}
+
+FileVersion get_version(const File& file) {
+  struct stat status {};
+  if (fstat(file.get_descriptor(), &status) != 0) throw_file_error("stat", file.get_path());
+  const auto count_nanoseconds = [](const timespec& time) {
+    return time.tv_sec * std::uint64_t{1'000'000'000} + time.tv_nsec;
+  };
+  return {status.st_dev, status.st_ino, status.st_size, count_nanoseconds(status.st_mtim),
+          count_nanoseconds(status.st_ctim)};
+}
+
+/// Opens the file, because NFS may answer a stat of its path from an outdated cache.
+FileVersion find_version(const std::string& path) {
+  if (path == kStandardStreamPath) return {};
+  try {
+    return get_version(open_regular_file(path));
+  } catch (const InvalidInputError&) {
+    return {};  // The InputReader reports the cause.
+  }
+}
+
+void require_version(const InputFile& input, const FileVersion& version) {
+  if (version != input.version)
+    throw InvalidInputError(fmt::format("{}: file changed while it was read", input.path));
+}
+
+}  // namespace
+
+InputFile::InputFile(std::string path) : path(std::move(path)), version(find_version(this->path)) {}
+
+void InputFile::require_unchanged() const { require_version(*this, find_version(path)); }
+
+InputReader::InputReader(InputFile input) : input_(std::move(input)) {
+  if (input_.path != kStandardStreamPath)
+    require_version(input_, get_version(file_.emplace(open_regular_file(input_.path))));
+}
+
+std::uint64_t InputReader::get_size() const {
+  return file_ ? input_.version.size : get_standard_input().get_size();
+}
+
+std::size_t InputReader::read_at(std::uint64_t offset, std::span<std::byte> bytes) const {
+  if (!file_) return get_standard_input().read_at(offset, bytes);
+  const std::size_t size = file_->read_at(offset, bytes);
+  require_version(input_, get_version(*file_));
+  return size;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "base/file.h"
+#include "base/input_file.h"
+
+namespace dfamin {
+
+/// Reads one version of a regular file. For kStandardStreamPath, it reads a checksummed copy of standard
+/// input, which the first reader makes in $TMPDIR. Throws InvalidInputError if the file cannot be opened or
+/// has another version.
+class InputReader {
+ public:
+  explicit InputReader(InputFile input);
+
+  const std::string& get_path() const { return input_.path; }
+  std::uint64_t get_size() const;
+
+  /// As File::read_at. It never returns a byte of another version.
+  std::size_t read_at(std::uint64_t offset, std::span<std::byte> bytes) const;
+
+ private:
+  InputFile input_;
+  std::optional<File> file_;  ///< Empty for standard input.
+};
+
+}  // namespace dfamin
