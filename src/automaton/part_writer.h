@@ -68,7 +68,6 @@ class StateMapWriter {
   void validate_entries(std::uint64_t expected_digest) const;
   /// Requires validate_entries.
   std::unique_ptr<AtomicFile> take_file() { return std::move(file_); }
-  void commit_file() { file_->commit_file(); }
 
  private:
   std::string path_;

@@ -170,11 +170,10 @@ void run_download(const TransferOptions& options) {
   const JobResult result = find_job_result(client, options.job_name, options.expected_input_digest);
   validate_state_map(options.paths, options.text, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
-  const DownloadOptions download{options.paths.output, options.paths.state_map, options.part_selector,
-                                 options.thread_count, options.text};
+  const DownloadOptions download{options.paths.output,  options.paths.state_map,
+                                 options.part_selector, options.thread_count,
+                                 options.text,          options.paths.report};
   download_result(client, result, download, make_observer(display, "download", range.row_count));
-  if (!options.paths.report.empty())
-    write_file_atomically(options.paths.report, describe_download(result, download).dump(2) + "\n");
   display.finish_line();
   print_report({{"name", options.job_name},
                 {"first_state", range.first_state},

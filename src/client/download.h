@@ -29,9 +29,10 @@ struct DownloadOptions {
   std::string part_selector = "0/1";
   unsigned thread_count = 1;
   TextOptions text;
+  std::string report_path;  ///< Receives describe_download. Empty for no report.
 };
 
-/// Writes the files, or throws before either exists. The rows and the state map are checked against digests
+/// Replaces the files as one FileGroup. The rows and the state map are checked against digests
 /// that the verifier computed.
 void download_result(ApiClient& client, const JobResult& result, const DownloadOptions& options,
                      const TransferObserver& observe);

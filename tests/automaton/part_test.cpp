@@ -159,7 +159,7 @@ TEST_F(PartWriterTest, WritesRangeOfStateMap) {
   writer.add_piece({3, 2, share_bytes(encode_records(copy_as_bytes({2, 1}), 1))});
   EXPECT_THROW(writer.validate_entries(first_digest), CorruptDataError);
   writer.validate_entries(first_digest + digest_state_map(3, std::array{2U, 1U}));
-  writer.commit_file();
+  writer.take_file()->commit_file();
   EXPECT_EQ(read_bytes("map"), copy_as_bytes({kNoState, 1, 2}));
 }
 
