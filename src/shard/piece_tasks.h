@@ -58,6 +58,8 @@ struct TaskProcessor {
   void (*prepare_theft)(PieceTask&) = [](PieceTask&) {};
   /// Of a rank's own tasks. Each batch sends a request to every node, and requests the hot targets again.
   std::size_t min_batch_count = 1;
+  /// Called before each theft. A processor whose memory grows with its tasks must bound the stolen ones.
+  std::function<bool()> has_room_for_theft = [] { return true; };
 };
 
 /// Collective: one exchange, at the end. Passes each of the ascending `tasks` of each rank to the `processor`

@@ -25,9 +25,16 @@ class RankShares {
   }
 
   Rank get_rank_count() const { return first_slots_.size() - 1; }
+  MemoryShare get_share(Rank rank) const { return first_slots_[rank + 1] - first_slots_[rank]; }
+
   Rank find_owner(std::uint64_t value, unsigned bit_count) const {
     return slot_ranks_[value * slot_ranks_.size() >> bit_count];
   }
+  /// Divides `item_count` items of about equal size in the same way.
+  Rank find_item_owner(std::uint64_t item, std::uint64_t item_count) const {
+    return find_owner(((2 * item + 1) << 31) / item_count, 32);
+  }
+
   /// For `rank` equal to the rank count, returns 2^`bit_count`.
   std::uint64_t get_first_value(Rank rank, unsigned bit_count) const {
     return ((first_slots_[rank] << bit_count) + slot_ranks_.size() - 1) / slot_ranks_.size();

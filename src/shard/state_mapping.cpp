@@ -5,7 +5,7 @@
 namespace dfamin {
 
 StateMapping::StateMapping(const Shard& shard, const Shape& shape, std::size_t batch_size)
-    : placement_(shape, shard.rank_count),
+    : placement_(shard.placement.place_shape(shape)),
       shard_(shard, shard.store, placement_),
       batch_size_(batch_size),
       values_(shard_) {

@@ -7,7 +7,7 @@ dfamin_add_test(verify
     dense_rows_test.cpp
     equivalence_test.cpp
     failure_propagation_test.cpp
-    jump_test.cpp
+    hot_parents_test.cpp jump_test.cpp
     mapped_rows_test.cpp
     minimality_test.cpp
     mutation_test.cpp

@@ -45,8 +45,10 @@ class JumpCheck final : public OutputCheck {
                                                                 std::span<const JumpRecord> stored) {
       std::ranges::copy(stored, records_.select_range(range).begin());
       context.progress.totals.active_record_count += std::ranges::count_if(stored, &JumpRecord::is_active);
-      add_terms(range, stored, terms);
     });
+    terms.get_splits().for_each_part<JumpRecord>(
+        [&](const Chunk& range) { return records_.select_range(range); },
+        [&](const SplitPart& part, std::span<const JumpRecord> records) { add_terms(part, records, terms); });
   }
 
   bool add_columns(const Chunk& range, PieceTask& task) const override {
@@ -86,8 +88,8 @@ class JumpCheck final : public OutputCheck {
   }
 
  private:
-  void add_terms(const Chunk& range, std::span<const JumpRecord> records, SubblockTerms& terms) const {
-    terms.add_terms(get_number(), range,
+  void add_terms(const SplitPart& part, std::span<const JumpRecord> records, SubblockTerms& terms) const {
+    terms.add_terms(get_number(), part,
                     [=, jump_round = jump_.round](const Subblock& subblock, std::uint64_t& distinguishing)
                         -> std::optional<SubblockTerms::CommonTerm> {
                       if (subblock.round < jump_round) return std::nullopt;

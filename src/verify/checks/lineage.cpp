@@ -31,14 +31,16 @@ Splits check_lineage(const Context& context) {
 
   // Births descend along parents, so there is no cycle, and every path ends at a root.
   Splits splits(context, std::move(lineage));
-  for (const Chunk& range : context.layout.get_ranges()) {
-    for (const SplitCount& split : splits.select_splits(range)) {
-      const Lineage& origin = splits.select_lineage(range)[split.parent - range.first_state];
+  const auto check_births = [](const SplitPart& part, std::span<const Lineage> origins) {
+    for (const SplitCount& split : part.splits) {
+      const Lineage& origin = origins[split.parent - part.first_state];
       if (split.round > origin.birth_round || origin.parent == kNoState) continue;
       fail_check("in the lineage, a child of round {} is not younger than its parent, output state {}",
                  split.round, split.parent);
     }
-  }
+  };
+  splits.for_each_part<Lineage>([&](const Chunk& range) { return splits.select_lineage(range); },
+                                check_births);
   return splits;
 }
 

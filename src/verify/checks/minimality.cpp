@@ -46,17 +46,27 @@ class SignatureCheck final : public OutputCheck {
         terms_(terms),
         keys_(keys.emplace(context.shard, progress_.key_segments, splits.get_subblock_count())),
         ancestry_(context, splits.get_lineage()),
-        hasher_(progress_.get_seed(), context.shard.shape.symbol_count) {
+        hasher_(progress_.get_seed(), context.shard.shape.symbol_count),
+        max_stolen_key_count_(plan_memory(context.shard, context.task.get_batch_bytes()).stolen_key_count) {
     progress_.totals.subblock_count = splits.get_subblock_count();
     progress_.totals.key_count = keys_.get_key_count();
   }
 
   bool add_columns(const Chunk& range, PieceTask& task) const override {
-    task.add_column(splits_.select_lineage(range));
-    task.add_column(splits_.select_splits(range));
-    task.add_column(terms_.select_terms(range));
+    add_part_columns(splits_.select_part(range), task);
     return true;
   }
+
+  std::vector<PieceTask> make_extra_tasks() const override {
+    std::vector<PieceTask> tasks;
+    splits_.for_each_detached_part([&](const SplitPart& part, const PieceLocation& piece) {
+      tasks.push_back({part.first_state, {{piece}}, std::vector<TaskColumn>(get_number())});
+      add_part_columns(part, tasks.back());
+    });
+    return tasks;
+  }
+
+  bool has_room_for_theft() const override { return stolen_key_count_ < max_stolen_key_count_; }
 
   void check_batch(const RowBatch& batch) override {
     const AncestorForest targets = ancestry_.fetch_ancestors(batch.targets, [&] {
@@ -107,9 +117,17 @@ class SignatureCheck final : public OutputCheck {
   }
 
  private:
+  void add_part_columns(const SplitPart& part, PieceTask& task) const {
+    task.add_column(part.lineage);
+    task.add_column(part.splits);
+    task.add_column(terms_.select_terms(part));
+  }
+
   void load_subblocks(const RowPiece& piece) {
-    list_subblocks(piece.first_state, piece.task.get_column<Lineage>(get_number() + kLineageColumn),
-                   piece.task.get_column<SplitCount>(get_number() + kSplitColumn), subblocks_);
+    list_subblocks({piece.first_state, static_cast<StateId>(piece.rows.get_row_count()),
+                    piece.task.get_column<Lineage>(get_number() + kLineageColumn),
+                    piece.task.get_column<SplitCount>(get_number() + kSplitColumn)},
+                   subblocks_);
   }
 
   void add_subblocks(const RowPiece& piece, std::span<const HashedSubblock> hashed_subblocks) {
@@ -124,6 +142,7 @@ class SignatureCheck final : public OutputCheck {
       keys_.add_key(signature.get_key(seed));
     }
     progress_.totals.signature_balance += balance;
+    if (piece.task.is_stolen) stolen_key_count_ += hashed_subblocks.size();
   }
 
   Communicator& communicator_;
@@ -133,6 +152,8 @@ class SignatureCheck final : public OutputCheck {
   DistinctKeys& keys_;
   Ancestry ancestry_;
   TargetHasher hasher_;
+  std::size_t max_stolen_key_count_;
+  std::size_t stolen_key_count_ = 0;
   SubblockList subblocks_;
   std::size_t unsaved_patch_count_ = 0;
 };

@@ -33,22 +33,22 @@ void read_traces(const Context& context, const OutputArray<Trace>& traces) {
 void add_trace_terms(const Context& context, const OutputArray<Trace>& traces, SubblockTerms& terms) {
   const std::uint32_t pass_count = context.task.quotient.traces.pass_count;
   Buffer<std::uint64_t> hashes;
-  for (const Chunk& range : context.layout.get_ranges()) {
-    if (range.state_count == 0) continue;
-    const std::span<const Trace> range_traces = traces.select_range(range);
-    hashes.assign(range.state_count, 0);
+  const auto add_part = [&](const SplitPart& part, std::span<const Trace> part_traces) {
+    hashes.assign(part.state_count, 0);
     for (std::uint32_t pass = 0; pass < pass_count; ++pass) {
-      for (StateId row = 0; row < range.state_count; ++row)
-        hashes[row] = extend_trace_hash(hashes[row], range_traces[row][pass]);
+      for (StateId row = 0; row < part.state_count; ++row)
+        hashes[row] = extend_trace_hash(hashes[row], part_traces[row][pass]);
     }
-    terms.add_terms(kTraceCheck, range,
+    terms.add_terms(kTraceCheck, part,
                     [&](const Subblock& subblock,
                         std::uint64_t& distinguishing) -> std::optional<SubblockTerms::CommonTerm> {
                       if (subblock.round != 0) return {{hashes[subblock.row], 0}};
                       distinguishing = hashes[subblock.row];
                       return std::nullopt;
                     });
-  }
+  };
+  terms.get_splits().for_each_part<Trace>([&](const Chunk& range) { return traces.select_range(range); },
+                                          add_part);
 }
 
 void check_trace(StateId state, const Trace& trace, const Trace& expected) {

@@ -3,13 +3,14 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include "shard/lookup.h"
+#include "shard/range_reader.h"
 
 namespace dfamin::verify {
 namespace {
 
 using Key = DistinctKeys::Key;
 
-constexpr std::size_t kKeysPerSegment = (8 << 20) / sizeof(Key);
+constexpr std::size_t kKeysPerSegment = (4 << 20) / sizeof(Key);
 /// A key's *fingerprint* is its lowest bits: enough that 1.5% to 3% of the keys of a rank share theirs.
 constexpr unsigned kSpareFingerprintBits = 5;
 /// For a bucket, and an index among two subblocks per state.
@@ -55,9 +56,13 @@ DistinctKeys::DistinctKeys(const Shard& shard, std::vector<SegmentRef>& segments
     : shard_(shard), segments_(segments) {
   for (Bucket& bucket : buckets_) bucket.keys.reserve(expected_count / kBucketCount * 65 / 64);
   std::vector<SegmentRange> ranges;
-  for (std::size_t index = shard.rank; index < segments.size(); index += shard.rank_count)
-    ranges.push_back({segments[index], 0, segments[index].size});
-  for (const SharedBytes& saved : shard.store.read_ranges(ranges)) {
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    if (shard.placement.get_shares().find_item_owner(index, segments.size()) == shard.rank)
+      ranges.push_back({segments[index], 0, segments[index].size});
+  }
+  RangeReader reader(shard.store, ranges, /*batch_bytes=*/kKeysPerSegment * sizeof(Key));
+  for (std::size_t count = 0; count < ranges.size(); ++count) {
+    const SharedBytes saved = reader.read_next();
     for (const Key key : Bytes(saved.bytes).reinterpret_as<Key>()) add_key(key);
   }
   for (Bucket& bucket : buckets_) bucket.saved_count = bucket.keys.size();

@@ -43,6 +43,18 @@ void check_column_hash(const PieceTask& task) {
     fail_check("the task of state {} changed when it was stolen", task.first_state);
 }
 
+/// In a sweep over the output, the column kInputCheck is empty, except for OutputCheck::make_extra_tasks.
+bool is_extra_task(const PieceTask& task) { return !task.columns[kInputCheck].bytes.empty(); }
+
+void add_extra_tasks(const OutputCheck& check, std::vector<PieceTask>& tasks) {
+  static constexpr std::array<std::uint32_t, 1> kMarker{};
+  for (PieceTask& task : check.make_extra_tasks()) {
+    task.columns[kInputCheck].bytes = std::as_bytes(std::span(kMarker));
+    tasks.push_back(std::move(task));
+  }
+  std::ranges::stable_sort(tasks, {}, &PieceTask::first_state);
+}
+
 class SweepRunner {
  public:
   SweepRunner(const Context& context, RowSweep sweep)
@@ -53,7 +65,10 @@ class SweepRunner {
     take_tasks(position);
     const TaskProcessor processor{std::bind_front(&SweepRunner::decode_piece, this),
                                   std::bind_front(&SweepRunner::process_batch, this),
-                                  sweep_.batch_bytes / kBatchBytesPerPatch, append_column_hash};
+                                  sweep_.batch_bytes / kBatchBytesPerPatch,
+                                  append_column_hash,
+                                  /*min_batch_count=*/1,
+                                  sweep_.has_room_for_theft};
     while (position != kNoState) {
       report_position(position);
       position = std::ranges::min(exchange_summaries(context_.shard.communicator, {propose_range_end()}))[0];
@@ -67,7 +82,10 @@ class SweepRunner {
     if (!context_.task.save_progress) return kNoState;
     std::size_t bytes = 0;
     for (const PieceTask& task : std::span(sweep_.tasks).subspan(next_task_)) {
-      if (bytes >= std::min(kMaxRangeBytes, context_.task.get_batch_bytes())) return task.first_state;
+      // Extra tasks can share their first state, and a range must not be empty.
+      if (bytes >= std::min(kMaxRangeBytes, context_.task.get_batch_bytes()) &&
+          task.first_state != sweep_.tasks[next_task_].first_state)
+        return task.first_state;
       for (const TaskPiece& piece : task.pieces) bytes += piece.location.range.size;
     }
     return kNoState;
@@ -102,9 +120,16 @@ class SweepRunner {
 
   void process_batch(std::span<const PieceTask> tasks) {
     report_position(tasks[0].first_state);
+    check_tasks(tasks, /*selects_extra=*/false);
+    if (!is_input_sweep_) check_tasks(tasks, /*selects_extra=*/true);
+  }
+
+  /// Checks either the extra `tasks` or the others, as one batch.
+  void check_tasks(std::span<const PieceTask> tasks, bool selects_extra) const {
     std::vector<RowPiece> pieces;
     std::size_t patch_count = 0;
     for (const PieceTask& task : tasks) {
+      if (!is_input_sweep_ && is_extra_task(task) != selects_extra) continue;
       if (task.is_stolen) check_column_hash(task);
       for (std::size_t index = 0; index < task.pieces.size(); ++index) {
         const TaskPiece& piece = task.pieces[index];
@@ -115,6 +140,7 @@ class SweepRunner {
         patch_count += piece.rows->patch_targets.size();
       }
     }
+    if (pieces.empty()) return;
     if (pieces.size() == 1) return sweep_.check_batch({pieces, {pieces[0].rows.patch_targets}});
     Buffer<StateId> patch_targets;
     patch_targets.reserve(patch_count);
@@ -178,9 +204,11 @@ Totals OutputSweeps::run_checks() {
     }
     return is_needed;
   });
+  add_extra_tasks(*checks.back(), tasks);
   if (is_last_sweep) context_.reader.release_output_pieces();
 
   const auto check_batch = [&](const RowBatch& batch) {
+    if (is_extra_task(batch.pieces[0].task)) return checks.back()->check_batch(batch);
     // The traces mostly need the network link, and the signatures the processor. So the ranks of a node
     // take opposite orders.
     for (std::size_t index = 0; index < checks.size(); ++index)
@@ -201,7 +229,8 @@ Totals OutputSweeps::run_checks() {
   std::size_t batch_bytes = plan_memory(context_.shard, context_.task.get_batch_bytes()).sweep_batch_bytes;
   if (checks.size() > 1)
     batch_bytes -= count_certificate_bytes(context_.task.quotient) * context_.layout.get_local_count();
-  sweep_rows(context_, {last_number, batch_bytes, std::move(tasks), check_batch, finish_range});
+  sweep_rows(context_, {last_number, batch_bytes, std::move(tasks), check_batch, finish_range,
+                        [&] { return checks.back()->has_room_for_theft(); }});
   if (!totals) totals = progress.reduce_totals();
   for (const auto& check : checks) check->check_totals(*totals);
   return *totals;

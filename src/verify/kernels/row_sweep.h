@@ -56,6 +56,7 @@ struct RowSweep {
   std::function<void(const RowBatch&)> check_batch;
   /// Collective, with the end of each range. That of the last is kNoState.
   std::function<void(StateId)> finish_range;
+  std::function<bool()> has_room_for_theft = [] { return true; };  ///< See TaskProcessor.
 };
 
 /// Collective: one exchange before each range, and one after it.
@@ -72,6 +73,11 @@ class OutputCheck {
 
   /// Returns whether the check needs the rows of `range`. It may get them anyway.
   virtual bool add_columns(const Chunk& range, PieceTask& task) const = 0;
+  /// Returns tasks for this check alone, each with the output piece of any rank. Only the last check has
+  /// some.
+  virtual std::vector<PieceTask> make_extra_tasks() const { return {}; }
+  /// See TaskProcessor. Only the last check keeps anything of its tasks.
+  virtual bool has_room_for_theft() const { return true; }
   /// Must not call a collective operation.
   virtual void check_batch(const RowBatch& batch) = 0;
   /// Collective. Returns whether a later run can resume the check at `end_state`.

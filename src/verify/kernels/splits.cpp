@@ -2,11 +2,15 @@
 
 #include <numeric>
 
+#include "verify/kernels/hot_parents.h"
+
 namespace dfamin::verify {
 namespace {
 
 /// A rank sends at most this many splits of one parent directly to the parent's owner.
 constexpr std::size_t kMaxDirectSplitCount = 16;
+/// The subblocks of a part are listed at once, and its piece is decoded for them.
+constexpr std::size_t kMaxPartSplitsPerRow = 4;
 
 /// A stable radix sort. With AVX2, it is faster than a vectorized quicksort.
 template <std::uint32_t SplitCount::*kField>
@@ -77,10 +81,11 @@ Buffer<SplitCount> count_local_children(std::span<const Lineage> lineage) {
   return counts;
 }
 
-/// Collective. Returns the splits of the local states, given this rank's `counts` of children. Those of a
-/// parent with children in many rounds are first combined on ranks chosen by hash, so that its owner receives
-/// each once and not once per rank.
-Buffer<SplitCount> send_to_parents(const Context& context, Buffer<SplitCount> counts) {
+/// Collective. Returns the splits that this rank holds, given its `counts` of children. Those of a parent
+/// that is not hot, but has children in many rounds, are first combined on ranks chosen by hash, so that its
+/// owner receives each once and not once per rank.
+Buffer<SplitCount> send_to_holders(const Context& context, const HotParents& hot_parents,
+                                   Buffer<SplitCount> counts) {
   const Shard& shard = context.shard;
   if (shard.rank_count == 1) return counts;
   Outbox<SplitCount> direct(shard.rank_count);
@@ -93,7 +98,9 @@ Buffer<SplitCount> send_to_parents(const Context& context, Buffer<SplitCount> co
   std::size_t split_count = 0;
   for (const SplitCount& split : std::exchange(counts, {})) {
     split_count = std::exchange(previous_parent, split.parent) == split.parent ? split_count + 1 : 1;
-    if (split_count > kMaxDirectSplitCount) {
+    if (hot_parents.is_hot(split.parent)) {
+      direct[hot_parents.find_holder(split.parent, split.round)].push_back(split);
+    } else if (split_count > kMaxDirectSplitCount) {
       indirect[mix_bits(split.get_key()) % shard.rank_count].push_back(split);
     } else {
       send_directly(split);
@@ -119,26 +126,104 @@ Buffer<SplitCount> merge_counts(std::span<const SplitCount> left, std::span<cons
   return merged;
 }
 
+std::span<const SplitCount> select_splits(std::span<const SplitCount> splits, StateId first_parent,
+                                          StateId parent_count) {
+  return {std::ranges::lower_bound(splits, first_parent, {}, &SplitCount::parent),
+          std::ranges::lower_bound(splits, first_parent + parent_count, {}, &SplitCount::parent)};
+}
+
+void list_detached_subblocks(const SplitPart& part, SubblockList& subblocks) {
+  subblocks.list.clear();
+  subblocks.offsets.assign(part.state_count + 1, 0);
+  for (const SplitCount& split : part.splits) {
+    subblocks.list.push_back({split.parent - part.first_state, split.round, split.parent, split.child_count});
+    ++subblocks.offsets[subblocks.list.back().row + 1];
+  }
+  std::partial_sum(subblocks.offsets.begin(), subblocks.offsets.end(), subblocks.offsets.begin());
+}
+
 }  // namespace
 
-Splits::Splits(const Context& context, Buffer<Lineage> lineage) : lineage_(std::move(lineage)) {
+Splits::Splits(const Context& context, Buffer<Lineage> lineage)
+    : context_(context), lineage_(std::move(lineage)) {
   // A count is sorted, sent and sorted again.
   const std::size_t slice_count = context.count_slices(4 * sizeof(SplitCount));
+  const auto count_slice = [&](std::size_t slice) {
+    return count_local_children(select_slice(get_lineage(), slice, slice_count));
+  };
+  HotParents hot_parents(context);
   for (std::size_t slice = 0; slice < slice_count; ++slice) {
-    Buffer<SplitCount> counts =
-        combine_counts(count_local_children(select_slice(get_lineage(), slice, slice_count)));
-    counts = send_to_parents(context, std::move(counts));
+    for (const SplitCount& split : count_slice(slice)) hot_parents.count_split(split.parent);
+  }
+  hot_parents.find_hot_groups();
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    Buffer<SplitCount> counts = send_to_holders(context, hot_parents, combine_counts(count_slice(slice)));
+    if (hot_parents.has_hot_group()) {
+      SplitCount* detached =
+          std::stable_partition(counts.begin(), counts.end(),
+                                [&](const SplitCount& split) { return !hot_parents.is_hot(split.parent); });
+      detached_splits_ = merge_counts(detached_splits_, {detached, counts.end()});
+      counts.resize(detached - counts.begin());
+    }
     splits_ = merge_counts(splits_, counts);
+  }
+  if (hot_parents.has_hot_group()) request_parent_pieces();
+}
+
+void Splits::request_parent_pieces() {
+  const Shard& shard = context_.shard;
+  Outbox<StateId> parents(shard.rank_count);
+  for (StateId previous = kNoState; const SplitCount& split : detached_splits_) {
+    if (std::exchange(previous, split.parent) != split.parent)
+      parents[context_.layout.locate_state(split.parent).rank].push_back(split.parent);
+  }
+  const auto get_end_state = [](const Chunk& range) { return range.first_state + range.state_count; };
+  for (const Buffer<StateId>& message : exchange_records(shard.communicator, parents).messages) {
+    Buffer<Chunk>& ranges = requested_ranges_.emplace_back();
+    Buffer<PieceLocation>& pieces = parent_pieces_.emplace_back();
+    for (const StateId parent : message) {
+      if (!ranges.empty() && parent < get_end_state(ranges.back())) continue;
+      ranges.push_back(*std::ranges::upper_bound(context_.layout.get_ranges(), parent, {}, get_end_state));
+      pieces.push_back(context_.reader.get_output_piece(ranges.back()).location);
+    }
+  }
+  parent_pieces_ = exchange_records(shard.communicator, parent_pieces_).messages;
+}
+
+SplitPart Splits::select_part(const Chunk& range) const {
+  const std::span<const SplitCount> splits = select_splits(splits_, range.first_state, range.state_count);
+  return {range.first_state, range.state_count, select_lineage(range), splits,
+          range.first_index + static_cast<std::size_t>(splits.data() - splits_.data())};
+}
+
+std::vector<SplitPart> Splits::list_detached_parts(const PieceLocation& piece) const {
+  const std::size_t max_count = kMaxPartSplitsPerRow << context_.shard.chunk_bits;
+  std::vector<SplitPart> parts;
+  for (auto splits = select_splits(detached_splits_, piece.first_state, piece.row_count); !splits.empty();
+       splits = splits.subspan(parts.back().splits.size())) {
+    parts.push_back({piece.first_state,
+                     piece.row_count,
+                     {},
+                     splits.first(std::min(splits.size(), max_count)),
+                     lineage_.size() + splits_.size() + (splits.data() - detached_splits_.data())});
+  }
+  return parts;
+}
+
+void Splits::for_each_detached_part(
+    absl::FunctionRef<void(const SplitPart&, const PieceLocation&)> visit) const {
+  for (const Buffer<PieceLocation>& pieces : parent_pieces_) {
+    for (const PieceLocation& piece : pieces) {
+      for (const SplitPart& part : list_detached_parts(piece)) visit(part, piece);
+    }
   }
 }
 
-std::span<const SplitCount> Splits::select_splits(const Chunk& range) const {
-  return {std::ranges::lower_bound(splits_, range.first_state, {}, &SplitCount::parent),
-          std::ranges::lower_bound(splits_, range.first_state + range.state_count, {}, &SplitCount::parent)};
-}
-
-void list_subblocks(StateId first_state, std::span<const Lineage> lineage, std::span<const SplitCount> splits,
-                    SubblockList& subblocks) {
+void list_subblocks(const SplitPart& part, SubblockList& subblocks) {
+  if (part.lineage.empty()) return list_detached_subblocks(part, subblocks);
+  const StateId first_state = part.first_state;
+  const std::span<const Lineage> lineage = part.lineage;
+  const std::span<const SplitCount> splits = part.splits;
   const std::uint32_t root_row = std::ranges::find(lineage, kNoState, &Lineage::parent) - lineage.begin();
   const auto count_births_before = [=](std::uint32_t row) {
     return row - static_cast<std::uint32_t>(row > root_row);

@@ -1,6 +1,8 @@
 // A *split* is a parent with all its children of one round. Each of these states stands for one *subblock*.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "verify/context.h"
 
 namespace dfamin::verify {
@@ -35,19 +37,31 @@ struct SplitCount {
   std::uint64_t get_key() const { return std::uint64_t{parent} << 32 | round; }
 };
 
-/// Sets `subblocks` to those of the states from `first_state` on, which have `lineage` and are the parents of
-/// `splits`.
-void list_subblocks(StateId first_state, std::span<const Lineage> lineage, std::span<const SplitCount> splits,
-                    SubblockList& subblocks);
+/// Some subblocks of the states of one output piece.
+struct SplitPart {
+  std::size_t get_subblock_count() const { return lineage.size() + splits.size(); }
 
-/// The splits whose parents are local.
+  StateId first_state;
+  StateId state_count;
+  std::span<const Lineage> lineage;    ///< Of the states, or empty if their births are in another part.
+  std::span<const SplitCount> splits;  ///< Their parents are among the states.
+  std::size_t first_subblock = 0;      ///< Below Splits::get_subblock_count.
+};
+
+/// Sets `subblocks` to those of `part`.
+void list_subblocks(const SplitPart& part, SubblockList& subblocks);
+
+/// The subblocks of one rank. It has the births of its states, and their splits unless they are hot
+/// (hot_parents.h). The splits of hot parents are *detached*: any rank may have them.
 class Splits {
  public:
   /// Collective. `lineage` is that of the local states.
   Splits(const Context& context, Buffer<Lineage> lineage);
 
   /// Includes an unused index for the birth of the root.
-  std::size_t get_subblock_count() const { return lineage_.size() + splits_.size(); }
+  std::size_t get_subblock_count() const {
+    return lineage_.size() + splits_.size() + detached_splits_.size();
+  }
 
   std::span<const Lineage> get_lineage() const { return lineage_; }
 
@@ -56,16 +70,58 @@ class Splits {
   std::span<const Lineage> select_lineage(const Chunk& range) const {
     return get_lineage().subspan(range.first_index, range.state_count);
   }
-  /// Returns the splits whose parents are in `range`.
-  std::span<const SplitCount> select_splits(const Chunk& range) const;
-  /// Returns the index of the first subblock of `range`, below get_subblock_count().
-  std::size_t get_first_subblock(const Chunk& range) const {
-    return range.first_index + (select_splits(range).data() - splits_.data());
+
+  /// Returns the subblocks of `range` that are not detached.
+  SplitPart select_part(const Chunk& range) const;
+
+  /// Visits the detached splits, in parts of bounded size, each with the output piece of its parents.
+  void for_each_detached_part(absl::FunctionRef<void(const SplitPart&, const PieceLocation&)> visit) const;
+
+  /// Collective. Calls `visit(part, values)` for parts that have each subblock of this rank once. `values` is
+  /// what `select_values(range)` returns for the states of the part on their owner.
+  template <Serializable Value>
+  void for_each_part(auto select_values, auto visit) const {
+    for (const Chunk& range : context_.layout.get_ranges()) {
+      if (range.state_count != 0) visit(select_part(range), std::span<const Value>(select_values(range)));
+    }
+    const Rank rank_count = context_.shard.rank_count;
+    for (Rank first_holder = 0; first_holder < requested_ranges_.size();
+         first_holder += kHoldersPerExchange) {
+      Outbox<Value> messages(rank_count);
+      for (Rank holder = first_holder; holder < std::min(first_holder + kHoldersPerExchange, rank_count);
+           ++holder) {
+        for (const Chunk& range : requested_ranges_[holder]) messages[holder].append(select_values(range));
+      }
+      messages = exchange_records(context_.shard.communicator, messages).messages;
+      if (context_.shard.rank - first_holder >= kHoldersPerExchange) continue;
+      for (Rank owner = 0; owner < rank_count; ++owner) {
+        std::span<const Value> values = messages[owner];
+        for (const PieceLocation& piece : parent_pieces_[owner]) {
+          for (const SplitPart& part : list_detached_parts(piece)) visit(part, values.first(piece.row_count));
+          values = values.subspan(piece.row_count);
+        }
+      }
+    }
   }
 
  private:
+  /// Bounds the copies of one range that its owner sends at once.
+  static constexpr Rank kHoldersPerExchange = 32;
+
+  /// Collective. Sets `requested_ranges_` and `parent_pieces_`.
+  void request_parent_pieces();
+
+  std::vector<SplitPart> list_detached_parts(const PieceLocation& piece) const;
+
+  const Context& context_;
   Buffer<Lineage> lineage_;
-  Buffer<SplitCount> splits_;  ///< Ascending by parent, then by round.
+  // Both ascend by parent, then by round.
+  Buffer<SplitCount> splits_;
+  Buffer<SplitCount> detached_splits_;
+  // Both are empty if no rank has detached splits.
+  Outbox<Chunk> requested_ranges_;  ///< By rank, the local ranges of which it has detached splits.
+  Outbox<PieceLocation>
+      parent_pieces_;  ///< By owner, the output pieces of the parents of `detached_splits_`.
 };
 
 }  // namespace dfamin::verify

@@ -13,13 +13,14 @@ class SubblockTerms {
 
   SubblockTerms(const Context& context, const Splits& splits) : context_(context), splits_(splits) {}
 
-  /// Calls `get_terms(subblock, distinguishing)` for each subblock of `range`. It may set `distinguishing`,
+  const Splits& get_splits() const { return splits_; }
+
+  /// Calls `get_terms(subblock, distinguishing)` for each subblock of `part`. It may set `distinguishing`,
   /// and returns what the subblocks of the split must share, or nothing.
-  void add_terms(std::uint32_t check, const Chunk& range, auto get_terms) {
+  void add_terms(std::uint32_t check, const SplitPart& part, auto get_terms) {
     if (distinguishing_.empty()) distinguishing_.assign(splits_.get_subblock_count(), 0);
-    list_subblocks(range.first_state, splits_.select_lineage(range), splits_.select_splits(range),
-                   subblocks_);
-    std::uint64_t* distinguishing = &distinguishing_[splits_.get_first_subblock(range)];
+    list_subblocks(part, subblocks_);
+    std::uint64_t* distinguishing = &distinguishing_[part.first_subblock];
     // Each check has its own key, so that the differences of two checks do not cancel.
     const std::uint64_t seed = hash_to_64_bits(context_.progress.get_seed(), std::uint64_t{check});
     Uint128 balance = 0;
@@ -30,11 +31,10 @@ class SubblockTerms {
     context_.progress.totals.term_balance += balance;
   }
 
-  /// Returns the distinguishing term of each subblock of `range`, or nothing if none was ever added.
-  std::span<const std::uint64_t> select_terms(const Chunk& range) const {
+  /// Returns the distinguishing term of each subblock of `part`, or nothing if none was ever added.
+  std::span<const std::uint64_t> select_terms(const SplitPart& part) const {
     if (distinguishing_.empty()) return {};
-    return std::span(distinguishing_)
-        .subspan(splits_.get_first_subblock(range), range.state_count + splits_.select_splits(range).size());
+    return std::span(distinguishing_).subspan(part.first_subblock, part.get_subblock_count());
   }
 
  private:

@@ -1,0 +1,69 @@
+#include "verify/kernels/hot_parents.h"
+
+#include "base/hash.h"
+
+namespace dfamin::verify {
+namespace {
+
+constexpr int kMaxGroupCountBits = 19;
+/// A hot group has more splits than this for each of its states, and than the smallest rank's states divided
+/// by the next value.
+constexpr std::uint64_t kMaxSplitsPerState = 8;
+constexpr std::uint64_t kRankStateDivisor = 32;
+
+std::uint64_t get_max_cold_count(const Shard& shard, unsigned group_bits) {
+  const RankShares& shares = shard.placement.get_shares();
+  std::uint64_t total_share = 0;
+  MemoryShare min_share = kFullShare;
+  for (Rank rank = 0; rank < shard.rank_count; ++rank) {
+    total_share += shares.get_share(rank);
+    min_share = std::min(min_share, shares.get_share(rank));
+  }
+  const std::uint64_t min_state_count =
+      std::uint64_t{shard.shape.state_count} * min_share / std::max<std::uint64_t>(total_share, 1);
+  return std::max(kMaxSplitsPerState << group_bits, min_state_count / kRankStateDivisor);
+}
+
+}  // namespace
+
+HotParents::HotParents(const Context& context)
+    : shard_(context.shard),
+      group_bits_(std::max(static_cast<int>(shard_.chunk_bits),
+                           static_cast<int>(std::bit_width(shard_.shape.state_count)) - kMaxGroupCountBits)),
+      split_counts_((context.layout.get_shape().state_count >> group_bits_) + 1, 0),
+      is_hot_(split_counts_.size()) {}
+
+void HotParents::find_hot_groups() {
+  Outbox<GroupCount> outbox(shard_.rank_count);
+  for (std::uint32_t group = 0; group < split_counts_.size(); ++group) {
+    if (split_counts_[group] != 0)
+      outbox[group % shard_.rank_count].push_back({group, std::exchange(split_counts_[group], 0)});
+  }
+  for (const Buffer<GroupCount>& message : exchange_records(shard_.communicator, outbox).messages) {
+    for (const auto [group, split_count] : message) split_counts_[group] += split_count;
+  }
+  const std::uint64_t max_cold_count = get_max_cold_count(shard_, group_bits_);
+  for (std::uint32_t group = 0; group < split_counts_.size(); ++group) {
+    if (split_counts_[group] > max_cold_count) hot_groups_.push_back({group, split_counts_[group]});
+  }
+  split_counts_ = {};
+  outbox.assign(shard_.rank_count, hot_groups_);
+  hot_groups_ = concatenate_messages(exchange_records(shard_.communicator, outbox).messages);
+  std::ranges::sort(hot_groups_, {}, &GroupCount::group);
+  for (const auto [group, split_count] : hot_groups_) {
+    is_hot_[group] = true;
+    offsets_.push_back(offsets_.back() + split_count);
+  }
+}
+
+// The groups are laid end to end and cut into one range for each rank, so a rank needs the rows of few
+// groups.
+Rank HotParents::find_holder(StateId parent, std::uint32_t round) const {
+  const GroupCount* group =
+      std::ranges::lower_bound(hot_groups_, parent >> group_bits_, {}, &GroupCount::group);
+  const std::uint64_t offset = offsets_[group - hot_groups_.begin()] +
+                               mix_bits(std::uint64_t{parent} << 32 | round) % group->split_count;
+  return shard_.placement.get_shares().find_owner((offset << 32) / offsets_.back(), 32);
+}
+
+}  // namespace dfamin::verify
