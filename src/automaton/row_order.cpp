@@ -120,15 +120,19 @@ RowOrder::RowOrder(Buffer<std::uint32_t> symbols)
     positions_[symbols_[position]] = position;
 }
 
-RowOrder RowOrder::fit_sample(const DenseRows& sample) {
-  std::vector<std::size_t> target_counts;
+Buffer<StateId> count_distinct_targets(const DenseRows& sample) {
+  Buffer<StateId> target_counts;
   Buffer<std::uint64_t> targets(sample.get_row_count());
   for (std::uint32_t symbol = 0; symbol < sample.symbol_count; ++symbol) {
     for (std::size_t row = 0; row < targets.size(); ++row) targets[row] = sample.get_row(row)[symbol];
     sort_numbers(targets);
     target_counts.push_back(std::unique(targets.begin(), targets.end()) - targets.begin());
   }
-  Buffer<std::uint32_t> symbols = list_numbers(0, sample.symbol_count);
+  return target_counts;
+}
+
+RowOrder RowOrder::fit_target_counts(std::span<const StateId> target_counts) {
+  Buffer<std::uint32_t> symbols = list_numbers(0, target_counts.size());
   std::ranges::stable_sort(symbols, {}, [&](std::uint32_t symbol) { return target_counts[symbol]; });
   return RowOrder(std::move(symbols));
 }

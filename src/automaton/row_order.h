@@ -26,6 +26,9 @@ struct PackedSize {
 bool is_sorting_profitable(const PackedSize& unsorted, std::uint64_t sorted_patch_count,
                            double min_gain_ratio = 1);
 
+/// Returns a count for each symbol.
+Buffer<StateId> count_distinct_targets(const DenseRows& sample);
+
 /// Orders rows lexicographically by their targets on a list of symbols, and then by their states.
 class RowOrder {
  public:
@@ -35,7 +38,12 @@ class RowOrder {
   /// Symbols with fewer distinct targets in `sample` come first. Their targets depend on little more than the
   /// long-lived context of a state, such as its flags, so they group the rows that share most targets.
   /// The result does not depend on the order of the rows.
-  static RowOrder fit_sample(const DenseRows& sample);
+  static RowOrder fit_sample(const DenseRows& sample) {
+    return fit_target_counts(count_distinct_targets(sample));
+  }
+
+  /// Like fit_sample, from the result of count_distinct_targets.
+  static RowOrder fit_target_counts(std::span<const StateId> target_counts);
 
   const Buffer<std::uint32_t>& get_symbols() const { return symbols_; }
 

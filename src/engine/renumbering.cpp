@@ -33,7 +33,9 @@ renumber::Context make_context(const Shard& shard, const RefineOptions& options)
   const std::size_t row_count =
       std::min(options.batch_record_count * kTransitionsPerRecord / (shard.shape.symbol_count + 2),
                shard.shape.state_count / (shard.rank_count * kMinBatchCount));
-  return {shard, row_count + 1, options.batch_record_count};
+  // Pieces are expanded whole, so smaller batches would only take more exchanges.
+  const std::size_t min_row_count = (std::size_t{1} << shard.chunk_bits) / 2;
+  return {shard, std::max(row_count + 1, min_row_count), options.batch_record_count};
 }
 
 /// The cache lasts through the refinement, so it gets only the memory that this leaves.

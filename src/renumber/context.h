@@ -10,6 +10,11 @@ struct Context {
   /// Rows that stay packed take at most half of the memory.
   std::size_t get_packed_row_count() const { return 2 * batch_row_count; }
 
+  /// A bucket has about one batch of rows, and seldom more than this. RowOrder::sort_rows accepts this many.
+  std::size_t get_sorted_row_count() const {
+    return std::min(2 * batch_row_count, (std::size_t{1} << 29) / shard.shape.symbol_count);
+  }
+
   const Shard& shard;
   std::size_t batch_row_count;    ///< A rank expands about this many rows at once.
   std::size_t batch_state_count;  ///< A rank looks up at most this many states at once.

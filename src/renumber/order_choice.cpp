@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "renumber/row_shuffle.h"
+#include "renumber/splitter_choice.h"
 
 namespace dfamin::renumber {
 namespace {
@@ -30,71 +31,136 @@ class ChunkSample {
   Buffer<std::uint32_t> chunks_;
 };
 
-RowSet read_sample(const Shard& shard, const PieceRange& input, bool is_permuted, const ChunkSample& sample) {
-  RowSetCodec codec(shard.shape);
-  RowSet rows(shard.shape.symbol_count);
+/// This rank's rows of a ChunkSample, and the bucket of each.
+struct SampledRows {
+  PieceQueue rows;
+  Buffer<std::uint32_t> row_buckets;
+  std::size_t bucket_count;
+};
+
+/// Each stratum is a bucket.
+SampledRows read_sample(const PieceRange& input, bool is_permuted, const ChunkSample& sample,
+                        QueueSpace& space) {
+  RowSetCodec codec(input.get_shape());
+  QueueBuilder rows(space);
+  Buffer<std::uint32_t> strata;
   const auto sample_batch = [&](std::span<const Piece> pieces) {
     for (const Piece& piece : pieces) {
       const RowSet& set = codec.unpack_piece(piece);
       for (std::size_t row = 0; row < set.get_row_count(); ++row) {
-        if (sample.contains_state(set.states[row])) rows.append_row(set, row);
+        if (!sample.contains_state(set.states[row])) continue;
+        rows.append_row(set, row);
+        strata.push_back(sample.get_stratum(set.states[row]));
       }
     }
   };
   input.visit_batches("sampling rows", sample_batch, [&](const PieceLocation& piece) {
     return is_permuted || sample.contains_state(piece.first_state);
   });
-  return rows;
+  return {std::move(rows).take_queue(), std::move(strata), sample.get_stratum_count()};
 }
 
-/// Collective. Sorts and packs each bucket of the `rows` of all ranks by itself.
-PackedSize measure_buckets(const Shard& shard, const RowSet& rows, std::span<const RowIndexes> buckets,
-                           const RowOrder& order) {
-  RowShuffle shuffle(shard);
-  shuffle.add_rows(rows, buckets);
-  shuffle.exchange_rows();
-  RowSetCodec codec(shard.shape);
-  PackedSize size;
-  shuffle.sort_buckets(order, [&](const RowSet& set, std::span<const std::uint32_t> indexes) {
-    for (const std::span<const std::uint32_t> piece : codec.split_into_pieces(indexes))
-      size.add_piece(codec.pack_piece(set, piece).rows);
+/// Adds the sorted rows of `bucket` to `size`, in the pieces of RowSetCodec::split_into_pieces.
+void measure_bucket(const Context& context, const PieceQueue& bucket, const RowOrder& order,
+                    PackedSize& size) {
+  RowSetCodec codec(context.shard.shape);
+  const RowIndexes positions = list_numbers(0, bucket.get_row_count());
+  const std::vector<std::span<const std::uint32_t>> pieces = codec.split_into_pieces(positions);
+  auto piece = pieces.begin();
+  RowSet piece_rows(context.shard.shape.symbol_count);
+  piece_rows.reserve_rows(pieces.back().size());
+  sort_queue(context, bucket, order, [&](const RowSet& set, std::span<const std::uint32_t> indexes) {
+    for (const std::uint32_t row : indexes) {
+      piece_rows.append_row(set, row);
+      if (piece_rows.get_row_count() < piece->size()) continue;
+      size.add_piece(codec.pack_piece(piece_rows, std::span(positions).first(piece++->size())).rows);
+      piece_rows.clear_rows();
+    }
   });
+}
+
+/// Collective. Sorts and packs each bucket of the `sample` of all ranks by itself.
+PackedSize measure_buckets(const Context& context, const SampledRows& sample, const RowOrder& order) {
+  const Shard& shard = context.shard;
+  Buffer<Rank> bucket_ranks;
+  for (std::uint64_t bucket = 0; bucket < sample.bucket_count; ++bucket)
+    bucket_ranks.push_back(shard.placement.get_shares().find_item_owner(bucket, sample.bucket_count));
+  RowShuffle shuffle(shard, std::move(bucket_ranks));
+  const std::uint32_t* row_bucket = sample.row_buckets.data();
+  sample.rows.visit_rows(context.batch_row_count, [&](const RowSet& set) {
+    std::vector<RowIndexes> buckets(sample.bucket_count);
+    for (std::uint32_t row = 0; row < set.get_row_count(); ++row) buckets[*row_bucket++].push_back(row);
+    shuffle.add_rows(set, buckets);
+    shuffle.exchange_rows(/*has_more=*/true);
+  });
+  while (shuffle.exchange_rows()) continue;
+  PackedSize size;
+  shuffle.drain_buckets([&](const PieceQueue& bucket) { measure_bucket(context, bucket, order, size); });
   return all_reduce_value(shard.communicator, size, [](const PackedSize& left, const PackedSize& right) {
     return PackedSize{left.row_count + right.row_count, left.patch_count + right.patch_count,
                       left.line_count + right.line_count};
   });
 }
 
+/// Returns the row of `required_state`, and about one in `spacing` of the other `rows`.
+PieceQueue select_fitted_rows(const PieceQueue& rows, std::size_t spacing, StateId required_state,
+                              QueueSpace& space) {
+  QueueBuilder selected(space);
+  rows.visit_rows(/*max_row_count=*/1, [&](const RowSet& set) {
+    for (std::size_t row = 0; row < set.get_row_count(); ++row) {
+      if (mix_bits(set.states[row]) % spacing == 0 || set.states[row] == required_state)
+        selected.append_row(set, row);
+    }
+  });
+  return std::move(selected).take_queue();
+}
+
+/// The bucket of a row is the number of `bounds` that are not above it, so they can be expanded in batches.
+void assign_buckets(const Context& context, const RowOrder& order, const PieceQueue& bounds,
+                    SampledRows& sample) {
+  sample.bucket_count = bounds.get_row_count() + 1;
+  std::ranges::fill(sample.row_buckets, 0);
+  bounds.visit_rows(context.batch_row_count, [&](const RowSet& bound_rows) {
+    const Splitters splitters{order, bound_rows};
+    std::size_t first_row = 0;
+    sample.rows.visit_rows(context.batch_row_count, [&](const RowSet& set) {
+      const std::vector<RowIndexes> buckets = splitters.assign_buckets(set);
+      for (std::uint32_t bucket = 0; bucket < buckets.size(); ++bucket) {
+        for (const std::uint32_t row : buckets[bucket]) sample.row_buckets[first_row + row] += bucket;
+      }
+      first_row += set.get_row_count();
+    });
+  });
+}
+
 }  // namespace
 
-std::optional<RowOrder> choose_order(const Shard& shard, const PieceRange& input, bool is_permuted,
+std::optional<RowOrder> choose_order(const Context& context, const PieceRange& input, bool is_permuted,
                                      RenumberingMode mode) {
   if (mode == RenumberingMode::kNever) return std::nullopt;
-  const ChunkSample sample(shard);
-  const RowSet rows = read_sample(shard, input, is_permuted, sample);
-
-  std::vector<RowIndexes> chunks(sample.get_stratum_count());
-  for (std::uint32_t row = 0; row < rows.get_row_count(); ++row)
-    chunks[sample.get_stratum(rows.states[row])].push_back(row);
-  const PackedSize unsorted = measure_buckets(shard, rows, chunks, RowOrder());
+  const ChunkSample chunks(context.shard);
+  QueueSpace space(context.shard, kSampleBudgetDivisor);
+  SampledRows sample = read_sample(input, is_permuted, chunks, space);
+  const PackedSize unsorted = measure_buckets(context, sample, RowOrder());
   const auto should_sort = [&](std::uint64_t sorted_patch_count) {
     return mode == RenumberingMode::kAlways || is_sorting_profitable(unsorted, sorted_patch_count);
   };
   if (!should_sort(0)) return std::nullopt;
 
-  const std::size_t symbol_count = shard.shape.symbol_count;
+  const std::size_t symbol_count = context.shard.shape.symbol_count;
   const std::size_t bucket_count = unsorted.row_count * symbol_count / kTransitionsPerBucket + 1;
   const std::size_t spacing =
       unsorted.row_count / std::max(kFittedTransitionCount / symbol_count, kMinRowsPerBucket * bucket_count) +
       1;
-  RowSet fitted_rows(symbol_count);
-  for (std::size_t row = 0; row < rows.get_row_count(); ++row) {
-    if (mix_bits(rows.states[row]) % spacing == 0 || rows.states[row] == sample.get_first_state())
-      fitted_rows.append_row(rows, row);
-  }
-  Splitters splitters = choose_splitters(shard, fitted_rows, std::nullopt, bucket_count);
-  const PackedSize sorted = measure_buckets(shard, rows, splitters.assign_buckets(rows), splitters.order);
-  return should_sort(sorted.patch_count) ? std::optional(std::move(splitters.order)) : std::nullopt;
+  const PieceQueue fitted_rows = gather_sample(
+      context, select_fitted_rows(sample.rows, spacing, chunks.get_first_state(), space), space);
+  RowOrder order = fit_order(context, fitted_rows);
+  Buffer<std::uint64_t> bound_indexes;
+  for (std::size_t bucket = 1; bucket < bucket_count; ++bucket)
+    bound_indexes.push_back(bucket * fitted_rows.get_row_count() / bucket_count);
+  assign_buckets(context, order, select_bounds(context, fitted_rows, order, bound_indexes, space), sample);
+  return should_sort(measure_buckets(context, sample, order).patch_count) ? std::optional(std::move(order))
+                                                                          : std::nullopt;
 }
 
 }  // namespace dfamin::renumber

@@ -4,6 +4,7 @@
 
 #include "automaton/renumbering.h"
 #include "automaton/row_order.h"
+#include "renumber/context.h"
 #include "shard/piece_range.h"
 
 namespace dfamin::renumber {
@@ -12,7 +13,7 @@ namespace dfamin::renumber {
 /// numbers. It sorts a sample and counts the patches that this saves. The result depends only on the
 /// automaton and on `mode`: neither on the stored pieces nor on the ranks. `is_permuted` tells whether any
 /// piece is.
-std::optional<RowOrder> choose_order(const Shard& shard, const PieceRange& input, bool is_permuted,
+std::optional<RowOrder> choose_order(const Context& context, const PieceRange& input, bool is_permuted,
                                      RenumberingMode mode);
 
 }  // namespace dfamin::renumber

@@ -78,9 +78,9 @@ Buffer<std::uint32_t> choose_symbols(const Automaton& input, Rank rank_count, bo
   Buffer<std::uint32_t> symbols;
   run_in_process(rank_count, [&](Communicator& communicator) {
     const Shard shard(communicator, store, placement);
-    const std::optional<RowOrder> order =
-        renumber::choose_order(shard, PieceRange(shard, stored, /*batch_row_count=*/20'000), is_permuted,
-                               RenumberingMode::kAutomatic);
+    const std::optional<RowOrder> order = renumber::choose_order(
+        {shard, /*batch_row_count=*/20'000 / (rank_count * rank_count), /*batch_state_count=*/1000},
+        PieceRange(shard, stored, /*batch_row_count=*/20'000), is_permuted, RenumberingMode::kAutomatic);
     if (order && shard.rank == rank_count - 1) symbols = order->get_symbols();
   });
   return symbols;
