@@ -65,6 +65,12 @@ Bytes ScratchRecord::read_bytes() const {
   return bytes;
 }
 
+void ScratchRecord::append_record(const ScratchRecord& next) {
+  assert(next.file_ == file_ && next.offset_ == offset_ + size_);
+  page_checksums_.append(next.page_checksums_);
+  size_ += next.size_;
+}
+
 const std::byte* ScratchWindow::read_range(const ScratchRecord& record, std::size_t first, std::size_t end) {
   if (&record != record_ || first < offset_ || end > offset_ + pages_.size()) {
     record_ = nullptr;  // The read may throw.

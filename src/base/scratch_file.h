@@ -59,6 +59,9 @@ class ScratchRecord {
   /// Returns the whole record. Throws ScratchError.
   Bytes read_bytes() const;
 
+  /// Requires that this record consists of whole pages, and that its writer wrote `next` directly after it.
+  void append_record(const ScratchRecord& next);
+
  private:
   friend class ScratchWriter;
 

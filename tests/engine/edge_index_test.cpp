@@ -86,6 +86,16 @@ TEST_F(EdgeIndexTest, FindsEachTransitionInMemoryAndOnDisk) {
   }
 }
 
+// One partition has almost all entries, in more symbol sets than a small budget numbers.
+TEST_F(EdgeIndexTest, SortsTheEntriesOfHotTargetsOnDisk) {
+  Automaton input = generate_input("random");
+  for (std::size_t index = 0; index < input.rows.targets.size(); ++index)
+    input.rows.targets[index] = mix_bits(index) % (index % 64 == 0 ? 500 : 2);
+  EXPECT_LT(check_index(input, 1, 1), 0.2);
+  space.begin_epoch(std::filesystem::space(directory.get_path()).capacity);
+  EXPECT_GE(check_index(input, 1, 1), 4);
+}
+
 TEST_F(EdgeIndexTest, SpillsWhenALaterEpochHasLessMemory) {
   const Automaton input = generate_input("ids");
   index_on_ranks(input, 2, {.scratch_space = &space}, [&](const Shard& shard, EdgeIndex& edges, auto&) {

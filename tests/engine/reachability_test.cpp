@@ -62,9 +62,12 @@ struct OperationCounts {
   std::uint64_t depths = 0;
 };
 
-/// Checks the reachable states and then the exact depths against a sequential search.
+/// Checks the reachable states and then the exact depths against a sequential search. `bytes_per_state`
+/// limits the memory of each rank, unless it is 0.
 OperationCounts check_search(const Automaton& input, Rank rank_count, bool shares_memory,
-                             const RefineOptions& options) {
+                             const RefineOptions& options, std::uint64_t bytes_per_state = 0) {
+  const TemporaryDirectory directory;
+  ScratchSpace scratch_space(directory.get_path() / "scratch");
   MemoryStore store;
   RandomEngine random(input.shape.state_count);
   const Dataset dataset = store_in_random_pieces(store, input, random);
@@ -75,7 +78,8 @@ OperationCounts check_search(const Automaton& input, Rank rank_count, bool share
   OperationCounts counts;
   run_in_process(rank_count, [&](Communicator& inner) {
     FaultyCommunicator communicator(inner, {.seed = inner.get_rank(), .has_shared_memory = shares_memory});
-    const Shard shard(communicator, store, placement, {.shares_memory = shares_memory});
+    Shard shard(communicator, store, placement, {.shares_memory = shares_memory});
+    if (bytes_per_state != 0) shard.memory = {bytes_per_state * shard.local_state_count, &scratch_space};
     InputRows rows;
     rows.load_chunks(shard, shard.rank == 0 ? dataset : Dataset());
     Checkpoint checkpoint;
@@ -83,7 +87,10 @@ OperationCounts check_search(const Automaton& input, Rank rank_count, bool share
     const RefineContext context{shard, options, rows, checkpoint, sink};
     const Bitmap is_reachable = find_reachable_states(context);
     const std::uint64_t reachability_count = communicator.get_operation_count();
-    expect_shortest_path_tree(input, distances, shard, compute_exact_depths(context, /*is_resumed=*/false));
+    expect_shortest_path_tree(
+        input, distances, shard,
+        compute_exact_depths(context, /*is_resumed=*/false,
+                             shard.memory.get_spare_bytes(kRoundBytesPerState * shard.local_state_count)));
     StateId wrong_count = 0;
     for (LocalIndex index{}; index < shard.local_state_count; ++index) {
       wrong_count += is_reachable.test_bit(index) != expected[shard.get_state(index)];
@@ -207,6 +214,7 @@ TEST(ReachabilityTest, FollowsLongChainsOfReferences) {
       row[random() % symbol_count] = (state + 2) % kStateCount;
       input.rows.targets.append(row);
     }
+    check_search(input, 3, /*shares_memory=*/false, {.jump_mode = JumpMode::kForced}, /*bytes_per_state=*/1);
     for (const bool shares_memory : {false, true})
       check_search(input, 3, shares_memory, {.jump_mode = JumpMode::kForced});
   }
@@ -242,7 +250,19 @@ TEST(ReachabilityTest, AgreesWithASequentialSearchUnderForcedShortcuts) {
     check_search(input, 1 + random() % kRankCount, /*shares_memory=*/random() % 4 == 0, options);
     options.max_bitmap_state_count = options.max_bitmap_rank_count = 0;
     check_search(input, 1 + random() % kRankCount, /*shares_memory=*/false, options);
+    check_search(input, 1 + random() % kRankCount, /*shares_memory=*/false, options,
+                 /*bytes_per_state=*/1 + random() % 150);
   }
+}
+
+// The replicas need over twice the memory that the ranks have for them.
+TEST(ReachabilityTest, LoadsClustersInTurnIfTheyDoNotFitAtOnce) {
+  RandomEngine random(1);
+  const Automaton input = make_two_way_counter(random, 6, 10 * kDepth);
+  EXPECT_LT(check_search(input, 4, /*shares_memory=*/false,
+                         {.batch_record_count = input.shape.state_count / 2}, /*bytes_per_state=*/1)
+                .reachability,
+            kDepth / 2);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "collective/in_process.h"
 #include "refine/hashing/pass_gain.h"
 #include "refine/rounds/key_routes.h"
+#include "refine/rounds/round_log.h"
 #include "refine/rounds/rounds.h"
 #include "tests/engine/faulty_communicator.h"
 #include "tests/engine/simulated_job.h"
@@ -91,6 +92,45 @@ TEST(Skew, SpreadsTheEqualFingerprintsOfDifferentBlocks) {
   });
   EXPECT_LT(std::ranges::max(received_bytes),
             1.5 * std::reduce(received_bytes.begin(), received_bytes.end()) / kRankCount);
+}
+
+TEST(Skew, ReplaysALargeLogSegmentInBatches) {
+  constexpr std::uint32_t kRoundCount = 16;
+  const RefineOptions options{.batch_record_count = kStateCount / 2};
+  run_on_ranks(options, [&](const RefineContext& base, const FaultyCommunicator& communicator) {
+    Shard shard = base.shard;
+    shard.profile.is_resumable = true;
+    const RefineContext context{shard, options, base.input, base.checkpoint, base.sink};
+    RoundLog log(context);
+    for (StateId index = 0; shard.rank == 0 && index < kRoundCount * kStateCount; ++index)
+      log.append_updates(
+          std::array{MemberUpdate{index % kStateCount, BlockId(1 + index / kStateCount), SizeClass::kHeavy}});
+    log.finish_rounds(std::uint64_t{kRoundCount} * kStateCount);
+    log.flush_rounds();
+
+    Partition partition(shard.local_state_count, Member{.block = kRootBlock});
+    const std::uint64_t old_count = communicator.get_operation_count();
+    replay_log(context, partition);
+    EXPECT_GE(communicator.get_operation_count() - old_count,
+              kRoundCount * kStateCount / options.batch_record_count);
+    EXPECT_EQ(std::ranges::count(partition, BlockId(kRoundCount), &Member::block), partition.size());
+  });
+}
+
+TEST(Skew, SpreadsAnyHugeBlockByTheSharesOfTheRanks) {
+  const Placement placement({kStateCount, 1, 0}, std::array<Rank, 2>{0, 1}, {kFullShare, 1});
+  MemoryStore store;
+  run_in_process(2, [&](Communicator& communicator) {
+    const Shard shard(communicator, store, placement);
+    const BlockLayout layout(kStateCount, placement.get_shares());
+    for (std::uint32_t order = 0; order < 8; ++order) {
+      std::vector<Buffer<Key>> pages(1);
+      for (StateId index = 0; index < kStateCount; ++index)
+        pages[0].push_back({order, {static_cast<std::uint32_t>(mix_bits(index)), 0, 1}, 1});
+      KeyRoutes routes(shard, layout, {.is_spread = true}, pages, /*frees_pages=*/true);
+      EXPECT_LT(routes.take_slice(0)[1].size(), kStateCount / kFullShare) << "order " << order;
+    }
+  });
 }
 
 TEST(Skew, SlicesDivideManyBlocksAndOneHugeBlockEvenly) {

@@ -62,11 +62,12 @@ void EdgeIndex::build_entries(const Shard& shard, InputRows& input, MemoryLimits
   // A slot is a cache line or two in memory, and a small part of a page on disk.
   constexpr std::size_t kEntriesPerSlot = 12;
   constexpr std::size_t kEntriesPerSpilledSlot = 64;
+  constexpr std::size_t kMinSortedKeyCount = 1024;
   ScratchWriter writer(shard.memory.scratch_space, "index");
   memory_bytes_ = 0;
-  const auto is_full = [&] { return memory_bytes_ >= limits.index_bytes; };
+  const auto has_room = [&](std::uint64_t bytes) { return memory_bytes_ + bytes < limits.index_bytes; };
   const auto keep_or_spill = [&](IndexPartition& partition) {
-    if (is_full()) partition.spill_entries(writer);
+    if (!has_room(partition.get_memory_bytes())) partition.spill_entries(writer);
     memory_bytes_ += partition.get_memory_bytes();
   };
   if (entry_count_ != 0) {
@@ -86,10 +87,18 @@ void EdgeIndex::build_entries(const Shard& shard, InputRows& input, MemoryLimits
   Buffer<std::uint64_t> buffer;
   partitions_.reserve(buckets.get_bucket_count());
   for (std::size_t index = 0; index < buckets.get_bucket_count(); ++index) {
-    shard.report_step(
-        {is_full() ? "sorting edges to disk" : "sorting edges", index, buckets.get_bucket_count()});
-    keep_or_spill(
-        partitions_.emplace_back(buckets.take_content(index), is_full() ? spilled_layout : layout, buffer));
+    const BucketContent keys = buckets.take_content(index);
+    const bool fits = has_room(keys.count_values() * sizeof(PagedBuckets::Value));
+    shard.report_step({fits ? "sorting edges" : "sorting edges to disk", index, buckets.get_bucket_count()});
+    // A few hot targets can put most entries of a rank into one partition.
+    const std::size_t max_key_count =
+        limits.unsorted_bytes / 2 / sizeof(PagedBuckets::Value) + kMinSortedKeyCount;
+    std::optional<IndexPartition> partition;
+    if (!fits && keys.count_values() > max_key_count && writer.accepts_records())
+      partition = IndexPartition::sort_on_disk(keys, spilled_layout, max_key_count,
+                                               shard.memory.scratch_space, writer);
+    if (!partition) partition.emplace(keys, fits ? layout : spilled_layout, buffer);
+    keep_or_spill(partitions_.emplace_back(*std::move(partition)));
   }
   for (const IndexPartition& partition : partitions_) entry_count_ += partition.get_entry_count();
 }
@@ -98,7 +107,11 @@ PagedBuckets EdgeIndex::list_runs(const Shard& shard, InputRows& input, std::uin
   // The final format differs only in having fewer bits for the symbol set.
   const RunFormat format(position_bits_,
                          std::min(kMaxSetBits, count_free_bits(position_bits_) - target_bits_));
-  SymbolSetIds set_ids(shard.shape.symbol_count, format.set_mask);
+  // A set takes up to 130 bytes here and 66 in the rounds. The sets get a quarter of the memory of the runs.
+  constexpr std::uint64_t kRunBytesPerSet = 512;
+  const std::uint64_t max_set_count =
+      std::max<std::uint64_t>(max_memory_bytes / kRunBytesPerSet, 1U << kMinSetBits);
+  SymbolSetIds set_ids(shard.shape.symbol_count, std::min<std::uint64_t>(format.set_mask, max_set_count - 1));
   PagedBuckets buckets(((shard.shape.state_count - 1) >> target_bits_) + 1,
                        std::min(chunk_starts_.size() * input.get_patches_per_chunk(),
                                 max_memory_bytes / sizeof(PagedBuckets::Value)));
@@ -134,7 +147,7 @@ std::uint64_t EdgeIndex::search_in_memory(std::span<const StateId> targets,
       continue;
     }
     IndexPartition::Search& search = searches[index] =
-        partition.start_search(get_relative_target(targets[index]), window_);
+        partition.start_search(get_relative_target(targets[index]));
     __builtin_prefetch((search.first + search.count / 2).bytes);
     if (search.key_mask == 0) {  // All entries of the slot are those of the target.
       const std::size_t size = std::min(search.count * search.first.entry_bytes, kMaxPrefetchedBytes);
@@ -156,13 +169,6 @@ std::uint64_t EdgeIndex::search_in_memory(std::span<const StateId> targets,
     }
   }
   return spilled_mask;
-}
-
-IndexPartition::Search EdgeIndex::search_on_disk(StateId target) const {
-  IndexPartition::Search search =
-      partitions_[target >> target_bits_].start_search(get_relative_target(target), window_);
-  while (search.count > 1) search.halve_range();
-  return search;
 }
 
 void build_edge_entries(const Shard& shard, InputRows& input, std::span<EdgeIndex> indexes,

@@ -56,8 +56,12 @@ class EdgeIndex {
       for (std::size_t index = 0; index < count; ++index) states[index] = targets[index].state;
       const std::uint64_t spilled_mask = search_in_memory(std::span(states).first(count), searches.data());
       for (std::size_t index = 0; index < count; ++index) {
-        if ((spilled_mask >> index & 1) != 0) [[unlikely]]
-          searches[index] = search_on_disk(states[index]);
+        if ((spilled_mask >> index & 1) != 0) [[unlikely]] {
+          // The entries of a hot target may exceed the memory, so they are read in blocks.
+          for_each_run(states[index], states[index] + 1,
+                       [&](StateId, Run run) { visit(targets[index], run); });
+          continue;
+        }
         if (!searches[index].is_found()) continue;
         EntryPointer entry = searches[index].first;
         do {
@@ -96,7 +100,7 @@ class EdgeIndex {
   /// Completes a search for each of `targets`, with overlapping cache misses. Returns a mask of those that it
   /// skipped because their partition is spilled.
   std::uint64_t search_in_memory(std::span<const StateId> targets, IndexPartition::Search* searches) const;
-  IndexPartition::Search search_on_disk(StateId target) const;
+
   StateId get_relative_target(StateId target) const { return target & ((StateId{1} << target_bits_) - 1); }
   /// Returns the sort keys of each partition, and sets `symbol_sets_`.
   PagedBuckets list_runs(const Shard& shard, InputRows& input, std::uint64_t max_memory_bytes);

@@ -1,6 +1,11 @@
 #include "refine/index/forward_edges.h"
 
 namespace dfamin {
+namespace {
+
+constexpr std::size_t kWindowsPerArray = 32;
+
+}  // namespace
 
 void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, StateFilter is_selected,
                   absl::FunctionRef<void(LocalIndex, std::span<const StateId>)> visit) {
@@ -14,15 +19,57 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
   }
 }
 
-ForwardEdges::ForwardEdges(const RefineContext& context)
+ForwardEdges::ForwardEdges(const RefineContext& context, std::uint64_t max_memory_bytes)
     : chunk_bits_(context.shard.chunk_bits),
       symbol_count_(context.shard.shape.symbol_count),
       rows_(context.shard.local_state_count) {
   PackedRows packed;
+  ScratchWriter writer(context.shard.memory.scratch_space, "targets");
   for (const Chunk& chunk : context.shard.chunks) {
     add_chunk(context.input, chunk, packed);
     if (chunks_.back().symbols.empty()) inline_single_targets(chunk);
+    const auto count_bytes = [&patches = chunks_.back()] {
+      return std::span(patches.copied_targets).size_bytes() + std::span(patches.symbols).size_bytes() +
+             std::span(patches.symbol_sets).size_bytes();
+    };
+    if (count_bytes() != 0 && memory_bytes_ + count_bytes() > max_memory_bytes) spill_last_chunk(writer);
+    memory_bytes_ += count_bytes();
   }
+}
+
+/// Does nothing if `writer` refuses the patches.
+void ForwardEdges::spill_last_chunk(ScratchWriter& writer) {
+  ChunkPatches& patches = chunks_.back();
+  Bytes bytes(std::as_bytes(std::span(patches.symbol_sets)));
+  const std::size_t targets_offset = bytes.size();
+  bytes.append(std::as_bytes(
+      std::span(patches.targets, std::max(patches.copied_targets.size(), patches.symbols.size()))));
+  const std::size_t symbols_offset = bytes.size();
+  bytes.append(std::as_bytes(std::span(patches.symbols)));
+  std::optional<ScratchRecord> record = writer.append_record(bytes);
+  if (!record) return;
+  spilled_chunks_.push_back({*std::move(record), targets_offset, symbols_offset});
+  patches = {.spilled = &spilled_chunks_.back()};
+  windows_.resize(3 * kWindowsPerArray);
+}
+
+template <typename Value>
+const Value* ForwardEdges::read_spilled_values(const SpilledPatches& patches, std::size_t offset,
+                                               std::size_t first, std::size_t count) const {
+  constexpr std::size_t kArrayIndex = std::same_as<Value, SymbolSet> ? 0
+                                      : std::same_as<Value, StateId> ? 1
+                                                                     : 2;
+  if (count == 0) return nullptr;
+  offset += first * sizeof(Value);
+  ScratchWindow& window =
+      windows_[kArrayIndex * kWindowsPerArray + offset / ScratchRecord::kPageBytes % kWindowsPerArray];
+  return reinterpret_cast<const Value*>(
+      window.read_range(patches.record, offset, offset + count * sizeof(Value)));
+}
+
+std::span<const StateId> ForwardEdges::read_spilled_targets(const SpilledPatches& patches, Row row) const {
+  return {read_spilled_values<StateId>(patches, patches.targets_offset, row.first_patch, row.patch_count),
+          row.patch_count};
 }
 
 /// Overwrites `packed`.
@@ -147,15 +194,27 @@ ForwardEdges::PatchList ForwardEdges::collect_patches(LocalIndex index, StateFil
   std::array<SymbolMask, kMaxSymbolCount / kSymbolsPerMask> defined_masks;
   std::fill_n(defined_masks.begin(), (symbol_count_ - 1) / kSymbolsPerMask + 1, 0);
   const ChunkPatches& patches = chunks_[index >> chunk_bits_];
+  const SpilledPatches* const spilled = patches.spilled;
+  const auto get_symbol_set = [&](std::size_t set) {
+    return spilled == nullptr ? patches.symbol_sets[set]
+                              : *read_spilled_values<SymbolSet>(*spilled, 0, set, 1);
+  };
   std::size_t count = 0;
   for (Row row = rows_[index];; row = rows_[index]) {
-    for (std::uint32_t patch = row.first_patch; patch < row.first_patch + row.patch_count; ++patch) {
-      const std::uint16_t symbol = patches.symbols[patch];
+    const PatchList own =
+        spilled == nullptr ? PatchList{{patches.targets + row.first_patch, row.patch_count},
+                                       {patches.symbols.data() + row.first_patch, row.patch_count}}
+                           : PatchList{read_spilled_targets(*spilled, row),
+                                       {read_spilled_values<std::uint16_t>(*spilled, spilled->symbols_offset,
+                                                                           row.first_patch, row.patch_count),
+                                        row.patch_count}};
+    for (std::uint32_t patch = 0; patch < row.patch_count; ++patch) {
+      const std::uint16_t symbol = own.symbols[patch];
       const SymbolSet set = symbol < symbol_count_
                                 ? SymbolSet{SymbolMask{1} << symbol % kSymbolsPerMask, symbol}
-                                : patches.symbol_sets[symbol - symbol_count_];
+                                : get_symbol_set(symbol - symbol_count_);
       SymbolMask& defined_mask = defined_masks[set.first_symbol / kSymbolsPerMask];
-      targets[count] = patches.targets[patch];
+      targets[count] = own.targets[patch];
       symbols[count] = symbol;
       count += static_cast<std::size_t>((set.mask & ~defined_mask) != 0);
       defined_mask |= set.mask;

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+
 #include "refine/context.h"
 #include "shard/lookup.h"
 
@@ -19,10 +21,17 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
 /// The rows stay in the form of patches (automaton/packed_rows.h), at 8 bytes a state and 6 a patch. A search
 /// seldom needs the inherited targets of a row: they are also targets of its reference, and so are of no
 /// interest if that state is *covered*, which means that the search makes at least as good an offer from it.
+///
+/// Patches that do not fit in memory are in a scratch file, and reading them throws ScratchError. Not
+/// thread-safe, not even for reading.
 class ForwardEdges {
  public:
-  /// Refers to the stored targets of `context.input` where it can.
-  explicit ForwardEdges(const RefineContext& context);
+  /// Refers to the stored targets of `context.input` where it can, and keeps up to `max_memory_bytes` of
+  /// other patches in memory.
+  ForwardEdges(const RefineContext& context, std::uint64_t max_memory_bytes);
+
+  /// Of the patches.
+  std::uint64_t get_memory_bytes() const { return memory_bytes_; }
 
   /// Returns the targets of a state, without those that it inherits from or through a state for which
   /// `is_covered(index)` holds. Their order and repetitions depend on how the rows were packed, and their
@@ -52,7 +61,7 @@ class ForwardEdges {
         const LocalIndex reference(index - rows_[index].reference_distance);
         const bool inherits = reference != index && !is_covered(reference);
         prefetch_targets(index);
-        if (inherits || is_inherited)
+        if ((inherits || is_inherited) && chunks_[index >> chunk_bits_].spilled == nullptr)
           __builtin_prefetch(chunks_[index >> chunk_bits_].symbols.data() + rows_[index].first_patch);
         if (inherits) prefetch_row(group[count++] = reference);
       }
@@ -62,6 +71,8 @@ class ForwardEdges {
   // GCC drops a call of a function that only prefetches. prefetch_targets reads what prefetch_row prefetches.
   [[gnu::always_inline]] void prefetch_row(LocalIndex index) const { __builtin_prefetch(&rows_[index]); }
   [[gnu::always_inline]] void prefetch_targets(LocalIndex index) const {
+    if (chunks_[index >> chunk_bits_].spilled != nullptr) [[unlikely]]
+      return;
     const std::span<const StateId> targets = get_patch_targets(index);
     for (std::size_t offset = 0; offset < targets.size(); offset += 16) __builtin_prefetch(&targets[offset]);
     __builtin_prefetch(targets.data() + targets.size());
@@ -74,9 +85,17 @@ class ForwardEdges {
     std::uint16_t reference_distance;  ///< 0 if the row has no reference.
   };
 
+  /// The arrays of ChunkPatches in one record: the symbol sets, the targets and the symbols.
+  struct SpilledPatches {
+    ScratchRecord record;
+    std::size_t targets_offset;
+    std::size_t symbols_offset;
+  };
+
   /// Of several patches with one symbol, the first one of the row, or else of the nearest reference, counts.
   struct ChunkPatches {
-    const StateId* targets = nullptr;  ///< In the stored rows, or in `copied_targets`.
+    const StateId* targets = nullptr;         ///< In the stored rows, or in `copied_targets`.
+    const SpilledPatches* spilled = nullptr;  ///< If set, the other fields are empty.
     Buffer<StateId> copied_targets;
     Buffer<std::uint16_t> symbols;  ///< As in PackedRows. Empty if no row has a reference.
     Buffer<SymbolSet> symbol_sets;
@@ -90,8 +109,18 @@ class ForwardEdges {
   std::span<const StateId> get_patch_targets(LocalIndex index) const {
     const Row& row = rows_[index];
     if ((row.patch_count | row.reference_distance) == 0) return {&row.first_patch, 1};
-    return {chunks_[index >> chunk_bits_].targets + row.first_patch, row.patch_count};
+    const ChunkPatches& patches = chunks_[index >> chunk_bits_];
+    if (patches.spilled != nullptr) [[unlikely]]
+      return read_spilled_targets(*patches.spilled, row);
+    return {patches.targets + row.first_patch, row.patch_count};
   }
+
+  /// Returns `count` elements from index `first` of the array at `offset`, until the next read of a `Value`.
+  template <typename Value>
+  const Value* read_spilled_values(const SpilledPatches& patches, std::size_t offset, std::size_t first,
+                                   std::size_t count) const;
+  std::span<const StateId> read_spilled_targets(const SpilledPatches& patches, Row row) const;
+  void spill_last_chunk(ScratchWriter& writer);
   PatchList collect_patches(LocalIndex index, StateFilter is_covered) const;
   void add_chunk(InputRows& input, const Chunk& chunk, PackedRows& packed);
   /// Returns whether some row has a reference.
@@ -107,6 +136,9 @@ class ForwardEdges {
   std::uint32_t symbol_count_;
   std::vector<ChunkPatches> chunks_;
   IndexedBuffer<LocalIndex, Row> rows_;
+  std::uint64_t memory_bytes_ = 0;
+  std::deque<SpilledPatches> spilled_chunks_;
+  mutable std::vector<ScratchWindow> windows_;  ///< A direct-mapped cache of pages for each type of value.
 };
 
 }  // namespace dfamin

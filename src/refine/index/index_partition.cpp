@@ -3,6 +3,7 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "refine/index/external_sort.h"
 #include "refine/sort.h"
 
 namespace dfamin {
@@ -38,6 +39,11 @@ void presort_keys(const BucketContent& keys, unsigned target_bits, unsigned slot
   });
 }
 
+/// Returns the entry of a sort key, without its flag.
+std::uint64_t make_entry(std::uint64_t key, unsigned target_bits, unsigned target_shift) {
+  return key << target_bits >> (target_bits - 1) | key >> (64 - target_bits) << target_shift;
+}
+
 unsigned get_entry_bytes(const RunFormat& format, unsigned slot_bits) {
   return std::max((format.target_shift + slot_bits + 7) / 8, 4U);
 }
@@ -60,14 +66,18 @@ unsigned choose_slot_bits(std::size_t entry_count, const IndexPartition::Layout&
 
 }  // namespace
 
-IndexPartition::IndexPartition(const BucketContent& sort_keys, const Layout& layout,
-                               Buffer<std::uint64_t>& buffer)
+IndexPartition::IndexPartition(std::size_t entry_count, const Layout& layout)
     : target_shift_(layout.format.target_shift) {
-  const std::size_t entry_count = sort_keys.count_values();
   if (entry_count > std::numeric_limits<std::uint32_t>::max())
     throw std::length_error("an edge index partition has 2^32 entries or more; use more threads or nodes");
   slot_bits_ = choose_slot_bits(entry_count, layout);
   entry_bytes_ = get_entry_bytes(layout.format, slot_bits_);
+}
+
+IndexPartition::IndexPartition(const BucketContent& sort_keys, const Layout& layout,
+                               Buffer<std::uint64_t>& buffer)
+    : IndexPartition(sort_keys.count_values(), layout) {
+  const std::size_t entry_count = sort_keys.count_values();
   entries_.resize(entry_count * entry_bytes_ + kSentinelBytes);
 
   // Only a sparse partition takes two passes, so `buffer` is bounded by the targets, however skewed they are.
@@ -80,6 +90,45 @@ IndexPartition::IndexPartition(const BucketContent& sort_keys, const Layout& lay
   flag_first_entries();
 }
 
+std::optional<IndexPartition> IndexPartition::sort_on_disk(const BucketContent& sort_keys,
+                                                           const Layout& layout, std::size_t max_key_count,
+                                                           ScratchSpace* space, ScratchWriter& writer) {
+  constexpr std::size_t kEntriesPerWrite = 4 * ScratchRecord::kPageBytes;
+  IndexPartition partition(sort_keys.count_values(), layout);
+  std::optional<ScratchRecord> entries;
+  Bytes unwritten;
+  const auto write_entries = [&] {
+    if (std::optional<ScratchRecord> record = writer.append_record(unwritten); entries && record) {
+      entries->append_record(*record);
+    } else {
+      entries = std::move(record);
+    }
+    unwritten.clear();
+  };
+  std::uint32_t entry_count = 0;
+  const auto extend_directory = [&](std::size_t slot) {
+    while (partition.directory_.size() <= slot) partition.directory_.push_back(entry_count);
+  };
+  std::uint64_t previous_target = kNoState;
+  const auto append_entry = [&](std::uint64_t key) {
+    const std::uint64_t target = key >> (64 - layout.target_bits);
+    extend_directory(target >> partition.slot_bits_);
+    const std::uint64_t entry = make_entry(key, layout.target_bits, partition.target_shift_) |
+                                (std::exchange(previous_target, target) != target ? 1 : 0);
+    unwritten.append(std::as_bytes(std::span(&entry, 1)).first(partition.entry_bytes_));
+    if (++entry_count % kEntriesPerWrite == 0) write_entries();
+  };
+  const std::size_t slot_count = std::size_t{1} << (layout.target_bits - partition.slot_bits_);
+  partition.directory_.reserve(slot_count + 1);
+  if (!visit_sorted_values(sort_keys, max_key_count, space, append_entry)) return std::nullopt;
+  extend_directory(slot_count);
+  unwritten.append(std::array<std::byte, kSentinelBytes>{std::byte{1}});
+  write_entries();
+  if (!entries) return std::nullopt;
+  partition.spilled_ = std::make_unique<ScratchRecord>(*std::move(entries));
+  return partition;
+}
+
 /// A stable counting sort by the target without its low `ignored_bits`. Sets the directory.
 void IndexPartition::scatter_entries(const BucketContent& sort_keys, unsigned target_bits,
                                      unsigned ignored_bits) {
@@ -88,7 +137,7 @@ void IndexPartition::scatter_entries(const BucketContent& sort_keys, unsigned ta
   Buffer<std::uint32_t> offsets = count_digits(sort_keys, target_bits - ignored_bits, get_digit);
   const auto store_entry = [=, cursors = &offsets[1], entries = entries_.data(), target_shift = target_shift_,
                             size = std::size_t{entry_bytes_}](std::uint64_t key) {
-    const std::uint64_t entry = key << target_bits >> (target_bits - 1) | key >> key_shift << target_shift;
+    const std::uint64_t entry = make_entry(key, target_bits, target_shift);
     // Two overlapping words leave the neighbors intact.
     const std::uint32_t last_word = entry >> 8 * (size - sizeof last_word);
     std::byte* output = entries + cursors[get_digit(key)]++ * size;

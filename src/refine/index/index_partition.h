@@ -50,6 +50,12 @@ class IndexPartition {
   /// `buffer` is working memory.
   IndexPartition(const BucketContent& sort_keys, const Layout& layout, Buffer<std::uint64_t>& buffer);
 
+  /// Returns a partition whose entries are spilled to `writer`, or nothing if the disk refuses a write. Holds
+  /// about `max_key_count` of `sort_keys` in memory, and the others in `space`.
+  static std::optional<IndexPartition> sort_on_disk(const BucketContent& sort_keys, const Layout& layout,
+                                                    std::size_t max_key_count, ScratchSpace* space,
+                                                    ScratchWriter& writer);
+
   /// Moves the entries to `writer`, unless it refuses them.
   void spill_entries(ScratchWriter& writer);
 
@@ -59,13 +65,14 @@ class IndexPartition {
 
   void prefetch_slot(StateId target) const { __builtin_prefetch(&directory_[target >> slot_bits_]); }
 
-  // The entries of a spilled partition are valid until `window` is used again. Reading throws ScratchError.
-
-  Search start_search(StateId target, ScratchWindow& window) const {
+  /// Requires that the partition is not spilled.
+  Search start_search(StateId target) const {
     const std::uint32_t* slot = &directory_[target >> slot_bits_];
-    return {read_entries(slot[0], slot[1], window), std::uint64_t{target} << target_shift_ & get_key_mask(),
-            get_key_mask(), slot[1] - slot[0]};
+    return {EntryPointer{entries_.data(), entry_bytes_} + slot[0],
+            std::uint64_t{target} << target_shift_ & get_key_mask(), get_key_mask(), slot[1] - slot[0]};
   }
+
+  // The entries of a spilled partition are valid until `window` is used again. Reading throws ScratchError.
 
   /// Visits the entries of the targets [`first_target`, `end_target`) in blocks.
   void visit_targets(StateId first_target, StateId end_target, ScratchWindow& window,
@@ -77,12 +84,14 @@ class IndexPartition {
  private:
   static constexpr std::size_t kSentinelBytes = 8;
 
+  /// Chooses the format, and has neither entries nor a directory.
+  IndexPartition(std::size_t entry_count, const Layout& layout);
+
   std::uint64_t get_key_mask() const { return ((std::uint64_t{1} << slot_bits_) - 1) << target_shift_; }
 
-  /// The entry at `end` is readable too, unless the range is empty.
+  /// The entry at `end` is readable too.
   EntryPointer read_entries(std::size_t first, std::size_t end, ScratchWindow& window) const {
     if (!spilled_) return {entries_.data() + first * entry_bytes_, entry_bytes_};
-    if (first == end) return {};
     return {window.read_range(*spilled_, first * entry_bytes_, end * entry_bytes_ + kSentinelBytes),
             entry_bytes_};
   }

@@ -28,7 +28,7 @@ class DistanceSolver {
       shortcuts_.emplace(scope.context, forest.parents, forest.depths, parameters);
     min_values_.reserve(scope.shard.chunks.size() << scope.shard.chunk_bits);
     for (const EdgeIndex& edges : scope.indexes) {
-      for (std::uint32_t position = 0; position < edges.get_position_count(); ++position) {
+      for (std::size_t position = 0; position < edges.get_position_count(); ++position) {
         const bool is_used = edges.get_state(position) != kNoState;
         min_values_.push_back(
             pack_pair(is_used ? parameters[scope.get_source(edges, position)] : kNoState, 0));

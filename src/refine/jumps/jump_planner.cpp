@@ -20,6 +20,9 @@ constexpr std::uint32_t kProbedPathLength = 10;
 /// See estimate_depths.
 constexpr std::uint32_t kRootInDegree = 1U << 18;
 constexpr std::uint32_t kForcedRootInDegree = 32;
+/// The partition and the arrays of compute_exact_depths. Its patches get the rest of the memory.
+constexpr std::uint64_t kDepthBytesPerState = 96;
+constexpr std::uint64_t kDepthBytesPerPatch = 8;
 
 std::uint64_t count_newest_blocks(const Checkpoint& checkpoint) {
   return count_new_blocks(checkpoint, checkpoint.progress.round - 1);
@@ -78,20 +81,28 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
                         round.indexes,
                         round.subscriptions,
                         number == first_round_};
-  const auto begin_jump = [&] {
-    log.flush_rounds();  // A crash must repeat the jump alone.
+  // The probes and estimate_depths need memory before a jump is certain.
+  const auto release_memory = [&] {
     round.partition.release_memory();
     round.fingerprints.release_memory();
-    build_edge_entries(context_.shard, context_.input, round.indexes, kJumpBytesPerState);
+  };
+  const auto begin_jump = [&](std::uint64_t bytes_per_state) {
+    log.flush_rounds();  // A crash must repeat the jump alone.
+    build_edge_entries(context_.shard, context_.input, round.indexes, bytes_per_state);
   };
   std::optional<Jump> jump;
   if (is_forced()) {
+    release_memory();
     jump = try_forced_jump(scope, begin_jump);
   } else if (is_early_jump_due(scope)) {
+    release_memory();
     jump = try_early_jump(scope, begin_jump);
   }
   const bool is_due = !jump && !is_forced() && is_jump_due(scope);
-  if (is_due) jump = try_both_rules(scope, begin_jump);
+  if (is_due) {
+    release_memory();
+    jump = try_both_rules(scope, begin_jump);
+  }
   if (jump) apply_jump(*jump, round);
 
   // Only now, because the checkpoints within a jump must repeat this check.
@@ -125,7 +136,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_early_jump(const JumpScope& sc
   const std::optional<StateDepths> depths =
       estimate_depths(scope, is_forced() ? kForcedRootInDegree : kRootInDegree);
   if (!depths) return std::nullopt;
-  begin_jump();
+  begin_jump(kJumpBytesPerState);
   scope.shard.report_step({"jump"});
   return Jump{
       .rule = JumpRule::kDistance,
@@ -136,9 +147,20 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_early_jump(const JumpScope& sc
 std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope& scope,
                                                                 BeginJump begin_jump) {
   if (!can_distances_help(scope)) return std::nullopt;
-  begin_jump();
-  scope.shard.report_step({"jump: depths"});
-  if (!exact_depths_) exact_depths_ = compute_exact_depths(context_, scope.is_resumed);
+  const Shard& shard = scope.shard;
+  const std::uint64_t search_bytes_per_state =
+      exact_depths_ ? 0
+                    : kDepthBytesPerState +
+                          (kDepthBytesPerPatch * context_.input.get_patches_per_chunk() >> shard.chunk_bits);
+  begin_jump(std::max(kJumpBytesPerState, search_bytes_per_state));
+  shard.report_step({"jump: depths"});
+  if (!exact_depths_) {
+    std::uint64_t used_bytes =
+        context_.input.get_memory_bytes() + kDepthBytesPerState * shard.local_state_count;
+    for (const EdgeIndex& edges : scope.indexes) used_bytes += edges.get_memory_bytes();
+    exact_depths_ =
+        compute_exact_depths(context_, scope.is_resumed, shard.memory.get_spare_bytes(used_bytes));
+  }
   scope.shard.report_step({"jump"});
   const auto failure_count =
       std::ranges::count_if(context_.checkpoint.quotient.jumps, [&](const JumpCertificate& jump) {
@@ -157,7 +179,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope
       is_forced() ? find_path_symbol(scope, block_sizes, 2, 1)
                   : find_path_symbol(scope, block_sizes, kLargeBlockSize, kProbedPathLength);
   if (!symbol) return std::nullopt;
-  begin_jump();
+  begin_jump(kJumpBytesPerState);
   scope.shard.report_step({"jump"});
   return Jump{JumpRule::kPathHash, *symbol, compute_path_hashes(scope, std::move(block_sizes), *symbol)};
 }

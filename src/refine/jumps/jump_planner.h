@@ -38,8 +38,9 @@ class JumpPlanner {
     JumpColumns columns;
   };
 
-  /// Collective. Called once a jump is certain: commits the rounds, and makes room.
-  using BeginJump = absl::FunctionRef<void()>;
+  /// Collective. Called once a jump is certain: commits the rounds, and makes room for
+  /// `bytes_per_state`.
+  using BeginJump = absl::FunctionRef<void(std::uint64_t bytes_per_state)>;
 
   bool is_forced() const { return context_.options.jump_mode == JumpMode::kForced; }
   // These return nothing if a probe shows that the jump would not help.

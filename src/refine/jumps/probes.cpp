@@ -8,14 +8,23 @@ namespace {
 template <typename Visit>
 void visit_runs(const JumpScope& scope, std::span<const LocalIndex> targets, Visit visit) {
   Outbox<Change> outbox(scope.shard.rank_count);
-  for (const LocalIndex index : targets) {
-    const Change target{scope.shard.get_state(index), scope.partition.get_member(index).block};
-    scope.subscriptions.for_each_subscriber(index, [&](Rank rank) { outbox[rank].push_back(target); });
-  }
-  for (const Buffer<Change>& message : exchange_records(scope.shard.communicator, outbox).messages) {
-    for (const EdgeIndex& edges : scope.indexes)
-      edges.for_each_run<Change>(message,
-                                 [&](Change target, EdgeIndex::Run run) { visit(edges, run, target.block); });
+  for (bool has_more = true; has_more;) {
+    for (std::size_t count = 0; !targets.empty() && count < scope.context.options.batch_record_count;
+         targets = targets.subspan(1)) {
+      const Change target{scope.shard.get_state(targets[0]), scope.partition.get_member(targets[0]).block};
+      scope.subscriptions.for_each_subscriber(targets[0], [&](Rank rank) {
+        outbox[rank].push_back(target);
+        ++count;
+      });
+    }
+    const Delivery<Change> delivery =
+        exchange_records(scope.shard.communicator, outbox, {.summary = {targets.empty() ? 0U : 1U}});
+    for (const Buffer<Change>& message : delivery.messages) {
+      for (const EdgeIndex& edges : scope.indexes)
+        edges.for_each_run<Change>(
+            message, [&](Change target, EdgeIndex::Run run) { visit(edges, run, target.block); });
+    }
+    has_more = sum_summaries(delivery.summaries, 0) != 0;
   }
 }
 

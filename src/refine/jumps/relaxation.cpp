@@ -91,6 +91,19 @@ void Relaxation::follow_forest(std::span<const StateId> parents) {
   for (LocalIndex index{}; index < links.size(); ++index) raise_value(index, links[index].value);
 }
 
+/// Each transition can raise its source, so the entries could otherwise outnumber the states many times.
+void Relaxation::remove_stale_entries() {
+  Bitmap lacks_entry = is_queued_;
+  const auto is_stale = [&](std::uint64_t entry) {
+    const LocalIndex index(get_low(entry));
+    if (!lacks_entry.test_bit(index) || get_high(values_[index]) != get_high(entry)) return true;
+    lacks_entry.clear_bit(index);
+    return false;
+  };
+  for (Buffer<std::uint64_t>* entries : {&queue_, &raised_})
+    entries->resize(std::remove_if(entries->begin(), entries->end(), is_stale) - entries->begin());
+}
+
 /// The states that an expansion raises belong at the end of the queue, so this seldom moves other entries.
 void Relaxation::merge_raised_states() {
   if (raised_.empty()) return;

@@ -75,7 +75,10 @@ class Relaxation {
   void queue_state(LocalIndex index) {
     is_queued_.set_bit(index);
     raised_.push_back(pack_pair(get_high(values_[index]), index));
+    if (queue_.size() + raised_.size() > values_.size() + values_.size() / 2) remove_stale_entries();
   }
+
+  void remove_stale_entries();
   void merge_raised_states();
   std::span<const LocalIndex> take_group();
 

@@ -114,7 +114,7 @@ void iterate_parents(const RefineContext& context, DepthSearch& search, StateDep
 
 }  // namespace
 
-StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed) {
+StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed, std::uint64_t spare_bytes) {
   const Shard& shard = context.shard;
   JumpProgress& progress = context.checkpoint.jump_progress;
   std::optional<Buffer<std::uint32_t>> saved_depths =
@@ -125,7 +125,7 @@ StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed) 
   const StateLocation start = shard.placement.locate_state(shard.shape.start_state);
   if (start.rank == shard.rank) forest.depths[start.index] = 0;
 
-  DepthSearch search(context, DepthGoal::kShortest, forest.depths, is_resumed);
+  DepthSearch search(context, DepthGoal::kShortest, forest.depths, is_resumed, spare_bytes);
   forest.parents = is_saved ? build_spanning_tree(context, search.get_edges(), forest.depths)
                             : Buffer<StateId>(shard.local_state_count, kNoState);
   if (progress.has_exact_depths != 0) return forest;

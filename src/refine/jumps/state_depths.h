@@ -15,8 +15,9 @@ struct StateDepths {
 };
 
 /// Collective. Returns the distances from the start. Continues from `context.checkpoint`, and saves its
-/// progress there, which requires that all rounds are committed. See SaveTimer for `is_resumed`.
-StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed);
+/// progress there, which requires that all rounds are committed. See SaveTimer for `is_resumed`,
+/// and DepthSearch for `spare_bytes`.
+StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed, std::uint64_t spare_bytes);
 
 /// Collective. Returns the depths in the forest of lowest predecessors, which cost a fraction of the exact
 /// ones, if a sample shows that the states are numbered breadth-first. An error can only make a jump less

@@ -33,7 +33,11 @@ std::optional<Buffer<std::uint32_t>> find_depths(const RefineContext& context, P
     shard.report_step({"searching"});
     context.commit_checkpoint();  // Tells the next epoch that the search was interrupted.
     const bool is_resumed = committed_phase == Phase::kReachability;
-    DepthSearch search(context, DepthGoal::kAny, *depths, is_resumed);
+    // The depths, the rows without their patches, the frontier, the parents, and a shortcut.
+    constexpr std::uint64_t kSearchBytesPerState = 72;
+    DepthSearch search(context, DepthGoal::kAny, *depths, is_resumed,
+                       shard.memory.get_spare_bytes(context.input.get_memory_bytes() +
+                                                    kSearchBytesPerState * shard.local_state_count));
     search_with_shortcuts(context, search);
     stored_depths = write_column<std::uint32_t>(shard, *depths, Retention::kScratch);
   }

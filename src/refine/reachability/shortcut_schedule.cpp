@@ -47,6 +47,9 @@ class ShortcutSchedule {
          step_count = std::min<std::uint64_t>(step_count * kBackoffFactor, kNoState)) {
       ClusterShortcut clusters(context_, search_);
       if (!run_steps_until_slow(step_count, &clusters)) return;
+      while (is_true_on_any_rank(shard_.communicator, clusters.has_queued_replicas())) {
+        if (!search_.run_steps(kRateInterval, &clusters)) return;
+      }
     }
   }
 

@@ -31,18 +31,12 @@ class RangeSlicer {
   Buffer<Range> ranges_;
 };
 
-/// Many blocks may have the same fingerprints, so the receiver of the lowest ones varies. It is 0 for the
-/// root block, whose ranges thus match the shares of the ranks.
+/// Many blocks may have the same fingerprints, so the receiver of the lowest ones varies.
 Rank get_first_receiver(std::uint32_t order, Rank rank_count) {
   return std::uint64_t{hash_to_slot(order, 32)} * rank_count >> 32;
 }
 
 }  // namespace
-
-Rank get_range_receiver(std::uint32_t order, Rank range, Rank rank_count) {
-  const Rank sum = get_first_receiver(order, rank_count) + range;
-  return sum < rank_count ? sum : sum - rank_count;
-}
 
 Rank get_receiver_range(std::uint32_t order, Rank receiver, Rank rank_count) {
   return (receiver + rank_count - get_first_receiver(order, rank_count)) % rank_count;
@@ -64,11 +58,16 @@ KeyRoutes::KeyRoutes(const Shard& shard, const BlockLayout& layout, KeyRouting r
   const RankShares& shares = shard.placement.get_shares();
   const RangeSlicer bucket_slicer(shares, layout.get_bucket_bits(), routing.slice_count);
   const RangeSlicer fingerprint_slicer(shares, 32, routing.slice_count);
+  Buffer<std::uint32_t> first_values(routing.is_spread ? rank_count : 0);
+  for (Rank rank = 0; rank < first_values.size(); ++rank)
+    first_values[rank] = shares.get_first_value(rank, 32);
   const auto find_message = [&](const Key& key) {
     if (routing.is_spread && key.is_heavy()) {
-      const Rank range = shares.find_owner(key.fingerprint[0], 32);
-      return fingerprint_slicer.find_slice(range, key.fingerprint[0]) * rank_count +
-             get_range_receiver(key.order, range, rank_count);
+      // The rotation gives each receiver a range in proportion to its own share.
+      const std::uint32_t value =
+          key.fingerprint[0] + first_values[get_first_receiver(key.order, rank_count)];
+      const Rank receiver = shares.find_owner(value, 32);
+      return fingerprint_slicer.find_slice(receiver, value) * rank_count + receiver;
     }
     const Rank owner = layout.get_order_owner(key.order);
     return bucket_slicer.find_slice(owner, layout.get_order_bucket(key.order)) * rank_count + owner;

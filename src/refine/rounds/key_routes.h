@@ -17,9 +17,7 @@ struct KeyRouting {
   std::uint32_t slice_count = 1;
 };
 
-/// Returns the rank that receives the `range`-th lowest fingerprints of the spread block `order`.
-Rank get_range_receiver(std::uint32_t order, Rank range, Rank rank_count);
-/// The inverse of get_range_receiver.
+/// Returns how many ranks receive lower fingerprints of the spread block `order` than `receiver` does.
 Rank get_receiver_range(std::uint32_t order, Rank receiver, Rank rank_count);
 
 /// Returns the most heavy `keys` that have one owner.

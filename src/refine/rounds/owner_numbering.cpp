@@ -104,7 +104,7 @@ OwnerNumbering number_owned_blocks(const RoundScope& scope, std::span<const KeyG
     // The slot of a spread block may be that of another owner. It is only prefetched.
     Buffer<std::uint32_t> slots(tallies.size() + kPrefetchDistance, 0);
     std::ranges::transform(tallies, slots.begin(), [&](const Tally& tally) {
-      return std::min<std::uint32_t>(layout.get_slot(tally.order, rank), sizes.size());
+      return std::min<std::size_t>(layout.get_slot(tally.order, rank), sizes.size());
     });
     const std::uint32_t* next_spread = is_spread ? slice.heavy_tallies.begin() : slice.heavy_tallies.end();
     for (std::size_t index = 0; index < tallies.size(); ++index) {

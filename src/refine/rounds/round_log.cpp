@@ -2,6 +2,7 @@
 
 #include "refine/rounds/sections.h"
 #include "refine/sort.h"
+#include "shard/range_reader.h"
 
 namespace dfamin {
 namespace {
@@ -20,10 +21,10 @@ bool is_pending(const std::future<SegmentRef>& write) {
   return write.valid() && write.wait_for(std::chrono::seconds(0)) == std::future_status::timeout;
 }
 
-std::vector<SharedBytes> read_segments(SegmentStore& store, std::span<const SegmentRef> segments) {
+std::vector<SegmentRange> list_ranges(std::span<const SegmentRef> segments) {
   std::vector<SegmentRange> ranges;
   for (const SegmentRef& segment : segments) ranges.push_back({segment, 0, segment.size});
-  return store.read_ranges(ranges);
+  return ranges;
 }
 
 /// Returns the log segments that this rank replays.
@@ -36,11 +37,36 @@ Buffer<SegmentRef> assign_segments(const RefineContext& context) {
     }
   };
   assign_to_owners(context.checkpoint.log);
-  for (const SharedBytes& index : read_segments(shard.store, context.checkpoint.log_indexes)) {
+  for (const SharedBytes& index : shard.store.read_ranges(list_ranges(context.checkpoint.log_indexes))) {
     assign_to_owners(decode_records(index.bytes).reinterpret_as<LogSegment>());
   }
   return std::move(exchange_records(shard.communicator, outbox).messages[0]);
 }
+
+/// Reads log segments by sections, because a whole segment can exceed a batch many times.
+class SectionReader {
+ public:
+  SectionReader(SegmentStore& store, std::span<const SegmentRef> segments, std::size_t read_bytes)
+      : segments_(store, list_ranges(segments), 2 * read_bytes), unread_count_(segments.size()) {}
+
+  bool has_more() const { return unread_count_ != 0 || !sections_.get_remaining().empty(); }
+
+  void read_updates(Buffer<MemberUpdate>& updates) {
+    if (sections_.get_remaining().empty()) {
+      segment_ = {};
+      segment_ = segments_.read_next();
+      sections_ = ByteReader(segment_.bytes);
+      --unread_count_;
+    }
+    read_section(sections_, updates);
+  }
+
+ private:
+  RangeReader segments_;
+  std::size_t unread_count_;
+  SharedBytes segment_;
+  ByteReader sections_{ByteSpan()};
+};
 
 /// A state's block only increases, and within one block its size class only decreases.
 void replay_update(Member& member, const MemberUpdate& update) {
@@ -209,25 +235,20 @@ Buffer<StateId> replay_log(const RefineContext& context, Partition& partition) {
   constexpr std::uint64_t kEncodedUpdateBytes = 4;
   context.shard.report_step({"replaying the log"});
   const Shard& shard = context.shard;
-  const Buffer<SegmentRef> segments = assign_segments(context);
+  SectionReader reader(shard.store, assign_segments(context),
+                       kEncodedUpdateBytes * context.options.batch_record_count);
   Buffer<StateId> pivots;
-  const SegmentRef* end = segments.begin();
   for (bool has_more = true; has_more;) {
-    const SegmentRef* first = end;
-    for (std::uint64_t size = 0;
-         end != segments.end() && size < kEncodedUpdateBytes * context.options.batch_record_count; ++end)
-      size += end->size;
     Outbox<MemberUpdate> outbox(shard.rank_count);
     Buffer<MemberUpdate> updates;
-    for (const SharedBytes& segment : read_segments(shard.store, {first, end})) {
-      for (ByteReader reader(segment.bytes); !reader.get_remaining().empty();) {
-        read_section(reader, updates);
-        for (const MemberUpdate& update : updates)
-          outbox[shard.placement.locate_state(update.state).rank].push_back(update);
-      }
+    for (std::size_t count = 0; reader.has_more() && count < context.options.batch_record_count;
+         count += updates.size()) {
+      reader.read_updates(updates);
+      for (const MemberUpdate& update : updates)
+        outbox[shard.placement.locate_state(update.state).rank].push_back(update);
     }
     const Delivery<MemberUpdate> delivery =
-        exchange_records(shard.communicator, outbox, {.summary = {end == segments.end() ? 0U : 1U}});
+        exchange_records(shard.communicator, outbox, {.summary = {reader.has_more() ? 1U : 0U}});
     for (const Buffer<MemberUpdate>& message : delivery.messages) {
       for (const MemberUpdate& update : message) {
         if (update.block == kNoBlock) {

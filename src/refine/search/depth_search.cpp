@@ -15,10 +15,20 @@ constexpr std::size_t kMaxSortedGap = 64;
 
 enum Counter { kVisitedCount, kOfferCount, kHasWork, kIsSaveDue };
 
-bool uses_known_states(const RefineContext& context, DepthGoal goal) {
-  return goal == DepthGoal::kAny &&
-         (context.shard.shape.state_count <= context.options.max_bitmap_state_count ||
-          context.shard.rank_count <= context.options.max_bitmap_rank_count);
+/// The bitmap, and the messages and the result of KnownStates::insert_visited_states.
+std::uint64_t estimate_known_state_bytes(const Shard& shard) { return shard.shape.state_count / 4 * 3; }
+
+/// Collective.
+bool uses_known_states(const RefineContext& context, std::uint64_t spare_bytes) {
+  // No shortcut is being built while the visited states are exchanged.
+  constexpr std::uint64_t kBorrowedBytesPerState = 12;
+  constexpr std::uint64_t kNegligibleBytes = 1 << 20;
+  const Shard& shard = context.shard;
+  const std::uint64_t max_bytes =
+      std::max(spare_bytes, kBorrowedBytesPerState * shard.local_state_count + kNegligibleBytes);
+  return (shard.shape.state_count <= context.options.max_bitmap_state_count ||
+          shard.rank_count <= context.options.max_bitmap_rank_count) &&
+         !is_true_on_any_rank(shard.communicator, estimate_known_state_bytes(shard) > max_bytes);
 }
 
 /// Once the ranks send this many offers each, it costs less to tell them all visited states.
@@ -27,11 +37,12 @@ std::uint32_t get_sharing_threshold(const Shard& shard) { return shard.shape.sta
 }  // namespace
 
 DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span<std::uint32_t> depths,
-                         bool is_resumed)
+                         bool is_resumed, std::uint64_t spare_bytes)
     : context_(context),
       shard_(context.shard),
       is_exact_(goal == DepthGoal::kShortest),
-      edges_(context),
+      edges_(context, spare_bytes),
+      spare_bytes_(spare_bytes - std::min(spare_bytes, edges_.get_memory_bytes())),
       depths_(depths),
       is_visited_(depths.size()),
       unvisited_count_(shard_.shape.state_count),
@@ -39,13 +50,16 @@ DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span
       repetition_budget_(context.options.jump_mode == JumpMode::kForced
                              ? depths.size() / 4
                              : kRepetitionsPerState * depths.size()),
-      cache_(uses_known_states(context, goal) ? 1 : shard_.shape.state_count),
+      cache_(1),
       batch_offer_count_(context.options.batch_record_count),
       outbox_(shard_.rank_count),
       save_timer_(context, is_resumed) {
-  if (uses_known_states(context, goal)) {
+  if (!is_exact_ && uses_known_states(context, spare_bytes_)) {
     known_states_.emplace(shard_.shape.state_count);
     batch_offer_count_ = std::min(batch_offer_count_, get_sharing_threshold(shard_));
+    spare_bytes_ -= std::min(spare_bytes_, estimate_known_state_bytes(shard_));
+  } else {
+    cache_ = OfferCache(shard_.shape.state_count);
   }
   for (LocalIndex index{}; index < depths.size(); ++index)
     lower_depth(index, std::exchange(depths[index], kUnvisitedDepth));

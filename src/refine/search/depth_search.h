@@ -23,7 +23,7 @@ class Shortcut {
   /// Returns the ranks on which the expansion of a state of this rank must call visit_descendants.
   virtual std::span<const Rank> get_subscribers(LocalIndex index) const = 0;
   virtual void visit_descendants(StateId state, std::uint32_t depth) = 0;
-  /// Called after the calls of visit_descendants of each step.
+  /// Collective. Called after the calls of visit_descendants of each step.
   virtual void finish_step() {}
 };
 
@@ -34,10 +34,12 @@ class Shortcut {
 /// verifier checks that in one pass, and a new search can continue from any such array.
 class DepthSearch {
  public:
-  /// Continues from `depths`, which is by LocalIndex. Its greatest depth plus its number of unvisited states
-  /// is below kUnvisitedDepth. Saves it at intervals in the field of `context.checkpoint` for `goal`; see
-  /// SaveTimer for `is_resumed`.
-  DepthSearch(const RefineContext& context, DepthGoal goal, std::span<std::uint32_t> depths, bool is_resumed);
+  /// Collective. Continues from `depths`, which is by LocalIndex. Its greatest depth plus its number of
+  /// unvisited states is below kUnvisitedDepth. Saves it at intervals in the field of `context.checkpoint`
+  /// for `goal`; see SaveTimer for `is_resumed`. `spare_bytes` is the memory beyond that of the arrays by
+  /// state.
+  DepthSearch(const RefineContext& context, DepthGoal goal, std::span<std::uint32_t> depths, bool is_resumed,
+              std::uint64_t spare_bytes);
 
   /// Collective. Returns whether the search goes on.
   bool run_steps(std::uint64_t step_count, Shortcut* shortcut = nullptr);
@@ -55,6 +57,18 @@ class DepthSearch {
   /// Returns the predecessor that last lowered the depth of each state since the last call, or kNoState.
   /// Requires DepthGoal::kShortest, and a step since the last call.
   Buffer<StateId> take_improvers() { return std::exchange(improvers_, {}); }
+
+  /// Calls `visit(index, depth)` for each state of this rank that awaits its expansion.
+  void for_each_frontier_state(auto visit) const {
+    for (const LocalIndex index : std::span(frontier_).subspan(expanded_count_)) visit(index, depths_[index]);
+    for (const LocalIndex index : next_frontier_) visit(index, depths_[index]);
+  }
+
+  /// Whether the next exchange has a whole batch of offers.
+  bool is_outbox_full() const { return offer_count_ >= context_.options.batch_record_count; }
+
+  /// Returns what this search has left of the `spare_bytes` of its constructor.
+  std::uint64_t get_spare_bytes() const { return spare_bytes_; }
 
   const ForwardEdges& get_edges() const { return edges_; }
   bool is_visited(LocalIndex index) const { return is_visited_.test_bit(index); }
@@ -85,6 +99,7 @@ class DepthSearch {
   const Shard& shard_;
   bool is_exact_;
   ForwardEdges edges_;
+  std::uint64_t spare_bytes_;
   std::span<std::uint32_t> depths_;
   Buffer<StateId> improvers_;
   Bitmap is_visited_;
