@@ -73,7 +73,8 @@ void Registration::register_node() {
   const TransactionResult result = etcd_.commit_transaction(
       {.on_success = {make_get(kCoordinatorKey), make_delete(make_node_key(kPendingPrefix, node_id)),
                       make_put(make_node_key(kNodePrefix, node_id), nlohmann::json(node_).dump()),
-                      make_put(make_node_key(get_lease_prefix(node_.version), node_id), "", lease)}});
+                      make_put(make_node_key(get_lease_prefix(node_.version), node_id), "", lease)},
+       .needs_confirmation = false});
   registration_revision_ = result.revision;
   lease_ = lease;
   spdlog::info("node {} registered at revision {}", node_id, result.revision);

@@ -62,13 +62,33 @@ MemberStatus fetch_member_status(EtcdClient& member, std::optional<std::chrono::
           .used_bytes = get_integer(reply, "dbSizeInUse")};
 }
 
+bool has_deviating_revision(EtcdClient& cluster, const std::string& endpoint) {
+  const auto fetch_revision = [&](const std::string& member) {
+    return get_revision(cluster.get_gateway().call_method("kv/txn", encode_barrier(), {.endpoint = member}));
+  };
+  int contradiction_count = 0;
+  for (const std::string& other : cluster.get_gateway().get_endpoints()) {
+    if (other == endpoint) continue;
+    try {
+      const Revision lower_bound = fetch_revision(other);
+      const Revision revision = fetch_revision(endpoint);
+      if (lower_bound <= revision && revision <= fetch_revision(other)) return false;
+      ++contradiction_count;
+    } catch (const UnavailableError& error) {
+      spdlog::debug("{}", error.what());
+    }
+  }
+  if (contradiction_count == 1) throw UnavailableError("two etcd members differ, and no third one answers");
+  return contradiction_count > 1;
+}
+
 bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::string& prefix) {
   RangeResult own;
   try {
     own = member.get_prefix(prefix, Consistency::kMonotonic);
   } catch (const DamagedMemberError& error) {
     spdlog::error("{}", error.what());
-    own.revision = member.get_gateway().get_high_water_mark().revision;
+    own.revision = member.commit_transaction({}).revision;
   }
   return cluster.get_confirmed_prefix(prefix, own.revision).entries != own.entries;
 }

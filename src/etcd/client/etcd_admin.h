@@ -37,6 +37,10 @@ void confirm_quorum(EtcdClient& etcd);
 
 MemberStatus fetch_member_status(EtcdClient& member, std::optional<std::chrono::milliseconds> timeout = {});
 
+/// Returns whether the member at `endpoint` has another revision than two other members at the same position
+/// of the Raft log, and no member that answers has the same.
+bool has_deviating_revision(EtcdClient& cluster, const std::string& endpoint);
+
 /// Returns whether the entries of `member` under `prefix` differ from those of two others.
 bool is_database_damaged(EtcdClient& member, EtcdClient& cluster, const std::string& prefix);
 

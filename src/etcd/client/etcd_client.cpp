@@ -1,12 +1,9 @@
 #include "etcd/client/etcd_client.h"
 
 #include <absl/random/random.h>
-#include <absl/strings/escaping.h>
 #include <fmt/core.h>
-#include <xxhash.h>
 
-#include "base/base64.h"
-#include "etcd/client/etcd_gateway.h"
+#include "etcd/client/confirmation.h"
 
 namespace dfamin {
 namespace {
@@ -17,112 +14,83 @@ using nlohmann::json;
 constexpr auto kWriteAttemptTimeout = 3s;
 constexpr auto kLargeReadTimeout = 60s;
 constexpr std::chrono::milliseconds kMaxWatchDuration = 60s;
-constexpr std::size_t kChecksumSize = 16;
+constexpr int kMaxReadAttemptCount = 3;
 
-/// The suffix of every stored value. etcd's database file has no checksums of its own.
-std::string compute_checksum(std::string_view key, std::string_view value) {
-  return fmt::format("{:016x}",
-                     XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size())));
-}
-
-json encode_key(const std::string& key) { return {{"key", encode_base64(key)}}; }
-
-/// As a key, a zero byte is the smallest key; as the end of a range, it means no upper bound.
-json encode_prefix(const std::string& prefix) {
-  const std::string zero_byte(1, '\0');
-  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
-  if (!end.empty()) ++end.back();
-  return {{"key", encode_base64(prefix.empty() ? zero_byte : prefix)},
-          {"range_end", encode_base64(end.empty() ? zero_byte : end)}};
-}
-
-json encode_operation(const Operation& operation) {
-  using Type = Operation::Type;
-  const bool has_prefix = operation.type == Type::kGetPrefix || operation.type == Type::kDeletePrefix;
-  json request = has_prefix ? encode_prefix(operation.key) : encode_key(operation.key);
-  if (operation.type == Type::kGetRange) {
-    request["range_end"] = encode_base64(operation.end_key);
-    request["limit"] = std::to_string(operation.limit);
-  }
-  if (operation.is_read()) return {{"request_range", request}};
-  if (operation.type != Type::kPut) return {{"request_delete_range", request}};
-  request["value"] = encode_base64(operation.value + compute_checksum(operation.key, operation.value));
-  request["lease"] = std::to_string(operation.lease);
-  return {{"request_put", request}};
-}
-
-json encode_condition(const Compare& condition) {
-  if (condition.target == Compare::Target::kLatestWrite) {
-    return {{"key", encode_base64(condition.key)},
-            {"range_end", encode_base64(condition.end_key)},
-            {"target", "MOD"},
-            {"result", "LESS"},
-            {"mod_revision", std::to_string(condition.expected_revision + 1)}};
-  }
-  const bool is_create = condition.target == Compare::Target::kCreateRevision;
-  return {{"key", encode_base64(condition.key)},
-          {"target", is_create ? "CREATE" : "MOD"},
-          {is_create ? "create_revision" : "mod_revision", std::to_string(condition.expected_revision)}};
-}
-
-json encode_transaction(const Transaction& transaction) {
-  json request = json::object();
-  for (const Compare& condition : transaction.conditions)
-    request["compare"].push_back(encode_condition(condition));
-  for (const Operation& operation : transaction.on_success)
-    request["success"].push_back(encode_operation(operation));
-  for (const Operation& operation : transaction.on_failure)
-    request["failure"].push_back(encode_operation(operation));
-  return request;
-}
-
-KeyValue decode_unchecked_entry(const json& entry) {
-  return {.key = decode_base64(entry.value("key", "")),
-          .value = decode_base64(entry.value("value", "")),
-          .create_revision = static_cast<Revision>(get_integer(entry, "create_revision")),
-          .mod_revision = static_cast<Revision>(get_integer(entry, "mod_revision")),
-          .lease = static_cast<LeaseId>(get_integer(entry, "lease"))};
-}
-
-KeyValue decode_entry(const json& encoded) {
-  KeyValue entry = decode_unchecked_entry(encoded);
-  const std::string checksum =
-      entry.value.substr(std::max(entry.value.size(), kChecksumSize) - kChecksumSize);
-  entry.value.resize(entry.value.size() - checksum.size());
-  if (checksum != compute_checksum(entry.key, entry.value)) {
-    throw DamagedMemberError(fmt::format("an etcd member returned the key \"{}\" with a wrong checksum",
-                                         absl::CHexEscape(entry.key)));
-  }
-  return entry;
-}
-
-std::vector<KeyValue> decode_entries(EtcdGateway& gateway, const json& entries) try {
-  std::vector<KeyValue> decoded;
-  for (const json& entry : entries) decoded.push_back(decode_entry(entry));
-  return decoded;
+/// Abandons the member that sent `reply` if `decode` finds it damaged.
+auto decode_reply(EtcdGateway& gateway, MemberReply& reply, auto decode) try {
+  return decode(reply.body);
 } catch (const DamagedMemberError&) {
-  gateway.abandon_endpoint(gateway.get_endpoints().at(0));
+  gateway.abandon_endpoint(reply.endpoint);
   throw;
 }
 
-Revision get_revision(const json& reply) { return get_integer(reply.at("header"), "revision"); }
-
-TransactionResult decode_transaction(EtcdGateway& gateway, json& reply, Revision revision) {
-  TransactionResult result{.succeeded = reply.value("succeeded", false), .revision = revision};
-  for (json& response : reply["responses"]) {
-    json& range = response["response_range"];
-    result.entries.push_back(decode_entries(gateway, range["kvs"]));
-    result.key_counts.push_back(get_integer(range, "count"));
-  }
-  return result;
-}
-
-RangeResult read_from_member(EtcdGateway& gateway, json request, CallOptions options = {}) {
+MemberReply request_range(EtcdGateway& gateway, json request, CallOptions options) {
   request["serializable"] = true;
   options.requires_leader = false;
   if (!request.contains("revision")) options.revision_check = RevisionCheck::kMemberLags;
-  json reply = gateway.call_method("kv/range", request, options);
-  return {get_revision(reply), decode_entries(gateway, reply["kvs"]), get_integer(reply, "count")};
+  return gateway.call_member("kv/range", request, options);
+}
+
+RangeResult read_from_member(EtcdGateway& gateway, json request, CallOptions options = {}) {
+  MemberReply reply = request_range(gateway, std::move(request), std::move(options));
+  return decode_reply(gateway, reply, decode_range);
+}
+
+RangeResult read_from_two_members(EtcdGateway& gateway, const json& request, CallOptions options = {}) {
+  MemberReply reply = request_range(gateway, request, std::move(options));
+  RangeResult result = decode_reply(gateway, reply, decode_range);
+  gateway.confirm_reply(reply, result.revision, [&](const CallOptions& witness) {
+    return has_same_range(gateway, witness, request, result);
+  });
+  return result;
+}
+
+TransactionResult run_read_transaction(EtcdGateway& gateway, const Transaction& transaction) {
+  // Without the barrier, etcd 3.4 can answer with stale data after a pause.
+  json request = encode_barrier();
+  request["success"].push_back(json{{"request_txn", encode_transaction(transaction)}});
+  MemberReply reply = gateway.call_member("kv/txn", request, {.revision_check = RevisionCheck::kWritesLost});
+  TransactionResult result = decode_reply(gateway, reply, [](json& body) {
+    return decode_transaction(body.at("responses").at(0).at("response_txn"), get_revision(body));
+  });
+  if (!transaction.needs_confirmation || (transaction.conditions.empty() && result.entries.empty()))
+    return result;
+  // The witness reads its present state, because its history would also confirm a member that missed a write.
+  gateway.confirm_reply(reply, result.revision, [&](const CallOptions& witness) {
+    json body = gateway.call_method("kv/txn", encode_transaction(transaction), witness);
+    TransactionResult later = decode_transaction(body, get_revision(body));
+    if (later.revision < result.revision) return false;
+    if (later.succeeded == result.succeeded && later.entries == result.entries &&
+        later.key_counts == result.key_counts)
+      return true;
+    // Unless a member is damaged, a write came between the two reads.
+    CallOptions first_member = witness;
+    first_member.endpoint = reply.endpoint;
+    try {
+      if (!has_same_outcome(gateway, first_member, transaction, later)) return false;
+    } catch (const UnavailableError&) {
+      return false;
+    }
+    gateway.raise_high_water_mark(later.revision);
+    result = std::move(later);
+    return true;
+  });
+  return result;
+}
+
+TransactionResult run_write_transaction(EtcdGateway& gateway, const Transaction& transaction) {
+  MemberReply reply = gateway.call_member("kv/txn", encode_transaction(transaction),
+                                          {.is_idempotent = false,
+                                           .revision_check = RevisionCheck::kWritesLost,
+                                           .attempt_timeout = kWriteAttemptTimeout});
+  TransactionResult result =
+      decode_reply(gateway, reply, [](json& body) { return decode_transaction(body, get_revision(body)); });
+  if (transaction.needs_confirmation) {
+    gateway.confirm_reply(reply, result.revision, [&](const CallOptions& witness) {
+      return has_same_outcome(gateway, witness, transaction, result);
+    });
+  }
+  return result;
 }
 
 }  // namespace
@@ -140,7 +108,7 @@ std::optional<KeyValue> EtcdClient::get_key(const std::string& key, Consistency 
 }
 
 RangeResult EtcdClient::get_prefix(const std::string& prefix, Consistency consistency) {
-  if (consistency == Consistency::kMonotonic) return read_from_member(*gateway_, encode_prefix(prefix));
+  if (consistency == Consistency::kMonotonic) return read_from_two_members(*gateway_, encode_prefix(prefix));
   TransactionResult result = commit_transaction({.on_success = {make_get_prefix(prefix)}});
   const std::size_t key_count = result.entries.at(0).size();
   return {result.revision, std::move(result.entries[0]), key_count};
@@ -157,7 +125,10 @@ RangeResult EtcdClient::get_confirmed_prefix(const std::string& prefix, std::opt
     try {
       RangeResult result = read_from_member(*gateway_, request, {.endpoint = endpoint});
       result.revision = *revision;
-      if (endpoints.size() == 1 || std::ranges::count(replies, result.entries) > 0) return result;
+      if (endpoints.size() == 1 || std::ranges::count(replies, result.entries) > 0) {
+        gateway_->raise_high_water_mark(*revision);
+        return result;
+      }
       replies.push_back(std::move(result.entries));
     } catch (const UnavailableError& error) {
       cause = error.what();
@@ -170,8 +141,8 @@ RangeResult EtcdClient::get_changes(const std::string& prefix, Revision revision
                                     const std::stop_token& stop_token) {
   json request = encode_prefix(prefix);
   request["min_mod_revision"] = std::to_string(revision + 1);
-  return read_from_member(
-      *gateway_, std::move(request),
+  return read_from_two_members(
+      *gateway_, request,
       {.attempt_timeout = kLargeReadTimeout / 4, .timeout = kLargeReadTimeout, .stop_token = stop_token});
 }
 
@@ -180,20 +151,16 @@ Revision EtcdClient::put_key(const std::string& key, const std::string& value, L
 }
 
 TransactionResult EtcdClient::commit_transaction(const Transaction& transaction) {
-  if (std::ranges::all_of(transaction.on_success, &Operation::is_read) &&
-      std::ranges::all_of(transaction.on_failure, &Operation::is_read)) {
-    // etcd 3.4 can answer a read-only transaction with stale data after a pause. An enclosing transaction
-    // with a put in the branch that never runs passes through the Raft log, and creates no revision.
-    json request = encode_transaction({.on_failure = {make_put("unused", "")}});
-    request["success"].push_back(json{{"request_txn", encode_transaction(transaction)}});
-    json reply = gateway_->call_method("kv/txn", request, {.revision_check = RevisionCheck::kWritesLost});
-    return decode_transaction(*gateway_, reply.at("responses").at(0).at("response_txn"), get_revision(reply));
+  if (!std::ranges::all_of(transaction.on_success, &Operation::is_read) ||
+      !std::ranges::all_of(transaction.on_failure, &Operation::is_read))
+    return run_write_transaction(*gateway_, transaction);
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return run_read_transaction(*gateway_, transaction);
+    } catch (const DamagedMemberError&) {
+      if (attempt == kMaxReadAttemptCount) throw;
+    }
   }
-  json reply = gateway_->call_method("kv/txn", encode_transaction(transaction),
-                                     {.is_idempotent = false,
-                                      .revision_check = RevisionCheck::kWritesLost,
-                                      .attempt_timeout = kWriteAttemptTimeout});
-  return decode_transaction(*gateway_, reply, get_revision(reply));
 }
 
 LeaseId EtcdClient::grant_lease(std::chrono::seconds time_to_live) {
@@ -222,20 +189,28 @@ bool EtcdClient::watch_prefix(const std::string& prefix, Revision start_revision
   json request = encode_prefix(prefix);
   request["start_revision"] = std::to_string(start_revision);
   bool is_canceled = false;
-  const auto handle_message = [&](const json& message) {
-    is_canceled = message.value("canceled", false);
-    if (!message.contains("events")) return !is_canceled;
+  const auto handle_messages = [&](MemberReply reply) {
     std::vector<WatchEvent> events;
-    for (const json& event : message["events"]) {
-      const bool is_deletion = event.value("type", "PUT") == "DELETE";
-      events.push_back({is_deletion, (is_deletion ? decode_unchecked_entry : decode_entry)(event.at("kv"))});
-    }
-    return callback(std::move(events));
+    decode_reply(*gateway_, reply, [&](json& messages) {
+      for (json& message : messages) {
+        is_canceled |= message.value("canceled", false);
+        for (const json& event : message["events"]) {
+          const bool is_deletion = event.value("type", "PUT") == "DELETE";
+          events.push_back(
+              {is_deletion, (is_deletion ? decode_unchecked_entry : decode_entry)(event.at("kv"))});
+        }
+      }
+    });
+    if (events.empty()) return !is_canceled;
+    gateway_->confirm_reply(reply, events.back().entry.mod_revision, [&](const CallOptions& witness) {
+      return has_same_events(*gateway_, witness, events);
+    });
+    return callback(std::move(events)) && !is_canceled;
   };
   // A random duration keeps nodes that started together from reconnecting together.
   const std::chrono::milliseconds duration(
       absl::Uniform(absl::BitGen(), kMaxWatchDuration.count() / 2, kMaxWatchDuration.count()));
-  gateway_->stream_method("watch", {{"create_request", request}}, duration, stop_token, handle_message);
+  gateway_->stream_method("watch", {{"create_request", request}}, duration, stop_token, handle_messages);
   return !is_canceled;
 }
 

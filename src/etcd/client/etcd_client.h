@@ -101,6 +101,7 @@ struct Transaction {
   std::vector<Compare> conditions;
   std::vector<Operation> on_success;
   std::vector<Operation> on_failure;
+  bool needs_confirmation = true;  ///< False only if a wrong result would cost nothing but time.
 };
 
 struct TransactionResult {
@@ -109,12 +110,13 @@ struct TransactionResult {
   /// One element per operation of the branch that ran; empty unless the operation is a get.
   std::vector<std::vector<KeyValue>> entries;
   std::vector<std::size_t> key_counts;  ///< Likewise: the keys in the range of a get, whatever its limit.
+  bool has_changed_keys = false;
 };
 
 enum class Consistency : std::uint8_t {
   /// Passes through the Raft log, so it sees every acknowledged write. Costs as much as a write.
   kLinearizable,
-  /// Answered by one member, even without quorum. May be stale, but is never older than an earlier result of
+  /// Answered by one member, even without quorum. May be stale, but is never older than a confirmed result of
   /// the same client, its own writes included.
   kMonotonic,
 };
@@ -124,7 +126,7 @@ struct WatchEvent {
   KeyValue entry;  ///< A deletion has only `key` and `mod_revision`.
 };
 
-/// Which etcd cluster a client has talked to, and the highest revision it has seen. Zero if none.
+/// Which etcd cluster a client has talked to, and its highest confirmed revision. Zero if none.
 struct HighWaterMark {
   std::uint64_t cluster_id = 0;
   Revision revision = 0;
@@ -137,6 +139,8 @@ struct EtcdClientOptions {
   TransportCredentials credentials;
   HighWaterMark high_water_mark;
   std::chrono::milliseconds timeout{5000};  ///< Of one method call, including its attempts on other members.
+  bool has_high_water_mark =
+      true;  ///< False for the client of one member, which may be damaged and replaced.
 };
 
 class EtcdGateway;
@@ -144,6 +148,8 @@ class EtcdGateway;
 /// Thread-safe. Methods block for at most the timeout, and throw UnavailableError on any failure. They also
 /// throw it when etcd has another cluster ID or a lower revision than the high-water mark, because it has
 /// then lost writes.
+///
+/// From three voters on, a second member must confirm each result, except that of a monotonic get_key.
 class EtcdClient {
  public:
   explicit EtcdClient(EtcdClientOptions options);

@@ -19,6 +19,14 @@ constexpr int kLatencyFactor = 6;
 /// With these two, one slow reply barely extends the timeouts.
 constexpr int kLatencySampleCount = 10;
 constexpr Clock::duration kMaxLatencySample = 500ms;
+constexpr std::size_t kMinVoterCountForConfirmation = 3;
+constexpr auto kWitnessTimeout = 700ms;
+constexpr auto kQueryTimeout = 1500ms;
+
+/// Whether the revisions of `method` are those of RecoveryHistory. Maintenance uses etcd's own numbers.
+bool has_translated_revisions(std::string_view method) {
+  return method == "kv/range" || method == "kv/txn" || method == "lease/grant";
+}
 
 /// Streaming methods wrap each message in "result", and report errors with HTTP status 200.
 std::optional<json> parse_reply(std::string_view text) {
@@ -54,19 +62,26 @@ bool is_refusal(const PostResponse& response) {
 
 }  // namespace
 
-std::uint64_t get_integer(const json& object, const char* key) { return std::stoull(object.value(key, "0")); }
-
 EtcdGateway::EtcdGateway(EtcdClientOptions options)
     : credentials_(std::move(options.credentials)),
       timeout_(options.timeout),
+      has_high_water_mark_(options.has_high_water_mark),
       endpoints_(std::move(options.endpoints)),
       high_water_mark_(options.high_water_mark) {}
 
 json EtcdGateway::call_method(const std::string& method, const json& request, const CallOptions& options) {
+  return call_member(method, request, options).body;
+}
+
+MemberReply EtcdGateway::call_member(const std::string& method, const json& request,
+                                     const CallOptions& options) {
   const auto start_time = Clock::now();
   const auto deadline = start_time + options.timeout.value_or(timeout_);
-  const Revision minimum_revision = get_high_water_mark().revision;
-  PostRequest post{.body = request.dump(), .requires_leader = options.requires_leader};
+  const HighWaterMark mark = get_high_water_mark();
+  const bool is_translated = has_translated_revisions(method);
+  PostRequest post{
+      .body = (is_translated ? get_recovery_history().translate_request(request) : request).dump(),
+      .requires_leader = options.requires_leader};
   auto attempt_timeout = options.attempt_timeout;
   for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     const std::string endpoint = options.endpoint.value_or(get_endpoint());
@@ -78,18 +93,22 @@ json EtcdGateway::call_method(const std::string& method, const json& request, co
              !(options.stop_token.stop_possible() && is_superseded(endpoint));
     };
     const auto attempt_time = Clock::now();
-    const PostResponse response = post_request(endpoint, post);
+    PostResponse response = post_request(endpoint, post);
     // Calls through the Raft log are also slow with a slow disk, which must not delay a renewal's failover.
     if (response.status != 0 && options.revision_check != RevisionCheck::kWritesLost)
       record_latency(Clock::now() - attempt_time);
     if (options.stop_token.stop_requested()) throw UnavailableError("the etcd call was stopped");
     std::optional<json> reply = response.status == 200 ? parse_reply(response.body) : std::nullopt;
-    if (reply &&
-        accept_header(reply->value("header", json::object()), minimum_revision, options.revision_check)) {
-      confirm_endpoint(endpoint);
-      return std::move(*reply);
+    if (reply && is_translated && !translate_reply(endpoint, *reply)) {
+      reply.reset();
+      response.body = "the member does not return its record of recoveries";
     }
-    const bool may_catch_up = reply && Clock::now() < start_time + options.attempt_timeout;
+    if (reply && accept_header(endpoint, *reply, mark, options.revision_check)) {
+      confirm_endpoint(endpoint);
+      return {std::move(*reply), endpoint, Clock::now() - attempt_time};
+    }
+    const bool may_catch_up = reply && options.revision_check == RevisionCheck::kMemberLags &&
+                              Clock::now() < start_time + options.attempt_timeout;
     if (!may_catch_up && !is_refusal(response)) abandon_endpoint(endpoint);
     if (options.endpoint || is_refusal(response) ||
         (!options.is_idempotent && may_have_been_processed(response)) ||
@@ -105,33 +124,78 @@ json EtcdGateway::call_method(const std::string& method, const json& request, co
 
 void EtcdGateway::stream_method(const std::string& method, const json& request,
                                 std::chrono::milliseconds timeout, const std::stop_token& stop_token,
-                                const std::function<bool(const json&)>& callback) {
+                                const std::function<bool(MemberReply)>& callback) {
   const std::string endpoint = get_endpoint();
   const auto consume_lines = [&](std::string& body) {
+    json messages = json::array();
     for (std::size_t end = body.find('\n'); end != std::string::npos; end = body.find('\n')) {
-      const std::optional<json> message = parse_reply(std::string_view(body).substr(0, end));
+      std::optional<json> message = parse_reply(std::string_view(body).substr(0, end));
       body.erase(0, end + 1);
-      if (!message) return false;
-      accept_header(message->value("header", json::object()), 0, RevisionCheck::kNone);
-      if (!callback(*message)) return false;
+      if (!message || !translate_reply(endpoint, *message) ||
+          !accept_header(endpoint, *message, get_high_water_mark(), RevisionCheck::kNone))
+        return false;
+      messages.push_back(std::move(*message));
     }
+    if (!messages.empty() && !callback({std::move(messages), endpoint})) return false;
     return !stop_token.stop_requested() && !is_aborted_ && !is_superseded(endpoint);
   };
   // A stream ends by closing its connection, so it does not take one from the pool.
-  const PostResponse response = EtcdConnection(credentials_)
-                                    .post_request({.url = fmt::format("{}/v3/{}", endpoint, method),
-                                                   .body = request.dump(),
-                                                   .timeout = timeout,
-                                                   .on_progress = consume_lines});
+  const PostResponse response =
+      EtcdConnection(credentials_)
+          .post_request({.url = fmt::format("{}/v3/{}", endpoint, method),
+                         .body = get_recovery_history().translate_request(request).dump(),
+                         .timeout = timeout,
+                         .on_progress = consume_lines});
   if (!response.was_sent && !stop_token.stop_requested()) abandon_endpoint(endpoint);
 }
 
-void EtcdGateway::set_endpoints(std::vector<std::string> endpoints) {
+void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
+                                const std::function<bool(const CallOptions&)>& is_confirmed_by) {
+  if (get_endpoints().size() < kMinVoterCountForConfirmation) return raise_high_water_mark(revision);
+  const auto deadline = Clock::now() + timeout_;
+  auto timeout = kWitnessTimeout + 2 * std::chrono::ceil<std::chrono::milliseconds>(reply.latency);
+  std::string cause;
+  do {
+    bool is_contradicted = false;
+    for (const std::string& witness : list_witnesses(reply.endpoint)) {
+      get_endpoint();  // Throws if the client is disabled.
+      try {
+        if (is_confirmed_by(
+                {.attempt_timeout = timeout, .timeout = 2 * timeout + timeout_, .endpoint = witness})) {
+          raise_high_water_mark(revision);
+          const std::lock_guard lock(mutex_);
+          witness_ = witness;
+          return;
+        }
+        is_contradicted = true;
+      } catch (const UnavailableError& error) {
+        // The endpoints include nodes that have yet to join.
+        if (std::exchange(cause, error.what()).empty() && !is_contradicted && has_few_voters(reply.endpoint))
+          return raise_high_water_mark(revision);
+      }
+      if (Clock::now() >= deadline) break;
+    }
+    if (is_contradicted) {
+      abandon_endpoint(reply.endpoint);
+      throw DamagedMemberError(
+          fmt::format("the etcd member {} differs from the others at revision {}", reply.endpoint, revision));
+    }
+    timeout += kMaxBackoff;
+    std::this_thread::sleep_for(kMaxBackoff);
+  } while (Clock::now() < deadline);
+  throw UnavailableError(fmt::format(
+      "no second etcd member confirms revision {}, as if there were no quorum: {}", revision, cause));
+}
+
+void EtcdGateway::set_endpoints(std::vector<std::string> endpoints,
+                                const std::vector<std::string>& departing_endpoints) {
   const std::lock_guard lock(mutex_);
   if (!endpoints_.empty()) {
     std::rotate(endpoints.begin(), std::ranges::find(endpoints, endpoints_.front()), endpoints.end());
   }
   endpoints_ = std::move(endpoints);
+  std::ranges::copy(departing_endpoints, std::back_inserter(endpoints_));
+  if (std::ranges::count(departing_endpoints, witness_) > 0) witness_.clear();
 }
 
 std::vector<std::string> EtcdGateway::get_endpoints() const {
@@ -142,6 +206,16 @@ std::vector<std::string> EtcdGateway::get_endpoints() const {
 HighWaterMark EtcdGateway::get_high_water_mark() const {
   const std::lock_guard lock(mutex_);
   return high_water_mark_;
+}
+
+void EtcdGateway::raise_high_water_mark(Revision revision) {
+  const std::lock_guard lock(mutex_);
+  if (has_high_water_mark_) high_water_mark_.revision = std::max(high_water_mark_.revision, revision);
+}
+
+std::string EtcdGateway::get_regression() const {
+  const std::lock_guard lock(mutex_);
+  return regression_;
 }
 
 std::string EtcdGateway::get_endpoint() const {
@@ -200,22 +274,105 @@ PostResponse EtcdGateway::post_request(const std::string& endpoint, const PostRe
   return response;
 }
 
-bool EtcdGateway::accept_header(const json& header, Revision minimum_revision, RevisionCheck check) {
+/// One attempt, without any check of the reply.
+std::optional<json> EtcdGateway::query_member(const std::string& endpoint, const char* method,
+                                              const json& request) {
+  const PostResponse response = post_request(
+      endpoint,
+      {.url = fmt::format("{}/v3/{}", endpoint, method),
+       .body = request.dump(),
+       .timeout = std::chrono::ceil<std::chrono::milliseconds>(kQueryTimeout + get_timeout_extension()),
+       .on_progress = [this](std::string&) { return !is_aborted_; }});
+  return response.status == 200 ? parse_reply(response.body) : std::nullopt;
+}
+
+bool EtcdGateway::has_few_voters(const std::string& endpoint) {
+  const std::optional<json> reply = query_member(endpoint, "cluster/member/list", json::object());
+  const auto is_voter = [](const json& member) { return !member.value("isLearner", false); };
+  return reply &&
+         std::cmp_less(std::ranges::count_if(reply->at("members"), is_voter), kMinVoterCountForConfirmation);
+}
+
+std::vector<std::string> EtcdGateway::list_witnesses(const std::string& excluded_endpoint) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> witnesses = endpoints_;
+  std::erase(witnesses, excluded_endpoint);
+  std::ranges::rotate(witnesses, std::ranges::find(witnesses, witness_));
+  return witnesses;
+}
+
+RecoveryHistory EtcdGateway::get_recovery_history() const {
+  const std::lock_guard lock(mutex_);
+  return recovery_history_;
+}
+
+/// A recovery starts a Raft term, so one read of the history for each member and term suffices. Returns false
+/// if that read fails, or the member is left from before a recovery.
+bool EtcdGateway::translate_reply(const std::string& endpoint, json& reply) try {
+  const std::uint64_t member_id = get_integer(reply.at("header"), "member_id");
+  const std::uint64_t term = get_integer(reply.at("header"), "raft_term");
+  std::unique_lock lock(mutex_);
+  if (history_terms_[member_id] < term) {
+    lock.unlock();
+    const std::optional<json> record = query_member(endpoint, "kv/range", encode_key(kRecoveriesKey));
+    if (!record) return false;
+    const RecoveryHistory history(
+        record->contains("kvs") ? std::optional(decode_entry(record->at("kvs").at(0))) : std::nullopt);
+    if (const Revision revision = get_high_water_mark().revision; history.is_discarded(revision))
+      record_regression(
+          fmt::format("a recovery has discarded revision {}, which this node has seen", revision));
+    lock.lock();
+    if (history.get_recovery_count() < recovery_history_.get_recovery_count()) return false;
+    recovery_history_ = history;
+    history_terms_[member_id] = term;
+  }
+  lock.unlock();
+  reply = get_recovery_history().translate_reply(std::move(reply));
+  return true;
+} catch (const DamagedMemberError&) {
+  return false;
+}
+
+/// `mark` is from before the request.
+bool EtcdGateway::accept_header(const std::string& endpoint, const json& reply, HighWaterMark mark,
+                                RevisionCheck check) {
+  const json header = reply.value("header", json::object());
   const std::uint64_t cluster_id = get_integer(header, "cluster_id");
   const Revision revision = get_integer(header, "revision");
   if (cluster_id == 0) return check == RevisionCheck::kNone;
-  const std::lock_guard lock(mutex_);
-  const bool is_other_cluster = high_water_mark_.cluster_id != 0 && high_water_mark_.cluster_id != cluster_id;
-  if (is_other_cluster || (check == RevisionCheck::kWritesLost && revision < minimum_revision)) {
-    regression_ = fmt::format(
-        "etcd has lost writes: it reports cluster {:x} at revision {}, but this node has seen cluster {:x} "
-        "at revision {}",
-        cluster_id, revision, high_water_mark_.cluster_id, high_water_mark_.revision);
-    spdlog::critical(regression_);
-    throw UnavailableError(regression_);
+  const bool is_other_cluster = mark.cluster_id != 0 && mark.cluster_id != cluster_id;
+  if (is_other_cluster || (check == RevisionCheck::kWritesLost && revision < mark.revision)) {
+    if (!is_regression_confirmed(endpoint, mark)) return false;
+    record_regression(fmt::format(
+        "it reports cluster {:x} at revision {}, but this node has seen cluster {:x} at revision {}",
+        cluster_id, revision, mark.cluster_id, mark.revision));
   }
-  high_water_mark_ = {cluster_id, std::max(revision, high_water_mark_.revision)};
-  return check == RevisionCheck::kNone || revision >= minimum_revision;
+  const std::lock_guard lock(mutex_);
+  if (has_high_water_mark_ && high_water_mark_.cluster_id == 0) high_water_mark_.cluster_id = cluster_id;
+  return check == RevisionCheck::kNone || revision >= mark.revision;
+}
+
+/// The member at `endpoint` has not reached `mark`. It is merely damaged if another member has.
+bool EtcdGateway::is_regression_confirmed(const std::string& endpoint, HighWaterMark mark) {
+  bool has_witness = false;
+  for (const std::string& witness : list_witnesses(endpoint)) {
+    std::optional<json> reply = query_member(witness, "kv/txn", encode_barrier());
+    if (!reply || !translate_reply(witness, *reply)) continue;
+    if (get_integer(reply->at("header"), "cluster_id") == mark.cluster_id &&
+        get_revision(*reply) >= mark.revision)
+      return false;
+    has_witness = true;
+  }
+  return has_witness || has_few_voters(endpoint);
+}
+
+void EtcdGateway::record_regression(const std::string& evidence) {
+  const std::string message = "etcd has lost writes: " + evidence;
+  std::unique_lock lock(mutex_);
+  const bool is_first = std::exchange(regression_, message).empty();
+  lock.unlock();
+  if (is_first) spdlog::critical(message);
+  throw UnavailableError(message);
 }
 
 }  // namespace dfamin

@@ -3,12 +3,13 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <mutex>
-#include <nlohmann/json.hpp>
 
 #include "base/clock.h"
-#include "etcd/client/etcd_client.h"
+#include "etcd/client/etcd_codec.h"
 #include "etcd/client/etcd_connection.h"
+#include "etcd/client/recovery_history.h"
 
 namespace dfamin {
 
@@ -27,8 +28,11 @@ struct CallOptions {
   std::optional<std::string> endpoint;  ///< Limits the call to one attempt on this member.
 };
 
-/// The gateway writes 64-bit integers as strings and omits zeros.
-std::uint64_t get_integer(const nlohmann::json& object, const char* key);
+struct MemberReply {
+  nlohmann::json body;
+  std::string endpoint;
+  Clock::duration latency{};
+};
 
 /// Thread-safe. All calls use one member until it fails, so that lease renewals also probe the member that
 /// serves the watches.
@@ -40,19 +44,34 @@ class EtcdGateway {
   nlohmann::json call_method(const std::string& method, const nlohmann::json& request,
                              const CallOptions& options = {});
 
-  /// Passes each message of a streamed reply to `callback`, until that returns false, the stream ends,
-  /// another member has answered a call, or a stop is requested.
+  /// Likewise, and also returns which member answered.
+  MemberReply call_member(const std::string& method, const nlohmann::json& request,
+                          const CallOptions& options);
+
+  /// Passes the messages of a streamed reply to `callback`, in arrays of those that have arrived, until that
+  /// returns false, the stream ends, another member has answered a call, or a stop is requested.
   void stream_method(const std::string& method, const nlohmann::json& request,
                      std::chrono::milliseconds timeout, const std::stop_token& stop_token,
-                     const std::function<bool(const nlohmann::json&)>& callback);
+                     const std::function<bool(MemberReply)>& callback);
 
-  /// Keeps the current member if it is among `endpoints`.
-  void set_endpoints(std::vector<std::string> endpoints);
+  /// Calls `is_confirmed_by` for other members than that of `reply` until it returns true, and then raises
+  /// the high-water mark to `revision`. Below three voters, no other member needs to answer. Throws
+  /// DamagedMemberError if those that answer contradict `reply`, and UnavailableError if none answers.
+  void confirm_reply(const MemberReply& reply, Revision revision,
+                     const std::function<bool(const CallOptions& witness)>& is_confirmed_by);
+
+  /// Keeps the current member if it is among `endpoints`. Those of `departing_endpoints` are a last resort.
+  void set_endpoints(std::vector<std::string> endpoints,
+                     const std::vector<std::string>& departing_endpoints = {});
   /// The current member is first.
   std::vector<std::string> get_endpoints() const;
   /// Moves to the next member if `endpoint` is the current one.
   void abandon_endpoint(const std::string& endpoint);
   HighWaterMark get_high_water_mark() const;
+  /// Requires that two members have reached `revision`, or that there are fewer than three voters.
+  void raise_high_water_mark(Revision revision);
+  /// Empty unless etcd has lost writes that this client has seen. All calls then fail with this message.
+  std::string get_regression() const;
 
   /// Makes running and later calls fail.
   void abort_calls() { is_aborted_ = true; }
@@ -66,16 +85,29 @@ class EtcdGateway {
   void record_latency(Clock::duration latency);
   Clock::duration get_timeout_extension() const;
   PostResponse post_request(const std::string& endpoint, const PostRequest& request);
-  bool accept_header(const nlohmann::json& header, Revision minimum_revision, RevisionCheck check);
+  std::optional<nlohmann::json> query_member(const std::string& endpoint, const char* method,
+                                             const nlohmann::json& request);
+  bool has_few_voters(const std::string& endpoint);
+  std::vector<std::string> list_witnesses(const std::string& excluded_endpoint) const;
+  RecoveryHistory get_recovery_history() const;
+  bool translate_reply(const std::string& endpoint, nlohmann::json& reply);
+  bool accept_header(const std::string& endpoint, const nlohmann::json& reply, HighWaterMark mark,
+                     RevisionCheck check);
+  bool is_regression_confirmed(const std::string& endpoint, HighWaterMark mark);
+  [[noreturn]] void record_regression(const std::string& evidence);
 
   const TransportCredentials credentials_;
   const std::chrono::milliseconds timeout_;
+  const bool has_high_water_mark_;
   std::atomic<bool> is_aborted_ = false;
 
   mutable std::mutex mutex_;            // Guards the members below.
   std::vector<std::string> endpoints_;  // The first is the current one.
   bool has_current_answered_ = false;
-  std::list<PooledConnection> idle_connections_;  // The most recently used is first.
+  std::string witness_;  // The endpoint that last confirmed a reply.
+  RecoveryHistory recovery_history_;
+  std::map<std::uint64_t, std::uint64_t> history_terms_;  // By member ID, the Raft term of its last read.
+  std::list<PooledConnection> idle_connections_;          // The most recently used is first.
   Clock::duration mean_latency_{};  // A moving average over the answered requests that need no disk write.
   HighWaterMark high_water_mark_;
   std::string regression_;  // Once set, every call fails with this message.

@@ -28,7 +28,8 @@ EtcdSupervisor::EtcdSupervisor(const SupervisorContext& context, Transport& tran
       files_(context.config),
       local_etcd_({.endpoints = {context.config.address.get_etcd_client_url()},
                    .credentials = context.config.credentials,
-                   .timeout = kLocalTimeout}),
+                   .timeout = kLocalTimeout,
+                   .has_high_water_mark = false}),
       member_(context.config, context.incarnation, transport),
       task_("etcd supervisor", kStartPollInterval, [this] {
         const std::lock_guard lock(mutex_);
@@ -190,7 +191,8 @@ void EtcdSupervisor::stop_member_if_damaged() {
   if (Clock::now() < next_scrub_time_) return;
   next_scrub_time_ = Clock::now() + std::min(++scrub_attempt_count_ * kScrubRetryInterval, kScrubInterval);
   // The other keys can number in the hundreds of thousands, and the loss of one deletes no result.
-  is_damaged_ = is_database_damaged(local_etcd_, context_.etcd, kMirroredPrefix) ||
+  is_damaged_ = has_deviating_revision(context_.etcd, context_.config.address.get_etcd_client_url()) ||
+                is_database_damaged(local_etcd_, context_.etcd, kMirroredPrefix) ||
                 is_database_damaged(local_etcd_, context_.etcd, kScrubbedPrefix);
   scrub_attempt_count_ = 0;
   next_scrub_time_ = Clock::now() + kScrubInterval;
