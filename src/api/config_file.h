@@ -78,7 +78,7 @@ class TomlReader {
   T convert_node(const std::string& key, const toml::node& node) const {
     if constexpr (std::is_same_v<T, TomlReader>) {
       if (node.is_table()) return TomlReader(*node.as_table(), file_);
-    } else if (const auto value = node.value<T>(); value && !node.is_boolean()) {
+    } else if (const auto value = node.value<T>(); value && node.is_boolean() == std::is_same_v<T, bool>) {
       return *value;
     }
     reject_key(key, "has the wrong type or is out of range");

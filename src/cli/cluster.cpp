@@ -1,5 +1,6 @@
-// dfamin cluster up, down, init, bootstrap, status, wait, add, remove and recover.
+// dfamin cluster up, down, init, bootstrap, resume, status, wait, add, remove and recover.
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 
@@ -36,9 +37,10 @@ struct ClusterArguments {
   unsigned start_timeout_seconds = 120;
   unsigned removal_timeout_seconds = 3600;
   bool print_json = false;
+  bool no_disk_rollback = false;
 
   NodeSettings get_node_settings() const {
-    return {thread_count, std::uint64_t{memory_limit_mib} << 20, data_root};
+    return {thread_count, std::uint64_t{memory_limit_mib} << 20, data_root, no_disk_rollback};
   }
 
   ClientConfig load_client() const {
@@ -48,7 +50,7 @@ struct ClusterArguments {
   }
 };
 
-/// Whether `node` accepts jobs, knows the voters and sees all of `nodes` alive.
+/// Whether `node` accepts jobs, knows the voters and sees all of `nodes` alive, or is removed.
 bool is_node_ready(ClientConfig client, const NodeConfig& node,
                    const std::map<NodeId, NodeConfig>& nodes) try {
   client.endpoints = {node.address.get_api_url()};
@@ -57,8 +59,8 @@ bool is_node_ready(ClientConfig client, const NodeConfig& node,
     return nodes.contains(entry.at("id")) && (entry.at("healthy") || entry.at("removed"));
   });
   return accepts_jobs(status) && alive_count == nodes.size();
-} catch (const UnavailableError&) {
-  return false;
+} catch (const UnavailableError& error) {
+  return std::string_view(error.what()).find(kRemovedNodeMessage) != std::string_view::npos;
 }
 
 void start_nodes(const ClusterDirectory& directory, const std::map<NodeId, NodeConfig>& nodes,
@@ -145,13 +147,29 @@ void bootstrap_from_majority(const ClusterArguments& arguments) {
   fmt::print(stderr, "The cluster has formed. Absent nodes join it when they start.\n");
 }
 
+void resume_from_majority(const ClusterArguments& arguments) {
+  resume_cluster(ClusterDirectory(arguments.directory), std::chrono::seconds(arguments.start_timeout_seconds));
+  fmt::print(stderr, "The cluster has a quorum.\n");
+}
+
+/// For a command that has seen a quorum. Its client.toml may be the one in the operator's directory.
+void record_formation(const ClusterArguments& arguments) try {
+  const fs::path path = arguments.directory.empty() ? fs::absolute(arguments.config_file).parent_path() : fs::path(arguments.directory);
+  const ClusterDirectory directory(path);
+  if (std::error_code error; fs::exists(directory.get_operator_credentials().key_file, error)) directory.record_formation();
+} catch (const std::exception& error) {
+  spdlog::warn("cannot record that the cluster has formed: {}", error.what());
+}
+
 void print_status(const ClusterArguments& arguments) {
   print_cluster_status(arguments.load_client(), arguments.print_json);
+  record_formation(arguments);
 }
 
 void wait_for_nodes(const ClusterArguments& arguments) {
   wait_for_cluster(arguments.load_client(), arguments.node_count,
                    std::chrono::seconds(arguments.start_timeout_seconds));
+  record_formation(arguments);
 }
 
 void add_node(const ClusterArguments& arguments) {
@@ -228,6 +246,7 @@ void add_cluster_commands(CLI::App& app) {
       add_command("init", "Write configuration and credentials for real machines", initialize_cluster);
   CLI::App* bootstrap = add_command("bootstrap", "Form a new cluster although some initial voters are absent",
                                     bootstrap_from_majority);
+  CLI::App* resume = add_command("resume", "Let rebooted voters resume without the silent ones", resume_from_majority);
   CLI::App* status = add_command("status", "List the nodes and the coordinator", print_status);
   CLI::App* wait =
       add_command("wait", "Wait until jobs are accepted and enough nodes are healthy", wait_for_nodes);
@@ -248,13 +267,15 @@ void add_cluster_commands(CLI::App& app) {
   for (CLI::App* command : {status, add}) command->add_flag("--json", arguments->print_json, "Print JSON");
   for (CLI::App* command : {status, wait})
     command->add_option("--config", arguments->config_file, "client.toml")->envname("DFAMIN_CONFIG");
-  for (CLI::App* command : {up, bootstrap, wait}) {
+  for (CLI::App* command : {up, bootstrap, resume, wait}) {
     command->add_option("--timeout", arguments->start_timeout_seconds, "Seconds to wait")
         ->capture_default_str();
   }
 
   up->add_option("--nodes", arguments->node_count, "Number of nodes")->check(CLI::Range(1, kMaxNodeCount));
   init->add_option("--hosts", arguments->hosts_file, "File with one HOST[:PORT] [ZONE] per node")->required();
+  init->add_flag("--no-disk-rollback", arguments->no_disk_rollback, "State that no machine's disk is ever rolled back to a snapshot");
+  resume->add_flag("--no-disk-rollback")->description("State that no voter's disk was rolled back to a snapshot")->required();
   wait->add_option("--min-nodes", arguments->node_count, "Number of nodes that must be healthy")
       ->check(CLI::Range(1, kMaxNodeCount))
       ->required();

@@ -124,6 +124,7 @@ NodeConfig load_node_config(const fs::path& file) {
   TomlReader reader = parse_config_file(file);
   NodeConfig config{.file = fs::absolute(file)};
   config.cluster_name = reader.read_value<std::string>("cluster_name");
+  if (config.cluster_name.find('/') != std::string::npos) reader.reject_key("cluster_name", "contains a slash");
   config.address = read_address(reader);
   config.listen_host = reader.read_value("listen_host", config.listen_host);
   config.zone = reader.read_value("zone", config.zone);
@@ -134,6 +135,7 @@ NodeConfig load_node_config(const fs::path& file) {
       std::chrono::seconds(reader.read_count("upload_expiry_seconds", config.upload_expiry.count(), 1));
   config.repair_delay =
       std::chrono::seconds(reader.read_count("repair_delay_seconds", config.repair_delay.count(), 1));
+  config.no_disk_rollback = reader.read_value("no_disk_rollback", false);
   read_resources(reader, config);
   read_paths(reader, config);
   read_seeds(reader, config);
@@ -168,6 +170,7 @@ void save_node_config(const NodeConfig& config, const fs::path& file) {
   table.insert("upload_expiry_seconds", config.upload_expiry.count());
   table.insert("repair_delay_seconds", config.repair_delay.count());
   table.insert("disk_reserve_mib", static_cast<std::int64_t>(config.disk_reserve_bytes >> kMebibyteShift));
+  if (config.no_disk_rollback) table.insert("no_disk_rollback", true);
   table.insert("initial_hosts", make_toml_array(config.initial_hosts));
   table.insert("initial_voters", make_toml_array(config.initial_voters));
   table.insert("seeds", make_seed_array(config.seeds));

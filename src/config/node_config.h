@@ -14,6 +14,13 @@ namespace dfamin {
 
 inline constexpr int kMaxNodeCount = 1000;
 
+/// Nine voters keep their quorum without any minority of up to ten nodes, one zone in three, or an adjacent
+/// third of the hosts file.
+inline constexpr std::size_t kMaxVoterCount = 9;
+
+/// What a removed and drained node answers to every request.
+inline constexpr const char* kRemovedNodeMessage = "this node is removed from the cluster";
+
 /// Where a node listens. Other machines connect to `host`.
 struct NodeAddress {
   NodeId id = 0;
@@ -75,6 +82,11 @@ struct NodeConfig {
   std::chrono::seconds repair_delay = std::chrono::minutes(30);
   /// The free disk space that fragments leave to etcd and logs.
   std::uint64_t disk_reserve_bytes = std::uint64_t{1} << 30;
+
+  /// The operator's statement that the machine's disk is never rolled back to a snapshot. A majority of the
+  /// voters then resumes after a power loss. Off by default, because a rollback could then lose accepted jobs.
+  /// See journal/bug-known-6-two-snapshots-lose-job.md.
+  bool no_disk_rollback = false;
 
   std::vector<std::string> initial_hosts;  ///< By node ID, to name the nodes that never register.
   std::vector<NodeId> initial_voters;      ///< The nodes that create the etcd cluster. All are in `seeds`.

@@ -5,13 +5,15 @@
 #include <optional>
 
 #include "base/file.h"
-#include "config/node_config.h"
+#include "config/formation_record.h"
 
 namespace dfamin {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
                                    etcd_peer_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterList, revision, addresses)
 
+/// Markers have the name of their cluster, so that those of an earlier cluster on the machine mean nothing.
 struct NodeFiles {
   explicit NodeFiles(const NodeConfig& config)
       : state(config.data_directory / "cluster/state.json"),
@@ -20,9 +22,12 @@ struct NodeFiles {
         seal(etcd_directory / "seal"),
         seal_identity(config.runtime_directory / "seal.json"),
         lock(config.runtime_directory / "lock"),
-        joined_marker(config.runtime_directory / "joined"),
+        runtime_formation_record(config.runtime_directory / ("formed-" + config.cluster_name + ".json")),
+        config_formation_record(config.file.parent_path() / runtime_formation_record.filename()),
+        removal_marker(config.runtime_directory / ("removed-" + config.cluster_name)),
+        unnamed_joined_marker(config.runtime_directory / "joined"),
         oom_kill_marker(config.runtime_directory / "computing"),
-        recovery_marker(config.runtime_directory / "recover") {}
+        recovery_marker(config.runtime_directory / ("recover-" + config.cluster_name)) {}
 
   std::filesystem::path state;  ///< See VoterDiscovery.
   std::filesystem::path etcd_directory;
@@ -30,7 +35,10 @@ struct NodeFiles {
   std::filesystem::path seal;             ///< See disk_seal.h.
   std::filesystem::path seal_identity;    ///< See disk_seal.h.
   std::filesystem::path lock;             ///< Held by the node's process.
-  std::filesystem::path joined_marker;    ///< The node has reached etcd, so it never creates a cluster.
+  std::filesystem::path runtime_formation_record;  ///< See formation_record.h.
+  std::filesystem::path config_formation_record;  ///< See formation_record.h.
+  std::filesystem::path removal_marker;  ///< The node is removed and drained.
+  std::filesystem::path unnamed_joined_marker;  ///< Up to 0.3.0: the node has joined some cluster.
   std::filesystem::path oom_kill_marker;  ///< See OomKillMarker.
   std::filesystem::path recovery_marker;  ///< The operator has made this node the only voter.
 };

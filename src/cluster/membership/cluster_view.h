@@ -67,6 +67,8 @@ struct ClusterView {
   /// In increasing order.
   std::vector<NodeId> get_healthy_node_ids() const;
   bool is_healthy(NodeId node_id) const;
+  /// Also true for a node that was removed before it registered.
+  bool is_drained(NodeId node_id) const;
   /// Ignores removed nodes.
   bool are_all_nodes_alive() const;
   bool is_coordinator(NodeId node_id) const { return coordinator && coordinator->node_id == node_id; }

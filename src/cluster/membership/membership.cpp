@@ -66,6 +66,7 @@ class Membership::Impl {
     views_.publish_value(std::make_shared<const ClusterView>(std::move(view)));
     election_task_.request_run();
     if (views_.get_value()->coordinator != previous->coordinator) voter_task_.request_run();
+    if (views_.get_value()->voters_revision != previous->voters_revision) save_task_.request_run();
   }
 
   /// The keys of this node's previous process outlive it by up to the failure timeout.
@@ -121,11 +122,16 @@ class Membership::Impl {
     };
     return {view->revision != 0, registration_.is_connected(),
             view->desired_voters.contains(config_.address.id),
-            std::ranges::any_of(view->nodes, is_lost_voter)};
+            std::ranges::any_of(view->nodes, is_lost_voter), view->removed_nodes.contains(config_.address.id)};
   }
 
   void save_state() {
     if (registration_.is_connected()) discovery_.save_state();
+    if (!has_removal_marker_ && views_.get_value()->is_drained(config_.address.id)) {
+      write_file_atomically(NodeFiles(config_).removal_marker, "");
+      has_removal_marker_ = true;
+      spdlog::warn("this node is removed from the cluster, and refuses all requests; stop and disable it");
+    }
   }
 
   PeriodicTask start_task(std::string name, std::chrono::milliseconds interval,
@@ -140,6 +146,7 @@ class Membership::Impl {
   std::atomic<bool> is_stopping_ = false;
   Clock::time_point rejoin_deadline_ = Clock::now() + kRejoinTimeout;
   const File lock_ = lock_node_directories(config_);
+  std::atomic<bool> has_removal_marker_ = std::filesystem::exists(NodeFiles(config_).removal_marker);
   VoterDiscovery discovery_{config_, transport_};
   EtcdClient& etcd_ = discovery_.get_etcd();
   Observable<MirrorSnapshot> snapshots_;
@@ -147,13 +154,15 @@ class Membership::Impl {
   Registration registration_{config_, etcd_, views_};
   const MembershipContext context_{config_, etcd_, views_, registration_};
   Election election_{context_};
-  VoterManager voter_manager_{context_};
+  VoterManager voter_manager_{context_, transport_};
   EtcdSupervisor supervisor_{
       {config_, etcd_, registration_.get_incarnation(), get_lease_prefix(config_.program_version),
        [this] { return get_cluster_state(); },
        [this](const std::string& url) {
          return find_member_address(url, *views_.get_value(), config_.seeds);
-       }},
+       },
+ [this] { return discovery_.get_latest_voters(); },
+ [this](VoterList voters) { discovery_.replace_voters(std::move(voters)); }},
       transport_};
 
   // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.
@@ -179,6 +188,12 @@ EtcdClient& Membership::get_etcd() { return impl_->etcd_; }
 std::uint64_t Membership::get_incarnation() const { return impl_->registration_.get_incarnation(); }
 std::shared_ptr<const ClusterView> Membership::get_view() const { return impl_->views_.get_value(); }
 bool Membership::is_connected() const { return impl_->registration_.is_connected(); }
+
+VoterList Membership::get_latest_voters() const { return impl_->discovery_.get_latest_voters(); }
+
+bool Membership::is_drained() const {
+  return impl_->has_removal_marker_ || get_view()->is_drained(impl_->config_.address.id);
+}
 
 Subscription Membership::subscribe_to_view(Observable<ClusterView>::Callback callback) {
   return impl_->views_.subscribe(std::move(callback));

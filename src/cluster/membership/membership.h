@@ -8,6 +8,7 @@
 
 #include "base/observable.h"
 #include "cluster/membership/cluster_view.h"
+#include "config/formation_record.h"
 #include "etcd/client/mirror_snapshot.h"
 
 namespace dfamin {
@@ -36,6 +37,12 @@ class Membership {
   /// Whether the node's lease was renewed within the failure timeout. False suggests that the node is cut off
   /// or that etcd has no quorum.
   bool is_connected() const;
+
+  /// Whether this node is removed and drained. Final, and known without a quorum.
+  bool is_drained() const;
+
+  /// Known without a quorum. The revision is 0 if this node knows only its seeds.
+  VoterList get_latest_voters() const;
 
   /// Both have the contract of Observable::subscribe. The view is updated before the mirror's subscribers
   /// run.

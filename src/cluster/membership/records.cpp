@@ -18,6 +18,10 @@ bool ClusterView::is_healthy(NodeId node_id) const {
   return nodes.contains(node_id) && nodes.at(node_id).is_healthy();
 }
 
+bool ClusterView::is_drained(NodeId node_id) const {
+  return nodes.contains(node_id) ? nodes.at(node_id).drained : removed_nodes.contains(node_id);
+}
+
 bool ClusterView::are_all_nodes_alive() const {
   return std::ranges::all_of(nodes,
                              [](const auto& node) { return node.second.alive || node.second.removed; });

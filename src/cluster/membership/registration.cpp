@@ -5,7 +5,7 @@
 
 #include "base/clock.h"
 #include "cluster/membership/records.h"
-#include "config/node_files.h"
+#include "config/formation_record.h"
 
 namespace dfamin {
 namespace {
@@ -31,6 +31,11 @@ Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const Obs
 void Registration::renew_or_register() {
   const auto view = views_.get_value();
   const auto self = view->nodes.find(node_.address.id);
+  if (view->is_drained(node_.address.id) && (self == view->nodes.end() || !self->second.voter)) {
+    lease_deadline_.store({});
+    if (const LeaseId lease = lease_.exchange(0)) etcd_.revoke_lease(lease, get_renewal_interval());
+    return;
+  }
   // etcd 3.4 can acknowledge the renewal of a lease that it has revoked.
   const bool is_revoked =
       view->revision >= registration_revision_ && (self == view->nodes.end() || !self->second.has_lease());
@@ -67,8 +72,7 @@ bool Registration::is_turn_to_register(const ClusterView& view) {
 
 void Registration::register_node() {
   const LeaseId lease = etcd_.grant_lease(config_.failure_timeout);
-  const NodeFiles files(config_);
-  if (!std::filesystem::exists(files.joined_marker)) write_file_atomically(files.joined_marker, "");
+  record_formation(config_);
   const NodeId node_id = node_.address.id;
   const TransactionResult result = etcd_.commit_transaction(
       {.on_success = {make_get(kCoordinatorKey), make_delete(make_node_key(kPendingPrefix, node_id)),

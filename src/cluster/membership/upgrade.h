@@ -7,7 +7,7 @@
 namespace dfamin {
 
 /// Whether the cluster should advance to `version`: it is newer, a majority of the nodes run it, and no node
-/// of the cluster's version runs any more.
+/// of the cluster's version runs any more, other than drained ones.
 bool is_upgrade_due(const ClusterView& view, const std::string& version);
 
 /// Advances the cluster to this node's version if that is due. Throws UnavailableError.

@@ -11,7 +11,6 @@
 
 namespace dfamin {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterDiscovery::VoterList, revision, addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HighWaterMark, cluster_id, revision)
 
 namespace {
@@ -45,10 +44,12 @@ std::vector<NodeId> VoterDiscovery::list_voter_ids() const {
 
 void VoterDiscovery::observe_view(const ClusterView& view) {
   VoterList voters{.revision = view.voters_revision};
+  std::set<NodeId> departing_voters;
   for (const auto& [node_id, node] : view.nodes) {
     if (node.voter || view.desired_voters.contains(node_id)) voters.addresses.push_back(node.address);
+    if (node.voter && !view.desired_voters.contains(node_id)) departing_voters.insert(node_id);
   }
-  adopt_voters(std::move(voters));
+  adopt_voters(std::move(voters), departing_voters);
 }
 
 void VoterDiscovery::exchange_voters(const std::vector<NodeId>& peers) {
@@ -57,8 +58,20 @@ void VoterDiscovery::exchange_voters(const std::vector<NodeId>& peers) {
     adopt_voters(reply);
 }
 
+VoterList VoterDiscovery::get_latest_voters() const {
+  return std::ranges::max(get_voters(), recorded_voters_, {}, &VoterList::revision);
+}
+
+void VoterDiscovery::replace_voters(VoterList voters) {
+  adopt_voters(std::move(voters));
+  save_state();
+}
+
 void VoterDiscovery::save_state() {
+  const std::lock_guard lock(save_mutex_);
   State state{get_voters(), etcd_.get_gateway().get_high_water_mark()};
+  if (state.voters.revision != recorded_revision_) record_formation(config_, state.voters);
+  recorded_revision_ = state.voters.revision;
   if (state.voters.revision == saved_state_.voters.revision &&
       state.high_water_mark == saved_state_.high_water_mark)
     return;
@@ -84,24 +97,26 @@ VoterDiscovery::State VoterDiscovery::load_state() const {
   return {stored->at("voters"), stored->at("high_water_mark")};
 }
 
-VoterDiscovery::VoterList VoterDiscovery::get_voters() const {
+VoterList VoterDiscovery::get_voters() const {
   const std::lock_guard lock(mutex_);
   return voters_;
 }
 
-void VoterDiscovery::adopt_voters(VoterList voters) {
+void VoterDiscovery::adopt_voters(VoterList voters, const std::set<NodeId>& departing_voters) {
   const std::lock_guard lock(mutex_);
   if (voters.revision <= voters_.revision) return;
   voters_ = std::move(voters);
   // Each node has its own order, so the clients of a failed member spread over the others.
   std::ranges::shuffle(voters_.addresses, std::mt19937(config_.address.id));
-  std::vector<std::string> endpoints;
+  std::vector<std::string> staying_endpoints;
+  std::vector<std::string> departing_endpoints;
   for (const NodeAddress& voter : voters_.addresses) {
     transport_.set_peer_address(voter.id, voter.get_peer_address());
+    auto& endpoints = departing_voters.contains(voter.id) ? departing_endpoints : staying_endpoints;
     endpoints.insert(voter.id == config_.address.id ? endpoints.begin() : endpoints.end(),
                      voter.get_etcd_client_url());
   }
-  etcd_.get_gateway().set_endpoints(std::move(endpoints));
+  etcd_.get_gateway().set_endpoints(std::move(staying_endpoints), departing_endpoints);
 }
 
 }  // namespace dfamin

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "cluster/membership/cluster_view.h"
+#include "config/formation_record.h"
 
 namespace dfamin {
 
@@ -27,13 +28,14 @@ class VoterDiscovery {
   /// error.
   void exchange_voters(const std::vector<NodeId>& peers);
 
-  /// Writes the state file if its content has changed. Calls must not overlap.
-  void save_state();
+  /// Those of the formation record, if the data directory and the peers have none as recent.
+  VoterList get_latest_voters() const;
 
-  struct VoterList {
-    Revision revision = 0;
-    std::vector<NodeAddress> addresses;
-  };
+  /// Adopts and saves the voters of a recovery.
+  void replace_voters(VoterList voters);
+
+  /// Writes the state file and the formation record if their content has changed.
+  void save_state();
 
  private:
   struct State {
@@ -43,10 +45,13 @@ class VoterDiscovery {
 
   State load_state() const;
   VoterList get_voters() const;
-  void adopt_voters(VoterList voters);
+  void adopt_voters(VoterList voters, const std::set<NodeId>& departing_voters = {});
 
   const NodeConfig& config_;
   Transport& transport_;
+  const VoterList recorded_voters_ = read_recorded_voters(config_);
+  std::mutex save_mutex_;  // Guards the next two members.
+  Revision recorded_revision_ = 0;
   State saved_state_;
   EtcdClient etcd_;
   mutable std::mutex mutex_;  // Guards voters_.

@@ -1,20 +1,23 @@
 #include "cluster/membership/voter_manager.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/membership/records.h"
-#include "etcd/client/etcd_admin.h"
+#include "etcd/supervisor/local_member.h"
+#include "etcd/supervisor/member_requests.h"
 
 namespace dfamin {
 namespace {
 
 /// In failure timeouts. A restarted process is back sooner, and keeps its member.
 constexpr int kReplacementDelay = 5;
+constexpr int kMaxRemovalRequestCount = 8;
 
 }  // namespace
 
-VoterManager::VoterManager(const MembershipContext& context)
-    : context_(context), replacement_delay_(kReplacementDelay * context.config.failure_timeout) {}
+VoterManager::VoterManager(const MembershipContext& context, Transport& transport)
+    : context_(context), transport_(transport), replacement_delay_(kReplacementDelay * context.config.failure_timeout) {}
 
 void VoterManager::manage_voters() {
   const auto view = context_.views.get_value();
@@ -23,6 +26,7 @@ void VoterManager::manage_voters() {
     availability_.stop_timers();
     return;
   }
+  const auto removal_deadline = Clock::now() + kMaxRemovalPlanAge;
   const std::vector<EtcdMember> members = list_members(context_.etcd);
   std::vector<MemberState> states;
   VoterRecord record;
@@ -46,21 +50,48 @@ void VoterManager::manage_voters() {
   const Transaction publication{{view->coordinator->get_fence()},
                                 {make_put(kVotersKey, nlohmann::json(record).dump())}};
   if (!context_.etcd.commit_transaction(publication).succeeded) return;
-  spdlog::info("etcd voters: current=[{}] desired=[{}]", fmt::join(record.current, ","),
-               fmt::join(record.desired, ","));
-  if (!removal_index) return;
+  const bool is_changed = record != get_voter_record(*view);
+  const absl::Cleanup log_change = [&] {  // Last, because the log can block.
+    if (is_changed)
+      spdlog::info("etcd voters: current=[{}] desired=[{}]", fmt::join(record.current, ","), fmt::join(record.desired, ","));
+  };
+  // The clients of a live member first learn from the record that they must use another.
+  if (!removal_index || (is_changed && states[*removal_index].is_alive)) return;
+  if (prepare_removal(*view, members, states, *removal_index))
+    remove_member(context_.etcd, members[*removal_index].id, removal_deadline);
+}
 
-  const std::uint64_t member_id = members[*removal_index].id;
+/// Returns whether the member may be removed now.
+bool VoterManager::prepare_removal(const ClusterView& view, const std::vector<EtcdMember>& members,
+                                   const std::vector<MemberState>& states, std::size_t removal_index) {
+  const NodeInfo& node = view.nodes.at(states[removal_index].node_id);
+  std::size_t other_voter_count = 0;
+  std::vector<NodeAddress> live_nodes;
+  for (const MemberState& state : states) {
+    if (state.is_learner || state.node_id == node.address.id) continue;
+    ++other_voter_count;
+    if (state.is_alive) live_nodes.push_back(view.nodes.at(state.node_id).address);
+  }
+  // A lease outlasts its node by seconds, and says nothing about the node's member.
+  std::vector<VoterReport> live_voters = fetch_voter_reports(transport_, live_nodes);
+  std::erase_if(live_voters, std::not_fn(&VoterReport::has_leader));
+  if (2 * live_voters.size() <= other_voter_count) return false;
+
+  const std::uint64_t member_id = members[removal_index].id;
   const auto successor = std::ranges::find_if(states, [&](const MemberState& state) {
-    return state.is_alive && !state.is_learner && record.desired.contains(state.node_id);
+    return view.desired_voters.contains(state.node_id) && std::ranges::count(live_voters, state.node_id, &VoterReport::node_id) > 0;
   });
   if (successor != states.end() && fetch_member_status(context_.etcd).leader_id == member_id) {
     // Removing the leader itself would block all writes for seconds.
-    EtcdClient leader({{view->nodes.at(states[*removal_index].node_id).address.get_etcd_client_url()},
-                       context_.config.credentials});
+    EtcdClient leader({{node.address.get_etcd_client_url()}, context_.config.credentials});
     transfer_leadership(leader, members[successor - states.begin()].id);
   }
-  remove_member(context_.etcd, member_id);
+  if (!node.alive) return true;
+  if (std::exchange(departing_member_id_, member_id) != member_id) removal_request_count_ = 0;
+  const bool may_stop = states[removal_index].is_learner || 2 * live_voters.size() > other_voter_count + 1;
+  return send_member_request(transport_, {node.address.id},
+                             may_stop ? MemberRequest::kStopForRemoval : MemberRequest::kExpectRemoval) ||
+         ++removal_request_count_ >= kMaxRemovalRequestCount;
 }
 
 bool VoterManager::is_learner_recent(std::uint64_t member_id, const ClusterView& view) {

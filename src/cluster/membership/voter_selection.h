@@ -6,13 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "net/transport.h"
+#include "config/node_config.h"
 
 namespace dfamin {
-
-/// Nine voters keep their quorum without any minority of up to ten nodes, one zone in three, or an adjacent
-/// third of the hosts file.
-inline constexpr std::size_t kMaxVoterCount = 9;
 
 struct VoterCandidate {
   NodeId node_id = 0;

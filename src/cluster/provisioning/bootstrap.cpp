@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "cluster/membership/records.h"
 #include "etcd/supervisor/local_member.h"
+#include "etcd/supervisor/member_requests.h"
 
 namespace dfamin {
 namespace {
@@ -33,19 +34,33 @@ std::string describe_obstacle(const NodeConfig& config, const std::vector<VoterR
                      voter_count / 2 + 1, voter_count, config.program_version, fmt::join(names, ", "));
 }
 
+/// Asks the seeds, and the voters that they name.
+std::vector<VoterReport> survey_voters(Transport& transport, const NodeConfig& config) {
+  std::vector<NodeAddress> addresses = config.seeds;
+  std::vector<VoterReport> reports = fetch_voter_reports(transport, addresses);
+  for (const VoterReport& report : reports) {
+    for (const NodeAddress& voter : report.recorded_voters.addresses) {
+      if (std::ranges::count(addresses, voter) == 0) addresses.push_back(voter);
+    }
+  }
+  return addresses == config.seeds ? reports : fetch_voter_reports(transport, addresses);
+}
+
 }  // namespace
 
 void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout) {
   const auto deadline = Clock::now() + timeout;
   const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
   const NodeConfig& config = nodes.begin()->second;
-  if (config.initial_voters.empty()) return;  // See replace_seeds.
+  const bool has_formed = config.initial_voters.empty() ||  // See replace_seeds.
+      std::ranges::any_of(nodes, [](const auto& node) { return has_formation_record(node.second); });
   const TransportCredentials credentials = directory.get_operator_credentials();
   Transport transport({.node_id = kOperatorId, .credentials = credentials});
   for (;; std::this_thread::sleep_for(kPollInterval)) {
-    const std::vector<VoterReport> reports =
-        fetch_voter_reports(transport, config.get_initial_voter_addresses());
-    if (const auto voter = std::ranges::find_if(reports, &VoterReport::has_leader); voter != reports.end()) {
+    const std::vector<VoterReport> reports = survey_voters(transport, config);
+    const auto voter = std::ranges::find_if(reports, [&](const VoterReport& report) { return report.has_leader && nodes.contains(report.node_id); });
+    if (voter != reports.end()) {
+      directory.record_formation();
       // The coordinator would otherwise wait for the absent voters before it accepts jobs.
       EtcdClient etcd({{nodes.at(voter->node_id).address.get_etcd_client_url()}, credentials});
       for (const NodeAddress& address : list_absent_voters(config, reports))
@@ -53,10 +68,36 @@ void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds t
       return;
     }
     const auto waiting_voter = std::ranges::find(reports, false, &VoterReport::is_running);
-    if (waiting_voter != reports.end()) request_bootstrap(transport, waiting_voter->node_id);
+    if (!has_formed && waiting_voter != reports.end()) {
+      if (!can_record_formation(config))
+        throw InvalidInputError(fmt::format("{} must be writable, to record that the cluster has formed", config.file.parent_path().string()));
+      request_bootstrap(transport, waiting_voter->node_id);
+    }
+    if (Clock::now() <= deadline) continue;
+    if (has_formed) {
+      throw UnavailableError(fmt::format(
+          "the cluster has run before, so it does not form again, and it has no quorum after {} s; "
+          "`dfamin cluster status` names the cause", timeout.count()));
+    }
+    throw UnavailableError(fmt::format("the cluster has not formed after {} s: {}", timeout.count(),
+                                       describe_obstacle(config, reports)));
+  }
+}
+
+void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout) {
+  const auto deadline = Clock::now() + timeout;
+  const NodeConfig config = directory.load_nodes().begin()->second;
+  Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    std::vector<NodeId> rebooted_nodes;
+    for (const VoterReport& report : survey_voters(transport, config)) {
+      if (report.has_leader) return;
+      if (report.disk == DiskState::kRebooted) rebooted_nodes.push_back(report.node_id);
+    }
+    send_member_request(transport, rebooted_nodes, MemberRequest::kConfirmDisk);
     if (Clock::now() > deadline) {
-      throw UnavailableError(fmt::format("the cluster has not formed after {} s: {}", timeout.count(),
-                                         describe_obstacle(config, reports)));
+      throw UnavailableError(fmt::format(
+          "the cluster has no quorum after {} s; `dfamin cluster status` names the cause", timeout.count()));
     }
   }
 }

@@ -145,6 +145,7 @@ std::vector<NodeAddress> ClusterAdmin::choose_seeds(const ClusterView& view) con
 }
 
 void ClusterAdmin::update_seeds(const ClusterView& view) const {
+  directory_.record_formation();
   const std::vector<NodeAddress> seeds = choose_seeds(view);
   for (const auto& [node_id, config] : directory_.load_nodes()) {
     if (config.seeds != seeds || !config.initial_voters.empty())
@@ -162,6 +163,11 @@ void request_recovery(const NodeConfig& config) {
   }
   create_private_directory(config.runtime_directory);
   write_file_atomically(files.recovery_marker, "");
+  // The accepted loss includes the writes that this node has seen on other members.
+  if (std::optional<nlohmann::json> state = read_state_file(files.state)) {
+    state->at("high_water_mark")["revision"] = 0;
+    write_state_file(files.state, *state);
+  }
 }
 
 }  // namespace dfamin

@@ -178,6 +178,7 @@ NodeAddress ClusterDirectory::create_node(
   config.upload_expiry = existing.upload_expiry;
   config.repair_delay = existing.repair_delay;
   config.disk_reserve_bytes = existing.disk_reserve_bytes;
+  config.no_disk_rollback = existing.no_disk_rollback;
   config.initial_hosts = existing.initial_hosts;
   config.seeds = seeds;
   PortAllocator ports;
@@ -197,6 +198,11 @@ NodeAddress ClusterDirectory::create_node(
   return config.address;
 }
 
+void ClusterDirectory::record_formation() const {
+  for (const NodeId node_id : list_node_ids(path_))
+    record_formation_beside_config(load_node_config(get_node_config_file(node_id)));
+}
+
 void ClusterDirectory::retire_node(NodeId node_id) const {
   fs::rename(get_node_directory(node_id), path_ / fmt::format("removed-node-{}", node_id));
   write_client_config();
@@ -207,6 +213,7 @@ void ClusterDirectory::write_node(NodeConfig config, const NodeSettings& setting
   config.listen_host = choose_listen_host(config.address.host);
   config.thread_count = settings.thread_count;
   config.memory_limit_bytes = settings.memory_limit_bytes;
+  config.no_disk_rollback |= settings.no_disk_rollback;
   if (!settings.data_root.empty()) {
     config.data_directory = settings.data_root / directory.filename();
     config.runtime_directory = config.data_directory.string() + ".run";

@@ -16,6 +16,7 @@ struct NodeSettings {
   std::uint64_t memory_limit_bytes = 0;
   /// If set, node I uses node-I and node-I.run below `data_root`, and writes nothing beside its node.toml.
   std::filesystem::path data_root;
+  bool no_disk_rollback = false;  ///< See NodeConfig.
 };
 
 /// The operator's directory: client.toml, read-only.token, the CA and the operator's certificate in
@@ -50,6 +51,10 @@ class ClusterDirectory {
       NodeId node_id, const HostEntry& host, const NodeSettings& settings,
       const std::vector<NodeAddress>& seeds,
       const std::function<void(const NodeAddress&)>& claim_address = [](const NodeAddress&) {}) const;
+
+  /// Records in each node's directory that the cluster has formed, so that a machine that is reinstalled from it
+  /// forms no second one.
+  void record_formation() const;
 
   /// Renames node-I to removed-node-I.
   void retire_node(NodeId node_id) const;

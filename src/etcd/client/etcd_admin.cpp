@@ -37,9 +37,12 @@ void promote_learner(EtcdClient& etcd, std::uint64_t member_id) {
                                  kMembershipChange);
 }
 
-void remove_member(EtcdClient& etcd, std::uint64_t member_id) {
-  etcd.get_gateway().call_method("cluster/member/remove", {{"ID", std::to_string(member_id)}},
-                                 kMembershipChange);
+void remove_member(EtcdClient& etcd, std::uint64_t member_id, Clock::time_point deadline) {
+  CallOptions options = kMembershipChange;
+  options.timeout = std::chrono::floor<std::chrono::milliseconds>(deadline - Clock::now());
+  if (options.timeout <= 0ms)
+    throw UnavailableError(fmt::format("the decision to remove the etcd member {:x} has expired", member_id));
+  etcd.get_gateway().call_method("cluster/member/remove", {{"ID", std::to_string(member_id)}}, options);
 }
 
 void transfer_leadership(EtcdClient& leader, std::uint64_t successor_id) {
@@ -59,7 +62,8 @@ MemberStatus fetch_member_status(EtcdClient& member, std::optional<std::chrono::
           .has_space_alarm = reply["errors"].dump().find("NOSPACE") != std::string::npos,
           .revision = static_cast<Revision>(get_integer(reply.at("header"), "revision")),
           .database_bytes = get_integer(reply, "dbSize"),
-          .used_bytes = get_integer(reply, "dbSizeInUse")};
+          .used_bytes = get_integer(reply, "dbSizeInUse"),
+.raft_index = get_integer(reply, "raftIndex")};
 }
 
 bool has_deviating_revision(EtcdClient& cluster, const std::string& endpoint) {

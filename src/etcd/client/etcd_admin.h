@@ -1,6 +1,7 @@
 // etcd's membership and maintenance calls. All throw UnavailableError.
 #pragma once
 
+#include "base/clock.h"
 #include "etcd/client/etcd_client.h"
 
 namespace dfamin {
@@ -19,16 +20,20 @@ struct MemberStatus {
   Revision revision = 0;
   std::uint64_t database_bytes = 0;
   std::uint64_t used_bytes = 0;
+  std::uint64_t raft_index = 0;
 };
 
 inline constexpr std::uint64_t kEtcdQuotaBytes = std::uint64_t{2} << 30;
+
+inline constexpr std::chrono::seconds kMaxRemovalPlanAge{5};
 
 std::vector<EtcdMember> list_members(EtcdClient& etcd);
 /// Returns all members, including the new one.
 std::vector<EtcdMember> add_learner(EtcdClient& etcd, const std::string& peer_url);
 /// Fails until the learner has caught up.
 void promote_learner(EtcdClient& etcd, std::uint64_t member_id);
-void remove_member(EtcdClient& etcd, std::uint64_t member_id);
+/// Sends nothing after `deadline`. etcd has no conditional removal, so only that bounds the age of a decision.
+void remove_member(EtcdClient& etcd, std::uint64_t member_id, Clock::time_point deadline);
 
 void transfer_leadership(EtcdClient& leader, std::uint64_t successor_id);
 

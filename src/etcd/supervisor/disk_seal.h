@@ -3,6 +3,9 @@
 // The seal is a file in that directory. Its inode number and change time, which no copy can reproduce, are
 // recorded outside the data directory together with the kernel's boot ID. A snapshot of the whole disk
 // restores both files, but needs a reboot.
+//
+// `chown` and `chmod` also set the change time. So a running member renews its seal, and one that stops records
+// the end of its log, which no older copy has.
 #pragma once
 
 #include "config/node_files.h"
@@ -15,6 +18,15 @@ DiskState inspect_seal(const NodeFiles& files);
 
 /// Declares that the member has forgotten nothing that it acknowledged.
 void seal_etcd_directory(const NodeFiles& files);
+/// Makes the member pass the start gate, also in a later process.
+void seal_as_rebooted(const NodeFiles& files);
+
+/// Seals the directory again if only its metadata has changed: the running member still holds the newest log
+/// file, and that reaches `min_index`.
+void renew_seal(const NodeFiles& files, std::uint64_t min_index);
+
+/// Requires that the member has stopped, and starts again only after inspect_seal.
+void record_log_end(const NodeFiles& files);
 
 /// Makes every existing copy of the etcd directory, and the original, count as replaced.
 void revoke_seal(const NodeFiles& files);

@@ -48,8 +48,13 @@ std::string format_initial_cluster(const std::vector<EtcdMember>& members) {
   return fmt::format("--initial-cluster={}", fmt::join(assignments, ","));
 }
 
-std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config) {
-  NodeAddress listen_address = config.address;
+NodeAddress get_recovery_address(NodeAddress address) {
+  std::swap(address.etcd_client_port, address.etcd_peer_port);
+  return address;
+}
+
+std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config, bool is_recovery) {
+  NodeAddress listen_address = is_recovery ? get_recovery_address(config.address) : config.address;
   listen_address.host =
       config.listen_host == kAllAddresses ? "0.0.0.0" : config.listen_host;  // Go adds IPv6.
   std::vector<std::string> arguments{

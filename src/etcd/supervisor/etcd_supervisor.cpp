@@ -6,6 +6,7 @@
 #include "config/credentials.h"
 #include "etcd/client/etcd_gateway.h"
 #include "etcd/client/mirror_snapshot.h"
+#include "etcd/supervisor/disk_seal.h"
 
 namespace dfamin {
 namespace {
@@ -20,6 +21,10 @@ constexpr auto kScrubRetryInterval = 3s;
 /// About 20 s. Checks are counted instead of time, because the whole machine may have been paused.
 constexpr unsigned kMaxUnansweredCount = 5;
 constexpr std::size_t kBootstrapTokenBytes = 16;
+constexpr auto kVoteTimeout = 10s;
+constexpr auto kElectionTimeout = 10s;
+/// A member stays stopped for as long again, so that no other starts on an outdated report.
+constexpr auto kYieldDuration = 5s;
 
 }  // namespace
 
@@ -30,7 +35,8 @@ EtcdSupervisor::EtcdSupervisor(const SupervisorContext& context, Transport& tran
                    .credentials = context.config.credentials,
                    .timeout = kLocalTimeout,
                    .has_high_water_mark = false}),
-      member_(context.config, context.incarnation, transport),
+      transport_(transport),
+      member_(context.config, context.incarnation, transport, std::bind_front(&EtcdSupervisor::complete_report, this)),
       task_("etcd supervisor", kStartPollInterval, [this] {
         const std::lock_guard lock(mutex_);
         if (Clock::now() < next_check_time_) return;
@@ -46,7 +52,72 @@ EtcdSupervisor::~EtcdSupervisor() {
   local_etcd_.get_gateway().abort_calls();
   const std::lock_guard lock(mutex_);
   next_check_time_ = Clock::time_point::max();
-  member_.stop_process();  // Before task_ ends, so that a leader can hand over.
+  try {
+    renew_seal(files_, status_.raft_index);
+    member_.stop_process();  // Before task_ ends, so that a leader can hand over.
+    record_log_end(files_);
+  } catch (const std::exception& error) {
+    spdlog::warn("cannot seal the etcd directory: {}", error.what());
+  }
+}
+
+void EtcdSupervisor::complete_report(VoterReport& report) const {
+  report.recorded_voters = context_.get_latest_voters();
+  report.is_yielding = Clock::now() < yield_deadline_.load();
+  report.is_connected = context_.get_cluster_state().is_connected;
+  report.is_vote_overdue = Clock::now() > vote_time_.load() + kVoteTimeout;
+  report.regression = context_.etcd.get_gateway().get_regression();
+}
+
+/// Returns true if the member must be neither started nor called.
+bool EtcdSupervisor::handle_requests() {
+  const VoterReport self = member_.get_report();
+  requests_.handle_request(MemberRequest::kConfirmDisk, [&] {
+    if (self.disk != DiskState::kRebooted) return;
+    member_.mark_intact();
+    spdlog::warn("the operator states that the disk of this node was not rolled back");
+  });
+  requests_.handle_request(MemberRequest::kYield, [&] {
+    if (!self.is_running || is_recovering_ || status_.leader_id != 0) return;
+    member_.stop_process();
+    member_.record_leader(false);
+    member_.mark_rebooted();
+    has_yielded_intact_ = self.disk == DiskState::kIntact;
+    yield_deadline_ = Clock::now() + kYieldDuration;
+    spdlog::info("stopped the etcd member, which has no leader, so that a waiting voter can start");
+  });
+  const auto stop_for_removal = [this] {
+    member_.stop_process();
+    exit_count_ = 1;  // A restart first asks whether the member still exists.
+  };
+  return requests_.handle_request(MemberRequest::kStopForRemoval, stop_for_removal) ||
+         requests_.handle_request(MemberRequest::kExpectRemoval, [] {}) ||
+         Clock::now() < yield_deadline_.load() + kYieldDuration;
+}
+
+/// Asks running voters to yield, or ends this member's own yielding. Returns true if `observation` is outdated.
+bool EtcdSupervisor::resolve_missing_leader(const MemberObservation& observation) {
+  const auto& [self, peers] = std::tie(observation.self, observation.peers);
+  const auto is_intact = [](const VoterReport& report) { return report.disk == DiskState::kIntact; };
+  if (std::exchange(has_yielded_intact_, false) && peers.size() + 1 == list_possible_members(self, peers).size() &&
+      std::ranges::all_of(peers, is_intact)) {
+    member_.mark_intact();
+    return true;
+  }
+  if (self.disk == DiskState::kEmpty || is_intact(self) || std::ranges::any_of(peers, &VoterReport::is_connected)) {
+    gate_wait_start_time_.reset();
+    return false;
+  }
+  const std::vector<NodeId> node_ids = list_voters_to_stop(self, peers);
+  if (node_ids.empty() || !gate_wait_start_time_) gate_wait_start_time_ = Clock::now();
+  // The timeout grows, in case the voters are merely slow.
+  if (Clock::now() > *gate_wait_start_time_ + (1 + yield_request_count_) * kElectionTimeout) {
+    send_member_request(transport_, node_ids, MemberRequest::kYield);
+    gate_wait_start_time_.reset();
+    ++yield_request_count_;
+    return true;
+  }
+  return false;
 }
 
 void EtcdSupervisor::supervise_member() {
@@ -55,14 +126,19 @@ void EtcdSupervisor::supervise_member() {
     next_check_time_ = Clock::now() + std::min(exit_count_++, 20U) * kCheckInterval;
     return;
   }
+  if (handle_requests()) return;
   const VoterReport self = member_.get_report();
+  if (self.has_leader || !self.is_connected || !context_.get_cluster_state().is_desired_voter) vote_time_ = Clock::now();
   const absl::Cleanup clear_request = [&] {
     if (self.is_bootstrap_requested) member_.clear_bootstrap_request();
   };
-  if (self.is_running) return monitor_member(self);
+  if (self.is_running) return is_recovering_ ? finish_recovery() : monitor_member(self);
+  is_recovering_ = false;
   next_scrub_time_ = {};
   unanswered_count_.reset();
-  start_member(observe_member(self));
+  status_ = {};
+  const MemberObservation observation = observe_member(self);
+  if (!resolve_missing_leader(observation)) start_member(observation);
 }
 
 MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
@@ -78,10 +154,11 @@ MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
       next_check_time_ = Clock::now();
     }
   } else if (self.disk != DiskState::kIntact) {
-    observation.peers = member_.collect_peer_reports(self.members);
-    const std::vector<KnownMember> members = find_newest_report(self, observation.peers).members;
-    if (members != self.members) observation.peers = member_.collect_peer_reports(members);
-  } else if (exit_count_ > 0 && context_.get_cluster_state().is_connected) {
+    const std::vector<KnownMember> known_members = list_possible_members(self, {});
+    observation.peers = member_.collect_peer_reports(known_members);
+    const std::vector<KnownMember> members = list_possible_members(self, observation.peers);
+    if (members != known_members) observation.peers = member_.collect_peer_reports(members);
+  } else if (exit_count_ > 0 && (self.is_connected || context_.get_cluster_state().is_removed)) {
     try {
       observation.confirmed_member_id = confirm_member_id();  // etcd exits when its member is removed.
     } catch (const UnavailableError& error) {
@@ -106,7 +183,8 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
       return member_.restart_process();
     case MemberAction::kRestartAlone:
       spdlog::warn("restarting etcd with this node as the only voter, as the operator requested");
-      return member_.restart_process(/*as_only_voter=*/true);
+      is_recovering_ = true;
+      return member_.start_recovery();
     case MemberAction::kLeave:
       leave_cluster();
       return spdlog::info("removed this node's etcd member: {}", reason);
@@ -116,6 +194,20 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
       if (!token.empty()) return member_.start_as_bootstrap_member(token, {});
       return member_.start_as_bootstrap_member(generate_token(kBootstrapTokenBytes), observation.peers);
   }
+}
+
+/// The next check restarts the member on its usual ports.
+void EtcdSupervisor::finish_recovery() {
+  EtcdClient member({.endpoints = {get_recovery_address(context_.config.address).get_etcd_client_url()},
+                     .credentials = context_.config.credentials, .has_high_water_mark = false});
+  context_.replace_voters({record_recovery(member), {context_.config.address}});
+  const std::uint64_t member_id = fetch_member_status(member).member_id;
+  member_.stop_process();
+  member_.record_members({{context_.config.address, member_id}});
+  member_.mark_intact();
+  std::filesystem::remove(files_.recovery_marker);
+  sync_directory(context_.config.runtime_directory);
+  next_check_time_ = Clock::now();
 }
 
 void EtcdSupervisor::join_cluster() {
@@ -132,7 +224,8 @@ void EtcdSupervisor::join_cluster() {
 /// The directory is erased only after a quorum without this member has committed an entry.
 void EtcdSupervisor::leave_cluster() {
   may_bootstrap_ = false;
-  if (const std::uint64_t member_id = confirm_member_id()) remove_member(context_.etcd, member_id);
+  if (const std::uint64_t member_id = confirm_member_id()) remove_member(context_.etcd, member_id, Clock::now() + kMaxRemovalPlanAge);
+  std::filesystem::remove(files_.recovery_marker);  // It must not apply to the next member.
   member_.erase_directory();
   is_damaged_ = false;
   next_check_time_ = Clock::now();
@@ -156,6 +249,8 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     spdlog::debug("{}", error.what());  // etcd serves no client before it has had a leader.
     stop_member_if_hung();
   }
+  status_ = status;
+  gate_wait_start_time_.reset();
   // A member that cannot campaign, such as a learner, never forgets its last leader.
   member_.record_leader(status.leader_id != 0 && !status.is_learner &&
                         context_.get_cluster_state().is_connected);
@@ -172,11 +267,11 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   is_ready_ = true;
   record_member_list(list_members(local_etcd_));
   if (status.has_space_alarm) return maintain_database(local_etcd_, status);  // confirm_quorum would fail.
-  if (std::filesystem::remove(files_.recovery_marker)) sync_directory(context_.config.runtime_directory);
   if (self.disk != DiskState::kIntact) {
     confirm_quorum(local_etcd_);
     member_.mark_intact();
   }
+  renew_seal(files_, status.raft_index);
   const std::uint64_t former_leader_id = std::exchange(leader_id_, status.leader_id);
   if (status.leader_id == status.member_id && former_leader_id != status.leader_id) {
     const auto former_leader = std::ranges::find(self.members, former_leader_id, &KnownMember::member_id);

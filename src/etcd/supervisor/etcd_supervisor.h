@@ -4,6 +4,7 @@
 #include "base/periodic_task.h"
 #include "etcd/supervisor/local_member.h"
 #include "etcd/supervisor/member_action.h"
+#include "etcd/supervisor/member_requests.h"
 
 namespace dfamin {
 
@@ -14,6 +15,8 @@ struct SupervisorContext {
   std::string lease_prefix;  ///< With a node's ID, the key that its lease holds.
   std::function<ClusterState()> get_cluster_state;
   std::function<std::optional<NodeAddress>(const std::string& peer_url)> find_member_address;
+  std::function<VoterList()> get_latest_voters;
+  std::function<void(VoterList)> replace_voters;  ///< Durably, after a recovery.
 };
 
 /// Carries out choose_member_action while this node's etcd member is stopped, and monitors it while it runs.
@@ -27,8 +30,12 @@ class EtcdSupervisor {
 
  private:
   void supervise_member();
+  void complete_report(VoterReport& report) const;
+  bool handle_requests();
+  bool resolve_missing_leader(const MemberObservation& observation);
   MemberObservation observe_member(const VoterReport& self);
   void start_member(const MemberObservation& observation);
+  void finish_recovery();
   void join_cluster();
   void leave_cluster();
   std::uint64_t confirm_member_id();
@@ -42,7 +49,11 @@ class EtcdSupervisor {
   const SupervisorContext context_;
   const NodeFiles files_;
   EtcdClient local_etcd_;
+  Transport& transport_;
+  MemberRequests requests_{transport_};
   std::atomic<bool> is_ready_ = false;
+  std::atomic<Clock::time_point> vote_time_ = Clock::now();  // When the member last had or needed no vote.
+  std::atomic<Clock::time_point> yield_deadline_{};  // Zero unless the member has yielded.
 
   std::mutex mutex_;  // Guards the members below, against the destructor.
   LocalMember member_;
@@ -51,10 +62,15 @@ class EtcdSupervisor {
   int scrub_attempt_count_ = 0;
   bool is_damaged_ = false;
   bool may_bootstrap_ = true;
+  bool is_recovering_ = false;
   bool is_joining_ = false;
   unsigned exit_count_ = 0;
   std::optional<unsigned> unanswered_count_;  // Of consecutive checks; unset until one is answered.
   std::uint64_t leader_id_ = 0;
+  MemberStatus status_;  // Of the latest check; empty if that was not answered.
+  std::optional<Clock::time_point> gate_wait_start_time_;
+  int yield_request_count_ = 0;
+  bool has_yielded_intact_ = false;
   std::string wait_reason_;
   PeriodicTask task_;
 };

@@ -15,18 +15,17 @@ namespace {
 constexpr MethodId kGetVoterReportMethod = 201;
 constexpr MethodId kRequestBootstrapMethod = 203;
 constexpr unsigned kMaxEtcdThreadCount = 4;
-constexpr std::chrono::milliseconds kReportTimeout{1500};
 
 }  // namespace
 
-std::vector<VoterReport> fetch_voter_reports(Transport& transport, const std::vector<NodeAddress>& nodes) {
+std::vector<VoterReport> fetch_voter_reports(Transport& transport, const std::vector<NodeAddress>& nodes, std::chrono::milliseconds timeout) {
   std::vector<NodeId> peers;
   for (const NodeAddress& node : nodes) {
     transport.set_peer_address(node.id, node.get_peer_address());
     peers.push_back(node.id);
   }
   std::vector<VoterReport> reports;
-  for (auto& reply : call_peers<VoterReport>(transport, peers, kGetVoterReportMethod, {}, kReportTimeout))
+  for (auto& reply : call_peers<VoterReport>(transport, peers, kGetVoterReportMethod, {}, timeout))
     reports.push_back(std::move(reply.second));
   return reports;
 }
@@ -41,22 +40,29 @@ std::vector<KnownMember> get_initial_members(const NodeConfig& config) {
   return members;
 }
 
-LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport)
+LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport, std::function<void(VoterReport&)> complete_report)
     : config_(config),
       files_(config),
       program_(find_etcd_program(config.etcd_binary)),
       transport_(transport),
+      complete_report_(std::move(complete_report)),
       report_{.node_id = config.address.id,
               .incarnation = incarnation,
               .log = read_raft_log(files_.etcd_directory)} {
   if (report_.log.position.index == 0) {
     revoke_seal(files_);
   } else {
-    report_.disk = inspect_seal(files_);
+    report_.disk = inspect_disk();
     if (const std::optional<nlohmann::json> stored = read_state_file(files_.members)) {
       stored->at("members").get_to(report_.members);
       stored->at("bootstrap_token").get_to(report_.bootstrap_token);
     }
+  }
+  const bool can_record = can_record_formation(config);
+  report_.needs_bootstrap_request = !can_record || std::filesystem::exists(files_.unnamed_joined_marker);
+  if (!can_record || report_.disk == DiskState::kReplaced) {
+    std::ranges::copy_if(config.seeds, std::back_inserter(report_.added_seeds),
+                         [&](const NodeAddress& seed) { return seed.id >= config.initial_hosts.size(); });
   }
   serve_calls(transport, kGetVoterReportMethod, [this] { return get_report(); });
   serve_calls(transport, kRequestBootstrapMethod, [this] { return is_bootstrap_requested_ = true; });
@@ -68,11 +74,18 @@ LocalMember::~LocalMember() {
 }
 
 VoterReport LocalMember::get_report() const {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   VoterReport report = report_;
-  report.has_joined = std::filesystem::exists(files_.joined_marker) || std::filesystem::exists(files_.state);
+  lock.unlock();
   report.is_bootstrap_requested = is_bootstrap_requested_;
+  complete_report_(report);
+  report.has_joined = report.recorded_voters.revision > 0 || has_formation_record(config_) || std::filesystem::exists(files_.state);
   return report;
+}
+
+DiskState LocalMember::inspect_disk() const {
+  const DiskState disk = inspect_seal(files_);
+  return disk == DiskState::kRebooted && config_.no_disk_rollback ? DiskState::kIntact : disk;
 }
 
 std::vector<VoterReport> LocalMember::collect_peer_reports(const std::vector<KnownMember>& members) {
@@ -103,9 +116,13 @@ void LocalMember::start_as_learner(const std::vector<EtcdMember>& members) {
   start_process({format_initial_cluster(members), "--initial-cluster-state=existing"});
 }
 
-void LocalMember::restart_process(bool as_only_voter) {
+void LocalMember::restart_process() {
   // With "existing", etcd exits instead of creating a cluster if its directory has vanished.
-  start_process({"--initial-cluster-state=existing", fmt::format("--force-new-cluster={}", as_only_voter)});
+  start_process({"--initial-cluster-state=existing"});
+}
+
+void LocalMember::start_recovery() {
+  start_process({"--initial-cluster-state=existing", "--force-new-cluster"}, /*is_recovery=*/true);
 }
 
 void LocalMember::stop_process() {
@@ -117,7 +134,7 @@ bool LocalMember::reap_process() {
   if (!process_ || !process_->has_exited()) return false;
   stop_process();
   const RaftLogSummary log = read_raft_log(files_.etcd_directory);
-  const DiskState disk = log.position.index == 0 ? DiskState::kEmpty : inspect_seal(files_);
+  const DiskState disk = log.position.index == 0 ? DiskState::kEmpty : inspect_disk();
   update_report([&](VoterReport& report) {
     report.log = log;
     report.disk = disk;
@@ -135,6 +152,12 @@ void LocalMember::erase_directory() {
 void LocalMember::mark_intact() {
   seal_etcd_directory(files_);
   update_report([](VoterReport& report) { report.disk = DiskState::kIntact; });
+}
+
+void LocalMember::mark_rebooted() {
+  if (get_report().disk != DiskState::kIntact) return;
+  seal_as_rebooted(files_);
+  update_report([](VoterReport& report) { report.disk = DiskState::kRebooted; });
 }
 
 void LocalMember::record_leader(bool has_leader) {
@@ -159,8 +182,8 @@ void LocalMember::create_directory() {
   mark_intact();
 }
 
-void LocalMember::start_process(std::vector<std::string> extra_arguments) {
-  std::vector<std::string> arguments = make_etcd_command(program_, config_);
+void LocalMember::start_process(std::vector<std::string> extra_arguments, bool is_recovery) {
+  std::vector<std::string> arguments = make_etcd_command(program_, config_, is_recovery);
   std::ranges::move(extra_arguments, std::back_inserter(arguments));
   // ETCD_* variables of the operator's shell must not reach etcd. More Go threads would only spin.
   process_.emplace(arguments,

@@ -20,6 +20,11 @@ bool is_cluster_new(const MemberObservation& observation) {
          std::ranges::all_of(observation.peers, is_voter_new);
 }
 
+bool needs_bootstrap_request(const MemberObservation& observation) {
+  return observation.self.needs_bootstrap_request ||
+         std::ranges::any_of(observation.peers, &VoterReport::needs_bootstrap_request);
+}
+
 /// The first initial voter that answers generates the token, and the others adopt it.
 std::optional<MemberAction> choose_bootstrap_action(const MemberObservation& observation) {
   const VoterReport& self = observation.self;
@@ -37,6 +42,7 @@ std::optional<MemberAction> choose_bootstrap_action(const MemberObservation& obs
     return peer.node_id < self.node_id || peer.is_bootstrap_requested;
   };
   if (!is_new || std::ranges::any_of(observation.peers, may_generate_token)) return std::nullopt;
+  if (!self.is_bootstrap_requested && needs_bootstrap_request(observation)) return std::nullopt;
   return MemberAction{kBootstrap};
 }
 
@@ -50,6 +56,7 @@ MemberAction choose_empty_member_action(const MemberObservation& observation) {
   if (cluster.is_known) return {kJoin};
   if (observation.self.has_joined || voters.empty())
     return {kWait, "its directory is empty in an existing cluster, so it needs a quorum of the voters"};
+  if (needs_bootstrap_request(observation)) return {kWait, "creating the cluster needs `dfamin cluster bootstrap`"};
   return {kWait, fmt::format("creating the cluster needs all of the nodes {}, or `dfamin cluster bootstrap`",
                              fmt::join(voters, ", "))};
 }

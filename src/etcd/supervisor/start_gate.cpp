@@ -12,7 +12,12 @@ bool holds_log_of(const VoterReport& report, const KnownMember& member) {
          (member.member_id == 0 || member.member_id == report.log.member_id);
 }
 
+bool has_node(const std::vector<KnownMember>& members, NodeId node_id) {
+  return std::ranges::any_of(members, [&](const KnownMember& member) { return member.address.id == node_id; });
+}
+
 bool starts_before(const VoterReport& peer, const VoterReport& self) {
+  if (peer.is_yielding) return false;
   return peer.is_running || peer.disk == DiskState::kIntact ||
          std::pair(peer.log.position, self.node_id) > std::pair(self.log.position, peer.node_id);
 }
@@ -27,30 +32,68 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
   if (own_member == newest.members.end()) return "its member is not in the most recent member list";
 
   std::size_t voter_count = 1;
-  std::size_t uncertain_count = self.disk == DiskState::kReplaced ? 1 : 0;
-  bool has_rebooted_voter = self.disk == DiskState::kRebooted;
+  std::size_t uncertain_count = 1;
   std::size_t preceding_count = 0;
   std::vector<NodeId> silent_voters;
+  for (const KnownMember& member : list_possible_members(self, peers)) {
+    const NodeId node_id = member.address.id;
+    if (!member.is_learner && node_id != self.node_id && std::ranges::count(peers, node_id, &VoterReport::node_id) == 0)
+      silent_voters.push_back(node_id);
+  }
   for (const KnownMember& member : newest.members) {
     if (member.is_learner || member.address.id == self.node_id) continue;
     ++voter_count;
     const auto peer = std::ranges::find(peers, member.address.id, &VoterReport::node_id);
     const bool has_log = peer != peers.end() && holds_log_of(*peer, member);
-    if (peer == peers.end()) silent_voters.push_back(member.address.id);
-    if (!has_log || peer->disk == DiskState::kReplaced) ++uncertain_count;
-    if (has_log && peer->disk == DiskState::kRebooted) has_rebooted_voter = true;
+    if (!has_log || peer->disk != DiskState::kIntact) ++uncertain_count;
     if (has_log && starts_before(*peer, self)) ++preceding_count;
   }
-  if (has_rebooted_voter) ++uncertain_count;
   const std::size_t quorum_size = voter_count / 2 + 1;
   // Once all voters have answered, waiting cannot produce a more complete log.
   if (uncertain_count >= quorum_size && !silent_voters.empty()) {
     return fmt::format("the unreachable voters {} may hold newer writes", fmt::join(silent_voters, ", "));
   }
+  if (self.disk == DiskState::kReplaced && !self.members.empty() && !has_node(self.members, newest.node_id))
+    return "it predates the present voters, and could elect a leader without them";
   const auto is_ahead = [&](const VoterReport& peer) { return peer.log.position > self.log.position; };
   if (preceding_count >= quorum_size && std::ranges::any_of(peers, is_ahead))
     return "voters with more complete logs start first";
+  const auto is_complete = [&](const VoterReport& peer) { return !peer.is_yielding && peer.log.position >= newest.log.position; };
+  if (newest.is_yielding && std::ranges::none_of(peers, is_complete)) return "the voter with the most complete log has stopped";
   return std::nullopt;
+}
+
+std::vector<KnownMember> list_possible_members(const VoterReport& self, const std::vector<VoterReport>& peers) {
+  std::vector<KnownMember> members = find_newest_report(self, peers).members;
+  const VoterList* recorded = &self.recorded_voters;
+  for (const VoterReport& peer : peers) {
+    if (peer.recorded_voters.revision > recorded->revision) recorded = &peer.recorded_voters;
+  }
+  for (const NodeAddress& address : recorded->addresses) {
+    std::erase_if(members, [&](const KnownMember& member) { return member.is_learner && member.address == address; });
+    if (!has_node(members, address.id)) members.push_back({address});
+  }
+  NodeId highest_id = 0;
+  for (const KnownMember& member : members) highest_id = std::max(highest_id, member.address.id);
+  for (const NodeAddress& seed : self.added_seeds) {
+    if (seed.id > highest_id && members.size() < kMaxVoterCount) members.push_back({seed});
+  }
+  return members;
+}
+
+std::vector<NodeId> list_voters_to_stop(const VoterReport& self, std::vector<VoterReport> peers) {
+  std::ranges::sort(peers, {}, [](const VoterReport& peer) { return peer.log.position; });
+  std::vector<NodeId> node_ids;
+  if (peers.empty() || !peers.back().is_running) return {};
+  // The most complete log stays in the quorum.
+  for (std::size_t index = 0; index + 1 < peers.size(); ++index) {
+    if (!peers[index].is_running) continue;
+    peers[index].is_yielding = true;
+    peers[index].disk = DiskState::kRebooted;
+    node_ids.push_back(peers[index].node_id);
+    if (!find_start_obstacle(self, peers)) return node_ids;
+  }
+  return {};
 }
 
 bool is_voter_new(const VoterReport& report) {

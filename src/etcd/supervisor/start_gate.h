@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "config/node_config.h"
+#include "config/formation_record.h"
 #include "etcd/supervisor/raft_log.h"
 
 namespace dfamin {
@@ -42,19 +42,34 @@ struct VoterReport {
   std::vector<std::uint64_t> bootstrap_incarnations;  ///< The processes for which the token was generated.
   /// The operator vouches that the absent initial voters are new. Lasts for one decision of this node.
   bool is_bootstrap_requested = false;
+  /// The node could not tell a later first start from this one, so only the operator may form the cluster.
+  bool needs_bootstrap_request = false;
+  VoterList recorded_voters;  ///< From outside the data directory, so they may be newer than `members`.
+  std::vector<NodeAddress> added_seeds;  ///< Of `cluster add`, if node.toml may be newer than `recorded_voters`.
+  bool is_yielding = false;  ///< See list_voters_to_stop.
+  bool is_connected = false;  ///< The node holds its lease.
+  bool is_vote_overdue = false;  ///< The node reaches a quorum, but its member has long been outside it.
+  std::string regression;  ///< See EtcdGateway::get_regression.
 };
 
 /// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.
 /// `peers` are the reports of the other nodes that answered; none has a leader.
 ///
-/// Let q be the quorum size. Call a voter *uncertain* if it did not answer or has an empty or replaced disk,
-/// and count one more if any voter has rebooted, for one undetected rollback. With fewer than q uncertain
+/// Let q be the quorum size. Call a voter *uncertain* if it did not answer or its disk is not intact:
+/// a reboot can hide a rollback. With fewer than q uncertain
 /// voters, every acknowledged write is in a log that was reported. `self` then starts if its log is the most
 /// complete, so that it lacks no such write, or if it is among the first q voters when those that run come
 /// first and the rest are ordered by log. Voters that hold a write precede those that lack it, so fewer than
 /// q of the latter run, and they cannot elect a leader.
 std::optional<std::string> find_start_obstacle(const VoterReport& self,
                                                const std::vector<VoterReport>& peers);
+
+/// Returns the members of the most recent list, and the nodes that may have become voters after it.
+std::vector<KnownMember> list_possible_members(const VoterReport& self, const std::vector<VoterReport>& peers);
+
+/// For running voters that elect no leader, because their links are broken. Returns those with the least
+/// complete logs, if `self` may start once they have stopped. They then pass the gate like rebooted voters.
+std::vector<NodeId> list_voters_to_stop(const VoterReport& self, std::vector<VoterReport> peers);
 
 /// Whether the node shows no sign of a working cluster. A reinstalled machine shows none either, so only all
 /// initial voters together prove a first start.

@@ -1,0 +1,27 @@
+// The evidence that a cluster has formed, with its latest voters. It must outlast the loss or the restore of a
+// node's data, so there is one copy in the runtime directory and one beside node.toml.
+#pragma once
+
+#include "config/node_config.h"
+
+namespace dfamin {
+
+/// The current and the desired voters.
+struct VoterList {
+  std::int64_t revision = 0;
+  std::vector<NodeAddress> addresses;
+};
+
+bool has_formation_record(const NodeConfig& config);
+/// Whether the directory of node.toml is writable.
+bool can_record_formation(const NodeConfig& config);
+
+/// Writes the copy beside node.toml if that is missing and possible. For the operator's directory.
+void record_formation_beside_config(const NodeConfig& config);
+/// Writes both copies, as far as possible. Empty `voters` replace no others. Thread-safe.
+void record_formation(const NodeConfig& config, const VoterList& voters = {});
+
+/// Of the newer copy; empty if there is none.
+VoterList read_recorded_voters(const NodeConfig& config);
+
+}  // namespace dfamin
