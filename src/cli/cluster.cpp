@@ -148,15 +148,18 @@ void bootstrap_from_majority(const ClusterArguments& arguments) {
 }
 
 void resume_from_majority(const ClusterArguments& arguments) {
-  resume_cluster(ClusterDirectory(arguments.directory), std::chrono::seconds(arguments.start_timeout_seconds));
+  resume_cluster(ClusterDirectory(arguments.directory),
+                 std::chrono::seconds(arguments.start_timeout_seconds));
   fmt::print(stderr, "The cluster has a quorum.\n");
 }
 
 /// For a command that has seen a quorum. Its client.toml may be the one in the operator's directory.
 void record_formation(const ClusterArguments& arguments) try {
-  const fs::path path = arguments.directory.empty() ? fs::absolute(arguments.config_file).parent_path() : fs::path(arguments.directory);
+  const fs::path path = arguments.directory.empty() ? fs::absolute(arguments.config_file).parent_path()
+                                                    : fs::path(arguments.directory);
   const ClusterDirectory directory(path);
-  if (std::error_code error; fs::exists(directory.get_operator_credentials().key_file, error)) directory.record_formation();
+  if (std::error_code error; fs::exists(directory.get_operator_credentials().key_file, error))
+    directory.record_formation();
 } catch (const std::exception& error) {
   spdlog::warn("cannot record that the cluster has formed: {}", error.what());
 }
@@ -246,7 +249,8 @@ void add_cluster_commands(CLI::App& app) {
       add_command("init", "Write configuration and credentials for real machines", initialize_cluster);
   CLI::App* bootstrap = add_command("bootstrap", "Form a new cluster although some initial voters are absent",
                                     bootstrap_from_majority);
-  CLI::App* resume = add_command("resume", "Let rebooted voters resume without the silent ones", resume_from_majority);
+  CLI::App* resume =
+      add_command("resume", "Let rebooted voters resume without the silent ones", resume_from_majority);
   CLI::App* status = add_command("status", "List the nodes and the coordinator", print_status);
   CLI::App* wait =
       add_command("wait", "Wait until jobs are accepted and enough nodes are healthy", wait_for_nodes);
@@ -274,8 +278,11 @@ void add_cluster_commands(CLI::App& app) {
 
   up->add_option("--nodes", arguments->node_count, "Number of nodes")->check(CLI::Range(1, kMaxNodeCount));
   init->add_option("--hosts", arguments->hosts_file, "File with one HOST[:PORT] [ZONE] per node")->required();
-  init->add_flag("--no-disk-rollback", arguments->no_disk_rollback, "State that no machine's disk is ever rolled back to a snapshot");
-  resume->add_flag("--no-disk-rollback")->description("State that no voter's disk was rolled back to a snapshot")->required();
+  init->add_flag("--no-disk-rollback", arguments->no_disk_rollback,
+                 "State that no machine's disk is ever rolled back to a snapshot");
+  resume->add_flag("--no-disk-rollback")
+      ->description("State that no voter's disk was rolled back to a snapshot")
+      ->required();
   wait->add_option("--min-nodes", arguments->node_count, "Number of nodes that must be healthy")
       ->check(CLI::Range(1, kMaxNodeCount))
       ->required();

@@ -1,5 +1,5 @@
-// The evidence that a cluster has formed, with its latest voters. It must outlast the loss or the restore of a
-// node's data, so there is one copy in the runtime directory and one beside node.toml.
+// The evidence that a cluster has formed, with its latest voters. It must outlast the loss or the restore of
+// a node's data, so there is one copy in the runtime directory and one beside node.toml.
 #pragma once
 
 #include "config/node_config.h"

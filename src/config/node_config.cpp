@@ -124,7 +124,8 @@ NodeConfig load_node_config(const fs::path& file) {
   TomlReader reader = parse_config_file(file);
   NodeConfig config{.file = fs::absolute(file)};
   config.cluster_name = reader.read_value<std::string>("cluster_name");
-  if (config.cluster_name.find('/') != std::string::npos) reader.reject_key("cluster_name", "contains a slash");
+  if (config.cluster_name.find('/') != std::string::npos)
+    reader.reject_key("cluster_name", "contains a slash");
   config.address = read_address(reader);
   config.listen_host = reader.read_value("listen_host", config.listen_host);
   config.zone = reader.read_value("zone", config.zone);

@@ -31,16 +31,16 @@ struct NodeFiles {
 
   std::filesystem::path state;  ///< See VoterDiscovery.
   std::filesystem::path etcd_directory;
-  std::filesystem::path members;          ///< The etcd members as this node's member last knew them.
-  std::filesystem::path seal;             ///< See disk_seal.h.
-  std::filesystem::path seal_identity;    ///< See disk_seal.h.
-  std::filesystem::path lock;             ///< Held by the node's process.
+  std::filesystem::path members;                   ///< The etcd members as this node's member last knew them.
+  std::filesystem::path seal;                      ///< See disk_seal.h.
+  std::filesystem::path seal_identity;             ///< See disk_seal.h.
+  std::filesystem::path lock;                      ///< Held by the node's process.
   std::filesystem::path runtime_formation_record;  ///< See formation_record.h.
-  std::filesystem::path config_formation_record;  ///< See formation_record.h.
-  std::filesystem::path removal_marker;  ///< The node is removed and drained.
-  std::filesystem::path unnamed_joined_marker;  ///< Up to 0.3.0: the node has joined some cluster.
-  std::filesystem::path oom_kill_marker;  ///< See OomKillMarker.
-  std::filesystem::path recovery_marker;  ///< The operator has made this node the only voter.
+  std::filesystem::path config_formation_record;   ///< See formation_record.h.
+  std::filesystem::path removal_marker;            ///< The node is removed and drained.
+  std::filesystem::path unnamed_joined_marker;     ///< Up to 0.3.0: the node has joined some cluster.
+  std::filesystem::path oom_kill_marker;           ///< See OomKillMarker.
+  std::filesystem::path recovery_marker;           ///< The operator has made this node the only voter.
 };
 
 /// Creates `directory` and its parents. A newly created `directory` is durable and has mode 0700.

@@ -47,37 +47,44 @@ bool has_regression(const VoterReport& report) { return !report.regression.empty
 void add_regression_problem(json& problems, const json& nodes, const std::vector<VoterReport>& reports) {
   const auto report = std::ranges::find_if(reports, has_regression);
   if (report == reports.end()) return;
-  add_node_problem(problems, nodes, "Disabled by lost writes",
-                   fmt::format("Node {} says that {}. Jobs may be missing. To accept that, stop each of these nodes, "
-                               "delete cluster/state.json in its data directory, and start it again.", report->node_id, report->regression),
-                   match_reports(reports, has_regression));
+  add_node_problem(
+      problems, nodes, "Disabled by lost writes",
+      fmt::format("Node {} says that {}. Jobs may be missing. To accept that, stop each of these nodes, "
+                  "delete cluster/state.json in its data directory, and start it again.",
+                  report->node_id, report->regression),
+      match_reports(reports, has_regression));
 }
 
 void add_version_problems(json& problems, const json& nodes, const std::string& cluster_version) {
   const auto is_newer = [&](const json& node) {
-    return node.at("state") == "standby" && strverscmp(node.value("version", "").c_str(), cluster_version.c_str()) > 0;
+    return node.at("state") == "standby" &&
+           strverscmp(node.value("version", "").c_str(), cluster_version.c_str()) > 0;
   };
   add_node_problem(problems, nodes, "On standby with an older version",
                    fmt::format("Install version {} on them.", cluster_version),
                    [&](const json& node) { return node.at("state") == "standby" && !is_newer(node); });
   if (std::ranges::none_of(nodes, is_newer)) return;
-  add_node_problem(problems, nodes, "On standby for an upgrade",
-                   "The cluster switches when a majority of its nodes run that version: start or upgrade the others.", is_newer);
-  add_node_problem(problems, nodes, "The upgrade waits for",
-                   fmt::format("They still run version {}. Upgrade them, or stop them.", cluster_version), [&](const json& node) {
-                     return node.value("version", "") == cluster_version && node.at("has_lease");
-                   });
+  add_node_problem(
+      problems, nodes, "On standby for an upgrade",
+      "The cluster switches when a majority of its nodes run that version: start or upgrade the others.",
+      is_newer);
+  add_node_problem(
+      problems, nodes, "The upgrade waits for",
+      fmt::format("They still run version {}. Upgrade them, or stop them.", cluster_version),
+      [&](const json& node) { return node.value("version", "") == cluster_version && node.at("has_lease"); });
 }
 
-json list_bootstrap_problems(const json& nodes, const std::vector<VoterReport>& reports, std::size_t voter_count) {
+json list_bootstrap_problems(const json& nodes, const std::vector<VoterReport>& reports,
+                             std::size_t voter_count) {
   json problems = json::array({fmt::format(
       "The cluster has not formed yet: its first start needs all {} initial voters.", voter_count)});
   const std::size_t quorum_size = voter_count / 2 + 1;
   const std::size_t reply_count = voter_count - std::ranges::count_if(nodes, is_silent_voter);
-  add_node_problem(problems, nodes, "Voters that cannot tell a first start from the loss of their data",
-                   "They cannot write beside node.toml, or have served an earlier cluster. If this cluster has never "
-                   "run, form it: `dfamin cluster bootstrap --directory DIRECTORY`.",
-                   match_reports(reports, &VoterReport::needs_bootstrap_request));
+  add_node_problem(
+      problems, nodes, "Voters that cannot tell a first start from the loss of their data",
+      "They cannot write beside node.toml, or have served an earlier cluster. If this cluster has never "
+      "run, form it: `dfamin cluster bootstrap --directory DIRECTORY`.",
+      match_reports(reports, &VoterReport::needs_bootstrap_request));
   if (reply_count == voter_count && std::ranges::none_of(reports, &VoterReport::needs_bootstrap_request))
     problems.push_back("All of them reply. If this lasts, check their logs and their etcd ports.");
   add_node_problem(
@@ -107,38 +114,51 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
       "Start or reconnect them, and the jobs resume by themselves. If they cannot return, " + last_remedy,
       is_silent_voter);
   const auto match_stopped = [&](DiskState disk) {
-    return match_reports(reports, [&](const VoterReport& report) { return !report.is_running && report.disk == disk; });
+    return match_reports(
+        reports, [&](const VoterReport& report) { return !report.is_running && report.disk == disk; });
   };
   add_node_problem(
       problems, nodes, "Voters with an empty data directory",
       "They rejoin when the other voters have a quorum. If too few of those have their data, " + last_remedy,
-      [is_empty = match_stopped(DiskState::kEmpty)](const json& node) { return is_voter(node) && is_empty(node); });
+      [is_empty = match_stopped(DiskState::kEmpty)](const json& node) {
+        return is_voter(node) && is_empty(node);
+      });
   add_node_problem(problems, nodes, "Restored voters",
-                   "Their data may be out of date, so they wait until more voters answer.", match_stopped(DiskState::kReplaced));
-  add_node_problem(problems, nodes, "Rebooted voters",
-                   "They wait for the silent voters, because a reboot can hide the rollback of a disk to a snapshot. "
-                   "If no disk was rolled back, this loses nothing: `dfamin cluster resume --directory DIRECTORY --no-disk-rollback`.",
-                   match_stopped(DiskState::kRebooted));
+                   "Their data may be out of date, so they wait until more voters answer.",
+                   match_stopped(DiskState::kReplaced));
+  add_node_problem(
+      problems, nodes, "Rebooted voters",
+      "They wait for the silent voters, because a reboot can hide the rollback of a disk to a snapshot. "
+      "If no disk was rolled back, this loses nothing: `dfamin cluster resume --directory DIRECTORY "
+      "--no-disk-rollback`.",
+      match_stopped(DiskState::kRebooted));
   add_node_problem(problems, nodes, "Other silent nodes", "Start or reconnect them.",
                    [](const json& node) { return is_silent(node) && !is_voter(node); });
   return problems;
 }
 
-json list_node_problems(const json& nodes, const std::vector<VoterReport>& reports, const std::string& cluster_version) {
+json list_node_problems(const json& nodes, const std::vector<VoterReport>& reports,
+                        const std::string& cluster_version) {
   json problems = json::array();
   add_regression_problem(problems, nodes, reports);
   add_version_problems(problems, nodes, cluster_version);
   add_node_problem(problems, nodes, "Voters without a vote",
-                   "Their etcd members are outside the quorum. Check their logs, disks and etcd ports, or run `dfamin cluster remove`.",
-                   match_reports(reports, [](const VoterReport& report) { return report.is_connected && report.is_vote_overdue; }));
+                   "Their etcd members are outside the quorum. Check their logs, disks and etcd ports, or "
+                   "run `dfamin cluster remove`.",
+                   match_reports(reports, [](const VoterReport& report) {
+                     return report.is_connected && report.is_vote_overdue;
+                   }));
   add_node_problem(problems, nodes, "Down",
                    "Restart them, or run `dfamin cluster remove` for those that cannot return.",
-                   [is_disabled = match_reports(reports, has_regression)](const json& node) { return node.at("state") == "down" && !is_disabled(node); });
+                   [is_disabled = match_reports(reports, has_regression)](const json& node) {
+                     return node.at("state") == "down" && !is_disabled(node);
+                   });
   add_node_problem(problems, nodes, "Never started",
                    "Jobs run without them. Start them, or run `dfamin cluster remove`.",
                    [](const json& node) { return node.at("state") == "never-started"; });
-  add_node_problem(problems, nodes, "No reply within a second", "They are overloaded, or have just failed.",
-                   [&](const json& node) { return is_silent(node) && cluster_version == get_program_version(); });
+  add_node_problem(
+      problems, nodes, "No reply within a second", "They are overloaded, or have just failed.",
+      [&](const json& node) { return is_silent(node) && cluster_version == get_program_version(); });
   add_node_problem(problems, nodes, "Disk full", "Delete finished jobs.",
                    [](const json& node) { return node.value("disk_full", false); });
   return problems;

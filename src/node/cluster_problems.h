@@ -12,7 +12,8 @@ namespace dfamin {
 nlohmann::json list_quorum_problems(const nlohmann::json& nodes, const std::vector<VoterReport>& reports);
 
 /// For a node with a quorum.
-nlohmann::json list_node_problems(const nlohmann::json& nodes, const std::vector<VoterReport>& reports, const std::string& cluster_version);
+nlohmann::json list_node_problems(const nlohmann::json& nodes, const std::vector<VoterReport>& reports,
+                                  const std::string& cluster_version);
 
 /// Also adds one of `problems` for each distinct explanation.
 nlohmann::json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit,

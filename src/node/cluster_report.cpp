@@ -24,7 +24,7 @@ nlohmann::json describe_node(const NodeInfo& node) {
                    {"host", node.address.host},
                    {"zone", node.zone},
                    {"standby", node.standby},
-{"has_lease", node.has_lease()},
+                   {"has_lease", node.has_lease()},
                    {"removed", node.removed},
                    {"voter", node.voter},
                    {"thread_count", node.thread_count},
@@ -44,12 +44,14 @@ nlohmann::json describe_status(const NodeStatus& status) {
           {"unrecoverable_fragment_count", status.storage.unrecoverable_fragment_count}};
 }
 
-/// The nodes that a node without a quorum asks: all that it knows, which after a restart are only its seeds and the voters.
+/// The nodes that a node without a quorum asks: all that it knows, which after a restart are only its seeds
+/// and the voters.
 ClusterView make_disconnected_view(ClusterView view, const NodeConfig& config, const VoterList& voters) {
   if (view.nodes.empty()) {
     for (const NodeAddress& seed : config.seeds)
-      view.nodes[seed.id] = {.address = seed,
-                             .voter = voters.revision == 0 && std::ranges::count(config.initial_voters, seed.id) > 0};
+      view.nodes[seed.id] = {
+          .address = seed,
+          .voter = voters.revision == 0 && std::ranges::count(config.initial_voters, seed.id) > 0};
     for (const NodeAddress& voter : voters.addresses) {
       if (voters.revision > 0) view.nodes[voter.id] = {.address = voter, .voter = true};
     }
@@ -69,7 +71,8 @@ void add_unregistered_nodes(const NodeConfig& config, ClusterView& view) {
   }
 }
 
-/// Of this node, the voters that have replied with one of `statuses`, and the nodes that may run without a lease.
+/// Of this node, the voters that have replied with one of `statuses`, and the nodes that may run without a
+/// lease.
 std::vector<VoterReport> fetch_reports(const NodeContext& context, const ClusterView& view,
                                        const std::map<NodeId, NodeStatus>& statuses) {
   constexpr std::chrono::milliseconds kDownNodeTimeout{500};
@@ -97,7 +100,8 @@ bool has_quorum(EtcdClient& etcd) try {
 json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   bool is_connected = context.membership.is_connected();
   ClusterView view = *context.membership.get_view();
-  if (!is_connected) view = make_disconnected_view(std::move(view), context.config, context.membership.get_latest_voters());
+  if (!is_connected)
+    view = make_disconnected_view(std::move(view), context.config, context.membership.get_latest_voters());
   const std::map<NodeId, NodeStatus> statuses = poller.fetch_fresh_statuses(view);
   if (is_connected && !has_quorum(context.etcd)) {
     is_connected = false;
@@ -115,13 +119,15 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
     json& description = nodes.emplace_back(describe_node(node));
     if (statuses.contains(node_id)) description.update(describe_status(statuses.at(node_id)));
     description["state"] = get_node_state(node, is_connected, statuses.contains(node_id));
-    if (!is_connected) description.update({{"healthy", false}, {"has_lease", false}, {"fully_redundant", false}});
+    if (!is_connected)
+      description.update({{"healthy", false}, {"has_lease", false}, {"fully_redundant", false}});
     is_fully_redundant &= !node.is_healthy() || description.value("fully_redundant", false);
     // While voters move, the quorum may still depend on one rack.
     is_fully_redundant &= node.voter == view.desired_voters.contains(node_id);
   }
   const std::vector<VoterReport> reports = fetch_reports(context, view, statuses);
-  json problems = is_connected ? list_node_problems(nodes, reports, view.version) : list_quorum_problems(nodes, reports);
+  json problems =
+      is_connected ? list_node_problems(nodes, reports, view.version) : list_quorum_problems(nodes, reports);
   json unreadable_jobs =
       is_connected ? list_unreadable_jobs(*context.mirror.get_snapshot(), audit, problems) : json();
   return {{"connected", is_connected},

@@ -43,7 +43,7 @@ class Node {
   std::set<NodeId> drained_nodes_;  ///< Only `maintenance_` uses it.
   PeriodicTask maintenance_;
   const std::unique_ptr<JobService> job_service_;
-  AccessControl access_{config_.tokens};
+  AccessControl access_{config_.tokens, [this] { return membership_.is_drained(); }};
   PeriodicTask token_reload_;
   ApiServer api_server_;
 };

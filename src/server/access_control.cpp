@@ -28,6 +28,7 @@ void AccessControl::set_tokens(AccessTokens tokens) {
 }
 
 void AccessControl::authorize_request(const RequestHeader& header) {
+  if (is_node_removed_()) throw UnavailableError(kRemovedNodeMessage);
   const std::lock_guard lock(mutex_);
   const bool may_write = has_token(header, tokens_.client);
   if (!may_write && !has_token(header, tokens_.read_only)) {

@@ -11,7 +11,11 @@ namespace dfamin {
 /// Decides which requests a node serves. Thread-safe.
 class AccessControl {
  public:
-  explicit AccessControl(AccessTokens tokens) : tokens_(std::move(tokens)) {}
+  /// While `is_node_removed` returns true, every request fails with UnavailableError: the tokens of a removed
+  /// node miss each rotation.
+  explicit AccessControl(
+      AccessTokens tokens, std::function<bool()> is_node_removed = [] { return false; })
+      : is_node_removed_(std::move(is_node_removed)), tokens_(std::move(tokens)) {}
 
   /// Applies to the next request of every connection.
   void set_tokens(AccessTokens tokens);
@@ -25,6 +29,7 @@ class AccessControl {
   /// Requires that `mutex_` is held.
   void log_refusal(const RequestHeader& header, std::string_view reason);
 
+  const std::function<bool()> is_node_removed_;
   std::mutex mutex_;  ///< Guards the members below.
   AccessTokens tokens_;
   Clock::time_point next_log_time_{};

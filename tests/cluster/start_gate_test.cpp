@@ -10,7 +10,7 @@ namespace {
 constexpr LogPosition kWritePosition{.term = 2, .index = 100};
 
 /// Stopped voters after a full shutdown. A random quorum acknowledged the write at kWritePosition, and then a
-/// random minority lost its disks: one of them undetectably, the others by deletion or replacement.
+/// random minority lost its disks: undetectably, by deletion or by replacement.
 std::vector<VoterReport> generate_voters(std::mt19937& random) {
   std::vector<VoterReport> voters(3 + random() % 7);
   std::vector<KnownMember> members(voters.size());
@@ -27,11 +27,15 @@ std::vector<VoterReport> generate_voters(std::mt19937& random) {
   const std::size_t fault_count = random() % ((voters.size() + 1) / 2);
   for (std::size_t index = 0; index < fault_count; ++index) {
     const DiskState detectable_fault = random() % 2 == 0 ? DiskState::kEmpty : DiskState::kReplaced;
-    voters[index].disk = index == 0 && random() % 2 == 0 ? DiskState::kRebooted : detectable_fault;
+    voters[index].disk = random() % 2 == 0 ? DiskState::kRebooted : detectable_fault;
     voters[index].log.position.index = 1 + random() % 3;
   }
   std::ranges::shuffle(voters, random);
   return voters;
+}
+
+bool runs_without_write(const VoterReport& voter) {
+  return voter.is_running && voter.log.position.index < kWritePosition.index;
 }
 
 /// Lets the first `awake_count` voters consult the gate. The others do not answer.
@@ -40,6 +44,7 @@ void start_voters(std::vector<VoterReport>& voters, std::size_t awake_count) {
     std::vector<VoterReport> peers(voters.begin(), voters.begin() + awake_count);
     peers.erase(peers.begin() + index);
     VoterReport& voter = voters[index];
+    if (voter.is_yielding) continue;
     voter.is_running |= voter.disk == DiskState::kIntact ||
                         (voter.disk != DiskState::kEmpty && !find_start_obstacle(voter, peers));
   }
@@ -51,13 +56,32 @@ TEST(StartGateTest, NoQuorumLacksAnAcknowledgedWriteAndOneFormsWhenAllAnswer) {
     std::vector<VoterReport> voters = generate_voters(random);
     for (std::size_t awake_count = 1; awake_count <= voters.size(); ++awake_count)
       start_voters(voters, awake_count);
-    const auto runs_without_write = [](const VoterReport& voter) {
-      return voter.is_running && voter.log.position.index < kWritePosition.index;
-    };
     ASSERT_LE(std::ranges::count_if(voters, runs_without_write), std::ssize(voters) / 2) << "seed " << seed;
     ASSERT_GT(std::ranges::count_if(voters, &VoterReport::is_running), std::ssize(voters) / 2)
         << "seed " << seed;
   }
+}
+
+TEST(StartGateTest, NoQuorumLacksAnAcknowledgedWriteAfterVotersYield) {
+  std::size_t yield_count = 0;
+  for (unsigned seed = 0; seed < 20'000; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<VoterReport> voters = generate_voters(random);
+    start_voters(voters, voters.size());
+    if (voters[0].is_running || voters[0].disk == DiskState::kEmpty) continue;
+    for (const NodeId node_id : list_voters_to_stop(voters[0], {voters.begin() + 1, voters.end()})) {
+      VoterReport& voter = *std::ranges::find(voters, node_id, &VoterReport::node_id);
+      voter.is_running = false;
+      voter.is_yielding = true;
+      voter.disk = std::min(voter.disk, DiskState::kRebooted);
+      ++yield_count;
+    }
+    start_voters(voters, voters.size());
+    for (VoterReport& voter : voters) voter.is_yielding = false;
+    start_voters(voters, voters.size());
+    ASSERT_LE(std::ranges::count_if(voters, runs_without_write), std::ssize(voters) / 2) << "seed " << seed;
+  }
+  EXPECT_GT(yield_count, 1000U);
 }
 
 TEST(StartGateTest, RefusesAMemberThatWasReplaced) {

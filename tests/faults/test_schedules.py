@@ -8,7 +8,7 @@ from .injector.sandbox import find_missing_requirement
 from .injector.schedule_names import NAMED_SCHEDULES
 
 SEEDS = ("1", "11", "burst1", "phase1", "hash1", "memory1")
-EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1}
+EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1, "tolerated_reboot_overlap": 1}
 # Without these, the schedule has missed its purpose.
 REQUIRED_COVERAGE = {
     "interrupted_output": ["epochs interrupted in output"],

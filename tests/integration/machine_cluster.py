@@ -1,13 +1,15 @@
 """A cluster of `cluster init` whose nodes run from copies of their directories, as on real machines."""
 
+import http.client
 import json
 import os
 import random
 import shutil
 import signal
+import ssl
 import subprocess
-import tomllib
 from collections.abc import Iterable
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -50,8 +52,22 @@ class MachineCluster(LocalCluster):
     def read_log(self, node_id: int) -> str:
         return (self.root / f"node-{node_id}.log").read_text(errors="replace")
 
-    def load_node_config(self, node_id: int) -> dict[str, Any]:
-        return tomllib.loads((self.get_machine(node_id) / "node.toml").read_text())
+    def read_saved_revision(self, node_id: int) -> int:
+        path = self.get_machine(node_id) / "data/cluster/state.json"
+        return int(json.loads(path.read_text())["high_water_mark"]["revision"]) if path.exists() else 0
+
+    def call_etcd(self, node_id: int, method: str, request: dict[str, str]) -> bool:
+        """Returns whether the call to the node's member succeeds."""
+        context = ssl.create_default_context(cafile=self.directory / "authority/ca.pem")
+        context.load_cert_chain(self.directory / "authority/operator.pem",
+                                self.directory / "authority/operator.key")
+        try:
+            with closing(http.client.HTTPSConnection(self.get_host(node_id), 7402, context=context,
+                                                     timeout=TIMEOUT_SECONDS)) as connection:
+                connection.request("POST", f"/v3/{method}", json.dumps(request))
+                return connection.getresponse().status == http.HTTPStatus.OK
+        except OSError:
+            return False
 
     def run_operator(self, command: str, *arguments: object, exit_code: int | None = 0) -> Any:
         return self.run("cluster", command, "--directory", self.directory, *arguments, exit_code=exit_code)

@@ -64,7 +64,8 @@ def test_cluster_forms_without_a_voter_that_joins_later(create_cluster, small_in
     cluster.run_bootstrap()
     wait_until(lambda: cluster.run_json("cluster", "status")["fully_redundant"])
     assert cluster.run_json("status", "job")["digest"] == digest
-    assert set(cluster.directory.rglob("*")) == configuration_paths
+    records = set(cluster.directory.glob("node-*/formed-*.json"))
+    assert len(records) == 3 and set(cluster.directory.rglob("*")) == configuration_paths | records
 
 
 def test_status_lists_nodes_that_never_started_until_they_are_removed(create_cluster):

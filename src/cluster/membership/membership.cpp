@@ -120,9 +120,9 @@ class Membership::Impl {
     const auto is_lost_voter = [&](const auto& entry) {
       return entry.second.voter && !entry.second.alive && !view->desired_voters.contains(entry.first);
     };
-    return {view->revision != 0, registration_.is_connected(),
-            view->desired_voters.contains(config_.address.id),
-            std::ranges::any_of(view->nodes, is_lost_voter), view->removed_nodes.contains(config_.address.id)};
+    return {
+        view->revision != 0, registration_.is_connected(), view->desired_voters.contains(config_.address.id),
+        std::ranges::any_of(view->nodes, is_lost_voter), view->removed_nodes.contains(config_.address.id)};
   }
 
   void save_state() {
@@ -161,8 +161,8 @@ class Membership::Impl {
        [this](const std::string& url) {
          return find_member_address(url, *views_.get_value(), config_.seeds);
        },
- [this] { return discovery_.get_latest_voters(); },
- [this](VoterList voters) { discovery_.replace_voters(std::move(voters)); }},
+       [this] { return discovery_.get_latest_voters(); },
+       [this](VoterList voters) { discovery_.replace_voters(std::move(voters)); }},
       transport_};
 
   // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.

@@ -17,7 +17,9 @@ constexpr int kMaxRemovalRequestCount = 8;
 }  // namespace
 
 VoterManager::VoterManager(const MembershipContext& context, Transport& transport)
-    : context_(context), transport_(transport), replacement_delay_(kReplacementDelay * context.config.failure_timeout) {}
+    : context_(context),
+      transport_(transport),
+      replacement_delay_(kReplacementDelay * context.config.failure_timeout) {}
 
 void VoterManager::manage_voters() {
   const auto view = context_.views.get_value();
@@ -53,7 +55,8 @@ void VoterManager::manage_voters() {
   const bool is_changed = record != get_voter_record(*view);
   const absl::Cleanup log_change = [&] {  // Last, because the log can block.
     if (is_changed)
-      spdlog::info("etcd voters: current=[{}] desired=[{}]", fmt::join(record.current, ","), fmt::join(record.desired, ","));
+      spdlog::info("etcd voters: current=[{}] desired=[{}]", fmt::join(record.current, ","),
+                   fmt::join(record.desired, ","));
   };
   // The clients of a live member first learn from the record that they must use another.
   if (!removal_index || (is_changed && states[*removal_index].is_alive)) return;
@@ -79,7 +82,8 @@ bool VoterManager::prepare_removal(const ClusterView& view, const std::vector<Et
 
   const std::uint64_t member_id = members[removal_index].id;
   const auto successor = std::ranges::find_if(states, [&](const MemberState& state) {
-    return view.desired_voters.contains(state.node_id) && std::ranges::count(live_voters, state.node_id, &VoterReport::node_id) > 0;
+    return view.desired_voters.contains(state.node_id) &&
+           std::ranges::count(live_voters, state.node_id, &VoterReport::node_id) > 0;
   });
   if (successor != states.end() && fetch_member_status(context_.etcd).leader_id == member_id) {
     // Removing the leader itself would block all writes for seconds.

@@ -17,7 +17,8 @@ class VoterManager {
   void manage_voters();
 
  private:
-  bool prepare_removal(const ClusterView& view, const std::vector<EtcdMember>& members, const std::vector<MemberState>& states, std::size_t removal_index);
+  bool prepare_removal(const ClusterView& view, const std::vector<EtcdMember>& members,
+                       const std::vector<MemberState>& states, std::size_t removal_index);
   bool is_learner_recent(std::uint64_t member_id, const ClusterView& view);
 
   const MembershipContext context_;

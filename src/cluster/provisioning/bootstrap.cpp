@@ -52,13 +52,16 @@ void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds t
   const auto deadline = Clock::now() + timeout;
   const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
   const NodeConfig& config = nodes.begin()->second;
-  const bool has_formed = config.initial_voters.empty() ||  // See replace_seeds.
+  const bool has_formed =
+      config.initial_voters.empty() ||  // See replace_seeds.
       std::ranges::any_of(nodes, [](const auto& node) { return has_formation_record(node.second); });
   const TransportCredentials credentials = directory.get_operator_credentials();
   Transport transport({.node_id = kOperatorId, .credentials = credentials});
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     const std::vector<VoterReport> reports = survey_voters(transport, config);
-    const auto voter = std::ranges::find_if(reports, [&](const VoterReport& report) { return report.has_leader && nodes.contains(report.node_id); });
+    const auto voter = std::ranges::find_if(reports, [&](const VoterReport& report) {
+      return report.has_leader && nodes.contains(report.node_id);
+    });
     if (voter != reports.end()) {
       directory.record_formation();
       // The coordinator would otherwise wait for the absent voters before it accepts jobs.
@@ -70,14 +73,16 @@ void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds t
     const auto waiting_voter = std::ranges::find(reports, false, &VoterReport::is_running);
     if (!has_formed && waiting_voter != reports.end()) {
       if (!can_record_formation(config))
-        throw InvalidInputError(fmt::format("{} must be writable, to record that the cluster has formed", config.file.parent_path().string()));
+        throw InvalidInputError(fmt::format("{} must be writable, to record that the cluster has formed",
+                                            config.file.parent_path().string()));
       request_bootstrap(transport, waiting_voter->node_id);
     }
     if (Clock::now() <= deadline) continue;
     if (has_formed) {
       throw UnavailableError(fmt::format(
           "the cluster has run before, so it does not form again, and it has no quorum after {} s; "
-          "`dfamin cluster status` names the cause", timeout.count()));
+          "`dfamin cluster status` names the cause",
+          timeout.count()));
     }
     throw UnavailableError(fmt::format("the cluster has not formed after {} s: {}", timeout.count(),
                                        describe_obstacle(config, reports)));

@@ -5,13 +5,13 @@
 namespace dfamin {
 
 /// Lets a new cluster form as soon as a majority of its initial voters run, and returns when it has formed.
-/// Safe to repeat: it creates no cluster if `directory` or any voter that answers records an earlier one. The nodes cannot
-/// decide this, because an absent voter may hold the last copy of a cluster whose other voters were
-/// reinstalled. See journal/first-start.md. Throws UnavailableError after `timeout`.
+/// Safe to repeat: it creates no cluster if `directory` or any voter that answers records an earlier one. The
+/// nodes cannot decide this, because an absent voter may hold the last copy of a cluster whose other voters
+/// were reinstalled. See journal/first-start.md. Throws UnavailableError after `timeout`.
 void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout);
 
-/// Tells the rebooted voters that their disks were not rolled back, and returns when etcd has a quorum. Throws
-/// UnavailableError after `timeout`.
+/// Tells the rebooted voters that their disks were not rolled back, and returns when etcd has a quorum.
+/// Throws UnavailableError after `timeout`.
 void resume_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout);
 
 }  // namespace dfamin

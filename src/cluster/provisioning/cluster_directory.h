@@ -52,8 +52,8 @@ class ClusterDirectory {
       const std::vector<NodeAddress>& seeds,
       const std::function<void(const NodeAddress&)>& claim_address = [](const NodeAddress&) {}) const;
 
-  /// Records in each node's directory that the cluster has formed, so that a machine that is reinstalled from it
-  /// forms no second one.
+  /// Records in each node's directory that the cluster has formed, so that a machine that is reinstalled from
+  /// it forms no second one.
   void record_formation() const;
 
   /// Renames node-I to removed-node-I.

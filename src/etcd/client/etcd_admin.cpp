@@ -63,7 +63,7 @@ MemberStatus fetch_member_status(EtcdClient& member, std::optional<std::chrono::
           .revision = static_cast<Revision>(get_integer(reply.at("header"), "revision")),
           .database_bytes = get_integer(reply, "dbSize"),
           .used_bytes = get_integer(reply, "dbSizeInUse"),
-.raft_index = get_integer(reply, "raftIndex")};
+          .raft_index = get_integer(reply, "raftIndex")};
 }
 
 bool has_deviating_revision(EtcdClient& cluster, const std::string& endpoint) {

@@ -32,7 +32,8 @@ std::vector<EtcdMember> list_members(EtcdClient& etcd);
 std::vector<EtcdMember> add_learner(EtcdClient& etcd, const std::string& peer_url);
 /// Fails until the learner has caught up.
 void promote_learner(EtcdClient& etcd, std::uint64_t member_id);
-/// Sends nothing after `deadline`. etcd has no conditional removal, so only that bounds the age of a decision.
+/// Sends nothing after `deadline`. etcd has no conditional removal, so only that bounds the age of a
+/// decision.
 void remove_member(EtcdClient& etcd, std::uint64_t member_id, Clock::time_point deadline);
 
 void transfer_leadership(EtcdClient& leader, std::uint64_t successor_id);

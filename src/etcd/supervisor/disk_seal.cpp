@@ -49,7 +49,8 @@ bool is_locked(const std::filesystem::path& file) {
 }
 
 void write_seal(const NodeFiles& files, const std::string& boot_id) {
-  if (const std::filesystem::path log_file = find_newest_log_file(files.etcd_directory); is_backdated(log_file))
+  if (const std::filesystem::path log_file = find_newest_log_file(files.etcd_directory);
+      is_backdated(log_file))
     utimensat(AT_FDCWD, log_file.c_str(), nullptr, 0);
   write_file_atomically(files.seal, "", kPrivateFileMode);
   write_state_file(files.seal_identity, {{"identity", get_file_identity(files.seal)}, {"boot_id", boot_id}});
@@ -60,7 +61,8 @@ void write_seal(const NodeFiles& files, const std::string& boot_id) {
 DiskState inspect_seal(const NodeFiles& files) {
   const std::optional<nlohmann::json> recorded = read_state_file(files.seal_identity);
   const bool has_log_end = recorded && !recorded->value("log_end", nlohmann::json()).is_null();
-  if (!recorded || !(is_seal_unchanged(files, *recorded) || (has_log_end && recorded->at("log_end") == describe_log_end(files)))) {
+  if (!recorded || !(is_seal_unchanged(files, *recorded) ||
+                     (has_log_end && recorded->at("log_end") == describe_log_end(files)))) {
     revoke_seal(files);
     return DiskState::kReplaced;
   }

@@ -4,8 +4,8 @@
 // recorded outside the data directory together with the kernel's boot ID. A snapshot of the whole disk
 // restores both files, but needs a reboot.
 //
-// `chown` and `chmod` also set the change time. So a running member renews its seal, and one that stops records
-// the end of its log, which no older copy has.
+// `chown` and `chmod` also set the change time. So a running member renews its seal, and one that stops
+// records the end of its log, which no older copy has.
 #pragma once
 
 #include "config/node_files.h"

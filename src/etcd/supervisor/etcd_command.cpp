@@ -53,7 +53,8 @@ NodeAddress get_recovery_address(NodeAddress address) {
   return address;
 }
 
-std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config, bool is_recovery) {
+std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config,
+                                           bool is_recovery) {
   NodeAddress listen_address = is_recovery ? get_recovery_address(config.address) : config.address;
   listen_address.host =
       config.listen_host == kAllAddresses ? "0.0.0.0" : config.listen_host;  // Go adds IPv6.

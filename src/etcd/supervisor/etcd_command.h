@@ -15,10 +15,11 @@ struct EtcdProgram {
 EtcdProgram find_etcd_program(const std::filesystem::path& etcd_binary);
 
 /// Returns the path and the arguments that every start of the node's member needs.
-std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config, bool is_recovery = false);
+std::vector<std::string> make_etcd_command(const EtcdProgram& program, const NodeConfig& config,
+                                           bool is_recovery = false);
 
-/// Where a member listens until its recovery is recorded. The two etcd ports are swapped, so that no other node
-/// can use it.
+/// Where a member listens until its recovery is recorded. The two etcd ports are swapped, so that no other
+/// node can use it.
 NodeAddress get_recovery_address(NodeAddress address);
 
 /// Returns the argument that lists `members`, for a start with an empty directory.

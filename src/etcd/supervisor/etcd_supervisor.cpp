@@ -36,7 +36,8 @@ EtcdSupervisor::EtcdSupervisor(const SupervisorContext& context, Transport& tran
                    .timeout = kLocalTimeout,
                    .has_high_water_mark = false}),
       transport_(transport),
-      member_(context.config, context.incarnation, transport, std::bind_front(&EtcdSupervisor::complete_report, this)),
+      member_(context.config, context.incarnation, transport,
+              std::bind_front(&EtcdSupervisor::complete_report, this)),
       task_("etcd supervisor", kStartPollInterval, [this] {
         const std::lock_guard lock(mutex_);
         if (Clock::now() < next_check_time_) return;
@@ -95,16 +96,19 @@ bool EtcdSupervisor::handle_requests() {
          Clock::now() < yield_deadline_.load() + kYieldDuration;
 }
 
-/// Asks running voters to yield, or ends this member's own yielding. Returns true if `observation` is outdated.
+/// Asks running voters to yield, or ends this member's own yielding. Returns true if `observation` is
+/// outdated.
 bool EtcdSupervisor::resolve_missing_leader(const MemberObservation& observation) {
   const auto& [self, peers] = std::tie(observation.self, observation.peers);
   const auto is_intact = [](const VoterReport& report) { return report.disk == DiskState::kIntact; };
-  if (std::exchange(has_yielded_intact_, false) && peers.size() + 1 == list_possible_members(self, peers).size() &&
+  if (std::exchange(has_yielded_intact_, false) &&
+      peers.size() + 1 == list_possible_members(self, peers).size() &&
       std::ranges::all_of(peers, is_intact)) {
     member_.mark_intact();
     return true;
   }
-  if (self.disk == DiskState::kEmpty || is_intact(self) || std::ranges::any_of(peers, &VoterReport::is_connected)) {
+  if (self.disk == DiskState::kEmpty || is_intact(self) ||
+      std::ranges::any_of(peers, &VoterReport::is_connected)) {
     gate_wait_start_time_.reset();
     return false;
   }
@@ -128,7 +132,8 @@ void EtcdSupervisor::supervise_member() {
   }
   if (handle_requests()) return;
   const VoterReport self = member_.get_report();
-  if (self.has_leader || !self.is_connected || !context_.get_cluster_state().is_desired_voter) vote_time_ = Clock::now();
+  if (self.has_leader || !self.is_connected || !context_.get_cluster_state().is_desired_voter)
+    vote_time_ = Clock::now();
   const absl::Cleanup clear_request = [&] {
     if (self.is_bootstrap_requested) member_.clear_bootstrap_request();
   };
@@ -199,7 +204,8 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
 /// The next check restarts the member on its usual ports.
 void EtcdSupervisor::finish_recovery() {
   EtcdClient member({.endpoints = {get_recovery_address(context_.config.address).get_etcd_client_url()},
-                     .credentials = context_.config.credentials, .has_high_water_mark = false});
+                     .credentials = context_.config.credentials,
+                     .has_high_water_mark = false});
   context_.replace_voters({record_recovery(member), {context_.config.address}});
   const std::uint64_t member_id = fetch_member_status(member).member_id;
   member_.stop_process();
@@ -224,7 +230,8 @@ void EtcdSupervisor::join_cluster() {
 /// The directory is erased only after a quorum without this member has committed an entry.
 void EtcdSupervisor::leave_cluster() {
   may_bootstrap_ = false;
-  if (const std::uint64_t member_id = confirm_member_id()) remove_member(context_.etcd, member_id, Clock::now() + kMaxRemovalPlanAge);
+  if (const std::uint64_t member_id = confirm_member_id())
+    remove_member(context_.etcd, member_id, Clock::now() + kMaxRemovalPlanAge);
   std::filesystem::remove(files_.recovery_marker);  // It must not apply to the next member.
   member_.erase_directory();
   is_damaged_ = false;

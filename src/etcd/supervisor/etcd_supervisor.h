@@ -53,7 +53,7 @@ class EtcdSupervisor {
   MemberRequests requests_{transport_};
   std::atomic<bool> is_ready_ = false;
   std::atomic<Clock::time_point> vote_time_ = Clock::now();  // When the member last had or needed no vote.
-  std::atomic<Clock::time_point> yield_deadline_{};  // Zero unless the member has yielded.
+  std::atomic<Clock::time_point> yield_deadline_{};          // Zero unless the member has yielded.
 
   std::mutex mutex_;  // Guards the members below, against the destructor.
   LocalMember member_;

@@ -18,7 +18,8 @@ constexpr unsigned kMaxEtcdThreadCount = 4;
 
 }  // namespace
 
-std::vector<VoterReport> fetch_voter_reports(Transport& transport, const std::vector<NodeAddress>& nodes, std::chrono::milliseconds timeout) {
+std::vector<VoterReport> fetch_voter_reports(Transport& transport, const std::vector<NodeAddress>& nodes,
+                                             std::chrono::milliseconds timeout) {
   std::vector<NodeId> peers;
   for (const NodeAddress& node : nodes) {
     transport.set_peer_address(node.id, node.get_peer_address());
@@ -40,7 +41,8 @@ std::vector<KnownMember> get_initial_members(const NodeConfig& config) {
   return members;
 }
 
-LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport, std::function<void(VoterReport&)> complete_report)
+LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport,
+                         std::function<void(VoterReport&)> complete_report)
     : config_(config),
       files_(config),
       program_(find_etcd_program(config.etcd_binary)),
@@ -79,7 +81,8 @@ VoterReport LocalMember::get_report() const {
   lock.unlock();
   report.is_bootstrap_requested = is_bootstrap_requested_;
   complete_report_(report);
-  report.has_joined = report.recorded_voters.revision > 0 || has_formation_record(config_) || std::filesystem::exists(files_.state);
+  report.has_joined = report.recorded_voters.revision > 0 || has_formation_record(config_) ||
+                      std::filesystem::exists(files_.state);
   return report;
 }
 

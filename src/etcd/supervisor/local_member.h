@@ -67,7 +67,7 @@ class LocalMember {
 
 /// Returns the reports of the `nodes` that answer, in the order of their IDs.
 std::vector<VoterReport> fetch_voter_reports(Transport& transport, const std::vector<NodeAddress>& nodes,
- std::chrono::milliseconds timeout = kReportTimeout);
+                                             std::chrono::milliseconds timeout = kReportTimeout);
 
 /// Sets VoterReport::is_bootstrap_requested on a node, if that answers.
 void request_bootstrap(Transport& transport, NodeId node_id);

@@ -56,7 +56,8 @@ MemberAction choose_empty_member_action(const MemberObservation& observation) {
   if (cluster.is_known) return {kJoin};
   if (observation.self.has_joined || voters.empty())
     return {kWait, "its directory is empty in an existing cluster, so it needs a quorum of the voters"};
-  if (needs_bootstrap_request(observation)) return {kWait, "creating the cluster needs `dfamin cluster bootstrap`"};
+  if (needs_bootstrap_request(observation))
+    return {kWait, "creating the cluster needs `dfamin cluster bootstrap`"};
   return {kWait, fmt::format("creating the cluster needs all of the nodes {}, or `dfamin cluster bootstrap`",
                              fmt::join(voters, ", "))};
 }

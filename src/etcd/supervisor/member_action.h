@@ -16,7 +16,7 @@ struct ClusterState {
   bool is_connected = false;
   bool is_desired_voter = false;
   bool has_lost_voter = false;  ///< One that is down, and that the coordinator is about to remove.
-  bool is_removed = false;  ///< This node is, so it may reach a quorum without being connected.
+  bool is_removed = false;      ///< This node is, so it may reach a quorum without being connected.
 };
 
 struct MemberObservation {

@@ -33,7 +33,8 @@ bool MemberRequests::handle_request(MemberRequest request, const std::function<v
 }
 
 bool send_member_request(Transport& transport, const std::vector<NodeId>& node_ids, MemberRequest request) {
-  auto replies = call_peers<bool>(transport, node_ids, kMemberRequestMethod, encode_message(request), kCallTimeout);
+  auto replies =
+      call_peers<bool>(transport, node_ids, kMemberRequestMethod, encode_message(request), kCallTimeout);
   return std::ranges::all_of(node_ids, [&](NodeId node_id) { return replies[node_id]; });
 }
 

@@ -13,7 +13,8 @@ bool holds_log_of(const VoterReport& report, const KnownMember& member) {
 }
 
 bool has_node(const std::vector<KnownMember>& members, NodeId node_id) {
-  return std::ranges::any_of(members, [&](const KnownMember& member) { return member.address.id == node_id; });
+  return std::ranges::any_of(members,
+                             [&](const KnownMember& member) { return member.address.id == node_id; });
 }
 
 bool starts_before(const VoterReport& peer, const VoterReport& self) {
@@ -37,7 +38,8 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
   std::vector<NodeId> silent_voters;
   for (const KnownMember& member : list_possible_members(self, peers)) {
     const NodeId node_id = member.address.id;
-    if (!member.is_learner && node_id != self.node_id && std::ranges::count(peers, node_id, &VoterReport::node_id) == 0)
+    if (!member.is_learner && node_id != self.node_id &&
+        std::ranges::count(peers, node_id, &VoterReport::node_id) == 0)
       silent_voters.push_back(node_id);
   }
   for (const KnownMember& member : newest.members) {
@@ -58,19 +60,24 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
   const auto is_ahead = [&](const VoterReport& peer) { return peer.log.position > self.log.position; };
   if (preceding_count >= quorum_size && std::ranges::any_of(peers, is_ahead))
     return "voters with more complete logs start first";
-  const auto is_complete = [&](const VoterReport& peer) { return !peer.is_yielding && peer.log.position >= newest.log.position; };
-  if (newest.is_yielding && std::ranges::none_of(peers, is_complete)) return "the voter with the most complete log has stopped";
+  const auto is_complete = [&](const VoterReport& peer) {
+    return !peer.is_yielding && peer.log.position >= newest.log.position;
+  };
+  if (newest.is_yielding && std::ranges::none_of(peers, is_complete))
+    return "the voter with the most complete log has stopped";
   return std::nullopt;
 }
 
-std::vector<KnownMember> list_possible_members(const VoterReport& self, const std::vector<VoterReport>& peers) {
+std::vector<KnownMember> list_possible_members(const VoterReport& self,
+                                               const std::vector<VoterReport>& peers) {
   std::vector<KnownMember> members = find_newest_report(self, peers).members;
   const VoterList* recorded = &self.recorded_voters;
   for (const VoterReport& peer : peers) {
     if (peer.recorded_voters.revision > recorded->revision) recorded = &peer.recorded_voters;
   }
   for (const NodeAddress& address : recorded->addresses) {
-    std::erase_if(members, [&](const KnownMember& member) { return member.is_learner && member.address == address; });
+    std::erase_if(members,
+                  [&](const KnownMember& member) { return member.is_learner && member.address == address; });
     if (!has_node(members, address.id)) members.push_back({address});
   }
   NodeId highest_id = 0;

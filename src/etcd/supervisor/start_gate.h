@@ -45,11 +45,12 @@ struct VoterReport {
   /// The node could not tell a later first start from this one, so only the operator may form the cluster.
   bool needs_bootstrap_request = false;
   VoterList recorded_voters;  ///< From outside the data directory, so they may be newer than `members`.
-  std::vector<NodeAddress> added_seeds;  ///< Of `cluster add`, if node.toml may be newer than `recorded_voters`.
-  bool is_yielding = false;  ///< See list_voters_to_stop.
-  bool is_connected = false;  ///< The node holds its lease.
+  std::vector<NodeAddress>
+      added_seeds;               ///< Of `cluster add`, if node.toml may be newer than `recorded_voters`.
+  bool is_yielding = false;      ///< See list_voters_to_stop.
+  bool is_connected = false;     ///< The node holds its lease.
   bool is_vote_overdue = false;  ///< The node reaches a quorum, but its member has long been outside it.
-  std::string regression;  ///< See EtcdGateway::get_regression.
+  std::string regression;        ///< See EtcdGateway::get_regression.
 };
 
 /// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.
@@ -65,7 +66,8 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
                                                const std::vector<VoterReport>& peers);
 
 /// Returns the members of the most recent list, and the nodes that may have become voters after it.
-std::vector<KnownMember> list_possible_members(const VoterReport& self, const std::vector<VoterReport>& peers);
+std::vector<KnownMember> list_possible_members(const VoterReport& self,
+                                               const std::vector<VoterReport>& peers);
 
 /// For running voters that elect no leader, because their links are broken. Returns those with the least
 /// complete logs, if `self` may start once they have stopped. They then pass the gate like rebooted voters.

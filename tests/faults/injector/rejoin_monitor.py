@@ -17,12 +17,13 @@ LINEARIZABLE_READ = json.dumps({"key": "AA=="})  # The key is in base64, and nee
 
 
 def is_stall_unavoidable(voter_count: int, unreachable_nodes: set[int], rejoining_nodes: set[int]) -> bool:
-    """Returns whether `unreachable_nodes` and one other node of `rejoining_nodes` are a quorum.
+    """Returns whether `unreachable_nodes` and `rejoining_nodes` together are a quorum.
 
-    That quorum may have acknowledged a write which no reachable node has, if the reboot restored a disk
-    snapshot. The guarantees allow one such rollback, so further rejoining nodes do not count.
+    That quorum may have acknowledged a write which no reachable node has, if the reboots restored disk
+    snapshots.
     """
-    return bool(rejoining_nodes - unreachable_nodes) and len(unreachable_nodes) + 1 > voter_count // 2
+    return (bool(rejoining_nodes - unreachable_nodes)
+            and len(unreachable_nodes | rejoining_nodes) > voter_count // 2)
 
 
 class RejoinMonitor:

@@ -38,10 +38,18 @@ class StaleQuorumStep:
 
 
 @dataclass(frozen=True)
+class GrowthStep:
+    """The cluster grows until its first nodes are a minority. After a full shutdown those start first, with
+    empty disks or those from before the growth."""
+
+    disk_change: str
+
+
+@dataclass(frozen=True)
 class Schedule:
     seed: int
     node_count: int
-    steps: tuple[FaultStep | StaleQuorumStep, ...]
+    steps: tuple[FaultStep | StaleQuorumStep | GrowthStep, ...]
     starts_jobs_during_repair: bool = False  # Otherwise no job starts while the schedule awaits redundancy.
     waits_for_cluster: bool = True  # Otherwise the clients start together with the nodes.
     clients_use_voters: bool = True  # Otherwise only the observers do.

@@ -2,6 +2,7 @@
 
 import string
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 from .cluster_schedules import (ADJACENT_FAULTS, SCATTERED_FAULTS, generate_disk_schedule,
@@ -13,8 +14,9 @@ from .phase_schedules import (BATCH_SCHEDULE, JUMP_SCHEDULE, OUTPUT_SCHEDULE, RE
                               generate_frequent_schedule, generate_hash_schedule, generate_phase_schedule,
                               generate_renumbering_schedule, generate_stealing_schedule)
 from .relay_schedule import COORDINATOR_RESTART, generate_relay_schedule
-from .schedule import FaultStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
+from .schedule import FaultStep, GrowthStep, Schedule, StaleQuorumStep, generate_burst, generate_schedule
 from .spill_schedules import SCRATCH_SCHEDULE, generate_spill_schedule
+from .testbed import ClusterOptions
 
 GENERATORS_BY_PREFIX: dict[str, Callable[[int], Schedule]] = {
     "": generate_schedule, "burst": generate_burst, "relay": generate_relay_schedule,
@@ -51,6 +53,8 @@ NAMED_SCHEDULES = {
     "first_start": Schedule(6, 3, (FaultStep("kill", "one", "committer", "queue", 0, True),),
                             waits_for_cluster=False),
     "stale_quorum": Schedule(3, 3, (StaleQuorumStep("old_disk_image"),)),
+    "reinstall_after_growth": Schedule(14, 1, (GrowthStep("reinstall"),)),
+    "restore_after_growth": Schedule(15, 1, (GrowthStep("old_data"),)),
     "reboot_overlap": Schedule(10, 3, (make_reboot_overlap("one"),)),
     "tolerated_reboot_overlap": Schedule(
         11, 5, (make_reboot_overlap("one"), make_reboot_overlap("minority"))),
@@ -78,6 +82,10 @@ NAMED_SCHEDULES = {
     "obsolete_seeds": Schedule(
         9, 11, (COORDINATOR_OUTAGE, FaultStep("obsolete_seeds", "one", "non_voter", "immediate", 7))),
 }
+NAMED_SCHEDULES |= {
+    f"{name}_without_rollback":
+        replace(NAMED_SCHEDULES[name], cluster_options=ClusterOptions(no_disk_rollback=True))
+    for name in ("total_power_loss", "reboot_overlap", "tolerated_reboot_overlap")}
 
 
 def split_schedule_name(name: str) -> tuple[str, int]:

@@ -14,7 +14,7 @@ from .disk_faults import back_up_disks, replace_disks
 from .log_watcher import LogWatcher
 from .process_faults import kill_nodes
 from .rejoin_monitor import RejoinMonitor, is_stall_unavoidable
-from .schedule import FaultStep, Schedule, StaleQuorumStep
+from .schedule import FaultStep, GrowthStep, Schedule, StaleQuorumStep
 from .targets import select_nodes
 from .testbed import Testbed, poll_until
 
@@ -32,7 +32,10 @@ class ScheduleRunner:
         self._is_repair_pending = False
         self.rejoin_monitor = RejoinMonitor(testbed)
 
-    def run_step(self, step: FaultStep | StaleQuorumStep) -> None:
+    def run_step(self, step: FaultStep | StaleQuorumStep | GrowthStep) -> None:
+        if isinstance(step, GrowthStep):
+            self._outgrow_first_nodes(step)
+            return
         if isinstance(step, StaleQuorumStep):
             self._start_stale_quorum(step)
             return
@@ -49,7 +52,8 @@ class ScheduleRunner:
         else:
             self._testbed.refresh_cluster_status()
         # A cluster that has reported full redundancy must tolerate the fault.
-        self._inject_fault(step, [], may_postpone_progress=fault.disconnects_nodes and not awaits_redundancy)
+        must_progress = awaits_redundancy or self._schedule.cluster_options.no_disk_rollback
+        self._inject_fault(step, [], may_postpone_progress=fault.disconnects_nodes and not must_progress)
 
     def wait_until_redundant(self) -> None:
         with ExitStack() as stack:
@@ -109,6 +113,23 @@ class ScheduleRunner:
               replace_disks(testbed, replaced_nodes, DISK_CHANGES[step.disk_change])):
             for node_id in lagging_nodes:
                 testbed.machines[node_id].start_node()
+            time.sleep(STALE_QUORUM_SECONDS)
+        self._history.record_event("fault_end", **fields)
+
+    def _outgrow_first_nodes(self, step: GrowthStep) -> None:
+        testbed = self._testbed
+        first_nodes = list(testbed.machines)
+        back_up_disks(testbed, first_nodes)
+        for _ in range(len(first_nodes) + 1):
+            testbed.add_node("")
+        self.wait_until_redundant()
+        self._require_progress(self._history.get_time())
+        self.wait_until_redundant()
+        self._is_repair_pending = True
+        fields = {"fault": f"growth_{step.disk_change}", "nodes": first_nodes}
+        self._history.record_event("fault_start", trigger="none", **fields)
+        with (kill_nodes(testbed, testbed.list_other_nodes(first_nodes)),
+              replace_disks(testbed, first_nodes, DISK_CHANGES[step.disk_change])):
             time.sleep(STALE_QUORUM_SECONDS)
         self._history.record_event("fault_end", **fields)
 

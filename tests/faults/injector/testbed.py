@@ -36,6 +36,7 @@ class ClusterOptions:
     allows_zones: bool = True  # If so, a cluster of over MAX_NODE_COUNT_WITHOUT_ZONES nodes has zones.
     writes_traces: bool = False
     runs_previous_release: bool = False  # Until an upgrade fault.
+    no_disk_rollback: bool = False  # The setting of that name, which rules out the fault old_disk_image.
 
 
 def poll_until(get_value: Callable[[], Any], condition: str,
@@ -77,7 +78,8 @@ class Testbed:
 
         hosts_file = STATE_DIRECTORY / "hosts"
         hosts_file.write_text("\n".join(" ".join(self._get_host_entry(index)) for index in range(node_count)))
-        self._run_cluster_command("init", "--hosts", hosts_file, *self._node_options)
+        self._run_cluster_command("init", "--hosts", hosts_file, *self._node_options,
+                                  *["--no-disk-rollback"] * options.no_disk_rollback)
         for node_id in range(node_count):
             self._start_machine(node_id)
 

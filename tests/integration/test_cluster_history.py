@@ -1,0 +1,205 @@
+"""No emptied, restored or rebooted node starts or revives a second history of its cluster."""
+
+import re
+import shutil
+import signal
+import subprocess
+
+import pytest
+from local_cluster import run_program, wait_until
+from machine_cluster import MachineCluster
+
+# The last argument is node.toml. Permissions would not bind root.
+READ_ONLY_PREFIX = ("unshare", "--map-root-user", "--mount", "sh", "-c",
+                    'mount --bind --read-only "${4%/*}" "${4%/*}" && exec "$@"', "sh")
+
+
+def complete_job(cluster, name, input_file):
+    status = cluster.run_json("submit", name, input_file, "--wait")
+    return status["job_id"], status["digest"]
+
+
+def assert_downloads(cluster, name, digest):
+    cluster.run("download", name, "-o", cluster.root / "result.dfa")
+    assert cluster.run_json("info", cluster.root / "result.dfa")["digest"] == digest
+
+
+def replace_directory(source, destination):
+    shutil.rmtree(destination, ignore_errors=True)
+    run_program("cp", "--archive", source, destination)
+
+
+def assert_waits(cluster, node_id, reason):
+    """The node must log `reason`, and answer no request for a job until then."""
+    def has_logged_reason():
+        assert cluster.get_job_code("job", node_id) in (0, 503)
+        return reason in cluster.read_log(node_id).rpartition("registered at revision")[2]
+    wait_until(has_logged_reason)
+
+
+@pytest.mark.parametrize("loss", ["data_disk", "machine"])
+def test_emptied_first_node_of_a_grown_cluster_waits(tmp_path, small_input, loss):
+    with MachineCluster(tmp_path, 1, "--data-directory", tmp_path / "disk") as cluster:
+        cluster.start_all()
+        cluster.grow_to(3)
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.stop_processes(range(3))
+        for directory in [*tmp_path.glob("disk/node-0*"), *[cluster.get_machine(0)] * (loss == "machine")]:
+            shutil.rmtree(directory)
+        cluster.start_processes([0])
+        assert_waits(cluster, 0, "empty in an existing cluster")
+        assert "has run before" in cluster.run_operator("bootstrap", "--timeout", 1, exit_code=1).stderr
+        cluster.start_all()
+        cluster.run_operator("bootstrap")
+        assert_downloads(cluster, "job", digest)
+
+
+def test_node_with_a_read_only_configuration_forms_a_cluster_only_by_command_and_once(tmp_path):
+    if subprocess.run([*READ_ONLY_PREFIX[:3], "true"]).returncode != 0:
+        pytest.skip("needs mount namespaces")
+    with MachineCluster(tmp_path, 1, "--data-directory", tmp_path / "disk") as cluster:
+        cluster.start_processes([0], READ_ONLY_PREFIX)
+        assert_waits(cluster, 0, "needs `dfamin cluster bootstrap`")
+        assert "node 0 (" in cluster.wait_for_problem("dfamin cluster bootstrap")
+        cluster.run_operator("bootstrap")
+        assert cluster.run_json("jobs") == []
+        cluster.stop_processes([0])
+        shutil.rmtree(tmp_path / "disk")
+        cluster.start_processes([0], READ_ONLY_PREFIX)
+        assert "has run before" in cluster.run_operator("bootstrap", "--timeout", 3, exit_code=1).stderr
+
+
+def test_second_bootstrap_leaves_the_job_of_the_absent_voter(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        shutil.copytree(cluster.directory, tmp_path / "original")
+        cluster.start_processes([0, 1])
+        cluster.run_operator("bootstrap")
+        complete_job(cluster, "job", small_input)
+        cluster.stop_processes([0, 1])
+        for node_id in (1, 2):
+            replace_directory(tmp_path / f"original/node-{node_id}", cluster.get_machine(node_id))
+        cluster.start_processes([1, 2])
+        assert "has run before" in cluster.run_operator("bootstrap", "--timeout", 5, exit_code=1).stderr
+        assert_waits(cluster, 2, "creating the cluster needs")
+
+
+@pytest.mark.parametrize("restored", [["node-0"], ["node-0", "node-0.run"]])
+def test_backup_from_before_the_growth_waits_for_the_later_voters(tmp_path, small_input, restored):
+    with MachineCluster(tmp_path, 1, "--data-directory", tmp_path / "disk") as cluster:
+        cluster.start_all()
+        cluster.stop_processes([0], signal.SIGTERM)
+        replace_directory(tmp_path / "disk", tmp_path / "backup")
+        cluster.start_all()
+        cluster.grow_to(3)
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.stop_processes(range(3))
+        for name in restored:
+            replace_directory(tmp_path / "backup" / name, tmp_path / "disk" / name)
+        cluster.start_processes([0])
+        assert_waits(cluster, 0, "may hold newer writes")
+        assert re.search("node 1 .*node 2 ", cluster.wait_for_problem("Silent voters"))
+        cluster.start_all()
+        assert_downloads(cluster, "job", digest)
+        assert not any("lost writes" in cluster.read_log(node_id) for node_id in range(3))
+
+
+@pytest.mark.parametrize("remedy", ["last_voter", "command", "setting"])
+def test_rebooted_majority_resumes_only_when_no_rollback_can_lose_a_write(tmp_path, small_input, remedy):
+    with MachineCluster(tmp_path, 5, *["--no-disk-rollback"] * (remedy == "setting")) as cluster:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.stop_processes(range(5))
+        for node_id in range(5 if remedy != "last_voter" else 2):
+            cluster.simulate_reboot(node_id)
+        cluster.start_processes(range(3 if remedy != "last_voter" else 4))
+        if remedy != "setting":
+            assert_waits(cluster, 0, "the unreachable voters " + ("3, 4" if remedy == "command" else "4"))
+            assert "cluster resume" in cluster.wait_for_problem("Rebooted voters: node 0 (")
+        if remedy == "last_voter":
+            cluster.start_processes([4])
+        if remedy == "command":
+            cluster.run_operator("resume", exit_code=2)
+            cluster.run_operator("resume", "--no-disk-rollback")
+        assert_downloads(cluster, "job", digest)
+        assert complete_job(cluster, "later", small_input)[1] == digest
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_changed_permissions_are_no_restore(tmp_path, is_running):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.stop_processes([] if is_running else range(3), signal.SIGTERM)
+        run_program("chmod", "--recursive", "go-rwx", *map(cluster.get_machine, range(3)))
+        cluster.stop_processes(cluster.processes, signal.SIGTERM)
+        cluster.start_processes([0, 1])
+        cluster.run_operator("wait", "--min-nodes", 2)
+
+
+def test_documented_backup_restores_the_cluster(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        for node_id in range(3):
+            replace_directory(cluster.get_machine(node_id) / "data", tmp_path / f"backup-{node_id}")
+        cluster.start_all()
+        cluster.run("delete", "job")
+        complete_job(cluster, "later", small_input)
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        later_state = (cluster.get_machine(2) / "data/cluster/state.json").read_text()
+        for node_id in range(3):
+            replace_directory(tmp_path / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
+        cluster.start_all()
+        assert [job["name"] for job in cluster.run_json("jobs")] == ["job"]
+        assert_downloads(cluster, "job", digest)
+
+        # As in the backup of a running node, whose state file was copied last.
+        cluster.stop_processes([2])
+        state_file = cluster.get_machine(2) / "data/cluster/state.json"
+        state_file.write_text(re.sub(r'("high_water_mark".*?"revision": )', r"\g<1>1000", later_state, 1, re.S))
+        cluster.start_processes([2])
+        accept_lost_writes(cluster, 2)
+        cluster.start_all()
+
+
+def accept_lost_writes(cluster, node_id):
+    wait_until(lambda: "lost writes" in cluster.read_log(node_id) or cluster.get_job_code("x", node_id) == 404)
+    assert "etcd has lost writes" in cluster.read_log(node_id)
+    assert "state.json" in cluster.wait_for_problem(f"Disabled by lost writes: node {node_id} (")
+    cluster.stop_processes([node_id])
+    (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
+    cluster.start_processes([node_id])
+
+
+def test_recovery_outranks_later_voters_and_revisions(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        kept_id, digest = complete_job(cluster, "kept", small_input)
+        cluster.start_all()
+        cluster.stop_processes([2])
+        cluster.run_operator("add", cluster.get_host(3), *cluster.options)
+        cluster.node_count = 4
+        cluster.start_processes([3])
+        cluster.run_operator("wait", "--min-nodes", 3)
+        lost_id, _ = complete_job(cluster, "lost", small_input)
+        for node_id in (0, 1, 3):
+            wait_until(lambda: cluster.read_saved_revision(node_id) > lost_id)
+        cluster.stop_processes(cluster.processes)
+
+        config_file = cluster.get_machine(2) / "node.toml"
+        cluster.run("cluster", "recover", "--config", config_file, "--accept-data-loss")
+        cluster.start_processes([2])
+        cluster.run_operator("wait", "--min-nodes", 1)
+        for _ in range(200):  # More writes than were lost.
+            cluster.call_etcd(2, "kv/put", {"key": "eA=="})
+        for node_id in (0, 1, 3):
+            shutil.rmtree(cluster.get_machine(node_id) / "data/etcd", ignore_errors=True)
+            cluster.start_processes([node_id])
+            accept_lost_writes(cluster, node_id)
+        cluster.start_all()
+        assert [(job["name"], job["job_id"]) for job in cluster.run_json("jobs")] == [("kept", kept_id)]
+        assert complete_job(cluster, "lost", small_input)[0] >> 40 == 1
+        for name in ("kept", "lost"):
+            assert_downloads(cluster, name, digest)
+            cluster.run("delete", name)
+        assert cluster.run_json("jobs") == []

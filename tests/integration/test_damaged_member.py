@@ -1,0 +1,61 @@
+"""One damaged etcd member of three changes no answer, and is replaced."""
+
+import re
+import signal
+
+import pytest
+from local_cluster import wait_until
+from machine_cluster import MachineCluster
+
+RECORD = b"\x0a\x10mirrored/job/job"
+
+
+def flip_last_bit(match):
+    return match[0][:-1] + bytes([match[0][-1] ^ 1])
+
+
+def raise_revision(content):
+    newest_key = max(re.findall(rb"\x00{7}[^\x00]_\x00{7}.", content, re.S))
+    return content.replace(newest_key, newest_key[:5] + b"\x10" + newest_key[6:])
+
+
+DAMAGES = {
+    "high_revision": raise_revision,
+    "missing_job": lambda content: content.replace(RECORD, RECORD.replace(b"m", b"l")),
+    "job_id": lambda content: re.sub(RECORD + rb"\x10.", flip_last_bit, content, flags=re.S),
+    "job_revision": lambda content: re.sub(RECORD + rb"\x10.\x18.", flip_last_bit, content, flags=re.S),
+    "missing_part": lambda content: content.replace(b"job/part/job/", b"job/pars/job/"),
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_damaged_member_changes_no_answer(tmp_path, small_input, damage):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.run("upload", "job", small_input)
+        cluster.call_etcd(0, "kv/range", {"key": "eA=="})  # Waits until the member has the upload.
+        cluster.stop_processes(range(3), signal.SIGTERM)
+        database = cluster.get_machine(0) / "data/etcd/member/snap/db"
+        content = database.read_bytes()
+        assert DAMAGES[damage](content) != content
+        with open(database, "r+b") as file:
+            file.write(DAMAGES[damage](content))
+
+        # No third member can decide between these two.
+        cluster.start_processes([0, 1])
+        wait_until(lambda: cluster.call_etcd(0, "kv/range", {"key": "eA=="}))
+        for node_id in (0, 1):
+            cluster.write_client_config(tmp_path / "client.toml", cluster.get_address(node_id))
+            result = cluster.run("submit", "job", "--retry-timeout", 3, "--config", tmp_path / "client.toml",
+                                 exit_code=None)
+            assert result.returncode == 1, result.stderr
+
+        cluster.start_processes([2])
+        cluster.run("submit", "job", "--wait", "--retry-timeout", 200)
+        if damage != "missing_part":  # The members do not compare the records of parts.
+            wait_until(lambda: "joining etcd as a learner" in cluster.read_log(0))
+        cluster.start_all()
+        for node_id in range(3):
+            wait_until(lambda: cluster.get_job_code("job", node_id) == 200)
+            assert "lost writes" not in cluster.read_log(node_id)
+            assert cluster.read_saved_revision(node_id) < 1 << 20
