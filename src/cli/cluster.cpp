@@ -260,7 +260,7 @@ void add_cluster_commands(CLI::App& app) {
   CLI::App* recover =
       add_command("recover", "Rebuild etcd from one node after most voters were destroyed", recover_cluster);
 
-  for (CLI::App* command : {up, down, init, bootstrap, status, wait, add, remove}) {
+  for (CLI::App* command : {up, down, init, bootstrap, resume, status, wait, add, remove}) {
     command->add_option("--directory", arguments->directory, "The cluster's directory")
         ->required(command != status && command != wait);
   }

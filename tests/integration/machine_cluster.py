@@ -104,13 +104,13 @@ class MachineCluster(LocalCluster):
         path = self.get_machine(node_id) / "run/seal.json"
         path.write_text(json.dumps({**json.loads(path.read_text()), "boot_id": "previous"}))
 
-    def get_status(self) -> Any:
-        return json.loads(self.run("cluster", "status", "--json", exit_code=None).stdout or "{}")
+    def get_status(self, *options: object) -> Any:
+        return json.loads(self.run("cluster", "status", "--json", *options, exit_code=None).stdout or "{}")
 
-    def wait_for_problem(self, text: str) -> str:
-        """Returns the first problem that contains `text`."""
-        lines = wait_until(lambda: [line for line in self.get_status().get("problems", []) if text in line])
-        return str(lines[0])
+    def wait_for_problem(self, text: str, *options: object) -> str:
+        """Returns the first problem that contains `text`. `options` are those of `cluster status`."""
+        return str(wait_until(
+            lambda: [line for line in self.get_status(*options).get("problems", []) if text in line])[0])
 
     def get_job_code(self, name: str, node_id: int) -> int:
         """Returns the HTTP status of a request for the job, or 0 if the node does not answer."""

@@ -1,5 +1,6 @@
 """No emptied, restored or rebooted node starts or revives a second history of its cluster."""
 
+import json
 import re
 import shutil
 import signal
@@ -146,7 +147,7 @@ def test_documented_backup_restores_the_cluster(tmp_path, small_input):
         cluster.run("delete", "job")
         complete_job(cluster, "later", small_input)
         cluster.stop_processes(range(3), signal.SIGTERM)
-        later_state = (cluster.get_machine(2) / "data/cluster/state.json").read_text()
+        later_state = json.loads((cluster.get_machine(2) / "data/cluster/state.json").read_text())
         for node_id in range(3):
             replace_directory(tmp_path / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
         cluster.start_all()
@@ -156,16 +157,20 @@ def test_documented_backup_restores_the_cluster(tmp_path, small_input):
         # As in the backup of a running node, whose state file was copied last.
         cluster.stop_processes([2])
         state_file = cluster.get_machine(2) / "data/cluster/state.json"
-        state_file.write_text(re.sub(r'("high_water_mark".*?"revision": )', r"\g<1>1000", later_state, 1, re.S))
+        later_state["high_water_mark"]["revision"] += 1000
+        state_file.write_text(json.dumps(later_state))
         cluster.start_processes([2])
-        accept_lost_writes(cluster, 2)
+        accept_lost_writes(cluster, 2, 0)
         cluster.start_all()
 
 
-def accept_lost_writes(cluster, node_id):
-    wait_until(lambda: "lost writes" in cluster.read_log(node_id) or cluster.get_job_code("x", node_id) == 404)
+def accept_lost_writes(cluster, node_id, reporting_node):
+    wait_until(lambda: "lost writes" in cluster.read_log(node_id)
+               or cluster.get_job_code("unknown", node_id) == 404)
     assert "etcd has lost writes" in cluster.read_log(node_id)
-    assert "state.json" in cluster.wait_for_problem(f"Disabled by lost writes: node {node_id} (")
+    config_file = cluster.root / "client.toml"
+    cluster.write_client_config(config_file, cluster.get_address(reporting_node))
+    assert "state.json" in cluster.wait_for_problem(f"lost writes: node {node_id} (", "--config", config_file)
     cluster.stop_processes([node_id])
     (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
     cluster.start_processes([node_id])
@@ -195,7 +200,7 @@ def test_recovery_outranks_later_voters_and_revisions(tmp_path, small_input):
         for node_id in (0, 1, 3):
             shutil.rmtree(cluster.get_machine(node_id) / "data/etcd", ignore_errors=True)
             cluster.start_processes([node_id])
-            accept_lost_writes(cluster, node_id)
+            accept_lost_writes(cluster, node_id, max(node_id, 2))  # The survivor never heard of node 3.
         cluster.start_all()
         assert [(job["name"], job["job_id"]) for job in cluster.run_json("jobs")] == [("kept", kept_id)]
         assert complete_job(cluster, "lost", small_input)[0] >> 40 == 1

@@ -110,6 +110,7 @@ class Membership::Impl {
   /// may be stopped.
   void keep_registered() {
     raise_thread_priority();  // To that of etcd, which would otherwise starve a voter's renewals.
+    if (!etcd_.get_gateway().get_regression().empty()) return;
     const auto now = Clock::now();
     if (views_.get_value()->revision == 0) rejoin_deadline_ = now + kRejoinTimeout;
     if (supervisor_.is_ready() || now > rejoin_deadline_) registration_.renew_or_register();

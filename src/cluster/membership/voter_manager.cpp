@@ -90,7 +90,7 @@ bool VoterManager::prepare_removal(const ClusterView& view, const std::vector<Et
     EtcdClient leader({{node.address.get_etcd_client_url()}, context_.config.credentials});
     transfer_leadership(leader, members[successor - states.begin()].id);
   }
-  if (!node.alive) return true;
+  if (!node.alive || !states[removal_index].is_alive) return true;
   if (std::exchange(departing_member_id_, member_id) != member_id) removal_request_count_ = 0;
   const bool may_stop = states[removal_index].is_learner || 2 * live_voters.size() > other_voter_count + 1;
   return send_member_request(transport_, {node.address.id},
