@@ -3,10 +3,12 @@
 # With --uploaded in place of INPUT, it waits until other machines have sent all parts with `dfamin upload JOB`.
 # DIGEST is the digest that the writer of the parts computed (see write_parts.py), so a stale or damaged part
 # stops the run. OUTPUT is replaced only by a complete and verified result; OUTPUT.json is its report.
-# If the script is interrupted, run it again with the same JOB: it continues where it stopped.
+# If the script is interrupted, run the same command again, on any day: it continues where it stopped.
 # It exits with 124 after NIGHTLY_TIMEOUT_SECONDS, by default six hours, and leaves the job running.
-# Of the jobs whose names start with nightly-YYYY-MM-DD, it keeps the last NIGHTLY_KEPT_JOB_COUNT, by default 7,
-# for the status page and its estimate of the time left. A JOB with another name is deleted after its download.
+# It exits with 1 instead of replacing the result of a run that began later. OUTPUT.runs and OUTPUT.lock have their order.
+# Of the ended jobs whose names start with nightly-YYYY-MM-DD, it keeps the last NIGHTLY_KEPT_JOB_COUNT, by default 7,
+# for the status page and its estimate of the time left. It also keeps those that ended after its own, and those for which
+# this user runs the script on this machine. A JOB with another name is deleted after its download.
 set -eu
 
 if [ $# -ne 4 ] && { [ $# -ne 3 ] || [ "$1" = --uploaded ]; }; then
@@ -17,18 +19,30 @@ fi
 input=$1
 digest=$2
 output=$3
-job=${4:-nightly-$(date +%F)-$digest}
+case $output in
+  '' | - | */ | /dev/std* | /dev/fd/* | /proc/*)
+    echo "$0: OUTPUT is \"$output\", expected a file" >&2
+    exit 2
+    ;;
+esac
+resolved_output=$(realpath -- "$output") || exit 2
+run_log=$resolved_output.runs
+dated_name='^nightly-[0-9]{4}-[0-9]{2}-[0-9]{2}'
 kept_job_count=${NIGHTLY_KEPT_JOB_COUNT:-7}
 timeout_seconds=${NIGHTLY_TIMEOUT_SECONDS:-$((6 * 3600))}
 deadline=$(($(date +%s) + timeout_seconds))
 
-run_until_deadline() {
+run_with_timeout() {
   remaining_seconds=$((deadline - $(date +%s)))
   if [ "$remaining_seconds" -le 0 ]; then
     echo "$0: timeout after $timeout_seconds s" >&2
     exit 124
   fi
-  timeout --foreground --verbose "$remaining_seconds" dfamin "$@" --retry-timeout "$timeout_seconds"
+  timeout --foreground --verbose "$remaining_seconds" "$@"
+}
+
+run_until_deadline() {
+  run_with_timeout dfamin "$@" --retry-timeout "$timeout_seconds"
 }
 
 # Usage: read_fields NAME JSON. Prints the value of each field NAME, which must be a number or a single word.
@@ -54,14 +68,76 @@ wait_for_parts() {
   done
 }
 
-delete_old_jobs() {
-  dated_name='^nightly-[0-9]{4}-[0-9]{2}-[0-9]{2}'
-  jobs=$(run_until_deadline jobs --json)
-  for name in $(echo "$job" | grep -Ev "$dated_name") \
-    $(read_fields name "$jobs" | grep -E "$dated_name" | LC_ALL=C sort | head -n "-$kept_job_count"); do
-    run_until_deadline delete "$name" >/dev/null
+# Prints the job of an interrupted run with this digest, or else a name with today's date.
+select_job() {
+  jobs=$(run_until_deadline jobs --json) || return
+  selected_job=nightly-$(date +%F)-$digest
+  for name in $(read_fields name "$jobs" | grep -E "$dated_name"); do
+    [ "${name#nightly-????-??-??-}" = "$digest" ] || continue
+    status=$(run_until_deadline status "$name" --json) || continue
+    case $(read_fields state "$status") in
+      failed | cancelled) ;;
+      complete) [ "$(tail -n 1 "$run_log" 2>/dev/null)" != "begin $name $digest" ] || selected_job=$name ;;
+      *) selected_job=$name ;;
+    esac
   done
+  echo "$selected_job"
 }
+
+# Prints the line number at which this run began in the log, which is the same after an interruption.
+register_run() {
+  flock 8 || return
+  last_event=$(grep -nFx -e "begin $job $digest" -e "end $job $digest" "$run_log" | tail -n 1)
+  case $last_event in
+    *:begin*) echo "${last_event%%:*}" ;;
+    *) echo "begin $job $digest" >&8 && sync "$run_log" && wc -l <"$run_log" ;;
+  esac
+}
+
+# The lock file has the numbers of the runs that have begun a download. The download inherits the lock.
+publish_result() {
+  run_with_timeout flock 9
+  latest_run_number=$(sort -n "$resolved_output.lock" | tail -n 1)
+  if [ "${latest_run_number:-0}" -gt "$run_number" ]; then
+    echo "$0: $output belongs to a run that began later; to replace it anyway, use dfamin download $job" >&2
+    exit 1
+  fi
+  echo "$run_number" >&9
+  sync "$resolved_output.lock"
+  run_until_deadline download "$job" --expect-input-digest "$digest" -o "$output" --report "$output.json" >/dev/null
+  report=$(tr -d ' \n' <"$output.json")
+  echo "end $job $digest" >>"$run_log"
+}
+
+# Usage: delete_job NAME JOB_ID
+delete_job() {
+  run_until_deadline delete "$1" --job-id "$2" >/dev/null
+}
+
+delete_old_jobs() {
+  jobs=$(run_until_deadline jobs --json)
+  for name in $(read_fields name "$jobs" | grep -E "$dated_name"); do
+    status=$(run_until_deadline status "$name" --json) || continue
+    case $(read_fields state "$status") in
+      complete | failed | cancelled)
+        echo "$(echo "$name" | grep -Eo "$dated_name") $(read_fields finished_at "$status") $name $(read_fields job_id "$status")"
+        ;;
+    esac
+  done | LC_ALL=C sort -k 1,1 -k 2,2g | head -n "-$kept_job_count" |
+    LC_ALL=C awk -v own_end="$(read_fields finished_at "$report")" 'NF == 4 && $2 < own_end + 0 { print $3, $4 }' |
+    while read -r name job_id; do
+      grep -qszFx "NIGHTLY_RUN=$cluster_id/$name" /proc/[0-9]*/environ || delete_job "$name" "$job_id"
+    done
+}
+
+# A run shows that it is alive by a variable in the environment of its processes.
+cluster_id=$(grep -v '^token' "${DFAMIN_CONFIG:?}" | cksum)
+job=${4:-$(select_job)}
+if [ "${NIGHTLY_RUN:-}" != "$cluster_id/$job" ]; then
+  export NIGHTLY_RUN="$cluster_id/$job" NIGHTLY_TIMEOUT_SECONDS=$((deadline - $(date +%s)))
+  exec sh "$0" "$input" "$digest" "$output" "$job"
+fi
+run_number=$(register_run 8>>"$run_log")
 
 if [ "$input" = --uploaded ]; then
   wait_for_parts
@@ -69,5 +145,6 @@ if [ "$input" = --uploaded ]; then
 else
   run_until_deadline submit "$job" "$input" --expect-input-digest "$digest" --wait
 fi
-run_until_deadline download "$job" --expect-input-digest "$digest" -o "$output" --report "$output.json" >/dev/null
+publish_result 9>>"$resolved_output.lock"
+echo "$job" | grep -Eq "$dated_name" || delete_job "$job" "$(read_fields job_id "$report")"
 delete_old_jobs

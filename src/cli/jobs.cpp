@@ -52,24 +52,34 @@ void run_cancel(const ClientOptions& options) {
                options.is_json);
 }
 
-void run_delete(const ClientOptions& options) {
+struct DeleteOptions : ClientOptions {
+  JobId job_id = 0;  ///< 0 for any job of the name.
+};
+
+void run_delete(const DeleteOptions& options) {
   ApiClient client = create_client(options);
   bool existed = true;
   try {
-    client.delete_job(options.job_name, client.get_status(options.job_name).at("job_id"));
+    const JobId job_id = client.get_status(options.job_name).at("job_id");
+    existed = options.job_id == 0 || options.job_id == job_id;
+    if (existed) client.delete_job(options.job_name, job_id);
   } catch (const JobNotFoundError&) {
     existed = false;
   }
   print_report({{"name", options.job_name}, {"existed", existed}}, options.is_json);
 }
 
-void add_control_command(CLI::App& app, const std::string& name, const std::string& description,
-                         void (*run)(const ClientOptions&), bool has_job_argument = true) {
-  const auto options = std::make_shared<ClientOptions>();
+template <typename Options>
+std::pair<CLI::App&, Options&> add_control_command(CLI::App& app, const std::string& name,
+                                                   const std::string& description,
+                                                   void (*run)(const Options&),
+                                                   bool has_job_argument = true) {
+  const auto options = std::make_shared<Options>();
   CLI::App& command =
       (has_job_argument ? add_job_command : add_client_command)(app, name, description, *options);
   add_retry_option(command, *options, kDefaultRetryTimeout);
   command.callback([options, run] { run(*options); });
+  return {command, *options};
 }
 
 }  // namespace
@@ -78,7 +88,9 @@ void add_job_control_commands(CLI::App& app) {
   add_control_command(app, "status", "Report the status of a job", run_status);
   add_control_command(app, "jobs", "List all jobs", run_jobs, /*has_job_argument=*/false);
   add_control_command(app, "cancel", "Stop a job that has not ended", run_cancel);
-  add_control_command(app, "delete", "Stop a job and free its name and storage", run_delete);
+  const auto [command, options] =
+      add_control_command(app, "delete", "Stop a job and free its name and storage", run_delete);
+  command.add_option("--job-id", options.job_id, "Delete the job only if it has this job_id");
 }
 
 }  // namespace dfamin

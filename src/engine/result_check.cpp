@@ -37,6 +37,10 @@ std::optional<Buffer<StateId>> derive_state_map(const Automaton& input, const Au
   return state_map;
 }
 
+ResultFault make_reachability_fault(StateId state) {
+  return {"reachability", fmt::format("output is equivalent, but its state {} is unreachable", state)};
+}
+
 std::optional<ResultFault> find_unreachable_state(const Buffer<StateId>& state_map, StateId state_count) {
   std::vector<bool> is_reachable(state_count);
   for (const StateId state : state_map) {
@@ -44,8 +48,7 @@ std::optional<ResultFault> find_unreachable_state(const Buffer<StateId>& state_m
   }
   const StateId state = std::find(is_reachable.begin(), is_reachable.end(), false) - is_reachable.begin();
   if (state == state_count) return std::nullopt;
-  return ResultFault{"reachability",
-                     fmt::format("output is equivalent, but its state {} is unreachable", state)};
+  return make_reachability_fault(state);
 }
 
 std::optional<ResultFault> find_misnumbered_state(const Buffer<StateId>& state_map) {
@@ -69,16 +72,16 @@ std::optional<ResultFault> find_redundant_state(Automaton output, unsigned threa
   output = {};
   const Quotient minimal = minimize_in_process(store, stored, checksum, thread_count, {}).checkpoint.quotient;
   if (minimal.output.shape.state_count == stored.shape.state_count) return std::nullopt;
-  // All states before the first redundant one keep their numbers.
   const Buffer<StateId> state_map = load_column<StateId>(store, minimal.state_map);
+  if (const StateId* entry = std::ranges::find(state_map, kNoState); entry != state_map.end())
+    return make_reachability_fault(entry - state_map.begin());
+  // All states before the first redundant one keep their numbers.
   StateId state = 0;
   while (state_map[state] == state) ++state;
-  return ResultFault{
-      "minimality",
-      fmt::format("output is equivalent but not minimal: it has {} states, expected {}; state {} is {}",
-                  stored.shape.state_count, minimal.output.shape.state_count, state,
-                  state_map[state] == kNoState ? "unreachable"
-                                               : fmt::format("equivalent to state {}", state_map[state]))};
+  return ResultFault{"minimality", fmt::format("output is equivalent but not minimal: it has {} states, "
+                                               "expected {}; state {} is equivalent to state {}",
+                                               stored.shape.state_count, minimal.output.shape.state_count,
+                                               state, state_map[state])};
 }
 
 }  // namespace

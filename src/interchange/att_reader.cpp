@@ -50,6 +50,7 @@ class AttReader {
     if (!uses_.empty()) uses_[start_state_].is_entered = true;
     AttParser parser(file_, options_);
     while (const std::optional line = parser.parse_line()) apply_line(*line, parser.get_reader());
+    if (!starts_on_first_line(options_.dialect)) expand_wildcard();
     complete_rows();
     const Shape shape{static_cast<StateId>(rows_.get_row_count()), rows_.symbol_count, start_state_};
     return {{shape, std::move(rows_)}, std::move(symbol_names_), state_count_};
@@ -272,6 +273,26 @@ class AttReader {
     }
     target = arc.target;
     uses_[target].is_entered = true;
+  }
+
+  /// Gives the transitions of the wildcard to the names that only the table has. OpenFst has no wildcard.
+  void expand_wildcard() {
+    std::vector<bool> has_arc(rows_.symbol_count);
+    for (const Token& token : tokens_) has_arc[token.symbol] = true;
+    for (const Token& token : tokens_) {
+      if (!is_wildcard_name(token.text)) continue;
+      for (std::uint32_t symbol = 0; symbol < symbol_names_.size(); ++symbol) {
+        if (has_arc[symbol] || !is_matched_by_wildcard(symbol_names_[symbol])) continue;
+        if (token.text != kIdentityName) {
+          reject_line(
+              path_, token.line_number,
+              fmt::format("{} would map the symbol {}, which has no arc, to another; expected an acceptor",
+                          token.text, quote_text(symbol_names_[symbol])));
+        }
+        for (StateId state = 0; state < state_count_; ++state)
+          rows_.get_row(state)[symbol] = rows_.get_row(state)[token.symbol];
+      }
+    }
   }
 
   /// Returns the number for the sink: that of a state that exists only to end label arcs, or else a new one.

@@ -75,34 +75,41 @@ class AttWriter {
 
   bool can_omit_sink() const {
     if (shape_.state_count == 1)
-      return !options_.must_keep_states || !options_.symbol_names.empty() || shape_.symbol_count == 1;
+      return !options_.must_keep_states || (shape_.symbol_count == 1 && options_.symbol_names.empty());
     if (!has_line(shape_.start_state)) return false;
     const DenseRows& rows = automaton_.rows;
     const bool has_label_arcs = std::ranges::max(rows.labels) > 1;
     if ((has_label_arcs || options_.must_keep_states) && !find_excluded_symbols().empty()) return false;
     if (!options_.must_keep_states) return true;
-    // A reader finds the state count and the symbol count from the largest numbers, and adds a sink only if a
+    // A reader finds the state count from the largest number, and adds a sink only if a
     // transition is missing.
     const bool is_last = get_number(sink_) == shape_.state_count - 1;
     const StateId highest_state = get_number(shape_.state_count - (is_last ? 2 : 1));
     return (is_last || has_label_arcs) && std::ranges::count(rows.targets, sink_) > shape_.symbol_count &&
            (has_line(highest_state) || std::ranges::count(rows.targets, highest_state) > 0) &&
-           (!options_.symbol_names.empty() || has_arc(shape_.symbol_count - 1));
+           has_arcs_for_alphabet();
   }
+
+  /// A reader counts symbol numbers up to the largest, but only those names that occur.
+  bool has_arcs_for_alphabet() const {
+    const bool has_names = !options_.symbol_names.empty() || starts_at_state_zero(options_.dialect);
+    for (std::uint32_t symbol = has_names ? 0 : shape_.symbol_count - 1; symbol < shape_.symbol_count;
+         ++symbol) {
+      if (!has_arc(symbol) && !is_unused(symbol)) return false;
+    }
+    return true;
+  }
+
+  /// An arc for a gap of a table would make the file invalid for that table.
+  bool is_unused(std::uint32_t symbol) const { return names_[symbol].starts_with(kUnusedNamePrefix); }
 
   /// In foma and HFST a wildcard matches every symbol that no arc has. Returns the symbols that therefore
   /// need an arc to the sink.
   std::vector<std::uint32_t> find_excluded_symbols() const {
-    const auto is_wildcard = [](const std::string& name) {
-      return name == "@_IDENTITY_SYMBOL_@" || name == "@_UNKNOWN_SYMBOL_@";
-    };
     std::vector<std::uint32_t> symbols;
-    if (sink_ == shape_.start_state || std::ranges::none_of(names_, is_wildcard)) return symbols;
+    if (sink_ == shape_.start_state || std::ranges::none_of(names_, is_wildcard_name)) return symbols;
     for (std::uint32_t symbol = 0; symbol < shape_.symbol_count; ++symbol) {
-      if (!is_wildcard(names_[symbol]) && !names_[symbol].starts_with(kUnusedNamePrefix) &&
-          !has_arc(symbol)) {
-        symbols.push_back(symbol);
-      }
+      if (is_matched_by_wildcard(names_[symbol]) && !has_arc(symbol)) symbols.push_back(symbol);
     }
     return symbols;
   }

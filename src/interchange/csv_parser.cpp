@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/numbers.h"
+#include "base/symbolic_links.h"
 
 namespace dfamin {
 
@@ -75,7 +76,10 @@ std::uint64_t find_header_line(const InputFile& file) {
   std::uint64_t line_number = 0;
   for (LineReader reader(file); reader.read_line() && reader.get_line_number() <= kMaxTitleLineCount;) {
     if (is_data_line(reader.get_line())) break;
-    if (!is_header_line(reader.get_line())) continue;
+    if (!is_header_line(reader.get_line())) {
+      if (line_number > 0 && !reader.get_line().starts_with('#')) break;
+      continue;
+    }
     line_number = reader.get_line_number();
     if (!reader.get_line().starts_with('#')) break;
   }
@@ -133,25 +137,46 @@ CsvParser::CsvParser(const InputFile& file) : reader_(file) {
   }
   while (reader_.get_line_number() < header_line_number) reader_.require_unchanged_file(reader_.read_line());
   parse_header(file.path);
+  if (header_line_number > 1) CsvParser(file, *this).reject_rows_before(header_line_number);
+}
+
+CsvParser::CsvParser(const InputFile& file, const CsvParser& other)
+    : reader_(file),
+      header_(other.header_),
+      separator_(other.separator_),
+      columns_(other.columns_),
+      space_columns_(other.space_columns_) {}
+
+/// A valid row must not be skipped as a title.
+void CsvParser::reject_rows_before(std::uint64_t header_line_number) {
+  for (std::uint64_t count = 1; count < header_line_number; ++count) {
+    try {
+      if (!parse_row() || reader_.get_line_number() > header_line_number) return;
+    } catch (const InvalidInputError&) {
+      continue;
+    }
+    if (!reader_.get_line().starts_with('#'))
+      reader_.reject_line(fmt::format("row precedes the header in line {}", header_line_number));
+  }
 }
 
 void CsvParser::parse_header(const std::string& path) {
   header_ = reader_.get_line();
   separator_ = find_separator(header_);
-  for (std::string_view field : split_fields()) {
-    if (columns_.empty() && field.starts_with('#')) {
-      field.remove_prefix(1);
-      if (field.empty() && separator_ == ' ') continue;
-    }
-    add_column(unquote_field(field));
+  std::vector<std::string_view> names;
+  for (std::string_view field : reader_.split_quoted_fields(separator_)) {
+    if (names.empty() && field.starts_with('#')) field.remove_prefix(1);
+    if (separator_ != ' ' || !field.empty()) add_column(unquote_field(names.emplace_back(field)));
   }
+  if (separator_ == ' ')
+    space_columns_.emplace(reader_.get_line(), names, /*has_free_text=*/has_column(nullptr));
   while (!columns_.empty() && columns_.back() == nullptr) columns_.pop_back();
   const bool has_edge_columns =
       has_column(&CsvRow::symbol) && has_column(&CsvRow::target) && !has_column(&CsvRow::start);
   const bool has_label_columns = !has_column(&CsvRow::symbol) && !has_column(&CsvRow::target);
   const bool is_valid =
       has_column(&CsvRow::state) && (is_label_file() ? has_label_columns : has_edge_columns);
-  reject_partition_columns(path, is_valid);
+  for (const std::filesystem::path& name : follow_links(path)) reject_partition_columns(name, is_valid);
   if (!is_valid) reject_header(fmt::format("header is {}", quote_text(header_)));
 }
 
@@ -162,8 +187,9 @@ void CsvParser::reject_partition_columns(const std::filesystem::path& path, bool
     const auto& [name, value] = partition;
     const CsvColumn* column = name.empty() || value.empty() ? nullptr : find_column(name);
     if (column == nullptr || column->field == nullptr || has_column(column->field)) continue;
-    if (!is_header_valid ||
-        (is_label_file() && column->field == &CsvRow::start && (value == "1" || value == "true"))) {
+    // A directory such as start=2027-01-09 is about something else than the start state.
+    const bool is_date = value.size() >= 4 && value[0] != '0' && is_numeral(value.substr(0, 4));
+    if (!is_header_valid || (is_label_file() && column->field == &CsvRow::start && !is_date)) {
       reader_.reject_line(fmt::format(
           "column {} is in the directory name {}, expected it in the file; export without partitionBy",
           quote_text(name), quote_text(directory.string())));
@@ -176,13 +202,22 @@ bool CsvParser::has_column(std::uint32_t CsvRow::*field) const {
       columns_, [&](const CsvColumn* column) { return column != nullptr && column->field == field; });
 }
 
+std::optional<LineReader::Fields> CsvParser::read_fields() {
+  while (reader_.read_line()) {
+    const LineReader::Fields fields = reader_.split_quoted_fields(separator_);
+    const std::string_view line = reader_.get_line();
+    // Concatenated files repeat the header.
+    if (absl::ascii_isdigit(line[0]) ||
+        (line != header_ && line.find_first_not_of(",\t;| \"\r\n") != std::string_view::npos))
+      return space_columns_ ? space_columns_->select_cells(reader_, fields) : fields;
+  }
+  return std::nullopt;
+}
+
 std::optional<CsvRow> CsvParser::parse_row() {
-  do {  // Concatenated files repeat the header.
-    if (!reader_.read_line()) return std::nullopt;
-  } while (!absl::ascii_isdigit(reader_.get_line()[0]) &&
-           (reader_.get_line() == header_ ||
-            reader_.get_line().find_first_not_of(",\t;| \"") == std::string_view::npos));
-  const LineReader::Fields fields = split_fields();
+  const std::optional next_fields = read_fields();
+  if (!next_fields) return std::nullopt;
+  const LineReader::Fields fields = *next_fields;
   // A spreadsheet may omit the separator before an empty last cell.
   const bool may_end_early = columns_.back()->field == &CsvRow::start || columns_.back()->field == nullptr;
   const std::size_t min_field_count = columns_.size() - (may_end_early ? 1 : 0);
@@ -219,10 +254,6 @@ std::uint32_t CsvParser::parse_value(std::string_view field, const CsvColumn& co
                                     column.names[0], quote_text(field)));
   }
   return reader_.parse_number(digits, column.names[0], column.maximum);
-}
-
-LineReader::Fields CsvParser::split_fields() {
-  return separator_ == ' ' ? reader_.split_at_whitespace() : reader_.split_quoted_fields(separator_);
 }
 
 void CsvParser::add_column(std::string_view name) {

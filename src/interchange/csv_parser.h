@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "interchange/line_reader.h"
+#include "interchange/space_columns.h"
 
 namespace dfamin {
 
@@ -38,7 +39,12 @@ class CsvParser {
   static bool has_rows(const std::string& path);
 
  private:
-  LineReader::Fields split_fields();
+  /// Reads `file` from its first line, with the columns of `other`.
+  CsvParser(const InputFile& file, const CsvParser& other);
+
+  void reject_rows_before(std::uint64_t header_line_number);
+  /// Advances to the next row that is neither empty nor a header, and returns its fields.
+  std::optional<LineReader::Fields> read_fields();
   void parse_header(const std::string& path);
   void reject_partition_columns(const std::filesystem::path& path, bool is_header_valid) const;
   void add_column(std::string_view name);
@@ -48,7 +54,8 @@ class CsvParser {
   LineReader reader_;
   std::string header_;
   char separator_ = ' ';
-  std::vector<const CsvColumn*> columns_;  ///< Null for an unnamed column: padding, or a row index.
+  std::vector<const CsvColumn*> columns_;      ///< Null for an unnamed column: padding, or a row index.
+  std::optional<SpaceColumns> space_columns_;  ///< Set if `separator_` is a space.
 };
 
 }  // namespace dfamin

@@ -7,21 +7,29 @@
 namespace dfamin {
 namespace {
 
+/// Graphviz refuses a string of 16,384 bytes, and an edge that is wider than 65,535 points.
+constexpr std::size_t kMaxLabelBytes = 2000;
+
 /// Returns the content of a DOT string that lists the ascending `symbols`: names, or ranges of numbers.
 std::string format_symbols(const std::vector<std::uint32_t>& symbols, const SymbolNames& names) {
   std::vector<std::string> items;
   for (std::size_t index = 0; index < symbols.size(); ++index) {
     const std::uint32_t first = symbols[index];
     if (!names.empty()) {
-      items.push_back(absl::StrReplaceAll(names[first],
-                                          {{"\\", "\\\\"}, {"\"", "\\\""}, {"&", "&amp;"}, {" ", "\u2423"}}));
+      items.push_back(absl::StrReplaceAll(names[first], {{" ", "\u2423"}}));
       continue;
     }
     while (index + 1 < symbols.size() && symbols[index + 1] == symbols[index] + 1) ++index;
     items.push_back(first == symbols[index] ? std::to_string(first)
                                             : fmt::format("{}-{}", first, symbols[index]));
   }
-  return fmt::to_string(fmt::join(items, ", "));
+  std::string label = fmt::to_string(fmt::join(items, ", "));
+  if (label.size() > kMaxLabelBytes) {
+    std::size_t size = kMaxLabelBytes;
+    while (size > 0 && (label[size] & 0xC0) == 0x80) --size;  // Inside a UTF-8 character.
+    label = fmt::format("{}... ({} symbols)", label.substr(0, size), symbols.size());
+  }
+  return absl::StrReplaceAll(label, {{"\\", "\\\\"}, {"\"", "\\\""}, {"&", "&amp;"}});
 }
 
 }  // namespace

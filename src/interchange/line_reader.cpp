@@ -119,7 +119,8 @@ LineReader::Fields LineReader::split_quoted_fields(char separator) {
   for (const char* byte = line_.begin(); byte != line_.end(); ++byte) {
     // In a field that does not begin with a quote, a quote is an ordinary character.
     is_quoted ^= *byte == '"' && trim_spaces({field_start, byte + 1}).starts_with('"');
-    if (*byte == separator && !is_quoted) fields_.emplace_back(std::exchange(field_start, byte + 1), byte);
+    if ((*byte == separator || (separator == ' ' && *byte == '\t')) && !is_quoted)
+      fields_.emplace_back(std::exchange(field_start, byte + 1), byte);
     if (!is_quoted || byte + 1 != line_.end()) continue;
     if (remaining_.empty())
       dfamin::reject_line(path_, first_line_number, "quoted field has no closing quote");

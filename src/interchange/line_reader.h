@@ -44,7 +44,8 @@ class LineReader {
   std::uint64_t get_line_number() const { return line_number_; }
 
   /// Splits at `separator` outside of double quotes, which stay in the fields. A line break between quotes
-  /// joins the next line to this one. The result is valid until the next split.
+  /// joins the next line to this one. A tab counts as a space `separator`. The result is valid until the next
+  /// split.
   Fields split_quoted_fields(char separator);
 
   /// Splits at runs of spaces and tabs, as OpenFst and HFST do.

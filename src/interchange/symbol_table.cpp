@@ -43,6 +43,13 @@ bool may_be_epsilon_name(std::string_view name) {
   return kNames.contains(absl::AsciiStrToLower(std::string(name)));
 }
 
+bool is_matched_by_wildcard(std::string_view name) {
+  const bool is_flag_diacritic = name.size() > 4 && name.starts_with('@') && name.ends_with('@') &&
+                                 name[2] == '.' &&
+                                 std::string_view("CDENPRU").find(name[1]) != std::string_view::npos;
+  return !is_wildcard_name(name) && !name.starts_with(kUnusedNamePrefix) && !is_flag_diacritic;
+}
+
 std::string decode_symbol_name(std::string_view name, AttDialect dialect) {
   const char* colon = dialect == AttDialect::kHfst || dialect == AttDialect::kPortable ? ":" : "@_COLON_@";
   return absl::StrReplaceAll(std::string(name),

@@ -13,6 +13,15 @@ bool is_epsilon_name(std::string_view name);
 /// Whether `name` is epsilon for some tools, and a letter or a word for others.
 bool may_be_epsilon_name(std::string_view name);
 
+/// In foma and HFST, these match every symbol that no arc of their file has.
+inline constexpr std::string_view kIdentityName = "@_IDENTITY_SYMBOL_@";
+inline bool is_wildcard_name(std::string_view name) {
+  return name == kIdentityName || name == "@_UNKNOWN_SYMBOL_@";
+}
+
+/// Whether a wildcard matches `name` in a file without an arc of that name.
+bool is_matched_by_wildcard(std::string_view name);
+
 /// Replaces the escapes of whitespace, and HFST's of a colon, so that the spellings of one symbol compare
 /// equal.
 std::string decode_symbol_name(std::string_view name, AttDialect dialect);

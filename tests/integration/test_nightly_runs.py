@@ -1,0 +1,118 @@
+"""Runs of nightly.sh that overlap or are interrupted, and the recipe that calls it."""
+
+import os
+import re
+import signal
+import subprocess
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+from local_cluster import BINARY, PROJECT_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from small_automata import read_table, write_table, write_text
+
+
+@pytest.fixture
+def digests(dfamin, tmp_path, monkeypatch):
+    """Of the files 0.dfa and 1.dfa, whose only state has that label."""
+    monkeypatch.chdir(tmp_path)
+    paths = [write_table(Path(f"{label}.dfa"), [(label, 0)]) for label in range(2)]
+    return [dfamin.run_json("info", path)["digest"] for path in paths]
+
+
+@contextmanager
+def start_nightly(cluster, *arguments, **variables):
+    environment = {**cluster.environment, "PATH": f"{BINARY.parent}:{os.environ['PATH']}", **variables}
+    with subprocess.Popen([PROJECT_DIRECTORY / "examples/nightly.sh", *arguments], env=environment,
+                          start_new_session=True) as process:
+        try:
+            yield process
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def run_nightly(cluster, *arguments, **variables):
+    with start_nightly(cluster, *arguments, **variables) as process:
+        return process.wait(TIMEOUT_SECONDS)
+
+
+def wait_for_first_run(output):
+    path = Path(f"{output}.runs")
+    wait_until(lambda: path.exists() and path.read_text())
+
+
+def list_job_names(cluster):
+    return sorted(job["name"] for job in cluster.run_json("jobs"))
+
+
+def test_earlier_run_does_not_replace_a_later_result(cluster, job_name, digests):
+    Path("link.dfa").symlink_to("out.dfa")
+    arguments = ["--uploaded", digests[0], "link.dfa", job_name]
+    with start_nightly(cluster, *arguments) as earlier_run:
+        wait_for_first_run("out.dfa")
+        assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", f"{job_name}-corrected") == 0
+        cluster.run("upload", job_name, "0.dfa")
+        assert earlier_run.wait(TIMEOUT_SECONDS) == 1
+    assert run_nightly(cluster, *arguments) == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+    for label in [0, 1, 0]:
+        assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", f"{job_name}-reverted") == 0
+        assert read_table(Path("out.dfa"))[0] == [(label, 0)]
+
+
+def test_run_resumes_after_midnight(start_cluster, digests):
+    cluster = start_cluster(1)
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    Path("out.dfa.json").mkdir()
+    assert run_nightly(cluster, *arguments, TZ="AAA+12") == 2
+    Path("out.dfa.json").rmdir()
+    for job_count in [1, 2]:  # The second run is that of a new night.
+        assert run_nightly(cluster, *arguments, TZ="BBB-12") == 0
+        assert len(list_job_names(cluster)) == job_count
+    cluster.run("upload", f"nightly-2020-01-01-{digests[1]}", "1.dfa")
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa") == 0
+    assert [job["state"] for job in cluster.run_json("jobs")] == ["complete"] * 3
+
+
+def test_clean_up_keeps_unfinished_jobs_and_those_of_live_runs(start_cluster, digests):
+    cluster = start_cluster(1)
+    uploading, alive, ended, own = (f"nightly-2020-01-{suffix}" for suffix in ["01", "02", "03-z", "03-a"])
+    cluster.run("upload", uploading, "0.dfa")
+    cluster.run("submit", ended, "0.dfa", "--wait")
+    arguments = ["1.dfa", digests[1], "out.dfa", own]
+    with start_nightly(cluster, "--uploaded", digests[0], "other.dfa", alive) as paused_run:
+        wait_for_first_run("other.dfa")
+        paused_run.send_signal(signal.SIGSTOP)
+        cluster.run("submit", alive, "0.dfa", "--wait")
+        assert run_nightly(cluster, *arguments, NIGHTLY_KEPT_JOB_COUNT="1") == 0
+        assert list_job_names(cluster) == [uploading, alive, own]
+        paused_run.send_signal(signal.SIGCONT)
+        assert paused_run.wait(TIMEOUT_SECONDS) == 0
+    cluster.run("submit", uploading, "--wait")
+    assert run_nightly(cluster, *arguments, NIGHTLY_KEPT_JOB_COUNT="1") == 0
+    assert list_job_names(cluster) == [uploading, own]
+
+
+def test_delete_spares_a_job_with_another_id(cluster, job_name, digests):
+    job_id = cluster.run_json("submit", job_name, "0.dfa")["job_id"]
+    assert not cluster.run_json("delete", job_name, "--job-id", job_id + 1)["existed"]
+    assert cluster.run_json("delete", job_name, "--job-id", job_id)["existed"]
+
+
+def test_standard_output_is_refused_before_the_upload(cluster, job_name, digests):
+    assert run_nightly(cluster, "0.dfa", digests[0], "-", job_name) == 2
+    assert job_name not in list_job_names(cluster)
+
+
+@pytest.mark.parametrize("failing_word", ["init", "bootstrap", "min-nodes", "dfamin upload", "uploaded", None])
+def test_one_night_recipe_stops_at_its_first_failure(tmp_path, failing_word):
+    section = (PROJECT_DIRECTORY / "docs/operations.md").read_text().split("### A cluster for one night")[1]
+    mock = ('#!/bin/sh\necho "$*" >> calls\n[ "$2" != init ] || echo host /cluster/node-0\n'
+            f'case "$*" in *"{failing_word}"*) exit 1;; esac\n')
+    for name in ["dfamin", "ssh", "nightly.sh"]:
+        write_text(tmp_path / name, mock).chmod(0o755)
+    environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "HOME": "/home", "digest": "0"}
+    exit_code = subprocess.call(["sh", "-c", re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]],
+                                cwd=tmp_path, env=environment, timeout=TIMEOUT_SECONDS)
+    assert (exit_code == 0) == ("rm -rf" in (tmp_path / "calls").read_text()) == (failing_word is None)
