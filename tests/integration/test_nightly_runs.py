@@ -105,7 +105,8 @@ def test_standard_output_is_refused_before_the_upload(cluster, job_name, digests
     assert job_name not in list_job_names(cluster)
 
 
-@pytest.mark.parametrize("failing_word", ["init", "bootstrap", "min-nodes", "dfamin upload", "uploaded", None])
+@pytest.mark.parametrize("failing_word",
+                         ["init", "bootstrap", "min-nodes", "dfamin upload", "uploaded", None])
 def test_one_night_recipe_stops_at_its_first_failure(tmp_path, failing_word):
     section = (PROJECT_DIRECTORY / "docs/operations.md").read_text().split("### A cluster for one night")[1]
     mock = ('#!/bin/sh\necho "$*" >> calls\n[ "$2" != init ] || echo host /cluster/node-0\n'

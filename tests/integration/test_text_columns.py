@@ -72,7 +72,8 @@ def test_no_row_is_skipped_as_a_title(dfamin, load_files, edges, tmp_path):
                                               ("2027-01-09", 0)])
 def test_start_in_a_directory_name_is_never_ignored(dfamin, edges, tmp_path, value, exit_code):
     labels = write_text(tmp_path / f"start={value}/part-0.csv", LABELS)
-    assert ("directory name" in dfamin.run("info", edges, labels, exit_code=exit_code).stderr) == (exit_code > 0)
+    message = dfamin.run("info", edges, labels, exit_code=exit_code).stderr
+    assert ("directory name" in message) == (exit_code > 0)
 
 
 @pytest.mark.parametrize("dialect, columns", [
@@ -82,7 +83,8 @@ def test_start_in_a_directory_name_is_never_ignored(dfamin, edges, tmp_path, val
 def test_empty_att_column_is_refused(dfamin, tmp_path, dialect, columns):
     fields = columns.split()
     for index in range(len(fields) - (fields[-1] in ["0", "0.0"])):
-        path = write_text(tmp_path / "input.att", "\t".join([*fields[:index], "", *fields[index + 1:]]) + "\n2\n")
+        arc = "\t".join([*fields[:index], "", *fields[index + 1:]])
+        path = write_text(tmp_path / "input.att", f"{arc}\n2\n")
         assert "line " in dfamin.run("info", path, *make_dialect_option(dialect), exit_code=2).stderr
 
 
@@ -99,7 +101,8 @@ def test_weight_does_not_become_a_symbol(dfamin, tmp_path):
 def test_wildcard_matches_the_other_names_of_a_table(load_files, tmp_path, dialect, target):
     path = write_text(tmp_path / "input.att", f"0 0 a\n0 1 {WILDCARD}\n1\n")
     table = write_text(tmp_path / "shared.syms", f"a 1\n{WILDCARD} 2\nb 3\n@U.CASE.NOM@ 4\n")
-    assert load_files(path, "--symbol-table", table, *make_dialect_option(dialect))[0][0] == (0, 0, 1, target, 2)
+    rows, _ = load_files(path, "--symbol-table", table, *make_dialect_option(dialect))
+    assert rows[0] == (0, 0, 1, target, 2)
 
 
 def test_verify_applies_the_wildcard_of_the_output(dfamin, tmp_path):
