@@ -82,11 +82,34 @@ paths:
           description: Values above the default have no further effect.
           schema: {type: integer, minimum: 0, default: 5000}
       responses: *status_responses
+  /v1/jobs/{name}/checks:
+    parameters: *job_path
+    post:
+      operationId: check_parts
+      description: >-
+        Compares headers with the job's parts, and records a contradiction as `refused_input`. Never creates a job.
+      parameters: [{$ref: "#/components/parameters/OptionalJobId"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PartCheck"}}}
+      responses:
+        "200":
+          description: What the job has of these parts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PartCheckResult"}}}
+        default: *error
   /v1/jobs/{name}/uploads:
     parameters: *job_path
     post:
       operationId: begin_upload
-      description: Begins or resumes the upload of one part. Creates the job if the name is free.
+      description: Begins or resumes the upload of one part. Without a `job_id`, creates the job if the name is free.
+      parameters:
+        - {$ref: "#/components/parameters/OptionalJobId"}
+        - name: checked
+          in: query
+          description: >-
+            1 if the client calls `check_parts`. Otherwise this request refuses a contradicting part, and is an
+            `unconfirmed_upload` of a sealed job until `finish_parts` has compared the part.
+          schema: &flag {enum: [0, 1], default: 0}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Part"}}}
@@ -123,7 +146,11 @@ paths:
     parameters: *job_path
     get:
       operationId: list_parts
+      description: Fails with 400 if the response would have more than 65,536 parts.
       security: *read_access
+      parameters:
+        - {name: first_state, in: query, description: Omits the parts that begin before it., schema: *uint32}
+        - {name: limit, in: query, description: The most parts to return., schema: *uint32}
       responses:
         "200":
           description: The finished parts in ascending order. Empty if there is no such job.
@@ -131,12 +158,44 @@ paths:
         default: *error
     post:
       operationId: finish_parts
-      description: Adds parts to the job's input. The receipts of each must cover it exactly.
-      parameters: [{$ref: "#/components/parameters/JobId"}]
+      description: >-
+        Adds parts to the job's input. The receipts of each must have each of its states once. Parts that the job
+        has are compared instead, and a difference is recorded as `refused_input`.
+      parameters:
+        - {$ref: "#/components/parameters/JobId"}
+        - {name: upload_id, in: query, description: Ends this upload of `check_parts`., schema: *uint64}
+        - name: digest
+          in: query
+          description: The sum of the rows' terms of the digest.
+          schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}
+        - name: symbol_hash
+          in: query
+          description: The parts have the names that `store_symbols` stored under this hash.
+          schema: &symbol_hash {type: string, pattern: "^[0-9a-f]{64}$"}
       requestBody:
         required: true
         content:
           application/json: {schema: {type: array, items: {$ref: "#/components/schemas/FinishedPart"}}}
+      responses: *empty_responses
+  /v1/jobs/{name}/symbols:
+    parameters:
+      - {$ref: "#/components/parameters/Name"}
+      - {$ref: "#/components/parameters/JobId"}
+    get:
+      operationId: get_symbols
+      security: *read_access
+      responses:
+        "200":
+          description: The job's symbol names. Both fields are empty if it has none.
+          content:
+            application/json:
+              schema: {type: object, required: [hash, content], additionalProperties: {type: string}}
+        default: *error
+    post:
+      operationId: store_symbols
+      description: Stores symbol names in Base64, as `dfamin upload` encodes them, for `finish_parts`.
+      parameters: [{name: hash, in: query, required: true, schema: *symbol_hash}]
+      requestBody: {required: true, content: {text/plain: {}}}
       responses: *empty_responses
   /v1/jobs/{name}/refusals:
     parameters: *job_path
@@ -173,8 +232,12 @@ paths:
           in: query
           description: >-
             The request fails with 400 unless the input has this digest. Without it, the request fails with
-            409 if the job has a `refused_input`.
+            409 if the job has a `refused_input` or an `unconfirmed_upload`; with `is_digest_ambiguous`, it always does.
           schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}
+        - name: allow_unconfirmed_upload
+          in: query
+          description: 1 if the client examines `unconfirmed_upload` in the response itself.
+          schema: *flag
       responses: *status_responses
   /v1/jobs/{name}/cancel:
     parameters: *job_path
@@ -249,6 +312,29 @@ components:
           properties: {state_count: *uint32, symbol_count: *uint32, start_state: *uint32}
         first_state: *uint32
         row_count: *uint32
+    PartCheck:
+      type: object
+      additionalProperties: false
+      required: [parts, scope]
+      properties:
+        parts: {description: In ascending order., type: array, maxItems: 128, items: {$ref: "#/components/schemas/Part"}}
+        scope:
+          description: Unless `upload_id` is 0, a sealed job records or renews this `unconfirmed_upload`.
+          type: object
+          additionalProperties: false
+          required: [upload_id, first_state, end_state, range_hash]
+          properties: {upload_id: *uint64, first_state: *uint32, end_state: *uint32, range_hash: *uint64}
+    PartCheckResult:
+      type: object
+      additionalProperties: false
+      required: [job_id, is_sealed, part_count, symbol_hash, is_stored, conflict]
+      properties:
+        job_id: {type: integer, description: 0 if the name is free.}
+        is_sealed: {type: boolean}
+        part_count: {type: integer, description: "Of an uploading job, if the request has parts."}
+        symbol_hash: {type: string}
+        is_stored: {type: array, items: {type: boolean}, description: For each part before the first contradicting one.}
+        conflict: {type: string, description: "Why that part is refused, or empty."}
     Receipt:
       type: object
       additionalProperties: false
@@ -258,7 +344,7 @@ components:
         end_state: *uint32
         digest: *uint64
         hash: &uint128 {type: array, items: *uint64, minItems: 2, maxItems: 2}
-        token: {type: string}
+        token: {type: string, description: "Empty if the job is sealed, and so has stored nothing."}
     UploadSession:
       type: object
       additionalProperties: false
@@ -267,6 +353,7 @@ components:
         job_id: *uint64
         is_stored: {type: boolean, description: Only the part's hash remains to be compared.}
         hash_key: *uint128
+        digest_formula: &digest_formula {enum: [1, 2], description: "Of the digests of this job: see upgrades.md."}
         receipts: &receipts {type: array, items: {$ref: "#/components/schemas/Receipt"}}
     FinishedPart:
       type: object
@@ -296,7 +383,9 @@ components:
       properties:
         name: {type: string}
         job_id: {type: integer, description: Differs between jobs that had the same name.}
-        revision: {type: integer, description: Increases with each change of the status.}
+        revision:
+          type: integer
+          description: Increases with each change of the status, except of `unconfirmed_upload`, which has its own.
         state: {enum: [uploading, queued, running, stalled, complete, failed, cancelled]}
         reason:
           description: "Explains `stalled`, `failed`, `data_status`, and a refused command while `uploading`."
@@ -305,6 +394,15 @@ components:
         exceeds_cluster_memory:
           description: The job is stalled because it ran out of memory on all nodes together. It resumes when memory is added.
           type: boolean
+        is_digest_ambiguous: {type: boolean, description: A refused input may have the job's own digest.}
+        unconfirmed_upload:
+          description: An upload began after the job was sealed, and its rows have not been compared.
+          type: [object, "null"]
+          properties:
+            first_state: *uint32
+            end_state: *uint32
+            revision: {type: integer, description: Increases every 2 s while all such uploads still run.}
+        digest_formula: *digest_formula
         data_status:
           description: Set if some of the input, or of a complete job's result, cannot be read.
           enum: [unreachable, lost, null]

@@ -9,8 +9,11 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
   ClientConfig config;
   config.endpoints = reader.read_array<std::string>("endpoints");
   if (config.endpoints.empty()) reader.reject_key("endpoints", "is missing or empty");
-  for (const std::string& endpoint : config.endpoints) {
-    if (!endpoint.starts_with("https://"))
+  constexpr std::string_view kScheme = "https://";
+  for (std::string& endpoint : config.endpoints) {
+    endpoint.resize(endpoint.find_last_not_of('/') + 1);
+    // With a path, every request would get the 404 that stands for an unknown job.
+    if (!endpoint.starts_with(kScheme) || endpoint.find_first_of("/?#", kScheme.size()) != std::string::npos)
       reader.reject_key("endpoints", fmt::format("has '{}', expected https://HOST:PORT", endpoint));
   }
   config.ca_certificate = reader.read_value<std::string>("ca_certificate");

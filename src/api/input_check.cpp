@@ -7,25 +7,41 @@
 
 namespace dfamin {
 
-void reject_different_input(std::string_view name, std::string_view difference) {
-  throw JobConflictError(fmt::format(
-      "job {} already has different input: {}; use another name or delete the job", name, difference));
+std::string describe_different_input(std::string_view name, std::string_view difference) {
+  return fmt::format("job {} already has different input: {}; use another name or delete the job", name,
+                     difference);
 }
 
-void reject_ambiguous_job(std::string_view name, std::string_view refused_input) {
+void reject_ambiguous_job(std::string_view name, std::string_view refused_input, bool is_digest_ambiguous) {
   throw JobConflictError(
       fmt::format("job {} has refused a different input, so its own may be stale; use another name or delete "
-                  "the job, or confirm its input with --expect-input-digest. The refusal was: {}",
-                  name, refused_input));
+                  "the job{}. The refusal was: {}",
+                  name,
+                  is_digest_ambiguous ? ", because the digest does not tell the two inputs apart"
+                                      : ", or confirm its input with --expect-input-digest",
+                  refused_input));
+}
+
+void reject_unconfirmed_upload(std::string_view name, std::uint32_t first_state, std::uint32_t end_state) {
+  throw JobConflictError(
+      fmt::format("job {} has an unconfirmed upload of states {} to {}, which was never compared with its "
+                  "input, so that input may be stale; repeat that upload, "
+                  "use another name or delete the job, or confirm its input with --expect-input-digest",
+                  name, first_state, end_state - 1));
+}
+
+std::string_view explain_digest_formula(DigestFormula formula, std::uint32_t symbol_count) {
+  if (formula == DigestFormula::kCurrent || !has_weak_seed(symbol_count)) return {};
+  return ". The job has digest_formula 1, so it expects the digest that the releases before 0.4.0 compute";
 }
 
 void require_expected_input(const nlohmann::json& status, std::optional<std::uint64_t> expected_digest) {
   const std::string name = status.value("name", "");
-  if (!expected_digest) {
-    const nlohmann::json refused_input = status.value("refused_input", nlohmann::json());
-    if (!refused_input.is_null()) reject_ambiguous_job(name, refused_input.get<std::string>());
-    return;
-  }
+  const nlohmann::json refused_input = status.value("refused_input", nlohmann::json());
+  const bool is_digest_ambiguous = status.value("is_digest_ambiguous", false);
+  if (!refused_input.is_null() && (!expected_digest || is_digest_ambiguous))
+    reject_ambiguous_job(name, refused_input.get<std::string>(), is_digest_ambiguous);
+  if (!expected_digest) return;
   if (status.at("submitted_at").is_null()) return;
   if (status.at("input_digest").is_null()) {
     if (status.at("digest") == format_digest(*expected_digest)) return;
@@ -34,8 +50,11 @@ void require_expected_input(const nlohmann::json& status, std::optional<std::uin
                     "the digest of its result instead",
                     name, format_digest(*expected_digest)));
   }
-  require_input_digest(parse_digest(status.at("input_digest").get<std::string>()), *expected_digest,
-                       fmt::format(", or job {} is that of another input", name));
+  require_input_digest(
+      parse_digest(status.at("input_digest").get<std::string>()), *expected_digest,
+      fmt::format(", or job {} is that of another input{}", name,
+                  explain_digest_formula(status.value("digest_formula", DigestFormula::kSeeded),
+                                         status.at("symbol_count"))));
 }
 
 }  // namespace dfamin

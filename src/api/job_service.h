@@ -39,6 +39,8 @@ struct SubmitOptions {
   std::int32_t priority = 0;  ///< A job interrupts one of lower priority.
   JobId job_id = 0;           ///< If not 0, the job must have this ID: the one that the client uploaded to.
   std::optional<std::uint64_t> expected_input_digest;
+  bool allows_unconfirmed_upload =
+      false;  ///< The client examines the `unconfirmed_upload` of the status itself.
 };
 
 /// The pieces of kRows are encoded by encode_rows, and those of kStateMap by encode_records.
@@ -62,26 +64,41 @@ class JobService {
  public:
   virtual ~JobService() = default;
 
-  /// Creates the job if `name` is free. Throws if `part` contradicts the finished parts.
-  virtual UploadSession begin_upload(const std::string& name, const PartRange& part) = 0;
+  /// Records a conflict as the job's `refused_input`. Without parts, and with a `job_id` of 0, it only finds
+  /// the job's ID, so that a delayed copy of a later request cannot mark another job.
+  virtual PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) = 0;
+
+  /// Creates the job if `name` is free. Unless `options.is_checked`, applies check_parts to `part`, and
+  /// throws its conflict.
+  virtual UploadSession begin_upload(const std::string& name, const PartRange& part,
+                                     const BeginOptions& options) = 0;
 
   /// Checks and durably stores `segment`, as DatasetWriter passes it to SegmentStore::put_segment. Its pieces
   /// are adjacent and inside `part`, and `checksum` is their transition checksum.
   virtual SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                        std::uint64_t checksum, Bytes segment) = 0;
 
-  virtual void finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) = 0;
+  /// Stores `symbols`, which become those of the job when finish_parts names their hash.
+  virtual void store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols) = 0;
+  virtual JobSymbols get_symbols(const std::string& name, JobId job_id) = 0;
 
-  /// Returns the finished non-empty parts in ascending order, or nothing if there is no such job. With them
-  /// a client finds a gap before it uploads anything.
-  virtual std::vector<PartRange> list_parts(const std::string& name) = 0;
+  /// Adds the new `parts`, and compares the others and the symbol names with those of the job. Records a
+  /// difference as `refused_input`. Otherwise it confirms the uploads that `parts` cover, and that of
+  /// `options.upload_id`.
+  virtual void finish_parts(const std::string& name, const FinishOptions& options,
+                            std::span<const FinishedPart> parts) = 0;
+
+  /// Returns the first `limit` finished non-empty parts from `first_state` on, or nothing if there is no such
+  /// job. With them a client finds a gap before it uploads anything.
+  virtual std::vector<PartRange> list_parts(const std::string& name, StateId first_state,
+                                            std::size_t limit) = 0;
 
   /// Makes the status show `refusal`: as `refused_input` if it is of a different input, and otherwise as the
   /// `reason` of an uploading job, until the next begin_upload. Does nothing unless the job has `job_id`.
   virtual void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) = 0;
 
   /// Seals and queues the job, unless it is already sealed, and returns its status. A job that has refused a
-  /// different input requires `options.expected_input_digest`.
+  /// different input, or has an unconfirmed upload, requires `options.expected_input_digest`.
   virtual nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) = 0;
 
   /// Returns the object that docs/openapi.yaml calls Status.

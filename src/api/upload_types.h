@@ -1,17 +1,20 @@
 // The messages of the upload protocol, shared by clients and nodes.
 //
-//  1. begin_upload returns the job's ID and the segments that an interrupted upload already stored.
-//  2. store_segment, any number of times, concurrently and on any nodes, returns a receipt per segment.
-//  3. finish_parts, once all of the client's parts are validated, makes them count.
+//  1. check_parts, if the job exists, compares the headers with the finished parts.
+//  2. begin_upload returns the job's ID and the segments that an interrupted upload already stored.
+//  3. store_segment, any number of times, concurrently and on any nodes, returns a receipt per segment.
+//  4. finish_parts, once all of the client's parts are validated, makes them and their symbol names count.
 //
-// Every request is idempotent. Nothing before step 3 constrains what a later upload may contain.
+// Every request is idempotent. Nothing before step 4 constrains what a later upload may contain.
 #pragma once
 
 #include <cstdint>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "automaton/digest_formula.h"
 #include "automaton/row_hash.h"
 
 namespace dfamin {
@@ -36,7 +39,56 @@ struct SegmentReceipt {
   StateId end_state = 0;
   std::uint64_t digest = 0;  ///< digest_rows of these rows.
   RowHash hash;
-  std::string token;  ///< Opaque. Valid on every node, for one job and shape.
+  std::string token;  ///< Opaque. Valid on every node, for one job and shape. Empty if the job is sealed.
+};
+
+/// Of one job. Small parts that were sent together count as one.
+inline constexpr std::size_t kMaxPartCount = 65'536;
+inline constexpr std::size_t kMaxCheckedPartCount = 128;
+
+/// Identifies one command that uploads to a sealed job, and its states.
+struct UploadScope {
+  std::uint64_t upload_id = 0;  ///< Random.
+  StateId first_state = 0;
+  StateId end_state = 0;
+  std::uint64_t range_hash = 0;  ///< Equal for equal sets of states.
+
+  bool operator==(const UploadScope&) const = default;
+};
+
+struct PartCheck {
+  std::vector<PartRange> parts;  ///< In ascending order, and at most kMaxCheckedPartCount.
+  UploadScope scope;  ///< Unless its `upload_id` is 0, a sealed job records it as an unconfirmed upload.
+};
+
+struct PartCheckResult {
+  JobId job_id = 0;  ///< 0 if the name is free.
+  bool is_sealed = false;
+  std::uint64_t part_count = 0;  ///< Of the job. See kMaxPartCount.
+  std::string symbol_hash;       ///< Of the job's JobSymbols.
+  std::vector<bool> is_stored;   ///< As in UploadSession, for each part before the first contradicting one.
+  std::string conflict;          ///< Why that part is refused, or empty.
+};
+
+/// The names of a job's symbols. Both fields are opaque to the nodes, and empty if the job has no names.
+struct JobSymbols {
+  std::string hash;  ///< Equal for equal names.
+  std::string content;
+};
+
+/// With its key, it fits one etcd transaction.
+inline constexpr std::size_t kMaxSymbolContentSize = 1 << 20;
+
+struct BeginOptions {
+  JobId job_id = 0;         ///< If not 0, the job must have this ID, and is never created.
+  bool is_checked = false;  ///< The client compares the header through check_parts.
+};
+
+struct FinishOptions {
+  JobId job_id = 0;
+  std::uint64_t upload_id = 0;          ///< Of the client's UploadScope, or 0.
+  std::optional<std::uint64_t> digest;  ///< digest_rows of all the parts.
+  std::string symbol_hash;              ///< Of the JobSymbols of the parts.
 };
 
 struct UploadSession {
@@ -46,6 +98,7 @@ struct UploadSession {
   bool is_stored = false;
   std::vector<SegmentReceipt> receipts;  ///< Of earlier uploads of this part. May lack the last few seconds.
   RowHashKey hash_key{};                 ///< Of all hashes of this job.
+  DigestFormula digest_formula = DigestFormula::kCurrent;
 };
 
 /// Adjacent small parts travel and are recorded as one part. They remain its members, so that each can be
@@ -65,8 +118,8 @@ struct FinishedPart {
   std::vector<PartMember> members;       ///< Empty, or covering `range` in order.
 };
 
-/// Why an `upload` or `submit` command failed. The client reports it, because it refuses some inputs before a
-/// node sees them, and resolves some conflicts that a node finds by repeating the upload.
+/// Why an `upload` or `submit` command failed. A node records a different input when it refuses it. The
+/// client reports the other failures, most of which no node sees.
 struct Refusal {
   bool is_different_input = false;  ///< If so, the refusal stays until the job is deleted.
   std::string reason;
@@ -78,7 +131,12 @@ inline void from_json(const nlohmann::json& json, RowHash& hash) { json.get_to(h
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, state_count, symbol_count, start_state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRange, shape, first_state, row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, digest, hash, token)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadScope, upload_id, first_state, end_state, range_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts, scope)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
+                                   conflict)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSymbols, hash, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts, hash, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, is_different_input, reason)

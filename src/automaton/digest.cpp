@@ -44,7 +44,7 @@ namespace {
 
 /// Adds up `sum_table(first_state, symbol_count, rows)` over the runs of consecutive `states`.
 std::uint64_t sum_runs(std::span<const StateId> states, std::span<const std::uint32_t> table,
-                       std::uint64_t (*sum_table)(StateId, std::uint32_t, std::span<const std::uint32_t>)) {
+                       const auto& sum_table) {
   if (states.empty()) return 0;
   const std::size_t row_words = table.size() / states.size();
   std::uint64_t sum = 0;
@@ -72,22 +72,26 @@ std::uint64_t digest_shape(const Shape& shape) {
 }
 
 std::uint64_t digest_table(StateId first_state, std::uint32_t symbol_count,
-                           std::span<const std::uint32_t> table) {
+                           std::span<const std::uint32_t> table, DigestFormula formula) {
   const std::size_t row_words = 1 + symbol_count;
+  const bool is_rehashed = formula == DigestFormula::kCurrent && has_weak_seed(symbol_count);
   std::uint64_t digest = 0;
-  for (StateId state = first_state; !table.empty(); table = table.subspan(row_words)) {
-    digest += XXH3_64bits_withSeed(table.data(), row_words * sizeof(std::uint32_t), state++);
+  for (StateId state = first_state; !table.empty(); table = table.subspan(row_words), ++state) {
+    const std::array<std::uint64_t, 2> words = {
+        XXH3_64bits_withSeed(table.data(), row_words * sizeof(std::uint32_t), state), state};
+    digest += is_rehashed ? XXH3_64bits(words.data(), sizeof words) : words[0];
   }
   return digest;
 }
 
-std::uint64_t digest_rows(StateId first_state, const DenseRows& rows) {
+std::uint64_t digest_rows(StateId first_state, const DenseRows& rows, DigestFormula formula) {
   // Hashing a row right after copying it would stall on store forwarding.
   constexpr std::size_t kBatchRowCount = 32;
   std::uint64_t digest = 0;
   for (std::size_t first = 0; first < rows.get_row_count(); first += kBatchRowCount) {
-    digest += digest_table(first_state + first, rows.symbol_count,
-                           rows.copy_table(first, std::min(kBatchRowCount, rows.get_row_count() - first)));
+    digest +=
+        digest_table(first_state + first, rows.symbol_count,
+                     rows.copy_table(first, std::min(kBatchRowCount, rows.get_row_count() - first)), formula);
   }
   return digest;
 }
@@ -104,12 +108,13 @@ std::uint64_t checksum_rows(StateId first_state, const DenseRows& rows) {
          HWY_DYNAMIC_DISPATCH(checksum_columns)(first_state, rows.targets, coefficients);
 }
 
-std::uint64_t digest_table(std::span<const StateId> states, std::span<const std::uint32_t> table) {
-  return sum_runs(states, table, digest_table);
+std::uint64_t digest_table(std::span<const StateId> states, std::span<const std::uint32_t> table,
+                           DigestFormula formula) {
+  return sum_runs(states, table, [&](auto... run) { return digest_table(run..., formula); });
 }
 
 std::uint64_t checksum_table(std::span<const StateId> states, std::span<const std::uint32_t> table) {
-  return sum_runs(states, table, checksum_table);
+  return sum_runs(states, table, [](auto... run) { return checksum_table(run...); });
 }
 
 std::uint64_t digest_state_map(StateId first_state, std::span<const StateId> output_states) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 
+#include "automaton/digest_formula.h"
 #include "automaton/packed_rows.h"
 #include "base/hash.h"
 
@@ -13,7 +14,8 @@ namespace dfamin {
 /// The digest of an automaton is digest_shape plus digest_rows of all its rows (docs/formats.md). The share
 /// of a range is the digest of its rows, plus digest_shape if it has state 0.
 std::uint64_t digest_shape(const Shape& shape);
-std::uint64_t digest_rows(StateId first_state, const DenseRows& rows);
+std::uint64_t digest_rows(StateId first_state, const DenseRows& rows,
+                          DigestFormula formula = DigestFormula::kCurrent);
 
 /// The digest of one piece of a state map. Unlike the others, it depends on the division into pieces.
 std::uint64_t digest_state_map(StateId first_state, std::span<const StateId> output_states);
@@ -24,12 +26,14 @@ std::uint64_t checksum_rows(StateId first_state, const DenseRows& rows);
 
 /// The same sums over `table`, which holds rows as in a table part: a label, then `symbol_count` targets.
 std::uint64_t digest_table(StateId first_state, std::uint32_t symbol_count,
-                           std::span<const std::uint32_t> table);
+                           std::span<const std::uint32_t> table,
+                           DigestFormula formula = DigestFormula::kCurrent);
 std::uint64_t checksum_table(StateId first_state, std::uint32_t symbol_count,
                              std::span<const std::uint32_t> table);
 
 /// The same for a `table` with one row for each of any `states`.
-std::uint64_t digest_table(std::span<const StateId> states, std::span<const std::uint32_t> table);
+std::uint64_t digest_table(std::span<const StateId> states, std::span<const std::uint32_t> table,
+                           DigestFormula formula = DigestFormula::kCurrent);
 std::uint64_t checksum_table(std::span<const StateId> states, std::span<const std::uint32_t> table);
 
 /// Odd pseudo-random numbers: one for the label, then one per symbol.

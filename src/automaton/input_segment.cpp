@@ -70,7 +70,8 @@ StoredInput store_parts(SegmentStore& store, std::span<const Part> parts, const 
   return input;
 }
 
-ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const RowHashKey& key) {
+ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const RowHashKey& key,
+                                    DigestFormula formula) {
   const unsigned chunk_bits = get_chunk_bits(shape);
   const RowHasher hasher(key, shape.symbol_count);
   ValidSegment valid;
@@ -91,8 +92,12 @@ ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const 
     valid.min_state = std::min({valid.min_state, range.first_state, std::ranges::min(states)});
     valid.max_state = std::max({valid.max_state, range.get_end_state() - 1, std::ranges::max(states)});
     unpack_table(rows, table);
-    valid.digest += digest_table(states, table);
+    valid.digest += digest_table(states, table, formula);
     valid.hash += hasher.hash_table(states, table);
+    if (is_permuted_piece(piece.encoded.bytes)) {
+      valid.state_hash += hasher.hash_states(states);
+      valid.position_hash += hasher.hash_states(list_numbers(range.first_state, range.row_count));
+    }
     add_to_summary(
         summary,
         {.range = range, .checksum = checksum_table(states, table), .patch_count = rows.patch_targets.size()},

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "automaton/dataset.h"
+#include "automaton/digest_formula.h"
 #include "automaton/part_reader.h"
 #include "automaton/row_hash.h"
 
@@ -46,10 +47,14 @@ struct ValidSegment {
   /// Of the positions and the states of the rows. The states of permuted pieces may be outside of the range.
   StateId min_state = kNoState;
   StateId max_state = 0;
+  /// Of the permuted pieces. A part has each of its states once if the two have equal sums over its segments.
+  RowHash state_hash;
+  RowHash position_hash;
 };
 
 /// Decodes an untrusted segment. Throws CorruptDataError unless it is a valid input segment, targets
 /// included, of an automaton of `shape`. Requires a valid `shape`.
-ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const RowHashKey& key);
+ValidSegment validate_input_segment(ByteSpan content, const Shape& shape, const RowHashKey& key,
+                                    DigestFormula formula = DigestFormula::kCurrent);
 
 }  // namespace dfamin

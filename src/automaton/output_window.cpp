@@ -8,7 +8,7 @@ namespace dfamin {
 namespace {
 
 /// Copies the rows of `set` that are in `range` to `rows`, and returns the digest of the others.
-std::uint64_t scatter_range(const RowSet& set, StateRange range, DenseRows& rows) {
+std::uint64_t scatter_range(const RowSet& set, StateRange range, DenseRows& rows, DigestFormula formula) {
   constexpr std::size_t kPrefetchDistance = 8;
   RowSet skipped(set.rows.symbol_count);
   for (std::size_t row = 0; row < set.get_row_count(); ++row) {
@@ -25,7 +25,7 @@ std::uint64_t scatter_range(const RowSet& set, StateRange range, DenseRows& rows
       skipped.append_row(set, row);
     }
   }
-  return digest_table(skipped.states, skipped.copy_table());
+  return digest_table(skipped.states, skipped.copy_table(), formula);
 }
 
 std::uint32_t get_min_window_count(const Shape& shape) {
@@ -70,10 +70,11 @@ void OutputWindows::require_single_window(StateId first_position, const PackedRo
 }
 
 WindowAssembler::WindowAssembler(const Shape& shape, StateRange range, unsigned thread_count,
-                                 RowConsumer consume)
+                                 RowConsumer consume, DigestFormula formula)
     : shape_(shape),
       range_(range),
       consume_(std::move(consume)),
+      formula_(formula),
       pipeline_(thread_count, [this](std::uint64_t digest) { skipped_digest_ += digest; }) {}
 
 void WindowAssembler::add_piece(const Piece& piece) {
@@ -96,7 +97,7 @@ void WindowAssembler::add_piece(const Piece& piece) {
     RowSetCodec& codec = scratch ? *scratch : scratch.emplace(shape_);
     const PackedRowSet& packed = codec.decode_piece(piece);
     windows.require_single_window(piece.first_state, packed);
-    return scatter_range(codec.unpack_piece(packed), kept, rows_);
+    return scatter_range(codec.unpack_piece(packed), kept, rows_, formula_);
   });
   if (piece.first_state + piece.row_count < window.get_end_state()) return;
 

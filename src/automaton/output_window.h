@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "automaton/digest_formula.h"
 #include "automaton/part_writer.h"
 #include "automaton/row_set.h"
 #include "base/ordered_pipeline.h"
@@ -44,7 +45,8 @@ class WindowAssembler {
   /// Has the parameters of PartWriter::add_rows.
   using RowConsumer = std::function<void(StateId row_count, PartWriter::RowProducer produce)>;
 
-  WindowAssembler(const Shape& shape, StateRange range, unsigned thread_count, RowConsumer consume);
+  WindowAssembler(const Shape& shape, StateRange range, unsigned thread_count, RowConsumer consume,
+                  DigestFormula formula = DigestFormula::kCurrent);
 
   /// Takes the pieces of OutputWindows::extend_range(`range`) in order. The last piece of a window passes its
   /// rows to `consume`. Throws CorruptDataError. Only a digest shows that no state occurs in place of
@@ -58,6 +60,7 @@ class WindowAssembler {
   Shape shape_;
   StateRange range_;
   RowConsumer consume_;
+  DigestFormula formula_;
   std::optional<OutputWindows> windows_;  ///< Of the first piece.
   DenseRows rows_;                        ///< Of the states of the current window that are in `range_`.
   std::uint64_t skipped_digest_ = 0;

@@ -72,8 +72,9 @@ void split_table(std::span<const std::uint32_t> table, std::uint32_t symbol_coun
 }
 
 /// `table` has a label and the targets for each state of `range`.
-FormattedRows format_rows(const Part& part, Buffer<std::uint32_t> table, StateRange range) {
-  FormattedRows formatted{.digest = digest_table(range.first_state, part.shape.symbol_count, table)};
+FormattedRows format_rows(const Part& part, Buffer<std::uint32_t> table, StateRange range,
+                          DigestFormula formula) {
+  FormattedRows formatted{.digest = digest_table(range.first_state, part.shape.symbol_count, table, formula)};
   if (part.format.layout == PartLayout::kTable) {
     formatted.rows = std::move(table).reinterpret_as<std::byte>();
   } else {
@@ -98,8 +99,9 @@ void require_digest(const std::string& path, std::uint64_t digest,
 
 class PartWriter::Implementation {
  public:
-  Implementation(Part part, unsigned thread_count, std::unique_ptr<AtomicFile> file)
+  Implementation(Part part, unsigned thread_count, std::unique_ptr<AtomicFile> file, DigestFormula formula)
       : part_(std::move(part)),
+        formula_(formula),
         file_(file ? std::move(file) : std::make_unique<AtomicFile>(part_.path)),
         next_state_(part_.range.first_state),
         digest_(digest_shape(part_.shape)),
@@ -119,7 +121,7 @@ class PartWriter::Implementation {
     pipeline_.submit_task([this, range, produce = std::move(produce)](Scratch& scratch) {
       scratch.rows.resize_rows(range.row_count, part_.shape.symbol_count);
       produce(range.first_state, scratch.rows);
-      return format_rows(part_, scratch.rows.copy_table(0, range.row_count), range);
+      return format_rows(part_, scratch.rows.copy_table(0, range.row_count), range, formula_);
     });
   }
 
@@ -137,7 +139,7 @@ class PartWriter::Implementation {
         table = Buffer<std::uint32_t>(std::span(table).subspan(
             (range.first_state - piece.first_state) * row_words, range.row_count * row_words));
       }
-      return format_rows(part_, std::move(table), range);
+      return format_rows(part_, std::move(table), range, formula_);
     });
   }
 
@@ -178,6 +180,7 @@ class PartWriter::Implementation {
   }
 
   Part part_;
+  DigestFormula formula_;
   std::unique_ptr<AtomicFile> file_;
   /// Holds the records of a compressed edge list until the size of the labels before them is known.
   std::optional<File> record_file_;
@@ -189,12 +192,12 @@ class PartWriter::Implementation {
 };
 
 PartWriter::PartWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count,
-                       std::unique_ptr<AtomicFile> file)
+                       std::unique_ptr<AtomicFile> file, DigestFormula formula)
     : implementation_(std::make_unique<Implementation>(
           Part{path, shape, range,
                find_part_format(path).value_or(
                    PartFormat{.is_compressed = parse_file_extension(path).compression == ".zst"})},
-          thread_count, std::move(file))) {}
+          thread_count, std::move(file), formula)) {}
 
 PartWriter::~PartWriter() = default;
 

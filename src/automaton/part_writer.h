@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "automaton/dataset.h"
+#include "automaton/digest_formula.h"
 #include "automaton/packed_rows.h"
 #include "automaton/part.h"
 #include "base/file.h"
@@ -24,7 +25,7 @@ class PartWriter {
 
   /// `file`, if set, is an empty file for `path` that the caller has already created.
   PartWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count,
-             std::unique_ptr<AtomicFile> file = nullptr);
+             std::unique_ptr<AtomicFile> file = nullptr, DigestFormula formula = DigestFormula::kCurrent);
   ~PartWriter();
 
   /// Appends the next `row_count` rows, which should be about one chunk.

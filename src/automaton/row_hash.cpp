@@ -66,6 +66,12 @@ Buffer<RowHash> encrypt_words(const RowHashKey& key, const Buffer<RowWord>& word
   return blocks;
 }
 
+RowHash hash_words(const RowHashKey& key, const Buffer<RowWord>& words) {
+  RowHash hash;
+  for (const RowHash& block : encrypt_words(key, words)) hash += block;
+  return hash;
+}
+
 }  // namespace
 
 RowHashKey generate_row_hash_key() {
@@ -85,9 +91,15 @@ RowHasher::RowHasher(const RowHashKey& key, std::uint32_t symbol_count) : key_(k
 RowHash RowHasher::hash_table(std::span<const StateId> states, std::span<const std::uint32_t> table) const {
   Buffer<RowWord> words(states.size() * kRowWordCount);
   HWY_DYNAMIC_DISPATCH(reduce_rows)(states.data(), table, coefficients_, words.data());
-  RowHash hash;
-  for (const RowHash& block : encrypt_words(key_, words)) hash += block;
-  return hash;
+  return hash_words(key_, words);
+}
+
+RowHash RowHasher::hash_states(std::span<const StateId> states) const {
+  Buffer<RowWord> words(states.size());
+  std::ranges::transform(states, words.begin(), [](StateId state) {
+    return RowWord{state, kRowWordCount, 0};
+  });
+  return hash_words(key_, words);
 }
 
 }  // namespace dfamin

@@ -35,6 +35,9 @@ class RowHasher {
   /// `table` holds the row of each of `states` as in a table part: a label, then `symbol_count` targets.
   RowHash hash_table(std::span<const StateId> states, std::span<const std::uint32_t> table) const;
 
+  /// A multiset hash of `states`.
+  RowHash hash_states(std::span<const StateId> states) const;
+
  private:
   RowHashKey key_;
   Buffer<std::uint32_t> coefficients_;  ///< For each word, one per column of the table.

@@ -67,9 +67,9 @@ void print_status(const nlohmann::json& status, bool is_json) {
   }
   const nlohmann::json fields = omit_unknown_counts(status);
   for (const char* name :
-       {"name", "state", "reason", "refused_input", "queue_position", "phase", "round", "committed_round",
-        "attempt", "recovery_count", "worker_count", "state_count", "input_digest", "reachable_state_count",
-        "block_count", "minimal_state_count", "digest", "numbering_digest"}) {
+       {"name", "state", "reason", "refused_input", "unconfirmed_upload", "queue_position", "phase", "round",
+        "committed_round", "attempt", "recovery_count", "worker_count", "state_count", "input_digest",
+        "reachable_state_count", "block_count", "minimal_state_count", "digest", "numbering_digest"}) {
     if (!fields.value(name, nlohmann::json()).is_null())
       fmt::print("{}: {}\n", name, format_field(fields, name));
   }

@@ -18,6 +18,7 @@ struct ClientOptions {
   double retry_timeout_seconds = kMaxTimeoutSeconds;
   bool is_json = false;
   std::optional<std::uint64_t> expected_input_digest;
+  bool is_input_compared = false;  ///< This command has uploaded the whole input, so no other upload matters.
 };
 
 /// Adds a subcommand with `--config` and `--json`. Subcommands must not share `options`: CLI11 applies

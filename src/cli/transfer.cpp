@@ -12,7 +12,10 @@
 #include "cli/local_commands.h"
 #include "cli/shared_options.h"
 #include "client/download.h"
+#include "client/job_symbols.h"
+#include "client/unconfirmed_upload_watch.h"
 #include "client/upload.h"
+#include "interchange/job_symbol_table.h"
 #include "interchange/symbol_table.h"
 
 namespace dfamin {
@@ -44,83 +47,60 @@ TransferObserver make_observer(ProgressDisplay& display, const std::string& stag
   };
 }
 
-bool has_other_names(const std::string& table_path, const SymbolNames& names, AttDialect dialect) {
-  const auto decode_name = [&](const std::string& name) { return decode_symbol_name(name, dialect); };
-  return std::filesystem::exists(table_path) &&
-         !std::ranges::equal(read_symbol_table(table_path, dialect).symbol_names, names, {}, decode_name,
-                             decode_name);
-}
-
-/// Before an upload: removes the table that an earlier job of the same name has left.
-void remove_stale_names(ApiClient& client, const TransferOptions& options) {
-  const std::string table_path = get_symbol_table_path(options.job_name);
-  if (std::error_code ignored;
-      std::filesystem::equivalent(table_path, options.text.lossy_table_path, ignored))
-    throw InvalidInputError(fmt::format("{}: the job's symbol names would replace this input", table_path));
-  if (client.list_parts(options.job_name).empty()) std::filesystem::remove(table_path);
-}
-
-/// A job has only symbol numbers, so the numbering that the reader chose must be kept here.
-void save_symbol_names(const Input& input, const TransferOptions& options) {
-  const std::string table_path = get_symbol_table_path(options.job_name);
-  if (has_other_names(table_path, input.symbol_names, options.text.dialect)) {
-    const std::string message =
-        fmt::format("job {} already has other symbol names, in {}; use another name or delete the job",
-                    options.job_name, table_path);
-    // The job may now have parts of two alphabets, unless this input is all of it.
-    if (!covers_all_states(input.parts)) throw JobConflictError(message);
-    throw InvalidInputError(message);
+/// The job has the names, so no failure of the local copy fails the command.
+void save_symbol_names(const Input& input, const TransferOptions& options) try {
+  TextOptions text = options.text;
+  std::ranges::copy(input.protected_files, std::back_inserter(text.protected_files));
+  if (!save_job_symbol_table(options.job_name, input.symbol_names, text) && !input.symbol_names.empty()) {
+    spdlog::info("{} belongs to a user or to another file, so only the job has the symbol names",
+                 get_symbol_table_path(options.job_name));
   }
-  write_symbol_table(options.job_name, input.symbol_names);
-  fmt::print(stderr, "saved the symbol names; download with --symbol-table {}\n", table_path);
+} catch (const std::runtime_error& error) {
+  spdlog::warn("only the job has the symbol names: {}", error.what());
 }
 
 /// With `must_cover_all_states`, a gap between the inputs and the job's other parts is found before any row
-/// is read.
+/// is read. Sets `job_id` as soon as it is known.
 UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
-                            bool must_cover_all_states) {
+                            bool must_cover_all_states, JobId& job_id) {
   const Input input = open_input(options.inputs, options.text);
-  const std::vector<Part> headers = merge_with_uploaded_parts(client, options.job_name, input.parts);
-  if (must_cover_all_states) validate_coverage(headers);
-  const bool has_new_names = input.symbol_names != options.text.symbol_names;
-  if (has_new_names) remove_stale_names(client, options);
+  if (must_cover_all_states) {
+    if (!covers_all_states(input.parts)) job_id = client.find_job_id(options.job_name);
+    validate_joint_coverage(client, options.job_name, input.parts);
+  }
   std::uint64_t state_count = 0;
   for (const Part& part : input.parts) state_count += part.range.row_count;
-  const UploadSummary summary = upload_parts(client, options.job_name, input.parts,
-                                             {options.thread_count, options.expected_input_digest},
-                                             make_observer(display, "upload", state_count));
+  const UploadOptions upload{options.thread_count, options.expected_input_digest,
+                             encode_job_symbols(input.symbol_names),
+                             [&](JobId known_job_id) { job_id = known_job_id; }};
+  UploadSummary summary = upload_parts(client, options.job_name, input.parts, upload,
+                                       make_observer(display, "upload", state_count));
   display.finish_line();
-  if (has_new_names) save_symbol_names(input, options);
+  // Other parts of the job may have come with names.
+  if (!input.symbol_names.empty() || summary.is_whole_input) save_symbol_names(input, options);
   return summary;
 }
 
-/// Lets the commands on other machines, and the status page, know about `error`.
-void report_refusal(ClientOptions options, const std::exception& error, bool is_different_input) {
-  // Any other refusal is only displayed, and does not justify a delay of the error.
-  if (!is_different_input) options.retry_timeout_seconds = 0;
-  try {
-    ApiClient client = create_client(options);
-    client.record_refusal(options.job_name, client.get_status(options.job_name).at("job_id"),
-                          {is_different_input, error.what()});
-  } catch (const std::exception& report_error) {
-    if (is_different_input) spdlog::warn("the job has no record of this refusal: {}", report_error.what());
-  }
+/// Lets the status page know about `error`. That does not justify a delay of the error.
+void report_refusal(ClientOptions options, JobId job_id, const std::exception& error) try {
+  options.retry_timeout_seconds = 0;
+  if (job_id != 0) create_client(options).record_refusal(options.job_name, job_id, {.reason = error.what()});
+} catch (const std::exception& report_error) {
+  spdlog::debug("the job has no record of this refusal: {}", report_error.what());
 }
 
-/// Returns the result of `transfer`, and reports its refusal before it rethrows it. A JobConflictError is the
-/// refusal of a different input only if `is_upload`.
+/// Returns the result of `transfer`, which may set `job_id`, and reports its refusal before it rethrows it.
 template <typename Transfer>
-auto run_reported(const ClientOptions& options, bool is_upload, Transfer transfer) {
+auto run_reported(const ClientOptions& options, const JobId& job_id, Transfer transfer) {
   try {
     return transfer();
-  } catch (const JobConflictError& error) {
-    if (is_upload) report_refusal(options, error, /*is_different_input=*/true);
-    throw;
+  } catch (const JobConflictError&) {
+    throw;  // The node has recorded it.
   } catch (const InvalidInputError& error) {
-    report_refusal(options, error, /*is_different_input=*/false);
+    report_refusal(options, job_id, error);
     throw;
   } catch (const JobRefusedError& error) {
-    report_refusal(options, error, /*is_different_input=*/false);
+    report_refusal(options, job_id, error);
     throw;
   }
 }
@@ -128,8 +108,9 @@ auto run_reported(const ClientOptions& options, bool is_upload, Transfer transfe
 void run_upload(const TransferOptions& options) {
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
-  const UploadSummary summary = run_reported(options, /*is_upload=*/true, [&] {
-    return upload_inputs(client, display, options, /*must_cover_all_states=*/false);
+  JobId job_id = 0;
+  const UploadSummary summary = run_reported(options, job_id, [&] {
+    return upload_inputs(client, display, options, /*must_cover_all_states=*/false, job_id);
   });
   print_report({{"name", options.job_name},
                 {"sent_bytes", summary.sent_bytes},
@@ -143,36 +124,57 @@ void run_submit(const TransferOptions& options) {
   ApiClient client = create_client(options, &display);
   SubmitOptions submission = options.submission;
   submission.expected_input_digest = options.expected_input_digest;
-  if (!options.inputs.empty()) {
-    submission.job_id = run_reported(options, /*is_upload=*/true, [&] {
-      return upload_inputs(client, display, options, /*must_cover_all_states=*/true).job_id;
-    });
-  }
-  const nlohmann::json status = run_reported(options, /*is_upload=*/false,
-                                             [&] { return client.submit_job(options.job_name, submission); });
+  submission.allows_unconfirmed_upload = true;
+  ClientOptions wait_options = options;
+  nlohmann::json status = run_reported(options, submission.job_id, [&] {
+    if (options.inputs.empty()) {
+      submission.job_id = client.find_job_id(options.job_name);
+    } else {
+      wait_options.is_input_compared =
+          upload_inputs(client, display, options, /*must_cover_all_states=*/true, submission.job_id)
+              .is_whole_input;
+    }
+    return client.submit_job(options.job_name, submission);
+  });
+  if (!wait_options.is_input_compared && !options.expected_input_digest)
+    status = wait_for_confirmed_input(client, status, std::nullopt);
   display.finish_line();
   if (options.should_wait) {
-    wait_for_job(options, status.at("job_id"), kMaxTimeoutSeconds);
+    wait_for_job(wait_options, status.at("job_id"), kMaxTimeoutSeconds);
   } else {
     print_status(status, options.is_json);
   }
 }
 
+/// Returns the options that give the output the job's symbol names.
+TextOptions apply_job_symbols(ApiClient& client, const JobResult& result, TextOptions text) {
+  const JobSymbols symbols = client.get_symbols(result.name, result.job_id);
+  const std::string table_path = get_symbol_table_path(result.name);
+  if (text.symbol_names.empty()) {
+    text.symbol_names = decode_job_symbols(symbols);
+    // As in read_symbol_table, for a dialect without escapes.
+    if (text.dialect == AttDialect::kFoma) {
+      for (std::string& name : text.symbol_names) name = decode_symbol_name(name, text.dialect);
+    }
+  } else if (symbols.hash.empty() ? text.is_protected(table_path) && is_job_symbol_table(table_path)
+                                  : hash_symbol_names(text.symbol_names) != symbols.hash) {
+    throw InvalidInputError(fmt::format("job {} has {} symbol names; download it without --symbol-table",
+                                        result.name, symbols.hash.empty() ? "no" : "other"));
+  }
+  return text;
+}
+
 void run_download(const TransferOptions& options) {
   validate_output_paths(options.paths, options.text);
-  if (const std::string table_path = get_symbol_table_path(options.job_name);
-      options.text.symbol_names.empty() && std::filesystem::exists(table_path)) {
-    fmt::print(stderr, "the output has symbol numbers; for the names in {0}, add --symbol-table {0}\n",
-               table_path);
-  }
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
   const JobResult result = find_job_result(client, options.job_name, options.expected_input_digest);
-  validate_state_map(options.paths, options.text, result.shape.start_state);
+  const TextOptions text = apply_job_symbols(client, result, options.text);
+  validate_state_map(options.paths, text, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
-  const DownloadOptions download{options.paths.output,  options.paths.state_map,
-                                 options.part_selector, options.thread_count,
-                                 options.text,          options.paths.report};
+  const DownloadOptions download{
+      options.paths.output, options.paths.state_map, options.part_selector, options.thread_count, text,
+      options.paths.report};
   download_result(client, result, download, make_observer(display, "download", range.row_count));
   display.finish_line();
   print_report({{"name", options.job_name},

@@ -9,6 +9,7 @@
 #include "base/periodic_task.h"
 #include "base/units.h"
 #include "cli/client_commands.h"
+#include "client/unconfirmed_upload_watch.h"
 
 namespace dfamin {
 namespace {
@@ -52,7 +53,8 @@ void show_events(ProgressDisplay& display, const json& previous, const json& sta
 
 /// Whether the job has ended, or needs an operator before it can.
 bool is_wait_over(const json& status) {
-  return has_job_ended(status) || status.value("exceeds_cluster_memory", false);
+  return has_job_ended(status) || status.value("exceeds_cluster_memory", false) ||
+         format_field(status, "data_status") == "lost";
 }
 
 /// Updates `status` until the job ends or `deadline` passes.
@@ -65,13 +67,18 @@ void poll_status(const ClientOptions& options, JobId job_id, Clock::time_point d
   });
   json next_status = client.get_status(options.job_name);
   if (job_id == 0) job_id = next_status.at("job_id");
+  UnconfirmedUploadWatch watch;
+  const bool ignores_uploads = options.expected_input_digest || options.is_input_compared;
   while (next_status.at("job_id") == job_id) {
     require_expected_input(next_status, options.expected_input_digest);
     show_events(display, std::exchange(status, next_status), next_status);
     display.show_progress(format_field(status, status.at("state") == "running" ? "phase" : "state"),
                           estimate_fraction(status), describe_progress(status));
     const auto remaining = std::chrono::ceil<milliseconds>(deadline - Clock::now());
-    if (is_wait_over(status) || remaining.count() <= 0) return;
+    const bool awaits_upload =
+        !ignores_uploads && watch.has_running_upload(status) && status.at("state") == "complete";
+    if (awaits_upload && remaining.count() <= 0) reject_unconfirmed_upload(status);
+    if ((is_wait_over(status) && !awaits_upload) || remaining.count() <= 0) return;
     try {
       next_status =
           client.wait_for_status(options.job_name, status.at("revision"), std::min(remaining, kPollTimeout));

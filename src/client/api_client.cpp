@@ -33,9 +33,16 @@ ApiClient::ApiClient(const ClientConfig& config, RetryPolicy policy)
 
 ApiClient::~ApiClient() = default;
 
-UploadSession ApiClient::begin_upload(const std::string& name, const PartRange& part) {
-  return request_json(*transport_,
-                      {"POST", make_job_target(name, "/uploads"), view_as_bytes(json(part).dump())});
+PartCheckResult ApiClient::check_parts(const std::string& name, JobId job_id, const PartCheck& check) {
+  return request_json(*transport_, {"POST", make_job_target(name, "/checks?job_id={}", job_id),
+                                    view_as_bytes(json(check).dump())});
+}
+
+UploadSession ApiClient::begin_upload(const std::string& name, const PartRange& part,
+                                      const BeginOptions& options) {
+  const std::string target =
+      make_job_target(name, "/uploads?job_id={}&checked={:d}", options.job_id, options.is_checked);
+  return request_json(*transport_, {"POST", target, view_as_bytes(json(part).dump())});
 }
 
 SegmentReceipt ApiClient::store_segment(const std::string& name, JobId job_id, const PartRange& part,
@@ -49,13 +56,36 @@ SegmentReceipt ApiClient::store_segment(const std::string& name, JobId job_id, c
   return request_json(*transport_, {.method = "POST", .target = target, .body = segment, .is_bulk = true});
 }
 
-void ApiClient::finish_parts(const std::string& name, JobId job_id, const std::vector<FinishedPart>& parts) {
-  request_json(*transport_, {"POST", make_job_target(name, "/parts?job_id={}", job_id),
-                             view_as_bytes(json(parts).dump())});
+void ApiClient::store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols) {
+  request_json(*transport_,
+               {"POST", make_job_target(name, "/symbols?job_id={}&hash={}", job_id, symbols.hash),
+                view_as_bytes(symbols.content)});
+}
+
+JobSymbols ApiClient::get_symbols(const std::string& name, JobId job_id) {
+  return request_json(*transport_, {"GET", make_job_target(name, "/symbols?job_id={}", job_id)});
+}
+
+void ApiClient::finish_parts(const std::string& name, const FinishOptions& options,
+                             const std::vector<FinishedPart>& parts) {
+  std::string target =
+      make_job_target(name, "/parts?job_id={}&upload_id={}", options.job_id, options.upload_id);
+  if (options.digest) target += "&digest=" + format_digest(*options.digest);
+  if (!options.symbol_hash.empty()) target += "&symbol_hash=" + options.symbol_hash;
+  request_json(*transport_, {"POST", target, view_as_bytes(json(parts).dump())});
 }
 
 std::vector<PartRange> ApiClient::list_parts(const std::string& name) {
-  return request_json(*transport_, {"GET", make_job_target(name, "/parts")});
+  constexpr std::size_t kPageSize = 4096;
+  std::vector<PartRange> parts;
+  for (;;) {
+    const StateId first_state = parts.empty() ? 0 : parts.back().get_end_state();
+    const json page = request_json(
+        *transport_,
+        {"GET", make_job_target(name, "/parts?first_state={}&limit={}", first_state, kPageSize)});
+    for (const json& part : page) parts.push_back(part);
+    if (page.size() < kPageSize) return parts;
+  }
 }
 
 void ApiClient::record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) {
@@ -74,6 +104,7 @@ json ApiClient::submit_job(const std::string& name, const SubmitOptions& options
                       options.worker_count, jump_mode->first, options.priority);
   if (options.expected_input_digest)
     target += "&expect_input_digest=" + format_digest(*options.expected_input_digest);
+  if (options.allows_unconfirmed_upload) target += "&allow_unconfirmed_upload=1";
   return request_json(*transport_, {"POST", target});
 }
 

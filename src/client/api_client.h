@@ -28,10 +28,17 @@ class ApiClient {
   explicit ApiClient(const ClientConfig& config, RetryPolicy policy = {});
   ~ApiClient();
 
-  UploadSession begin_upload(const std::string& name, const PartRange& part);
+  PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check);
+  /// Returns 0 if `name` is free.
+  JobId find_job_id(const std::string& name) { return check_parts(name, 0, {}).job_id; }
+  UploadSession begin_upload(const std::string& name, const PartRange& part, const BeginOptions& options);
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                std::uint64_t checksum, ByteSpan segment);
-  void finish_parts(const std::string& name, JobId job_id, const std::vector<FinishedPart>& parts);
+  void store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols);
+  JobSymbols get_symbols(const std::string& name, JobId job_id);
+  void finish_parts(const std::string& name, const FinishOptions& options,
+                    const std::vector<FinishedPart>& parts);
+  /// Fetches all pages.
   std::vector<PartRange> list_parts(const std::string& name);
   void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal);
   nlohmann::json submit_job(const std::string& name, const SubmitOptions& options);

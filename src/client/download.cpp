@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "api/input_check.h"
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
 #include "base/program_version.h"
+#include "client/unconfirmed_upload_watch.h"
 #include "interchange/automaton_writer.h"
 
 namespace dfamin {
@@ -57,7 +57,8 @@ void fetch_pieces(ApiClient& client, const JobResult& result, ResultDataset data
 }
 
 /// Returns the verifier's digest of `piece`, less that of its rows outside of `range`.
-std::uint64_t clip_digest(const ResultPiece& piece, StateRange range, std::uint32_t symbol_count) {
+std::uint64_t clip_digest(const ResultPiece& piece, StateRange range, std::uint32_t symbol_count,
+                          DigestFormula formula) {
   if (piece.first_state >= range.first_state && piece.first_state + piece.row_count <= range.get_end_state())
     return piece.digest;
   PackedRows packed;
@@ -68,7 +69,8 @@ std::uint64_t clip_digest(const ResultPiece& piece, StateRange range, std::uint3
   for (StateId row = 0; row < rows.get_row_count(); ++row) {
     const StateId state = piece.first_state + row;
     if (state >= range.first_state && state < range.get_end_state()) continue;
-    digest -= digest_rows(state, {symbol_count, {rows.labels[row]}, Buffer<StateId>(rows.get_row(row))});
+    digest -=
+        digest_rows(state, {symbol_count, {rows.labels[row]}, Buffer<StateId>(rows.get_row(row))}, formula);
   }
   return digest;
 }
@@ -87,8 +89,8 @@ std::optional<OutputWindows> fetch_output_windows(ApiClient& client, const JobRe
 
 JobResult find_job_result(ApiClient& client, const std::string& name,
                           std::optional<std::uint64_t> expected_input_digest) {
-  const nlohmann::json status = client.get_status(name);
-  require_expected_input(status, expected_input_digest);
+  const nlohmann::json status =
+      wait_for_confirmed_input(client, client.get_status(name), expected_input_digest);
   if (status.at("state") != "complete") {
     throw JobRefusedError(fmt::format("job {} has no result: its state is {}, expected complete", name,
                                       status.at("state").get<std::string>()));
@@ -99,13 +101,15 @@ JobResult find_job_result(ApiClient& client, const std::string& name,
                     status.at("minimal_start_state")},
           .input_state_count = status.at("state_count"),
           .digest = parse_digest(status.at("digest").get<std::string>()),
+          .digest_formula = status.at("digest_formula"),
           .status = status};
 }
 
 void download_result(ApiClient& client, const JobResult& result, const DownloadOptions& options,
                      const TransferObserver& observe) {
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
-  AutomatonWriter part_writer(options.output_path, result.shape, range, options.thread_count, options.text);
+  AutomatonWriter part_writer(options.output_path, result.shape, range, options.thread_count, options.text,
+                              nullptr, result.digest_formula);
   std::optional<StateMapWriter> map_writer;
   if (!options.state_map_path.empty()) {
     const StateRange input_range = select_part_range(options.part_selector, result.input_state_count);
@@ -122,7 +126,8 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
   const StateRange positions = windows ? windows->extend_range(range) : range;
   fetch_pieces(client, result, ResultDataset::kRows, positions, [&](const ResultPiece& piece) {
     part_writer.add_piece(piece);
-    range_digest += windows ? piece.digest : clip_digest(piece, range, result.shape.symbol_count);
+    range_digest +=
+        windows ? piece.digest : clip_digest(piece, range, result.shape.symbol_count, result.digest_formula);
     observe(std::uint64_t{piece.row_count} * range.row_count / positions.row_count);
   });
   range_digest -= part_writer.get_skipped_digest();

@@ -15,10 +15,11 @@ struct JobResult {
   Shape shape;
   StateId input_state_count = 0;
   std::uint64_t digest = 0;
+  DigestFormula digest_formula = DigestFormula::kCurrent;
   nlohmann::json status;
 };
 
-/// Throws JobRefusedError unless the job is complete. Applies require_expected_input.
+/// Throws JobRefusedError unless the job is complete. Applies wait_for_confirmed_input.
 JobResult find_job_result(ApiClient& client, const std::string& name,
                           std::optional<std::uint64_t> expected_input_digest = std::nullopt);
 

@@ -48,12 +48,15 @@ FailoverTransport::FailoverTransport(ClientConfig config, RetryPolicy policy)
 Bytes FailoverTransport::send_request(const ApiRequest& request) {
   std::optional<Clock::time_point> first_failure_time;
   std::size_t hard_failure_count = 0;
+  std::set<std::size_t> tried_nodes;
   std::string cause;
   bool is_cause_from_node = false;
   for (std::size_t failure_count = 1; !stop_source_.stop_requested(); ++failure_count) {
     std::unique_lock lock(mutex_);
-    const std::size_t node = selector_.select_node(request.is_bulk, Clock::now());
+    const std::size_t node = selector_.select_node(request.is_bulk, Clock::now(), tried_nodes);
     lock.unlock();
+    tried_nodes.insert(node);
+    if (tried_nodes.size() == config_.endpoints.size()) tried_nodes.clear();
     try {
       return send_to_node(node, request);
     } catch (const std::runtime_error& error) {
@@ -102,7 +105,13 @@ Bytes FailoverTransport::send_to_node(std::size_t node, const ApiRequest& reques
     silence_timeout_ = std::clamp(silence_timeout * 5 / 4, silence_timeout_, kMaxSilenceTimeout);
     throw;
   }
-  if (response.status != http_status::kOk) throw_http_error(response.status, get_error_message(response));
+  if (response.status != http_status::kOk) {
+    const std::string message = get_error_message(response);
+    // A node of an earlier release lacks some routes, which says nothing about the job.
+    if (message.starts_with("no route for "))
+      throw UnavailableError("the node runs another release: " + message);
+    throw_http_error(response.status, message);
+  }
 
   lock.lock();
   silence_timeout_ = std::max(silence_timeout_ * 15 / 16, kMinSilenceTimeout);

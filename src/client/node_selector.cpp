@@ -52,10 +52,11 @@ NodeSelector::NodeSelector(const std::vector<bool>& is_local) {
   std::ranges::shuffle(random_order_, std::mt19937(std::random_device()()));
 }
 
-std::size_t NodeSelector::select_node(bool is_bulk, Clock::time_point now) {
+std::size_t NodeSelector::select_node(bool is_bulk, Clock::time_point now,
+                                      const std::set<std::size_t>& tried_nodes) {
   const auto get_cost = [&](std::size_t node) {
-    return std::tuple(std::max(nodes_[node].penalty_end, now), is_bulk && node == coordinator_,
-                      !nodes_[node].is_local);
+    return std::tuple(tried_nodes.contains(node), std::max(nodes_[node].penalty_end, now),
+                      is_bulk && node == coordinator_, !nodes_[node].is_local);
   };
   const auto lowest_cost = get_cost(std::ranges::min(random_order_, {}, get_cost));
   std::vector<std::size_t> candidates;

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,7 +27,8 @@ class NodeSelector {
   /// Nodes are indexes into `is_local`, which must not be empty.
   explicit NodeSelector(const std::vector<bool>& is_local);
 
-  std::size_t select_node(bool is_bulk, Clock::time_point now);
+  /// Selects one of `tried_nodes`, which have failed the same request, only if there is no other node.
+  std::size_t select_node(bool is_bulk, Clock::time_point now, const std::set<std::size_t>& tried_nodes = {});
   void record_success(std::size_t node, bool is_coordinator);
   void record_failure(std::size_t node, Clock::time_point now);
 

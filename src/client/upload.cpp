@@ -6,9 +6,11 @@
 #include <future>
 
 #include "api/input_check.h"
+#include "api/part_ranges.h"
 #include "automaton/digest.h"
 #include "automaton/input_segment.h"
 #include "base/machine.h"
+#include "client/upload_check.h"
 
 namespace dfamin {
 namespace {
@@ -18,10 +20,6 @@ constexpr unsigned kUploadConnectionCount = 6;
 /// A part of this compressed size costs less than the requests for it, so it joins its neighbors.
 constexpr std::size_t kMaxSmallPartBytes = 256 << 10;
 
-PartRange get_part_range(const Part& part) {
-  return {part.shape, part.range.first_state, part.range.row_count};
-}
-
 SegmentReceipt make_tokenless_receipt(const ValidSegment& segment) {
   const StateRange range = segment.summary.range;
   return {range.first_state, range.get_end_state(), segment.digest, segment.hash};
@@ -29,9 +27,12 @@ SegmentReceipt make_tokenless_receipt(const ValidSegment& segment) {
 
 class Uploader {
  public:
-  Uploader(ApiClient& client, const std::string& name, const TransferObserver& observe)
+  Uploader(ApiClient& client, const std::string& name, UploadCheck& check, const UploadOptions& options,
+           const TransferObserver& observe)
       : client_(client),
         name_(name),
+        check_(check),
+        options_(options),
         observe_(observe),
         requests_(client, kUploadConnectionCount,
                   [this](StoredSegment segment) { add_receipt(std::move(segment)); }) {}
@@ -53,18 +54,29 @@ class Uploader {
     });
   }
 
-  UploadSummary finish_upload(std::optional<std::uint64_t> expected_digest_share) {
+  UploadSummary finish_upload(bool is_whole_input) {
+    summary_.is_whole_input = is_whole_input;
     flush_group();
     requests_.drain_results();
-    if (!parts_.empty() && parts_[0].range.first_state == 0)
-      summary_.digest_share += digest_shape(parts_[0].range.shape);
-    if (expected_digest_share) require_input_digest(summary_.digest_share, *expected_digest_share);
-    if (!parts_.empty()) client_.finish_parts(name_, summary_.job_id, parts_);
+    if (parts_.empty()) return summary_;
+    const FinishOptions finish{summary_.job_id, check_.get_upload_id(), summary_.digest_share,
+                               options_.symbols.hash};
+    const Shape& shape = parts_[0].range.shape;
+    if (parts_[0].range.first_state == 0) summary_.digest_share += digest_shape(shape);
+    const auto check_digest = [&] {
+      if (!is_whole_input || !options_.expected_input_digest) return;
+      require_input_digest(summary_.digest_share, *options_.expected_input_digest,
+                           explain_digest_formula(digest_formula_, shape.symbol_count));
+    };
+    // A sealed job takes no parts, and has to learn whether these are its own.
+    if (!check_.get_result().is_sealed) check_digest();
+    if (!finish.symbol_hash.empty() && check_.get_result().symbol_hash.empty())
+      client_.store_symbols(name_, summary_.job_id, options_.symbols);
+    client_.finish_parts(name_, finish, parts_);
     return summary_;
   }
 
-  /// Whether another client has finished parts since the small ones were grouped.
-  bool are_groups_outdated() const { return stored_parts_ && client_.list_parts(name_) != *stored_parts_; }
+  bool has_begun() const { return !parts_.empty(); }
 
  private:
   struct StoredSegment {
@@ -76,16 +88,19 @@ class Uploader {
 
   /// The first part creates the job. A later one begins on the thread that sends its first segment.
   void begin_part(FinishedPart part) {
+    if (parts_.empty()) summary_.job_id = check_.get_result().job_id;
     session_ = std::async(std::launch::deferred, [this, range = part.range, job_id = summary_.job_id] {
-      UploadSession session = client_.begin_upload(name_, range);
-      if (job_id != 0 && session.job_id != job_id)
-        throw JobNotFoundError(fmt::format("job {} was deleted during the upload", name_));
-      return session;
+      return client_.begin_upload(name_, range, {job_id, /*is_checked=*/true});
     });
     if (parts_.empty()) {
-      summary_.job_id = session_.get().job_id;
-      hash_key_ = session_.get().hash_key;
+      const UploadSession& session = session_.get();
+      hash_key_ = session.hash_key;
+      digest_formula_ = session.digest_formula;
+      options_.observe_job_id(session.job_id);
+      if (std::exchange(summary_.job_id, session.job_id) == 0) check_.check_job(session.job_id);
     }
+    if (!check_.is_stored(part.range))
+      validate_part_count(name_, check_.get_result().part_count + ++new_part_count_);
     parts_.push_back(std::move(part));
   }
 
@@ -93,16 +108,19 @@ class Uploader {
   void submit_segment(InputSegment segment) {
     parts_.back().checksum += segment.summary.checksum;
     requests_.submit_task([this, range = parts_.back().range, session = session_,
+                           is_stored = parts_.back().members.empty() && check_.is_stored(parts_.back().range),
                            part_index = parts_.size() - 1,
                            segment = std::move(segment)](std::monostate&) mutable {
       // The content is freed now, not when the result is consumed.
-      return store_segment(part_index, range, session.get(), std::exchange(segment, {}));
+      return store_segment(part_index, range, session.get(), is_stored || session.get().is_stored,
+                           std::exchange(segment, {}));
     });
   }
 
   void add_small_part(const PartRange& range, const InputSegment& segment) {
-    const ValidSegment valid = validate_input_segment(segment.content, range.shape, hash_key_);
-    const bool is_stored = overlaps_stored_part(range);
+    const ValidSegment valid =
+        validate_input_segment(segment.content, range.shape, hash_key_, digest_formula_);
+    const bool is_stored = check_.is_stored(range);
     if (is_stored || range.first_state != group_.range.get_end_state() || group_builder_.is_full() ||
         group_.members.size() == kMaxMemberCount)
       flush_group();
@@ -127,22 +145,15 @@ class Uploader {
     submit_segment({summary, group_builder_.take_segment()});
   }
 
-  /// If so, finish_parts either finds equal rows or fails, and needs no receipt for either.
-  bool overlaps_stored_part(const PartRange& range) {
-    if (!stored_parts_) stored_parts_ = client_.list_parts(name_);
-    const auto next =
-        std::ranges::upper_bound(*stored_parts_, range.first_state, {}, &PartRange::get_end_state);
-    return next != stored_parts_->end() && next->first_state < range.get_end_state();
-  }
-
   /// Sends `segment` unless `session` shows that its rows are stored. Runs on the threads of `requests_`.
   StoredSegment store_segment(std::size_t part_index, const PartRange& part, const UploadSession& session,
-                              const InputSegment& segment) const {
+                              bool is_stored, const InputSegment& segment) const {
     const StateRange range = segment.summary.range;
     const std::size_t size = segment.content.size();
-    if (session.is_stored || !session.receipts.empty()) {
-      const ValidSegment valid = validate_input_segment(segment.content, part.shape, session.hash_key);
-      if (session.is_stored) return {part_index, size, false, make_tokenless_receipt(valid)};
+    if (is_stored || !session.receipts.empty()) {
+      const ValidSegment valid =
+          validate_input_segment(segment.content, part.shape, session.hash_key, session.digest_formula);
+      if (is_stored) return {part_index, size, false, make_tokenless_receipt(valid)};
       for (const SegmentReceipt& receipt : session.receipts) {
         if (receipt.first_state == range.first_state && receipt.end_state == range.get_end_state() &&
             receipt.hash == valid.hash)
@@ -164,14 +175,17 @@ class Uploader {
 
   ApiClient& client_;
   const std::string& name_;
+  UploadCheck& check_;
+  const UploadOptions& options_;
   const TransferObserver& observe_;
   /// The rest of the memory is for a node on the same machine.
   const std::size_t sort_memory_limit_ = get_available_memory_bytes() / 4;
   RowHashKey hash_key_{};
+  DigestFormula digest_formula_ = DigestFormula::kCurrent;
   std::shared_future<UploadSession> session_;  ///< Of the last part that was begun.
   FinishedPart group_;                         ///< The small parts that are not sent yet.
   SegmentBuilder group_builder_;
-  std::optional<std::vector<PartRange>> stored_parts_;
+  std::size_t new_part_count_ = 0;
   UploadSummary summary_;
   std::vector<FinishedPart> parts_;
   RequestPipeline<StoredSegment> requests_;
@@ -185,8 +199,7 @@ bool covers_all_states(std::span<const Part> parts) {
   return !parts.empty() && row_count == parts[0].shape.state_count;
 }
 
-std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string& name,
-                                            std::span<const Part> parts) {
+void validate_joint_coverage(ApiClient& client, const std::string& name, std::span<const Part> parts) {
   std::vector<Part> merged;
   // The node compares a whole input with that of a sealed job, however each is divided.
   for (const PartRange& uploaded :
@@ -204,22 +217,36 @@ std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string
   merged.insert(merged.end(), parts.begin(), parts.end());
   try {
     validate_parts(merged);
-  } catch (const InvalidInputError& error) {
-    reject_different_input(name, error.what());
+  } catch (const InvalidInputError&) {
+    return;
   }
-  return merged;
+  validate_coverage(merged);
 }
 
 UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
                            const UploadOptions& options, const TransferObserver& observe) {
+  UploadCheck check(client, name, parts);
+  if (const JobId job_id = client.find_job_id(name); job_id != 0) {
+    options.observe_job_id(job_id);
+    check.check_job(job_id);
+  }
+  std::vector<PartRange> new_runs;
+  for (const Part& part : parts) {
+    if (!check.is_stored(get_part_range(part))) append_to_runs(new_runs, get_part_range(part));
+  }
+  validate_part_count(name, check.get_result().part_count + new_runs.size());
   for (;;) {
-    Uploader uploader(client, name, observe);
+    Uploader uploader(client, name, check, options, observe);
     try {
       for (const Part& part : parts) uploader.upload_part(part, options.thread_count);
-      return uploader.finish_upload(covers_all_states(parts) ? options.expected_input_digest : std::nullopt);
+      return uploader.finish_upload(covers_all_states(parts));
     } catch (const JobConflictError&) {
-      // The other client may have finished some members of a group, with the same rows.
-      if (!uploader.are_groups_outdated()) throw;
+      // Another client may have finished some members of a group, with the same rows.
+      if (!uploader.has_begun() || !check.check_job(check.get_result().job_id)) throw;
+    } catch (const InvalidInputError&) {
+      // A file without one valid segment is no other input.
+      if (!uploader.has_begun()) check.withdraw_upload();
+      throw;
     }
   }
 }

@@ -8,15 +8,17 @@ namespace dfamin {
 /// Requires `parts` as from open_parts.
 bool covers_all_states(std::span<const Part> parts);
 
-/// Returns the headers of `parts` and of the other parts that the job already has, for validate_coverage.
-/// Throws JobConflictError if they contradict each other. Requires `parts` as from open_parts.
-std::vector<Part> merge_with_uploaded_parts(ApiClient& client, const std::string& name,
-                                            std::span<const Part> parts);
+/// Throws InvalidInputError if `parts` and those that the job already has leave a gap. A contradiction
+/// between them is left to upload_parts, so that the job records it. Requires `parts` as from open_parts.
+void validate_joint_coverage(ApiClient& client, const std::string& name, std::span<const Part> parts);
 
 struct UploadOptions {
   unsigned thread_count = 1;  ///< For reading, while earlier segments are sent.
   /// If the parts are the whole input, they count only if they have this digest.
   std::optional<std::uint64_t> expected_input_digest;
+  JobSymbols symbols;
+  /// Receives the ID of the job as soon as it is known.
+  std::function<void(JobId)> observe_job_id = [](JobId /*job_id*/) {};
 };
 
 struct UploadSummary {
@@ -24,6 +26,7 @@ struct UploadSummary {
   std::uint64_t sent_bytes = 0;
   std::uint64_t skipped_bytes = 0;  ///< Of the segments that an earlier upload stored.
   std::uint64_t digest_share = 0;   ///< Of the parts: see digest_shape.
+  bool is_whole_input = false;
 };
 
 /// Validates, compresses and stores `parts`. The parts count for the job only if all are valid. Throws

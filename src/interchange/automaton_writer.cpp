@@ -17,20 +17,21 @@ namespace dfamin {
 
 AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, StateRange range,
                                  unsigned thread_count, TextOptions options,
-                                 std::unique_ptr<AtomicFile> part_file)
+                                 std::unique_ptr<AtomicFile> part_file, DigestFormula formula)
     : path_(is_standard_output(path) ? kStandardStreamPath : path),
       resolved_paths_(follow_output_links(path_)),
       range_(range),
+      formula_(formula),
       options_(std::move(options)),
       format_(select_output_format(path_, options_)),
       collected_{shape, {.symbol_count = shape.symbol_count}},
-      windows_(shape, range, thread_count, std::bind_front(&AutomatonWriter::add_rows, this)) {
+      windows_(shape, range, thread_count, std::bind_front(&AutomatonWriter::add_rows, this), formula) {
   validate_name_count(options_.symbol_names, shape);
   if (!format_) {
     if (!part_file || part_file->get_path() != resolved_paths_.back())
       part_file =
           std::make_unique<AtomicFile>(resolved_paths_.back(), kDefaultFileMode, LinkPolicy::kReplace);
-    part_writer_.emplace(path_, shape, range, thread_count, std::move(part_file));
+    part_writer_.emplace(path_, shape, range, thread_count, std::move(part_file), formula);
     return;
   }
   if (!is_edge_list(format_) && range.row_count != shape.state_count) {
@@ -93,7 +94,7 @@ std::uint64_t AutomatonWriter::digest_collected_rows(std::optional<std::uint64_t
     throw CorruptDataError(fmt::format("{}: the row of state {} is missing", path_, get_next_state()));
   }
   const std::uint64_t digest =
-      digest_shape(collected_.shape) + digest_rows(range_.first_state, collected_.rows);
+      digest_shape(collected_.shape) + digest_rows(range_.first_state, collected_.rows, formula_);
   require_digest(path_, digest, expected_digest);
   return digest;
 }

@@ -16,7 +16,8 @@ class AutomatonWriter {
   /// `part_file` is passed to the PartWriter, if `path` still leads to it.
   AutomatonWriter(const std::string& path, const Shape& shape, StateRange range, unsigned thread_count,
                   TextOptions options = {.must_keep_states = true},
-                  std::unique_ptr<AtomicFile> part_file = nullptr);
+                  std::unique_ptr<AtomicFile> part_file = nullptr,
+                  DigestFormula formula = DigestFormula::kCurrent);
 
   void add_rows(StateId row_count, PartWriter::RowProducer produce);
   /// Also accepts the permuted pieces of a WindowAssembler.
@@ -38,6 +39,7 @@ class AutomatonWriter {
   std::string path_;                                   ///< Its extension selects the format.
   std::vector<std::filesystem::path> resolved_paths_;  ///< From follow_output_links.
   StateRange range_;
+  DigestFormula formula_;
   TextOptions options_;
   std::optional<TextFormat> format_;
   std::optional<PartWriter> part_writer_;  ///< Set unless `format_` is.

@@ -9,6 +9,7 @@
 #include "base/serialization.h"
 #include "base/symbolic_links.h"
 #include "interchange/content_hash.h"
+#include "interchange/job_symbol_table.h"
 #include "interchange/line_reader.h"
 #include "interchange/symbol_table.h"
 
@@ -102,14 +103,19 @@ void copy_table_for_sibling(const std::string& table, const std::string& sibling
   write_file_atomically(get_symbol_table_path(sibling), content);
 }
 
+bool is_replaceable(const std::string& table, const TextOptions& options) {
+  return !options.is_protected(table) && !is_job_symbol_table(table);
+}
+
 /// Adds the own tables of the output `path` to `removals`, except for an input that already has `names`.
 void release_own_tables(const std::string& path, const SymbolNames& names, const TextOptions& options,
                         std::set<std::string>& removals) {
   for (const std::string& table : list_table_paths(path)) {
-    if (!options.is_protected(table)) {
+    if (is_replaceable(table, options)) {
       removals.insert(table);
     } else if (!has_symbol_names(table, names, options.dialect)) {
-      throw InvalidInputError(fmt::format("{}: an output would replace this input", table));
+      throw InvalidInputError(fmt::format("{}: an output would replace this {}", table,
+                                          options.is_protected(table) ? "input" : "table of a job"));
     }
     if (!has_directory_entry(table)) continue;
     for (const std::string& sibling : list_table_users(table, path)) copy_table_for_sibling(table, sibling);
@@ -125,7 +131,7 @@ bool release_orphans(const std::string& path, const TextOptions& options, std::s
     if (sibling == path || has_directory_entry(sibling)) continue;
     for (const std::string& table : list_table_paths(sibling)) {
       if (!has_directory_entry(table)) continue;
-      if (has_format_extension && !options.is_protected(table) && list_table_users(table, path).empty()) {
+      if (has_format_extension && is_replaceable(table, options) && list_table_users(table, path).empty()) {
         removals.insert(table);
       } else {
         has_orphan = true;

@@ -130,8 +130,7 @@ DataAuditor::Finding DataAuditor::audit_job(const Job& job) {
   ProbingStore store(*job_store);
   try {
     if (stage == Stage::kUploading) {
-      store.require_readable(
-          read_part_segments(store, read_part_records(node_.etcd, job.name, Consistency::kMonotonic)));
+      store.require_readable(read_part_segments(store, read_part_records(node_.etcd, job.name)));
     } else if (stage == Stage::kSealed) {
       store.require_readable(
           read_input_manifest(store, job.record.specification.initial_checkpoint).automaton.rows);

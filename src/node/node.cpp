@@ -1,7 +1,6 @@
 #include "node/node.h"
 
 #include "base/file.h"
-#include "job/transfer/upload_service.h"
 #include "node/cluster_report.h"
 #include "node/node_job_service.h"
 
@@ -63,7 +62,7 @@ void Node::collect_garbage() {
 
 void Node::run_coordinator_maintenance() {
   if (!context_.is_coordinator()) return;
-  expire_uploads(context_);
+  upload_expiry_.expire_uploads();
   for (const NodeId node_id : find_drained_nodes(membership_, status_poller_)) {
     if (!drained_nodes_.contains(node_id)) membership_.mark_drained(node_id);
     drained_nodes_.insert(node_id);

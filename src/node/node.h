@@ -4,6 +4,7 @@
 
 #include "job/scheduler/scheduler.h"
 #include "job/scheduler/status_poller.h"
+#include "job/transfer/upload_expiry.h"
 #include "job/worker/worker.h"
 #include "node/data_auditor.h"
 #include "node/peer_connector.h"
@@ -41,6 +42,7 @@ class Node {
   std::size_t collection_turn_ = 0;
   PeriodicTask garbage_collection_;
   std::set<NodeId> drained_nodes_;  ///< Only `maintenance_` uses it.
+  UploadExpiry upload_expiry_{context_};
   PeriodicTask maintenance_;
   const std::unique_ptr<JobService> job_service_;
   AccessControl access_{config_.tokens, [this] { return membership_.is_drained(); }};

@@ -2,9 +2,11 @@
 
 #include "automaton/digest.h"
 #include "base/clock.h"
+#include "job/records/input_marks.h"
 #include "job/records/job_status.h"
 #include "job/records/job_table.h"
 #include "job/records/part_table.h"
+#include "job/records/symbol_store.h"
 #include "job/scheduler/decisions.h"
 #include "job/transfer/input_identity.h"
 #include "job/transfer/result_reader.h"
@@ -25,11 +27,22 @@ constexpr auto kProgressPollIntervalPerNode = std::chrono::milliseconds(10);
 class NodeJobService : public JobService {
  public:
   NodeJobService(const NodeContext& node, StatusPoller& status_poller)
-      : node_(node), status_poller_(status_poller), uploads_(node), results_(node) {}
+      : node_(node),
+        status_poller_(status_poller),
+        stores_(node),
+        uploads_(node, stores_),
+        results_(node, stores_) {}
 
-  UploadSession begin_upload(const std::string& name, const PartRange& part) override {
+  PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) override {
     require_quorum();
-    return uploads_.begin_upload(name, part);
+    reject_unreadable_job(name, job_id, Readability::kLost);
+    return uploads_.check_parts(name, job_id, check);
+  }
+
+  UploadSession begin_upload(const std::string& name, const PartRange& part,
+                             const BeginOptions& options) override {
+    require_quorum();
+    return uploads_.begin_upload(name, part, options);
   }
 
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
@@ -38,18 +51,26 @@ class NodeJobService : public JobService {
     return uploads_.store_segment(name, job_id, part, checksum, std::move(segment));
   }
 
-  void finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) override {
+  void store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols) override {
     require_quorum();
-    uploads_.finish_parts(name, job_id, parts);
+    write_job_symbols(node_.etcd, name, job_id, symbols);
   }
 
-  std::vector<PartRange> list_parts(const std::string& name) override {
+  JobSymbols get_symbols(const std::string& name, JobId job_id) override {
     require_quorum();
-    const std::vector<PartRecord> records =
-        split_into_members(read_part_records(node_.etcd, name, Consistency::kLinearizable));
-    std::vector<PartRange> ranges(records.size());
-    std::ranges::transform(records, ranges.begin(), &PartRecord::range);
-    return ranges;
+    return read_job_symbols(node_.etcd, name, job_id);
+  }
+
+  void finish_parts(const std::string& name, const FinishOptions& options,
+                    std::span<const FinishedPart> parts) override {
+    require_quorum();
+    uploads_.finish_parts(name, options, parts);
+  }
+
+  std::vector<PartRange> list_parts(const std::string& name, StateId first_state,
+                                    std::size_t limit) override {
+    require_quorum();
+    return read_part_ranges(node_.etcd, name, first_state, limit);
   }
 
   void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) override {
@@ -59,7 +80,8 @@ class NodeJobService : public JobService {
 
   nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) override {
     require_quorum();
-    return report_job(seal_job(node_, status_poller_, name, options));
+    reject_unreadable_job(name, read_job(node_.etcd, name, options.job_id).id, Readability::kLost);
+    return report_current_job(seal_job(node_, status_poller_, stores_, name, options));
   }
 
   nlohmann::json get_status(const std::string& name) override {
@@ -75,8 +97,7 @@ class NodeJobService : public JobService {
         std::max(kMinProgressPollInterval,
                  kProgressPollIntervalPerNode * std::ssize(node_.membership.get_view()->nodes));
     const auto wait_for_change = [&](const Job& job) {
-      node_.mirror.wait_for_change(
-          job, job.record.has_epoch() ? std::min(deadline, Clock::now() + poll_interval) : deadline);
+      node_.mirror.wait_for_change(job, std::min(deadline, Clock::now() + poll_interval));
     };
     const auto snapshot = node_.mirror.get_snapshot();
     // The progress of a running job is nearly always newer than the client's, so the wait comes first.
@@ -85,8 +106,9 @@ class NodeJobService : public JobService {
       wait_for_change(*known);
     for (;;) {
       const Job job = read_job(node_.etcd, name);
-      if (std::max(job.revision, job.progress_revision) > revision || Clock::now() >= deadline)
-        return report_job_in_detail(job);
+      // The progress of an upload is costly to read.
+      const bool is_due = job.get_status_revision() > revision || Clock::now() >= deadline;
+      if (is_due || report_current_job(job).at("revision") > revision) return report_job_in_detail(job);
       wait_for_change(job);
     }
   }
@@ -94,8 +116,11 @@ class NodeJobService : public JobService {
   nlohmann::json list_jobs() override {
     require_quorum();
     auto statuses = nlohmann::json::array();
-    for (const Job& job : read_all_jobs(node_.etcd)) {
-      nlohmann::json& status = statuses.emplace_back(report_job(job));
+    const JobSnapshot queue = read_queue();
+    std::map<JobId, const Job*> jobs;
+    for (const auto& [name, job] : queue.jobs) jobs[job->id] = job.get();
+    for (const auto& [job_id, job] : jobs) {
+      nlohmann::json& status = statuses.emplace_back(report_job(*job, queue));
       status.erase("blocks_by_round");
       status.erase("workers");
     }
@@ -114,7 +139,7 @@ class NodeJobService : public JobService {
       if (outcome == UpdateOutcome::kApplied) spdlog::info("event=job_cancelled job={}", name);
       if (outcome == UpdateOutcome::kFenced) job = read_job(node_.etcd, name, job.id);
     }
-    return report_job(job);
+    return report_current_job(job);
   }
 
   void delete_job(const std::string& name, JobId job_id) override {
@@ -130,12 +155,8 @@ class NodeJobService : public JobService {
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                        StateId first_state, StateId end_state) override {
     require_quorum();
-    // A read of lost data would fail only after its timeout, and clients would repeat it.
-    const auto snapshot = node_.mirror.get_snapshot();
-    if (const Job* job = snapshot->find_job(name);
-        job != nullptr && job->id == job_id &&
-        get_audit_record(node_.membership).get_readability(*job) == Readability::kLost)
-      throw JobRefusedError(fmt::format("job {}: {}", name, explain_readability(*job, Readability::kLost)));
+    // A read of such data would fail only after its timeout, and clients would repeat it.
+    reject_unreadable_job(name, job_id, Readability::kUnreachable);
     return results_.read_result(name, job_id, dataset, first_state, end_state);
   }
 
@@ -144,9 +165,40 @@ class NodeJobService : public JobService {
   bool is_coordinator() const override { return node_.is_coordinator(); }
 
  private:
-  nlohmann::json report_job(const Job& job) const {
-    nlohmann::json status = describe_job(job, *node_.mirror.get_snapshot());
+  /// Throws if the last audit found the job's data `threshold` or worse.
+  void reject_unreadable_job(const std::string& name, JobId job_id, Readability threshold) const {
+    const auto snapshot = node_.mirror.get_snapshot();
+    const Job* job = snapshot->find_job(name);
+    if (job == nullptr || job->id != job_id) return;
+    const Readability readability = get_audit_record(node_.membership).get_readability(*job);
+    if (readability < threshold) return;
+    const std::string message = fmt::format("job {}: {}", name, explain_readability(*job, readability));
+    if (readability == Readability::kLost) throw JobRefusedError(message);
+    throw UnavailableError(message);
+  }
+
+  /// Returns all jobs as of now, with the revision of the last change of the queue.
+  JobSnapshot read_queue() const {
+    JobSnapshot queue{.history = node_.mirror.get_snapshot()->history};
+    for (const Job& job : read_all_jobs(node_.etcd, &queue.revision))
+      queue.jobs[job.name] = std::make_shared<Job>(job);
+    return queue;
+  }
+
+  nlohmann::json report_current_job(const Job& job) const {
+    if (job.get_state() != JobState::kQueued) return report_job(job, *node_.mirror.get_snapshot());
+    const JobSnapshot queue = read_queue();
+    const Job* current = queue.find_job(job.name);
+    return report_job(current != nullptr && current->id == job.id ? *current : job, queue);
+  }
+
+  /// For a queued job, `snapshot` must come from read_queue.
+  nlohmann::json report_job(Job job, const JobSnapshot& snapshot) const {
     const Readability readability = get_audit_record(node_.membership).get_readability(job);
+    record_data_status(node_.etcd, job, static_cast<int>(readability));
+    nlohmann::json status = describe_job(job, snapshot);
+    if (job.get_state() == JobState::kQueued)
+      status["revision"] = std::max(job.get_status_revision(), snapshot.revision);
     status["exceeds_cluster_memory"] = exceeds_cluster_memory(job.record, *node_.membership.get_view());
     status["data_status"] = describe_readability(readability);
     if (readability != Readability::kReadable) status["reason"] = explain_readability(job, readability);
@@ -154,9 +206,13 @@ class NodeJobService : public JobService {
   }
 
   nlohmann::json report_job_in_detail(const Job& job) const {
-    nlohmann::json status = report_job(job);
-    if (job.record.state == JobState::kUploading) {
-      add_upload_progress(read_upload_progress(node_.etcd, job.name), status);
+    const bool is_uploading = job.record.state == JobState::kUploading;
+    // It is read first, so that its time is not later than that of the status.
+    const UploadProgress upload =
+        is_uploading ? read_upload_progress(node_.etcd, job.name) : UploadProgress();
+    nlohmann::json status = report_current_job(job);
+    if (is_uploading) {
+      add_upload_progress(upload, status);
     } else if (job.record.submitted_at > 0 && !job.record.specification.has_input_digest) {
       // The parts that release 0.1.0 stored are hashed when they are first compared with an input.
       const std::vector<PartRecord> parts = read_covering_parts(node_.etcd, job);
@@ -183,6 +239,7 @@ class NodeJobService : public JobService {
 
   NodeContext node_;
   StatusPoller& status_poller_;
+  RequestStores stores_;
   UploadService uploads_;
   ResultReader results_;
 };

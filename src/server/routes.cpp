@@ -40,6 +40,15 @@ Integer parse_parameter(const RouteRequest& request, const std::string& name,
   return value;
 }
 
+bool parse_flag(const RouteRequest& request, const std::string& name) {
+  return parse_parameter<std::uint32_t>(request, name, 0) != 0;
+}
+
+std::optional<std::uint64_t> parse_digest_parameter(const RouteRequest& request, const std::string& name) {
+  const auto found = request.query.find(name);
+  return found == request.query.end() ? std::nullopt : std::optional(parse_digest(found->second));
+}
+
 HttpResponse get_status_page(JobService& service, RouteRequest& request) {
   return make_text_response("text/html; charset=utf-8", render_status_page(service, request.query["job"]));
 }
@@ -77,8 +86,25 @@ HttpResponse wait_for_status(JobService& service, RouteRequest& request) {
                                                     std::min(timeout, kMaxLongPollTimeout)));
 }
 
+HttpResponse check_parts(JobService& service, RouteRequest& request) {
+  return make_json_response(service.check_parts(
+      request.job_name, parse_parameter<JobId>(request, "job_id", 0), parse_body<PartCheck>(request.body)));
+}
+
 HttpResponse begin_upload(JobService& service, RouteRequest& request) {
-  return make_json_response(service.begin_upload(request.job_name, parse_body<PartRange>(request.body)));
+  const BeginOptions options{parse_parameter<JobId>(request, "job_id", 0), parse_flag(request, "checked")};
+  return make_json_response(
+      service.begin_upload(request.job_name, parse_body<PartRange>(request.body), options));
+}
+
+HttpResponse store_symbols(JobService& service, RouteRequest& request) {
+  service.store_symbols(request.job_name, parse_parameter<JobId>(request, "job_id"),
+                        {request.query["hash"], std::string(view_as_text(request.body))});
+  return make_json_response(json::object());
+}
+
+HttpResponse get_symbols(JobService& service, RouteRequest& request) {
+  return make_json_response(service.get_symbols(request.job_name, parse_parameter<JobId>(request, "job_id")));
 }
 
 HttpResponse store_segment(JobService& service, RouteRequest& request) {
@@ -93,12 +119,24 @@ HttpResponse store_segment(JobService& service, RouteRequest& request) {
 }
 
 HttpResponse list_parts(JobService& service, RouteRequest& request) {
-  return make_json_response(service.list_parts(request.job_name));
+  const std::size_t limit =
+      std::min(parse_parameter<std::size_t>(request, "limit", SIZE_MAX), kMaxPartCount + 1);
+  const std::vector<PartRange> parts =
+      service.list_parts(request.job_name, parse_parameter<StateId>(request, "first_state", 0), limit);
+  if (parts.size() > kMaxPartCount)
+    throw InvalidInputError(
+        fmt::format("the job has over {} parts; list them with first_state and limit", kMaxPartCount));
+  // A JSON value of the whole list would take ten times the memory of its text.
+  std::string text = "[";
+  for (const PartRange& part : parts) text.append(text.size() > 1 ? "," : "").append(json(part).dump());
+  return make_text_response("application/json", text += ']');
 }
 
 HttpResponse finish_parts(JobService& service, RouteRequest& request) {
-  service.finish_parts(request.job_name, parse_parameter<JobId>(request, "job_id"),
-                       parse_part_list(std::move(request.body)));
+  const FinishOptions options{parse_parameter<JobId>(request, "job_id"),
+                              parse_parameter<std::uint64_t>(request, "upload_id", 0),
+                              parse_digest_parameter(request, "digest"), request.query["symbol_hash"]};
+  service.finish_parts(request.job_name, options, parse_part_list(std::move(request.body)));
   return make_json_response(json::object());
 }
 
@@ -113,12 +151,12 @@ HttpResponse submit_job(JobService& service, RouteRequest& request) {
   if (jump_mode == get_jump_modes().end()) {
     throw InvalidInputError("query parameter jumps: expected auto, off or forced");
   }
-  SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
-                        .jump_mode = jump_mode->second,
-                        .priority = parse_parameter<std::int32_t>(request, "priority", 0),
-                        .job_id = parse_parameter<JobId>(request, "job_id", 0)};
-  if (const auto digest = request.query.find("expect_input_digest"); digest != request.query.end())
-    options.expected_input_digest = parse_digest(digest->second);
+  const SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
+                              .jump_mode = jump_mode->second,
+                              .priority = parse_parameter<std::int32_t>(request, "priority", 0),
+                              .job_id = parse_parameter<JobId>(request, "job_id", 0),
+                              .expected_input_digest = parse_digest_parameter(request, "expect_input_digest"),
+                              .allows_unconfirmed_upload = parse_flag(request, "allow_unconfirmed_upload")};
   return make_json_response(service.submit_job(request.job_name, options));
 }
 
@@ -150,9 +188,12 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/jobs/{name}", get_status},
     {"DELETE", "/v1/jobs/{name}", delete_job},
     {"GET", "/v1/jobs/{name}/wait", wait_for_status, RequestClass::kLongPoll},
+    {"POST", "/v1/jobs/{name}/checks", check_parts, RequestClass::kControl, kMaxSmallBodySize},
     {"POST", "/v1/jobs/{name}/uploads", begin_upload, RequestClass::kControl, kMaxSmallBodySize},
     {"POST", "/v1/jobs/{name}/segments", store_segment, RequestClass::kTransfer, kMaxSegmentBytes},
-    {"GET", "/v1/jobs/{name}/parts", list_parts},
+    {"GET", "/v1/jobs/{name}/parts", list_parts, RequestClass::kTransfer},
+    {"GET", "/v1/jobs/{name}/symbols", get_symbols, RequestClass::kTransfer},
+    {"POST", "/v1/jobs/{name}/symbols", store_symbols, RequestClass::kTransfer, kMaxSymbolContentSize},
     {"POST", "/v1/jobs/{name}/parts", finish_parts, RequestClass::kControl, kMaxPartListSize},
     {"POST", "/v1/jobs/{name}/refusals", record_refusal, RequestClass::kControl, kMaxSmallBodySize},
     {"POST", "/v1/jobs/{name}/submit", submit_job},

@@ -22,7 +22,7 @@ constexpr std::size_t kMaxRecoveryRowCount = 5;
 Markup render_state(const std::string& state) { return format_markup("<span class='{0}'>{0}</span>", state); }
 
 bool has_refusal(const json& job) {
-  return format_field(job, "refused_input") != "-" ||
+  return format_field(job, "refused_input") != "-" || format_field(job, "unconfirmed_upload") != "-" ||
          (job.at("state") == "uploading" && !job.at("reason").is_null());
 }
 
@@ -145,17 +145,24 @@ Markup render_job_details(const json& job) {
 }
 
 /// `parts` are in ascending order.
-Markup render_upload(const json& job, const std::vector<PartRange>& parts) {
+Markup render_upload(JobService& service, const json& job) {
   StateId first_missing_state = 0;
-  for (const PartRange& part : parts) {
-    if (part.first_state == first_missing_state) first_missing_state += part.row_count;
+  PartRange last_part;
+  std::size_t part_count = 0;
+  constexpr std::size_t kPageSize = 4096;
+  for (std::size_t page = 0; part_count == page * kPageSize; ++page) {
+    for (const PartRange& part : service.list_parts(job.at("name"), last_part.get_end_state(), kPageSize)) {
+      if (part.first_state == first_missing_state) first_missing_state += part.row_count;
+      last_part = part;
+      ++part_count;
+    }
   }
-  const bool has_gap = !parts.empty() && first_missing_state < parts.front().shape.state_count;
+  const bool has_gap = first_missing_state < last_part.shape.state_count;
   return format_markup(
       "<section id='job'><h2>{}: {}</h2>{}<progress value='{}'></progress>{}<p>Complete parts: {}. "
       "{}</p></section>",
       format_field(job, "name"), render_job_state(job), render_reasons(job), estimate_fraction(job),
-      render_progress(job), format_count(parts.size()),
+      render_progress(job), format_count(part_count),
       has_gap ? fmt::format("The first state outside them is {}.", format_count(first_missing_state)) : "");
 }
 
@@ -169,7 +176,7 @@ Markup render_selected_job(JobService& service, const json& jobs, const std::str
                   "was deleted, or never existed.</p></section>"};
   }
   const json status = service.get_status(job->at("name"));
-  return status.at("state") == "uploading" ? render_upload(status, service.list_parts(job->at("name")))
+  return status.at("state") == "uploading" ? render_upload(service, status)
                                            : render_job_details(omit_unknown_counts(status));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "automaton/digest_formula.h"
 #include "collective/communicator.h"
 
 namespace dfamin {
@@ -15,17 +16,20 @@ struct ExecutionProfile {
   bool is_resumable = false;
   /// The result gets the indexes through which clients download and check its ranges.
   bool indexes_result = false;
+  DigestFormula digest_formula = DigestFormula::kCurrent;
 };
 
 /// For a job whose segments are in the memory of this process.
 inline constexpr ExecutionProfile kInProcessProfile{.shares_memory = true};
 
 /// For a job on one or more nodes of a cluster.
-inline ExecutionProfile get_cluster_profile(const Communicator& communicator) {
+inline ExecutionProfile get_cluster_profile(const Communicator& communicator,
+                                            DigestFormula digest_formula = DigestFormula::kCurrent) {
   return {.shares_memory = communicator.has_shared_memory(),
           .compresses_segments = true,
           .is_resumable = true,
-          .indexes_result = true};
+          .indexes_result = true,
+          .digest_formula = digest_formula};
 }
 
 }  // namespace dfamin

@@ -272,7 +272,7 @@ class RenumberingCheck {
         .require_single_window(location.first_state, set);
     totals_.min_window_count = std::min(totals_.min_window_count, set.window_count);
     totals_.max_window_count = std::max(totals_.max_window_count, set.window_count);
-    output_pieces_.push_back({location, digest_table(set.states, table_)});
+    output_pieces_.push_back({location, digest_table(set.states, table_, shard_.profile.digest_formula)});
     totals_.output_digest += output_pieces_.back().digest;
   }
 

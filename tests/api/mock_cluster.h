@@ -16,11 +16,16 @@ class MockJobService : public JobService {
   MockJobService();
   ~MockJobService() override;
 
-  MOCK_METHOD(UploadSession, begin_upload, (const std::string&, const PartRange&), (override));
+  MOCK_METHOD(PartCheckResult, check_parts, (const std::string&, JobId, const PartCheck&), (override));
+  MOCK_METHOD(void, store_symbols, (const std::string&, JobId, const JobSymbols&), (override));
+  MOCK_METHOD(JobSymbols, get_symbols, (const std::string&, JobId), (override));
+  MOCK_METHOD(UploadSession, begin_upload, (const std::string&, const PartRange&, const BeginOptions&),
+              (override));
   MOCK_METHOD(SegmentReceipt, store_segment,
               (const std::string&, JobId, const PartRange&, std::uint64_t, Bytes), (override));
-  MOCK_METHOD(void, finish_parts, (const std::string&, JobId, std::span<const FinishedPart>), (override));
-  MOCK_METHOD(std::vector<PartRange>, list_parts, (const std::string&), (override));
+  MOCK_METHOD(void, finish_parts, (const std::string&, const FinishOptions&, std::span<const FinishedPart>),
+              (override));
+  MOCK_METHOD(std::vector<PartRange>, list_parts, (const std::string&, StateId, std::size_t), (override));
   MOCK_METHOD(void, record_refusal, (const std::string&, JobId, const Refusal&), (override));
   MOCK_METHOD(nlohmann::json, submit_job, (const std::string&, const SubmitOptions&), (override));
   MOCK_METHOD(nlohmann::json, get_status, (const std::string&), (override));

@@ -45,6 +45,17 @@ TEST(NodeSelectorTest, RetriesTheNodeThatFailedFirst) {
   EXPECT_THAT(collect_selections(selector, false, 2s), ElementsAre(1));
 }
 
+TEST(NodeSelectorTest, TriesEveryNodeAlthoughEachAttemptOutlastsThePenalty) {
+  NodeSelector selector({true, true, false, false, false});
+  std::set<std::size_t> tried_nodes;
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    const Clock::time_point now = kStartTime + attempt * NodeSelector::kFailurePenalty;
+    const std::size_t node = selector.select_node(/*is_bulk=*/false, now, tried_nodes);
+    selector.record_failure(node, now);
+    EXPECT_TRUE(tried_nodes.insert(node).second);
+  }
+}
+
 TEST(NodeSelectorTest, UsesFewNodesOfALargeCluster) {
   NodeSelector selector(std::vector<bool>(400, false));
   EXPECT_THAT(collect_selections(selector, false), SizeIs(1));

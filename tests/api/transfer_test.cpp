@@ -27,7 +27,7 @@ constexpr unsigned kThreadCount = 2;
 void ignore_progress(StateId /*state_count*/) {}
 
 SegmentReceipt make_receipt(ByteSpan segment) {
-  const auto [summary, digest, hash, min_state, max_state] =
+  const auto [summary, digest, hash, min_state, max_state, state_hash, position_hash] =
       validate_input_segment(segment, kShape, kHashKey);
   return {summary.range.first_state, summary.range.get_end_state(), digest, hash, "token"};
 }

@@ -132,8 +132,11 @@ TEST_F(PartWriterTest, WritesExactBytesOfRanges) {
 TEST_F(PartWriterTest, CompressesAndReportsSpecifiedDigest) {
   const Words table = make_table(automaton, {0, 5000});
   std::uint64_t digest = XXH3_64bits(&table[3], 20);
-  for (std::size_t state = 0; state < 5000; ++state)
-    digest += XXH3_64bits_withSeed(&table[16 + 56 * state], 224, state);
+  for (std::size_t state = 0; state < 5000; ++state) {
+    const std::array<std::uint64_t, 2> words = {XXH3_64bits_withSeed(&table[16 + 56 * state], 224, state),
+                                                state};
+    digest += XXH3_64bits(words.data(), sizeof words);
+  }
   EXPECT_EQ(digest_shape(automaton.shape) + digest_rows(0, automaton.rows), digest);
   for (const char* name : {"a.dfa.zst", "a.edges.zst"}) {
     EXPECT_EQ(write_range(name, {0, 5000}), digest);

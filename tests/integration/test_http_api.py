@@ -91,12 +91,18 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
     job = {"name": job_name, "job_id": call("begin_upload", name=job_name, body=part)["job_id"]}
     call("store_segment", status=400, body=b"not a segment", checksum=0, first_state=0,
          row_count=part["row_count"], **part["shape"], **job)
+    scope = dict.fromkeys(["upload_id", "first_state", "end_state", "range_hash"], 0)
+    assert call("check_parts", body={"parts": [part], "scope": scope}, **job)["is_stored"] == [True]
+    call("store_symbols", body=b"bmFtZXM=", hash="0" * 64, **job)
+    assert call("get_symbols", **job) == {"hash": "", "content": ""}
     finished = {"range": part, "checksum": 0, "hash": [0, 0], "receipts": []}
     for status, members in [(409, []), (400, [{"row_count": 1, "hash": [0, 0]}])]:
         call("finish_parts", status=status, body=[{**finished, "members": members}], **job)
     assert call("get_status", name=job_name)["state"] == "uploading"
     call("read_rows", status=422, first_state=0, end_state=1, **job)
-    status = call("submit_job", workers=2, jumps="off", **job)
+    call("submit_job", status=409, **job)
+    status = call("submit_job", workers=2, jumps="off",
+                  expect_input_digest=cluster.run_json("info", small_input)["digest"], **job)
     while status["finished_at"] is None:
         status = call("wait_for_status", name=job_name, revision=status["revision"], timeout_ms=1000)
     for operation_id in ["read_rows", "read_state_map"]:

@@ -343,7 +343,8 @@ def test_job_reads_and_writes_text(cluster, job_name, load_files, tmp_path, monk
     cluster.run("submit", job_name, path, "--wait")
     cluster.run("download", job_name, "-o", "output.att", "--symbol-table", f"{job_name}.syms")
     assert cluster.run_json("verify", "--input", path, "--output", "output.att")["verified"]
-    assert f"{job_name}.syms" in cluster.run("download", job_name, "-o", "numbers.att").stderr
+    cluster.run("download", job_name, "-o", "default.att")
+    assert (tmp_path / "default.att").read_text() == (tmp_path / "output.att").read_text()
     piped = cluster.run("download", job_name, "-o", "-", "--symbol-table", f"{job_name}.syms").stdout
     assert piped == (tmp_path / "output.att").read_text()
     cluster.run("download", job_name, "-o", "part.att", "--part", "0/2", exit_code=2)

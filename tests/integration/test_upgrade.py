@@ -12,6 +12,7 @@ import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, RELEASE_DIRECTORY, RELEASES, find_release_binary
 from local_cluster import BINARY, LocalCluster, run_program, wait_until
 from make_release_fixture import INPUTS, NODE_COUNT, hash_download
+from reference_digest import compute_digest
 
 
 def read_version(binary):
@@ -63,7 +64,7 @@ def check_recorded_jobs(cluster):
         assert status["attempt"] == 1 or status["recoveries"][-1]["resumed_from_round"] == 0, name
         output = recorded / f"{name}.dfa"
         cluster.run("download", name, "-o", output)
-        assert cluster.run_json("info", output)["digest"] == digest, name
+        assert compute_digest(output, status["digest_formula"]) == digest, name
 
 
 def list_node_states(cluster, node_id):

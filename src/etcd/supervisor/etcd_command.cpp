@@ -12,6 +12,8 @@ namespace {
 
 /// etcd 3.3 has no learners, without which a voter cannot be replaced safely.
 constexpr unsigned kMinMinorVersion = 4;
+/// Before it, the JSON gateway limits a reply to 4 MiB.
+constexpr unsigned kMinPatchVersion = 17;
 
 /// A member's name is its peer URL without the characters that etcd's --initial-cluster syntax reserves.
 std::string get_member_name(std::string peer_url) {
@@ -31,11 +33,14 @@ EtcdProgram find_etcd_program(const std::filesystem::path& etcd_binary) {
   const std::string output = read_process_output({program.path, "--version"});
   const std::string first_line = output.substr(0, output.find('\n'));
   const std::vector<std::string> fields = absl::StrSplit(first_line, '.');
-  if (fields.size() < 2 || fields[0] != "etcd Version: 3" ||
-      !absl::SimpleAtoi(fields[1], &program.minor_version) || program.minor_version < kMinMinorVersion) {
+  unsigned patch_version = 0;
+  if (fields.size() < 3 || fields[0] != "etcd Version: 3" ||
+      !absl::SimpleAtoi(fields[1], &program.minor_version) ||
+      !absl::SimpleAtoi(fields[2].substr(0, fields[2].find_first_of("-+")), &patch_version) ||
+      std::pair(program.minor_version, patch_version) < std::pair(kMinMinorVersion, kMinPatchVersion)) {
     throw InvalidInputError(
-        fmt::format("etcd_binary: `{} --version` prints '{}', expected etcd 3.{} or a later 3.x",
-                    program.path.string(), first_line, kMinMinorVersion));
+        fmt::format("etcd_binary: `{} --version` prints '{}', expected etcd 3.{}.{} or a later 3.x",
+                    program.path.string(), first_line, kMinMinorVersion, kMinPatchVersion));
   }
   return program;
 }

@@ -29,7 +29,7 @@ enum class JobState : std::uint8_t {
 /// Returns "uploading", "queued", "running", "stalled", "complete", "failed" or "cancelled".
 std::string_view get_state_name(JobState state);
 
-/// Seconds since 1970. Shown to users and used for expiry, never for ordering.
+/// Seconds since 1970. Shown to users, and never used for ordering.
 double get_unix_time();
 
 /// One node process that computes in an epoch.
@@ -105,6 +105,9 @@ struct MemoryHistory {
 struct JobRecord {
   JobState state = JobState::kUploading;
   std::string reason;
+  // Both defaults are those of a job that a release before 0.4.0 created.
+  DigestFormula digest_formula = DigestFormula::kSeeded;
+  bool records_symbol_names = false;  ///< If so, an input that stored no JobSymbols had no names.
   JobSpecification specification;
   std::uint32_t attempt = 1;
   std::uint32_t rejection_count = 0;  ///< Of attempts that failed verification. Selects the seed.
@@ -214,6 +217,8 @@ struct Job {
                      record.recoveries.empty() ? 0 : record.recoveries.back().time});
   }
 
+  Revision get_status_revision() const { return std::max({revision, progress_revision, upload_revision}); }
+
   std::string name;
   JobId id = 0;  ///< The create_revision of `record`.
   /// The mod_revision of `record`. It is also the ID of the record's epoch, so any change ends the epoch.
@@ -224,6 +229,12 @@ struct Job {
   Revision read_revision = 0;  ///< Of the whole store, when find_job read the job.
   std::string refused_input;   ///< The reason of the latest Refusal of a different input, or empty.
   std::string upload_error;    ///< The reason of any other Refusal since the latest upload began, or empty.
+  bool is_digest_ambiguous = false;  ///< A refused input may have the digest of the job's own.
+  std::vector<UploadScope> unconfirmed_uploads;
+  Revision unconfirmed_revision = 0;  ///< Of the one that was renewed least recently.
+  Revision upload_revision = 0;  ///< Of the latest refusal, `data_status`, or activity of an uploading job.
+  int data_status = 0;           ///< See record_data_status.
+  std::string symbol_hash;       ///< Of its JobSymbols. Only find_job reads it.
 };
 
 /// Shortens text that goes into a record.
@@ -247,12 +258,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
                                                 in_memory_bytes, storage_bytes, requested_worker_count,
                                                 jump_mode, priority, queue_position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, specification, attempt,
-                                                rejection_count, plan, memory, retry_at, is_requeued,
-                                                interruption, recoveries, recovery_count, result,
-                                                result_version, minimal_shape, reachable_state_count, digest,
-                                                created_at, submitted_at, started_at, finished_at,
-                                                excluded_nodes, requeued_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, digest_formula,
+                                                records_symbol_names, specification, attempt, rejection_count,
+                                                plan, memory, retry_at, is_requeued, interruption, recoveries,
+                                                recovery_count, result, result_version, minimal_shape,
+                                                reachable_state_count, digest, created_at, submitted_at,
+                                                started_at, finished_at, excluded_nodes, requeued_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
                                                 phase_bytes_sent, slow_nodes)

@@ -68,12 +68,20 @@ nlohmann::json describe_step(const StepRecord& step, double idle_seconds) {
 nlohmann::json find_queue_position(const Job& job, const JobSnapshot& snapshot) {
   // As in select_next_job, a job that was paused by errors goes last.
   const auto get_key = [](const Job& queued_job) {
-    return std::pair(queued_job.record.retry_at, queued_job.record.specification.get_queue_key());
+    return std::tuple(queued_job.record.retry_at, queued_job.record.specification.get_queue_key(),
+                      queued_job.id);
   };
   const auto is_ahead = [&](const auto& entry) {
     return entry.second->get_state() == JobState::kQueued && get_key(*entry.second) < get_key(job);
   };
   return include_if(job.get_state() == JobState::kQueued, 1 + std::ranges::count_if(snapshot.jobs, is_ahead));
+}
+
+nlohmann::json describe_unconfirmed_uploads(const Job& job) {
+  if (job.unconfirmed_uploads.empty()) return nullptr;
+  return {{"first_state", job.unconfirmed_uploads[0].first_state},
+          {"end_state", job.unconfirmed_uploads[0].end_state},
+          {"revision", job.unconfirmed_revision}};
 }
 
 }  // namespace
@@ -94,10 +102,13 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
   return {
       {"name", job.name},
       {"job_id", job.id},
-      {"revision", std::max(job.revision, job.progress_revision)},
+      {"revision", job.get_status_revision()},
       {"state", get_state_name(job.get_state())},
       {"reason", include_if(!reason.empty() && job.get_state() == record.state, reason)},
       {"refused_input", include_if(!job.refused_input.empty(), job.refused_input)},
+      {"is_digest_ambiguous", job.is_digest_ambiguous},
+      {"unconfirmed_upload", describe_unconfirmed_uploads(job)},
+      {"digest_formula", record.digest_formula},
       {"priority", record.specification.priority},
       {"queue_position", find_queue_position(job, snapshot)},
       {"phase", include_if(has_started, get_phase_name(progress.current.phase))},

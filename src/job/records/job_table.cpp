@@ -11,6 +11,8 @@
 namespace dfamin {
 namespace {
 
+constexpr const char* kLatestDeletionKey = "job/latest-deletion";
+constexpr const char* kActivityPrefix = "job/activity/";
 constexpr const char* kRefusalPrefix = "scrubbed/job/refusal/";
 static_assert(std::string_view(kRefusalPrefix).starts_with(kScrubbedPrefix));
 
@@ -21,14 +23,32 @@ void attach_progress(Job& job, std::span<const KeyValue> entries) {
 
 /// `entries` are in order of their keys, and may include those of other jobs.
 void attach_refusals(Job& job, std::span<const KeyValue> entries) {
-  const auto find_reason = [&](const std::string& key) -> std::string {
-    const auto entry = std::ranges::lower_bound(entries, key, {}, &KeyValue::key);
-    if (entry == entries.end() || entry->key != key) return {};
-    return decode_record(entry->value).at("reason");
-  };
   const JobKeys keys(job.name);
-  job.refused_input = find_reason(keys.refused_input);
-  job.upload_error = find_reason(keys.upload_error);
+  const std::string prefix = kRefusalPrefix + job.name + "/";
+  for (auto entry = std::ranges::lower_bound(entries, prefix, {}, &KeyValue::key);
+       entry != entries.end() && entry->key.starts_with(prefix); ++entry) {
+    const nlohmann::json fields = decode_record(entry->value);
+    if (entry->key.starts_with(keys.unconfirmed_prefix)) {
+      if (job.unconfirmed_uploads.empty() || entry->mod_revision < job.unconfirmed_revision)
+        job.unconfirmed_revision = entry->mod_revision;
+      job.unconfirmed_uploads.push_back(fields);
+      continue;
+    }
+    if (entry->key == keys.data_status) job.data_status = fields.at("data_status");
+    if (entry->key == keys.ambiguous_digest) job.is_digest_ambiguous = true;
+    if (entry->key == keys.refused_input) job.refused_input = fields.at("reason");
+    if (entry->key == keys.upload_error) job.upload_error = fields.at("reason");
+    if (entry->key != keys.upload_error || job.record.state == JobState::kUploading)
+      job.upload_revision = std::max(job.upload_revision, entry->mod_revision);
+  }
+}
+
+/// `entries` are as for attach_refusals.
+void attach_activity(Job& job, std::span<const KeyValue> entries) {
+  if (job.record.state != JobState::kUploading) return;
+  for (const KeyValue& entry :
+       std::ranges::equal_range(entries, kActivityPrefix + job.name, {}, &KeyValue::key))
+    job.upload_revision = std::max(job.upload_revision, entry.mod_revision);
 }
 
 }  // namespace
@@ -36,10 +56,17 @@ void attach_refusals(Job& job, std::span<const KeyValue> entries) {
 JobKeys::JobKeys(const std::string& name)
     : record(kRecordPrefix + name),
       progress(kProgressPrefix + name),
-      activity("job/activity/" + name),
+      activity(kActivityPrefix + name),
+      idle_time("job/idle/" + name),
       hash_key("job/key/" + name),
       refused_input(kRefusalPrefix + name + "/input"),
+      ambiguous_digest(kRefusalPrefix + name + "/digest"),
+      data_status(kRefusalPrefix + name + "/data"),
       upload_error(kRefusalPrefix + name + "/upload"),
+      unconfirmed_prefix(kRefusalPrefix + name + "/unconfirmed/"),
+      ended_upload_prefix("job/ended-upload/" + name + "/"),
+      symbol_hash("scrubbed/job/symbols/" + name),
+      symbol_content_prefix("job/symbols/" + name + "/"),
       part_prefix("job/part/" + name + "/"),
       receipt_prefix("job/receipt/" + name + "/") {
   validate_job_name(name);
@@ -62,12 +89,16 @@ Job decode_job(const KeyValue& record_entry) {
 
 std::optional<Job> find_job(EtcdClient& etcd, const std::string& name) {
   const JobKeys keys(name);
-  const auto result = etcd.commit_transaction({.on_success = {make_get(keys.record), make_get(keys.progress),
-                                                              make_get_prefix(kRefusalPrefix + name + "/")}});
+  const auto result =
+      etcd.commit_transaction({.on_success = {make_get(keys.record), make_get(keys.progress),
+                                              make_get_prefix(kRefusalPrefix + name + "/"),
+                                              make_get(keys.activity), make_get(keys.symbol_hash)}});
   if (result.entries[0].empty()) return std::nullopt;
   Job job = decode_job(result.entries[0][0]);
   attach_progress(job, result.entries[1]);
   attach_refusals(job, result.entries[2]);
+  attach_activity(job, result.entries[3]);
+  for (const KeyValue& entry : result.entries[4]) job.symbol_hash = decode_record(entry.value).at("hash");
   job.read_revision = result.revision;
   return job;
 }
@@ -86,10 +117,11 @@ void require_not_abandoned(const Job& job) {
   }
 }
 
-std::vector<Job> read_all_jobs(EtcdClient& etcd) {
+std::vector<Job> read_all_jobs(EtcdClient& etcd, Revision* queue_revision) {
   const auto result = etcd.commit_transaction(
       {.on_success = {make_get_prefix(kRecordPrefix), make_get_prefix(kProgressPrefix),
-                      make_get_prefix(kRefusalPrefix)}});
+                      make_get_prefix(kRefusalPrefix), make_get_prefix(kActivityPrefix),
+                      make_get(kLatestDeletionKey)}});
   std::vector<Job> jobs;
   for (const KeyValue& entry : result.entries[0]) {
     Job& job = jobs.emplace_back(decode_job(entry));
@@ -97,9 +129,23 @@ std::vector<Job> read_all_jobs(EtcdClient& etcd) {
     const auto progress = std::ranges::lower_bound(result.entries[1], key, {}, &KeyValue::key);
     if (progress != result.entries[1].end() && progress->key == key) attach_progress(job, {progress, 1});
     attach_refusals(job, result.entries[2]);
+    attach_activity(job, result.entries[3]);
+  }
+  if (queue_revision != nullptr) {
+    *queue_revision = result.entries[4].empty() ? 0 : result.entries[4][0].mod_revision;
+    for (const Job& job : jobs) *queue_revision = std::max(*queue_revision, job.revision);
   }
   std::ranges::sort(jobs, {}, &Job::id);
   return jobs;
+}
+
+void record_data_status(EtcdClient& etcd, Job& job, int data_status) {
+  if (std::exchange(job.data_status, data_status) == data_status) return;
+  const JobKeys keys(job.name);
+  job.upload_revision =
+      etcd.commit_transaction({{keys.compare_exists(job.id)},
+                               {make_put(keys.data_status, encode_record({{"data_status", data_status}}))}})
+          .revision;
 }
 
 UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
@@ -138,22 +184,17 @@ UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
   return UpdateOutcome::kApplied;
 }
 
-void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal) {
-  const JobKeys keys(name);
-  if (job_id == 0) return;  // No job has this ID, and compare_exists would hold for a free name.
-  etcd.commit_transaction({{keys.compare_exists(job_id)},
-                           {make_put(refusal.is_different_input ? keys.refused_input : keys.upload_error,
-                                     encode_record({{"reason", truncate_message(refusal.reason)}}))}});
-}
-
 bool erase_job(EtcdClient& etcd, const std::string& name, std::vector<Compare> conditions) {
   const JobKeys keys(name);
   return etcd
       .commit_transaction(
           {std::move(conditions),
-           {make_delete(keys.record), make_delete(keys.progress), make_delete(keys.activity),
-            make_delete(keys.hash_key), make_delete(keys.refused_input), make_delete(keys.upload_error),
-            make_delete_prefix(keys.part_prefix), make_delete_prefix(keys.receipt_prefix)}})
+           {make_put(kLatestDeletionKey, encode_record({})), make_delete(keys.record),
+            make_delete(keys.progress), make_delete(keys.activity), make_delete(keys.hash_key),
+            make_delete(keys.idle_time), make_delete_prefix(kRefusalPrefix + name + "/"),
+            make_delete_prefix(keys.ended_upload_prefix), make_delete(keys.symbol_hash),
+            make_delete_prefix(keys.symbol_content_prefix), make_delete_prefix(keys.part_prefix),
+            make_delete_prefix(keys.receipt_prefix)}})
       .succeeded;
 }
 

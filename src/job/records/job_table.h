@@ -38,11 +38,18 @@ struct JobKeys {
 
   std::string record;
   std::string progress;
-  std::string activity;  ///< The Unix time of the latest upload request.
-  std::string hash_key;  ///< The RowHashKey of its parts.
+  std::string activity;   ///< The Unix time of the latest upload request.
+  std::string idle_time;  ///< See UploadExpiry.
+  std::string hash_key;   ///< The RowHashKey of its parts.
   // Not in the record, where a change would end the epoch.
   std::string refused_input;
+  std::string ambiguous_digest;  ///< Exists if Job::is_digest_ambiguous.
+  std::string data_status;
   std::string upload_error;
+  std::string unconfirmed_prefix;
+  std::string ended_upload_prefix;  ///< The uploads that a delayed request must not make unconfirmed again.
+  std::string symbol_hash;
+  std::string symbol_content_prefix;  ///< By hash.
   std::string part_prefix;
   std::string receipt_prefix;
 };
@@ -58,8 +65,11 @@ Job read_job(EtcdClient& etcd, const std::string& name, JobId job_id = 0);
 /// Throws JobRefusedError if `job` has failed or was cancelled.
 void require_not_abandoned(const Job& job);
 
-/// In order of creation.
-std::vector<Job> read_all_jobs(EtcdClient& etcd);
+/// In order of creation. `queue_revision` receives that of the latest change or deletion of any record.
+std::vector<Job> read_all_jobs(EtcdClient& etcd, Revision* queue_revision = nullptr);
+
+/// Stores the Readability that a status shows if it is not the last one shown, so that its revision rises.
+void record_data_status(EtcdClient& etcd, Job& job, int data_status);
 
 struct JobUpdate {
   std::optional<JobRecord> record;
@@ -79,9 +89,6 @@ enum class UpdateOutcome : std::uint8_t {
 /// The only way to change an existing job. Applies `update` to etcd and to `job` if both stored records are
 /// still those of `job`. A delayed transaction can therefore never overwrite a later one.
 UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update);
-
-/// Implements JobService::record_refusal.
-void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal);
 
 /// Deletes all keys of the job `name` if `conditions` hold, and returns whether they did.
 bool erase_job(EtcdClient& etcd, const std::string& name, std::vector<Compare> conditions);

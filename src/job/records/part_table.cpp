@@ -2,24 +2,59 @@
 
 #include <fmt/core.h>
 
+#include "api/part_ranges.h"
 #include "job/records/job_table.h"
+#include "job/records/paged_read.h"
 
 namespace dfamin {
 
-std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name,
-                                          Consistency consistency) {
-  const RangeResult result = etcd.get_prefix(JobKeys(name).part_prefix, consistency);
+std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name) {
   std::vector<PartRecord> records;
-  records.reserve(result.entries.size());
-  for (const KeyValue& entry : result.entries)
-    records.push_back(decode_record(entry.value).get<PartRecord>());
+  visit_part_records(etcd, name, 0, [&](nlohmann::json& fields) {
+    fields.erase("members");
+    records.push_back(fields);
+    return true;
+  });
   return records;
 }
 
+std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& name, StateId first_state,
+                                        std::size_t limit) {
+  std::vector<PartRange> ranges;
+  visit_part_records(etcd, name, first_state, [&](const nlohmann::json& fields) {
+    const auto record = fields.get<PartRecord>();
+    for (const PartRecord& member : split_into_members({&record, 1})) {
+      if (member.range.first_state >= first_state && ranges.size() < limit) ranges.push_back(member.range);
+    }
+    return ranges.size() < limit;
+  });
+  return ranges;
+}
+
+std::vector<SegmentReceipt> read_saved_receipts(EtcdClient& etcd, const std::string& name,
+                                                const PartRange& part) {
+  std::vector<SegmentReceipt> receipts;
+  visit_records(etcd, JobKeys(name).get_receipt_prefix(part.first_state), [&](const nlohmann::json& batch) {
+    if (batch.at("part").get<PartRange>() != part) return true;
+    for (const auto& receipt : batch.at("receipts")) {
+      // One of release 0.1.0 has no hash, and does not prove which rows are stored.
+      if (receipt.contains("hash")) receipts.push_back(receipt.get<SegmentReceipt>());
+    }
+    return true;
+  });
+  return receipts;
+}
+
 std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
-  std::vector<PartRecord> parts = read_part_records(etcd, job.name, Consistency::kMonotonic);
+  std::vector<PartRecord> parts = read_part_records(etcd, job.name);
   read_job(etcd, job.name, job.id);  // Proves that the parts are not those of a later job.
-  validate_coverage(describe_stored_parts(parts));
+  std::vector<PartRange> runs;
+  for (const PartRecord& part : parts) append_to_runs(runs, part.range);
+  // The first two runs show the first gap.
+  runs.resize(std::min<std::size_t>(runs.size(), 2));
+  std::vector<Part> descriptions;
+  for (const PartRange& run : runs) descriptions.push_back(describe_part(run, "uploaded"));
+  validate_coverage(descriptions);
   return parts;
 }
 
@@ -51,23 +86,22 @@ Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> part
 
 UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name) {
   const JobKeys keys(name);
-  const TransactionResult result = etcd.commit_transaction(
-      {.on_success = {make_get_prefix(keys.part_prefix), make_get_prefix(keys.receipt_prefix),
-                      make_get(keys.activity)}});
   UploadProgress progress;
   std::vector<std::pair<StateId, StateId>> ranges;
-  for (const KeyValue& entry : result.entries[0]) {
-    const auto range = decode_record(entry.value).at("range").get<PartRange>();
+  // Before the parts, because finishing a part deletes its receipts.
+  visit_records(etcd, keys.receipt_prefix, [&](const nlohmann::json& batch) {
+    progress.shape = batch.at("part").get<PartRange>().shape;
+    for (const nlohmann::json& receipt : batch.at("receipts"))
+      ranges.emplace_back(receipt.at("first_state"), receipt.at("end_state"));
+    return true;
+  });
+  visit_part_records(etcd, name, 0, [&](const nlohmann::json& fields) {
+    const auto range = fields.at("range").get<PartRange>();
     progress.shape = range.shape;
     progress.finished_row_count += range.row_count;
     ranges.emplace_back(range.first_state, range.get_end_state());
-  }
-  for (const KeyValue& entry : result.entries[1]) {
-    const nlohmann::json batch = decode_record(entry.value);
-    if (result.entries[0].empty()) progress.shape = batch.at("part").get<PartRange>().shape;
-    for (const nlohmann::json& receipt : batch.at("receipts"))
-      ranges.emplace_back(receipt.at("first_state"), receipt.at("end_state"));
-  }
+    return true;
+  });
   // The receipts of repeated uploads overlap.
   std::ranges::sort(ranges);
   StateId counted_end = 0;
@@ -75,32 +109,46 @@ UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name) {
     if (end_state > counted_end) progress.row_count += end_state - std::max(first_state, counted_end);
     counted_end = std::max(counted_end, end_state);
   }
-  for (const KeyValue& entry : result.entries[2])
-    progress.activity_time = decode_record(entry.value).at("time");
+  if (const auto activity = etcd.get_key(keys.activity))
+    progress.activity_time = decode_record(activity->value).at("time");
   return progress;
 }
 
-NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name, StateId first_state,
-                                        StateId end_state) {
+NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name,
+                                        std::span<const PartRange> ranges) {
   const JobKeys keys(name);
-  const std::string first_key = keys.get_part_key(std::uint64_t{first_state} + 1);
-  const std::string following_key = keys.get_part_key(std::uint64_t{end_state} + 1);
-  const std::string end_key = keys.get_part_key(UINT64_MAX);
-  const TransactionResult result = etcd.commit_transaction(
-      {.on_success = {make_get_range(keys.part_prefix, end_key, 1), make_get_range(first_key, following_key),
-                      make_get_range(following_key, end_key, 1)}});
-  // A new part that overlaps the states ends before the following part. Any first part may have another
-  // header.
-  NeighboringParts parts{
-      .total_count = result.key_counts.at(0),
-      .is_current = compare_no_write_after(result.entries[0].empty() ? keys.part_prefix : first_key,
-                                           result.entries[2].empty() ? end_key : result.entries[2][0].key,
-                                           result.revision)};
-  std::string previous_key;
-  for (const std::vector<KeyValue>& entries : result.entries) {
-    for (const KeyValue& entry : entries) {
-      if (std::exchange(previous_key, entry.key) != entry.key)
-        parts.records.push_back(decode_record(entry.value).get<PartRecord>());
+  const auto get_first_key = [&](std::size_t index) {
+    return keys.get_part_key(index < ranges.size() ? std::uint64_t{ranges[index].first_state} + 1
+                                                   : UINT64_MAX);
+  };
+  // etcd visits all keys of a range, whatever the limit, so each range ends where the next one begins.
+  Transaction transaction;
+  for (std::size_t index = 0; index < ranges.size(); ++index)
+    transaction.on_success.push_back(make_get_range(get_first_key(index), get_first_key(index + 1), 1));
+  std::string following_key = get_first_key(ranges.size());
+  transaction.on_success.push_back(make_get_range(keys.part_prefix, following_key, 1));
+  const PagePermit permit;
+  const TransactionResult result = etcd.commit_transaction(transaction);
+
+  NeighboringParts parts{.total_count = result.key_counts.back()};
+  parts.records.resize(ranges.size());
+  if (parts.total_count == 0) {
+    parts.is_current = {compare_no_write_after(keys.part_prefix, following_key, result.revision)};
+    return parts;
+  }
+  parts.first_part = decode_record(result.entries.back().at(0).value).at("range").get<PartRange>();
+  std::shared_ptr<PartRecord> following;
+  for (std::size_t index = ranges.size(); index-- > 0;) {
+    for (const KeyValue& entry : result.entries[index]) {
+      following_key = entry.key;
+      following = std::make_shared<PartRecord>(decode_record(entry.value).get<PartRecord>());
+    }
+    if (following && following->range.first_state < ranges[index].get_end_state()) {
+      parts.records[index] = following;
+    } else {
+      // A new part that overlaps the range ends before the following part.
+      parts.is_current.push_back(
+          compare_no_write_after(get_first_key(index), following_key, result.revision));
     }
   }
   return parts;
@@ -111,12 +159,6 @@ Part describe_part(const PartRange& range, std::string_view adjective) {
       fmt::format("{} part (first_state {}, row_count {})", adjective, range.first_state, range.row_count),
       range.shape,
       {range.first_state, range.row_count}};
-}
-
-std::vector<Part> describe_stored_parts(std::span<const PartRecord> records) {
-  std::vector<Part> parts;
-  for (const PartRecord& record : records) parts.push_back(describe_part(record.range, "uploaded"));
-  return parts;
 }
 
 }  // namespace dfamin

@@ -1,5 +1,8 @@
-// The finished parts of a job.
+// The finished parts of a job. They are read in pages, and a node reads only as many pages at once as fit a
+// share of its memory limit. A read that waits too long for its turn throws HttpError 429.
 #pragma once
+
+#include <functional>
 
 #include "automaton/part.h"
 #include "job/records/job_record.h"
@@ -24,10 +27,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
                                                 is_hashed, digest, hash, members)
 
-/// In ascending order.
-std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name, Consistency consistency);
+/// In ascending order, and without their `members`.
+std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name);
 
-/// Returns all parts of `job`. Throws InvalidInputError if they leave a gap, or JobNotFoundError.
+/// Implements JobService::list_parts.
+std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& name, StateId first_state,
+                                        std::size_t limit);
+
+/// Returns the saved receipts of the unfinished `part`.
+std::vector<SegmentReceipt> read_saved_receipts(EtcdClient& etcd, const std::string& name,
+                                                const PartRange& part);
+
+/// As read_part_records. Throws InvalidInputError if they leave a gap, or JobNotFoundError.
 std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job);
 
 /// Returns the parts as the user wrote them: a record with members is replaced by their ranges and hashes.
@@ -46,19 +57,19 @@ struct UploadProgress {
 UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name);
 
 struct NeighboringParts {
-  std::vector<PartRecord> records;  ///< In ascending order.
-  std::size_t total_count = 0;      ///< Of all finished parts.
-  Compare is_current;               ///< Holds until a part is added that `records` would have to include.
+  std::vector<std::shared_ptr<PartRecord>>
+      records;                          ///< For each range, the first part that overlaps it, or null.
+  std::optional<PartRange> first_part;  ///< Of the job. A new part must match its header.
+  std::size_t total_count = 0;          ///< Of all finished parts.
+  std::vector<Compare> is_current;  ///< Hold until a part is added that may overlap a range, or is the first.
 };
 
-/// Returns every part that overlaps the states from `first_state` to `end_state`, and at least one part if
-/// there are any, whose header a new part must match. Reading all parts would be quadratic in the uploaders.
-/// Linearizable.
-NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name, StateId first_state,
-                                        StateId end_state);
+/// Requires 1 to kMaxCheckedPartCount disjoint `ranges` in ascending order. Reads at most one part for each,
+/// however many lie between them. Linearizable.
+NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& name,
+                                        std::span<const PartRange> ranges);
 
 /// Returns the argument of validate_parts. Messages name the part by `adjective` and its range.
 Part describe_part(const PartRange& range, std::string_view adjective);
-std::vector<Part> describe_stored_parts(std::span<const PartRecord> records);
 
 }  // namespace dfamin

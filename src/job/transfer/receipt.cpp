@@ -9,7 +9,7 @@
 namespace dfamin {
 namespace {
 
-constexpr std::uint64_t kTokenVersion = 2;
+constexpr std::uint64_t kTokenVersion = 3;
 
 struct Token {
   StoredSegment segment;
@@ -26,11 +26,7 @@ std::uint64_t hash_token(const StoredSegment& segment, JobId job_id, const Shape
 }
 
 StoredSegment decode_receipt(const SegmentReceipt& receipt, JobId job_id, const Shape& shape) {
-  std::string bytes;
-  if (absl::WebSafeBase64Unescape(receipt.token, &bytes) && bytes.size() == sizeof(Token)) {
-    const auto token = ByteReader(view_as_bytes(bytes)).read_value<Token>();
-    if (token.hash == hash_token(token.segment, job_id, shape)) return token.segment;
-  }
+  if (const std::optional segment = find_stored_segment(receipt, job_id, shape)) return *segment;
   throw InvalidInputError(
       fmt::format("state {}: receipt was not issued for this job and header", receipt.first_state));
 }
@@ -43,8 +39,20 @@ SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const S
           absl::WebSafeBase64Escape(std::string(view_as_text(std::as_bytes(std::span(&token, 1)))))};
 }
 
+std::optional<StoredSegment> find_stored_segment(const SegmentReceipt& receipt, JobId job_id,
+                                                 const Shape& shape) {
+  std::string bytes;
+  if (!absl::WebSafeBase64Unescape(receipt.token, &bytes) || bytes.size() != sizeof(Token))
+    return std::nullopt;
+  const auto token = ByteReader(view_as_bytes(bytes)).read_value<Token>();
+  if (token.hash != hash_token(token.segment, job_id, shape)) return std::nullopt;
+  return token.segment;
+}
+
 PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
   PartRecord stored{.range = part.range, .is_hashed = true, .members = part.members};
+  RowHash state_hash;
+  RowHash position_hash;
   for (const SegmentReceipt& receipt : part.receipts) {
     const StoredSegment segment = decode_receipt(receipt, job_id, part.range.shape);
     stored.segments.push_back(segment.extent);
@@ -52,6 +60,8 @@ PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
     stored.checksum += segment.checksum;
     stored.digest += segment.digest;
     stored.hash += segment.hash;
+    state_hash += segment.state_hash;
+    position_hash += segment.position_hash;
   }
   std::ranges::sort(stored.segments, {}, &DatasetSegment::first_state);
 
@@ -67,6 +77,10 @@ PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
     covered_end = segment.end_state;
   }
   require_adjacent(part.range.get_end_state());
+  if (state_hash != position_hash) {
+    throw InvalidInputError(fmt::format("part at state {}: its segments repeat a state and lack another",
+                                        part.range.first_state));
+  }
   if (stored.checksum != part.checksum || stored.hash != part.hash) {
     throw InvalidInputError(fmt::format("part at state {}: the stored rows have another checksum or hash",
                                         part.range.first_state));

@@ -14,13 +14,19 @@ struct StoredSegment {
   std::uint64_t checksum = 0;
   std::uint64_t digest = 0;
   RowHash hash;
+  RowHash state_hash;     ///< See ValidSegment.
+  RowHash position_hash;  ///< Likewise.
 };
 
 SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const Shape& shape);
 
+/// Returns nothing unless this release issued `receipt` for this job and shape.
+std::optional<StoredSegment> find_stored_segment(const SegmentReceipt& receipt, JobId job_id,
+                                                 const Shape& shape);
+
 /// Returns a record with all `segments` and no `manifest`. Throws InvalidInputError unless the receipts of
-/// `part` were issued for this job and shape, cover its range exactly, and add up to its checksum and hash.
-/// This detects accidents; an authenticated client is trusted not to forge a token.
+/// `part` were issued for this job and shape, have each of its states once, and add up to its checksum and
+/// hash. This detects accidents; an authenticated client is trusted not to forge a token.
 PartRecord assemble_part(const FinishedPart& part, JobId job_id);
 
 }  // namespace dfamin

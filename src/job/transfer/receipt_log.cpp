@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 
 /// With an uploader on every node, etcd gets 40 batches a second.
 constexpr auto kBatchDelayPerNode = 25ms;
+/// Keeps a record within the size that paged_read.cpp assumes.
+constexpr std::size_t kMaxBatchSize = 48;
 
 }  // namespace
 
@@ -20,32 +22,21 @@ void ReceiptLog::add_receipt(const std::string& name, JobId job_id, const PartRa
                              SegmentReceipt receipt) {
   const auto due_time = Clock::now() + kBatchDelayPerNode * std::ssize(node_.membership.get_view()->nodes);
   const std::lock_guard lock(mutex_);
-  auto batch = find_batch(job_id, part);
+  auto batch = std::ranges::find_if(batches_, [&](const Batch& other) {
+    return other.job_id == job_id && other.part == part && other.receipts.size() < kMaxBatchSize;
+  });
   if (batch == batches_.end()) batch = batches_.insert(batch, {name, job_id, part, due_time});
   batch->receipts.push_back(std::move(receipt));
 }
 
-std::vector<SegmentReceipt> ReceiptLog::collect_receipts(JobId job_id, const PartRange& part,
-                                                         std::span<const KeyValue> entries) {
+std::vector<SegmentReceipt> ReceiptLog::collect_receipts(JobId job_id, const PartRange& part) {
   std::vector<SegmentReceipt> receipts;
-  for (const KeyValue& entry : entries) {
-    const nlohmann::json batch = decode_record(entry.value);
-    if (batch.at("part").get<PartRange>() != part) continue;
-    for (const auto& receipt : batch.at("receipts")) {
-      // One of release 0.1.0 has no hash, and does not prove which rows are stored.
-      if (receipt.contains("hash")) receipts.push_back(receipt.get<SegmentReceipt>());
-    }
-  }
   const std::lock_guard lock(mutex_);
-  if (const auto batch = find_batch(job_id, part); batch != batches_.end()) {
-    receipts.insert(receipts.end(), batch->receipts.begin(), batch->receipts.end());
+  for (const Batch& batch : batches_) {
+    if (batch.job_id == job_id && batch.part == part)
+      std::ranges::copy(batch.receipts, std::back_inserter(receipts));
   }
   return receipts;
-}
-
-std::vector<ReceiptLog::Batch>::iterator ReceiptLog::find_batch(JobId job_id, const PartRange& part) {
-  return std::ranges::find_if(
-      batches_, [&](const Batch& batch) { return batch.job_id == job_id && batch.part == part; });
 }
 
 std::optional<ReceiptLog::Batch> ReceiptLog::take_due_batch() {

@@ -17,9 +17,8 @@ class ReceiptLog {
 
   void add_receipt(const std::string& name, JobId job_id, const PartRange& part, SegmentReceipt receipt);
 
-  /// Returns the receipts of `part` among the etcd `entries` and among those that are not saved yet.
-  std::vector<SegmentReceipt> collect_receipts(JobId job_id, const PartRange& part,
-                                               std::span<const KeyValue> entries);
+  /// Returns the receipts of `part` that are not saved yet.
+  std::vector<SegmentReceipt> collect_receipts(JobId job_id, const PartRange& part);
 
  private:
   struct Batch {
@@ -30,7 +29,6 @@ class ReceiptLog {
     std::vector<SegmentReceipt> receipts;
   };
 
-  std::vector<Batch>::iterator find_batch(JobId job_id, const PartRange& part);
   std::optional<Batch> take_due_batch();
   void save_due_batches();
 

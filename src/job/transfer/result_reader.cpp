@@ -22,8 +22,17 @@ class ResultReader::PieceIndex {
   PieceIndex(SegmentRef manifest, ResultDataset dataset) : manifest_(manifest), dataset_(dataset) {}
 
   std::vector<VerifiedPiece> locate_pieces(SegmentStore& store, StateId first_state, StateId end_state) {
+    const auto arrival_time = Clock::now();
     const std::lock_guard lock(mutex_);
-    load_segments(store, first_state, end_state);
+    // Otherwise the requests that waited for a failed read would time out one after another.
+    if (failure_time_ > arrival_time) throw UnavailableError(failure_);
+    try {
+      load_segments(store, first_state, end_state);
+    } catch (const UnavailableError& error) {
+      failure_time_ = Clock::now();
+      failure_ = error.what();
+      throw;
+    }
     std::vector<VerifiedPiece> entries;
     std::uint64_t byte_count = 0;
     for (StateId state = first_state;
@@ -59,6 +68,8 @@ class ResultReader::PieceIndex {
   const SegmentRef manifest_;
   const ResultDataset dataset_;
   std::mutex mutex_;  ///< Guards the members below.
+  Clock::time_point failure_time_;
+  std::string failure_;
   std::optional<Dataset> unread_segments_;
   absl::btree_map<StateId, VerifiedPiece> pieces_by_end_state_;
 };
@@ -89,7 +100,7 @@ std::vector<ResultPiece> ResultReader::read_result(const std::string& name, JobI
         fmt::format("first_state is {} and end_state {}, expected first_state < end_state <= {}", first_state,
                     end_state, shape.state_count));
   }
-  const auto store = node_.storage.open_store(job.id);
+  const auto store = stores_.open_store(job, Retention::kResult);
   const auto entries = open_index(job, dataset)->locate_pieces(*store, first_state, end_state);
   std::vector<SegmentRange> ranges(entries.size());
   std::ranges::transform(entries, ranges.begin(),

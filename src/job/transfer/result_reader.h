@@ -5,14 +5,14 @@
 #include <mutex>
 
 #include "api/job_service.h"
-#include "job/node_context.h"
+#include "job/transfer/request_stores.h"
 
 namespace dfamin {
 
 /// Serves downloads. Caches the index segments that recent requests needed. Thread-safe.
 class ResultReader {
  public:
-  explicit ResultReader(const NodeContext& node) : node_(node) {}
+  ResultReader(const NodeContext& node, RequestStores& stores) : node_(node), stores_(stores) {}
 
   /// JobService has the contract.
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
@@ -30,6 +30,7 @@ class ResultReader {
   std::shared_ptr<PieceIndex> open_index(const Job& job, ResultDataset dataset);
 
   NodeContext node_;
+  RequestStores& stores_;
   std::mutex mutex_;              ///< Guards `cache_`.
   std::deque<CacheEntry> cache_;  ///< Oldest first.
 };

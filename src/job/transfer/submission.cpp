@@ -19,8 +19,10 @@ std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std:
   hash_stored_parts(node, job, parts);
   const std::uint64_t digest = sum_input_digest(parts);
   if (options.expected_input_digest) {
-    require_input_digest(digest, *options.expected_input_digest,
-                         fmt::format("; delete the job {} and upload the right parts", job.name));
+    require_input_digest(
+        digest, *options.expected_input_digest,
+        fmt::format("; delete the job {} and upload the right parts{}", job.name,
+                    explain_digest_formula(job.record.digest_formula, parts[0].range.shape.symbol_count)));
   }
   return digest;
 }
@@ -38,13 +40,43 @@ std::uint64_t estimate_free_disk_bytes(StatusPoller& poller, const ClusterView& 
   return free_bytes;
 }
 
-JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, JobId job_id,
-                           std::span<const PartRecord> parts) {
+void require_readable_input(JobStore& store, std::span<const SegmentRef> segments) {
+  const Readability readability = store.probe_segments(segments);
+  if (readability == Readability::kLost)
+    throw JobRefusedError(
+        "some of the input is lost, because too many disks failed; delete the job and submit it again");
+  if (readability != Readability::kReadable)
+    throw UnavailableError("some of the input is unreadable without nodes that are down; start them");
+}
+
+Dataset read_readable_segments(JobStore& store, std::span<const PartRecord> parts) {
+  std::vector<SegmentRef> references;
+  for (const PartRecord& part : parts) {
+    if (part.segments.empty()) references.push_back(part.manifest);
+  }
+  require_readable_input(store, references);
+  Dataset segments = read_part_segments(store, parts);
+  references.resize(segments.size());
+  std::ranges::transform(segments, references.begin(), &DatasetSegment::segment);
+  require_readable_input(store, references);
+  return segments;
+}
+
+void require_unambiguous_input(const Job& job, const SubmitOptions& options) {
+  if (!job.refused_input.empty() && (!options.expected_input_digest || job.is_digest_ambiguous))
+    reject_ambiguous_job(job.name, job.refused_input, job.is_digest_ambiguous);
+  if (!job.unconfirmed_uploads.empty() && !options.expected_input_digest &&
+      !options.allows_unconfirmed_upload)
+    reject_unconfirmed_upload(job.name, job.unconfirmed_uploads[0].first_state,
+                              job.unconfirmed_uploads[0].end_state);
+}
+
+JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
+                           const std::shared_ptr<JobStore>& store, std::span<const PartRecord> parts) {
   const auto view = node.membership.get_view();
   if (!view->is_healthy(node.config.address.id))
     throw UnavailableError("this node has not joined the cluster");
-  const auto store = node.storage.open_store(job_id);
-  InputManifest input{{parts[0].range.shape, read_part_segments(*store, parts)}};
+  InputManifest input{{parts[0].range.shape, read_readable_segments(*store, parts)}};
   for (const PartRecord& part : parts) input.checksum += part.checksum;
   JobSpecification specification{.shape = input.automaton.shape, .input_checksum = input.checksum};
   for (const DatasetSegment& segment : input.automaton.rows)
@@ -65,18 +97,17 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller, JobId 
 
 }  // namespace
 
-Job seal_job(const NodeContext& node, StatusPoller& poller, const std::string& name,
+Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, const std::string& name,
              const SubmitOptions& options) {
   const JobKeys keys(name);
   Job job = read_job(node.etcd, name, options.job_id);
-  if (!job.refused_input.empty() && !options.expected_input_digest)
-    reject_ambiguous_job(name, job.refused_input);
+  require_unambiguous_input(job, options);
   while (job.record.state == JobState::kUploading) {
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
     const std::uint64_t input_digest = compute_input_digest(node, job, parts, options);
     JobRecord record = job.record;
     record.state = JobState::kQueued;
-    record.specification = admit_job(node, poller, job.id, parts);
+    record.specification = admit_job(node, poller, stores.open_store(job, Retention::kInput), parts);
     record.specification.input_digest = input_digest;
     record.specification.has_input_digest = true;
     record.specification.requested_worker_count = options.worker_count;

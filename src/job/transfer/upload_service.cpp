@@ -1,9 +1,13 @@
 #include "job/transfer/upload_service.h"
 
-#include "api/input_check.h"
+#include <absl/random/random.h>
+
+#include "api/part_ranges.h"
+#include "api/protocol.h"
 #include "automaton/input_segment.h"
+#include "job/records/input_marks.h"
 #include "job/records/job_table.h"
-#include "job/records/part_table.h"
+#include "job/records/symbol_store.h"
 #include "job/scheduler/planning.h"
 #include "job/transfer/input_identity.h"
 #include "job/transfer/receipt.h"
@@ -11,32 +15,33 @@
 namespace dfamin {
 namespace {
 
-constexpr std::size_t kMaxPartCount = 65'536;
 constexpr std::size_t kMaxCachedKeyCount = 256;
 /// A record with all its members takes about 20 KB.
 constexpr std::size_t kPartsPerTransaction = kMaxTransactionBytes / (100 * kMaxMemberCount);
 
-/// Throws JobConflictError if `new_parts` overlap the stored ones or have another header.
-void require_compatible_parts(const Job& job, const NeighboringParts& stored,
-                              std::span<const Part> new_parts) {
-  if (stored.total_count + new_parts.size() > kMaxPartCount) {
-    throw InvalidInputError(fmt::format("job {} would have {} parts, expected at most {}", job.name,
-                                        stored.total_count + new_parts.size(), kMaxPartCount));
-  }
-  std::vector<Part> parts = describe_stored_parts(stored.records);
-  parts.insert(parts.end(), new_parts.begin(), new_parts.end());
-  try {
-    validate_parts(parts);
-  } catch (const InvalidInputError& error) {
-    reject_different_input(job.name, error.what());
-  }
+constexpr std::chrono::seconds kContentionTimeout{30};
+constexpr int kMaxContentionPauseMilliseconds = 200;
+
+Job read_active_job(EtcdClient& etcd, const std::string& name, JobId job_id) {
+  Job job = read_job(etcd, name, job_id);
+  require_not_abandoned(job);
+  return job;
 }
 
-bool covers_sealed_input(const Job& job, std::span<const FinishedPart> parts) {
-  const Shape& shape = job.record.specification.shape;
-  std::uint64_t row_count = 0;
-  for (const FinishedPart& part : parts) row_count += part.range.row_count;
-  return row_count == shape.state_count && parts[0].range.shape == shape;
+/// Throws InvalidInputError unless `part` is valid and may follow `previous`, which may be null.
+void validate_next_part(const PartRange* previous, const PartRange& part) {
+  std::vector descriptions{describe_part(part, "new")};
+  if (previous != nullptr) descriptions.push_back(describe_part(*previous, "new"));
+  validate_parts(descriptions);
+}
+
+/// A job that ended under release 0.1.0 may be unable to compare any input, so no upload could confirm it.
+void mark_unconfirmed_upload(EtcdClient& etcd, const Job& job, const UploadScope& scope) {
+  if (job.record.state == JobState::kUploading) return;
+  if (job.record.has_ended() && !job.record.specification.has_input_digest &&
+      !std::ranges::all_of(read_part_records(etcd, job.name), &PartRecord::is_hashed))
+    return;
+  write_unconfirmed_upload(etcd, job, scope);
 }
 
 void validate_members(const FinishedPart& part) {
@@ -55,50 +60,26 @@ void validate_members(const FinishedPart& part) {
                   part.range.first_state, kMaxMemberCount));
 }
 
-/// Throws JobConflictError unless the rows of `stored` have `hash`.
-void require_hash(const NodeContext& node, const Job& job, std::span<PartRecord> stored,
-                  const RowHash& hash) {
-  hash_stored_parts(node, job, stored);
-  RowHash stored_hash;
-  for (const PartRecord& record : stored) stored_hash += record.hash;
-  if (hash == stored_hash) return;
-  reject_different_input(job.name,
-                         fmt::format("states {} to {} have other rows", stored.front().range.first_state,
-                                     stored.back().range.get_end_state() - 1));
-}
-
-/// Returns the non-empty `parts` that are not stored. Throws if one differs from its stored version, or if
-/// only some of its members are stored.
-std::vector<FinishedPart> select_new_parts(const NodeContext& node, const Job& job,
-                                           const NeighboringParts& stored,
-                                           std::span<const FinishedPart> parts) {
-  std::vector<PartRecord> stored_members = split_into_members(stored.records);
-  const auto is_stored = [&](const PartRecord& member) {
-    const auto found = std::ranges::partition_point(stored_members, [&](const PartRecord& other) {
-      return other.range.get_end_state() < member.range.get_end_state();
-    });
-    if (found == stored_members.end() || found->range != member.range) return false;
-    require_hash(node, job, {found, 1}, member.hash);
-    return true;
-  };
-  std::vector<FinishedPart> new_parts;
-  std::vector<Part> descriptions;
+/// Validates `parts`, and returns the non-empty ones.
+PartList sort_parts(std::span<const FinishedPart> parts) {
+  PartList sorted;
   for (const FinishedPart& part : parts) {
-    const PartRecord record{.range = part.range, .hash = part.hash, .members = part.members};
-    if (std::ranges::all_of(split_into_members({&record, 1}), is_stored)) continue;
-    descriptions.push_back(describe_part(part.range, "new"));
-    if (part.range.row_count > 0) new_parts.push_back(part);
+    const PartRange header{parts[0].range.shape};
+    validate_next_part(&header, part.range);
+    validate_members(part);
+    if (part.range.row_count > 0) sorted.push_back(&part);
   }
-  require_compatible_parts(job, stored, descriptions);
-  return new_parts;
+  std::ranges::sort(sorted, {}, [](const FinishedPart* part) { return part->range.first_state; });
+  for (std::size_t index = 1; index < sorted.size(); ++index)
+    validate_next_part(&sorted[index - 1]->range, sorted[index]->range);
+  return sorted;
 }
 
 ValidSegment validate_segment(ByteSpan segment, const PartRange& part, std::uint64_t checksum,
-                              const RowHashKey& key) {
-  const Part description = describe_part(part, "new");
-  validate_parts({&description, 1});
+                              const RowHashKey& key, DigestFormula formula) {
+  validate_next_part(nullptr, part);
   try {
-    const ValidSegment valid = validate_input_segment(segment, part.shape, key);
+    const ValidSegment valid = validate_input_segment(segment, part.shape, key, formula);
     const SegmentSummary& summary = valid.summary;
     if (valid.min_state < part.first_state || valid.max_state >= part.get_end_state()) {
       throw CorruptDataError(fmt::format("rows from state {} exceed the part", summary.range.first_state));
@@ -109,46 +90,93 @@ ValidSegment validate_segment(ByteSpan segment, const PartRange& part, std::uint
     }
     return valid;
   } catch (const CorruptDataError& error) {
-    throw InvalidInputError(fmt::format("{}: invalid segment: {}", description.path, error.what()));
+    throw InvalidInputError(
+        fmt::format("{}: invalid segment: {}", describe_part(part, "new").path, error.what()));
   }
 }
 
 }  // namespace
 
-UploadSession UploadService::begin_upload(const std::string& name, const PartRange& part) {
-  UploadSession session = open_session(name, part);
-  session.hash_key = get_hash_key(name, session.job_id);
-  return session;
+PartCheckResult UploadService::check_parts(const std::string& name, JobId job_id,
+                                           const PartCheck& check) const {
+  if (check.parts.size() > kMaxCheckedPartCount ||
+      std::ranges::adjacent_find(check.parts, std::greater_equal(), &PartRange::first_state) !=
+          check.parts.end())
+    throw InvalidInputError(
+        fmt::format("parts: expected at most {}, in ascending order", kMaxCheckedPartCount));
+  const PartRange* previous = nullptr;
+  for (const PartRange& part : check.parts) validate_next_part(std::exchange(previous, &part), part);
+  const std::optional<Job> job =
+      job_id == 0 ? find_job(node_.etcd, name) : read_job(node_.etcd, name, job_id);
+  if (!job) return {};
+  require_not_abandoned(*job);
+  PartCheckResult result = check_part_headers(node_, *job, check);
+  if (result.conflict.empty() && check.scope.upload_id != 0)
+    mark_unconfirmed_upload(node_.etcd, *job, check.scope);
+  return result;
 }
 
-UploadSession UploadService::open_session(const std::string& name, const PartRange& part) {
+UploadSession UploadService::begin_upload(const std::string& name, const PartRange& part,
+                                          const BeginOptions& options) {
   const JobKeys keys(name);
-  const Part description = describe_part(part, "new");
-  validate_parts({&description, 1});
-  if (node_.mirror.get_snapshot()->find_job(name) == nullptr)
-    require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
-  const TransactionResult result = node_.etcd.commit_transaction(
-      {{compare_create_revision(keys.record, 0)},
-       {make_put(keys.record, encode_record(JobRecord{.created_at = get_unix_time()})),
-        keys.make_activity_update()},
-       {make_get(keys.record), make_get_prefix(keys.get_receipt_prefix(part.first_state)),
-        keys.make_activity_update(), make_delete(keys.upload_error)}});
-  if (result.succeeded) {
-    spdlog::info("event=job_created job={} job_id={}", name, result.revision);
-    return {static_cast<JobId>(result.revision)};
+  validate_next_part(nullptr, part);
+  const std::string receipt_prefix = keys.get_receipt_prefix(part.first_state);
+  Transaction transaction{{keys.compare_exists(options.job_id)},
+                          {make_get(keys.record), make_get_range(receipt_prefix, receipt_prefix + '\xff', 1),
+                           keys.make_activity_update(), make_delete(keys.upload_error)}};
+  if (options.job_id == 0) {
+    if (node_.mirror.get_snapshot()->find_job(name) == nullptr)
+      require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
+    const JobRecord record{.digest_formula = DigestFormula::kCurrent,
+                           .records_symbol_names = true,
+                           .created_at = get_unix_time()};
+    // The condition now holds if the name is free.
+    transaction.on_failure = std::exchange(
+        transaction.on_success, {make_put(keys.record, encode_record(record)), keys.make_activity_update()});
   }
+  const TransactionResult result = node_.etcd.commit_transaction(transaction);
+  if (options.job_id == 0 && result.succeeded) {
+    spdlog::info("event=job_created job={} job_id={}", name, result.revision);
+    return {.job_id = static_cast<JobId>(result.revision), .hash_key = get_hash_key(name, result.revision)};
+  }
+  if (result.entries.empty())
+    throw JobNotFoundError(fmt::format("job {} was deleted during the upload", name));
 
   const Job job = decode_job(result.entries[0].at(0));
   require_not_abandoned(job);
-  if (job.record.state != JobState::kUploading && job.record.specification.shape == part.shape) {
-    return {job.id, /*is_stored=*/true};
+  UploadSession session{.job_id = job.id,
+                        .is_stored = job.record.state != JobState::kUploading,
+                        .hash_key = get_hash_key(name, job.id),
+                        .digest_formula = job.record.digest_formula};
+  if (!options.is_checked) {
+    const Job current_job = read_active_job(node_.etcd, name, job.id);
+    const PartCheckResult checked = check_part_headers(node_, current_job, {{part}});
+    if (!checked.conflict.empty()) throw JobConflictError(checked.conflict);
+    if (part.row_count > 0)
+      mark_unconfirmed_upload(node_.etcd, current_job, make_upload_scope(0, {&part, 1}));
+    session.is_stored = checked.is_stored[0];
   }
-  const NeighboringParts other_parts =
-      read_neighboring_parts(node_.etcd, name, part.first_state, part.get_end_state());
-  if (std::ranges::count(split_into_members(other_parts.records), part, &PartRecord::range) > 0)
-    return {job.id, /*is_stored=*/true};
-  require_compatible_parts(job, other_parts, {&description, 1});
-  return {job.id, /*is_stored=*/false, receipt_log_.collect_receipts(job.id, part, result.entries[1])};
+  if (!session.is_stored) session.receipts = collect_receipts(job, part, !result.entries[1].empty());
+  return session;
+}
+
+std::vector<SegmentReceipt> UploadService::collect_receipts(const Job& job, const PartRange& part,
+                                                            bool has_saved_receipts) {
+  std::vector<SegmentReceipt> candidates = receipt_log_.collect_receipts(job.id, part);
+  if (has_saved_receipts)
+    std::ranges::move(read_saved_receipts(node_.etcd, job.name, part), std::back_inserter(candidates));
+  std::vector<SegmentReceipt> receipts;
+  std::vector<SegmentRef> segments;
+  for (SegmentReceipt& receipt : candidates) {
+    const std::optional stored = find_stored_segment(receipt, job.id, part.shape);
+    if (!stored) continue;
+    segments.push_back(stored->extent.segment);
+    receipts.push_back(std::move(receipt));
+  }
+  if (!segments.empty() &&
+      stores_.open_store(job, Retention::kInput)->probe_segments(segments) != Readability::kReadable)
+    return {};
+  return receipts;
 }
 
 SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_id, const PartRange& part,
@@ -156,57 +184,58 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
   // A stale mirror is harmless here: finish_parts decides whether the segment counts.
   const auto snapshot = node_.mirror.get_snapshot();
   const Job* mirrored = snapshot->find_job(name);
-  if (mirrored == nullptr || mirrored->id != job_id || mirrored->record.has_ended()) {
-    const Job job = read_job(node_.etcd, name, job_id);
-    require_not_abandoned(job);
-    job_id = job.id;
-  }
-  const ValidSegment valid = validate_segment(segment, part, checksum, get_hash_key(name, job_id));
+  const Job job = mirrored == nullptr || mirrored->id != job_id || mirrored->record.has_ended()
+                      ? read_active_job(node_.etcd, name, job_id)
+                      : *mirrored;
+  const ValidSegment valid =
+      validate_segment(segment, part, checksum, get_hash_key(name, job.id), job.record.digest_formula);
   const SegmentSummary& summary = valid.summary;
-  const SegmentRef stored =
-      node_.storage.open_store(job_id)->put_segment(std::move(segment), Retention::kInput).get();
-  SegmentReceipt receipt = issue_receipt({{stored, summary.range.first_state, summary.range.get_end_state(),
-                                           summary.piece_count, summary.permuted_piece_count},
-                                          summary.patch_count,
-                                          checksum,
-                                          valid.digest,
-                                          valid.hash},
-                                         job_id, part.shape);
-  receipt_log_.add_receipt(name, job_id, part, receipt);
+  // A sealed job has all its rows, so only their hash is needed.
+  SegmentReceipt receipt{summary.range.first_state, summary.range.get_end_state(), valid.digest, valid.hash};
+  if (job.record.state != JobState::kUploading) return receipt;
+  SegmentRef stored;
+  try {
+    stored =
+        stores_.open_store(job, Retention::kInput)->put_segment(std::move(segment), Retention::kInput).get();
+  } catch (const std::runtime_error&) {
+    if (!node_.membership.is_connected() ||
+        read_active_job(node_.etcd, name, job.id).record.state == JobState::kUploading)
+      throw;
+    return receipt;
+  }
+  receipt = issue_receipt(
+      {{stored, receipt.first_state, receipt.end_state, summary.piece_count, summary.permuted_piece_count},
+       summary.patch_count,
+       checksum,
+       valid.digest,
+       valid.hash,
+       valid.state_hash,
+       valid.position_hash},
+      job.id, part.shape);
+  receipt_log_.add_receipt(name, job.id, part, receipt);
   return receipt;
 }
 
-void UploadService::finish_parts(const std::string& name, JobId job_id, std::span<const FinishedPart> parts) {
-  std::vector<Part> descriptions;
-  for (const FinishedPart& part : parts) descriptions.push_back(describe_part(part.range, "new"));
-  validate_parts(descriptions);
-  std::ranges::for_each(parts, validate_members);
-  for (std::vector<FinishedPart> pending(parts.begin(), parts.end()); !pending.empty();) {
-    StateId first_state = kNoState;
-    StateId end_state = 0;
-    for (const FinishedPart& part : pending) {
-      first_state = std::min(first_state, part.range.first_state);
-      end_state = std::max(end_state, part.range.get_end_state());
-    }
-    // The job is read last, which proves that the parts are its own.
-    const NeighboringParts stored = read_neighboring_parts(node_.etcd, name, first_state, end_state);
-    const Job job = read_job(node_.etcd, name, job_id);
-    require_not_abandoned(job);
-    const bool is_sealed = job.record.state != JobState::kUploading;
-    if (is_sealed && covers_sealed_input(job, pending)) {
-      // The two may be divided differently.
-      std::vector<PartRecord> records = read_covering_parts(node_.etcd, job);
-      RowHash hash;
-      for (const FinishedPart& part : pending) hash += part.hash;
-      return require_hash(node_, job, records, hash);
-    }
-    pending = select_new_parts(node_, job, stored, pending);
-    // If it was sealed after `stored` was read, the next iteration finds parts that leave no gap.
-    if (is_sealed || pending.empty()) continue;
-    const std::size_t batch_size = std::min(pending.size(), kPartsPerTransaction);
-    if (try_record_parts(job, std::span(pending).last(batch_size), stored.is_current))
-      pending.resize(pending.size() - batch_size);
+void UploadService::finish_parts(const std::string& name, const FinishOptions& options,
+                                 std::span<const FinishedPart> parts) const {
+  const PartList sorted = sort_parts(parts);
+  Job job = read_active_job(node_.etcd, name, options.job_id);
+  const NewParts selected = select_new_parts(node_, job, sorted, options.digest);
+  // Proves that the stored parts are those of this job, and gives the names that came with them.
+  job = read_active_job(node_.etcd, name, job.id);
+  const PartList& pending = selected.parts;
+  if (!pending.empty()) validate_part_count(name, selected.stored_count + pending.size());
+  if (check_symbol_names(node_, job, options.symbol_hash, pending.empty() && is_whole_input(sorted)) &&
+      pending.empty())
+    record_parts(job, {}, options.symbol_hash);
+  for (auto first = pending.begin(); first != pending.end();) {
+    const auto end = std::ranges::next(first, kPartsPerTransaction, pending.end());
+    record_parts(job, PartList(std::exchange(first, end), end), options.symbol_hash);
   }
+  if (job.record.state == JobState::kUploading) return;
+  std::vector<PartRange> runs;
+  for (const FinishedPart* part : sorted) append_to_runs(runs, part->range);
+  confirm_uploads(node_.etcd, job, options.upload_id, runs);
 }
 
 RowHashKey UploadService::get_hash_key(const std::string& name, JobId job_id) {
@@ -219,42 +248,45 @@ RowHashKey UploadService::get_hash_key(const std::string& name, JobId job_id) {
   return hash_keys_[job_id] = key;
 }
 
-bool UploadService::try_record_parts(const Job& job, std::span<const FinishedPart> parts,
-                                     const Compare& neighbors_are_current) const {
-  const auto store = node_.storage.open_store(job.id);
-  std::vector<std::pair<PartRecord, std::future<SegmentRef>>> writes;
-  for (const FinishedPart& part : parts) {
-    auto& [record, write] = writes.emplace_back(assemble_part(part, job.id), std::future<SegmentRef>());
+void UploadService::assemble_records(const Job& job, const PartList& parts, RecordMap& records) const {
+  const auto store = stores_.open_store(job, Retention::kInput);
+  std::vector<std::pair<PartRecord*, std::future<SegmentRef>>> writes;
+  for (const FinishedPart* part : parts) {
+    if (records.contains(part->range.first_state)) continue;
+    PartRecord& record = records[part->range.first_state] = assemble_part(*part, job.id);
     if (record.segments.size() == 1) continue;
     const Dataset segments = std::exchange(record.segments, {});
-    write = store->put_segment(Bytes(std::as_bytes(std::span(segments))), Retention::kInput);
+    writes.emplace_back(&record,
+                        store->put_segment(Bytes(std::as_bytes(std::span(segments))), Retention::kInput));
   }
-  const JobKeys keys(job.name);
-  Transaction transaction{{keys.compare_is_uploading(job.id), neighbors_are_current},
-                          {keys.make_activity_update()}};
-  for (auto& [record, write] : writes) {
-    if (write.valid()) record.manifest = write.get();
-    transaction.on_success.push_back(
-        make_put(keys.get_part_key(record.range.get_end_state()), encode_record(record)));
-    transaction.on_success.push_back(make_delete_prefix(keys.get_receipt_prefix(record.range.first_state)));
-  }
-  return node_.etcd.commit_transaction(transaction).succeeded;
+  for (auto& [record, write] : writes) record->manifest = write.get();
 }
 
-void expire_uploads(const NodeContext& node) {
-  const double cutoff_time = get_unix_time() - static_cast<double>(node.config.upload_expiry.count());
-  const auto snapshot = node.mirror.get_snapshot();
-  for (const auto& [name, job] : snapshot->jobs) {
-    if (job->record.state != JobState::kUploading || job->record.created_at > cutoff_time) continue;
-    const JobKeys keys(name);
-    const std::optional<KeyValue> activity = node.etcd.get_key(keys.activity);
-    if (activity && decode_record(activity->value).at("time").get<double>() < cutoff_time &&
-        erase_job(node.etcd, name,
-                  {keys.compare_is_uploading(job->id),
-                   compare_mod_revision(keys.activity, activity->mod_revision)})) {
-      spdlog::warn("event=upload_expired job={} job_id={}", name, job->id);
+void UploadService::record_parts(Job job, const PartList& parts, const std::string& symbol_hash) const {
+  const JobKeys keys(job.name);
+  const auto deadline = Clock::now() + kContentionTimeout;
+  RecordMap records;
+  for (int max_pause = 2; Clock::now() < deadline;
+       max_pause = std::min(2 * max_pause, kMaxContentionPauseMilliseconds)) {
+    NewParts selected = select_new_parts(node_, job, parts, std::nullopt);
+    job = read_active_job(node_.etcd, job.name, job.id);
+    Transaction transaction{std::move(selected.is_current), {keys.make_activity_update()}};
+    transaction.conditions.push_back(compare_mod_revision(keys.record, job.revision));
+    // If it was sealed after the parts were read, the next iteration finds parts that leave no gap.
+    if (job.record.state != JobState::kUploading && !selected.parts.empty()) continue;
+    if (check_symbol_names(node_, job, symbol_hash, selected.parts.empty() && is_whole_input(parts)))
+      add_symbol_assignment(node_.etcd, job, symbol_hash, transaction);
+    if (!selected.parts.empty()) validate_part_count(job.name, selected.stored_count + selected.parts.size());
+    assemble_records(job, selected.parts, records);
+    for (const FinishedPart* part : selected.parts) {
+      transaction.on_success.push_back(make_put(keys.get_part_key(part->range.get_end_state()),
+                                                encode_record(records.at(part->range.first_state))));
+      transaction.on_success.push_back(make_delete_prefix(keys.get_receipt_prefix(part->range.first_state)));
     }
+    if (node_.etcd.commit_transaction(transaction).succeeded) return;
+    std::this_thread::sleep_for(std::chrono::milliseconds(absl::Uniform(absl::BitGen(), 0, max_pause)));
   }
+  throw HttpError(http_status::kTooManyRequests, "other uploads keep adding parts next to these");
 }
 
 }  // namespace dfamin

@@ -158,7 +158,8 @@ void EpochRun::run_rank(Rank local_index) {
   RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
   std::optional<TracingCommunicator> tracer;
   if (trace_) tracer.emplace(communicator, *trace_, sink.get_position());
-  Shard shard(tracer ? *tracer : communicator, *store_, placement_, get_cluster_profile(communicator));
+  Shard shard(tracer ? *tracer : communicator, *store_, placement_,
+              get_cluster_profile(communicator, job_.record.digest_formula));
   shard.memory = {
       get_memory_budget(job_.record, node_.config.memory_limit_bytes) / group_->get_local_rank_count(),
       &scratch_space_};

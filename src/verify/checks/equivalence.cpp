@@ -21,13 +21,17 @@ void check_equal_rows(MemberRow row, std::span<const std::uint32_t> other) {
 }  // namespace
 
 EquivalenceCheck::EquivalenceCheck(const Context& context, Buffer<VerifiedPiece>& verified_pieces)
-    : progress_(context.progress), verified_pieces_(verified_pieces), hasher_(progress_.get_multiset_key()) {}
+    : progress_(context.progress),
+      verified_pieces_(verified_pieces),
+      digest_formula_(context.shard.profile.digest_formula),
+      hasher_(progress_.get_multiset_key()) {}
 
 void EquivalenceCheck::expand_output_piece(const TaskPiece& piece) {
   output_.packed = piece.rows;
   expand_table(*piece.rows, piece.rows->patch_targets, output_.table);
   verified_pieces_.push_back(
-      {piece.location, digest_table(piece.location.first_state, piece.rows->symbol_count, output_.table)});
+      {piece.location,
+       digest_table(piece.location.first_state, piece.rows->symbol_count, output_.table, digest_formula_)});
   progress_.totals.output_digest += verified_pieces_.back().digest;
 }
 

@@ -27,6 +27,7 @@ class EquivalenceCheck {
 
   Progress& progress_;
   Buffer<VerifiedPiece>& verified_pieces_;
+  DigestFormula digest_formula_;
   MultisetHasher hasher_;
   MappedRows mapped_rows_;
   OutputPiece output_;

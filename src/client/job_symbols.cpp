@@ -1,0 +1,59 @@
+#include "client/job_symbols.h"
+
+#include <fmt/format.h>
+
+#include "automaton/sha256.h"
+#include "automaton/zstd_frame.h"
+#include "base/base64.h"
+#include "base/serialization.h"
+#include "interchange/symbol_table.h"
+
+namespace dfamin {
+namespace {
+
+constexpr int kCompressionLevel = 9;
+constexpr std::size_t kMaxNameBytes = 256 << 20;
+
+Bytes serialize_names(const SymbolNames& names) {
+  ByteWriter writer;
+  for (const std::string& name : names) {
+    writer.write_value<std::uint64_t>(name.size());
+    writer.write_bytes(view_as_bytes(name));
+  }
+  return writer.take_bytes();
+}
+
+}  // namespace
+
+std::string hash_symbol_names(SymbolNames names) {
+  for (std::string& name : names) name = decode_symbol_name(name, AttDialect::kPortable);
+  return fmt::format("{:02x}", fmt::join(compute_sha256(serialize_names(names)), ""));
+}
+
+JobSymbols encode_job_symbols(const SymbolNames& names) {
+  if (names.empty()) return {};
+  const Bytes serialized = serialize_names(names);
+  Bytes compressed;
+  compress_frame(serialized, kCompressionLevel, compressed);
+  JobSymbols symbols{hash_symbol_names(names), encode_base64(view_as_text(compressed))};
+  if (symbols.content.size() > kMaxSymbolContentSize || serialized.size() > kMaxNameBytes) {
+    throw InvalidInputError(
+        fmt::format("the symbol names have {} bytes, and {} when compressed and encoded, expected at most {} "
+                    "and {} for a job",
+                    serialized.size(), symbols.content.size(), kMaxNameBytes, kMaxSymbolContentSize));
+  }
+  return symbols;
+}
+
+SymbolNames decode_job_symbols(const JobSymbols& symbols) {
+  if (symbols.hash.empty()) return {};
+  const Bytes serialized = decompress_frame(view_as_bytes(decode_base64(symbols.content)), kMaxNameBytes);
+  SymbolNames names;
+  for (ByteReader reader(serialized); !reader.get_remaining().empty();)
+    names.emplace_back(view_as_text(reader.read_bytes(reader.read_value<std::uint64_t>())));
+  if (hash_symbol_names(names) != symbols.hash)
+    throw CorruptDataError("the job's symbol names do not match their hash");
+  return names;
+}
+
+}  // namespace dfamin

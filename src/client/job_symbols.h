@@ -1,0 +1,18 @@
+// Converts between symbol names and the form in which a job stores them.
+#pragma once
+
+#include "api/upload_types.h"
+#include "interchange/text_format.h"
+
+namespace dfamin {
+
+/// Does not depend on the spelling of escapes.
+std::string hash_symbol_names(SymbolNames names);
+
+/// Throws InvalidInputError if `names` are too long.
+JobSymbols encode_job_symbols(const SymbolNames& names);
+
+/// Throws CorruptDataError.
+SymbolNames decode_job_symbols(const JobSymbols& symbols);
+
+}  // namespace dfamin

@@ -1,0 +1,67 @@
+#include "client/upload_check.h"
+
+#include <fmt/core.h>
+
+#include "api/part_ranges.h"
+#include "base/periodic_task.h"
+
+namespace dfamin {
+
+bool UploadCheck::check_job(JobId job_id) {
+  const bool was_sealed = result_.is_sealed;
+  const std::size_t stored_count = std::exchange(stored_first_states_, {}).size();
+  result_.job_id = job_id;
+  std::vector<const Part*> checked_parts;
+  for (const Part& part : parts_) {
+    if (part.range.row_count > 0) checked_parts.push_back(&part);
+  }
+  if (checked_parts.empty()) checked_parts.push_back(parts_.data());
+  for (std::span<const Part* const> rest = checked_parts; !rest.empty();) {
+    const std::size_t batch_size = std::min(kMaxCheckedPartCount, rest.size());
+    check_batch(rest.first(batch_size));
+    if (result_.is_sealed || result_.part_count == 0) break;
+    rest = rest.subspan(batch_size);
+  }
+  if (result_.is_sealed && !was_sealed) announce_upload();
+  return result_.is_sealed ? !was_sealed : stored_first_states_.size() > stored_count;
+}
+
+void UploadCheck::withdraw_upload() const {
+  if (scope_.upload_id != 0) client_.finish_parts(name_, {result_.job_id, scope_.upload_id}, {});
+}
+
+void UploadCheck::check_batch(std::span<const Part* const> batch) {
+  PartCheck check;
+  for (const Part* part : batch) check.parts.push_back(get_part_range(*part));
+  result_ = client_.check_parts(name_, result_.job_id, check);
+  const std::vector<bool> is_stored = std::exchange(result_.is_stored, {});
+  if (!result_.conflict.empty())
+    throw JobConflictError(fmt::format("{}: {}", batch[is_stored.size()]->path, result_.conflict));
+  for (std::size_t index = 0; index < is_stored.size(); ++index) {
+    if (is_stored[index]) stored_first_states_.push_back(batch[index]->range.first_state);
+  }
+}
+
+void UploadCheck::announce_upload() {
+  std::vector<PartRange> runs;
+  for (const Part& part : parts_) append_to_runs(runs, get_part_range(part));
+  if (runs.empty()) return;
+  scope_ = make_upload_scope(generate_row_hash_key()[0] | 1, runs);
+  const auto send_scope = [this, job_id = result_.job_id] {
+    client_.check_parts(name_, job_id, {.scope = scope_});
+  };
+  send_scope();
+  renewal_ = std::jthread([send_scope](const std::stop_token& stop_token) {
+    for (;;) {
+      sleep_until(Clock::now() + kUploadRenewalInterval, stop_token);
+      if (stop_token.stop_requested()) return;
+      try {
+        send_scope();
+      } catch (const std::exception& error) {
+        spdlog::debug("renewing the upload: {}", error.what());  // finish_parts reports a lasting error.
+      }
+    }
+  });
+}
+
+}  // namespace dfamin

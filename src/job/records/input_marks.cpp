@@ -1,0 +1,65 @@
+#include "job/records/input_marks.h"
+
+#include <fmt/core.h>
+
+#include "api/part_ranges.h"
+#include "job/records/job_table.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::size_t kMaxUnconfirmedCount = kMaxTransactionOperations - 8;
+
+std::string get_unconfirmed_key(const JobKeys& keys, const UploadScope& scope) {
+  return fmt::format("{}{:016x}", keys.unconfirmed_prefix,
+                     scope.upload_id != 0 ? scope.upload_id : scope.range_hash);
+}
+
+std::string get_ended_key(const JobKeys& keys, std::uint64_t upload_id) {
+  return fmt::format("{}{:016x}", keys.ended_upload_prefix, upload_id);
+}
+
+}  // namespace
+
+void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal,
+                   bool is_digest_ambiguous) {
+  const JobKeys keys(name);
+  if (job_id == 0) return;  // No job has this ID, and compare_exists would hold for a free name.
+  const std::string value = encode_record({{"reason", truncate_message(refusal.reason)}});
+  Transaction transaction{
+      {keys.compare_exists(job_id)},
+      {make_put(refusal.is_different_input ? keys.refused_input : keys.upload_error, value)}};
+  if (is_digest_ambiguous) transaction.on_success.push_back(make_put(keys.ambiguous_digest, value));
+  etcd.commit_transaction(transaction);
+}
+
+void write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope) {
+  const JobKeys keys(job.name);
+  const Compare has_not_ended = compare_create_revision(get_ended_key(keys, scope.upload_id), 0);
+  // Further uploads share one record, which only the whole input confirms.
+  if (job.unconfirmed_uploads.size() >= kMaxUnconfirmedCount &&
+      std::ranges::count(job.unconfirmed_uploads, scope) == 0)
+    scope = {.end_state = job.record.specification.shape.state_count};
+  etcd.commit_transaction({{keys.compare_exists(job.id), has_not_ended},
+                           {make_put(get_unconfirmed_key(keys, scope), encode_record(scope))}});
+}
+
+void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
+                     std::span<const PartRange> equal_runs) {
+  const JobKeys keys(job.name);
+  std::vector<Operation> operations;
+  const auto commit_operations = [&] {
+    etcd.commit_transaction({{keys.compare_exists(job.id)}, std::exchange(operations, {})});
+  };
+  if (upload_id != 0) {
+    operations = {make_put(get_ended_key(keys, upload_id), encode_record({})),
+                  make_delete(get_unconfirmed_key(keys, {upload_id}))};
+  }
+  for (const UploadScope& scope : job.unconfirmed_uploads) {
+    if (covers_scope(equal_runs, scope)) operations.push_back(make_delete(get_unconfirmed_key(keys, scope)));
+    if (operations.size() == kMaxUnconfirmedCount) commit_operations();
+  }
+  if (!operations.empty()) commit_operations();
+}
+
+}  // namespace dfamin

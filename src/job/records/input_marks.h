@@ -1,0 +1,20 @@
+// The records of inputs that a job has refused or never compared. See api/input_check.h.
+// Each write is conditional on one job ID.
+#pragma once
+
+#include "job/records/job_record.h"
+
+namespace dfamin {
+
+/// Implements JobService::record_refusal. `is_digest_ambiguous` is as in Job, and is never reset.
+void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal,
+                   bool is_digest_ambiguous = false);
+
+/// Adds or renews an unconfirmed upload, unless that upload has ended.
+void write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope);
+
+/// Ends the upload `upload_id`, and removes the unconfirmed uploads that `equal_runs` cover.
+void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
+                     std::span<const PartRange> equal_runs);
+
+}  // namespace dfamin

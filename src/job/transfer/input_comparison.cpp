@@ -1,0 +1,182 @@
+#include "job/transfer/input_comparison.h"
+
+#include <fmt/core.h>
+
+#include "api/input_check.h"
+#include "api/job_service.h"
+#include "job/records/input_marks.h"
+#include "job/transfer/input_identity.h"
+
+namespace dfamin {
+namespace {
+
+[[noreturn]] void refuse_input(const NodeContext& node, const Job& job, std::string_view difference,
+                               bool is_digest_ambiguous = false) {
+  const std::string reason = describe_different_input(job.name, difference);
+  write_refusal(node.etcd, job.name, job.id, {/*is_different_input=*/true, reason}, is_digest_ambiguous);
+  throw JobConflictError(reason);
+}
+
+/// Returns why `part` cannot be in one input with `stored`, or an empty string.
+std::string find_contradiction(const PartRange& stored, const PartRange& part) try {
+  validate_parts(std::array{describe_part(stored, "uploaded"), describe_part(part, "new")});
+  return {};
+} catch (const InvalidInputError& error) {
+  return error.what();
+}
+
+void require_equal_header(const NodeContext& node, const Job& job, const std::optional<PartRange>& stored,
+                          const PartRange& part) {
+  if (stored && stored->shape != part.shape) refuse_input(node, job, find_contradiction(*stored, part));
+}
+
+bool has_member(const PartRecord& record, const PartRange& range) {
+  return std::ranges::count(split_into_members({&record, 1}), range, &PartRecord::range) > 0;
+}
+
+/// The two may be divided differently.
+void compare_whole_input(const NodeContext& node, const Job& job, const PartList& parts,
+                         std::optional<std::uint64_t> digest) {
+  std::vector<PartRecord> records = read_covering_parts(node.etcd, job);
+  require_equal_header(node, job, records[0].range, parts[0]->range);
+  hash_stored_parts(node, job, records);
+  PartRecord total;
+  for (const PartRecord& record : records) {
+    total.hash += record.hash;
+    total.digest += record.digest;
+  }
+  RowHash hash;
+  for (const FinishedPart* part : parts) hash += part->hash;
+  if (hash == total.hash) return;
+  refuse_input(node, job,
+               fmt::format("states 0 to {} have other rows", records.back().range.get_end_state() - 1),
+               digest == total.digest);
+}
+
+/// Compares parts, in ascending order, with the stored ones of the same ranges.
+class PartComparison {
+ public:
+  PartComparison(const NodeContext& node, const Job& job) : node_(node), job_(job) {}
+
+  void add_new_part(const FinishedPart& part) {
+    for (const SegmentReceipt& receipt : part.receipts) digest_ += receipt.digest;
+  }
+
+  /// `record` overlaps `part`.
+  void add_stored_part(const FinishedPart& part, PartRecord& record) {
+    const PartRecord uploaded{.range = part.range, .hash = part.hash, .members = part.members};
+    if (part.range == record.range) hash_stored_parts(node_, job_, {&record, 1});
+    const std::vector<PartRecord> stored_members = split_into_members({&record, 1});
+    for (const PartRecord& member : split_into_members({&uploaded, 1})) {
+      const auto stored = std::ranges::find(stored_members, member.range, &PartRecord::range);
+      if (stored == stored_members.end() || !stored->is_hashed) reject_overlap(part, record);
+      if (stored->hash != member.hash && difference_.empty())
+        difference_ = fmt::format("states {} to {} have other rows", member.range.first_state,
+                                  member.range.get_end_state() - 1);
+    }
+    uncompared_row_count_ -= part.range.row_count;
+    if (std::exchange(last_range_, record.range) == record.range) return;
+    uncompared_row_count_ += record.range.row_count;
+    digest_ += record.digest;
+  }
+
+  void require_equal_rows(std::optional<std::uint64_t> digest) const {
+    if (difference_.empty()) return;
+    // A member of a group has no digest of its own.
+    const bool has_weak_digest =
+        job_.record.digest_formula == DigestFormula::kSeeded && has_weak_seed(last_range_.shape.symbol_count);
+    refuse_input(node_, job_, difference_,
+                 digest && uncompared_row_count_ == 0 ? digest == digest_ : has_weak_digest);
+  }
+
+ private:
+  [[noreturn]] void reject_overlap(const FinishedPart& part, const PartRecord& record) const {
+    const std::string overlap = find_contradiction(record.range, part.range);
+    if (part.members.size() > 1) throw JobConflictError(describe_different_input(job_.name, overlap));
+    refuse_input(node_, job_, overlap);
+  }
+
+  const NodeContext& node_;
+  const Job& job_;
+  std::string difference_;
+  PartRange last_range_;                    ///< Of the last record.
+  std::uint64_t digest_ = 0;                ///< Of the records and the new parts.
+  std::uint64_t uncompared_row_count_ = 0;  ///< Of the records.
+};
+
+}  // namespace
+
+PartCheckResult check_part_headers(const NodeContext& node, const Job& job, const PartCheck& check) {
+  PartCheckResult result{.job_id = job.id,
+                         .is_sealed = job.record.state != JobState::kUploading,
+                         .symbol_hash = job.symbol_hash};
+  try {
+    if (result.is_sealed) {
+      const Shape& shape = job.record.specification.shape;
+      if (!check.parts.empty())
+        require_equal_header(node, job, PartRange{shape, 0, shape.state_count}, check.parts[0]);
+      result.is_stored.resize(check.parts.size(), true);
+    } else if (!check.parts.empty()) {
+      const NeighboringParts stored = read_neighboring_parts(node.etcd, job.name, check.parts);
+      result.part_count = stored.total_count;
+      require_equal_header(node, job, stored.first_part, check.parts[0]);
+      for (const PartRange& part : check.parts) {
+        const PartRecord* record =
+            part.row_count > 0 ? stored.records[result.is_stored.size()].get() : nullptr;
+        if (record != nullptr && !has_member(*record, part))
+          refuse_input(node, job, find_contradiction(record->range, part));
+        result.is_stored.push_back(record != nullptr);
+      }
+    }
+  } catch (const JobConflictError& error) {
+    result.conflict = error.what();
+  }
+  return result;
+}
+
+NewParts select_new_parts(const NodeContext& node, const Job& job, const PartList& parts,
+                          std::optional<std::uint64_t> digest) {
+  NewParts selected;
+  if (job.record.state != JobState::kUploading && is_whole_input(parts)) {
+    compare_whole_input(node, job, parts, digest);
+    return selected;
+  }
+  PartComparison comparison(node, job);
+  for (std::size_t first = 0; first < parts.size(); first += kMaxCheckedPartCount) {
+    const auto batch = std::span(parts).subspan(first, std::min(kMaxCheckedPartCount, parts.size() - first));
+    std::vector<PartRange> ranges(batch.size());
+    std::ranges::transform(batch, ranges.begin(), &FinishedPart::range);
+    NeighboringParts stored = read_neighboring_parts(node.etcd, job.name, ranges);
+    require_equal_header(node, job, stored.first_part, ranges[0]);
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      if (stored.records[index]) {
+        comparison.add_stored_part(*batch[index], *stored.records[index]);
+      } else {
+        comparison.add_new_part(*selected.parts.emplace_back(batch[index]));
+      }
+    }
+    selected.stored_count = stored.total_count;
+    selected.is_current = std::move(stored.is_current);
+  }
+  comparison.require_equal_rows(digest);
+  return selected;
+}
+
+bool check_symbol_names(const NodeContext& node, const Job& job, const std::string& symbol_hash,
+                        bool repeats_whole_input) {
+  if (symbol_hash == job.symbol_hash || (symbol_hash.empty() && !repeats_whole_input)) return false;
+  const bool is_final =
+      job.record.records_symbol_names && (repeats_whole_input || job.record.state != JobState::kUploading);
+  if (job.symbol_hash.empty() && !is_final) return true;
+  // The digest does not cover the names.
+  refuse_input(node, job, job.symbol_hash.empty() ? "it has no symbol names" : "it has other symbol names",
+               /*is_digest_ambiguous=*/true);
+}
+
+bool is_whole_input(const PartList& parts) {
+  std::uint64_t row_count = 0;
+  for (const FinishedPart* part : parts) row_count += part->range.row_count;
+  return !parts.empty() && row_count == parts[0]->range.shape.state_count;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "job/node_context.h"
+
+namespace dfamin {
+
+/// Deletes the uploading jobs that had no upload request for `node.config.upload_expiry`. Idle time is
+/// measured on the monotonic clock, and saved now and then, so that the next coordinator continues it. Not
+/// thread-safe.
+class UploadExpiry {
+ public:
+  explicit UploadExpiry(const NodeContext& node) : node_(node) {}
+
+  /// The coordinator calls it every few seconds.
+  void expire_uploads();
+
+ private:
+  struct IdlePeriod {
+    Revision activity_revision = 0;
+    Clock::time_point start_time;
+    std::chrono::seconds saved_duration{0};
+  };
+
+  void check_upload(const Job& job);
+
+  NodeContext node_;
+  std::map<std::string, IdlePeriod> periods_;  ///< By job name.
+};
+
+}  // namespace dfamin

@@ -1,0 +1,113 @@
+"""Refused inputs and unconfirmed uploads, which make a job's name ambiguous."""
+
+import json
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from local_cluster import TIMEOUT_SECONDS
+from test_transfer import encode_table, write_parts
+from xxhash import xxh3_64_intdigest
+
+SHAPE = {"state_count": 2, "symbol_count": 1, "start_state": 0}
+WHOLE_PART = {"shape": SHAPE, "first_state": 0, "row_count": 2}
+SCOPE_CHECK = {"parts": [], "scope": {"upload_id": 7, "first_state": 0, "end_state": 2, "range_hash": 1}}
+
+
+def post_json(cluster, job_name, target, body, status=200):
+    response = cluster.send_request("POST", f"/v1/jobs/{job_name}/{target}", json.dumps(body))
+    assert response.status == status, response.body
+    return json.loads(response.body)
+
+
+@pytest.fixture
+def parts(tmp_path):
+    """The two parts of an input, and an invalid version of the second."""
+    return write_parts(tmp_path, [encode_table([0]), encode_table([0], first_state=1),
+                                  encode_table([2], first_state=1)])
+
+
+def test_upload_that_fails_before_its_comparison_blocks_the_result(cluster, job_name, parts, tmp_path):
+    first, second, invalid = parts
+    cluster.run("submit", job_name, first, second, "--wait")
+    cluster.run("upload", job_name, first, invalid, exit_code=2)
+    cluster.run("upload", job_name, first)  # It covers only some states of the failed upload.
+    output = tmp_path / "output.dfa"
+    commands = [["submit", job_name], ["wait", job_name], ["wait", job_name, "--timeout", 0],
+                ["download", job_name, "-o", output]]
+
+    with ThreadPoolExecutor(len(commands)) as pool:
+        for process in pool.map(lambda command: cluster.run(*command, exit_code=2), commands):
+            assert "unconfirmed upload of states 0 to 1" in process.stderr
+    assert not output.exists()
+    for command in commands:
+        cluster.run(*command, *cluster.make_digest_option(first, second))
+    cluster.run("upload", job_name, first, second)
+    for command in commands:
+        cluster.run(*command)
+
+
+def test_first_request_of_an_upload_marks_only_its_own_job(cluster, job_name, parts):
+    job_id = cluster.run_json("submit", job_name, *parts[:2])["job_id"]
+    assert post_json(cluster, job_name, "uploads", WHOLE_PART)["is_stored"]
+    post_json(cluster, job_name, f"checks?job_id={job_id}", SCOPE_CHECK)
+    assert cluster.send_request("POST", f"/v1/jobs/{job_name}/submit").status == 409
+
+    cluster.run("delete", job_name)
+    post_json(cluster, job_name, f"uploads?job_id={job_id}", WHOLE_PART, status=404)
+    cluster.run("status", job_name, exit_code=2)
+    cluster.run("submit", job_name, *parts[:2])
+    other_part = {**WHOLE_PART, "shape": {**SHAPE, "start_state": 1}}
+    for check in (SCOPE_CHECK, {**SCOPE_CHECK, "parts": [other_part]}):
+        post_json(cluster, job_name, f"checks?job_id={job_id}", check, status=404)
+    status = cluster.run_json("wait", job_name)
+    assert (status["refused_input"], status["unconfirmed_upload"]) == (None, None)
+
+
+def test_download_waits_for_an_upload_that_still_runs(cluster, job_name, parts, tmp_path):
+    job_id = cluster.run_json("submit", job_name, *parts[:2], "--wait")["job_id"]
+    post_json(cluster, job_name, f"checks?job_id={job_id}", SCOPE_CHECK)
+    command = ("download", job_name, "-o", tmp_path / "output.dfa")
+    with cluster.start_process(*command, stdout=subprocess.DEVNULL) as download:
+        for _ in range(24):  # Longer than the silence that counts as the death of an upload.
+            time.sleep(0.5)
+            post_json(cluster, job_name, f"checks?job_id={job_id}", SCOPE_CHECK)
+        assert download.poll() is None
+        post_json(cluster, job_name, f"parts?job_id={job_id}&upload_id=7", [])
+        assert download.wait(TIMEOUT_SECONDS) == 0
+
+    post_json(cluster, job_name, f"checks?job_id={job_id}", SCOPE_CHECK)  # A delayed copy.
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"] is None
+
+
+@pytest.mark.parametrize("difference", ["header", "rows"])
+@pytest.mark.parametrize("command", [["upload"], ["submit", "--wait"]], ids=["uploading", "complete"])
+def test_node_records_a_refusal_without_a_report(cluster, job_name, parts, command, difference):
+    cluster.run(*command, job_name, *parts[:2])
+    before = cluster.run_json("status", job_name)
+    if difference == "header":
+        post_json(cluster, job_name, "uploads", {**WHOLE_PART, "shape": {**SHAPE, "start_state": 1}}, 409)
+    else:
+        part = {"range": {**WHOLE_PART, "row_count": 1}, "checksum": 0, "hash": [1, 2], "receipts": [],
+                "members": []}
+        post_json(cluster, job_name, f"parts?job_id={before['job_id']}", [part], status=409)
+
+    after = cluster.run_json("status", job_name)
+    assert "different input" in after["refused_input"] and after["revision"] > before["revision"]
+    cluster.run("submit", job_name, exit_code=2)
+
+
+@pytest.mark.parametrize("row_count", [1, 2])
+def test_digest_does_not_override_the_refusal_of_an_input_with_that_digest(cluster, job_name, parts,
+                                                                           row_count):
+    job_id = cluster.run_json("submit", job_name, *parts[:2])["job_id"]
+    report = cluster.run_json("info", *parts[:row_count])
+    header_term = xxh3_64_intdigest(parts[0].read_bytes()[12:32])
+    digest = (int(report.get("digest_share") or report["digest"], 16) - header_term) % 2**64
+    part = {"range": {**WHOLE_PART, "row_count": row_count}, "checksum": 0, "hash": [1, 2], "receipts": [],
+            "members": []}
+    for sent_digest in (digest, digest ^ 1):  # A later refusal does not lift the first.
+        post_json(cluster, job_name, f"parts?job_id={job_id}&digest={sent_digest:016x}", [part], status=409)
+    for command in ("submit", "wait"):
+        cluster.run(command, job_name, *cluster.make_digest_option(*parts[:2]), exit_code=2)

@@ -1,0 +1,53 @@
+"""Jobs with thousands of parts, and many uploaders."""
+
+import json
+import re
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from test_recovery import restart_with_setting
+from test_transfer import encode_table, write_parts
+
+MAX_PART_COUNT = 65_536
+
+
+def write_single_state_parts(directory, states, state_count):
+    return write_parts(directory, [encode_table([state // 2], state_count=state_count, first_state=state)
+                                   for state in states])
+
+
+def list_first_states(cluster, job_name, query=""):
+    while (response := cluster.send_request("GET", f"/v1/jobs/{job_name}/parts?{query}")).status == 429:
+        pass
+    return [part["first_state"] for part in json.loads(response.body)]
+
+
+def test_interleaved_uploaders_complete_a_job(cluster, job_name, tmp_path):
+    part_count, uploader_count = 1400, 20
+    paths = write_single_state_parts(tmp_path, range(part_count), part_count)
+    with ThreadPoolExecutor(uploader_count) as pool:
+        list(pool.map(lambda first: cluster.run("upload", job_name, *paths[first::uploader_count]),
+                      range(uploader_count)))
+    assert list_first_states(cluster, job_name) == list(range(part_count))
+    assert list_first_states(cluster, job_name, "first_state=300&limit=200") == list(range(300, 500))
+    cluster.run("submit", job_name, *cluster.make_digest_option(tmp_path), "--wait")
+
+
+def test_readers_of_a_long_part_list_stay_within_the_memory_limit(start_cluster, tmp_path):
+    part_count, limit_mib = 30_000, 128
+    cluster = start_cluster(1)
+    restart_with_setting(cluster, "memory_limit_mib", limit_mib)
+    write_single_state_parts(tmp_path, range(part_count), part_count)
+    cluster.run("upload", "job", tmp_path)
+    with ThreadPoolExecutor(32) as pool:
+        for states in pool.map(lambda _: list_first_states(cluster, "job"), range(32)):
+            assert states == list(range(part_count))
+    process_status = Path(f"/proc/{cluster.get_process_id(0)}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+)", process_status)[1]) <= limit_mib << 10
+
+
+def test_too_many_parts_are_refused_before_any_is_sent(cluster, job_name, tmp_path):
+    state_count = 2 * (MAX_PART_COUNT + 1)
+    write_single_state_parts(tmp_path, range(0, state_count, 2), state_count)
+    assert f"at most {MAX_PART_COUNT}" in cluster.run("upload", job_name, tmp_path, exit_code=2).stderr
+    cluster.run("status", job_name, exit_code=2)

@@ -1,0 +1,161 @@
+"""Which uploads are accepted, and how they end when their job or their data does."""
+
+import json
+import re
+import shutil
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
+
+import pytest
+from local_cluster import run_program, wait_until
+from test_input_marks import post_json
+from test_recovery import restart_with_setting
+from test_transfer import encode_table, write_parts
+
+STATE_COUNT = 4
+SHAPE = {"state_count": STATE_COUNT, "symbol_count": 1, "start_state": 0}
+PART = {"shape": SHAPE, "first_state": 0, "row_count": STATE_COUNT}
+
+# Adds 25 hours to the wall clock while the file $CLOCK_STEP_FILE exists.
+CLOCK_SOURCE = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME && access(getenv("CLOCK_STEP_FILE"), F_OK) == 0) time->tv_sec += 25 * 3600;
+  return result;
+}
+"""
+
+
+def encode_segment(position, states):
+    """Returns one uncompressed permuted piece, whose rows are all zero."""
+    def encode_array(type_code, values):
+        return struct.pack(f"<Q{len(values)}{type_code}", len(values), *values)
+
+    count = len(states)
+    rows = [("I", [0] * count), ("H", range(count)), ("B", []), ("H", [1] * count), ("H", []),
+            ("I", [0] * count)]
+    piece = (struct.pack("<BI", 4, 1) + encode_array("B", [1, count, 8, 0, *states]) + b"\x01"
+             + b"".join(encode_array(*array) for array in rows))
+    return struct.pack("<5I", 2, 1, position, count, len(piece)) + piece
+
+
+def send_segment(cluster, job_name, job_id, position, states):
+    """Returns the checksum and the receipt."""
+    def send_request(checksum):
+        query = urlencode({**SHAPE, "first_state": 0, "row_count": STATE_COUNT, "job_id": job_id,
+                           "checksum": checksum})
+        return json.loads(cluster.send_request("POST", f"/v1/jobs/{job_name}/segments?{query}",
+                                               encode_segment(position, states)).body)
+
+    checksum = int(re.search(r"checksum is (\w{16})", send_request(0)["error"])[1], 16)
+    return checksum, send_request(checksum)
+
+
+def erase_fragments(cluster):
+    cluster.stop_nodes()
+    shutil.rmtree(cluster.directory / "node-0/data/fragments")
+    cluster.start_nodes()
+
+
+@pytest.mark.parametrize(("states", "status"), [([3, 0, 2, 1], 200), ([3, 3, 2, 1], 400), ([3, 0, 3, 1], 400),
+                                                ([3, 0, 0, 3], 400)])
+def test_part_must_have_each_state_once(cluster, job_name, states, status):
+    job_id = post_json(cluster, job_name, "uploads", PART)["job_id"]
+    checksums, receipts = zip(*(send_segment(cluster, job_name, job_id, first, states[first:first + 2])
+                                for first in (0, 2)))
+    part = {"range": PART, "checksum": sum(checksums) % 2**64, "receipts": receipts, "members": [],
+            "hash": [sum(words) % 2**64 for words in zip(*(receipt["hash"] for receipt in receipts))]}
+    post_json(cluster, job_name, f"parts?job_id={job_id}", [part], status)
+    cluster.run("submit", job_name, exit_code=0 if status == 200 else 2)
+
+
+def test_complete_job_hashes_a_late_segment_without_storing_it(cluster, job_name, tmp_path):
+    job_id = post_json(cluster, job_name, "uploads", PART)["job_id"]
+    paths = write_parts(tmp_path, [encode_table([0] * STATE_COUNT, state_count=STATE_COUNT)])
+    _, early_receipt = send_segment(cluster, job_name, job_id, 0, [1, 0])
+    cluster.run("submit", job_name, *paths, "--wait")
+    assert send_segment(cluster, job_name, job_id, 0, [1, 0])[1] == {**early_receipt, "token": ""}
+
+
+def test_lost_input_is_neither_accepted_nor_awaited_nor_resumed(start_cluster, small_input, tmp_path):
+    cluster = start_cluster(1)
+    deep_input = tmp_path / "deep.dfa"
+    cluster.run("generate", "counter", "--states", 1_000_000, "--symbols", 2, "-o", deep_input)
+    cluster.run("upload", "uploaded", small_input)
+    send_segment(cluster, "partial", post_json(cluster, "partial", "uploads", PART)["job_id"], 0, [1, 0])
+    wait_until(lambda: cluster.run_json("status", "partial")["uploaded_state_count"])
+    assert post_json(cluster, "partial", "uploads", PART)["receipts"]
+    names = [f"accepted-{index}" for index in range(4)]  # The last one still waits when the node stops.
+    for command in (["upload", deep_input], ["submit", "--jumps", "off"]):
+        for name in names:
+            cluster.run(command[0], name, *command[1:])
+    erase_fragments(cluster)
+
+    for command in (["submit", "uploaded"], ["submit", "uploaded", small_input], ["wait", names[-1]],
+                    ["submit", names[-1]], ["upload", names[-1], deep_input]):
+        assert "input is lost" in cluster.run(*command, exit_code=1).stderr
+    assert cluster.run_json("status", "uploaded")["state"] == "uploading"
+    assert not post_json(cluster, "partial", "uploads", PART)["receipts"]
+
+
+def test_clock_step_expires_no_upload(start_cluster, small_input, tmp_path):
+    (tmp_path / "clock.c").write_text(CLOCK_SOURCE)
+    run_program("cc", "-shared", "-fPIC", tmp_path / "clock.c", "-o", tmp_path / "clock.so")
+    cluster = start_cluster(1)
+    cluster.run("upload", "job", small_input)
+    cluster.stop_nodes()
+    (tmp_path / "step").touch()
+    cluster.environment.update(LD_PRELOAD=str(tmp_path / "clock.so"), CLOCK_STEP_FILE=str(tmp_path / "step"),
+                               ASAN_OPTIONS="verify_asan_link_order=0")
+    cluster.start_nodes()
+    time.sleep(6)  # The coordinator looks for idle uploads every 2 s.
+    cluster.run("submit", "job", "--wait")
+
+    # Nor does a time in the future keep an idle upload.
+    cluster.run("upload", "idle", small_input)
+    (tmp_path / "step").unlink()
+    restart_with_setting(cluster, "upload_expiry_seconds", 1)
+    wait_until(lambda: [job["name"] for job in cluster.run_json("jobs")] == ["job"])
+
+
+def test_revision_rises_when_a_part_is_finished(cluster, job_name, tmp_path):
+    first, second = write_parts(tmp_path, [encode_table([0]), encode_table([0], first_state=1)])
+    cluster.run("upload", job_name, first)
+    revision = cluster.run_json("status", job_name)["revision"]
+    cluster.run("upload", job_name, second)
+    status = json.loads(cluster.send_request("GET", f"/v1/jobs/{job_name}/wait?revision={revision}").body)
+    assert status["finished_state_count"] == 2 and status["revision"] > revision
+
+
+def test_concurrent_submissions_have_distinct_queue_positions(start_cluster, small_input, tmp_path):
+    cluster = start_cluster(3)
+    cluster.run("generate", "counter", "--states", 1_000_000, "--symbols", 2, "-o", tmp_path / "deep.dfa")
+    names = [f"job-{index}" for index in range(8)]
+    for name in names:
+        cluster.run("upload", name, small_input)
+    cluster.run("submit", "running", tmp_path / "deep.dfa", "--jumps", "off", "--workers", 3)
+    wait_until(lambda: cluster.run_json("status", "running")["state"] == "running")
+    with ThreadPoolExecutor(len(names)) as pool:
+        list(pool.map(lambda name: cluster.run("submit", name), names))
+
+    queue = sorted((cluster.run_json("status", name) for name in names),
+                   key=lambda job: job["queue_position"])
+    assert [job["queue_position"] for job in queue] == list(range(1, 9))
+    cluster.run("delete", queue[0]["name"])
+    last = cluster.run_json("status", queue[-1]["name"])
+    assert last["queue_position"] == 7 and last["revision"] > queue[-1]["revision"]
+
+
+@pytest.mark.parametrize(("suffix", "exit_code"), [("/", 0), ("/v1", 2), ("/?job=a", 2)])
+def test_endpoint_with_a_path_denies_no_job(cluster, job_name, small_input, tmp_path, suffix, exit_code):
+    cluster.run("upload", job_name, small_input)
+    host, port = cluster.get_address()
+    cluster.write_client_config(tmp_path / "client.toml", (host, f"{port}{suffix}"))
+    cluster.run("delete", job_name, "--config", tmp_path / "client.toml", exit_code=exit_code)
+    cluster.run("status", job_name, exit_code=2 if exit_code == 0 else 0)
