@@ -1,6 +1,7 @@
 """An output and its companions are replaced as one unit, and names stay with their automaton."""
 
 import gzip
+import itertools
 import re
 import shutil
 import subprocess
@@ -208,3 +209,25 @@ def test_implicit_label_file_is_checked_like_a_named_one(dfamin):
     assert "labels are missing" in dfamin.run("info", "input.csv", exit_code=2).stderr
     write_text(labels, LABELS)
     assert "replace this input" in dfamin.run("convert", "input.csv", "-o", labels, exit_code=2).stderr
+
+
+def test_killed_download_leaves_no_stale_state_map_or_report(cluster, job_name):
+    options = ["-o", "results/out.dfa", "--state-map", "results/out.map", "--report", "results/out.json",
+               "--config", cluster.config_file]
+    versions = {}
+    for name in ["xy", "ab"]:
+        cluster.run("submit", f"{job_name}-{name}", f"{name}.att", "--wait")
+        cluster.run("download", f"{job_name}-{name}", *options)
+        files = read_visible_files()
+        versions[files["out.dfa"]] = (files["out.map"], f"{job_name}-{name}".encode())
+    shutil.copytree("results", "old")
+    for ordinal in itertools.count(1):
+        shutil.copytree("old", "results", dirs_exist_ok=True)
+        exit_code, _ = trace_command(["download", f"{job_name}-xy", *options],
+                                     "-e", f"inject=rename:signal=KILL:when={ordinal}")
+        files = read_visible_files()
+        state_map, name = versions[files["out.dfa"]]
+        assert files.get("out.map", state_map) == state_map and name in files.get("out.json", name)
+        if exit_code >= 0:
+            break
+    assert exit_code == 0 and ordinal > 3

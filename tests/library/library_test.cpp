@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <fstream>
 #include <future>
 #include <random>
 #include <set>
@@ -159,6 +160,13 @@ TEST(PartsTest, WritesAndReadsOnSeveralThreads) {
   const Table table = make_wide_table();
   EXPECT_EQ(write_table_file(directory.get_path() / "a.dfa.zst", table, 3), compute_digest(table));
   EXPECT_EQ(read_table_files({directory.get_path()}, 3), table);
+}
+
+TEST(PartsTest, RemovesTheSymbolTableOfAnEarlierFile) {
+  const TemporaryDirectory directory;
+  std::ofstream(directory.get_path() / "a.dfa.syms") << "stale 1\n";
+  write_table_file(directory.get_path() / "a.dfa", make_wide_table());
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "a.dfa.syms"));
 }
 
 TEST(PartsTest, MisuseLeavesNoFile) {
