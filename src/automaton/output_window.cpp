@@ -103,9 +103,15 @@ void WindowAssembler::add_piece(const Piece& piece) {
 
   pipeline_.drain_results();
   const StateId chunk_size = StateId{1} << get_chunk_bits(shape_);
-  for (StateId offset = 0; offset < kept.row_count; offset += chunk_size) {
-    const StateId row_count = std::min(chunk_size, kept.row_count - offset);
-    consume_(row_count, [chunk = rows_.copy_rows(offset, row_count)](StateId, DenseRows& rows) mutable {
+  for (StateId offset = 0; offset < kept.row_count;) {
+    const StateId count = std::min<StateId>(chunk_size - chunk_.get_row_count(), kept.row_count - offset);
+    chunk_.labels.append(std::span(rows_.labels).subspan(offset, count));
+    chunk_.targets.append({rows_.get_row(offset).data(), std::size_t{count} * shape_.symbol_count});
+    offset += count;
+    const StateId row_count = chunk_.get_row_count();
+    if (row_count < chunk_size && kept.get_end_state() < range_.get_end_state()) return;
+    chunk_.symbol_count = shape_.symbol_count;
+    consume_(row_count, [chunk = std::exchange(chunk_, {})](StateId, DenseRows& rows) mutable {
       rows = std::move(chunk);
     });
   }

@@ -49,8 +49,8 @@ class WindowAssembler {
                   DigestFormula formula = DigestFormula::kCurrent);
 
   /// Takes the pieces of OutputWindows::extend_range(`range`) in order. The last piece of a window passes its
-  /// rows to `consume`. Throws CorruptDataError. Only a digest shows that no state occurs in place of
-  /// another.
+  /// rows to `consume`, in chunks that do not depend on the windows. Throws CorruptDataError. Only a digest
+  /// shows that no state occurs in place of another.
   void add_piece(const Piece& piece);
 
   /// Returns digest_rows of the rows of the finished windows that are outside of `range`.
@@ -63,6 +63,7 @@ class WindowAssembler {
   DigestFormula formula_;
   std::optional<OutputWindows> windows_;  ///< Of the first piece.
   DenseRows rows_;                        ///< Of the states of the current window that are in `range_`.
+  DenseRows chunk_;                       ///< Rows that wait for those of the next window.
   std::uint64_t skipped_digest_ = 0;
   OrderedPipeline<std::optional<RowSetCodec>, std::uint64_t> pipeline_;
 };

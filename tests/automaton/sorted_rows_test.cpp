@@ -83,6 +83,9 @@ TEST(WindowAssemblerTest, RestoresAnyRangeAndDigestsTheOtherRows) {
     RowSet actual(7);
     WindowAssembler assembler(automaton.shape, range, 3, [&](StateId row_count, const auto& produce) {
       const StateId first_state = range.first_state + actual.get_row_count();
+      // Each call becomes a zstd frame, so its size must not depend on the windows.
+      EXPECT_EQ(row_count,
+                std::min(1U << get_chunk_bits(automaton.shape), range.get_end_state() - first_state));
       DenseRows rows;
       rows.resize_rows(row_count, 7);
       produce(first_state, rows);

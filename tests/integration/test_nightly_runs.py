@@ -61,6 +61,12 @@ def test_earlier_run_does_not_replace_a_later_result(cluster, job_name, digests)
         assert read_table(Path("out.dfa"))[0] == [(label, 0)]
 
 
+def test_result_has_the_symbol_names_of_the_input(cluster, job_name, digests):
+    path = write_text(Path("input.att"), "0\t1\t97\t97\n1\t2\t8364\t8364\n2\n")
+    assert run_nightly(cluster, path, cluster.run_json("info", path)["digest"], "out.att", job_name) == 0
+    assert Path("out.att").read_text() == path.read_text()
+
+
 def test_run_resumes_after_midnight(start_cluster, digests):
     cluster = start_cluster(1)
     arguments = ["0.dfa", digests[0], "out.dfa"]
