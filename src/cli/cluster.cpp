@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/memory_budget.h"
 #include "cli/cluster_status.h"
 #include "cli/commands.h"
 #include "client/api_client.h"
@@ -229,7 +230,7 @@ void add_resource_options(CLI::App& command, ClusterArguments& arguments) {
       ->check(CLI::Range(1, kMaxThreadCount));
   command
       .add_option("--memory-mib", arguments.memory_limit_mib, "Memory per node [its share of the machine]")
-      ->check(CLI::Range(1, kMaxOptionValue));
+      ->check(CLI::Range(int{kMinMemoryLimitBytes >> 20}, kMaxOptionValue));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/memory_budget.h"
+
 namespace dfamin {
 namespace {
 
@@ -152,6 +154,11 @@ json list_node_problems(const json& nodes, const std::vector<VoterReport>& repor
                    "Restart them, or run `dfamin cluster remove` for those that cannot return.",
                    [is_disabled = match_reports(reports, has_regression)](const json& node) {
                      return node.at("state") == "down" && !is_disabled(node);
+                   });
+  add_node_problem(problems, nodes, fmt::format("Memory limit under {} MiB", kMinMemoryLimitBytes >> 20),
+                   "They can exceed it. Raise memory_limit_mib in their node.toml, and restart them.",
+                   [](const json& node) {
+                     return node.at("healthy") && node.at("memory_limit_bytes") < kMinMemoryLimitBytes;
                    });
   add_node_problem(problems, nodes, "Never started",
                    "Jobs run without them. Start them, or run `dfamin cluster remove`.",

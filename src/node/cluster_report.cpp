@@ -55,8 +55,8 @@ ClusterView make_disconnected_view(ClusterView view, const NodeConfig& config, c
     for (const NodeAddress& voter : voters.addresses) {
       if (voters.revision > 0) view.nodes[voter.id] = {.address = voter, .voter = true};
     }
-    view.nodes.try_emplace(config.address.id, NodeInfo{config.address});
   }
+  view.nodes.try_emplace(config.address.id, NodeInfo{config.address});
   for (auto& [node_id, node] : view.nodes) node.alive = true;
   view.coordinator.reset();
   return view;

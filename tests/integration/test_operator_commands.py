@@ -86,3 +86,13 @@ def test_down_fails_for_nodes_of_other_machines(dfamin, tmp_path):
     dfamin.run("cluster", "init", "--hosts", tmp_path / "hosts.txt", "--directory", tmp_path / "cluster")
     failure = dfamin.run("cluster", "down", "--directory", tmp_path / "cluster", exit_code=2)
     assert "node 0 (worker.invalid)" in failure.stderr
+
+
+def test_small_memory_limit_is_refused_for_new_nodes_and_reported_for_existing_ones(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        for arguments in ["init", "--hosts", tmp_path / "hosts.txt"], ["up", "--nodes", 1], ["add"]:
+            assert "128" in cluster.run_operator(*arguments, "--memory-mib", 127, exit_code=2).stderr
+        config_file = cluster.directory / "node-0/node.toml"
+        config_file.write_text(config_file.read_text().replace("limit_mib = 512", "limit_mib = 127"))
+        cluster.start_processes([0])
+        assert "node 0 (" in cluster.wait_for_problem("Memory limit under 128 MiB")
