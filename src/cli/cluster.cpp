@@ -270,8 +270,10 @@ void add_cluster_commands(CLI::App& app) {
     command->add_option("--data-directory", arguments->data_root,
                         "Node I writes only to node-I and node-I.run below this path on its host");
   for (CLI::App* command : {status, add}) command->add_flag("--json", arguments->print_json, "Print JSON");
+  // With CLI11's envname, the variable would reach the shared value through the command that does not run.
+  if (const char* config_file = std::getenv("DFAMIN_CONFIG")) arguments->config_file = config_file;
   for (CLI::App* command : {status, wait})
-    command->add_option("--config", arguments->config_file, "client.toml")->envname("DFAMIN_CONFIG");
+    command->add_option("--config", arguments->config_file, "client.toml [DFAMIN_CONFIG]");
   for (CLI::App* command : {up, bootstrap, resume, wait}) {
     command->add_option("--timeout", arguments->start_timeout_seconds, "Seconds to wait")
         ->capture_default_str();

@@ -96,3 +96,9 @@ def test_small_memory_limit_is_refused_for_new_nodes_and_reported_for_existing_o
         config_file.write_text(config_file.read_text().replace("limit_mib = 512", "limit_mib = 127"))
         cluster.start_processes([0])
         assert "node 0 (" in cluster.wait_for_problem("Memory limit under 128 MiB")
+
+
+def test_config_option_overrides_the_environment(cluster, tmp_path):
+    for command in ["status"], ["wait", "--min-nodes", 1]:
+        failure = cluster.run("cluster", *command, "--config", tmp_path / "missing.toml", exit_code=2)
+        assert "missing.toml" in failure.stderr
