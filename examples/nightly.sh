@@ -77,21 +77,26 @@ select_job() {
     status=$(run_until_deadline status "$name" --json) || continue
     case $(read_fields state "$status") in
       failed | cancelled) ;;
-      complete) [ "$(tail -n 1 "$run_log" 2>/dev/null)" != "begin $name $digest" ] || selected_job=$name ;;
+      complete) if grep -vx run "$run_log" | tail -n 1 | grep -Fq "begin $name $digest "; then selected_job=$name; fi ;;
       *) selected_job=$name ;;
     esac
   done
   echo "$selected_job"
 }
 
-# Prints the line number at which this run began in the log, which is the same after an interruption.
+# The log has the lines "run", "begin JOB DIGEST RUN_NUMBER" and "end JOB DIGEST". Prints the number of a new line "run".
+allocate_run_number() {
+  flock 8 && echo run >&8 && sync "$run_log" && wc -l <"$run_log"
+}
+
+# A run that resumes an interrupted one takes its number.
 register_run() {
-  flock 8 || return
-  last_event=$(grep -nFx -e "begin $job $digest" -e "end $job $digest" "$run_log" | tail -n 1)
+  last_event=$(grep -F " $job " "$run_log" | tail -n 1)
   case $last_event in
-    *:begin*) echo "${last_event%%:*}" ;;
-    *) echo "begin $job $digest" >&8 && sync "$run_log" && wc -l <"$run_log" ;;
+    "begin $job $digest "*) run_number=${last_event##* } ;;
+    *) run_number=$NIGHTLY_RUN_NUMBER ;;
   esac
+  echo "begin $job $digest $run_number" >>"$run_log"
 }
 
 # The lock file has the numbers of the runs that have begun a download. The download inherits the lock.
@@ -132,12 +137,14 @@ delete_old_jobs() {
 
 # A run shows that it is alive by a variable in the environment of its processes.
 cluster_id=$(grep -v '^token' "${DFAMIN_CONFIG:?}" | cksum)
-job=${4:-$(select_job)}
+job=${4:-}
 if [ "${NIGHTLY_RUN:-}" != "$cluster_id/$job" ]; then
-  export NIGHTLY_RUN="$cluster_id/$job" NIGHTLY_TIMEOUT_SECONDS=$((deadline - $(date +%s)))
+  NIGHTLY_RUN_NUMBER=$(allocate_run_number 8>>"$run_log") # Before any request, which an outage can delay.
+  job=${job:-$(select_job)}
+  export NIGHTLY_RUN="$cluster_id/$job" NIGHTLY_RUN_NUMBER NIGHTLY_TIMEOUT_SECONDS=$((deadline - $(date +%s)))
   exec sh "$0" "$input" "$digest" "$output" "$job"
 fi
-run_number=$(register_run 8>>"$run_log")
+register_run
 
 if [ "$input" = --uploaded ]; then
   wait_for_parts

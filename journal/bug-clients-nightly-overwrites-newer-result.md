@@ -9,3 +9,4 @@
 - **Cost:** Two small files beside the output.
 - **Other options:** A lock for the whole run would make the corrected input wait six hours for a stuck one, and does not order
   its waiters.
+  The first version took the number after it had selected the job, so an outage could reverse two runs.

@@ -75,14 +75,22 @@ void validate_output_paths(const OutputPaths& paths, const TextOptions& options,
       throw InvalidInputError(fmt::format("{}: two outputs name the same file", file));
     if (replaces_input) throw InvalidInputError(fmt::format("{}: an output would replace this input", file));
   };
-  add_file(paths.output, LinkPolicy::kFollow, options.is_protected(paths.output));
   const std::vector<fs::path> output_paths = follow_output_links(paths.output);
+  // An input file that remained would combine with the new ones into another automaton.
+  const bool is_in_place =
+      is_input(paths.output) && std::ranges::all_of(input_files, [&](const std::string& input) {
+        return is_same_file(input, paths.output) ||
+               std::ranges::any_of(output_paths, [&](const fs::path& path) {
+                 return is_edge_list(format) && is_same_file(input, get_label_path(path));
+               });
+      });
+  add_file(paths.output, LinkPolicy::kFollow,
+           options.is_protected(paths.output) || (is_input(paths.output) && !is_in_place));
   if (is_edge_list(format)) {
     const bool replaces_labels = std::ranges::any_of(output_paths, [&](const fs::path& path) {
       return is_input(get_label_path(path)) || options.is_protected(get_label_path(path));
     });
-    add_file(get_label_path(output_paths.back()), LinkPolicy::kReplace,
-             replaces_labels && !is_input(paths.output));
+    add_file(get_label_path(output_paths.back()), LinkPolicy::kReplace, replaces_labels && !is_in_place);
   }
   if (format != TextFormat::kDot && output_paths.back() != kStandardStreamPath) {
     const std::string table = get_symbol_table_path(output_paths.back());

@@ -39,7 +39,7 @@ def run_nightly(cluster, *arguments, **variables):
 
 def wait_for_first_run(output):
     path = Path(f"{output}.runs")
-    wait_until(lambda: path.exists() and path.read_text())
+    wait_until(lambda: path.exists() and "begin" in path.read_text())
 
 
 def list_job_names(cluster):
@@ -59,6 +59,17 @@ def test_earlier_run_does_not_replace_a_later_result(cluster, job_name, digests)
     for label in [0, 1, 0]:
         assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", f"{job_name}-reverted") == 0
         assert read_table(Path("out.dfa"))[0] == [(label, 0)]
+
+
+def test_order_of_runs_does_not_depend_on_their_first_request(cluster, job_name, digests, tmp_path):
+    proxy = f'#!/bin/sh\ntouch requested\nuntil [ -e out.dfa ]; do sleep 0.1; done\nexec "{BINARY}" "$@"\n'
+    write_text(tmp_path / "bin/dfamin", proxy).chmod(0o755)
+    search_path = f"{tmp_path}/bin:{os.environ['PATH']}"
+    with start_nightly(cluster, "0.dfa", digests[0], "out.dfa", PATH=search_path) as earlier_run:
+        wait_until(Path("requested").exists)
+        assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
+        assert earlier_run.wait(TIMEOUT_SECONDS) == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
 
 
 def test_result_has_the_symbol_names_of_the_input(cluster, job_name, digests):

@@ -211,6 +211,13 @@ def test_implicit_label_file_is_checked_like_a_named_one(dfamin):
     assert "replace this input" in dfamin.run("convert", "input.csv", "-o", labels, exit_code=2).stderr
 
 
+def test_only_a_whole_automaton_is_replaced_in_place(dfamin):
+    paths = [write_text(Path("edges.csv"), EDGES), write_text(Path("labels.csv"), LABELS)]
+    for path in paths:
+        assert "replace this input" in dfamin.run("minimize", *paths, "-o", path, exit_code=2).stderr
+    dfamin.run("minimize", paths[0], paths[1].rename("edges.labels.csv"), "-o", paths[0])
+
+
 def test_killed_download_leaves_no_stale_state_map_or_report(cluster, job_name):
     options = ["-o", "results/out.dfa", "--state-map", "results/out.map", "--report", "results/out.json",
                "--config", cluster.config_file]
