@@ -38,6 +38,7 @@ struct ClusterArguments {
   unsigned start_timeout_seconds = 120;
   unsigned removal_timeout_seconds = 3600;
   bool print_json = false;
+  bool accepts_data_loss = false;
   bool no_disk_rollback = false;
 
   NodeSettings get_node_settings() const {
@@ -208,7 +209,8 @@ void add_node(const ClusterArguments& arguments) {
 void remove_node(const ClusterArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
   ClusterAdmin(directory).remove_node(arguments.node_id,
-                                      std::chrono::seconds(arguments.removal_timeout_seconds));
+                                      std::chrono::seconds(arguments.removal_timeout_seconds),
+                                      arguments.accepts_data_loss);
   const File lock = directory.acquire_lock();
   if (const fs::path config_file = directory.get_node_config_file(arguments.node_id);
       fs::exists(config_file)) {
@@ -292,6 +294,8 @@ void add_cluster_commands(CLI::App& app) {
   add->add_option("HOST", arguments->host, "HOST[:PORT]; omit it to start one more local node");
   add->add_option("ZONE", arguments->zone, "The node's zone");
   remove->add_option("NODE", arguments->node_id, "The node's ID")->required();
+  remove->add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                   "Do not wait for data that is unreadable without the node");
   remove->add_option("--timeout", arguments->removal_timeout_seconds, "Seconds to wait")
       ->capture_default_str();
   recover->add_option("--config", arguments->config_file, "node.toml of a stopped voter")->required();

@@ -8,8 +8,9 @@ namespace dfamin {
 
 static_assert(std::string_view(kAuditKey).starts_with(kMirroredPrefix));
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnreadableJob, job_id, data, readability)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditRecord, fault_digest, unreadable_jobs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnreadableJob, job_id, data, readability, pack_problem)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AuditRecord, fault_digest, unreadable_jobs, degraded_jobs,
+                                                awaited_nodes)
 
 Readability AuditRecord::get_readability(const Job& job) const {
   const auto entry = std::ranges::find(unreadable_jobs, job.id, &UnreadableJob::job_id);
@@ -29,9 +30,11 @@ AuditRecord find_audit_record(const MirrorSnapshot& mirror) {
 
 AuditRecord get_audit_record(const Membership& membership) {
   AuditRecord record = find_audit_record(*membership.get_mirror());
-  if (membership.get_view()->are_all_nodes_alive()) {
-    std::erase_if(record.unreadable_jobs,
-                  [](const UnreadableJob& job) { return job.readability == Readability::kUnreachable; });
+  if (std::ranges::all_of(membership.get_view()->nodes,
+                          [](const auto& node) { return node.second.alive || node.second.drained; })) {
+    std::erase_if(record.unreadable_jobs, [](const UnreadableJob& job) {
+      return job.readability == Readability::kUnreachable && job.pack_problem.empty();
+    });
   }
   return record;
 }
@@ -39,11 +42,11 @@ AuditRecord get_audit_record(const Membership& membership) {
 std::uint64_t compute_fault_digest(const ClusterView& view, const std::map<NodeId, NodeStatus>& statuses) {
   std::uint64_t digest = 0;
   for (const auto& [node_id, node] : view.nodes) {
-    const auto status = statuses.find(node_id);
+    const StorageStatus storage = statuses.contains(node_id) ? statuses.at(node_id).storage : StorageStatus();
     for (const std::uint64_t value :
-         {std::uint64_t{node.removed},
+         {std::uint64_t{node.removed}, std::uint64_t{node.drained},
           node.alive ? static_cast<std::uint64_t>(node.registration_revision) : 0,
-          status == statuses.end() ? 0 : status->second.storage.corrupt_fragment_count})
+          storage.corrupt_fragment_count, std::uint64_t{storage.disk_error.empty()}})
       digest = mix_bits(digest ^ value);
   }
   return digest;
@@ -54,11 +57,13 @@ nlohmann::json describe_readability(Readability readability) {
   return readability == Readability::kLost ? "lost" : "unreachable";
 }
 
-std::string explain_readability(const Job& job, Readability readability) {
-  return fmt::format("some of the {} is {}", job.record.state == JobState::kComplete ? "result" : "input",
-                     readability == Readability::kLost
-                         ? "lost, because too many disks failed; delete the job and submit it again"
-                         : "unreadable without nodes that are down; start them");
+std::string AuditRecord::explain_readability(const Job& job) const {
+  const UnreadableJob& entry = *std::ranges::find(unreadable_jobs, job.id, &UnreadableJob::job_id);
+  std::string problem =
+      entry.pack_problem.empty() ? "unreadable without nodes that are down; start them" : entry.pack_problem;
+  if (entry.readability == Readability::kLost)
+    problem = "lost, because too many disks failed; delete the job and submit it again";
+  return fmt::format("some of the {} is {}", entry.data == Retention::kResult ? "result" : "input", problem);
 }
 
 }  // namespace dfamin

@@ -3,24 +3,16 @@
 #include <fmt/format.h>
 
 #include "base/memory_budget.h"
+#include "node/name_list.h"
 
 namespace dfamin {
 namespace {
 
 using nlohmann::json;
 
-constexpr std::size_t kMaxNamedCount = 10;
-
 bool is_voter(const json& node) { return node.at("voter"); }
 bool is_silent(const json& node) { return node.at("state") == "silent"; }
 bool is_silent_voter(const json& node) { return is_silent(node) && is_voter(node); }
-
-std::string join_names(std::vector<std::string> names) {
-  const std::size_t omitted_count = names.size() - std::min(names.size(), kMaxNamedCount);
-  names.resize(names.size() - omitted_count);
-  return fmt::format("{}{}", fmt::join(names, ", "),
-                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
-}
 
 /// Adds a sentence that names the `nodes` for which `predicate` holds, if there are any.
 void add_node_problem(json& problems, const json& nodes, std::string_view subject, std::string_view remedy,
@@ -178,7 +170,7 @@ json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit,
     const Readability readability = audit.get_readability(*job);
     if (readability == Readability::kReadable) continue;
     jobs.push_back({{"name", name}, {"data_status", describe_readability(readability)}});
-    names_by_reason[explain_readability(*job, readability)].push_back(name);
+    names_by_reason[audit.explain_readability(*job)].push_back(name);
   }
   for (const auto& [reason, names] : names_by_reason)
     problems.push_back(

@@ -3,6 +3,7 @@
 #include "etcd/client/etcd_admin.h"
 #include "etcd/supervisor/local_member.h"
 #include "node/cluster_problems.h"
+#include "node/redundancy_problems.h"
 
 namespace dfamin {
 namespace {
@@ -110,8 +111,8 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   const AuditRecord audit = get_audit_record(context.membership);
 
   json nodes = json::array();
-  bool is_fully_redundant = is_connected && !statuses.empty() && audit.unreadable_jobs.empty() &&
-                            audit.fault_digest == compute_fault_digest(view, statuses);
+  const std::vector<std::string> redundancy_problems =
+      list_redundancy_problems(view, statuses, audit, *context.mirror.get_snapshot());
   if (is_connected) add_unregistered_nodes(context.config, view);
   for (auto& [node_id, node] : view.nodes) {
     // Only equal programs connect, whereas a node's record may be missing or out of date.
@@ -121,37 +122,21 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
     description["state"] = get_node_state(node, is_connected, statuses.contains(node_id));
     if (!is_connected)
       description.update({{"healthy", false}, {"has_lease", false}, {"fully_redundant", false}});
-    is_fully_redundant &= !node.is_healthy() || description.value("fully_redundant", false);
-    // While voters move, the quorum may still depend on one rack.
-    is_fully_redundant &= node.voter == view.desired_voters.contains(node_id);
   }
   const std::vector<VoterReport> reports = fetch_reports(context, view, statuses);
   json problems =
       is_connected ? list_node_problems(nodes, reports, view.version) : list_quorum_problems(nodes, reports);
   json unreadable_jobs =
       is_connected ? list_unreadable_jobs(*context.mirror.get_snapshot(), audit, problems) : json();
+  if (is_connected)
+    std::copy(redundancy_problems.begin(), redundancy_problems.end(), std::back_inserter(problems));
   return {{"connected", is_connected},
           {"version", view.version},
           {"coordinator", view.coordinator ? json(view.coordinator->node_id) : json()},
-          {"fully_redundant", is_fully_redundant},
+          {"fully_redundant", is_connected && redundancy_problems.empty()},
           {"problems", std::move(problems)},
           {"unreadable_jobs", std::move(unreadable_jobs)},
           {"nodes", std::move(nodes)}};
-}
-
-std::vector<NodeId> find_drained_nodes(const Membership& membership, StatusPoller& poller) {
-  const auto view = membership.get_view();
-  if (std::ranges::none_of(view->nodes, [](const auto& entry) { return entry.second.removed; })) return {};
-  std::map<NodeId, NodeStatus> statuses = poller.fetch_statuses(*view);
-  const std::vector<NodeId> healthy_node_ids = view->get_healthy_node_ids();
-  std::map<NodeId, std::size_t> confirmation_counts;
-  std::vector<NodeId> drained_nodes;
-  for (const NodeId node_id : healthy_node_ids) {
-    for (const NodeId drained : statuses[node_id].storage.drained_nodes) {
-      if (++confirmation_counts[drained] == healthy_node_ids.size()) drained_nodes.push_back(drained);
-    }
-  }
-  return drained_nodes;
 }
 
 }  // namespace dfamin

@@ -8,7 +8,4 @@ namespace dfamin {
 /// JobService::get_cluster_status has the contract.
 nlohmann::json describe_cluster(const NodeContext& context, StatusPoller& poller);
 
-/// Returns the removed nodes on which no stored data depends.
-std::vector<NodeId> find_drained_nodes(const Membership& membership, StatusPoller& poller);
-
 }  // namespace dfamin

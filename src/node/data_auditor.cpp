@@ -1,10 +1,5 @@
 #include "node/data_auditor.h"
 
-#include "engine/result_index.h"
-#include "job/records/job_table.h"
-#include "job/records/manifests.h"
-#include "job/records/part_table.h"
-
 namespace dfamin {
 namespace {
 
@@ -13,53 +8,28 @@ using namespace std::chrono_literals;
 constexpr auto kAuditInterval = 500ms;
 constexpr auto kMinPollInterval = 2000ms;
 constexpr auto kPollIntervalPerNode = 25ms;
+/// The pause before the next survey of the degraded jobs, as a multiple of the duration of the last.
+constexpr int kRetryPauseFactor = 4;
+constexpr auto kRepairRequestInterval = 15s;
 
-struct UnreadableError : std::exception {
-  explicit UnreadableError(Readability value) : readability(value) {}
-  Readability readability;
-};
-
-/// Throws UnreadableError where a read would wait for its timeout.
-class ProbingStore : public SegmentStore {
- public:
-  explicit ProbingStore(JobStore& store) : store_(store) {}
-
-  /// Probes the new ones among the `segment` members of `items`.
-  void require_readable(const auto& items) {
-    std::vector<SegmentRef> segments;
-    for (const auto& item : items) {
-      if (known_locators_.insert(item.segment.locator).second) segments.push_back(item.segment);
-    }
-    const Readability readability = store_.probe_segments(segments);
-    if (readability != Readability::kReadable) throw UnreadableError(readability);
+/// An undetermined job keeps its entry of `previous`.
+void add_survey(const Job& job, const JobSurvey& survey, const AuditRecord& previous, AuditRecord& record) {
+  const SegmentSurvey& segments = survey.segments;
+  if (segments.is_redundant) return;
+  record.degraded_jobs.insert(job.id);
+  record.awaited_nodes.insert(segments.awaited_nodes.begin(), segments.awaited_nodes.end());
+  const auto previous_entry = std::ranges::find(previous.unreadable_jobs, job.id, &UnreadableJob::job_id);
+  const bool was_unreadable = previous_entry != previous.unreadable_jobs.end();
+  if (segments.get_readability() == Readability::kReadable) {
+    if (segments.has_undetermined_segment && was_unreadable)
+      record.unreadable_jobs.push_back(*previous_entry);
+    return;
   }
-
-  std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
-    require_readable(ranges);
-    return store_.read_ranges(ranges);
-  }
-
-  std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
-    return store_.put_segment(std::move(content), retention);
-  }
-
-  bool is_remote() const override { return true; }
-
- private:
-  JobStore& store_;
-  std::set<decltype(SegmentRef::locator)> known_locators_;
-};
-
-void probe_result(ProbingStore& store, const ResultManifest& manifest) {
-  for (const Dataset* index : {&manifest.row_index, &manifest.state_map_index}) {
-    // One segment at a time, so that the coordinator's link stays available to a running job.
-    for (const DatasetSegment& segment : *index) {
-      std::vector<SegmentRange> ranges;
-      for (const VerifiedPiece& piece : read_result_index(store, {&segment, 1}))
-        ranges.push_back(piece.location.range);
-      store.require_readable(ranges);
-    }
-  }
+  record.unreadable_jobs.push_back(
+      {job.id, survey.stage == JobStage::kComplete ? Retention::kResult : Retention::kInput,
+       segments.get_readability(), segments.pack_problem});
+  if (!was_unreadable || *previous_entry != record.unreadable_jobs.back())
+    spdlog::error("event=job_unreadable job={} reason=\"{}\"", job.name, record.explain_readability(job));
 }
 
 }  // namespace
@@ -76,12 +46,6 @@ DataAuditor::DataAuditor(const NodeContext& node, StatusPoller& poller)
 
 DataAuditor::~DataAuditor() { stop_source_.request_stop(); }
 
-DataAuditor::Stage DataAuditor::get_stage(const Job& job) {
-  if (job.record.state == JobState::kUploading) return Stage::kUploading;
-  if (job.record.state == JobState::kComplete) return Stage::kComplete;
-  return job.record.has_ended() ? Stage::kAbandoned : Stage::kSealed;
-}
-
 void DataAuditor::run_audit() {
   const auto view = node_.membership.get_view();
   if (!view->is_coordinator(node_.config.address.id) || !node_.membership.is_connected())
@@ -90,23 +54,23 @@ void DataAuditor::run_audit() {
   if (snapshot->revision < view->revision) return;
   restart_after_fault(*view, *snapshot);
 
+  const Clock::time_point start_time = Clock::now();
+  const bool is_retry_due = start_time >= next_retry_time_;
+  const AuditRecord previous = find_audit_record(*node_.membership.get_mirror());
   AuditRecord record{.fault_digest = fault_digest_.value_or(0)};
   for (const auto& [name, job] : snapshot->jobs) {
-    const auto entry = findings_.find(job->id);
-    if (entry == findings_.end()) continue;
-    Finding& finding = entry->second;
-    if (finding.stage != get_stage(*job)) finding = audit_job(*job);
-    if (finding.readability == Readability::kReadable) continue;
-    record.unreadable_jobs.push_back(
-        {job->id, finding.stage == Stage::kComplete ? Retention::kResult : Retention::kInput,
-         finding.readability});
+    const auto entry = surveys_.find(job->id);
+    if (entry == surveys_.end()) continue;
+    JobSurvey& survey = entry->second;
+    if (survey.stage < get_stage(*job) || (is_retry_due && !survey.segments.is_redundant))
+      survey = survey_job(node_, *job, SurveyedData::kIrreplaceable, stop_source_.get_token());
+    if (start_time >= next_repair_request_time_) request_repairs(survey.segments);
+    add_survey(*job, survey, previous, record);
   }
-  // Readers ignore the findings of nodes that have returned since, so such a record would look complete
-  // without their jobs.
-  if (node_.membership.get_view()->are_all_nodes_alive() &&
-      std::ranges::count(record.unreadable_jobs, Readability::kUnreachable, &UnreadableJob::readability) != 0)
-    return fault_digest_.reset();
-  if (record == find_audit_record(*node_.membership.get_mirror())) return;
+  if (is_retry_due) next_retry_time_ = Clock::now() + kRetryPauseFactor * (Clock::now() - start_time);
+  if (start_time >= next_repair_request_time_)
+    next_repair_request_time_ = Clock::now() + kRepairRequestInterval;
+  if (record == previous) return;
   node_.etcd.commit_transaction(
       {{view->coordinator->get_fence()}, {make_put(kAuditKey, encode_audit_record(record))}});
 }
@@ -119,32 +83,17 @@ void DataAuditor::restart_after_fault(const ClusterView& view, const JobSnapshot
   }
   const std::uint64_t digest = compute_fault_digest(view, statuses_);
   if (std::exchange(fault_digest_, digest) == digest) return;
-  findings_.clear();
-  for (const auto& [name, job] : snapshot.jobs) findings_.emplace(job->id, Finding());
+  surveys_.clear();
+  for (const auto& [name, job] : snapshot.jobs) surveys_.emplace(job->id, JobSurvey());
+  next_retry_time_ = {};
+  next_repair_request_time_ = Clock::now() + kRepairRequestInterval;
 }
 
-DataAuditor::Finding DataAuditor::audit_job(const Job& job) {
-  const Stage stage = get_stage(job);
-  const auto job_store = node_.storage.open_store(job.id);
-  const std::stop_callback abort_on_stop(stop_source_.get_token(), [&] { job_store->abort_operations(); });
-  ProbingStore store(*job_store);
-  try {
-    if (stage == Stage::kUploading) {
-      store.require_readable(read_part_segments(store, read_part_records(node_.etcd, job.name)));
-    } else if (stage == Stage::kSealed) {
-      store.require_readable(
-          read_input_manifest(store, job.record.specification.initial_checkpoint).automaton.rows);
-    } else if (stage == Stage::kComplete) {
-      probe_result(store, read_result_manifest(store, job.record.result));
-    }
-    return {stage};
-  } catch (const UnreadableError& error) {
-    // The segments of a job that has moved on may have been deleted.
-    const std::optional<Job> current = find_job(node_.etcd, job.name);
-    if (!current || current->id != job.id || get_stage(*current) != stage) return {stage};
-    spdlog::error("event=job_unreadable job={} reason=\"{}\"", job.name,
-                  explain_readability(job, error.readability));
-    return {stage, error.readability};
+void DataAuditor::request_repairs(const SegmentSurvey& survey) const {
+  if (survey.is_redundant || survey.get_readability() != Readability::kReadable) return;
+  for (const NodeId node_id : survey.awaited_nodes) {
+    if (statuses_.contains(node_id) && statuses_.at(node_id).storage.missing_fragment_count == 0)
+      node_.storage.request_repair(node_id);
   }
 }
 

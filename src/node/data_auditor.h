@@ -1,30 +1,23 @@
 #pragma once
 
 #include "node/audit_record.h"
+#include "node/job_survey.h"
 
 namespace dfamin {
 
-/// After each fault, the coordinator follows every job's references to its input or result, asks the holders
-/// whether they still have enough fragments, and publishes an AuditRecord. Every node passes that record to
-/// its storage service.
+/// After each fault, the coordinator surveys every job's input or result, and publishes an AuditRecord. It
+/// surveys a job again until it survives each tolerated loss. Every node passes the record to its storage
+/// service.
 class DataAuditor {
  public:
   DataAuditor(const NodeContext& node, StatusPoller& poller);
   ~DataAuditor();
 
  private:
-  /// The set of a job's irreplaceable segments is replaced with each stage.
-  enum class Stage : std::uint8_t { kUnknown, kUploading, kSealed, kComplete, kAbandoned };
-
-  struct Finding {
-    Stage stage = Stage::kUnknown;
-    Readability readability = Readability::kReadable;
-  };
-
-  static Stage get_stage(const Job& job);
   void run_audit();
   void restart_after_fault(const ClusterView& view, const JobSnapshot& snapshot);
-  Finding audit_job(const Job& job);
+  /// Asks the nodes that `survey` waits for to repair, unless they know of missing fragments.
+  void request_repairs(const SegmentSurvey& survey) const;
 
   const NodeContext node_;
   StatusPoller& poller_;
@@ -34,8 +27,10 @@ class DataAuditor {
   // Only `task_` uses this group.
   std::map<NodeId, NodeStatus> statuses_;
   Clock::time_point next_poll_time_{};
+  Clock::time_point next_retry_time_{};
   std::optional<std::uint64_t> fault_digest_;
-  std::map<JobId, Finding> findings_;  ///< Of the jobs that existed at the last fault.
+  std::map<JobId, JobSurvey> surveys_;  ///< Of the jobs that existed at the last fault.
+  Clock::time_point next_repair_request_time_{};
 
   PeriodicTask task_;
 };

@@ -1,7 +1,6 @@
 #include "node/node.h"
 
 #include "base/file.h"
-#include "node/cluster_report.h"
 #include "node/node_job_service.h"
 
 namespace dfamin {
@@ -14,10 +13,7 @@ Node::Node(NodeConfig config)
       groups_(transport_),
       membership_(config_, transport_),
       placement_register_(membership_),
-      storage_({.directory = config_.data_directory / "fragments",
-                .reserved_disk_bytes = config_.disk_reserve_bytes,
-                .replacement_delay = config_.repair_delay},
-               transport_, placement_register_),
+      storage_(make_storage_options(config_), transport_, placement_register_),
       view_subscription_(membership_.subscribe_to_view([this](const ClusterView& view) {
         if (view.version != config_.program_version) return;
         // The first node to register must not take itself for the whole cluster.
@@ -63,10 +59,6 @@ void Node::collect_garbage() {
 void Node::run_coordinator_maintenance() {
   if (!context_.is_coordinator()) return;
   upload_expiry_.expire_uploads();
-  for (const NodeId node_id : find_drained_nodes(membership_, status_poller_)) {
-    if (!drained_nodes_.contains(node_id)) membership_.mark_drained(node_id);
-    drained_nodes_.insert(node_id);
-  }
 }
 
 }  // namespace dfamin

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <set>
-
 #include "job/scheduler/scheduler.h"
 #include "job/scheduler/status_poller.h"
 #include "job/transfer/upload_expiry.h"
 #include "job/worker/worker.h"
 #include "node/data_auditor.h"
+#include "node/disk_monitor.h"
+#include "node/node_drainer.h"
 #include "node/peer_connector.h"
 #include "node/storage_binding.h"
 #include "server/api_server.h"
@@ -38,10 +38,11 @@ class Node {
   Scheduler scheduler_;
   StatusPoller status_poller_;
   DataAuditor data_auditor_{context_, status_poller_};
+  NodeDrainer node_drainer_{context_, status_poller_};
+  DiskMonitor disk_monitor_{context_, status_poller_};
   Revision collected_revision_ = 0;  // Only `garbage_collection_` uses this member and the next.
   std::size_t collection_turn_ = 0;
   PeriodicTask garbage_collection_;
-  std::set<NodeId> drained_nodes_;  ///< Only `maintenance_` uses it.
   UploadExpiry upload_expiry_{context_};
   PeriodicTask maintenance_;
   const std::unique_ptr<JobService> job_service_;

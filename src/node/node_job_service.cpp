@@ -170,9 +170,10 @@ class NodeJobService : public JobService {
     const auto snapshot = node_.mirror.get_snapshot();
     const Job* job = snapshot->find_job(name);
     if (job == nullptr || job->id != job_id) return;
-    const Readability readability = get_audit_record(node_.membership).get_readability(*job);
+    const AuditRecord audit = get_audit_record(node_.membership);
+    const Readability readability = audit.get_readability(*job);
     if (readability < threshold) return;
-    const std::string message = fmt::format("job {}: {}", name, explain_readability(*job, readability));
+    const std::string message = fmt::format("job {}: {}", name, audit.explain_readability(*job));
     if (readability == Readability::kLost) throw JobRefusedError(message);
     throw UnavailableError(message);
   }
@@ -194,14 +195,15 @@ class NodeJobService : public JobService {
 
   /// For a queued job, `snapshot` must come from read_queue.
   nlohmann::json report_job(Job job, const JobSnapshot& snapshot) const {
-    const Readability readability = get_audit_record(node_.membership).get_readability(job);
+    const AuditRecord audit = get_audit_record(node_.membership);
+    const Readability readability = audit.get_readability(job);
     record_data_status(node_.etcd, job, static_cast<int>(readability));
     nlohmann::json status = describe_job(job, snapshot);
     if (job.get_state() == JobState::kQueued)
       status["revision"] = std::max(job.get_status_revision(), snapshot.revision);
     status["exceeds_cluster_memory"] = exceeds_cluster_memory(job.record, *node_.membership.get_view());
     status["data_status"] = describe_readability(readability);
-    if (readability != Readability::kReadable) status["reason"] = explain_readability(job, readability);
+    if (readability != Readability::kReadable) status["reason"] = audit.explain_readability(job);
     return status;
   }
 

@@ -24,12 +24,20 @@ bool EtcdPlacementRegister::compare_and_swap(std::int64_t expected_version, cons
       .succeeded;
 }
 
+StorageOptions make_storage_options(const NodeConfig& config) {
+  return {.directory = config.data_directory / "fragments",
+          .probed_directories = {config.data_directory, config.runtime_directory},
+          .memory_limit_bytes = config.memory_limit_bytes,
+          .reserved_disk_bytes = config.disk_reserve_bytes,
+          .replacement_delay = config.repair_delay};
+}
+
 std::vector<StorageMember> list_storage_members(const ClusterView& view) {
   std::vector<StorageMember> members;
   members.reserve(view.nodes.size());
   for (const auto& [node_id, node] : view.nodes)
-    members.push_back(
-        {node_id, node.address.host, node.zone, node.alive, node.removed, node.registration_revision});
+    members.push_back({node_id, node.address.host, node.zone, node.alive, node.removed,
+                       node.registration_revision, node.drained});
   return members;
 }
 

@@ -17,6 +17,8 @@ class EtcdPlacementRegister : public PlacementRegister {
   Membership& membership_;
 };
 
+StorageOptions make_storage_options(const NodeConfig& config);
+
 std::vector<StorageMember> list_storage_members(const ClusterView& view);
 
 /// An unfinished job keeps all its segments, a complete one its result, and any other none.

@@ -40,6 +40,7 @@ class FragmentDisk {
   std::string get_directory_error() const;
 
   void retain_groups(const LiveGroups& live_groups);
+  bool is_live(const SegmentGroup& key) const;
 
   std::uint64_t get_used_bytes() const { return counters_.used_bytes; }
   /// 0 if the file system has no free inode.
@@ -54,7 +55,6 @@ class FragmentDisk {
   void list_directory();
   void delete_dead_groups();
 
-  bool is_live(const SegmentGroup& key) const;
   Groups copy_groups() const;
   /// Returns null if the group has no packs.
   std::shared_ptr<PackGroup> find_group(const SegmentGroup& key) const;

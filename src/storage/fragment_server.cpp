@@ -7,24 +7,28 @@
 
 #include "base/serialization.h"
 #include "storage/inventory.h"
+#include "storage/memory_shares.h"
 
 namespace dfamin::storage {
 namespace {
 
 /// Bounds the unsynced data of a node, and so the delay of an fsync of etcd on the same disk.
 constexpr std::uint64_t kMaxBatchBytes = 8 << 20;
-/// Bounds the memory of a node whose disk is slower than the quorums that writers wait for.
-constexpr std::uint64_t kMaxQueuedBytes = 256 << 20;
+
+Bytes encode_refusal(WriteRefusal refusal) { return Bytes(1, static_cast<std::byte>(refusal)); }
 
 }  // namespace
 
-FragmentServer::FragmentServer(Transport& transport, FragmentDisk& disk, const PlacementTracker& tracker)
-    : transport_(transport), disk_(disk) {
+FragmentServer::FragmentServer(const StorageOptions& options, Transport& transport, FragmentDisk& disk,
+                               DiskProbe& disk_probe, const PlacementTracker& tracker)
+    : options_(options), transport_(transport), disk_(disk), disk_probe_(disk_probe) {
   transport_.register_handler(kWriteFragment, [this](NodeId, Bytes request, Responder responder) {
     enqueue_write(std::move(request), std::move(responder));
   });
   serve_method(kReadFragments, read_pool_,
                [this](NodeId, ByteSpan request) { return read_fragments(request); });
+  serve_method(kProbeFragments, read_pool_,
+               [this](NodeId, ByteSpan request) { return probe_fragments(request); });
   serve_method(kCompareInventory, maintenance_pool_, [this, &tracker](NodeId source, ByteSpan request) {
     const Inventory inventory(*tracker.get_view()->placement, disk_.list_fragments());
     return inventory.answer_request(source, request);
@@ -32,7 +36,7 @@ FragmentServer::FragmentServer(Transport& transport, FragmentDisk& disk, const P
 }
 
 FragmentServer::~FragmentServer() {
-  for (const MethodId method : {kWriteFragment, kReadFragments, kCompareInventory}) {
+  for (const MethodId method : {kWriteFragment, kReadFragments, kProbeFragments, kCompareInventory}) {
     transport_.unregister_handler(method);
   }
 }
@@ -78,14 +82,30 @@ Bytes FragmentServer::read_fragments(ByteSpan request) {
   return reply;
 }
 
+Bytes FragmentServer::probe_fragments(ByteSpan request) {
+  // A failed disk can still answer a stat from the kernel's cache.
+  const Presence best_presence = disk_probe_.get_error().empty() ? Presence::kStored : Presence::kUnverified;
+  ByteWriter reply;
+  for (const FragmentId& fragment : Bytes(request).reinterpret_as<FragmentId>()) {
+    const FragmentPresence answer = disk_.probe_fragment(fragment);
+    reply.write_value(FragmentPresence{std::min(answer.presence, best_presence), answer.newer_version});
+  }
+  return reply.take_bytes();
+}
+
 void FragmentServer::enqueue_write(Bytes record, Responder responder) {
   const std::optional<FragmentId> fragment = parse_record_header(record);
   if (!fragment || record.size() != get_record_size(fragment->segment)) {
     throw CorruptDataError(fmt::format("fragment record of {} bytes is malformed", record.size()));
   }
+  if (!disk_.is_live(fragment->get_group()))
+    return responder.send_reply(encode_refusal(WriteRefusal::kGroupDeleted));
   last_write_time_ = Clock::now();
   const std::scoped_lock lock(mutex_);
-  if (queued_bytes_ > kMaxQueuedBytes) {
+  if (queued_bytes_ == 0) progress_time_ = Clock::now();
+  if (queued_bytes_ >= MemoryShares(options_.memory_limit_bytes).disk_queue_bytes) {
+    if (Clock::now() - progress_time_ < options_.operation_timeout / 2)
+      return responder.send_reply(encode_refusal(WriteRefusal::kQueueFull));
     throw UnavailableError(fmt::format("disk is overloaded: {} bytes are queued", queued_bytes_));
   }
   queued_bytes_ += record.size();
@@ -110,16 +130,21 @@ void FragmentServer::commit_batch() {
     responders.push_back(std::move(write->responder));
     write = queued_writes_.erase(write);
   }
-  queued_bytes_ -= batch_bytes;
   lock.unlock();
 
+  std::optional<std::string> failure;
   try {
-    disk_.append_records(group, records);
+    disk_.append_records(group, std::exchange(records, {}));
+    disk_probe_.record_progress();
   } catch (const std::exception& error) {
-    for (const Responder& responder : responders) responder.send_error(error.what());
-    return;
+    failure = error.what();
   }
-  for (const Responder& responder : responders) responder.send_reply({});
+  lock.lock();
+  queued_bytes_ -= batch_bytes;
+  progress_time_ = Clock::now();
+  lock.unlock();
+  for (const Responder& responder : responders)
+    failure ? responder.send_error(*failure) : responder.send_reply({});
 }
 
 }  // namespace dfamin::storage

@@ -5,6 +5,7 @@
 #include <list>
 #include <mutex>
 
+#include "storage/disk_probe.h"
 #include "storage/fragment_disk.h"
 #include "storage/placement_tracker.h"
 #include "storage/protocol.h"
@@ -14,7 +15,8 @@ namespace dfamin::storage {
 /// Serves a node's disk to the cluster, on its own threads.
 class FragmentServer {
  public:
-  FragmentServer(Transport& transport, FragmentDisk& disk, const PlacementTracker& tracker);
+  FragmentServer(const StorageOptions& options, Transport& transport, FragmentDisk& disk,
+                 DiskProbe& disk_probe, const PlacementTracker& tracker);
   ~FragmentServer();
 
   /// Runs FragmentDisk::retain_groups in the background.
@@ -33,16 +35,20 @@ class FragmentServer {
   void serve_method(MethodId method, boost::asio::thread_pool& pool,
                     std::function<Bytes(NodeId, ByteSpan)> compute_reply);
   Bytes read_fragments(ByteSpan request);
+  Bytes probe_fragments(ByteSpan request);
   void enqueue_write(Bytes record, Responder responder);
   /// Group commit: stores the oldest queued write together with others of its group.
   void commit_batch();
 
+  const StorageOptions& options_;
   Transport& transport_;
   FragmentDisk& disk_;
+  DiskProbe& disk_probe_;
   std::atomic<Clock::time_point> last_write_time_{};
-  std::mutex mutex_;  ///< Guards the next two members.
+  std::mutex mutex_;  ///< Guards the next three members.
   std::list<QueuedWrite> queued_writes_;
-  std::uint64_t queued_bytes_ = 0;
+  std::uint64_t queued_bytes_ = 0;   ///< Includes the batch that is being written.
+  Clock::time_point progress_time_;  ///< When the queue last became non-empty, or a batch ended.
   boost::asio::thread_pool write_pool_{1};
   boost::asio::thread_pool read_pool_{2};
   boost::asio::thread_pool maintenance_pool_{1};

@@ -135,8 +135,8 @@ FragmentPresence PackGroup::probe_fragment(const FragmentId& fragment) {
     return {unverified_fragments_.contains(fragment) ? Presence::kUnverified : Presence::kStored};
   }
   for (const auto& [number, pack] : packs_) {
-    if (pack.newer_version != 0) return {Presence::kInNewerPack, pack.newer_version};
     if (pack.failure_time) return {Presence::kInUnreadablePack};
+    if (pack.newer_version != 0) return {Presence::kInNewerPack, pack.newer_version};
   }
   return {};
 }

@@ -8,15 +8,16 @@
 namespace dfamin::storage {
 namespace {
 
-/// Version 1 has no kSpreadByPosition event.
-constexpr FormatVersion kFormat{"placement log", 2, 1};
+/// Version 1 has no kSpreadByPosition event, and version 2 neither kAdoptLossModel nor kSuspend.
+constexpr FormatVersion kFormat{"placement log", 3, 1};
 
-void apply_event(const PlacementEvent& event, Topology& topology) {
-  if (event.kind == PlacementEvent::Kind::kJoin) {
-    topology[event.node] = event.domains;
-  } else if (event.kind == PlacementEvent::Kind::kLeave) {
-    topology.erase(event.node);
-  }
+void apply_event(const PlacementEvent& event, Topology& topology, Topology& suspended_nodes) {
+  using Kind = PlacementEvent::Kind;
+  if (event.kind != Kind::kJoin && event.kind != Kind::kLeave && event.kind != Kind::kSuspend) return;
+  topology.erase(event.node);
+  suspended_nodes.erase(event.node);
+  if (event.kind != Kind::kLeave)
+    (event.kind == Kind::kJoin ? topology : suspended_nodes)[event.node] = event.domains;
 }
 
 }  // namespace
@@ -27,9 +28,11 @@ PlacementLog::PlacementLog(std::string_view encoded) {
   kFormat.require_readable(reader.read_value<std::uint32_t>());
   events_ = reader.read_array<std::vector<PlacementEvent>>();
   for (const PlacementEvent& event : events_) {
-    apply_event(event, topology_);
+    apply_event(event, topology_, suspended_nodes_);
     if (event.kind == PlacementEvent::Kind::kSpreadByPosition)
       first_spread_version_ = std::min(first_spread_version_, event.version);
+    if (event.kind == PlacementEvent::Kind::kAdoptLossModel)
+      first_loss_model_version_ = std::min(first_loss_model_version_, event.version);
   }
 }
 
@@ -43,6 +46,7 @@ std::string PlacementLog::encode_extended(std::span<const PlacementEvent> events
 }
 
 StripeLayout PlacementLog::get_layout(std::uint32_t version) const {
+  if (version >= first_loss_model_version_) return StripeLayout::kByLossModel;
   return version < first_spread_version_ ? StripeLayout::kByDomain : StripeLayout::kByDomainAndPosition;
 }
 
@@ -61,14 +65,16 @@ const std::vector<Stripe>& PlacementLog::get_stripes(std::uint32_t version) cons
 
 std::vector<Stripe> PlacementLog::replay_events(std::uint32_t version) const {
   Topology topology;
+  Topology suspended_nodes;
   std::vector<Stripe> stripes;
   auto event = events_.begin();
   for (std::uint32_t current = version; current <= get_version(); ++current) {
-    for (; event != events_.end() && event->version <= current; ++event) apply_event(*event, topology);
+    for (; event != events_.end() && event->version <= current; ++event)
+      apply_event(*event, topology, suspended_nodes);
     if (current == version) {
-      stripes = build_stripes(topology, get_layout(current));
+      stripes = build_stripes(topology, get_layout(current), suspended_nodes);
     } else {
-      adapt_stripes(stripes, topology, get_layout(current));
+      adapt_stripes(stripes, topology, get_layout(current), suspended_nodes);
     }
   }
   return stripes;

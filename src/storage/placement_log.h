@@ -16,6 +16,8 @@ struct PlacementEvent {
     kJoin,
     kLeave,
     kSpreadByPosition,  ///< Names no node. From its version on, the layout is kByDomainAndPosition.
+    kAdoptLossModel,    ///< Likewise for kByLossModel.
+    kSuspend,           ///< The node gives up its slots because it is down, but remains a member.
   };
 
   std::uint32_t version = 0;  ///< From 1. The events of one membership change have the same version.
@@ -38,6 +40,7 @@ class PlacementLog {
 
   std::uint32_t get_version() const { return events_.empty() ? 0 : events_.back().version; }
   const Topology& get_topology() const { return topology_; }
+  const Topology& get_suspended_nodes() const { return suspended_nodes_; }
   StripeLayout get_layout(std::uint32_t version) const;
   bool has_ever_joined(NodeId node) const;
 
@@ -49,8 +52,10 @@ class PlacementLog {
 
   std::vector<PlacementEvent> events_;
   Topology topology_;
-  std::uint32_t first_spread_version_ = UINT32_MAX;  ///< Of the kSpreadByPosition event.
-  mutable std::mutex mutex_;                         ///< Guards `stripe_cache_`.
+  Topology suspended_nodes_;
+  std::uint32_t first_spread_version_ = UINT32_MAX;      ///< Of the kSpreadByPosition event.
+  std::uint32_t first_loss_model_version_ = UINT32_MAX;  ///< Of the kAdoptLossModel event.
+  mutable std::mutex mutex_;                             ///< Guards `stripe_cache_`.
   mutable std::map<std::uint32_t, std::vector<Stripe>> stripe_cache_;
 };
 

@@ -12,10 +12,23 @@ constexpr Clock::duration kMinReloadInterval = 50ms;
 constexpr Clock::duration kMaxRetryInterval = 3s;
 /// Replaying the log is quadratic in its versions, so the nodes of a large cluster join in batches.
 constexpr Clock::duration kMinChangeInterval = 500ms;
+/// A removal waits for the fragments of nodes that are down, so those are replaced sooner while one is
+/// pending.
+constexpr std::chrono::milliseconds kReplacementDelayDuringRemoval = 10s;
 
 std::uint32_t hash_name(const std::string& name) { return XXH32(name.data(), name.size(), 0); }
 
 bool is_active(const StorageMember& member) { return member.is_healthy && !member.is_removed; }
+bool is_draining(const StorageMember& member) { return member.is_removed && !member.is_drained; }
+
+/// Adds an event of `kind` for each node of `desired` that `current` lacks or has with other domains.
+void add_events(PlacementEvent::Kind kind, const Topology& current, const Topology& desired,
+                std::vector<PlacementEvent>& events) {
+  for (const auto& [node, domains] : desired) {
+    if (!current.contains(node) || current.at(node) != domains)
+      events.push_back({.kind = kind, .node = node, .domains = domains});
+  }
+}
 
 }  // namespace
 
@@ -68,7 +81,7 @@ void PlacementTracker::run_loop(std::stop_token stop_token) {
     lock.lock();
     reload_requested_.wait_for(lock, stop_token, backoff, [] { return false; });
     backoff = needs_reload() ? std::min(2 * backoff, kMaxRetryInterval) : kMinReloadInterval;
-    reload_requested_.wait_for(lock, stop_token, options_.repair_interval, needs_reload);
+    reload_requested_.wait_for(lock, stop_token, options_.repair_interval / 10, needs_reload);
   }
 }
 
@@ -99,7 +112,8 @@ void PlacementTracker::publish_view(std::shared_ptr<const PlacementLog> placemen
                      .recovery_count = recovery_count_,
                      .latest_recoveries = latest_recoveries_};
   for (const StorageMember& member : members_) {
-    if (member.is_healthy) view.healthy_nodes.insert(member.node);
+    if (member.is_healthy && !member.is_drained) view.healthy_nodes.insert(member.node);
+    if (member.is_drained) view.drained_nodes.insert(member.node);
     if (member.is_removed) view.removed_nodes.push_back(member.node);
   }
   view.cluster_size = members_.size() - view.removed_nodes.size();
@@ -114,31 +128,38 @@ void PlacementTracker::publish_view(std::shared_ptr<const PlacementLog> placemen
 
 std::vector<PlacementEvent> PlacementTracker::propose_events(const PlacementLog& placement) const {
   const Topology& current = placement.get_topology();
-  const bool has_healthy_majority = 2 * std::ranges::count_if(members_, is_active) >
-                                    std::ranges::count(members_, false, &StorageMember::is_removed);
+  const auto member_count = std::ranges::count(members_, false, &StorageMember::is_removed);
+  const bool has_pending_removal = std::ranges::any_of(members_, is_draining);
+  // The disks of a few nodes cannot take the fragments of a large cluster.
+  const bool can_replace = 2 * std::ranges::count_if(members_, is_active) > member_count ||
+                           (has_pending_removal && member_count <= kMaxSmallClusterSize);
+  const std::chrono::milliseconds delay =
+      has_pending_removal ? std::min(options_.replacement_delay, kReplacementDelayDuringRemoval)
+                          : options_.replacement_delay;
   const auto stores_fragments = [&](const StorageMember& member) {
-    if (member.is_healthy || member.is_removed) return !member.is_removed;
+    if (member.is_healthy) return true;
     if (!current.contains(member.node)) return !placement.has_ever_joined(member.node);
-    return !has_healthy_majority ||
-           Clock::now() - unhealthy_since_.at(member.node) < options_.replacement_delay;
+    return !can_replace || Clock::now() - unhealthy_since_.at(member.node) < delay;
   };
   Topology desired;
+  Topology suspended;
   for (const StorageMember& member : members_) {
-    if (stores_fragments(member)) desired[member.node] = {hash_name(member.zone), hash_name(member.host)};
+    if (!member.is_removed)
+      (stores_fragments(member) ? desired : suspended)[member.node] = {hash_name(member.zone),
+                                                                       hash_name(member.host)};
   }
 
   std::vector<PlacementEvent> events;
   if (desired.empty()) return events;
-  if (placement.get_layout(placement.get_version()) == StripeLayout::kByDomain)
-    events.push_back({.kind = PlacementEvent::Kind::kSpreadByPosition});
-  for (const auto& [node, domains] : desired) {
-    if (!current.contains(node) || current.at(node) != domains) {
-      events.push_back({.kind = PlacementEvent::Kind::kJoin, .node = node, .domains = domains});
+  if (placement.get_layout(placement.get_version()) != StripeLayout::kByLossModel)
+    events.push_back({.kind = PlacementEvent::Kind::kAdoptLossModel});
+  add_events(PlacementEvent::Kind::kJoin, current, desired, events);
+  add_events(PlacementEvent::Kind::kSuspend, placement.get_suspended_nodes(), suspended, events);
+  for (const Topology* nodes : {&current, &placement.get_suspended_nodes()}) {
+    for (const auto& [node, domains] : *nodes) {
+      if (!desired.contains(node) && !suspended.contains(node))
+        events.push_back({.kind = PlacementEvent::Kind::kLeave, .node = node});
     }
-  }
-  for (const auto& node : current) {
-    if (!desired.contains(node.first))
-      events.push_back({.kind = PlacementEvent::Kind::kLeave, .node = node.first});
   }
   return events;
 }

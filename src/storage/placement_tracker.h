@@ -17,6 +17,7 @@ struct PlacementView {
   std::shared_ptr<const PlacementLog> placement = std::make_shared<PlacementLog>();
   absl::flat_hash_set<NodeId> healthy_nodes;
   std::vector<NodeId> removed_nodes;
+  absl::flat_hash_set<NodeId> drained_nodes;          ///< They are removed, and never count as healthy.
   std::size_t cluster_size = 0;                       ///< The members that are not removed.
   std::uint64_t recovery_count = 0;                   ///< How often a node has become healthy again.
   std::map<NodeId, std::uint64_t> latest_recoveries;  ///< The `recovery_count` after each node's latest one.

@@ -13,7 +13,12 @@ constexpr Clock::duration estimate_transfer_time(std::uint64_t size) {
   return std::chrono::nanoseconds(25 * size);
 }
 
-/// Request: one fragment record. Reply: empty, once the record is durable.
+enum class WriteRefusal : std::uint8_t {
+  kQueueFull,     ///< The disk makes progress, so the record may be sent again.
+  kGroupDeleted,  ///< Final.
+};
+
+/// Request: one fragment record. Reply: empty once the record is durable, or a WriteRefusal.
 inline constexpr MethodId kWriteFragment = 100;
 /// Request: consecutive FragmentRange values. Reply: for each, the byte 1 and the range, or the byte 0.
 inline constexpr MethodId kReadFragments = 101;
@@ -21,5 +26,7 @@ inline constexpr MethodId kReadFragments = 101;
 inline constexpr MethodId kCompareInventory = 102;
 /// Tells the receiver that it has missed a write. Request and reply are empty.
 inline constexpr MethodId kRequestRepair = 103;
+/// Request: consecutive FragmentId values. Reply: a FragmentPresence for each.
+inline constexpr MethodId kProbeFragments = 104;
 
 }  // namespace dfamin::storage

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/serialization.h"
 #include "storage/call_scope.h"
+#include "storage/memory_shares.h"
 #include "storage/range_read.h"
 
 namespace dfamin::storage {
@@ -16,12 +17,9 @@ namespace {
 using namespace std::chrono_literals;
 using SourceState = RangeRead::SourceState;
 
-constexpr std::uint64_t kMaxBytesInFlight = 16 << 20;
 /// When all nodes read from all others at once, more calls only queue, and each may need a handshake.
 constexpr std::size_t kMaxCallsInFlight = 32;
 constexpr std::size_t kMaxCallsPerHolder = 2;
-/// Bounds the memory of the inputs of incomplete reconstructions.
-constexpr std::uint64_t kMaxReconstructionBytes = 128 << 20;
 constexpr Clock::duration kMinHedgeDelay = 250ms;
 constexpr Clock::duration kRetryInterval = 250ms;
 constexpr Clock::duration kLossCheckInterval = 2s;
@@ -30,6 +28,7 @@ class ReadTask {
  public:
   ReadTask(const ReadContext& context, Session& session, ReadMode mode)
       : context_(context), session_(session), mode_(mode) {}
+  ~ReadTask() { context_.reconstruction_bytes -= reconstruction_bytes_; }
 
   std::vector<SharedBytes> read_ranges(std::span<const FragmentRange> ranges) {
     session_.throw_if_aborted();
@@ -40,7 +39,7 @@ class ReadTask {
     for (Clock::time_point poll_time = Clock::now(); remaining_count_ > 0;) {
       send_calls();
       for (Reply& reply : wait_for_replies()) handle_reply(reply);
-      if (has_deferred_reads_ && reconstruction_bytes_ < kMaxReconstructionBytes / 2) plan_all_reads();
+      if (has_deferred_reads_ && can_reconstruct(shares_.reconstruction_bytes / 2)) plan_all_reads();
       if (remaining_count_ > 0 && Clock::now() - poll_time >= kPollInterval) {
         poll_time = Clock::now();
         check_progress();
@@ -80,6 +79,11 @@ class ReadTask {
     CallResult result;
   };
 
+  /// A read without a reconstruction may always start one, so that it never waits for another read.
+  bool can_reconstruct(std::uint64_t limit_bytes) const {
+    return reconstruction_bytes_ == 0 || context_.reconstruction_bytes < limit_bytes;
+  }
+
   Holder& get_holder(NodeId node) {
     // Each reader visits the holders in its own order, so that readers do not converge on one.
     const auto [entry, is_new] = holders_.try_emplace(mix_bits(std::uint64_t{node_} << 32 | node));
@@ -92,7 +96,8 @@ class ReadTask {
 
   HolderHealth assess_holder(const Holder& holder) const {
     if (!holder.calls.empty() && holder.calls.front().is_overdue) return HolderHealth::kStalled;
-    if (!view_->healthy_nodes.contains(holder.node)) return HolderHealth::kUnhealthy;
+    if (!view_->healthy_nodes.contains(holder.node) || session_.silent_nodes.contains(holder.node))
+      return HolderHealth::kUnhealthy;
     return context_.history.is_slow(holder.node) ? HolderHealth::kSlow : HolderHealth::kGood;
   }
 
@@ -111,12 +116,13 @@ class ReadTask {
     read.has_been_blocked |= read.is_blocked;
     if (read.is_blocked) handle_blocked_read(read);
     if (selected.size() > 1 && read.reconstruction_bytes == 0) {
-      if (reconstruction_bytes_ >= kMaxReconstructionBytes) {
+      if (!can_reconstruct(shares_.reconstruction_bytes)) {
         has_deferred_reads_ = true;
         return;
       }
       read.reconstruction_bytes = selected.size() * read.get_range().size;
       reconstruction_bytes_ += read.reconstruction_bytes;
+      context_.reconstruction_bytes += read.reconstruction_bytes;
     }
     for (const std::size_t index : selected) {
       RangeRead::Source& source = read.get_source(index);
@@ -139,7 +145,7 @@ class ReadTask {
   void send_calls() {
     for (std::size_t call_count = 0; call_count < kMaxCallsPerHolder; ++call_count) {
       for (std::size_t visit = 0; visit < holders_.size(); ++visit) {
-        if (bytes_in_flight_ >= kMaxBytesInFlight || calls_in_flight_ >= kMaxCallsInFlight) return;
+        if (bytes_in_flight_ >= shares_.read_window_bytes || calls_in_flight_ >= kMaxCallsInFlight) return;
         if (next_holder_ == holders_.end()) next_holder_ = holders_.begin();
         Holder& holder = (next_holder_++)->second;
         if (holder.calls.size() == call_count && !holder.queue.empty()) send_call(holder);
@@ -221,6 +227,7 @@ class ReadTask {
     if (!fetch.read->is_complete()) return;
     --remaining_count_;
     reconstruction_bytes_ -= fetch.read->reconstruction_bytes;
+    context_.reconstruction_bytes -= fetch.read->reconstruction_bytes;
   }
 
   void check_progress() {
@@ -303,6 +310,7 @@ class ReadTask {
   const ReadContext& context_;
   Session& session_;
   const ReadMode mode_;
+  const MemoryShares shares_{context_.options.memory_limit_bytes};
   const NodeId node_ = context_.transport.get_node_id();
   std::shared_ptr<const PlacementView> view_ = context_.tracker.get_view();
   std::deque<PlannedRead> reads_;

@@ -30,6 +30,7 @@ struct ReadContext {
   Transport& transport;
   PlacementTracker& tracker;
   ReadHistory& history;
+  std::atomic<std::uint64_t>& reconstruction_bytes;  ///< Of all reads of the node.
 };
 
 /// Returns the bytes of `ranges` in the same order. Decodes on the calling thread.

@@ -40,22 +40,40 @@ Repairer::~Repairer() {
 
 void Repairer::report_status(StorageStatus& status) const {
   const std::shared_ptr<const PlacementView> view = node_.tracker.get_view();
-  const Topology& topology = view->placement->get_topology();
   // Read before the triggers, which then include the corruption that the scrub has found.
   const bool has_scrubbed = has_refreshed_index_ && !node_.disk.has_unverified_fragments();
-  const bool is_repaired = view->is_settled && get_completed_triggers() == get_triggers(*view);
+  const Triggers triggers = get_triggers(*view);
   status.missing_fragment_count = missing_count_;
   status.repaired_fragment_count = repaired_count_;
   const std::scoped_lock lock(mutex_);
   for (const auto& [job_id, count] : unrecoverable_counts_) {
     if (unreadable_jobs_.contains(job_id)) status.unrecoverable_fragment_count += count;
   }
-  if (!is_repaired) return;
-  status.is_fully_redundant =
-      has_scrubbed && unreadable_jobs_.empty() && !node_.writer.has_undelivered_fragments() &&
-      std::ranges::all_of(topology,
-                          [&](const auto& node) { return view->healthy_nodes.contains(node.first); });
-  status.drained_nodes = view->removed_nodes;
+  const bool is_repaired = view->is_settled && outcome_.completed_triggers == triggers &&
+                           !node_.writer.has_outdated_writes(triggers.placement_version);
+  status.redundancy_obstacle = status.disk_error.empty() ? find_obstacle(*view, is_repaired, has_scrubbed)
+                                                         : "the disk fails: " + status.disk_error;
+  status.is_fully_redundant = status.redundancy_obstacle.empty();
+  if (is_repaired && !outcome_.awaits_silent_peer) status.drained_nodes = view->removed_nodes;
+}
+
+std::string Repairer::find_obstacle(const PlacementView& view, bool is_repaired, bool has_scrubbed) const {
+  const auto is_healthy = [&](const auto& node) { return view.healthy_nodes.contains(node.first); };
+  if (std::string error = node_.disk.get_directory_error(); !error.empty()) return error;
+  if (!tick_error_.empty()) return "the repair fails: " + tick_error_;
+  if (!unreadable_jobs_.empty()) return "a job is unreadable";
+  if (!view.is_settled) return "fragments are being reassigned";
+  if (!std::ranges::all_of(view.placement->get_topology(), is_healthy))
+    return "fragments are assigned to nodes that are down";
+  if (!outcome_.silent_peers.empty()) {
+    return fmt::format(
+        "node {} does not answer the comparison of fragments; if this lasts, check its firewall and its disk",
+        *outcome_.silent_peers.begin());
+  }
+  if (!is_repaired) return "fragments are being compared and rebuilt";
+  if (outcome_.is_endangered) return "too few nodes run to survive another tolerated loss";
+  if (!has_scrubbed) return "stored fragments are being verified";
+  return node_.writer.has_undelivered_fragments() ? "fragments of recent writes are in flight" : "";
 }
 
 void Repairer::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {
@@ -67,14 +85,14 @@ Repairer::Triggers Repairer::get_triggers(const PlacementView& view) const {
   return {view.placement->get_version(), node_.disk.get_corrupt_count(), request_count_, view.recovery_count};
 }
 
-std::optional<Repairer::Triggers> Repairer::get_completed_triggers() const {
+void Repairer::publish_outcome(PassOutcome outcome) {
   const std::scoped_lock lock(mutex_);
-  return completed_triggers_;
+  outcome_ = std::move(outcome);
 }
 
-void Repairer::set_completed_triggers(std::optional<Triggers> triggers) {
+void Repairer::set_tick_error(std::string error) {
   const std::scoped_lock lock(mutex_);
-  completed_triggers_ = triggers;
+  tick_error_ = std::move(error);
 }
 
 bool Repairer::is_busy() const {
@@ -120,16 +138,22 @@ void Repairer::run_tick() {
     has_refreshed_index_ = true;
     start_scrub_if_due();
     if (!is_busy() || Clock::now() >= next_notification_time_) notify_lagging_nodes(*view);
-    if (Clock::now() >= next_pass_time_ || get_completed_triggers() != get_triggers(*view)) run_pass(*view);
+    if (Clock::now() >= next_pass_time_ || outcome_.completed_triggers != get_triggers(*view) ||
+        !outcome_.silent_peers.empty())
+      run_pass(*view);
     scrub_until(Clock::now() + get_tick_interval());
+    set_tick_error({});
   } catch (const AbortedError&) {
     // The service is shutting down, which is not worth a warning.
+  } catch (const std::exception& error) {
+    set_tick_error(error.what());
+    throw;
   }
 }
 
 void Repairer::notify_lagging_nodes(const PlacementView& view) {
   next_notification_time_ = Clock::now() + kTicksPerBusyNotification * get_tick_interval();
-  const std::map<NodeId, std::uint64_t> lagging_nodes = node_.writer.get_lagging_nodes();
+  const std::map<NodeId, std::uint64_t> lagging_nodes = node_.writer.collect_lagging_nodes(*view.placement);
   std::set<NodeId> peers;
   for (const auto& [node, version] : lagging_nodes) {
     if (!view.placement->get_topology().contains(node)) {
@@ -146,26 +170,54 @@ void Repairer::notify_lagging_nodes(const PlacementView& view) {
 void Repairer::run_pass(const PlacementView& view) {
   const Triggers triggers = get_triggers(view);
   next_pass_time_ = Clock::now() + node_.options.repair_interval;
-  if (get_completed_triggers() != triggers) unrecoverable_fragments_.clear();
   std::set<FragmentId> missing_fragments;
   add_unchecked_peers(view, triggers);
-  const std::set<NodeId> silent_peers = find_missing_fragments(view, missing_fragments);
-  const bool has_all_replies = silent_peers.empty();
+  PassOutcome outcome{.silent_peers = find_missing_fragments(view, missing_fragments)};
+  outcome.awaits_silent_peer = update_silence_times(outcome.silent_peers);
+  outcome.is_endangered =
+      std::ranges::any_of(view.placement->get_stripes(triggers.placement_version), &Stripe::is_endangered);
+  if (outcome_.completed_triggers != triggers || outcome_.silent_peers != outcome.silent_peers)
+    unrecoverable_fragments_.clear();
   // Keeps the unrecoverable fragments that are still missing, and does not try those again.
   std::erase_if(unrecoverable_fragments_,
                 [&](const FragmentId& fragment) { return missing_fragments.erase(fragment) == 0; });
-  if (!has_all_replies || !missing_fragments.empty()) set_completed_triggers(std::nullopt);
+  if (!missing_fragments.empty()) publish_outcome(outcome);
 
-  missing_count_ = missing_fragments.size();
-  for (const FragmentId& fragment : missing_fragments) {
-    if (!node_.disk.lacks_fragment(fragment) || rebuild_fragment(fragment)) --missing_count_;
-  }
+  session_.silent_nodes = outcome.silent_peers;
+  rebuild_fragments(missing_fragments);
   count_unrecoverable_fragments();
-  if (missing_count_ == 0) unchecked_peers_ = silent_peers;
-  if (has_all_replies && missing_count_ == 0) set_completed_triggers(triggers);
+  if (missing_count_ == 0) {
+    unchecked_peers_ = outcome.silent_peers;
+    outcome.completed_triggers = triggers;
+    publish_outcome(std::move(outcome));
+  }
   if (missing_count_ < missing_fragments.size()) {
     spdlog::info("storage repair pass finished: repaired_count={} missing_count={}", repaired_count_.load(),
                  missing_count_.load());
+  }
+}
+
+bool Repairer::update_silence_times(const std::set<NodeId>& silent_peers) {
+  std::erase_if(silent_since_, [&](const auto& entry) { return !silent_peers.contains(entry.first); });
+  for (const NodeId peer : silent_peers) silent_since_.try_emplace(peer, Clock::now());
+  return std::ranges::any_of(silent_since_, [&](const auto& entry) {
+    return Clock::now() - entry.second < node_.options.operation_timeout / 2;
+  });
+}
+
+void Repairer::rebuild_fragments(const std::set<FragmentId>& fragments) {
+  missing_count_ = fragments.size();
+  auto fragment = fragments.upper_bound(last_failed_fragment_);
+  for (std::size_t count = 0; count < fragments.size(); ++count, ++fragment) {
+    if (fragment == fragments.end()) fragment = fragments.begin();
+    const Clock::time_point start_time = Clock::now();
+    if (!node_.disk.lacks_fragment(*fragment) || rebuild_fragment(*fragment)) {
+      --missing_count_;
+    } else if (Clock::now() - start_time > node_.options.operation_timeout / 4) {
+      // Each further fragment might wait as long. The next pass finds the silent peer, and reads around it.
+      last_failed_fragment_ = *fragment;
+      return;
+    }
   }
 }
 

@@ -31,9 +31,18 @@ class Repairer {
     bool operator==(const Triggers&) const = default;
   };
 
+  struct PassOutcome {
+    std::optional<Triggers> completed_triggers;  ///< Set if the pass has left nothing that it can rebuild.
+    std::set<NodeId> silent_peers;               ///< The healthy peers that have not sent their inventory.
+    bool awaits_silent_peer = false;             ///< One of them has only just become silent.
+    bool is_endangered = false;                  ///< See Stripe.
+  };
+
+  /// Returns StorageStatus::redundancy_obstacle for a working disk. Requires that `mutex_` is held.
+  std::string find_obstacle(const PlacementView& view, bool is_repaired, bool has_scrubbed) const;
   Triggers get_triggers(const PlacementView& view) const;
-  std::optional<Triggers> get_completed_triggers() const;
-  void set_completed_triggers(std::optional<Triggers> triggers);
+  void publish_outcome(PassOutcome outcome);
+  void set_tick_error(std::string error);
   std::chrono::milliseconds get_tick_interval() const { return node_.options.repair_interval / 10; }
   bool is_busy() const;
   // These throw AbortedError once the destructor has started.
@@ -45,6 +54,10 @@ class Repairer {
   void run_tick();
   void notify_lagging_nodes(const PlacementView& view);
   void run_pass(const PlacementView& view);
+  /// Returns PassOutcome::awaits_silent_peer.
+  bool update_silence_times(const std::set<NodeId>& silent_peers);
+  /// Leaves the number of those that it has not rebuilt or found unrecoverable in `missing_count_`.
+  void rebuild_fragments(const std::set<FragmentId>& fragments);
   void count_unrecoverable_fragments();
   void add_unchecked_peers(const PlacementView& view, const Triggers& triggers);
   /// Returns the healthy peers that have not replied.
@@ -61,8 +74,9 @@ class Repairer {
   std::atomic<std::uint64_t> repaired_count_ = 0;
   std::atomic<bool> has_refreshed_index_ = false;  ///< The packs that the process started with are scanned.
 
-  mutable std::mutex mutex_;                    ///< Guards this group of members.
-  std::optional<Triggers> completed_triggers_;  ///< Of the last pass, if it left nothing to rebuild.
+  mutable std::mutex mutex_;  ///< Guards this group of members.
+  PassOutcome outcome_;     ///< Of the last pass. Only `task_` writes it, and so reads it without the mutex.
+  std::string tick_error_;  ///< The exception of the last tick, if any.
   std::map<std::uint64_t, std::uint64_t> unrecoverable_counts_;  ///< By job. Includes interrupted writes.
   std::set<std::uint64_t> unreadable_jobs_;
 
@@ -74,6 +88,8 @@ class Repairer {
   Triggers started_triggers_;  ///< Of the last pass.
   /// Peers of any placement version that may know segments of which this node has no fragment.
   std::set<NodeId> unchecked_peers_;
+  std::map<NodeId, Clock::time_point> silent_since_;
+  FragmentId last_failed_fragment_;
   std::vector<FragmentId> unscrubbed_fragments_;
   std::set<FragmentId> unrecoverable_fragments_;
   PeriodicTask task_;

@@ -6,6 +6,7 @@
 
 #include "base/periodic_task.h"
 #include "base/serialization.h"
+#include "storage/loss_model.h"
 
 namespace dfamin::storage {
 namespace {
@@ -13,70 +14,85 @@ namespace {
 constexpr std::size_t kMaxBatchSize = 2048;
 constexpr std::chrono::seconds kCallTimeout{3};
 
-/// One segment, and what is known of its fragments by index.
+/// One fragment on one of its present or former holders.
+struct Replica {
+  NodeId node = 0;
+  std::uint8_t fragment_index = 0;
+  bool is_assigned = false;                ///< `node` is the present holder.
+  std::optional<FragmentPresence> answer;  ///< Empty if the node was not asked, or has not replied.
+
+  bool has_presence(Presence minimum) const { return answer && answer->presence >= minimum; }
+  bool is_present() const { return has_presence(Presence::kUnverified); }
+};
+
 struct SegmentState {
   SegmentRef segment;
-  std::bitset<256> present;
-  std::bitset<256> on_silent_node;     ///< A healthy holder has not replied.
-  std::bitset<256> on_unhealthy_node;  ///< A holder that has not been removed is unhealthy.
+  std::vector<Replica> replicas;  ///< Those of one fragment are adjacent, and begin with the assigned one.
 
-  bool is_enough(const std::bitset<256>& fragments) const {
+  /// Whether the replicas for which `predicate` holds determine the segment.
+  bool is_enough(const auto& predicate) const {
+    std::bitset<kMaxSlotCount> fragments;
+    for (const Replica& replica : replicas) {
+      if (std::invoke(predicate, replica)) fragments.set(replica.fragment_index);
+    }
     return fragments.count() >= get_locator(segment).data_count;
   }
 };
 
 class SegmentProbe {
  public:
-  SegmentProbe(StorageNode& node, Session& session, std::uint64_t job_id)
-      : node_(node), session_(session), job_id_(job_id) {}
+  SegmentProbe(StorageNode& node, Session& session, std::uint64_t job_id, ProbeScope scope)
+      : node_(node), session_(session), job_id_(job_id), scope_(scope) {}
 
-  Readability probe_batch(std::span<const SegmentRef> segments) {
+  void probe_batch(std::span<const SegmentRef> segments, SegmentSurvey& survey) {
     std::vector<SegmentState> states;
-    for (const SegmentRef& segment : segments) {
-      if (get_locator(segment).placement_version > view_->placement->get_version()) {
-        node_.tracker.request_reload();
-        throw UnavailableError("the placement log is older than a segment");
-      }
-      states.push_back({segment});
-    }
-    for (const bool ask_all_holders : {false, true}) {
-      ask_holders(states, ask_all_holders);
-      std::erase_if(states, [](const SegmentState& state) { return state.is_enough(state.present); });
-    }
-    Readability worst = Readability::kReadable;
+    for (const SegmentRef& segment : segments) states.push_back(locate_replicas(segment));
+    for (const bool ask_all_holders : {false, true}) ask_holders(states, ask_all_holders);
     for (const SegmentState& state : states) {
-      const auto possible = state.present | state.on_silent_node;
-      if (state.is_enough(possible))
-        throw UnavailableError(fmt::format("holders of a segment of job {} do not reply", job_id_));
-      const bool may_return = state.is_enough(possible | state.on_unhealthy_node);
-      worst = std::max(worst, may_return ? Readability::kUnreachable : Readability::kLost);
+      if (!state.is_enough(&Replica::is_present)) {
+        assess_unreadable_segment(state, survey);
+      } else if (scope_ == ProbeScope::kRedundancy) {
+        assess_readable_segment(state, survey);
+      }
     }
-    return worst;
   }
 
  private:
   struct Call {
-    std::vector<std::pair<SegmentState*, std::uint32_t>> fragments;
+    std::vector<Replica*> replicas;
     ByteWriter request;
     std::future<Bytes> reply;
   };
 
-  /// Unless `ask_all_holders` is set, asks only as many as a read needs.
+  bool is_healthy(NodeId node) const { return view_->healthy_nodes.contains(node); }
+  bool is_removed(NodeId node) const { return std::ranges::count(view_->removed_nodes, node) > 0; }
+
+  SegmentState locate_replicas(const SegmentRef& segment) const {
+    if (get_locator(segment).placement_version > placement_.get_version()) {
+      node_.tracker.request_reload();
+      throw UnavailableError("the placement log is older than a segment");
+    }
+    SegmentState state{segment};
+    for (const auto& [index, holders] : locate_fragments(placement_, segment)) {
+      for (auto holder = holders.rbegin(); holder != holders.rend(); ++holder)
+        state.replicas.push_back({*holder, static_cast<std::uint8_t>(index), holder == holders.rbegin()});
+    }
+    return state;
+  }
+
+  /// The first calls leave out the removed nodes, whose disks may hang.
   std::map<NodeId, Call> plan_calls(std::vector<SegmentState>& states, bool ask_all_holders) const {
     std::map<NodeId, Call> calls;
     for (SegmentState& state : states) {
-      std::bitset<256> asked;
-      for (const auto& [index, holders] : locate_fragments(*view_->placement, state.segment)) {
-        if (!ask_all_holders && state.is_enough(asked)) break;
-        for (const NodeId holder : holders) {
-          if (view_->healthy_nodes.contains(holder)) {
-            asked.set(index);
-            calls[holder].fragments.emplace_back(&state, index);
-            calls[holder].request.write_value(FragmentRange{{job_id_, state.segment, index}});
-          } else if (std::ranges::count(view_->removed_nodes, holder) == 0) {
-            state.on_unhealthy_node.set(index);
-          }
-        }
+      if (state.is_enough(&Replica::is_present)) continue;
+      std::size_t remaining_count = ask_all_holders || scope_ == ProbeScope::kRedundancy
+                                        ? state.replicas.size()
+                                        : get_locator(state.segment).data_count;
+      for (Replica& replica : state.replicas) {
+        if (!is_healthy(replica.node) || (!ask_all_holders && is_removed(replica.node))) continue;
+        calls[replica.node].replicas.push_back(&replica);
+        calls[replica.node].request.write_value(FragmentId{job_id_, state.segment, replica.fragment_index});
+        if (--remaining_count == 0) break;
       }
     }
     return calls;
@@ -86,10 +102,10 @@ class SegmentProbe {
     std::map<NodeId, Call> calls = plan_calls(states, ask_all_holders);
     Clock::time_point end_time = Clock::now();
     for (auto& [holder, call] : calls) {
-      end_time += std::chrono::microseconds(call.fragments.size() * sizeof(FragmentRange) * std::micro::den /
+      end_time += std::chrono::microseconds(call.replicas.size() * sizeof(FragmentId) * std::micro::den /
                                             node_.options.busy_repair_bytes_per_second);
-      call.reply = node_.transport.call_method(holder, Lane::kBulk, kReadFragments, call.request.take_bytes(),
-                                               kCallTimeout);
+      call.reply = node_.transport.call_method(holder, Lane::kBulk, kProbeFragments,
+                                               call.request.take_bytes(), kCallTimeout);
     }
     for (auto& [holder, call] : calls) receive_reply(call);
     sleep_until(end_time, session_.abort_source.get_token());
@@ -99,31 +115,88 @@ class SegmentProbe {
     while (call.reply.wait_for(kPollInterval) != std::future_status::ready) session_.throw_if_aborted();
     const Bytes reply = call.reply.get();
     ByteReader reader(reply);
-    for (const auto& [state, index] : call.fragments) {
-      if (reader.read_value<std::uint8_t>() != 0) state->present.set(index);
+    for (Replica* replica : call.replicas) replica->answer = reader.read_value<FragmentPresence>();
+  } catch (const UnavailableError& error) {
+    spdlog::debug("probe of fragments failed: {}", error.what());
+  }
+
+  void assess_unreadable_segment(const SegmentState& state, SegmentSurvey& survey) const {
+    const auto may_exist = [&](const Replica& replica) {
+      return replica.answer ? replica.has_presence(Presence::kInNewerPack)
+                            : !view_->drained_nodes.contains(replica.node);
+    };
+    survey.is_redundant = false;
+    if (!state.is_enough(may_exist)) {
+      survey.has_lost_segment = true;
+      return;
     }
-  } catch (const UnavailableError&) {
-    for (const auto& [state, index] : call.fragments) state->on_silent_node.set(index);
+    const bool depends_on_silent_node = state.is_enough([&](const Replica& replica) {
+      return replica.is_present() || (!replica.answer && is_healthy(replica.node));
+    });
+    (depends_on_silent_node ? survey.has_undetermined_segment : survey.has_unreachable_segment) = true;
+    const bool depends_on_packs = !state.is_enough(
+        [&](const Replica& replica) { return replica.answer ? replica.is_present() : may_exist(replica); });
+    for (const Replica& replica : state.replicas) {
+      if (replica.is_present() || !may_exist(replica)) continue;
+      survey.awaited_nodes.insert(replica.node);
+      if (!replica.answer || !depends_on_packs) continue;
+      survey.pack_problem =
+          replica.answer->presence == Presence::kInNewerPack
+              ? fmt::format("stored by a newer release: {}; run that release",
+                            describe_newer_version(replica.answer->newer_version))
+              : fmt::format(
+                    "in packs that node {} cannot read; see its log, and repair or delete those files",
+                    replica.node);
+    }
+  }
+
+  void assess_readable_segment(const SegmentState& state, SegmentSurvey& survey) const {
+    std::bitset<kMaxSlotCount> is_stored;
+    std::vector<NodeId> holders;
+    std::vector<NodeId> lacking_nodes;
+    for (const Replica& replica : state.replicas) {
+      if (!replica.has_presence(Presence::kStored) || !placement_.get_topology().contains(replica.node)) {
+        if (replica.is_assigned) lacking_nodes.push_back(replica.node);
+      } else if (!is_stored[replica.fragment_index]) {
+        is_stored.set(replica.fragment_index);
+        holders.push_back(replica.node);
+      }
+    }
+    const Locator locator = get_locator(state.segment);
+    const bool is_redundant =
+        holders.size() - loss_model_.find_worst_loss(holders).fragment_count >= locator.data_count;
+    const bool is_rebuilt = std::ranges::all_of(state.replicas, [&](const Replica& replica) {
+      return is_stored[replica.fragment_index] || !is_removed(replica.node);
+    });
+    // A segment of the current placement was written without the removed nodes.
+    const bool is_relocated = locator.placement_version == placement_.get_version() ||
+                              lacking_nodes.empty() || (is_redundant && is_rebuilt);
+    survey.is_redundant &= is_redundant && view_->is_settled;
+    survey.is_relocated &= is_relocated && view_->is_settled;
+    if (!is_redundant || !is_relocated)
+      survey.awaited_nodes.insert(lacking_nodes.begin(), lacking_nodes.end());
   }
 
   StorageNode& node_;
   Session& session_;
   const std::uint64_t job_id_;
+  const ProbeScope scope_;
   const std::shared_ptr<const PlacementView> view_ = node_.tracker.get_view();
+  const PlacementLog& placement_ = *view_->placement;
+  const LossModel loss_model_{placement_.get_topology(), placement_.get_suspended_nodes()};
 };
 
 }  // namespace
 
-Readability probe_segments(StorageNode& node, Session& session, std::uint64_t job_id,
-                           std::span<const SegmentRef> segments) {
-  SegmentProbe probe(node, session, job_id);
-  Readability worst = Readability::kReadable;
+SegmentSurvey probe_segments(StorageNode& node, Session& session, std::uint64_t job_id,
+                             std::span<const SegmentRef> segments, ProbeScope scope) {
+  SegmentProbe probe(node, session, job_id, scope);
+  SegmentSurvey survey;
   for (std::size_t begin = 0; begin < segments.size(); begin += kMaxBatchSize) {
     session.throw_if_aborted();
-    worst = std::max(
-        worst, probe.probe_batch(segments.subspan(begin, std::min(kMaxBatchSize, segments.size() - begin))));
+    probe.probe_batch(segments.subspan(begin, std::min(kMaxBatchSize, segments.size() - begin)), survey);
   }
-  return worst;
+  return survey;
 }
 
 }  // namespace dfamin::storage

@@ -4,8 +4,13 @@
 
 namespace dfamin::storage {
 
-/// Implements JobStore::probe_segments with empty reads, at the rate of repair on a node that serves a job.
-Readability probe_segments(StorageNode& node, Session& session, std::uint64_t job_id,
-                           std::span<const SegmentRef> segments);
+enum class ProbeScope {
+  kReadability,  ///< Asks only as many holders as a read needs, and leaves the other results undefined.
+  kRedundancy,
+};
+
+/// Asks the holders which fragments they have, at the rate of repair on a node that serves a job.
+SegmentSurvey probe_segments(StorageNode& node, Session& session, std::uint64_t job_id,
+                             std::span<const SegmentRef> segments, ProbeScope scope);
 
 }  // namespace dfamin::storage

@@ -13,18 +13,23 @@ using namespace std::chrono_literals;
 
 /// A fragment can be as large as its segment, and must fit in a message with its checksums.
 constexpr std::uint64_t kMaxSegmentSize = kMaxMessageSize - (1 << 20);
-constexpr std::uint64_t kMaxActiveBytes = 32 << 20;
 constexpr std::size_t kMaxActiveWriteCount = 256;
-/// A holder that is this far behind the quorums gets no more fragments, which bounds its send queue.
-constexpr std::uint64_t kMaxPendingBytesPerHolder = 4 * kMaxActiveBytes;
 /// Bounds the orphaned fragments of one write. Then one infeasible plan is resent until the timeout.
 constexpr std::size_t kMaxAttemptCount = 6;
 constexpr Clock::duration kMinHedgeDelay = 1s;
 constexpr Clock::duration kMaxHedgeDelay = 5s;
 constexpr Clock::duration kResendInterval = 250ms;
 constexpr Clock::duration kFailureBackoff = 2s;
+constexpr Clock::duration kDeferralInterval = 100ms;
+constexpr Clock::duration kMaxBacklogWait = 100ms;
 
-enum class FragmentState { kUnsent, kPending, kDurable, kFailed };
+enum class FragmentState {
+  kUnsent,
+  kPending,
+  kDeferred,  ///< The holder's queue was full.
+  kDurable,
+  kFailed,
+};
 
 std::uint64_t draw_first_segment_id() {
   std::random_device device;
@@ -36,8 +41,10 @@ std::uint64_t draw_first_segment_id() {
 struct SegmentWriter::Attempt {
   WritePlan plan;
   std::vector<FragmentState> states;
-  Clock::time_point send_time{};
-  Clock::time_point progress_time{};  ///< Of the last send or acknowledgment.
+  std::shared_ptr<const Stripe> stripe;
+  Clock::time_point send_time{};      ///< Not counting the sends of deferred fragments.
+  Clock::time_point progress_time{};  ///< `send_time`, or the time of the last acknowledgment.
+  Clock::time_point deferral_time{};  ///< Of the last send, or of the first refusal since.
   bool is_acknowledged = false;       ///< The caller has its SegmentRef.
 
   unsigned count_fragments(FragmentState state) const { return std::ranges::count(states, state); }
@@ -50,7 +57,7 @@ struct SegmentWriter::Write {
   std::shared_ptr<const Bytes> content;  ///< Null once the write has ended.
   std::promise<SegmentRef> promise;
   std::list<Attempt> attempts;
-  Clock::time_point progress_time = Clock::now();  ///< Of the last acknowledgment.
+  Clock::time_point progress_time = Clock::now();  ///< Of the last reply of a working disk.
 };
 
 SegmentWriter::SegmentWriter(const StorageOptions& options, Transport& transport,
@@ -78,7 +85,7 @@ std::future<SegmentRef> SegmentWriter::put_segment(std::shared_ptr<Session> sess
   Lock lock(mutex_);
   const auto has_capacity = [&] {
     return active_writes_.size() < kMaxActiveWriteCount &&
-           (active_bytes_ < kMaxActiveBytes || size <= kMaxSmallSegmentSize);
+           (active_bytes_ < shares_.active_write_bytes || size <= kMaxSmallSegmentSize);
   };
   do {
     session->throw_if_aborted();
@@ -95,8 +102,16 @@ std::future<SegmentRef> SegmentWriter::put_segment(std::shared_ptr<Session> sess
   return future;
 }
 
-std::map<NodeId, std::uint64_t> SegmentWriter::get_lagging_nodes() const {
-  const Lock lock(mutex_);
+std::map<NodeId, std::uint64_t> SegmentWriter::collect_lagging_nodes(const PlacementLog& placement) {
+  Lock lock(mutex_);
+  while (!written_stripes_.empty() && written_stripes_.begin()->first < placement.get_version()) {
+    const auto entry = *written_stripes_.begin();
+    lock.unlock();
+    const Stripe& stripe = placement.get_stripes(entry.first).at(entry.second);
+    lock.lock();
+    add_later_holders(stripe);
+    written_stripes_.erase(entry);
+  }
   return lagging_nodes_;
 }
 
@@ -109,6 +124,15 @@ void SegmentWriter::clear_lagging_node(NodeId node, std::uint64_t version) {
 bool SegmentWriter::has_undelivered_fragments() const {
   const Lock lock(mutex_);
   return straggler_count_ > 0 || !lagging_nodes_.empty();
+}
+
+bool SegmentWriter::has_outdated_writes(std::uint32_t version) const {
+  const Lock lock(mutex_);
+  return (!written_stripes_.empty() && written_stripes_.begin()->first < version) ||
+         std::ranges::any_of(active_writes_, [&](const auto& write) {
+           return !write->attempts.empty() &&
+                  get_locator(write->attempts.front().plan.segment).placement_version < version;
+         });
 }
 
 void SegmentWriter::run_loop(std::stop_token stop_token) {
@@ -134,7 +158,15 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
     return fail_write(write, std::make_exception_ptr(error));
   }
   std::list<Attempt>& attempts = write->attempts;
-  if (!attempts.empty() && !needs_retry(attempts.back())) return;
+  if (attempts.empty() && write->content->size() > kMaxSmallSegmentSize &&
+      Clock::now() - write->progress_time < kMaxBacklogWait && has_recent_backlog())
+    return;
+  if (!attempts.empty() && !needs_retry(attempts.back())) {
+    if (attempts.back().count_fragments(FragmentState::kDeferred) > 0 &&
+        Clock::now() - attempts.back().deferral_time >= kDeferralInterval)
+      send_fragments(write, lock);
+    return;
+  }
   const std::shared_ptr<const PlacementView> view = tracker_.get_view();
   if (!view->is_writable) return;
 
@@ -144,17 +176,24 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
     return;
   if (attempts.empty() || plan.is_feasible() || attempts.back().plan.is_feasible()) {
     const std::size_t fragment_count = plan.holders.size();
-    attempts.push_back({std::move(plan), std::vector(fragment_count, FragmentState::kUnsent)});
+    const Locator locator = get_locator(plan.segment);
+    const Stripe& stripe = view->placement->get_stripes(locator.placement_version)[locator.stripe_index];
+    attempts.push_back(
+        {std::move(plan), std::vector(fragment_count, FragmentState::kUnsent), {view->placement, &stripe}});
   } else if (Clock::now() - attempts.back().send_time < kResendInterval) {
     return;
   }
+  attempts.back().send_time = attempts.back().progress_time = Clock::now();
   send_fragments(write, lock);
 }
 
 bool SegmentWriter::needs_retry(const Attempt& attempt) {
   const unsigned durable_count = attempt.count_fragments(FragmentState::kDurable);
-  const unsigned pending_count = attempt.count_fragments(FragmentState::kPending);
+  const unsigned deferred_count = attempt.count_fragments(FragmentState::kDeferred);
+  const unsigned pending_count = attempt.count_fragments(FragmentState::kPending) + deferred_count;
   if (durable_count + pending_count < attempt.plan.quorum) return true;
+  // Another attempt would add to the queues that are full.
+  if (deferred_count > 0 && durable_count <= pending_count) return false;
 
   // Load delays all holders alike. A holder is a straggler only relative to the majority that has replied.
   const Clock::duration hedge_delay =
@@ -165,8 +204,29 @@ bool SegmentWriter::needs_retry(const Attempt& attempt) {
   for (std::size_t index = 0; index < attempt.states.size(); ++index) {
     if (attempt.states[index] == FragmentState::kPending)
       holders_[attempt.plan.holders[index]].is_stalled = true;
+    if (attempt.states[index] == FragmentState::kDeferred)
+      holders_[attempt.plan.holders[index]].backoff_deadline = Clock::now() + kFailureBackoff;
   }
   return true;
+}
+
+bool SegmentWriter::is_backlogged(const Holder& holder) const {
+  const std::size_t share_count = backlog_bytes_ < shares_.backlog_bytes ? 2 : 2 * holders_.size();
+  return holder.backlog_bytes > shares_.backlog_bytes / share_count;
+}
+
+bool SegmentWriter::has_recent_backlog() const {
+  const Clock::time_point min_time = Clock::now() - kMaxBacklogWait;
+  return std::ranges::any_of(holders_, [&](const auto& holder) {
+    return holder.second.backlog_time > min_time && is_backlogged(holder.second);
+  });
+}
+
+void SegmentWriter::add_later_holders(const Stripe& stripe) {
+  for (std::size_t slot = 0; slot < stripe.slots.size(); ++slot) {
+    if (slot >= stripe.width || stripe.slots[slot].size() > 1 || stripe.has_shared_holders)
+      ++lagging_nodes_[stripe.slots[slot].back()];
+  }
 }
 
 WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& view) {
@@ -174,8 +234,7 @@ WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& v
   const auto is_usable = [&](NodeId node) {
     const Holder& holder = holders_[node];
     return view.healthy_nodes.contains(node) && write.attempts.size() < kMaxAttemptCount &&
-           !holder.is_stalled && holder.pending_bytes < kMaxPendingBytesPerHolder &&
-           now >= holder.backoff_deadline;
+           !holder.is_stalled && !is_backlogged(holder) && now >= holder.backoff_deadline;
   };
   return plan_write(*view.placement, {write.segment_id, write.content->size(), write.group.retention,
                                       view.cluster_size, is_usable});
@@ -189,11 +248,10 @@ void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lo
   for (unsigned index = 0; index < fragment_count; ++index) {
     FragmentState& state = attempt.states[index];
     if (state == FragmentState::kPending || state == FragmentState::kDurable) continue;
-    state = FragmentState::kPending;
-    holders_[plan.holders[index]].pending_bytes += get_record_size(plan.segment);
-    indexes.push_back(index);
+    state = is_backlogged(holders_[plan.holders[index]]) ? FragmentState::kDeferred : FragmentState::kPending;
+    if (state == FragmentState::kPending) indexes.push_back(index);
   }
-  attempt.send_time = attempt.progress_time = Clock::now();
+  attempt.deferral_time = Clock::now();
   if (indexes.empty()) return;
 
   const std::shared_ptr<const Bytes> content = write->content;
@@ -225,9 +283,14 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
                                  const CallResult& result) {
   const NodeId node = attempt.plan.holders[index];
   Holder& holder = holders_[node];
-  holder.pending_bytes -= get_record_size(attempt.plan.segment);
+  if (!write->content) {
+    holder.backlog_bytes -= get_record_size(attempt.plan.segment);
+    backlog_bytes_ -= get_record_size(attempt.plan.segment);
+  }
   holder.is_stalled = false;
   if (attempt.is_acknowledged) --straggler_count_;
+  if (!result.error && !result.reply.empty())
+    return handle_refusal(write, attempt, index, static_cast<WriteRefusal>(result.reply[0]));
   attempt.states[index] = result.error ? FragmentState::kFailed : FragmentState::kDurable;
   if (result.error) {
     holder.backoff_deadline = Clock::now() + kFailureBackoff;
@@ -244,7 +307,24 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
   }
 }
 
+void SegmentWriter::handle_refusal(const std::shared_ptr<Write>& write, Attempt& attempt, unsigned index,
+                                   WriteRefusal refusal) {
+  if (attempt.count_fragments(FragmentState::kDeferred) == 0) attempt.deferral_time = Clock::now();
+  attempt.states[index] = FragmentState::kDeferred;
+  if (refusal == WriteRefusal::kQueueFull) {
+    write->progress_time = Clock::now();
+    if (attempt.is_acknowledged) ++lagging_nodes_[attempt.plan.holders[index]];
+  } else if (write->content) {
+    const UnavailableError error(
+        fmt::format("the segments of job {} have been deleted", write->group.job_id));
+    fail_write(write, std::make_exception_ptr(error));
+  }
+}
+
 void SegmentWriter::acknowledge_write(const std::shared_ptr<Write>& write, Attempt& attempt) {
+  const Locator locator = get_locator(attempt.plan.segment);
+  written_stripes_.emplace(locator.placement_version, locator.stripe_index);
+  add_later_holders(*attempt.stripe);
   attempt.is_acknowledged = true;
   straggler_count_ += attempt.count_fragments(FragmentState::kPending);
   for (std::size_t index = 0; index < attempt.states.size(); ++index) {
@@ -264,6 +344,15 @@ void SegmentWriter::fail_write(const std::shared_ptr<Write>& write, std::excepti
 }
 
 void SegmentWriter::release_write(const std::shared_ptr<Write>& write) {
+  for (const Attempt& attempt : write->attempts) {
+    for (std::size_t index = 0; index < attempt.states.size(); ++index) {
+      if (attempt.states[index] != FragmentState::kPending) continue;
+      Holder& holder = holders_[attempt.plan.holders[index]];
+      holder.backlog_bytes += get_record_size(attempt.plan.segment);
+      holder.backlog_time = Clock::now();
+      backlog_bytes_ += get_record_size(attempt.plan.segment);
+    }
+  }
   active_bytes_ -= write->content->size();
   write->content.reset();
   std::erase(active_writes_, write);

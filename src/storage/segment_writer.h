@@ -10,6 +10,7 @@
 
 #include "storage/call_scope.h"
 #include "storage/locator.h"
+#include "storage/memory_shares.h"
 #include "storage/placement_tracker.h"
 #include "storage/session.h"
 
@@ -27,18 +28,23 @@ class SegmentWriter {
   std::future<SegmentRef> put_segment(std::shared_ptr<Session> session, SegmentGroup group, Bytes content);
 
   /// The nodes that have missed a fragment from this writer, each with a version that every miss increases.
-  std::map<NodeId, std::uint64_t> get_lagging_nodes() const;
+  /// Includes those that `placement` has given a slot of a segment that was written with an earlier version.
+  std::map<NodeId, std::uint64_t> collect_lagging_nodes(const PlacementLog& placement);
   /// Does nothing if `node` has missed another fragment since `version`.
   void clear_lagging_node(NodeId node, std::uint64_t version);
   /// Whether a node lags, or a fragment of an acknowledged write still awaits its holder's reply.
   bool has_undelivered_fragments() const;
+  /// Whether a write with a placement before `version` is under way, or collect_lagging_nodes has yet to see
+  /// it.
+  bool has_outdated_writes(std::uint32_t version) const;
 
  private:
   struct Attempt;
   struct Write;
 
   struct Holder {
-    std::uint64_t pending_bytes = 0;
+    std::uint64_t backlog_bytes = 0;       ///< Pending fragments of ended writes.
+    Clock::time_point backlog_time{};      ///< When `backlog_bytes` last grew.
     bool is_stalled = false;               ///< It delayed a write, and has not replied since.
     Clock::time_point backoff_deadline{};  ///< After a failure, it is avoided until this time.
   };
@@ -50,15 +56,24 @@ class SegmentWriter {
   void advance_write(const std::shared_ptr<Write>& write, Lock& lock);
   /// Also marks the stragglers of `attempt` as stalled.
   bool needs_retry(const Attempt& attempt);
+  /// Whether `holder` is so far behind the quorums that it gets no more fragments.
+  bool is_backlogged(const Holder& holder) const;
+  /// Whether a holder has just become backlogged. A short wait for it is cheaper than a degraded write.
+  bool has_recent_backlog() const;
+  /// Counts the holders of the slots of `stripe` that a write does not fill as lagging.
+  void add_later_holders(const Stripe& stripe);
   WritePlan plan_attempt(const Write& write, const PlacementView& view);
   void send_fragments(const std::shared_ptr<Write>& write, Lock& lock);
   void handle_reply(const std::shared_ptr<Write>& write, Attempt& attempt, unsigned index,
                     const CallResult& result);
+  void handle_refusal(const std::shared_ptr<Write>& write, Attempt& attempt, unsigned index,
+                      WriteRefusal refusal);
   void acknowledge_write(const std::shared_ptr<Write>& write, Attempt& attempt);
   void fail_write(const std::shared_ptr<Write>& write, std::exception_ptr error);
   void release_write(const std::shared_ptr<Write>& write);
 
   const StorageOptions& options_;
+  const MemoryShares shares_{options_.memory_limit_bytes};
   const NodeId node_;
   const PlacementTracker& tracker_;
 
@@ -71,7 +86,10 @@ class SegmentWriter {
   std::uint64_t active_bytes_ = 0;
   std::vector<std::shared_ptr<Write>> active_writes_;
   absl::flat_hash_map<NodeId, Holder> holders_;
+  std::uint64_t backlog_bytes_ = 0;  ///< Of all holders.
   std::map<NodeId, std::uint64_t> lagging_nodes_;
+  /// The placement versions and stripe indexes of acknowledged writes.
+  std::set<std::pair<std::uint32_t, std::uint32_t>> written_stripes_;
   std::uint64_t straggler_count_ = 0;  ///< Pending fragments of acknowledged attempts.
   std::optional<std::string> last_error_;
   CallScope calls_;

@@ -4,9 +4,11 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <stop_token>
 
 #include "base/segment_store.h"
+#include "net/transport.h"
 
 namespace dfamin::storage {
 
@@ -21,6 +23,8 @@ struct Session {
   /// If set, a read that makes no progress calls it now and then with a segment that it cannot read. An
   /// exception ends the read.
   std::function<void(const SegmentRef&)> check_unreadable_segment;
+  /// Reads treat these nodes as unhealthy. Must not change during a read.
+  std::set<NodeId> silent_nodes;
 
   static AbortedError make_aborted_error() { return AbortedError("storage operation was aborted"); }
   void throw_if_aborted() const {

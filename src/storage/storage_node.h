@@ -15,11 +15,18 @@ struct StorageNode {
         transport(node_transport),
         tracker(transport.get_node_id(), options, placement_register) {}
 
+  std::vector<std::filesystem::path> list_directories() const {
+    std::vector<std::filesystem::path> directories = options.probed_directories;
+    directories.push_back(options.directory);
+    return directories;
+  }
+
   const StorageOptions options;
   Transport& transport;
   FragmentDisk disk{options.directory, options.reserved_disk_bytes};
+  DiskProbe disk_probe{list_directories(), options.operation_timeout};
   PlacementTracker tracker;
-  FragmentServer server{transport, disk, tracker};
+  FragmentServer server{options, transport, disk, disk_probe, tracker};
   FragmentReader reader{options, transport, tracker};
   SegmentWriter writer{options, transport, tracker};
   std::atomic<Clock::time_point> last_read_time{};  ///< Of a job's read, not of repair.

@@ -27,7 +27,15 @@ class ClusterStore : public JobStore {
   }
 
   Readability probe_segments(std::span<const SegmentRef> segments) override {
-    return storage::probe_segments(node_, *session_, job_id_, segments);
+    const SegmentSurvey survey =
+        storage::probe_segments(node_, *session_, job_id_, segments, storage::ProbeScope::kReadability);
+    if (survey.has_undetermined_segment)
+      throw UnavailableError(fmt::format("holders of a segment of job {} do not reply", job_id_));
+    return survey.get_readability();
+  }
+
+  SegmentSurvey survey_segments(std::span<const SegmentRef> segments) override {
+    return storage::probe_segments(node_, *session_, job_id_, segments, storage::ProbeScope::kRedundancy);
   }
 
   bool is_remote() const override { return true; }
@@ -39,12 +47,18 @@ class ClusterStore : public JobStore {
   /// Lost input cannot be computed again, and is left to the audit.
   void require_not_lost(const SegmentRef& segment) {
     const storage::Locator locator = storage::get_locator(segment);
+    SegmentSurvey survey;
     try {
-      if (locator.retention == Retention::kInput || probe_segments({&segment, 1}) != Readability::kLost)
-        return;
+      survey = storage::probe_segments(node_, *session_, job_id_, {&segment, 1},
+                                       storage::ProbeScope::kReadability);
     } catch (const UnavailableError&) {
       return;
     }
+    if (!survey.pack_problem.empty()) {
+      throw UnavailableError(
+          fmt::format("segment {:016x} of job {} is {}", locator.segment_id, job_id_, survey.pack_problem));
+    }
+    if (locator.retention == Retention::kInput || !survey.has_lost_segment) return;
     throw LostSegmentError(fmt::format("segment {:016x} of job {} is lost: fewer than {} fragments remain",
                                        locator.segment_id, job_id_, locator.data_count));
   }
@@ -55,6 +69,17 @@ class ClusterStore : public JobStore {
 };
 
 }  // namespace
+
+SegmentSurvey& SegmentSurvey::operator+=(const SegmentSurvey& other) {
+  has_lost_segment |= other.has_lost_segment;
+  has_unreachable_segment |= other.has_unreachable_segment;
+  has_undetermined_segment |= other.has_undetermined_segment;
+  is_redundant &= other.is_redundant;
+  is_relocated &= other.is_relocated;
+  awaited_nodes.insert(other.awaited_nodes.begin(), other.awaited_nodes.end());
+  if (pack_problem.empty()) pack_problem = other.pack_problem;
+  return *this;
+}
 
 struct StorageService::State : storage::StorageNode {
   using StorageNode::StorageNode;
@@ -84,9 +109,17 @@ void StorageService::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {
   state_->repairer.set_unreadable_jobs(std::move(job_ids));
 }
 
+void StorageService::request_repair(NodeId node) {
+  state_->transport.call_method(node, Lane::kBulk, storage::kRequestRepair, {},
+                                state_->options.operation_timeout);
+}
+
+std::string StorageService::get_disk_error() const { return state_->disk_probe.get_error(); }
+
 StorageStatus StorageService::get_status() const {
   StorageStatus status{.used_bytes = state_->disk.get_used_bytes(),
                        .free_bytes = state_->disk.get_free_bytes(),
+                       .disk_error = get_disk_error(),
                        .corrupt_fragment_count = state_->disk.get_corrupt_count()};
   status.is_disk_full = status.free_bytes < kFullDiskThreshold;
   state_->repairer.report_status(status);

@@ -22,6 +22,7 @@ struct StorageMember {
   bool is_removed = false;  ///< Its fragments are rebuilt elsewhere. It is still read while it is healthy.
   /// Changes when the node returns, so that an outage between two calls of `set_members` is not missed.
   std::int64_t registration = 0;
+  bool is_drained = false;  ///< It is removed, and its fragments count as gone.
 };
 
 /// One durable value that all nodes share. It takes 20 bytes per node that ever joined or left, and is
@@ -58,9 +59,13 @@ struct LiveGroups {
 
 struct StorageOptions {
   std::filesystem::path directory;  ///< Created if missing, and used by nothing else.
+  /// Further directories of the node, whose disks are probed too.
+  std::vector<std::filesystem::path> probed_directories;
+  /// Of the node. The queues of storage take fixed shares of it: see memory_shares.h.
+  std::uint64_t memory_limit_bytes = std::uint64_t{8} << 30;
   /// Writes are refused while they would leave less free space. The remainder is for etcd and logs.
   std::uint64_t reserved_disk_bytes = std::uint64_t{1} << 30;
-  /// A write or read that makes no progress for this long throws UnavailableError.
+  /// A write or read that makes no progress for this long throws UnavailableError. A disk counts as hung.
   std::chrono::milliseconds operation_timeout{20'000};
   /// The fragments of a node that has been unhealthy for this long are rebuilt on other nodes.
   std::chrono::milliseconds replacement_delay = std::chrono::minutes(30);
@@ -76,12 +81,12 @@ struct StorageStatus {
   std::uint64_t used_bytes = 0;  ///< Fragments on this node. A segment takes about twice its size in total.
   std::uint64_t free_bytes = 0;  ///< Beyond `reserved_disk_bytes`.
   bool is_disk_full = false;
-  /// This node holds every fragment assigned to it, none is assigned to an unhealthy or removed node, and no
-  /// job is unreadable.
-  /// The cluster has full redundancy when every healthy node reports this.
+  std::string disk_error;  ///< Empty unless a disk of the node fails or hangs.
+  /// This node has verified that it holds every fragment assigned to it, the assigned fragments of all nodes
+  /// survive each tolerated loss, and no job is unreadable.
   bool is_fully_redundant = false;
-  /// The removed members that this node has nothing left to rebuild from. A node may be turned off when every
-  /// healthy node that is not removed lists it.
+  std::string redundancy_obstacle;  ///< Why `is_fully_redundant` is false.
+  /// The removed members that this node has nothing left to rebuild from, as far as it can reach them.
   std::vector<NodeId> drained_nodes;
   /// Fragments of unreadable jobs that have too few reachable sources to rebuild.
   std::uint64_t unrecoverable_fragment_count = 0;
@@ -93,8 +98,33 @@ struct StorageStatus {
 /// From best to worst.
 enum class Readability : std::uint8_t {
   kReadable,
-  kUnreachable,  ///< It may be readable once the unhealthy nodes return.
+  kUnreachable,  ///< It may be readable once the unhealthy nodes return, or their packs can be read.
   kLost,
+};
+
+/// What the holders of some segments have answered.
+struct SegmentSurvey {
+  bool has_lost_segment = false;
+  bool has_unreachable_segment = false;
+  /// The readability of a segment depends on a healthy node that has not replied.
+  bool has_undetermined_segment = false;
+  /// The verified fragments on running members let every segment survive each tolerated loss.
+  bool is_redundant = true;
+  /// The fragments that the readable segments had on removed nodes are rebuilt on running members, and those
+  /// segments are as redundant as the placement allows.
+  bool is_relocated = true;
+  /// The nodes that lack a fragment, or that are down or silent, for the segments that are not in order.
+  std::set<NodeId> awaited_nodes;
+  /// Completes "the data is ..." if a segment is unreachable because of packs that a running node cannot
+  /// read.
+  std::string pack_problem;
+
+  /// Ignores the undetermined segments.
+  Readability get_readability() const {
+    if (has_lost_segment) return Readability::kLost;
+    return has_unreachable_segment ? Readability::kUnreachable : Readability::kReadable;
+  }
+  SegmentSurvey& operator+=(const SegmentSurvey& other);
 };
 
 /// A view of one job's segments. Cheap to open; must not outlive its service.
@@ -103,6 +133,8 @@ class JobStore : public SegmentStore {
   /// Asks the holders which fragments they have, and returns the worst result of `segments`. Throws
   /// UnavailableError if that depends on a healthy node that does not reply.
   virtual Readability probe_segments(std::span<const SegmentRef> segments) = 0;
+  /// Like probe_segments, but asks all holders.
+  virtual SegmentSurvey survey_segments(std::span<const SegmentRef> segments) = 0;
   /// Makes the pending and future operations of this view throw AbortedError. Does not block.
   virtual void abort_operations() = 0;
   /// The fragment bytes that this view sent to other nodes, and that other nodes sent to it.
@@ -134,7 +166,12 @@ class StorageService {
   /// of an interrupted write look like a lost segment, and a segment may have no fragment left.
   void set_unreadable_jobs(std::set<std::uint64_t> job_ids);
 
+  /// Makes `node` compare its fragments with those of all its peers again. Does not block.
+  void request_repair(NodeId node);
+
   StorageStatus get_status() const;
+  /// StorageStatus::disk_error. Does no I/O.
+  std::string get_disk_error() const;
 
  private:
   struct State;

@@ -9,6 +9,8 @@
 #include <span>
 #include <tuple>
 
+#include "storage/loss_model.h"
+
 namespace dfamin::storage {
 namespace {
 
@@ -72,17 +74,12 @@ class NodePositions {
  public:
   explicit NodePositions(const Topology& topology) : topology_(topology) {
     Counts first_node_by_zone;
-    Counts first_node_by_host;
-    std::vector<std::tuple<NodeId, NodeId, NodeId>> keys;
-    for (const auto& [node, domains] : topology) {
-      keys.emplace_back(first_node_by_host.try_emplace(domains.host, node).first->second, node,
-                        first_node_by_zone.try_emplace(domains.zone, node).first->second);
-    }
-    std::ranges::sort(keys);
-    for (unsigned position = 0; position < keys.size(); ++position)
-      positions_[std::get<1>(keys[position])] = position;
-    std::ranges::stable_sort(keys, {}, [](const auto& key) { return std::get<2>(key); });
-    for (const auto& key : keys) nodes_by_zone_.push_back(std::get<1>(key));
+    Counts zone_keys;
+    for (const auto& [node, domains] : topology)
+      zone_keys[node] = first_node_by_zone.try_emplace(domains.zone, node).first->second;
+    nodes_by_zone_ = list_nodes_by_position(topology);
+    for (const NodeId node : nodes_by_zone_) positions_.emplace(node, positions_.size());
+    std::ranges::stable_sort(nodes_by_zone_, {}, [&](NodeId node) { return zone_keys.at(node); });
   }
 
   /// Evenly spaced elements are spread over zones, hosts and positions.
@@ -132,13 +129,25 @@ unsigned count_spare_slots(const Stripe& stripe) {
 
 class StripeAdapter {
  public:
-  StripeAdapter(const std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout)
+  StripeAdapter(const std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout,
+                const Topology& suspended_nodes)
       : topology_(topology) {
     for (const Stripe& stripe : stripes) {
       for (const std::vector<NodeId>& holders : stripe.slots) ++total_slot_counts_[holders.back()];
     }
-    if (layout == StripeLayout::kByDomainAndPosition && topology.size() > kMaxSmallClusterSize)
+    if (layout != StripeLayout::kByDomain && topology.size() > kMaxSmallClusterSize)
       positions_.emplace(topology);
+    if (layout == StripeLayout::kByLossModel) loss_model_.emplace(topology, suspended_nodes);
+  }
+
+  /// Prefers parity that is written with a segment to slots that only repair fills.
+  void fit_new_stripe(Stripe& stripe) {
+    if (!loss_model_) return;
+    const unsigned max_tolerance =
+        loss_model_->get_member_count() <= kMaxSmallClusterSize ? stripe.width - 1 : (stripe.width - 1) / 2;
+    const unsigned lost_count = loss_model_->find_worst_loss(list_holders(stripe)).fragment_count;
+    stripe.tolerance = std::clamp(lost_count, stripe.tolerance, max_tolerance);
+    add_parity_slots(stripe);
   }
 
   void adapt_stripe(Stripe& stripe) {
@@ -146,15 +155,30 @@ class StripeAdapter {
       if (!topology_.contains(holders.back())) assign_slot(holders, select_holder(stripe));
     }
     if (has_shared_holders(stripe)) balance_slots(stripe);
-    while (!tolerates_minority(stripe)) {
+    while (!tolerates_minority(stripe) && stripe.slots.size() < kMaxSlotCount) {
       const NodeId holder = select_holder(stripe);
       assign_slot(stripe.slots.emplace_back(), holder);
     }
     if (positions_) spread_slots(stripe);
-    stripe.has_shared_holders = has_shared_holders(stripe);
+    add_parity_slots(stripe);
   }
 
  private:
+  /// A slot outside the worst loss adds one to the slots that survive it, and takes none from another loss.
+  void add_parity_slots(Stripe& stripe) {
+    while (loss_model_) {
+      const LossModel::Loss loss = loss_model_->find_worst_loss(list_holders(stripe));
+      stripe.is_endangered = loss.fragment_count > count_spare_slots(stripe);
+      if (!stripe.is_endangered || stripe.slots.size() >= kMaxSlotCount) break;
+      Topology survivors = topology_;
+      for (const NodeId node : loss.nodes) survivors.erase(node);
+      if (survivors.empty()) break;
+      const NodeId holder = select_holder(stripe, survivors);
+      assign_slot(stripe.slots.emplace_back(), holder);
+    }
+    stripe.has_shared_holders = has_shared_holders(stripe);
+  }
+
   bool has_shared_holders(const Stripe& stripe) const {
     return count_slots(stripe, topology_).by_node.size() < stripe.slots.size();
   }
@@ -166,15 +190,17 @@ class StripeAdapter {
     return lost_slot_count <= count_spare_slots(stripe);
   }
 
-  /// Returns the node whose failure is least correlated with those of the stripe's holders.
-  NodeId select_holder(const Stripe& stripe) const {
+  NodeId select_holder(const Stripe& stripe) const { return select_holder(stripe, topology_); }
+
+  /// Returns the candidate whose failure is least correlated with those of the stripe's holders.
+  NodeId select_holder(const Stripe& stripe, const Topology& candidates) const {
     const SlotCounts counts = count_slots(stripe, topology_);
     const auto get_load = [&](const Topology::value_type& node) {
       return std::tuple(get_count(counts.by_node, node.first), get_count(counts.by_zone, node.second.zone),
                         get_count(counts.by_host, node.second.host),
                         get_count(total_slot_counts_, node.first));
     };
-    return std::ranges::min_element(topology_, {}, get_load)->first;
+    return std::ranges::min_element(candidates, {}, get_load)->first;
   }
 
   void balance_slots(Stripe& stripe) {
@@ -230,6 +256,7 @@ class StripeAdapter {
   const Topology& topology_;
   Counts total_slot_counts_;
   std::optional<NodePositions> positions_;  ///< Set if stripes must survive an adjacent third.
+  std::optional<LossModel> loss_model_;
 };
 
 }  // namespace
@@ -238,7 +265,8 @@ unsigned compute_parity_count(unsigned width, unsigned tolerance) {
   return std::max(tolerance + 1, width / 2);
 }
 
-std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout) {
+std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
+                                  const Topology& suspended_nodes) {
   const NodePositions positions(topology);
   std::vector<NodeId> nodes = positions.get_nodes_by_zone();
   if (layout == StripeLayout::kByDomain) {
@@ -263,11 +291,14 @@ std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout)
                                             ? count_slots(stripe, topology).count_worst_domain_third()
                                             : positions.count_worst_third(holders));
   }
+  StripeAdapter adapter(stripes, topology, layout, suspended_nodes);
+  for (Stripe& stripe : stripes) adapter.fit_new_stripe(stripe);
   return stripes;
 }
 
-void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout) {
-  StripeAdapter adapter(stripes, topology, layout);
+void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout,
+                   const Topology& suspended_nodes) {
+  StripeAdapter adapter(stripes, topology, layout, suspended_nodes);
   for (Stripe& stripe : stripes) adapter.adapt_stripe(stripe);
 }
 

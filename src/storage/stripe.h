@@ -13,6 +13,8 @@
 namespace dfamin::storage {
 
 inline constexpr unsigned kMaxStripeWidth = 31;
+/// The erasure code has no more fragments.
+inline constexpr unsigned kMaxSlotCount = 256;
 /// Clusters of up to this many nodes tolerate the loss of any minority.
 inline constexpr unsigned kMaxSmallClusterSize = 10;
 
@@ -33,11 +35,13 @@ enum class StripeLayout : std::uint8_t {
   /// Also spread over the hosts file, whose adjacent lines tend to share a rack. A host's position in that
   /// file is that of its lowest node ID.
   kByDomainAndPosition,
+  /// Also has as many slots as it takes to survive each loss of the LossModel.
+  kByLossModel,
 };
 
 struct Stripe {
   /// For each slot, the nodes that have held it; the last is its current holder. A slot stores at most one
-  /// fragment of a segment. Slots beyond `width` were added after a membership change, and only repair
+  /// fragment of a segment. Slots beyond `width` were added to restore the tolerance, and only repair
   /// fills them.
   std::vector<std::vector<NodeId>> slots;
   unsigned width = 0;
@@ -45,6 +49,8 @@ struct Stripe {
   unsigned tolerance = 0;
   /// Some node holds several slots, because the cluster has shrunk below `width`.
   bool has_shared_holders = false;
+  /// So many members are suspended that the others are within one loss of the LossModel.
+  bool is_endangered = false;
 };
 
 /// The parity fragments of a segment: `tolerance` of them for durability, and the remainder so that a write
@@ -52,11 +58,13 @@ struct Stripe {
 unsigned compute_parity_count(unsigned width, unsigned tolerance);
 
 /// Partitions the nodes into stripes of near-equal width, each spread evenly. Any run of consecutive slots is
-/// spread over zones and hosts too.
-std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout);
+/// spread over zones and hosts too. `suspended_nodes` are the members that get no slot because they are down.
+std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
+                                  const Topology& suspended_nodes = {});
 
-/// Adapts `stripes` to a changed, non-empty `topology`, moving few slots. With kByDomainAndPosition, a stripe
-/// that would not survive the loss of a third of the cluster is spread again.
-void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout);
+/// Adapts `stripes` to a changed, non-empty `topology`, moving few slots. From kByDomainAndPosition on, a
+/// stripe that would not survive the loss of a third of the cluster is spread again.
+void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout,
+                   const Topology& suspended_nodes);
 
 }  // namespace dfamin::storage

@@ -73,7 +73,7 @@ TEST_F(MembershipTest, NodeFindsTheClusterAfterAllItsSeedsWereRemoved) {
 
   ClusterAdmin admin(get_directory());
   EXPECT_THROW(admin.remove_node(0, 0s), UnavailableError);
-  get_node(2).mark_drained(0);
+  get_etcd(2).put_key(make_node_key(kDrainedPrefix, 0), "");
   admin.remove_node(0, 60s);
   stop_node(0);
   wait_until_settled();

@@ -7,7 +7,8 @@
 namespace dfamin::storage {
 namespace {
 
-constexpr std::array kMethods = {kWriteFragment, kReadFragments, kCompareInventory, kRequestRepair};
+constexpr std::array kMethods = {kWriteFragment, kReadFragments, kCompareInventory, kRequestRepair,
+                                 kProbeFragments};
 
 }  // namespace
 

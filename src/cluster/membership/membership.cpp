@@ -211,8 +211,6 @@ void Membership::resign_coordinator(std::chrono::milliseconds hold_off) {
   impl_->election_task_.request_run();
 }
 
-void Membership::mark_drained(NodeId node_id) {
-  get_etcd().put_key(make_node_key(kDrainedPrefix, node_id), "");
-}
+void Membership::set_withdrawn(bool is_withdrawn) { impl_->registration_.set_withdrawn(is_withdrawn); }
 
 }  // namespace dfamin

@@ -56,9 +56,8 @@ class Membership {
   /// Does not block.
   void resign_coordinator(std::chrono::milliseconds hold_off);
 
-  /// Records that no stored data depends on the removed node any more, which lets `cluster remove` finish.
-  /// Idempotent. Throws UnavailableError.
-  void mark_drained(NodeId node_id);
+  /// While it is withdrawn, the node holds no lease, and so counts as down. Does not block.
+  void set_withdrawn(bool is_withdrawn);
 
  private:
   class Impl;

@@ -31,7 +31,8 @@ Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const Obs
 void Registration::renew_or_register() {
   const auto view = views_.get_value();
   const auto self = view->nodes.find(node_.address.id);
-  if (view->is_drained(node_.address.id) && (self == view->nodes.end() || !self->second.voter)) {
+  if (is_withdrawn_ ||
+      (view->is_drained(node_.address.id) && (self == view->nodes.end() || !self->second.voter))) {
     lease_deadline_.store({});
     if (const LeaseId lease = lease_.exchange(0)) etcd_.revoke_lease(lease, get_renewal_interval());
     return;

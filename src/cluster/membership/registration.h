@@ -25,6 +25,8 @@ class Registration {
 
   /// Renews the lease if that is due, or registers with a new one if it has expired. Throws UnavailableError.
   void renew_or_register();
+  /// See Membership::set_withdrawn. Thread-safe.
+  void set_withdrawn(bool is_withdrawn) { is_withdrawn_ = is_withdrawn; }
 
  private:
   bool is_turn_to_register(const ClusterView& view);
@@ -36,6 +38,7 @@ class Registration {
   const NodeInfo node_;
   std::optional<Clock::time_point> turn_time_;
   Revision registration_revision_ = 0;
+  std::atomic<bool> is_withdrawn_ = false;
   std::atomic<LeaseId> lease_ = 0;
   std::atomic<Clock::time_point> lease_deadline_{};
 };

@@ -49,12 +49,20 @@ void claim_node_id(EtcdClient& etcd, const NodeAddress& address) {
 }
 
 /// Returns what the removal of `node_id` still waits for, or an empty string.
-std::string advance_removal(EtcdClient& etcd, NodeId node_id) try {
+std::string advance_removal(EtcdClient& etcd, NodeId node_id, bool accepts_data_loss) try {
+  const std::string removed_key = make_node_key(kRemovedPrefix, node_id);
+  if (const auto entry = accepts_data_loss ? etcd.get_key(removed_key) : std::nullopt;
+      entry && entry->value.empty()) {
+    etcd.commit_transaction({{compare_mod_revision(removed_key, entry->mod_revision)},
+                             {make_put(removed_key, kDataLossAcceptedValue)}});
+  }
   if (!etcd.get_key(make_node_key(kNodePrefix, node_id))) return {};
   const std::optional<KeyValue> voters = etcd.get_key(kVotersKey);
   if (!voters || nlohmann::json::parse(voters->value).get<VoterRecord>().current.contains(node_id))
     return "it is still an etcd voter";
-  return etcd.get_key(make_node_key(kDrainedPrefix, node_id)) ? "" : "its data is moving to other nodes";
+  if (etcd.get_key(make_node_key(kDrainedPrefix, node_id))) return {};
+  const std::optional<KeyValue> obstacle = etcd.get_key(make_node_key(kDrainObstaclePrefix, node_id));
+  return obstacle ? obstacle->value : "its data is moving to other nodes";
 } catch (const UnavailableError& error) {
   return error.what();
 }
@@ -88,11 +96,11 @@ NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& setting
   return node_id;
 }
 
-void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout) {
+void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout, bool accepts_data_loss) {
   const auto deadline = Clock::now() + timeout;
   begin_removal(node_id);
   for (std::string logged_obstacle;; std::this_thread::sleep_for(kPollInterval)) {
-    const std::string obstacle = advance_removal(etcd_, node_id);
+    const std::string obstacle = advance_removal(etcd_, node_id, accepts_data_loss);
     if (obstacle.empty()) break;
     if (Clock::now() > deadline) {
       throw UnavailableError(

@@ -17,7 +17,8 @@ class ClusterAdmin {
   NodeId add_node(const HostEntry& host, const NodeSettings& settings);
 
   /// Marks the node as removed, and waits until it is no voter and no data depends on it. Safe to repeat.
-  void remove_node(NodeId node_id, std::chrono::seconds timeout);
+  /// With `accepts_data_loss`, it does not wait for data that cannot be read now.
+  void remove_node(NodeId node_id, std::chrono::seconds timeout, bool accepts_data_loss = false);
 
  private:
   void begin_removal(NodeId node_id);

@@ -1,0 +1,65 @@
+#include "node/disk_monitor.h"
+
+#include <sys/stat.h>
+
+#include "node/audit_record.h"
+#include "storage/stripe.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kCheckInterval = 500ms;
+/// Exceeds the interval of the disk probe, so that the nodes which share a fault have all noticed it.
+constexpr auto kMinFailureDuration = 7s;
+/// How long a node stays in the cluster after its withdrawal has left a job unreadable.
+constexpr auto kWithdrawalBackoff = 10min;
+
+}  // namespace
+
+DiskMonitor::DiskMonitor(const NodeContext& node, StatusPoller& poller)
+    : node_(node),
+      poller_(poller),
+      data_directory_(node.config.data_directory, O_RDONLY | O_DIRECTORY),
+      directory_task_("checking the data directory", kCheckInterval, [this] { check_data_directory(); }),
+      withdrawal_task_("checking the disks", kCheckInterval, [this] { update_withdrawal(); }) {}
+
+void DiskMonitor::check_data_directory() const {
+  struct stat opened {};
+  struct stat current {};
+  if (fstat(data_directory_.get_descriptor(), &opened) != 0) return;
+  if (stat(data_directory_.get_path().c_str(), &current) != 0 && errno != ENOENT) return;
+  if (opened.st_dev == current.st_dev && opened.st_ino == current.st_ino) return;
+  spdlog::critical("event=data_directory_replaced path={}: the node exits; start it again",
+                   data_directory_.get_path().string());
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
+void DiskMonitor::update_withdrawal() {
+  const std::string error = node_.storage.get_disk_error();
+  const Clock::time_point now = Clock::now();
+  if (error.empty()) last_working_time_ = now;
+  if (is_withdrawn_ && std::ranges::count(find_audit_record(*node_.membership.get_mirror()).unreadable_jobs,
+                                          Readability::kUnreachable, &UnreadableJob::readability) > 0)
+    next_withdrawal_time_ = now + kWithdrawalBackoff;
+  const bool should_withdraw = now - last_working_time_ >= kMinFailureDuration &&
+                               now >= next_withdrawal_time_ && are_other_nodes_sufficient();
+  if (std::exchange(is_withdrawn_, should_withdraw) == should_withdraw) return;
+  node_.membership.set_withdrawn(is_withdrawn_);
+  if (is_withdrawn_) spdlog::error("event=node_withdrawn error=\"{}\"", error);
+}
+
+bool DiskMonitor::are_other_nodes_sufficient() const {
+  const auto view = node_.membership.get_view();
+  const auto member_count =
+      std::ranges::count_if(view->nodes, [](const auto& node) { return !node.second.removed; });
+  const auto working_count =
+      std::ranges::count_if(poller_.fetch_fresh_statuses(*view),
+                            [](const auto& status) { return status.second.storage.disk_error.empty(); });
+  return member_count <= storage::kMaxSmallClusterSize ? 2 * working_count > member_count
+                                                       : 3 * working_count >= 2 * member_count;
+}
+
+}  // namespace dfamin

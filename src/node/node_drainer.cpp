@@ -1,0 +1,142 @@
+#include "node/node_drainer.h"
+
+#include <fmt/format.h>
+
+#include "cluster/membership/records.h"
+#include "job/records/job_table.h"
+#include "node/audit_record.h"
+#include "node/job_survey.h"
+#include "node/name_list.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kCheckInterval = 1000ms;
+constexpr auto kPausePerNode = 25ms;
+
+std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node_ids) {
+  std::vector<std::string> names;
+  for (const NodeId node_id : node_ids) {
+    const bool is_down = !view.nodes.contains(node_id) || !view.nodes.at(node_id).alive;
+    names.push_back(fmt::format("node {}{}", node_id, is_down ? " (down)" : ""));
+  }
+  return names.empty() ? "the other nodes" : join_names(std::move(names));
+}
+
+/// The jobs that have one kind of obstacle, and the nodes that they wait for.
+struct BlockedJobs {
+  void add_job(const Job& job, const SegmentSurvey& survey) {
+    names.push_back("job " + job.name);
+    awaited_nodes.insert(survey.awaited_nodes.begin(), survey.awaited_nodes.end());
+  }
+
+  std::vector<std::string> names;
+  std::set<NodeId> awaited_nodes;
+};
+
+}  // namespace
+
+NodeDrainer::NodeDrainer(const NodeContext& node, StatusPoller& poller)
+    : node_(node),
+      poller_(poller),
+      task_("draining removed nodes", kCheckInterval, [this] { drain_nodes(); }) {}
+
+NodeDrainer::~NodeDrainer() { stop_source_.request_stop(); }
+
+void NodeDrainer::drain_nodes() {
+  const auto view = node_.membership.get_view();
+  if (!view->is_coordinator(node_.config.address.id) || !node_.membership.is_connected()) return;
+  std::vector<NodeId> draining_nodes;
+  for (const auto& [node_id, node] : view->nodes) {
+    if (!node.removed || node.drained) continue;
+    // Up to release 0.3.0, only the key under kDrainedPrefix was written.
+    if ((node.data_loss_accepted && !node.alive) ||
+        node_.etcd.get_key(make_node_key(kDrainedPrefix, node_id)))
+      return mark_drained(*view, node_id);
+    draining_nodes.push_back(node_id);
+  }
+  const Clock::time_point start_time = Clock::now();
+  if (draining_nodes.empty() || start_time < next_survey_time_) return;
+
+  Obstacles obstacles;
+  add_repair_obstacle(*view, draining_nodes, obstacles);
+  add_job_obstacles(*view, obstacles);
+  next_survey_time_ = Clock::now() + (Clock::now() - start_time) + kPausePerNode * std::ssize(view->nodes);
+  // A node that has answered may have failed since.
+  if (compute_fault_digest(*node_.membership.get_view(), {}) != compute_fault_digest(*view, {})) return;
+  for (const NodeId node_id : draining_nodes) {
+    std::vector<std::string> clauses = obstacles.relocation;
+    if (!view->nodes.at(node_id).data_loss_accepted)
+      clauses.insert(clauses.end(), obstacles.data_loss.begin(), obstacles.data_loss.end());
+    if (clauses.empty()) {
+      mark_drained(*view, node_id);
+    } else {
+      publish_obstacle(*view, node_id, fmt::format("{}", fmt::join(clauses, "; ")));
+    }
+  }
+}
+
+void NodeDrainer::add_repair_obstacle(const ClusterView& view, const std::vector<NodeId>& draining_nodes,
+                                      Obstacles& obstacles) {
+  const std::map<NodeId, NodeStatus> statuses = poller_.fetch_fresh_statuses(view);
+  const std::uint64_t digest = compute_fault_digest(view, {});
+  if (std::exchange(fault_digest_, digest) != digest) repaired_nodes_.clear();
+  for (const auto& [node_id, status] : statuses) {
+    if (std::ranges::includes(status.storage.drained_nodes, draining_nodes)) repaired_nodes_.insert(node_id);
+  }
+  std::map<std::string, std::set<NodeId>> nodes_by_obstacle;
+  for (const NodeId node_id : view.get_healthy_node_ids()) {
+    if (repaired_nodes_.contains(node_id)) continue;
+    const std::string obstacle =
+        statuses.contains(node_id) ? statuses.at(node_id).storage.redundancy_obstacle : "no reply";
+    nodes_by_obstacle[obstacle.empty() ? "the repair has not started" : obstacle].insert(node_id);
+  }
+  for (const auto& [obstacle, node_ids] : nodes_by_obstacle) {
+    if (obstacles.relocation.size() < kMaxNamedCount)
+      obstacles.relocation.push_back(fmt::format("{}: {}", describe_nodes(view, node_ids), obstacle));
+  }
+}
+
+void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacles) const {
+  BlockedJobs moving;
+  BlockedJobs unreadable;
+  for (const Job& job : read_all_jobs(node_.etcd)) {
+    const SegmentSurvey survey =
+        survey_job(node_, job, SurveyedData::kAll, stop_source_.get_token()).segments;
+    if (survey.has_lost_segment) continue;
+    if (!survey.is_relocated) moving.add_job(job, survey);
+    if (survey.has_unreachable_segment || survey.has_undetermined_segment) unreadable.add_job(job, survey);
+  }
+  if (!moving.names.empty()) {
+    obstacles.relocation.insert(
+        obstacles.relocation.begin(),
+        fmt::format("its data is moving to other nodes: fragments of {} are not yet on {}",
+                    join_names(moving.names), describe_nodes(view, moving.awaited_nodes)));
+  }
+  if (!unreadable.names.empty()) {
+    obstacles.data_loss.push_back(
+        fmt::format("data of {} cannot be read from {}; start or repair those nodes, delete those jobs, or "
+                    "pass --accept-data-loss",
+                    join_names(unreadable.names), describe_nodes(view, unreadable.awaited_nodes)));
+  }
+}
+
+void NodeDrainer::mark_drained(const ClusterView& view, NodeId node_id) const {
+  const Transaction transaction{{view.coordinator->get_fence()},
+                                {make_put(make_node_key(kRemovedPrefix, node_id), kDrainedValue),
+                                 make_put(make_node_key(kDrainedPrefix, node_id), ""),
+                                 make_delete(make_node_key(kDrainObstaclePrefix, node_id))}};
+  if (node_.etcd.commit_transaction(transaction).succeeded)
+    spdlog::info("event=node_drained node={}", node_id);
+}
+
+void NodeDrainer::publish_obstacle(const ClusterView& view, NodeId node_id,
+                                   const std::string& obstacle) const {
+  const std::string key = make_node_key(kDrainObstaclePrefix, node_id);
+  if (const std::optional<KeyValue> entry = node_.etcd.get_key(key); !entry || entry->value != obstacle)
+    node_.etcd.commit_transaction({{view.coordinator->get_fence()}, {make_put(key, obstacle)}});
+}
+
+}  // namespace dfamin

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/periodic_task.h"
+
+namespace dfamin::storage {
+
+/// Finds a failed or hung disk on a node that is otherwise idle: it sets the times of each of `directories`
+/// and syncs them, which needs no free space. Thread-safe.
+class DiskProbe {
+ public:
+  DiskProbe(std::vector<std::filesystem::path> directories, std::chrono::milliseconds timeout);
+
+  /// Another write has completed, so the disk is at worst slow.
+  void record_progress();
+
+  /// Returns the error of the last probe, or says that nothing has completed within the timeout. Empty for a
+  /// working disk. Does not block.
+  std::string get_error() const;
+
+ private:
+  void probe_directories();
+
+  const std::vector<std::filesystem::path> directories_;
+  const std::chrono::milliseconds timeout_;
+
+  mutable std::mutex mutex_;  ///< Guards the next three members.
+  std::optional<std::filesystem::path> pending_directory_;
+  Clock::time_point progress_time_;
+  std::string error_;
+  PeriodicTask task_;
+};
+
+}  // namespace dfamin::storage

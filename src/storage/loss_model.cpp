@@ -1,0 +1,66 @@
+#include "storage/loss_model.h"
+
+#include <algorithm>
+
+namespace dfamin::storage {
+
+std::vector<NodeId> list_nodes_by_position(const Topology& topology) {
+  absl::flat_hash_map<std::uint32_t, NodeId> first_node_by_host;
+  std::vector<std::pair<NodeId, NodeId>> keys;
+  for (const auto& [node, domains] : topology)
+    keys.emplace_back(first_node_by_host.try_emplace(domains.host, node).first->second, node);
+  std::ranges::sort(keys);
+  std::vector<NodeId> nodes(keys.size());
+  std::ranges::transform(keys, nodes.begin(), [](const auto& key) { return key.second; });
+  return nodes;
+}
+
+LossModel::LossModel(const Topology& topology, const Topology& suspended_nodes) {
+  for (const Topology* nodes : {&topology, &suspended_nodes}) members_.insert(nodes->begin(), nodes->end());
+  nodes_by_position_ = list_nodes_by_position(members_);
+  for (const NodeId node : nodes_by_position_) positions_.emplace(node, positions_.size());
+  for (const auto& [node, domains] : members_) nodes_by_zone_[domains.zone].push_back(node);
+}
+
+LossModel::Loss LossModel::find_worst_loss(const std::vector<NodeId>& holders) const {
+  if (members_.size() <= kMaxSmallClusterSize) return find_worst_minority(holders);
+  return std::ranges::max(find_worst_third(holders), find_worst_zone(holders), {}, &Loss::fragment_count);
+}
+
+LossModel::Loss LossModel::find_worst_minority(const std::vector<NodeId>& holders) const {
+  const auto count_fragments = [&](NodeId node) { return std::ranges::count(holders, node); };
+  Loss loss{nodes_by_position_};
+  std::ranges::stable_sort(loss.nodes, std::greater(), count_fragments);
+  loss.nodes.resize(members_.empty() ? 0 : (members_.size() - 1) / 2);
+  for (const NodeId node : loss.nodes) loss.fragment_count += count_fragments(node);
+  return loss;
+}
+
+LossModel::Loss LossModel::find_worst_third(const std::vector<NodeId>& holders) const {
+  std::vector<std::size_t> positions(holders.size());
+  std::ranges::transform(holders, positions.begin(), [&](NodeId node) { return positions_.at(node); });
+  std::ranges::sort(positions);
+  const std::size_t third_size = (members_.size() + 2) / 3;
+  std::size_t begin = 0;
+  unsigned worst_count = 0;
+  for (auto first = positions.begin(); first != positions.end(); ++first) {
+    const unsigned count = std::lower_bound(first, positions.end(), *first + third_size) - first;
+    if (count > worst_count) begin = std::min(*first, members_.size() - third_size);
+    worst_count = std::max(worst_count, count);
+  }
+  const auto third = std::span(nodes_by_position_).subspan(begin, third_size);
+  return {{third.begin(), third.end()}, worst_count};
+}
+
+LossModel::Loss LossModel::find_worst_zone(const std::vector<NodeId>& holders) const {
+  std::map<std::uint32_t, unsigned> counts;
+  for (const NodeId holder : holders) ++counts[members_.at(holder).zone];
+  Loss worst;
+  for (const auto& [zone, count] : counts) {
+    const std::vector<NodeId>& nodes = nodes_by_zone_.at(zone);
+    if (count > worst.fragment_count && nodes.size() <= (2 * members_.size() + 4) / 5) worst = {nodes, count};
+  }
+  return worst;
+}
+
+}  // namespace dfamin::storage

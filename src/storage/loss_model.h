@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "storage/stripe.h"
+
+namespace dfamin::storage {
+
+/// The order of the hosts file, in which a host has the position of its lowest node ID.
+std::vector<NodeId> list_nodes_by_position(const Topology& topology);
+
+/// The sets of nodes whose loss a cluster tolerates: any minority of up to kMaxSmallClusterSize members, and
+/// otherwise any adjacent third, or any zone with up to two fifths of the members, both rounded up. Stripes
+/// are derived from it, so it is part of the stored format.
+class LossModel {
+ public:
+  struct Loss {
+    std::vector<NodeId> nodes;
+    unsigned fragment_count = 0;
+  };
+
+  /// The members are the nodes of both arguments.
+  LossModel(const Topology& topology, const Topology& suspended_nodes);
+
+  /// Returns a tolerated loss that takes the most fragments. `holders` has one member for each fragment.
+  Loss find_worst_loss(const std::vector<NodeId>& holders) const;
+
+  std::size_t get_member_count() const { return members_.size(); }
+
+ private:
+  Loss find_worst_minority(const std::vector<NodeId>& holders) const;
+  Loss find_worst_third(const std::vector<NodeId>& holders) const;
+  Loss find_worst_zone(const std::vector<NodeId>& holders) const;
+
+  Topology members_;
+  std::vector<NodeId> nodes_by_position_;
+  absl::flat_hash_map<NodeId, std::size_t> positions_;
+  std::map<std::uint32_t, std::vector<NodeId>> nodes_by_zone_;
+};
+
+}  // namespace dfamin::storage

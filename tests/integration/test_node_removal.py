@@ -1,0 +1,85 @@
+"""`cluster remove` returns once the running nodes have the node's data, and not before."""
+
+import re
+import shutil
+import signal
+
+from local_cluster import wait_until
+
+
+def get_status(cluster):
+    return cluster.run_json("cluster", "status", exit_code=None)
+
+
+def remove_node(cluster, node_id, *options, exit_code=0):
+    return cluster.run("cluster", "remove", node_id, "--directory", cluster.directory, *options,
+                       exit_code=exit_code)
+
+
+def wait_for_obstacle(cluster, node_id, pattern):
+    wait_until(lambda: re.search(pattern, remove_node(cluster, node_id, "--timeout", 1, exit_code=1).stderr))
+
+
+def download_result(cluster, name, directory):
+    cluster.run("download", name, "-o", directory / "result.dfa")
+    return (directory / "result.dfa").read_bytes()
+
+
+def start_removal_of_only_holder(start_cluster, input_file):
+    """Returns a cluster whose node 0 is removed and dead, and has the only copy of a result and an upload."""
+    cluster = start_cluster(1)
+    cluster.run("submit", "finished", input_file, "--wait")
+    cluster.run("upload", "uploaded", input_file)
+    # The new node inherits a reserve that leaves it no space.
+    config_file = cluster.directory / "node-0/node.toml"
+    config = config_file.read_text()
+    config_file.write_text("disk_reserve_mib = 100000000\n" + re.sub(r"(?m)^disk_reserve_mib.*", "", config))
+    cluster.run("cluster", "add", "--directory", cluster.directory)
+    cluster.node_count = 2
+    config_file.write_text(config)
+    wait_for_obstacle(cluster, 0, "job finished, job uploaded are not yet on node 1.*disk is full")
+
+    cluster.signal_node(0, signal.SIGKILL)
+    wait_for_obstacle(cluster, 0, r"job finished, job uploaded cannot be read from node 0 \(down\)")
+    assert wait_until(lambda: cluster.run_json("status", "finished")["data_status"]) == "unreachable"
+    return cluster
+
+
+def test_removal_waits_for_a_node_that_is_down_with_the_only_copy(start_cluster, small_input, tmp_path):
+    cluster = start_removal_of_only_holder(start_cluster, small_input)
+    config_file = cluster.directory / "node-1/node.toml"
+    config_file.write_text(re.sub(r"(?m)^disk_reserve_mib.*", "", config_file.read_text()))
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    remove_node(cluster, 0)
+    cluster.run("submit", "uploaded", "--wait")
+    assert download_result(cluster, "finished", tmp_path) == download_result(cluster, "uploaded", tmp_path)
+
+
+def test_accepted_loss_ends_a_removal_and_blocks_no_other(start_cluster, small_input):
+    cluster = start_removal_of_only_holder(start_cluster, small_input)
+    remove_node(cluster, 0, "--accept-data-loss")
+    wait_until(lambda: cluster.run_json("status", "finished")["data_status"] == "lost")
+    cluster.run("cluster", "add", "--directory", cluster.directory)
+    remove_node(cluster, 1)
+
+
+def test_removal_beside_dead_nodes_rebuilds_on_running_ones(start_cluster, small_input, tmp_path):
+    cluster = start_cluster(7)
+    cluster.run("submit", "finished", small_input, "--wait")
+    cluster.run("upload", "uploaded", small_input)
+    expected = download_result(cluster, "finished", tmp_path)
+    wait_until(lambda: get_status(cluster)["fully_redundant"])
+    for node_id in (0, 1):
+        cluster.signal_node(node_id, signal.SIGKILL)
+    for node_id in (6, 1):
+        remove_node(cluster, node_id)
+
+    # Two of five members are a tolerated loss, from now on.
+    cluster.stop_nodes()
+    for node_id in (0, 2, 3):
+        shutil.rmtree(cluster.directory / f"node-{node_id}/data/fragments")
+    cluster.node_count = 5
+    cluster.start_nodes()
+    cluster.run("submit", "uploaded", "--wait")
+    assert [download_result(cluster, name, tmp_path) for name in ("finished", "uploaded")] == 2 * [expected]
