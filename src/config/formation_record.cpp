@@ -44,8 +44,8 @@ VoterList read_recorded_voters(const NodeConfig& config) {
   const NodeFiles files(config);
   VoterList voters;
   for (const fs::path& file : {files.runtime_formation_record, files.config_formation_record}) {
-    const std::optional<nlohmann::json> stored = read_state_file(file);
-    if (stored && stored->at("revision") > voters.revision) stored->get_to(voters);
+    const auto stored = read_state_record<VoterList>(file);
+    if (stored && stored->revision > voters.revision) voters = *stored;
   }
   return voters;
 }

@@ -1,6 +1,7 @@
 #include "config/node_files.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include "base/format_version.h"
 #include "base/process.h"
@@ -12,6 +13,12 @@ namespace fs = std::filesystem;
 
 /// Also covers the layout of the etcd keys: a node that saw no job records would delete their data.
 constexpr std::uint32_t kStateFileVersion = 2;
+
+std::string compute_checksum(nlohmann::json object) {
+  object.erase("checksum");
+  const std::string text = object.dump();
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
 
 }  // namespace
 
@@ -35,14 +42,16 @@ File lock_node_directories(const NodeConfig& config) try {
 
 void write_state_file(const fs::path& file, nlohmann::json object) {
   object["version"] = kStateFileVersion;
+  object["checksum"] = compute_checksum(object);
   write_file_atomically(file, object.dump(2), kPrivateFileMode);
 }
 
 std::optional<nlohmann::json> read_state_file(const fs::path& file) {
   if (!fs::exists(file)) return std::nullopt;
   nlohmann::json object = nlohmann::json::parse(read_file(file), nullptr, /*allow_exceptions=*/false);
-  if (!object.contains("version")) return std::nullopt;
+  if (!object.contains("version") || !object["version"].is_number_unsigned()) return std::nullopt;
   FormatVersion{file.native(), kStateFileVersion}.require_readable(object["version"]);
+  if (object.contains("checksum") && object["checksum"] != compute_checksum(object)) return std::nullopt;
   return std::make_optional(std::move(object));
 }
 

@@ -49,9 +49,18 @@ void create_private_directory(const std::filesystem::path& directory);
 /// Creates the node's directories, and returns the held lock.
 File lock_node_directories(const NodeConfig& config);
 
-/// Writes a JSON object atomically, with a format version.
+/// Writes a JSON object atomically, with a format version and a checksum.
 void write_state_file(const std::filesystem::path& file, nlohmann::json object);
 /// Returns nothing if `file` is missing or damaged. Throws UnsupportedVersionError.
 std::optional<nlohmann::json> read_state_file(const std::filesystem::path& file);
+
+/// Likewise, and a missing field is damage too: the files of releases up to 0.3.0 have no checksum.
+template <typename Record>
+std::optional<Record> read_state_record(const std::filesystem::path& file) try {
+  const std::optional<nlohmann::json> stored = read_state_file(file);
+  return stored ? std::optional(stored->get<Record>()) : std::nullopt;
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
 
 }  // namespace dfamin

@@ -11,6 +11,7 @@ namespace {
 using nlohmann::json;
 
 bool is_voter(const json& node) { return node.at("voter"); }
+bool is_healthy(const json& node) { return node.at("healthy"); }
 bool is_silent(const json& node) { return node.at("state") == "silent"; }
 bool is_silent_voter(const json& node) { return is_silent(node) && is_voter(node); }
 
@@ -62,10 +63,12 @@ void add_version_problems(json& problems, const json& nodes, const std::string& 
       problems, nodes, "On standby for an upgrade",
       "The cluster switches when a majority of its nodes run that version: start or upgrade the others.",
       is_newer);
-  add_node_problem(
-      problems, nodes, "The upgrade waits for",
-      fmt::format("They still run version {}. Upgrade them, or stop them.", cluster_version),
-      [&](const json& node) { return node.value("version", "") == cluster_version && node.at("has_lease"); });
+  add_node_problem(problems, nodes, "The upgrade waits for",
+                   fmt::format("They still run version {}. Upgrade them, or stop them.", cluster_version),
+                   [&](const json& node) {
+                     return node.value("version", "") == cluster_version && node.at("has_lease") &&
+                            (!node.at("removed") || std::ranges::none_of(nodes, is_healthy));
+                   });
 }
 
 json list_bootstrap_problems(const json& nodes, const std::vector<VoterReport>& reports,

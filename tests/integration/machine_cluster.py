@@ -8,12 +8,21 @@ import shutil
 import signal
 import ssl
 import subprocess
-from collections.abc import Iterable
-from contextlib import closing
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
 from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, wait_until
+
+
+@contextmanager
+def edit_state_file(path: Path) -> Iterator[Any]:
+    """Writes the content back without its checksum, as releases up to 0.3.0 did."""
+    content = json.loads(path.read_text())
+    content.pop("checksum", None)
+    yield content
+    path.write_text(json.dumps(content))
 
 
 class MachineCluster(LocalCluster):
@@ -22,6 +31,7 @@ class MachineCluster(LocalCluster):
     def __init__(self, root: Path, node_count: int, *options: str | Path) -> None:
         super().__init__(root / "cluster", node_count)
         self.root = root
+        self.node_binary = BINARY
         self.options = ("--threads", "1", "--memory-mib", "512", *options)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self._subnet = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
@@ -79,8 +89,8 @@ class MachineCluster(LocalCluster):
                 shutil.copytree(self.directory / f"node-{node_id}", machine)
             with open(self.root / f"node-{node_id}.log", "a") as log:
                 self.processes[node_id] = subprocess.Popen(
-                    [*prefix, BINARY, "node", "--config", machine / "node.toml"], stdout=log, stderr=log,
-                    start_new_session=True)
+                    [*prefix, self.node_binary, "node", "--config", machine / "node.toml"],
+                    stdout=log, stderr=log, start_new_session=True)
 
     def stop_processes(self, node_ids: Iterable[int], signal_number: int = signal.SIGKILL) -> None:
         processes = [self.processes.pop(node_id) for node_id in list(node_ids)]
@@ -101,8 +111,8 @@ class MachineCluster(LocalCluster):
         self.start_all()
 
     def simulate_reboot(self, node_id: int) -> None:
-        path = self.get_machine(node_id) / "run/seal.json"
-        path.write_text(json.dumps({**json.loads(path.read_text()), "boot_id": "previous"}))
+        with edit_state_file(self.get_machine(node_id) / "run/seal.json") as seal:
+            seal["boot_id"] = "previous"
 
     def get_status(self, *options: object) -> Any:
         return json.loads(self.run("cluster", "status", "--json", *options, exit_code=None).stdout or "{}")

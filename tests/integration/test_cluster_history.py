@@ -1,6 +1,5 @@
 """No emptied, restored or rebooted node starts or revives a second history of its cluster."""
 
-import json
 import re
 import shutil
 import signal
@@ -8,7 +7,7 @@ import subprocess
 
 import pytest
 from local_cluster import run_program, wait_until
-from machine_cluster import MachineCluster
+from machine_cluster import MachineCluster, edit_state_file
 
 # The last argument is node.toml. Permissions would not bind root.
 READ_ONLY_PREFIX = ("unshare", "--map-root-user", "--mount", "sh", "-c",
@@ -84,6 +83,25 @@ def test_second_bootstrap_leaves_the_job_of_the_absent_voter(tmp_path, small_inp
         assert_waits(cluster, 2, "creating the cluster needs")
 
 
+def test_new_cluster_ignores_the_markers_of_an_earlier_one(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.stop_processes(range(3))
+        config_file = cluster.get_machine(0) / "node.toml"
+        cluster.run("cluster", "recover", "--config", config_file, "--accept-data-loss")
+        shutil.rmtree(cluster.directory)
+        cluster.create_directory()
+        for node_id in range(3):
+            machine = cluster.get_machine(node_id)
+            shutil.rmtree(machine / "data")
+            shutil.copytree(cluster.directory / f"node-{node_id}", machine, dirs_exist_ok=True)
+        cluster.start_processes(range(3))
+        cluster.run_operator("wait", "--min-nodes", 3)
+        cluster.stop_processes([0])
+        cluster.start_all()
+        assert "the only voter" not in cluster.read_log(0)
+
+
 @pytest.mark.parametrize("restored", [["node-0"], ["node-0", "node-0.run"]])
 def test_backup_from_before_the_growth_waits_for_the_later_voters(tmp_path, small_input, restored):
     with MachineCluster(tmp_path, 1, "--data-directory", tmp_path / "disk") as cluster:
@@ -147,7 +165,6 @@ def test_documented_backup_restores_the_cluster(tmp_path, small_input):
         cluster.run("delete", "job")
         complete_job(cluster, "later", small_input)
         cluster.stop_processes(range(3), signal.SIGTERM)
-        later_state = json.loads((cluster.get_machine(2) / "data/cluster/state.json").read_text())
         for node_id in range(3):
             replace_directory(tmp_path / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
         cluster.start_all()
@@ -156,9 +173,8 @@ def test_documented_backup_restores_the_cluster(tmp_path, small_input):
 
         # As in the backup of a running node, whose state file was copied last.
         cluster.stop_processes([2])
-        state_file = cluster.get_machine(2) / "data/cluster/state.json"
-        later_state["high_water_mark"]["revision"] += 1000
-        state_file.write_text(json.dumps(later_state))
+        with edit_state_file(cluster.get_machine(2) / "data/cluster/state.json") as state:
+            state["high_water_mark"]["revision"] += 1000
         cluster.start_processes([2])
         accept_lost_writes(cluster, 2, 0)
         cluster.start_all()

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from local_cluster import wait_until
-from machine_cluster import MachineCluster
+from machine_cluster import MachineCluster, edit_state_file
 
 RECORD = b"\x0a\x10mirrored/job/job"
 
@@ -59,3 +59,34 @@ def test_damaged_member_changes_no_answer(tmp_path, small_input, damage):
             wait_until(lambda: cluster.get_job_code("job", node_id) == 200)
             assert "lost writes" not in cluster.read_log(node_id)
             assert cluster.read_saved_revision(node_id) < 1 << 20
+
+
+def test_damaged_state_files_neither_stop_a_node_nor_spread(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        paths = [cluster.get_machine(node_id) / "data/cluster/state.json" for node_id in range(3)]
+        cluster.start_all()
+        wait_until(lambda: all(path.exists() for path in paths))
+        cluster.stop_processes(range(3))
+        paths[0].write_text(paths[0].read_text().replace('"revision": ', '"revision": 7777777'))
+        with edit_state_file(paths[1]) as state:
+            state["voters"]["revision"] = 7777777
+        with edit_state_file(paths[2]) as state:
+            del state["voters"]["addresses"][0]["host"]
+        with edit_state_file(cluster.get_machine(2) / "data/etcd/members.json") as members:
+            del members["bootstrap_token"]
+        cluster.start_processes(range(3))
+        cluster.run_operator("wait", "--min-nodes", 3)
+        wait_until(lambda: not any(": 7777777" in path.read_text() for path in paths))
+
+
+def test_status_names_a_voter_whose_member_cannot_start(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.stop_processes([2], signal.SIGTERM)
+        hung_etcd = tmp_path / "hung-etcd"
+        hung_etcd.write_text('#!/bin/sh\n[ "$1" = --version ] && exec etcd "$1"\nexec sleep infinity\n')
+        hung_etcd.chmod(0o700)
+        config_file = cluster.get_machine(2) / "node.toml"
+        config_file.write_text(config_file.read_text().replace("'etcd'", f"'{hung_etcd}'"))
+        cluster.start_processes([2])
+        assert "node 2 (" in cluster.wait_for_problem("Voters without a vote")

@@ -3,7 +3,9 @@
 import re
 import shutil
 
-from local_cluster import wait_until
+import pytest
+from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
+from local_cluster import BINARY, run_program, wait_until
 from machine_cluster import MachineCluster
 
 
@@ -37,3 +39,21 @@ def test_removed_nodes_refuse_every_request_and_their_members_stop_cleanly(tmp_p
         cluster.start_processes([1])
         wait_until(lambda: cluster.get_job_code("job", 1))
         assert cluster.send_request("GET", "/v1/cluster", node_id=1).status == 503
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY, reason=MISSING_BINARY_MESSAGE)
+def test_upgrade_names_the_node_that_it_waits_for_and_ignores_a_removed_one(tmp_path):
+    with MachineCluster(tmp_path, 4) as cluster:
+        cluster.node_binary = PREVIOUS_BINARY
+        cluster.start_all()
+        run_program(PREVIOUS_BINARY, "cluster", "remove", "--directory", cluster.directory, "3")
+        cluster.stop_processes([0, 1])
+        cluster.node_binary = BINARY
+        cluster.start_processes([0, 1])
+        cluster.write_client_config(tmp_path / "client.toml", cluster.get_address(0))
+        cluster.wait_for_problem(f"The upgrade waits for: node 2 ({cluster.get_host(2)}).",
+                                 "--config", tmp_path / "client.toml")
+        cluster.stop_processes([2])
+        cluster.start_processes([2])
+        cluster.run_operator("wait", "--min-nodes", 3)
+        assert cluster.processes[3].poll() is None

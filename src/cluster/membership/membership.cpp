@@ -88,6 +88,7 @@ class Membership::Impl {
   void spread_voter_list() {
     const auto view = views_.get_value();
     const bool is_connected = registration_.is_connected();
+    discovery_.observe_connection(is_connected, *view);
     if (is_connected && !view->is_coordinator(config_.address.id)) return;
     std::set<NodeId> candidates;
     for (const auto& [node_id, node] : view->nodes) {

@@ -12,6 +12,7 @@
 namespace dfamin {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HighWaterMark, cluster_id, revision)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterDiscovery::State, cluster_name, node_id, voters, high_water_mark)
 
 namespace {
 
@@ -28,7 +29,7 @@ VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
   for (const NodeAddress& seed : config.seeds) transport.set_peer_address(seed.id, seed.get_peer_address());
   adopt_voters(saved_state_.voters);
   serve_calls<VoterList>(transport, kExchangeVotersMethod, [this](VoterList voters) {
-    adopt_voters(std::move(voters));
+    if (!is_connected_) adopt_voters(std::move(voters));
     return get_voters();
   });
 }
@@ -52,14 +53,27 @@ void VoterDiscovery::observe_view(const ClusterView& view) {
   adopt_voters(std::move(voters), departing_voters);
 }
 
+void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& view) {
+  is_connected_ = is_connected;
+  const Revision revision = get_voters().revision;
+  if (!is_connected || revision <= view.voters_revision) return;
+  const ClusterView current_view = fetch_view(etcd_);
+  std::unique_lock lock(mutex_);
+  if (voters_.revision == revision && revision > current_view.revision) voters_.revision = -1;
+  lock.unlock();
+  observe_view(current_view);
+}
+
 void VoterDiscovery::exchange_voters(const std::vector<NodeId>& peers) {
   for (const auto& [peer, reply] : call_peers<VoterList>(transport_, peers, kExchangeVotersMethod,
-                                                         encode_message(get_voters()), kExchangeTimeout))
-    adopt_voters(reply);
+                                                         encode_message(get_voters()), kExchangeTimeout)) {
+    if (!is_connected_) adopt_voters(reply);
+  }
 }
 
 VoterList VoterDiscovery::get_latest_voters() const {
-  return std::ranges::max(get_voters(), recorded_voters_, {}, &VoterList::revision);
+  const std::lock_guard lock(mutex_);
+  return std::ranges::max(voters_, recorded_voters_, {}, &VoterList::revision);
 }
 
 void VoterDiscovery::replace_voters(VoterList voters) {
@@ -69,32 +83,33 @@ void VoterDiscovery::replace_voters(VoterList voters) {
 
 void VoterDiscovery::save_state() {
   const std::lock_guard lock(save_mutex_);
-  State state{get_voters(), etcd_.get_gateway().get_high_water_mark()};
-  if (state.voters.revision != recorded_revision_) record_formation(config_, state.voters);
-  recorded_revision_ = state.voters.revision;
+  State state{config_.cluster_name, config_.address.id, get_voters(),
+              etcd_.get_gateway().get_high_water_mark()};
+  if (state.voters.revision != recorded_revision_) {
+    record_formation(config_, state.voters);
+    recorded_revision_ = state.voters.revision;
+    const std::lock_guard voters_lock(mutex_);
+    recorded_voters_ = state.voters;
+  }
   if (state.voters.revision == saved_state_.voters.revision &&
       state.high_water_mark == saved_state_.high_water_mark)
     return;
-  write_state_file(NodeFiles(config_).state, {{"cluster_name", config_.cluster_name},
-                                              {"node_id", config_.address.id},
-                                              {"voters", state.voters},
-                                              {"high_water_mark", state.high_water_mark}});
+  write_state_file(NodeFiles(config_).state, state);
   saved_state_ = std::move(state);
 }
 
 VoterDiscovery::State VoterDiscovery::load_state() const {
-  const std::optional<nlohmann::json> stored = read_state_file(NodeFiles(config_).state);
+  const auto stored = read_state_record<State>(NodeFiles(config_).state);
   if (!stored)
     return {.voters = {.addresses = config_.initial_voters.empty() ? config_.seeds
                                                                    : config_.get_initial_voter_addresses()}};
-  const std::string cluster_name = stored->at("cluster_name");
-  const NodeId node_id = stored->at("node_id");
+  const auto& [cluster_name, node_id, voters, high_water_mark] = *stored;
   if (cluster_name != config_.cluster_name || node_id != config_.address.id) {
     throw InvalidInputError(fmt::format(
         "{} belongs to node {} of cluster {}, but this is node {} of cluster {}",
         config_.data_directory.string(), node_id, cluster_name, config_.address.id, config_.cluster_name));
   }
-  return {stored->at("voters"), stored->at("high_water_mark")};
+  return *stored;
 }
 
 VoterList VoterDiscovery::get_voters() const {

@@ -24,6 +24,10 @@ class VoterDiscovery {
 
   void observe_view(const ClusterView& view);
 
+  /// For a connected node, which trusts only etcd: it adopts no list of a peer, and drops one that etcd never
+  /// had, as after a restore of the cluster. Call it regularly. Throws UnavailableError.
+  void observe_connection(bool is_connected, const ClusterView& view);
+
   /// Afterwards both nodes have the newer of their voter lists. Waits briefly; an unreachable peer is no
   /// error.
   void exchange_voters(const std::vector<NodeId>& peers);
@@ -37,24 +41,27 @@ class VoterDiscovery {
   /// Writes the state file and the formation record if their content has changed.
   void save_state();
 
- private:
   struct State {
+    std::string cluster_name;
+    NodeId node_id = 0;
     VoterList voters;
     HighWaterMark high_water_mark;
   };
 
+ private:
   State load_state() const;
   VoterList get_voters() const;
   void adopt_voters(VoterList voters, const std::set<NodeId>& departing_voters = {});
 
   const NodeConfig& config_;
   Transport& transport_;
-  const VoterList recorded_voters_ = read_recorded_voters(config_);
+  std::atomic<bool> is_connected_ = false;
   std::mutex save_mutex_;  // Guards the next two members.
   Revision recorded_revision_ = 0;
   State saved_state_;
   EtcdClient etcd_;
-  mutable std::mutex mutex_;  // Guards voters_.
+  mutable std::mutex mutex_;  // Guards the members below.
+  VoterList recorded_voters_ = read_recorded_voters(config_);
   VoterList voters_{.revision = -1};
 };
 

@@ -173,7 +173,7 @@ void request_recovery(const NodeConfig& config) {
   write_file_atomically(files.recovery_marker, "");
   // The accepted loss includes the writes that this node has seen on other members.
   if (std::optional<nlohmann::json> state = read_state_file(files.state)) {
-    state->at("high_water_mark")["revision"] = 0;
+    (*state)["high_water_mark"]["revision"] = 0;
     write_state_file(files.state, *state);
   }
 }

@@ -28,7 +28,7 @@ bool is_backdated(const std::filesystem::path& file) {
 }
 
 bool is_seal_unchanged(const NodeFiles& files, const nlohmann::json& recorded) {
-  return recorded.at("identity") == get_file_identity(files.seal) &&
+  return recorded.value("identity", nlohmann::json()) == get_file_identity(files.seal) &&
          !is_backdated(find_newest_log_file(files.etcd_directory));
 }
 
@@ -66,8 +66,8 @@ DiskState inspect_seal(const NodeFiles& files) {
     revoke_seal(files);
     return DiskState::kReplaced;
   }
-  if (has_log_end) write_seal(files, recorded->at("boot_id"));
-  return recorded->at("boot_id") == get_boot_id() ? DiskState::kIntact : DiskState::kRebooted;
+  if (has_log_end) write_seal(files, recorded->value("boot_id", ""));
+  return recorded->value("boot_id", "") == get_boot_id() ? DiskState::kIntact : DiskState::kRebooted;
 }
 
 void seal_etcd_directory(const NodeFiles& files) { write_seal(files, get_boot_id()); }
@@ -79,7 +79,7 @@ void renew_seal(const NodeFiles& files, std::uint64_t min_index) {
   if (recorded && !is_seal_unchanged(files, *recorded) && min_index > 0 &&
       read_raft_log(files.etcd_directory).position.index >= min_index &&
       is_locked(find_newest_log_file(files.etcd_directory)))
-    write_seal(files, recorded->at("boot_id"));
+    write_seal(files, recorded->value("boot_id", ""));
 }
 
 void record_log_end(const NodeFiles& files) {

@@ -16,6 +16,13 @@ constexpr MethodId kGetVoterReportMethod = 201;
 constexpr MethodId kRequestBootstrapMethod = 203;
 constexpr unsigned kMaxEtcdThreadCount = 4;
 
+struct MembersFile {
+  std::vector<KnownMember> members;
+  std::string bootstrap_token;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembersFile, members, bootstrap_token)
+
 }  // namespace
 
 std::vector<VoterReport> fetch_voter_reports(Transport& transport, const std::vector<NodeAddress>& nodes,
@@ -55,9 +62,9 @@ LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Tr
     revoke_seal(files_);
   } else {
     report_.disk = inspect_disk();
-    if (const std::optional<nlohmann::json> stored = read_state_file(files_.members)) {
-      stored->at("members").get_to(report_.members);
-      stored->at("bootstrap_token").get_to(report_.bootstrap_token);
+    if (const auto stored = read_state_record<MembersFile>(files_.members)) {
+      report_.members = stored->members;
+      report_.bootstrap_token = stored->bootstrap_token;
     }
   }
   const bool can_record = can_record_formation(config);
@@ -176,7 +183,7 @@ void LocalMember::record_members(const std::vector<KnownMember>& members) {
   const VoterReport previous = get_report();
   if (members == previous.members) return;
   update_report([&](VoterReport& report) { report.members = members; });
-  write_state_file(files_.members, {{"members", members}, {"bootstrap_token", previous.bootstrap_token}});
+  write_state_file(files_.members, MembersFile{members, previous.bootstrap_token});
 }
 
 void LocalMember::create_directory() {

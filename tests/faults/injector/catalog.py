@@ -48,6 +48,7 @@ FAULTS = {
     "drop_outgoing": Fault(network_faults.drop_outgoing_packets, disconnects_nodes=True),
     "drop_incoming": Fault(network_faults.drop_incoming_packets, disconnects_nodes=True),
     "broken_link": Fault(network_faults.break_link, ("one",)),
+    "reboot_beside_broken_link": Fault(network_faults.reboot_beside_broken_link, ("one",), weight=0),
     "packet_loss": Fault(network_faults.lose_packets, ("one",)),
     "delay": Fault(network_faults.delay_packets, ("one",)),
     "flapping": Fault(network_faults.flap_links, ("one",)),

@@ -1,13 +1,16 @@
 """Faults of links. Clients still reach a node that is cut off, so they would see a stale answer."""
 
-from contextlib import AbstractContextManager
+import time
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 
 from .network import match_packets
-from .process_faults import repeat_fault
+from .process_faults import cut_power, repeat_fault
 from .testbed import API_PORT, PEER_PORT, Testbed
 
 LOSS_PERCENT = 10
 PACKETS_PER_RESET = 500
+REBOOT_STAGE_SECONDS = 6
 
 
 def match_both_directions(first_side: list[int], second_side: list[int]) -> list[str]:
@@ -35,6 +38,18 @@ def break_link(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[
     """Breaks the link to the other node with the lowest ID."""
     other_end = testbed.list_other_nodes(node_ids)[:1]
     return testbed.network.drop_packets(*match_both_directions(node_ids, other_end))
+
+
+@contextmanager
+def reboot_beside_broken_link(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
+    """The node misses writes, and returns when the link between two others is broken."""
+    with ExitStack() as stack:
+        with cut_power(testbed, node_ids):
+            time.sleep(REBOOT_STAGE_SECONDS)
+            others = testbed.list_other_nodes(node_ids)
+            stack.enter_context(testbed.network.drop_packets(*match_both_directions(others[:1], others[1:2])))
+            time.sleep(REBOOT_STAGE_SECONDS)
+        yield
 
 
 def lose_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:

@@ -55,6 +55,8 @@ NAMED_SCHEDULES = {
     "stale_quorum": Schedule(3, 3, (StaleQuorumStep("old_disk_image"),)),
     "reinstall_after_growth": Schedule(14, 1, (GrowthStep("reinstall"),)),
     "restore_after_growth": Schedule(15, 1, (GrowthStep("old_data"),)),
+    "reboot_beside_broken_link": Schedule(
+        16, 3, (FaultStep("reboot_beside_broken_link", "one", "worker", "commit", 0, True),)),
     "reboot_overlap": Schedule(10, 3, (make_reboot_overlap("one"),)),
     "tolerated_reboot_overlap": Schedule(
         11, 5, (make_reboot_overlap("one"), make_reboot_overlap("minority"))),
