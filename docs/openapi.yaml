@@ -504,6 +504,7 @@ components:
                 description: A `silent` node did not reply within a second. A `down` node has lost its lease.
                 enum: [healthy, silent, down, never-started, no-quorum, standby, removed]
               version: {type: string, description: "Of the program, when the node last registered. Absent if unknown."}
+              has_lease: {type: boolean, description: "The node is registered, even if it is removed or on standby."}
               standby: {type: boolean, description: The node runs another version than the cluster.}
               removed: {type: boolean}
               voter: {type: boolean, description: The node runs an etcd member.}

@@ -63,6 +63,7 @@ void add_version_problems(json& problems, const json& nodes, const std::string& 
       problems, nodes, "On standby for an upgrade",
       "The cluster switches when a majority of its nodes run that version: start or upgrade the others.",
       is_newer);
+  // A removed node delays the upgrade only until it is drained, which shows once it is the last one.
   add_node_problem(problems, nodes, "The upgrade waits for",
                    fmt::format("They still run version {}. Upgrade them, or stop them.", cluster_version),
                    [&](const json& node) {

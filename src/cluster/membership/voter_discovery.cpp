@@ -29,7 +29,7 @@ VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
   for (const NodeAddress& seed : config.seeds) transport.set_peer_address(seed.id, seed.get_peer_address());
   adopt_voters(saved_state_.voters);
   serve_calls<VoterList>(transport, kExchangeVotersMethod, [this](VoterList voters) {
-    if (!is_connected_) adopt_voters(std::move(voters));
+    observe_peer_voters(std::move(voters));
     return get_voters();
   });
 }
@@ -64,10 +64,16 @@ void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& vi
   observe_view(current_view);
 }
 
+void VoterDiscovery::observe_peer_voters(VoterList voters) {
+  if (!is_connected_ ||
+      voters.revision / kRevisionsPerRecovery > get_voters().revision / kRevisionsPerRecovery)
+    adopt_voters(std::move(voters));
+}
+
 void VoterDiscovery::exchange_voters(const std::vector<NodeId>& peers) {
   for (const auto& [peer, reply] : call_peers<VoterList>(transport_, peers, kExchangeVotersMethod,
                                                          encode_message(get_voters()), kExchangeTimeout)) {
-    if (!is_connected_) adopt_voters(reply);
+    observe_peer_voters(reply);
   }
 }
 

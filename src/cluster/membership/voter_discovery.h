@@ -24,8 +24,8 @@ class VoterDiscovery {
 
   void observe_view(const ClusterView& view);
 
-  /// For a connected node, which trusts only etcd: it adopts no list of a peer, and drops one that etcd never
-  /// had, as after a restore of the cluster. Call it regularly. Throws UnavailableError.
+  /// A connected node adopts a peer's list only after a recovery, and drops a list that etcd never had, as
+  /// after a restore of the cluster. Call it regularly. Throws UnavailableError.
   void observe_connection(bool is_connected, const ClusterView& view);
 
   /// Afterwards both nodes have the newer of their voter lists. Waits briefly; an unreachable peer is no
@@ -49,6 +49,7 @@ class VoterDiscovery {
   };
 
  private:
+  void observe_peer_voters(VoterList voters);
   State load_state() const;
   VoterList get_voters() const;
   void adopt_voters(VoterList voters, const std::set<NodeId>& departing_voters = {});

@@ -78,7 +78,11 @@ NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& setting
   for (const auto& [node_id, node] : directory_.load_nodes()) {
     const bool is_repeated =
         host.api_port ? node.address.api_port == host.api_port : !view.nodes.contains(node_id);
-    if (node.address.host == host.host && node.zone == host.zone && is_repeated) return node_id;
+    if (node.address.host == host.host && node.zone == host.zone && is_repeated) {
+      directory_.write_client_config();  // The earlier command may have been interrupted.
+      update_seeds(view);
+      return node_id;
+    }
     highest_id = std::max(highest_id, node_id);
   }
   if (!view.removed_nodes.empty()) highest_id = std::max(highest_id, *view.removed_nodes.rbegin());

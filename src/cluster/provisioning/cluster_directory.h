@@ -56,12 +56,13 @@ class ClusterDirectory {
   /// it forms no second one.
   void record_formation() const;
 
+  void write_client_config() const;
+
   /// Renames node-I to removed-node-I.
   void retire_node(NodeId node_id) const;
 
  private:
   void write_node(NodeConfig config, const NodeSettings& settings) const;
-  void write_client_config() const;
 
   std::filesystem::path path_;
 };

@@ -7,9 +7,6 @@ namespace {
 
 using nlohmann::json;
 
-/// 35 years of 1,000 writes a second. Revisions stay exact as doubles for 8,191 recoveries.
-constexpr Revision kRevisionsPerRecovery = Revision{1} << 40;
-
 std::vector<std::int64_t> decode_start_numbers(const std::optional<KeyValue>& record) {
   return json::parse(record ? record->value : "[]");
 }

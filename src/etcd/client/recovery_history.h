@@ -12,6 +12,9 @@ namespace dfamin {
 /// A JSON array with etcd's own number of the first revision after each recovery.
 inline constexpr const char* kRecoveriesKey = "scrubbed/cluster/recoveries";
 
+/// 35 years of 1,000 writes a second. Revisions stay exact as doubles for 8,191 recoveries.
+inline constexpr Revision kRevisionsPerRecovery = Revision{1} << 40;
+
 class RecoveryHistory {
  public:
   /// `record` is the entry of kRecoveriesKey.

@@ -1,0 +1,12 @@
+# The markers of an earlier cluster blocked a new one
+
+Found by a tester, which is a model. It never formed on machines with an old `run/`.
+
+**Cause.** The markers did not name their cluster.
+
+**Fix.** Their file names do.
+
+**Cost.** The unnamed `run/joined` of 0.3.0 may belong to either cluster, so it makes the first start need `cluster bootstrap`.
+Its `run/recover` is ignored.
+
+**Test.** `test_new_cluster_ignores_the_markers_of_an_earlier_one`.
