@@ -18,4 +18,7 @@ only acceptances: refusals and the mirror have the same cause. Neither was built
 **Cost.** One more round trip, without a disk write, for each call, and twice the bytes of each read; not measured. A node must
 reach two members. Registrations and lease renewals are not confirmed, so that large clusters start as before.
 
+A node that reaches only one member lets its lease expire, or it would keep a role that it cannot fill (schedule
+`coordinator_with_one_voter`).
+
 **Test.** `test_damaged_member_changes_no_answer`, with five kinds of damage.

@@ -112,6 +112,8 @@ class Membership::Impl {
   void keep_registered() {
     raise_thread_priority();  // To that of etcd, which would otherwise starve a voter's renewals.
     if (!etcd_.get_gateway().get_regression().empty()) return;
+    // A node that reaches only one member can do no work. This read then throws, and lets its lease expire.
+    if (etcd_.get_gateway().lacks_witness()) etcd_.get_key(kCoordinatorKey);
     const auto now = Clock::now();
     if (views_.get_value()->revision == 0) rejoin_deadline_ = now + kRejoinTimeout;
     if (supervisor_.is_ready() || now > rejoin_deadline_) registration_.renew_or_register();

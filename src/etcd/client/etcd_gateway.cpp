@@ -159,13 +159,13 @@ void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
     bool is_contradicted = false;
     for (const std::string& witness : list_witnesses(reply.endpoint)) {
       get_endpoint();  // Throws if the client is disabled.
+      std::unique_lock lock(mutex_);
+      witness_ = witness;
+      lock.unlock();
       try {
         if (is_confirmed_by(
                 {.attempt_timeout = timeout, .timeout = 2 * timeout + timeout_, .endpoint = witness})) {
-          raise_high_water_mark(revision);
-          const std::lock_guard lock(mutex_);
-          witness_ = witness;
-          return;
+          return raise_high_water_mark(revision);
         }
         is_contradicted = true;
       } catch (const UnavailableError& error) {
@@ -183,6 +183,7 @@ void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
     timeout += kMaxBackoff;
     std::this_thread::sleep_for(kMaxBackoff);
   } while (Clock::now() < deadline);
+  lacks_witness_ = true;
   throw UnavailableError(fmt::format(
       "no second etcd member confirms revision {}, as if there were no quorum: {}", revision, cause));
 }
@@ -209,6 +210,7 @@ HighWaterMark EtcdGateway::get_high_water_mark() const {
 }
 
 void EtcdGateway::raise_high_water_mark(Revision revision) {
+  lacks_witness_ = false;
   const std::lock_guard lock(mutex_);
   if (has_high_water_mark_) high_water_mark_.revision = std::max(high_water_mark_.revision, revision);
 }

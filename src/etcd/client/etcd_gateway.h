@@ -60,6 +60,9 @@ class EtcdGateway {
   void confirm_reply(const MemberReply& reply, Revision revision,
                      const std::function<bool(const CallOptions& witness)>& is_confirmed_by);
 
+  /// Whether no second member answered the latest call of confirm_reply.
+  bool lacks_witness() const { return lacks_witness_; }
+
   /// Keeps the current member if it is among `endpoints`. Those of `departing_endpoints` are a last resort.
   void set_endpoints(std::vector<std::string> endpoints,
                      const std::vector<std::string>& departing_endpoints = {});
@@ -100,11 +103,12 @@ class EtcdGateway {
   const std::chrono::milliseconds timeout_;
   const bool has_high_water_mark_;
   std::atomic<bool> is_aborted_ = false;
+  std::atomic<bool> lacks_witness_ = false;
 
   mutable std::mutex mutex_;            // Guards the members below.
   std::vector<std::string> endpoints_;  // The first is the current one.
   bool has_current_answered_ = false;
-  std::string witness_;  // The endpoint that last confirmed a reply.
+  std::string witness_;  // The endpoint that was last asked for a confirmation.
   RecoveryHistory recovery_history_;
   std::map<std::uint64_t, std::uint64_t> history_terms_;  // By member ID, the Raft term of its last read.
   std::list<PooledConnection> idle_connections_;          // The most recently used is first.

@@ -66,7 +66,11 @@ DiskState inspect_seal(const NodeFiles& files) {
     revoke_seal(files);
     return DiskState::kReplaced;
   }
-  if (has_log_end) write_seal(files, recorded->value("boot_id", ""));
+  try {
+    if (has_log_end) write_seal(files, recorded->value("boot_id", ""));
+  } catch (const std::system_error&) {
+    revoke_seal(files);  // A node with a full disk must start too.
+  }
   return recorded->value("boot_id", "") == get_boot_id() ? DiskState::kIntact : DiskState::kRebooted;
 }
 

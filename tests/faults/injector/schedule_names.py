@@ -81,6 +81,9 @@ NAMED_SCHEDULES = {
     "coordinator_without_relay": Schedule(
         8, 11, (COORDINATOR_OUTAGE,
                 FaultStep("blocked_relay_port", "one", "coordinator", "immediate", 0, True))),
+    "coordinator_with_one_voter": Schedule(
+        17, 11, (COORDINATOR_OUTAGE,
+                 FaultStep("single_voter_link", "one", "coordinator", "immediate", 0, True))),
     "obsolete_seeds": Schedule(
         9, 11, (COORDINATOR_OUTAGE, FaultStep("obsolete_seeds", "one", "non_voter", "immediate", 7))),
 }
