@@ -299,7 +299,7 @@ std::vector<std::string> EtcdGateway::list_witnesses(const std::string& excluded
   const std::lock_guard lock(mutex_);
   std::vector<std::string> witnesses = endpoints_;
   std::erase(witnesses, excluded_endpoint);
-  std::ranges::rotate(witnesses, std::ranges::find(witnesses, witness_));
+  std::rotate(witnesses.begin(), std::ranges::find(witnesses, witness_), witnesses.end());
   return witnesses;
 }
 
