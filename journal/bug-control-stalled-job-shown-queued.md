@@ -6,4 +6,4 @@ Found by a tester, which is a model. In the second of two equal outages, a job h
 
 **Fix.** It also writes if the state that users see is not `stalled`.
 
-**Test.** `test_requeued_job_is_stalled_again_when_the_same_shortage_returns`.
+**Test.** `FaultResponseTest.RequeuedJobIsStalledAgainWhenTheSameShortageReturns`.

@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <spdlog/async.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 
@@ -12,6 +14,16 @@
 namespace dfamin {
 namespace {
 
+/// While the log is blocked, the oldest lines are dropped, so that no thread waits for it.
+void make_logging_asynchronous() {
+  constexpr std::size_t kMaxQueuedLineCount = 2048;
+  spdlog::init_thread_pool(kMaxQueuedLineCount, 1);
+  const auto logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
+      logger->name(), logger->sinks().begin(), logger->sinks().end(), spdlog::thread_pool(),
+      spdlog::async_overflow_policy::overrun_oldest));
+}
+
 void run_node(const std::string& config_file) {
   raise_open_file_limit();
   sigset_t stop_signals;
@@ -19,6 +31,7 @@ void run_node(const std::string& config_file) {
   sigaddset(&stop_signals, SIGINT);
   sigaddset(&stop_signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);  // The node's threads inherit the mask.
+  make_logging_asynchronous();
 
   NodeConfig config = load_node_config(config_file);
   configure_node_memory(config.memory_limit_bytes);

@@ -59,7 +59,7 @@ MUTATIONS = {
               "uncertain_count > 0"),),
         "tolerated_reboot_overlap", frozenset({"minority_progress"})),
     "no_stall_reason": Mutation(
-        (Edit("src/job/scheduler/scheduler.cpp", r"stall_job\(reason,", 'stall_job("",'),),
+        (Edit("src/job/scheduler/decisions.cpp", r"stall_job\(reason,", 'stall_job("",'),),
         "stalled_job", frozenset({"stall_reason"})),
     "unrestored_history": Mutation(
         (Edit("src/refine/hashing/hash_rounds.cpp", r"extend_history\(history, get_digit.*",

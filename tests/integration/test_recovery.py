@@ -191,19 +191,6 @@ def test_job_that_lacks_memory_is_refused_or_stalls(start_cluster, deep_input, e
     assert_recovers(cluster, status, expected_result)
 
 
-def test_requeued_job_is_stalled_again_when_the_same_shortage_returns(start_cluster, tmp_path):
-    cluster = start_cluster(2)
-    path = tmp_path / "chain.dfa"
-    cluster.run("generate", "layered", "--states", 4_000_000, "--symbols", 2, "--depth", 2_000_000,
-                "-o", path)
-    for name in ("first", "second"):
-        cluster.run("submit", name, path, "--workers", 2, "--jumps", "off")
-    for limit_mib, state in ((200, "stalled"), (1024, "queued"), (200, "stalled")):
-        restart_with_setting(cluster, "memory_limit_mib", limit_mib)
-        status = wait_for_status(cluster, "second", lambda job: job["state"] == state)
-    assert "waiting for nodes" in status["reason"]
-
-
 def test_stalled_job_is_queued_when_it_waits_only_for_another(start_cluster, tmp_path):
     cluster = start_cluster(3)
 

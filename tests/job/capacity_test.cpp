@@ -16,18 +16,51 @@ using testing::ThrowsMessage;
 
 constexpr Shape kLargeShape{2'000'000'000, 64};
 
+/// The healthy nodes have equal shares of `free_disk_bytes`.
+void admit_job(const ResourceEstimate& estimate, const ClusterView& view, std::uint64_t free_disk_bytes) {
+  const std::size_t node_count = view.get_healthy_node_ids().size();
+  require_capacity(estimate, view, std::vector(node_count, free_disk_bytes / node_count));
+}
+
+TEST(AdmissionTest, UsesTheRateOfTheCodeThatTheHealthyNodesWrite) {
+  const ResourceEstimate estimate{kGibibyte, kGibibyte};
+  EXPECT_NO_THROW(admit_job(estimate, make_view(3), 3 * kGibibyte));
+  EXPECT_THROW(admit_job(estimate, make_view(3), 3 * kGibibyte - 3), JobRefusedError);
+
+  ClusterView view = make_view(10);
+  EXPECT_NO_THROW(admit_job(estimate, view, 3 * kGibibyte));
+  for (const NodeId node_id : {6, 7, 8, 9}) view.nodes[node_id].alive = false;
+  EXPECT_THROW(admit_job(estimate, view, 5 * kGibibyte), UnavailableError);
+  EXPECT_NO_THROW(admit_job(estimate, view, 6 * kGibibyte));
+}
+
+TEST(AdmissionTest, OneLargeDiskDoesNotMakeUpForSmallOnes) {
+  const ResourceEstimate estimate{kGibibyte, kGibibyte};
+  EXPECT_THROW(
+      require_capacity(estimate, make_view(3), std::array{100 * kGibibyte, kGibibyte / 2, kGibibyte / 2}),
+      JobRefusedError);
+  EXPECT_NO_THROW(require_capacity(estimate, make_view(3), std::array{kGibibyte, kGibibyte, kGibibyte / 2}));
+}
+
+TEST(AdmissionTest, ScratchFilesLeaveFreeOnlyTheirNodesShareOfTheFragments) {
+  JobRecord record{
+      .specification = {.shape = {1000, 64}, .storage_bytes = kGibibyte, .requested_worker_count = 1}};
+  record.plan = plan_on_healthy_nodes(record.specification, make_view(10));
+  EXPECT_EQ(estimate_new_fragment_bytes(record, make_view(10)), kGibibyte / 4);
+}
+
 TEST(AdmissionTest, KeepsSlackAndNamesTheFigures) {
   ClusterView view = make_view(10);
-  EXPECT_NO_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte));
+  EXPECT_NO_THROW(admit_job({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte));
   EXPECT_THAT(
       [&] {
-        require_capacity({62 * kGibibyte, kGibibyte}, view, 3 * kGibibyte);
+        admit_job({62 * kGibibyte, kGibibyte}, view, 3 * kGibibyte);
       },
       ThrowsMessage<JobRefusedError>(AllOf(HasSubstr("of memory on 10 nodes"), HasSubstr("of disk"))));
-  EXPECT_THROW(require_capacity({kGibibyte, kGibibyte}, view, 2 * kGibibyte), JobRefusedError);
+  EXPECT_THROW(admit_job({kGibibyte, kGibibyte}, view, 2 * kGibibyte), JobRefusedError);
 
   view.nodes[8].alive = view.nodes[9].alive = false;
-  EXPECT_THROW(require_capacity({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte), UnavailableError);
+  EXPECT_THROW(admit_job({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte), UnavailableError);
 }
 
 TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
@@ -36,16 +69,16 @@ TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
     const std::uint64_t transition_count = std::uint64_t{shape.state_count} * shape.symbol_count;
     const ResourceEstimate estimate =
         estimate_resources({shape, /*patch_count=*/transition_count, transition_count * sizeof(StateId)});
-    EXPECT_NO_THROW(require_capacity(estimate, make_view(node_count), node_count * 10 * kGibibyte));
+    EXPECT_NO_THROW(admit_job(estimate, make_view(node_count), node_count * 10 * kGibibyte));
   }
 }
 
 TEST(AdmissionTest, CountsScratchFilesOnlyForAJobThatNeedsThem) {
   const ResourceEstimate estimate{
       .memory_bytes = kGibibyte, .in_memory_bytes = 10 * kGibibyte, .scratch_bytes = 9 * kGibibyte};
-  EXPECT_NO_THROW(require_capacity(estimate, make_view(2), 0));
-  EXPECT_NO_THROW(require_capacity(estimate, make_view(1), 9 * kGibibyte));
-  EXPECT_THROW(require_capacity(estimate, make_view(1), 8 * kGibibyte), JobRefusedError);
+  EXPECT_NO_THROW(admit_job(estimate, make_view(2), 0));
+  EXPECT_NO_THROW(admit_job(estimate, make_view(1), 9 * kGibibyte));
+  EXPECT_THROW(admit_job(estimate, make_view(1), 8 * kGibibyte), JobRefusedError);
 }
 
 TEST(AdmissionTest, RefusesAShapeOnlyIfNoNodesCanStillMakeItFit) {
@@ -85,7 +118,7 @@ TEST_P(UnequalNodesTest, AnotherNodeNeverHurtsAndWhatIsAdmittedHasAPlan) {
           std::exchange(admissible_bytes, get_admissible_memory(view, list_member_ids(view)));
       ASSERT_GE(admissible_bytes, earlier_bytes);
       if (admissible_bytes == 0) continue;
-      ASSERT_NO_THROW(require_capacity({.memory_bytes = admissible_bytes}, view, 0));
+      ASSERT_NO_THROW(admit_job({.memory_bytes = admissible_bytes}, view, 0));
       const EpochPlan plan =
           plan_on_healthy_nodes({.shape = {1'000'000, 64}, .memory_bytes = admissible_bytes}, view);
       ASSERT_GE(get_plan_memory(plan, view), admissible_bytes);

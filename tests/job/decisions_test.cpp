@@ -190,6 +190,19 @@ TEST_F(FaultResponseTest, StalledJobIsQueuedOnceItWaitsOnlyForAnotherJob) {
   EXPECT_EQ(job_.get_state(), JobState::kStalled);
 }
 
+TEST_F(FaultResponseTest, RequeuedJobIsStalledAgainWhenTheSameShortageReturns) {
+  job_.record.specification.memory_bytes = get_usable_memory(view_, view_.get_healthy_node_ids());
+  for (int outage = 0; outage < 2; ++outage) {
+    view_.nodes[7].alive = false;
+    job_.record = stall_for_memory(job_, "", view_).value_or(job_.record);
+    EXPECT_EQ(job_.get_state(), JobState::kStalled);
+    EXPECT_FALSE(stall_for_memory(job_, "", view_));
+    view_.nodes[7].alive = true;
+    job_.record = review_stalled_job(job_.record, retry_, view_, /*now=*/0).value_or(job_.record);
+    EXPECT_EQ(job_.get_state(), JobState::kQueued);
+  }
+}
+
 TEST_F(FaultResponseTest, FifthInternalErrorAtOneCheckpointFailsTheJob) {
   repeat_fault(FaultKind::kInternalError, 4);
   inject_fault(FaultKind::kInternalError);
@@ -260,6 +273,11 @@ TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
   EXPECT_THAT(describe_missing_memory(job_.record, view_), HasSubstr("needs more than 137 GB"));
   view_.nodes[7].alive = true;
   ASSERT_TRUE(start_epoch());
+  EXPECT_EQ(job_.record.plan.participants.size(), 20);
+}
+
+TEST_F(FaultResponseTest, ShortageAfterARefusedScratchFileBringsMoreNodes) {
+  EXPECT_THAT(repeat_fault(FaultKind::kRefusedScratch, 6), ElementsAre(0, 2, 4, 8, 15, 15));
   EXPECT_EQ(job_.record.plan.participants.size(), 20);
 }
 

@@ -98,6 +98,43 @@ TEST(PartitionTest, LargeSilentMinorityIsOneFaultBeforeItsLeasesExpire) {
   EXPECT_FALSE(simulate_silence([](NodeId node_id) { return node_id < 200; }));
 }
 
+TEST_F(FaultDetectorTest, WorkerWhoseRanksAreBlockedIsExcluded) {
+  // Its repair keeps the process and the network busy.
+  const auto repair_fragments = [](WorkerReport& report) {
+    report.counters.cpu_seconds += kStepSeconds;
+    report.counters.traffic_bytes += kBytesPerStep;
+  };
+  const auto read_slow_disk = [&](WorkerReport& report) {
+    repair_fragments(report);
+    report.counters.rank_cpu_seconds += kStepSeconds / 500;
+  };
+  delay_target_by_one_operation();
+  EXPECT_FALSE(simulate_epoch(600, read_slow_disk, wait_for_target));
+  EXPECT_THAT(simulate_epoch(61, repair_fragments, wait_for_target),
+              is_target_fault(FaultKind::kTransientError));
+}
+
+TEST_F(FaultDetectorTest, WorkerThatDoesNotStartIsExcluded) {
+  const auto stay_outside = [](WorkerReport& report) { report.has_joined = false; };
+  delay_target_by_one_operation();
+  EXPECT_THAT(simulate_epoch(31, stay_outside, wait_for_target), is_target_fault(FaultKind::kTransientError));
+}
+
+TEST_F(FaultDetectorTest, NoWorkerIsExcludedIfAllAreStuck) {
+  const auto do_nothing = [](WorkerReport& /*report*/) {};
+  EXPECT_THAT(simulate_epoch(61, do_nothing, do_nothing), Optional(Field(&Fault::suspects, ElementsAre())));
+}
+
+TEST_F(FaultDetectorTest, PausesOfTheCoordinatorCountAsFlapping) {
+  const auto pause_repeatedly = [](WorkerReport& report) {
+    compute_normally(report);
+    if (report.operation_count % 4 != 0) return;
+    report.counters.clock_seconds += 2;
+    report.counters.paused_seconds += 2;
+  };
+  EXPECT_THAT(simulate_epoch(10, pause_repeatedly, compute_normally), is_target_fault(FaultKind::kSlow));
+}
+
 TEST_F(FaultDetectorTest, LostLeaseCountsOnlyWithSilence) {
   revoke_all_leases();
   EXPECT_FALSE(simulate_epoch(600, compute_normally, compute_normally));
@@ -127,9 +164,13 @@ TEST_F(FaultDetectorTest, KeepsANodeThatHasAllTheWork) {
   delay_target_by_one_operation();
   const auto compute_alone = [](WorkerReport& report) {
     report.counters.cpu_seconds += kStepSeconds;
+    report.counters.rank_cpu_seconds += kStepSeconds;
     report.round_trip_seconds = 0.1;
   };
-  const auto read_alone = [](WorkerReport& report) { report.counters.traffic_bytes += kBytesPerStep; };
+  const auto read_alone = [](WorkerReport& report) {
+    report.counters.traffic_bytes += kBytesPerStep;
+    report.counters.storage_bytes += kBytesPerStep;
+  };
   EXPECT_FALSE(simulate_epoch(600, compute_alone, wait_for_target));
   EXPECT_FALSE(simulate_epoch(600, read_alone, wait_for_target));
   EXPECT_THAT(get_slow_nodes(), ElementsAre(kTarget));

@@ -14,8 +14,6 @@ namespace {
 /// The code, stacks, connections and storage buffers of a node. It covers what get_share_bytes withholds
 /// under a small limit, which must not be subtracted twice. See journal/memory-limit.md.
 constexpr std::uint64_t kNodeOverheadBytes = 64 << 20;
-/// Erasure coding multiplies the bytes by up to 2.25, and a tenth of the disks may be unreachable.
-constexpr std::uint64_t kDiskBytesPerStoredPercent = 250;
 constexpr std::uint64_t kSlackDivisor = 10;
 /// From this size on, etcd and the coordinator take much of a core, and every exchange would wait for their
 /// nodes.
@@ -43,11 +41,12 @@ std::vector<MemoryLayout> list_layouts(const ClusterView& view, std::span<const 
 }
 
 std::string describe_misfit(const ResourceEstimate& estimate, std::uint64_t memory_bytes,
-                            std::size_t node_count) {
-  return fmt::format("it needs {} of memory and {} of disk; the cluster has {} of memory on {} nodes",
-                     format_bytes(estimate.memory_bytes),
-                     format_bytes(get_required_disk(estimate, memory_bytes)), format_bytes(memory_bytes),
-                     node_count);
+                            std::size_t member_count, std::size_t node_count) {
+  return fmt::format(
+      "it needs {} of memory and {} of disk on each node; the cluster has {} of memory on {} nodes",
+      format_bytes(estimate.memory_bytes),
+      format_bytes(get_required_disk(estimate, memory_bytes).get_bytes_per_node(member_count, node_count)),
+      format_bytes(memory_bytes), node_count);
 }
 
 }  // namespace
@@ -97,13 +96,8 @@ std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const Nod
   return bytes;
 }
 
-std::uint64_t get_coded_size(std::uint64_t stored_bytes) {
-  return stored_bytes * kDiskBytesPerStoredPercent / 100;
-}
-
-std::uint64_t get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes) {
-  return get_coded_size(estimate.storage_bytes) +
-         (memory_bytes < estimate.in_memory_bytes ? estimate.scratch_bytes : 0);
+DiskDemand get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes) {
+  return {estimate.storage_bytes, memory_bytes < estimate.in_memory_bytes ? estimate.scratch_bytes : 0};
 }
 
 std::vector<NodeId> list_member_ids(const ClusterView& view) {
@@ -115,18 +109,21 @@ std::vector<NodeId> list_member_ids(const ClusterView& view) {
 }
 
 void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
-                      std::uint64_t free_disk_bytes) {
+                      std::span<const std::uint64_t> free_disk_bytes) {
   const std::vector<NodeId> member_ids = list_member_ids(view);
   const std::vector<NodeId> healthy_ids = view.get_healthy_node_ids();
   const std::uint64_t admissible_bytes = get_admissible_memory(view, member_ids);
   const std::uint64_t memory_bytes = std::min(admissible_bytes, get_usable_memory(view, healthy_ids));
-  const std::uint64_t disk_bytes = get_required_disk(estimate, admissible_bytes);
-  if (estimate.memory_bytes <= memory_bytes && disk_bytes <= free_disk_bytes) return;
+  const DiskDemand disk = get_required_disk(estimate, admissible_bytes);
+  if (estimate.memory_bytes <= memory_bytes && disk.fits_disks(member_ids.size(), free_disk_bytes)) return;
+  const auto [min_free_bytes, max_free_bytes] = std::ranges::minmax(free_disk_bytes);
   const std::string message =
-      fmt::format("job does not fit: {}, with slack for failures, and {} of free disk",
-                  describe_misfit(estimate, memory_bytes, healthy_ids.size()), format_bytes(free_disk_bytes));
-  if (estimate.memory_bytes <= admissible_bytes &&
-      disk_bytes * healthy_ids.size() / member_ids.size() <= free_disk_bytes)
+      fmt::format("job does not fit: {}, with slack for failures, and {} to {} of free disk on each",
+                  describe_misfit(estimate, memory_bytes, member_ids.size(), healthy_ids.size()),
+                  format_bytes(min_free_bytes), format_bytes(max_free_bytes));
+  std::vector all_free_bytes(free_disk_bytes.begin(), free_disk_bytes.end());
+  all_free_bytes.resize(member_ids.size(), max_free_bytes);
+  if (estimate.memory_bytes <= admissible_bytes && disk.fits_disks(member_ids.size(), all_free_bytes))
     throw UnavailableError(message + ", while other nodes are down");
   throw JobRefusedError(message);
 }
@@ -147,10 +144,11 @@ void require_capacity_for_shape(const Shape& shape, ClusterView view, std::size_
   const std::vector<NodeId> node_ids = list_member_ids(view);
   const std::uint64_t memory_bytes = get_admissible_memory(view, node_ids);
   const ResourceEstimate estimate = estimate_resources({shape});
-  if (estimate.memory_bytes <= memory_bytes) return;
-  throw JobRefusedError(fmt::format("job does not fit: for its {} states alone {}, with slack for failures",
-                                    format_count(shape.state_count),
-                                    describe_misfit(estimate, memory_bytes, node_ids.size())));
+  if (estimate.memory_bytes <= memory_bytes || node_ids.empty()) return;
+  throw JobRefusedError(
+      fmt::format("job does not fit: for its {} states alone {}, with slack for failures",
+                  format_count(shape.state_count),
+                  describe_misfit(estimate, memory_bytes, node_ids.size(), node_ids.size())));
 }
 
 }  // namespace dfamin

@@ -4,6 +4,7 @@
 
 #include "cluster/membership/cluster_view.h"
 #include "engine/resources.h"
+#include "job/scheduler/disk_capacity.h"
 #include "shard/rank_shares.h"
 
 namespace dfamin {
@@ -40,20 +41,17 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
 /// Up to the memory of two such nodes, there is no slack. Another node never lowers the result.
 std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const NodeId> node_ids);
 
-/// Returns the disk space that `stored_bytes` of segments may take on all nodes together.
-std::uint64_t get_coded_size(std::uint64_t stored_bytes);
-
 /// Returns the free disk space that a job needs on nodes with `memory_bytes`, once its input is stored.
-std::uint64_t get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes);
+DiskDemand get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes);
 
 /// Returns the nodes that are not removed, healthy or not.
 std::vector<NodeId> list_member_ids(const ClusterView& view);
 
 /// Throws JobRefusedError, with the needed and available figures, unless the job fits the admissible memory
 /// and the free disk of the cluster. Throws UnavailableError instead if it needs nodes that are down.
-/// `free_disk_bytes` is that of the healthy nodes, of which there must be one.
+/// `free_disk_bytes` has an element for each healthy node, of which there must be one.
 void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
-                      std::uint64_t free_disk_bytes);
+                      std::span<const std::uint64_t> free_disk_bytes);
 
 /// Throws JobRefusedError if require_capacity would refuse every input of `shape`, even if the nodes that
 /// have not started were as large as the largest one. `min_node_count` counts the node IDs known to be

@@ -165,11 +165,14 @@ FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fa
   if (fault.kind == FaultKind::kLostSegment) ++retry.lost_segment_count;
   // A node discards its damaged files, so only its second report shows a lasting cause.
   const bool is_error = fault.kind == FaultKind::kTransientError || fault.kind == FaultKind::kInternalError ||
+                        fault.kind == FaultKind::kRefusedScratch ||
                         (fault.kind == FaultKind::kDamagedScratch &&
                          !retry.damaged_scratch_nodes.insert(fault.reporter).second);
   if (is_error) ++retry.error_count;
 
   FaultResponse response{job.record, retry};
+  if (fault.kind == FaultKind::kRefusedScratch)
+    ask_for_more_memory(response.record.memory, get_plan_memory(job.record.plan, view));
   if (fault.kind == FaultKind::kMemoryShortage || fault.kind == FaultKind::kMemoryContention) {
     respond_to_shortage(response.record, fault, view);
     response.retry.shortage_expiry_time = now + kShortageExpirySeconds;
@@ -290,6 +293,16 @@ void expire_shortages(JobRecord& job, const RetryState& retry, const ClusterView
 bool exceeds_cluster_memory(const JobRecord& job, const ClusterView& view) {
   return job.state == JobState::kStalled && !job.has_epoch() && job.memory.required_bytes > 0 &&
          view.get_healthy_node_ids() == list_member_ids(view) && !fits_healthy_nodes(job, view);
+}
+
+std::optional<JobRecord> stall_for_memory(const Job& job, const std::string& interruption,
+                                          const ClusterView& view) {
+  JobRecord record = job.record;
+  const std::string reason = describe_missing_memory(record, view);
+  if (job.get_state() == JobState::kStalled && record.reason == reason && !record.has_epoch())
+    return std::nullopt;
+  record.stall_job(reason, interruption, record.retry_at);
+  return record;
 }
 
 std::string describe_missing_memory(const JobRecord& job, const ClusterView& view) {

@@ -97,6 +97,10 @@ void expire_shortages(JobRecord& job, const RetryState& retry, const ClusterView
 /// healthy.
 bool exceeds_cluster_memory(const JobRecord& job, const ClusterView& view);
 
+/// Returns the record of a job for which there is no plan, or nothing if users already see just that.
+std::optional<JobRecord> stall_for_memory(const Job& job, const std::string& interruption,
+                                          const ClusterView& view);
+
 /// Returns the reason of a job for which there is no plan.
 std::string describe_missing_memory(const JobRecord& job, const ClusterView& view);
 

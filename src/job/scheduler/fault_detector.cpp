@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 namespace dfamin {
@@ -15,6 +16,12 @@ constexpr double kSilenceWithLeaseSeconds = 8;
 constexpr double kJoinTimeoutSeconds = 12;
 constexpr double kLinkTimeoutSeconds = 8;
 constexpr double kDeadlockTimeoutSeconds = 40;
+/// The ranks of the previous epoch must end first.
+constexpr double kStartTimeoutSeconds = 30;
+/// Exceeds the timeouts of storage and etcd, whose errors say more.
+constexpr double kInactivityTimeoutSeconds = 60;
+/// More than a waiting rank uses in that time, and less than one that reads pages from a slow disk.
+constexpr double kMinActiveCpuSeconds = 0.05;
 /// One reset connection does not prove that the process has ended.
 constexpr int kMaxRefusalCount = 2;
 
@@ -64,6 +71,8 @@ FaultKind get_fault_kind(ErrorKind kind) {
       return FaultKind::kLostSegment;
     case ErrorKind::kDamagedScratch:
       return FaultKind::kDamagedScratch;
+    case ErrorKind::kRefusedScratch:
+      return FaultKind::kRefusedScratch;
     default:
       return FaultKind::kInternalError;
   }
@@ -95,18 +104,30 @@ void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
       member.report.awaited_nodes.empty()) {
     member.receive_time = now_;
   }
+  if (report.has_joined &&
+      (member.operation_time == now_ || !report.awaited_nodes.empty() ||
+       after.storage_bytes != before.storage_bytes ||
+       after.collective_bytes_received != before.collective_bytes_received ||
+       std::abs(after.rank_cpu_seconds - member.activity_cpu_seconds) >= kMinActiveCpuSeconds)) {
+    member.activity_time = now_;
+    member.activity_cpu_seconds = after.rank_cpu_seconds;
+  }
+  double outage_seconds = get_silence(member);
   if (const double seconds = after.clock_seconds - before.clock_seconds;
       member.report.has_joined && seconds > 0) {
     member.cpu_load = (after.cpu_seconds - before.cpu_seconds) / seconds;
     member.paused_fraction = (after.paused_seconds - before.paused_seconds) / seconds;
+    // The coordinator does not see its own pauses as silence.
+    if (kThrottledFactor * (1 - member.paused_fraction) < 1)
+      outage_seconds =
+          std::max(outage_seconds, std::min(member.paused_fraction * seconds, kMaxOutageSeconds / 2));
     member.traffic_rate = static_cast<double>(after.traffic_bytes - before.traffic_bytes) / seconds;
     member.peak_cpu_load = std::max(member.peak_cpu_load, member.cpu_load);
     member.peak_traffic_rate = std::max(member.peak_traffic_rate, member.traffic_rate);
   }
   member.report = std::move(report);
   member.report_time = now_;
-  const double silence_seconds = get_silence(member);
-  if (silence_seconds > kMinOutageSeconds) member.outage_seconds += silence_seconds;
+  if (outage_seconds > kMinOutageSeconds) member.outage_seconds += outage_seconds;
   member.unanswered_since.reset();
   member.refusal_count = 0;
 }
@@ -121,6 +142,7 @@ std::optional<Fault> FaultDetector::detect_fault(double elapsed_seconds, const C
   if (auto fault = detect_error()) return fault;
   if (auto fault = detect_broken_link()) return fault;
   if (auto fault = detect_deadlock()) return fault;
+  if (auto fault = detect_stuck_workers(view)) return fault;
   if (auto fault = detect_flapping(elapsed_seconds)) return fault;
   return detect_slowness(elapsed_seconds);
 }
@@ -249,6 +271,18 @@ std::optional<Fault> FaultDetector::detect_deadlock() const {
     if (member.report_time - idle_time < kDeadlockTimeoutSeconds) return std::nullopt;
   }
   return Fault{FaultKind::kTransientError, {}, "all nodes were waiting for each other"};
+}
+
+// Covers any cause that no other rule knows, such as a hung disk. The error stalls the job if it recurs.
+std::optional<Fault> FaultDetector::detect_stuck_workers(const ClusterView& view) const {
+  std::optional<Fault> fault = detect_member_fault(
+      FaultKind::kTransientError, "answered but made no progress, as with a hung disk",
+      [](NodeId /*node_id*/, const Member& member) {
+        return member.report_time - member.activity_time >
+               (member.report.has_joined ? kInactivityTimeoutSeconds : kStartTimeoutSeconds);
+      });
+  if (fault && 2 * fault->suspects.size() > view.get_healthy_node_ids().size()) fault->suspects.clear();
+  return fault;
 }
 
 std::optional<Fault> FaultDetector::detect_flapping(double elapsed_seconds) {

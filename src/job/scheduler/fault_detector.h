@@ -23,6 +23,7 @@ enum class FaultKind : std::uint8_t {
   kMemoryContention,
   kLostSegment,
   kDamagedScratch,
+  kRefusedScratch,
 };
 
 struct Fault {
@@ -59,7 +60,9 @@ class FaultDetector {
     int refusal_count = 0;
     /// Since then the node has started no operation and released no message.
     double operation_time = 0;
-    double receive_time = 0;  ///< Since then it has received no collective byte.
+    double receive_time = 0;   ///< Since then it has received no collective byte.
+    double activity_time = 0;  ///< Since then its ranks have neither worked nor waited for another node.
+    double activity_cpu_seconds = 0;  ///< The `rank_cpu_seconds` at that time.
     // Rates between the last two reports.
     double cpu_load = 0;
     double paused_fraction = 0;
@@ -82,6 +85,7 @@ class FaultDetector {
   std::optional<Fault> detect_error() const;
   std::optional<Fault> detect_broken_link() const;
   std::optional<Fault> detect_deadlock() const;
+  std::optional<Fault> detect_stuck_workers(const ClusterView& view) const;
   std::optional<Fault> detect_flapping(double elapsed_seconds);
   std::optional<Fault> detect_slowness(double elapsed_seconds);
   std::vector<NodeId> find_stragglers() const;

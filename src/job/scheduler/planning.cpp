@@ -143,8 +143,11 @@ std::uint64_t get_memory_budget(const JobRecord& record, std::uint64_t memory_li
   return apply_reductions(get_job_memory(memory_limit_bytes), record.memory.reduction_count);
 }
 
-std::uint64_t estimate_new_fragment_bytes(const JobRecord& record) {
-  return get_coded_size(record.specification.storage_bytes) / record.plan.participants.size();
+std::uint64_t estimate_new_fragment_bytes(const JobRecord& record, const ClusterView& view) {
+  const std::size_t usable_count =
+      std::max(view.get_healthy_node_ids().size(), record.plan.participants.size());
+  return get_fragment_bytes_per_node(record.specification.storage_bytes,
+                                     std::max(list_member_ids(view).size(), usable_count), usable_count);
 }
 
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {

@@ -25,7 +25,7 @@ std::optional<EpochPlan> plan_epoch(const JobRecord& record, const ClusterView& 
 std::uint64_t get_memory_budget(const JobRecord& record, std::uint64_t memory_limit_bytes);
 
 /// Returns the disk space on each participant that the logs and the result of a running job may take.
-std::uint64_t estimate_new_fragment_bytes(const JobRecord& record);
+std::uint64_t estimate_new_fragment_bytes(const JobRecord& record, const ClusterView& view);
 
 /// Returns the number of nodes that the job would use in a large enough cluster with unlimited memory.
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node);

@@ -174,11 +174,8 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
   }
 
   retry.retry_time = get_clock_seconds() + kMemoryRetrySeconds;
-  if (const std::string reason = describe_missing_memory(job.record, *view);
-      job.record.reason != reason || job.record.has_epoch() || job.get_state() != JobState::kStalled) {
-    job.record.stall_job(reason, interruption, job.record.retry_at);
-    write_record(job, [&] { return job.record; });
-  }
+  if (const auto record = stall_for_memory(job, interruption, *view))
+    write_record(job, [&] { return *record; });
   task_.request_run();
 }
 

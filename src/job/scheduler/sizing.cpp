@@ -54,11 +54,10 @@ ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
       return get_cluster_memory(count, memory_limit_bytes) >= bytes;
     });
   };
-  const std::uint64_t disk_bytes =
-      get_coded_size(input.input_bytes) +
-      get_required_disk(estimate, get_cluster_memory(node_count, memory_limit_bytes));
+  DiskDemand disk = get_required_disk(estimate, get_cluster_memory(node_count, memory_limit_bytes));
+  disk.stored_bytes += input.input_bytes;
   return {find_limit(estimate.memory_bytes), find_limit(estimate.in_memory_bytes),
-          (disk_bytes + node_count - 1) / node_count, find_node_count(estimate.memory_bytes),
+          disk.get_bytes_per_node(node_count, node_count), find_node_count(estimate.memory_bytes),
           find_node_count(estimate.in_memory_bytes)};
 }
 

@@ -28,16 +28,27 @@ std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std:
 }
 
 /// Counts a healthy node that does not answer like this one.
-std::uint64_t estimate_free_disk_bytes(StatusPoller& poller, const ClusterView& view) {
+std::vector<std::uint64_t> estimate_free_disk_bytes(StatusPoller& poller, const ClusterView& view) {
   std::map<NodeId, NodeStatus> statuses = poller.fetch_statuses(view);
   const NodeStatus local_status = poller.get_local_status();
   const std::vector<NodeId> node_ids = view.get_healthy_node_ids();
   if (local_status.storage.is_disk_full && 2 * statuses.size() < node_ids.size())
     throw UnavailableError("this node's disk is full, and most nodes did not report their free space");
-  std::uint64_t free_bytes = 0;
+  std::vector<std::uint64_t> free_bytes;
+  free_bytes.reserve(node_ids.size());
   for (const NodeId node_id : node_ids)
-    free_bytes += statuses.try_emplace(node_id, local_status).first->second.free_disk_share_bytes;
+    free_bytes.push_back(statuses.try_emplace(node_id, local_status).first->second.free_disk_share_bytes);
   return free_bytes;
+}
+
+/// Adds the results that the accepted jobs have yet to store: at most their rows, and their state maps.
+ResourceEstimate add_pending_results(ResourceEstimate estimate, const JobSnapshot& snapshot) {
+  for (const auto& [name, job] : snapshot.jobs) {
+    const JobSpecification& specification = job->record.specification;
+    if (!job->record.has_ended())
+      estimate.storage_bytes += specification.input_bytes + specification.shape.state_count * sizeof(StateId);
+  }
+  return estimate;
 }
 
 void require_readable_input(JobStore& store, std::span<const SegmentRef> segments) {
@@ -87,7 +98,8 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
   const ResourceEstimate estimate =
       estimate_resources({specification.shape, patch_count, specification.input_bytes,
                           std::ranges::any_of(input.automaton.rows, &DatasetSegment::permuted_piece_count)});
-  require_capacity(estimate, *view, estimate_free_disk_bytes(poller, *view));
+  require_capacity(add_pending_results(estimate, *node.mirror.get_snapshot()), *view,
+                   estimate_free_disk_bytes(poller, *view));
   specification.memory_bytes = estimate.memory_bytes;
   specification.in_memory_bytes = estimate.in_memory_bytes;
   specification.storage_bytes = estimate.storage_bytes;

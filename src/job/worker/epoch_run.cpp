@@ -1,5 +1,6 @@
 #include "job/worker/epoch_run.h"
 
+#include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -19,6 +20,14 @@ void lower_thread_priority() {
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kRankNiceIncrement);
 }
 
+/// Returns 0 for a thread that has ended.
+double get_cpu_seconds(std::jthread& thread) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / std::nano::den;
+}
+
 ErrorKind classify_error(const std::exception& error) {
   if (dynamic_cast<const LostSegmentError*>(&error) != nullptr) return ErrorKind::kLostSegment;
   if (dynamic_cast<const ScratchError*>(&error) != nullptr) return ErrorKind::kDamagedScratch;
@@ -33,7 +42,7 @@ EpochError make_shortage_error(const MemoryShortage& shortage, const ScratchSpac
   const std::string message = describe_shortage(shortage);
   // A refusal by the disk or by the kernel says nothing about whether the job fits the cluster.
   if (scratch_space.has_refused_write())
-    return {message + "; its scratch disk is full or has failed", ErrorKind::kTransient};
+    return {message + "; its scratch disk is full or has failed", ErrorKind::kRefusedScratch};
   if (shortage.limit_bytes == 0) return {message, ErrorKind::kTransient};
   return {message, shortage.had_transfers ? ErrorKind::kMemoryContention : ErrorKind::kMemoryShortage};
 }
@@ -89,7 +98,8 @@ EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, Atte
                     node.membership.get_view()->get_healthy_node_ids()) {
   attempt_.usage_meter.begin_epoch();
   get_process_budget().clear_shortage();
-  scratch_space_.begin_epoch(node_.config.disk_reserve_bytes + estimate_new_fragment_bytes(job_.record));
+  scratch_space_.begin_epoch(node_.config.disk_reserve_bytes +
+                             estimate_new_fragment_bytes(job_.record, *node.membership.get_view()));
   catch_errors([&] { start_ranks(groups); });
 }
 
@@ -104,6 +114,8 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
   report.has_joined = true;
   report.usage = attempt_.usage_meter.get_usage(get_bytes_sent());
   report.counters = health_probe_.get_counters();
+  for (std::jthread& thread : rank_threads_) report.counters.rank_cpu_seconds += get_cpu_seconds(thread);
+  report.counters.storage_bytes = store_->get_bytes_sent() + store_->get_bytes_received();
   report.round_trip_seconds = health_probe_.get_round_trip_seconds();
   report.operation_count = progress.operation_count;
   report.wait_seconds = std::chrono::duration<double>(progress.current_wait_time).count();

@@ -6,6 +6,8 @@
 namespace dfamin {
 namespace {
 
+constexpr std::chrono::seconds kBlockedTimeout{20};
+
 void log_scratch_file(std::string_view content_name, const std::filesystem::path& path) {
   spdlog::info("event=scratch_file_created content={} path={}", content_name, path.string());
 }
@@ -31,6 +33,7 @@ Worker::Worker(const NodeContext& node, GroupRegistry& groups)
 Worker::~Worker() { node_.transport.unregister_handler(kWorkerReportMethod); }
 
 void Worker::follow_epoch() {
+  follow_time_ = Clock::now();
   if (run_) {
     const auto snapshot = node_.mirror.get_snapshot();
     const Job* job = snapshot->find_job_with_epoch();
@@ -67,7 +70,9 @@ WorkerReport Worker::make_report(const ReportRequest& request) const {
   WorkerReport report{.incarnation = node_.membership.get_incarnation(),
                       .mirror_revision = node_.mirror.get_snapshot()->revision};
   if (request.epoch == 0) {
-    report.declines_work = node_.storage.get_status().is_disk_full || Clock::now() < decline_deadline_.load();
+    report.declines_work = node_.storage.get_status().is_disk_full ||
+                           Clock::now() < decline_deadline_.load() ||
+                           Clock::now() > follow_time_.load() + kBlockedTimeout;
     report.stalled_peers = node_.transport.list_stalled_peers();
     report.oom_kill = oom_kill_;
   }

@@ -22,6 +22,7 @@ class Worker {
   GroupRegistry& groups_;
   const std::optional<OomKill> oom_kill_;
   std::atomic<Clock::time_point> decline_deadline_{};
+  std::atomic<Clock::time_point> follow_time_{Clock::now()};  ///< Of the latest call of follow_epoch.
   ScratchSpace scratch_space_;
   std::optional<AttemptState> attempt_;  ///< Only `task_` and `run_` use it.
   mutable std::mutex mutex_;             ///< Guards the pointer `run_`, which only `task_` changes.

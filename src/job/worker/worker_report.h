@@ -29,7 +29,9 @@ struct ReportRequest {
 struct ActivityCounters {
   double clock_seconds = 0;
   double cpu_seconds = 0;
-  double paused_seconds = 0;  ///< In which the process could not run at all.
+  double rank_cpu_seconds = 0;      ///< Of the ranks that have not ended.
+  std::uint64_t storage_bytes = 0;  ///< That the epoch has sent to or received from storage.
+  double paused_seconds = 0;        ///< In which the process could not run at all.
   std::uint64_t traffic_bytes = 0;
   std::uint64_t collective_bytes_received = 0;
 };
@@ -41,6 +43,7 @@ enum class ErrorKind : std::uint8_t {
   kMemoryContention,  ///< The job and the transfers of clients together would.
   kLostSegment,       ///< See LostSegmentError.
   kDamagedScratch,    ///< See ScratchError.
+  kRefusedScratch,    ///< The job would exceed memory_limit_mib after its disk refused a scratch file.
 };
 
 struct EpochError {
@@ -58,7 +61,7 @@ struct WorkerReport {
   std::uint64_t incarnation = 0;
   Revision mirror_revision = 0;
   // The next three fields are set only for a probe.
-  bool declines_work = false;  ///< Its disk is full, or it reaches few nodes.
+  bool declines_work = false;  ///< Its disk is full, its worker is blocked, or it reaches few nodes.
   std::set<NodeId> stalled_peers;
   std::optional<OomKill> oom_kill;  ///< Of the previous process of this node.
   bool has_joined = false;  ///< The node runs the requested epoch. Otherwise the fields below are unset.

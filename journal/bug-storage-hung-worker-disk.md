@@ -1,0 +1,15 @@
+# A worker with a hung disk blocked the job for ever
+
+Also found as `control-hung-disk-blocks-queue`. Both finders are testers, which are models. The job stayed `running` in `load`, without a reason.
+
+**Cause.** The worker blocked in a write before it joined the epoch, but answered every poll. No rule of the fault detector covered a
+node that had not joined, or one whose ranks were blocked while nobody waited for it.
+
+**Fix.** One rule behind the specific ones: a worker is stuck after 30 s without joining, or 60 s in which its ranks use no processor time, move no
+bytes and wait for no other node. The processor time is that of the rank threads, because repair and scrub keep the process busy. At most half of the
+healthy nodes are excluded. The fault is a transient error, so it stalls the job with its reason if it recurs, and never fails it. A blocked worker also declines work.
+
+A rank that loops for ever uses processor time, and is not told from a long step.
+
+**Tests.** `FaultDetectorTest.WorkerWhoseRanksAreBlockedIsExcluded`, `WorkerThatDoesNotStartIsExcluded`, `NoWorkerIsExcludedIfAllAreStuck`;
+`test_blocked_io.py`.

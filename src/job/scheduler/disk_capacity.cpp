@@ -1,0 +1,52 @@
+#include "job/scheduler/disk_capacity.h"
+
+#include <algorithm>
+
+#include "storage/locator.h"
+
+namespace dfamin {
+namespace {
+
+/// Small segments have codes of a lower rate, and a tenth of the disks may become unreachable.
+constexpr double kMinExpansion = 2.5;
+constexpr std::uint64_t kTypicalSegmentSize = 4 << 20;
+
+/// Returns the mean ratio of the size of a segment's fragments to its own.
+double compute_expansion(std::size_t node_count, std::size_t usable_count) {
+  std::vector<storage::PlacementEvent> joins;
+  for (NodeId node_id = 0; node_id < node_count; ++node_id)
+    joins.push_back({.version = 1, .node = node_id, .domains = {.host = node_id}});
+  const storage::PlacementLog placement(storage::PlacementLog().encode_extended(joins));
+  const auto is_usable = [&](NodeId node_id) { return node_id < usable_count; };
+  const std::size_t stripe_count = placement.get_stripes(1).size();
+  double sum = 0;
+  for (std::uint64_t segment_id = 0; segment_id < stripe_count; ++segment_id) {
+    const storage::WritePlan plan = storage::plan_write(placement, {.segment_id = segment_id,
+                                                                    .size = kTypicalSegmentSize,
+                                                                    .cluster_size = node_count,
+                                                                    .is_usable = is_usable});
+    sum += static_cast<double>(plan.usable_count) / storage::get_locator(plan.segment).data_count;
+  }
+  return sum / static_cast<double>(stripe_count);
+}
+
+}  // namespace
+
+std::uint64_t get_fragment_bytes_per_node(std::uint64_t stored_bytes, std::size_t node_count,
+                                          std::size_t usable_count) {
+  const double expansion = std::max(kMinExpansion, compute_expansion(node_count, usable_count));
+  return static_cast<std::uint64_t>(expansion * static_cast<double>(stored_bytes)) / usable_count;
+}
+
+bool DiskDemand::fits_disks(std::size_t node_count, std::span<const std::uint64_t> free_bytes) const {
+  for (std::size_t usable_count = free_bytes.size();;) {
+    const std::uint64_t share_bytes = get_bytes_per_node(node_count, usable_count);
+    const std::size_t sufficient_count =
+        std::ranges::count_if(free_bytes, [&](std::uint64_t bytes) { return bytes >= share_bytes; });
+    if (sufficient_count >= usable_count) return true;
+    if (2 * sufficient_count <= node_count) return false;
+    usable_count = sufficient_count;
+  }
+}
+
+}  // namespace dfamin

@@ -1,0 +1,28 @@
+// The disk space that a job takes on each node.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace dfamin {
+
+/// Returns the space that `stored_bytes` of segments may take on each node, if `usable_count` of `node_count`
+/// nodes accept writes.
+std::uint64_t get_fragment_bytes_per_node(std::uint64_t stored_bytes, std::size_t node_count,
+                                          std::size_t usable_count);
+
+/// What a job writes once its input is stored.
+struct DiskDemand {
+  std::uint64_t stored_bytes = 0;   ///< Of segments.
+  std::uint64_t scratch_bytes = 0;  ///< Of scratch files.
+
+  std::uint64_t get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const {
+    return get_fragment_bytes_per_node(stored_bytes, node_count, usable_count) + scratch_bytes / usable_count;
+  }
+
+  /// `free_bytes` has an element for each healthy node. Writes bypass a minority of full disks, at the
+  /// expense of the others.
+  bool fits_disks(std::size_t node_count, std::span<const std::uint64_t> free_bytes) const;
+};
+
+}  // namespace dfamin
