@@ -47,7 +47,7 @@ groups:
         annotations:
           summary: "Nodes that are down: {{ $value }}."
       - alert: DfaminNotRedundant
-        expr: max_over_time(dfamin_fully_redundant[1h]) == 0
+        expr: dfamin_fully_redundant == 0
         for: 1h
         labels: {severity: warning}
         annotations:

@@ -131,9 +131,7 @@ class NodeJobService : public JobService {
     require_quorum();
     Job job = read_job(node_.etcd, name, job_id);
     while (!job.record.has_ended()) {
-      JobRecord record = job.record;
-      record.end_job(JobState::kCancelled);
-      const JobUpdate update{.record = record,
+      const JobUpdate update{.record = make_cancelled_record(job),
                              .operations = {make_delete_prefix(JobKeys(name).receipt_prefix)}};
       const UpdateOutcome outcome = update_job(node_.etcd, job, update);
       if (outcome == UpdateOutcome::kApplied) spdlog::info("event=job_cancelled job={}", name);

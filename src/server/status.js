@@ -3,6 +3,8 @@
 
 const REFRESH_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 15000;
+const MAX_SILENCE_MS = 3000;
+const SILENT_NODE = "its node does not answer. Try another node.";
 
 // Makes `node` equal to `source`, and changes only the descendants that differ.
 function updateNode(node, source) {
@@ -26,8 +28,15 @@ function explainHttpStatus(status) {
                         : `its node answers with HTTP status ${status}. Try another node.`;
 }
 
+function showProblem(problem) {
+  const banner = document.getElementById("stale");
+  banner.hidden = problem === null;
+  if (problem !== null) banner.textContent = `This page is out of date: ${problem}`;
+}
+
 async function refreshPage() {
   let problem = null;
+  const silenceTimer = setTimeout(showProblem, MAX_SILENCE_MS, SILENT_NODE);
   try {
     // Not `location.href`, which may contain the credentials.
     const response = await fetch(location.origin + "/" + location.search,
@@ -40,11 +49,10 @@ async function refreshPage() {
     }
   } catch (error) {
     console.warn("cannot refresh the page:", error);
-    problem = "its node does not answer. Try another node.";
+    problem = SILENT_NODE;
   }
-  const banner = document.getElementById("stale");
-  banner.hidden = problem === null;
-  if (problem !== null) banner.textContent = `This page is out of date: ${problem}`;
+  clearTimeout(silenceTimer);
+  showProblem(problem);
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 

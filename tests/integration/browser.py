@@ -22,9 +22,11 @@ class Page:
         self._request_ids = itertools.count()
         self._session = {}
         self.log_entries = []
+        self.script_errors = []
         target = self.call_method("Target.createTarget", url="about:blank")
         self._session = self.call_method("Target.attachToTarget", flatten=True, **target)
         self.call_method("Log.enable")
+        self.call_method("Runtime.enable")
 
     def call_method(self, method, **parameters):
         request = {"id": next(self._request_ids), "method": method, "params": parameters, **self._session}
@@ -34,6 +36,8 @@ class Page:
                 return message["result"]
             if message.get("method") == "Log.entryAdded":
                 self.log_entries.append(message["params"]["entry"])
+            if message.get("method") == "Runtime.exceptionThrown":
+                self.script_errors.append(message["params"]["exceptionDetails"])
         raise EOFError(f"Chromium exited during {method}")
 
     def evaluate_script(self, expression):
@@ -70,5 +74,6 @@ def open_page(cluster, target, profile_directory):
                              url=f"https://operator:{cluster.load_config()['token']}@{host}:{port}{target}")
             wait_until(lambda: page.evaluate_script("document.title && document.readyState") == "complete")
             yield page
+            assert page.script_errors == []
         finally:
             process.terminate()

@@ -26,7 +26,7 @@ FAULTS = {
     "DfaminJobLate": {'dfamin_job_age_seconds{name="nightly"}': "0+60x1800"},
     "DfaminNoRecentSuccess": {"dfamin_last_success_timestamp_seconds": "60x1800"},
     "DfaminNodesDown": {"dfamin_down_nodes": "0x1700 3x100"},
-    "DfaminNotRedundant": {"dfamin_fully_redundant": "1x1600 0x200"},
+    "DfaminNotRedundant": {"dfamin_fully_redundant": "1x1730 0x70"},
 }
 NEVER_SUCCESSFUL_SERIES = HEALTHY_SERIES | {"dfamin_last_success_timestamp_seconds": "0x1800"}
 RESUMED_JOB_SERIES = HEALTHY_SERIES | {

@@ -47,6 +47,15 @@ def test_refresh_keeps_scroll_positions_and_selection_and_marks_a_stale_page(sta
         wait_until(lambda: "This page is out of date" in page.get_text())
 
 
+def test_page_of_a_paused_node_is_marked_before_its_request_times_out(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    with open_page(cluster, "/", tmp_path) as page:
+        page.evaluate_script("AbortSignal.timeout = () => undefined")
+        with cluster.pause_node(0):
+            wait_until(lambda: "its node does not answer" in page.get_text())
+        wait_until(lambda: "out of date" not in page.get_text())
+
+
 def test_page_tells_a_replaced_token_from_a_silent_node(start_cluster, tmp_path):
     cluster = start_cluster(1)
     with open_page(cluster, "/", tmp_path) as page:

@@ -4,6 +4,7 @@
 
 #include "api/job_service.h"
 #include "base/memory_budget.h"
+#include "job/records/job_table.h"
 #include "job/scheduler/sizing.h"
 #include "tests/job/test_view.h"
 
@@ -47,6 +48,13 @@ TEST(AdmissionTest, ScratchFilesLeaveFreeOnlyTheirNodesShareOfTheFragments) {
       .specification = {.shape = {1000, 64}, .storage_bytes = kGibibyte, .requested_worker_count = 1}};
   record.plan = plan_on_healthy_nodes(record.specification, make_view(10));
   EXPECT_EQ(estimate_new_fragment_bytes(record, make_view(10)), kGibibyte / 4);
+}
+
+TEST(AdmissionTest, JobWithTheEstimateOfAReleaseWithoutScratchFilesHasAPlan) {
+  constexpr StateId kStateCount = 50'000'000;
+  const JobRecord stored{.specification = {.shape = {kStateCount, 64}, .memory_bytes = 400ULL * kStateCount}};
+  const Job job = decode_job({.key = JobKeys("old").record, .value = encode_record(stored)});
+  EXPECT_EQ(plan_on_healthy_nodes(job.record.specification, make_view(2)).participants.size(), 2);
 }
 
 TEST(AdmissionTest, KeepsSlackAndNamesTheFigures) {

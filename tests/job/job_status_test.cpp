@@ -53,6 +53,35 @@ TEST(JobStatusTest, TimeAfterAPreemptionCountsAsQueued) {
   EXPECT_EQ(describe_job(job, {}, /*now=*/1100)["phase_seconds"], expected);
 }
 
+TEST(JobStatusTest, WaitAfterAPreemptionStaysQueuedWhenTheJobIsCancelled) {
+  Job job = make_running_job();
+  job.record = requeue_job(job.record, "urgent");
+  job.record = make_cancelled_record(job);
+  EXPECT_NEAR(describe_job(job, {})["phase_seconds"]["outage"], 0, 0.001);
+}
+
+TEST(JobStatusTest, CauseNamesAllLostWorkers) {
+  ClusterView view;
+  EpochPlan plan;
+  for (NodeId node_id = 0; node_id < 5; ++node_id) {
+    view.nodes[node_id] = {.alive = node_id != 0};
+    plan.participants.push_back({node_id});
+  }
+  EXPECT_EQ(describe_lost_workers(plan, view, {}), "");
+  const Probes probes{{1, std::nullopt}, {2, WorkerReport{}}, {3, WorkerReport{.incarnation = 1}}};
+  EXPECT_EQ(describe_lost_workers(plan, view, probes), "; in all, 3 nodes (0, 1, 3) were lost");
+}
+
+TEST(JobStatusTest, HistoryKeepsJobsOfOneSizeForEachWorkerCount) {
+  const auto get_key = [](std::size_t worker_count) {
+    return make_history_update("job", {.state = JobState::kComplete},
+                               {.usage = {std::vector<NodeId>(worker_count)}})
+        .value_or(Operation{})
+        .key;
+  };
+  EXPECT_NE(get_key(5), get_key(1));
+}
+
 TEST(JobStatusTest, HashRoundsAndJumpsShowProgressButNoEstimate) {
   Job job = make_running_job();
   ProgressMeter meter(job.progress, /*now=*/0);
@@ -85,6 +114,7 @@ TEST(JobStatusTest, EstimateScalesTheLatestSimilarJobUntilItIsFarExceeded) {
   };
   EXPECT_EQ(describe_after_rounds(15), "about 35.0 s, judging by job similar");
   EXPECT_EQ(describe_after_rounds(50), "about 10.0 s, judging by job similar");
+  EXPECT_EQ(describe_after_rounds(51), "unknown: it is slower than job similar");
   EXPECT_EQ(describe_after_rounds(80), "unknown: it is slower than job similar");
 }
 
@@ -108,9 +138,13 @@ TEST(JobStatusTest, CauseNamesALossOfTheQuorumOnlyOnEvidence) {
   watch.record_connection(true, /*now=*/1);
   EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/2), "fault");
   watch.record_connection(false, /*now=*/3);
-  EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/5), "the quorum was lost; fault");
+  EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/5),
+            "the quorum was lost 4.00 s earlier; fault");
   EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/60), "fault");
+  watch.forget_loss();
   view.nodes[1].registration_revision = kEpoch + 1;
+  EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/5), "fault");
+  view.nodes[2].registration_revision = kEpoch + 1;
   EXPECT_EQ(watch.explain_fault("fault", kEpoch, view, /*now=*/60),
             "most voters were down or had no quorum; fault");
 }

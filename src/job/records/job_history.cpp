@@ -1,5 +1,7 @@
 #include "job/records/job_history.h"
 
+#include <fmt/core.h>
+
 #include <bit>
 
 #include "api/phase.h"
@@ -33,8 +35,10 @@ std::optional<Operation> make_history_update(const std::string& name, const JobR
                            .transition_count = record.specification.get_transition_count(),
                            .worker_count = progress.usage.workers.size(),
                            .phase_seconds = progress.phase_seconds};
-  const std::string suffix =
-      record.state == JobState::kFailed ? "failed" : std::to_string(std::bit_width(summary.transition_count));
+  const std::string suffix = record.state == JobState::kFailed
+                                 ? "failed"
+                                 : fmt::format("{}-{}", std::bit_width(summary.transition_count),
+                                               std::bit_width(summary.worker_count));
   return make_put(kHistoryPrefix + suffix, encode_record(summary));
 }
 
@@ -68,8 +72,9 @@ std::optional<TimeEstimate> estimate_from_history(std::span<const JobSummary> hi
   }
   const double overrun_seconds =
       get_phase_seconds(phase_seconds, current_phase) - get_expected_seconds(current_phase);
-  return TimeEstimate{reference->name,
-                      overrun_seconds > kMaxOverrunShare * total_seconds ? -1 : seconds_left};
+  return TimeEstimate{
+      reference->name,
+      overrun_seconds > std::min(kMaxOverrunShare * total_seconds, seconds_left) ? -1 : seconds_left};
 }
 
 }  // namespace dfamin

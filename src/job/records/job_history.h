@@ -1,5 +1,5 @@
 // What the cluster remembers of ended jobs after they are deleted: the latest failure, and for each power of
-// two of the transition count the latest success. That bounds it at 45 small keys.
+// two of the transition count and of the worker count the latest success. That bounds it at 450 small keys.
 #pragma once
 
 #include <optional>

@@ -6,6 +6,7 @@
 
 #include "api/job_name.h"
 #include "api/job_service.h"
+#include "engine/resources.h"
 #include "job/records/job_history.h"
 
 namespace dfamin {
@@ -15,6 +16,17 @@ constexpr const char* kLatestDeletionKey = "job/latest-deletion";
 constexpr const char* kActivityPrefix = "job/activity/";
 constexpr const char* kRefusalPrefix = "scrubbed/job/refusal/";
 static_assert(std::string_view(kRefusalPrefix).starts_with(kScrubbedPrefix));
+
+/// Releases without scratch files stored one estimate, with which everything stays in memory. The least
+/// memory of such a job is at least that of its shape, and a shortage gets it more.
+JobRecord update_estimate(JobRecord record) {
+  JobSpecification& job = record.specification;
+  if (job.in_memory_bytes == 0) {
+    job.in_memory_bytes = job.memory_bytes;
+    job.memory_bytes = std::min(job.memory_bytes, estimate_resources({job.shape}).memory_bytes);
+  }
+  return record;
+}
 
 void attach_progress(Job& job, std::span<const KeyValue> entries) {
   job.progress_revision = entries.empty() ? 0 : entries[0].mod_revision;
@@ -84,7 +96,7 @@ Job decode_job(const KeyValue& record_entry) {
   return {.name = record_entry.key.substr(std::string_view(kRecordPrefix).size()),
           .id = static_cast<JobId>(record_entry.create_revision),
           .revision = record_entry.mod_revision,
-          .record = decode_record(record_entry.value).get<JobRecord>()};
+          .record = update_estimate(decode_record(record_entry.value).get<JobRecord>())};
 }
 
 std::optional<Job> find_job(EtcdClient& etcd, const std::string& name) {

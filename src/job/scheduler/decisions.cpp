@@ -76,6 +76,19 @@ bool fits_healthy_nodes(const JobRecord& record, const ClusterView& view) {
   return plan_epoch(record, view, {node_ids.begin(), node_ids.end()}).has_value();
 }
 
+bool has_failed_probe(const Probes& probes, NodeId node_id, std::uint64_t incarnation) {
+  const auto probe = probes.find(node_id);
+  if (probe == probes.end()) return false;
+  const std::optional<WorkerReport>& report = probe->second;
+  return !report || report->incarnation != incarnation;
+}
+
+/// Returns the time that a job which has run before has been back in the queue.
+double get_requeued_seconds(const Job& job, double unix_time) {
+  if (job.record.started_at == 0 || job.record.state != JobState::kQueued) return 0;
+  return std::max(0.0, unix_time - job.get_last_activity_time());
+}
+
 /// The record has them, because a job that kills its workers may kill the coordinator too.
 int count_recoveries_since_commit(const Job& job) {
   const std::vector<Recovery>& recoveries = job.record.recoveries;
@@ -241,8 +254,7 @@ std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view
   for (const NodeId node_id : view.get_healthy_node_ids()) {
     const auto probe = probes.find(node_id);
     const bool is_probed = probe != probes.end();
-    const bool is_reachable =
-        !is_probed || (probe->second && probe->second->incarnation == view.nodes.at(node_id).incarnation);
+    const bool is_reachable = !has_failed_probe(probes, node_id, view.nodes.at(node_id).incarnation);
     if (is_reachable) reachable_nodes.insert(node_id);
     if (!is_reachable || (is_probed && probe->second->declines_work)) eligible_nodes.erase(node_id);
   }
@@ -261,17 +273,32 @@ std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, c
   return {node_ids.begin(), node_ids.end()};
 }
 
+std::string describe_lost_workers(const EpochPlan& plan, const ClusterView& view, const Probes& probes) {
+  std::vector<NodeId> node_ids;
+  for (const Participant& participant : plan.participants) {
+    if (!view.is_healthy(participant.node) ||
+        has_failed_probe(probes, participant.node, participant.incarnation))
+      node_ids.push_back(participant.node);
+  }
+  std::ranges::sort(node_ids);
+  return node_ids.size() < 2 ? "" : fmt::format("; in all, {} were lost", describe_nodes(node_ids));
+}
+
+JobRecord make_cancelled_record(const Job& job) {
+  JobRecord record = job.record;
+  record.end_job(JobState::kCancelled);
+  record.requeued_seconds += get_requeued_seconds(job, record.finished_at);
+  return record;
+}
+
 JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
                       const std::string& interruption, double unix_time) {
   JobRecord record = job.record;
   record.plan = std::move(plan);
   record.interruption.clear();
   record.retry_at = 0;
-  if (record.started_at == 0) {
-    record.started_at = unix_time;
-  } else if (record.state == JobState::kQueued) {
-    record.requeued_seconds += std::max(0.0, unix_time - job.get_last_activity_time());
-  }
+  if (record.started_at == 0) record.started_at = unix_time;
+  record.requeued_seconds += get_requeued_seconds(job, unix_time);
   // A job that stalled on errors stays stalled until the new epoch commits.
   if (std::exchange(record.is_requeued, false) || record.state != JobState::kStalled ||
       retry.error_count < kMinStalledErrorCount) {

@@ -85,6 +85,12 @@ std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view
 std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, const ClusterView& view,
                                         const std::set<NodeId>& eligible_nodes);
 
+/// A fault names only the workers that were detected first. If `plan` has lost several, returns a suffix for
+/// its cause that names them all.
+std::string describe_lost_workers(const EpochPlan& plan, const ClusterView& view, const Probes& probes);
+
+JobRecord make_cancelled_record(const Job& job);
+
 /// Returns the record of `job` in a new epoch. `interruption` is the cause of the recovery, or empty.
 JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
                       const std::string& interruption, double unix_time);

@@ -34,8 +34,11 @@ double compute_expansion(std::size_t node_count, std::size_t usable_count) {
 
 std::uint64_t get_fragment_bytes_per_node(std::uint64_t stored_bytes, std::size_t node_count,
                                           std::size_t usable_count) {
-  const double expansion = std::max(kMinExpansion, compute_expansion(node_count, usable_count));
-  return static_cast<std::uint64_t>(expansion * static_cast<double>(stored_bytes)) / usable_count;
+  const auto expand_bytes = [&](double expansion) {
+    return static_cast<std::uint64_t>(expansion * static_cast<double>(stored_bytes));
+  };
+  return std::max(expand_bytes(kMinExpansion) / node_count,
+                  expand_bytes(compute_expansion(node_count, usable_count)) / usable_count);
 }
 
 bool DiskDemand::fits_disks(std::size_t node_count, std::span<const std::uint64_t> free_bytes) const {

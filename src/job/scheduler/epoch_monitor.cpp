@@ -64,6 +64,11 @@ std::optional<Fault> EpochMonitor::check_participants(const ClusterView& view) {
   return fault;
 }
 
+bool EpochMonitor::are_all_computing() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->detector.are_all_computing();
+}
+
 void EpochMonitor::send_poll(NodeId node_id, const ReportRequest& request) {
   auto handle_reply = [state = state_, node_id, due_time = check_time_ + poll_interval_seconds_,
                        refusal_deadline = Clock::now() + kPollTimeout / 2](const CallResult& result) {

@@ -16,6 +16,9 @@ class EpochMonitor {
   /// Sends the polls that are due, without waiting for replies. Call it about ten times a second.
   std::optional<Fault> check_participants(const ClusterView& view);
 
+  /// See FaultDetector.
+  bool are_all_computing() const;
+
  private:
   struct State;
 

@@ -51,14 +51,6 @@ bool contains_node(std::span<const NodeId> node_ids, NodeId node_id) {
   return std::ranges::find(node_ids, node_id) != node_ids.end();
 }
 
-std::string describe_nodes(std::span<const NodeId> node_ids) {
-  constexpr std::size_t kMaxListedCount = 8;
-  if (node_ids.size() == 1) return fmt::format("node {}", node_ids[0]);
-  const auto listed = node_ids.first(std::min(node_ids.size(), kMaxListedCount));
-  return fmt::format("{} nodes ({}{})", node_ids.size(), fmt::join(listed, ", "),
-                     listed.size() < node_ids.size() ? ", ..." : "");
-}
-
 FaultKind get_fault_kind(ErrorKind kind) {
   switch (kind) {
     case ErrorKind::kTransient:
@@ -79,6 +71,14 @@ FaultKind get_fault_kind(ErrorKind kind) {
 }
 
 }  // namespace
+
+std::string describe_nodes(std::span<const NodeId> node_ids) {
+  constexpr std::size_t kMaxListedCount = 8;
+  if (node_ids.size() == 1) return fmt::format("node {}", node_ids[0]);
+  const auto listed = node_ids.first(std::min(node_ids.size(), kMaxListedCount));
+  return fmt::format("{} nodes ({}{})", node_ids.size(), fmt::join(listed, ", "),
+                     listed.size() < node_ids.size() ? ", ..." : "");
+}
 
 FaultDetector::FaultDetector(Revision epoch, const EpochPlan& plan, double poll_interval_seconds)
     : epoch_(epoch), poll_interval_seconds_(poll_interval_seconds) {
@@ -145,6 +145,12 @@ std::optional<Fault> FaultDetector::detect_fault(double elapsed_seconds, const C
   if (auto fault = detect_stuck_workers(view)) return fault;
   if (auto fault = detect_flapping(elapsed_seconds)) return fault;
   return detect_slowness(elapsed_seconds);
+}
+
+bool FaultDetector::are_all_computing() const {
+  return std::ranges::all_of(members_, [](const auto& entry) {
+    return entry.second.report.has_joined && entry.second.report.error.message.empty();
+  });
 }
 
 UsageSummary FaultDetector::get_usage() const {

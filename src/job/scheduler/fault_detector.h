@@ -35,6 +35,9 @@ struct Fault {
   NodeId reporter = 0;  ///< Of an error.
 };
 
+/// Returns for example "node 3" or "2 nodes (3, 4)".
+std::string describe_nodes(std::span<const NodeId> node_ids);
+
 class FaultDetector {
  public:
   /// Each participant is polled every `poll_interval_seconds`.
@@ -48,6 +51,9 @@ class FaultDetector {
   /// Advances the detector's time. Of a long `elapsed_seconds` only a part counts, because then the caller
   /// was paused itself and could not receive reports.
   std::optional<Fault> detect_fault(double elapsed_seconds, const ClusterView& view);
+
+  /// Whether the latest report of each participant shows it computing, without an error.
+  bool are_all_computing() const;
 
   UsageSummary get_usage() const;
 

@@ -1,5 +1,9 @@
 #include "job/scheduler/quorum_watch.h"
 
+#include <fmt/core.h>
+
+#include "base/units.h"
+
 namespace dfamin {
 namespace {
 
@@ -9,18 +13,24 @@ constexpr double kMaxDetectionSeconds = 15;
 }  // namespace
 
 void QuorumWatch::record_connection(bool is_connected, double now) {
-  has_connected_ |= is_connected;
-  if (has_connected_ && !is_connected) disconnected_time_ = now;
+  if (is_connected) {
+    connected_time_ = now;
+  } else if (connected_time_) {
+    loss_time_ = *connected_time_;
+    disconnected_time_ = now;
+  }
 }
 
 std::string QuorumWatch::explain_fault(const std::string& cause, Revision epoch, const ClusterView& view,
                                        double now) const {
   if (disconnected_time_ && now < *disconnected_time_ + kMaxDetectionSeconds)
-    return "the quorum was lost; " + cause;
+    return fmt::format("the quorum was lost {} earlier; {}", format_duration(now - loss_time_), cause);
   // A coordinator that was restarted itself has seen nothing.
   std::size_t voter_count = 0;
   std::size_t failed_count = 0;
   for (const auto& [node_id, node] : view.nodes) {
+    // Beside a node that has kept its lease, the voters may have restarted one at a time.
+    if (node.alive && node.registration_revision <= epoch) return cause;
     if (!node.voter) continue;
     ++voter_count;
     if (!node.alive || node.registration_revision > epoch) ++failed_count;

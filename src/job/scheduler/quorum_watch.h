@@ -13,12 +13,16 @@ class QuorumWatch {
   /// `now` is of the monotonic clock.
   void record_connection(bool is_connected, double now);
 
+  /// All workers have answered without an error since the last loss, so that explains no later fault.
+  void forget_loss() { disconnected_time_.reset(); }
+
   /// Returns `cause`, of a fault in `epoch`, preceded by the loss of the quorum if there is evidence of one.
   std::string explain_fault(const std::string& cause, Revision epoch, const ClusterView& view,
                             double now) const;
 
  private:
-  bool has_connected_ = false;
+  std::optional<double> connected_time_;     ///< The latest.
+  double loss_time_ = 0;                     ///< The start of the latest disconnection.
   std::optional<double> disconnected_time_;  ///< The latest, not counting the start of this process.
 };
 

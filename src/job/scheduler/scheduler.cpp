@@ -48,6 +48,7 @@ void Scheduler::schedule_jobs() {
     if (urgent_job != nullptr) return preempt_job(*job, *urgent_job);
     if (std::optional<Fault> fault = term_.monitor->check_participants(*view))
       return handle_fault(*job, std::move(*fault), *view);
+    if (term_.monitor->are_all_computing()) quorum_watch_.forget_loss();
     check_first_commit(*job);
     return review_stalled_jobs(*snapshot, *view);
   }
@@ -170,7 +171,8 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
       return write_record(job, [&] { return response->record; });
     }
     job.record.excluded_nodes = list_excluded_nodes(job, *plan, *view, select_eligible_nodes(*view));
-    return write_record(job, [&] { return begin_epoch(job, *plan, retry, interruption, get_unix_time()); });
+    const std::string cause = interruption + describe_lost_workers(job.record.plan, *view, probes);
+    return write_record(job, [&] { return begin_epoch(job, *plan, retry, cause, get_unix_time()); });
   }
 
   retry.retry_time = get_clock_seconds() + kMemoryRetrySeconds;
