@@ -7,11 +7,11 @@ namespace dfamin {
 namespace {
 
 /// Raise it with any change to the fields or to the meaning of what they name. A job that has a checkpoint of
-/// another version recomputes from its input.
-constexpr FormatVersion kCheckpointFormat{"checkpoint", 6};
+/// an unreadable version recomputes from its input.
+constexpr FormatVersion kCheckpointFormat{"checkpoint", 7, 6};
 
 /// Calls `visit` on every field but the jumps, in the stored order.
-void visit_fields(auto& checkpoint, auto visit) {
+void visit_fields(auto& checkpoint, std::uint32_t version, auto visit) {
   const auto visit_each = [&](auto&... fields) { (visit(fields), ...); };
   auto& quotient = checkpoint.quotient;
   auto& progress = checkpoint.progress;
@@ -31,6 +31,10 @@ void visit_fields(auto& checkpoint, auto visit) {
              renumbering.user_output_states);
   visit_each(quotient.traces.seed, quotient.traces.pass_count);
   std::apply(visit_each, quotient.traces.passes);
+  if (version == 6) return;
+  auto& jump = jump_progress.finished_jump;
+  visit_each(jump_progress.search_states, jump_progress.depth_schedule, jump_progress.equation,
+             jump_progress.equation_direction, jump.round, jump.rule, jump.symbol, jump.records);
 }
 
 void visit_jumps(auto& jumps, auto visit) {
@@ -54,7 +58,7 @@ Bytes encode_checkpoint(const Checkpoint& checkpoint) {
     }
   };
   writer.write_value(kCheckpointFormat.current);
-  visit_fields(checkpoint, write_field);
+  visit_fields(checkpoint, kCheckpointFormat.current, write_field);
   writer.write_value<std::uint64_t>(checkpoint.quotient.jumps.size());
   visit_jumps(checkpoint.quotient.jumps, write_field);
   return writer.take_bytes();
@@ -69,9 +73,10 @@ Checkpoint decode_checkpoint(ByteSpan encoded) {
       field = reader.read_array<Field>();
     }
   };
-  kCheckpointFormat.require_readable(reader.read_value<std::uint32_t>());
+  const auto version = reader.read_value<std::uint32_t>();
+  kCheckpointFormat.require_readable(version);
   Checkpoint checkpoint;
-  visit_fields(checkpoint, read_field);
+  visit_fields(checkpoint, version, read_field);
   const auto jump_count = reader.read_value<std::uint64_t>();
   if (checkpoint.progress.phase > Phase::kDone || jump_count > reader.get_remaining().size()) {
     throw CorruptDataError("checkpoint has an invalid phase or jump_count");

@@ -25,11 +25,25 @@ struct LogSegment {
   std::uint64_t first_state = 0;  ///< A state of the writer. Its owner replays the segment.
 };
 
+/// How far the search for the exact depths has come, in its steps.
+struct DepthSchedule {
+  std::uint64_t step_count = 0;
+  std::uint64_t next_tree_step =
+      0;  ///< When it next carries the depths down its tree. 0 until it has a tree.
+};
+
 /// What the jumps have computed beyond their certificates. It saves time, and changes no block number.
 struct JumpProgress {
   Dataset depths;  ///< For each state, an upper bound on its distance from the start. May be empty.
   std::uint32_t has_exact_depths = 0;
   Dataset values;  ///< For each state, a lower bound on its value in the jump of this round. May be empty.
+  Dataset search_states;  ///< For each state, its parent and whether it awaits an expansion at `depths`. May
+                          ///< be empty.
+  DepthSchedule depth_schedule;
+  Dataset equation;  ///< The JumpRecord of each state before the solver of this round has run. May be empty.
+  std::uint32_t equation_direction = 0;  ///< Its Direction.
+  JumpCertificate
+      finished_jump;  ///< The jump of this round, if only the round itself remains. Otherwise of round 0.
 };
 
 /// When the next round batch may start. A function of the input alone.

@@ -35,7 +35,11 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
       .quotient = {.output = {checkpoint.quotient.output.shape}, .jumps = checkpoint.quotient.jumps},
       .output_chunk_count = checkpoint.output_chunk_count,
       .verification_progress = checkpoint.verification_progress};
-  shared.jump_progress.has_exact_depths = checkpoint.jump_progress.has_exact_depths;
+  shared.jump_progress = {.has_exact_depths = checkpoint.jump_progress.has_exact_depths,
+                          .depth_schedule = checkpoint.jump_progress.depth_schedule,
+                          .equation_direction = checkpoint.jump_progress.equation_direction,
+                          .finished_jump = checkpoint.jump_progress.finished_jump};
+  shared.jump_progress.finished_jump.records.clear();
   for (JumpCertificate& jump : shared.quotient.jumps) jump.records.clear();
   shared.quotient.traces = {checkpoint.quotient.traces.seed, checkpoint.quotient.traces.pass_count};
   const Bytes encoded = shard.communicator.broadcast_bytes(encode_checkpoint(shared));

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <set>
 
 #include "generate/generator.h"
 #include "refine/jumps/distance_equation.h"
@@ -197,7 +198,7 @@ TEST(Jumps, GiveTheDeeperSourceTheGreaterTag) {
   }
 }
 
-TEST(Jumps, ContinueFromSavedDepthsAndValues) {
+TEST(Jumps, ContinueFromSavedDepths) {
   const Automaton input = make_generator({.family = "mixed",
                                           .state_count = 12'000,
                                           .symbol_count = 8,
@@ -207,20 +208,60 @@ TEST(Jumps, ContinueFromSavedDepthsAndValues) {
   SimulatedJob undisturbed(input, 1, 1);
   undisturbed.run_epoch(kEagerOptions);
   std::uint64_t partial_depth_count = 0;
-  std::uint64_t value_count = 0;
   for (std::uint64_t seed = 0; seed < 4; ++seed) {
     SimulatedJob job(input, kRankCount, seed);
     for (std::uint64_t limit = 40; !job.run_epoch(kEagerOptions, limit); limit += 4) {
       const JumpProgress& progress = job.get_checkpoint().jump_progress;
       partial_depth_count += !progress.depths.empty() && progress.has_exact_depths == 0;
-      value_count += !progress.values.empty();
-      if (!progress.values.empty()) job.change_membership();
+      if (!progress.depths.empty()) job.change_membership();
     }
     EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
               undisturbed.get_checkpoint().progress.numbering_digest);
   }
   EXPECT_GT(partial_depth_count, 0);
-  EXPECT_GT(value_count, 0);
+}
+
+std::string get_stage_name(const JumpProgress& progress) {
+  if (progress.finished_jump.round != 0) return "finished";
+  if (!progress.values.empty()) return "values";
+  if (!progress.equation.empty()) return "equation";
+  if (progress.has_exact_depths != 0) return "exact";
+  return progress.depth_schedule.next_tree_step != 0 ? "tree" : "search";
+}
+
+TEST(Jumps, CommitEachStageAfterACrash) {
+  const Automaton input = make_generator({.family = "mixed",
+                                          .state_count = 12'000,
+                                          .symbol_count = 8,
+                                          .depth = 1000,
+                                          .numbering = StateNumbering::kHashed})
+                              ->generate_automaton();
+  SimulatedJob undisturbed(input, 1, 1);
+  undisturbed.run_epoch(kEagerOptions);
+  const Checkpoint& expected = undisturbed.get_checkpoint();
+  std::set<std::string> stages;
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    SimulatedJob job(input, kRankCount, seed);
+    job.schedule_commit_crashes(expected.quotient.jumps.at(0).round);
+    while (!job.run_epoch(kEagerOptions, /*operation_limit=*/UINT64_MAX)) {
+      stages.insert(get_stage_name(job.get_checkpoint().jump_progress));
+      job.change_membership();
+    }
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
+  }
+  EXPECT_EQ(stages, (std::set<std::string>{"search", "tree", "exact", "equation", "values", "finished"}));
+}
+
+// A jump is due after 1,024 rounds at the latest, and the checks are a quarter of the rounds apart.
+TEST(Jumps, BoundTheRoundsWithDefaultOptions) {
+  for (const char* family : {"mixed", "literal", "counter"}) {
+    SimulatedJob job(
+        make_generator({.family = family, .state_count = 40'000, .symbol_count = 8, .depth = kDepth})
+            ->generate_automaton(),
+        2, 2);
+    job.run_epoch({});
+    EXPECT_LE(job.get_checkpoint().progress.round, 1280 + kMaxRoundCount) << family;
+  }
 }
 
 TEST(Jumps, CrashRepeatsOnlyTheInterruptedJump) {

@@ -8,7 +8,7 @@
 #include "base/memory_store.h"
 #include "collective/in_process.h"
 #include "generate/generator.h"
-#include "refine/jumps/state_depths.h"
+#include "refine/jumps/exact_depths.h"
 #include "tests/engine/faulty_communicator.h"
 #include "tests/engine/simulated_job.h"
 #include "tests/support/moore.h"
@@ -58,6 +58,8 @@ void expect_shortest_path_tree(const Automaton& input, std::span<const std::uint
 }
 
 struct OperationCounts {
+  std::uint64_t get_maximum() const { return std::max(reachability, depths); }
+
   std::uint64_t reachability = 0;
   std::uint64_t depths = 0;
 };
@@ -162,25 +164,23 @@ TEST(ReachabilityTest, TakesFewOperationsOnDeepAutomata) {
     // No single rank may hold the whole automaton.
     const RefineOptions options{.batch_record_count = input.shape.state_count / 2};
     for (const bool shares_memory : {false, true}) {
-      EXPECT_LT(check_search(input, kRankCount, shares_memory, options).reachability, kMaxOperationCount)
+      EXPECT_LT(check_search(input, kRankCount, shares_memory, options).get_maximum(), kMaxOperationCount)
           << name << ", shares_memory " << shares_memory;
     }
   }
 }
 
-// The first tree of the exact depths is poor if the search enters a chain through its end. The clusters make
-// that rare, but do not exclude it, so the limit is for the mean (journal/reachability.md).
-TEST(ReachabilityTest, SeldomEntersAChainThroughItsEnd) {
-  constexpr std::uint64_t kSeedCount = 16;
-  std::uint64_t operation_count = 0;
-  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+// The first tree of the exact depths is poor if the search enters a chain through its end.
+TEST(ReachabilityTest, PassesAChainThatTheFirstTreeEntersThroughItsEnd) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
     RandomEngine random(seed);
     const Automaton input = make_chains_with_back_edges(random, 12, kDepth);
-    operation_count += check_search(input, kRankCount, /*shares_memory=*/false,
-                                    {.batch_record_count = input.shape.state_count / 2})
-                           .depths;
+    EXPECT_LT(check_search(input, kRankCount, /*shares_memory=*/false,
+                           {.batch_record_count = input.shape.state_count / 2})
+                  .get_maximum(),
+              kMaxOperationCount)
+        << "seed " << seed;
   }
-  EXPECT_LT(operation_count / kSeedCount, kMaxOperationCount);
 }
 
 TEST(ReachabilityTest, PassesTheLevelsOfARuleSetWithOneForest) {
@@ -188,7 +188,28 @@ TEST(ReachabilityTest, PassesTheLevelsOfARuleSetWithOneForest) {
     const Automaton input =
         make_generator({.family = "ids", .state_count = 100'000, .symbol_count = 8, .numbering = numbering})
             ->generate_automaton();
-    EXPECT_LT(check_search(input, kRankCount, /*shares_memory=*/false, {}).reachability, 160);
+    EXPECT_LT(check_search(input, kRankCount, /*shares_memory=*/false, {}).get_maximum(), 160);
+  }
+}
+
+// The transitions of the unreachable states tie distant parts of the counter together.
+TEST(ReachabilityTest, PassesACounterThatUnreachableStatesLeadInto) {
+  constexpr StateId kLevelCount = 200'000;
+  std::uint64_t base_count = 0;
+  for (const StateId unreachable_count : {0, 10, 200, 5000}) {
+    RandomEngine random(unreachable_count);
+    Automaton input =
+        make_columns(random, 1, kLevelCount, 8, [&](StateId layer, StateId, auto get_state, auto row) {
+          std::ranges::fill(row, get_state(layer - layer % 40, 0));
+          row[random() % row.size()] = get_state(std::min(layer + 1, kLevelCount - 1), 0);
+        });
+    append_unreachable_states(random, unreachable_count, input);
+    const std::uint64_t count =
+        check_search(input, kRankCount, /*shares_memory=*/false, {.batch_record_count = kLevelCount / 4})
+            .get_maximum();
+    if (unreachable_count == 0) base_count = count;
+    EXPECT_LT(count, std::min<std::uint64_t>(2 * base_count, kLevelCount / 50))
+        << unreachable_count << " unreachable states";
   }
 }
 
@@ -196,7 +217,7 @@ TEST(ReachabilityTest, PassesTheLevelsOfARuleSetWithOneForest) {
 TEST(ReachabilityTest, PassesTheLevelsOfIncompressibleRows) {
   RandomEngine random(2);
   const Automaton input = make_two_way_counter(random, 40, kDepth, 20);
-  EXPECT_LT(check_search(input, 64, /*shares_memory=*/false, {.batch_record_count = 1U << 17}).reachability,
+  EXPECT_LT(check_search(input, 64, /*shares_memory=*/false, {.batch_record_count = 1U << 17}).get_maximum(),
             kMaxOperationCount);
 }
 
@@ -261,7 +282,7 @@ TEST(ReachabilityTest, LoadsClustersInTurnIfTheyDoNotFitAtOnce) {
   const Automaton input = make_two_way_counter(random, 6, 10 * kDepth);
   EXPECT_LT(check_search(input, 4, /*shares_memory=*/false,
                          {.batch_record_count = input.shape.state_count / 2}, /*bytes_per_state=*/1)
-                .reachability,
+                .get_maximum(),
             kDepth / 2);
 }
 

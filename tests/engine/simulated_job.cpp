@@ -122,6 +122,8 @@ void SimulatedJob::commit_checkpoint(const Checkpoint& checkpoint) {
   EXPECT_GE(checkpoint.progress.round, checkpoint_.progress.round);
   EXPECT_GE(checkpoint.progress.phase, checkpoint_.progress.phase);
   checkpoint_ = decode_checkpoint(encode_checkpoint(checkpoint));
+  if (checkpoint.progress.phase == Phase::kRounds && checkpoint.progress.round == crash_round_)
+    throw SimulatedCrash();
 }
 
 Automaton SimulatedJob::load_output() { return load_automaton(store_, checkpoint_.quotient.output); }

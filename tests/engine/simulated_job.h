@@ -27,6 +27,9 @@ class SimulatedJob final : private ProgressSink {
   /// collective operations. Returns whether the job finished.
   bool run_epoch(const RefineOptions& options, std::uint64_t operation_limit = 0);
 
+  /// Rank 0 crashes after each commit of this round, unless the rounds are over.
+  void schedule_commit_crashes(std::uint32_t round) { crash_round_ = round; }
+
   /// Loses, restarts or brings back a random shard. The others keep their caches.
   void change_membership();
 
@@ -57,6 +60,7 @@ class SimulatedJob final : private ProgressSink {
   std::atomic<std::int64_t> reports_until_damage_ = -1;
   std::uint32_t scratch_error_count_ = 0;
   std::vector<MemoryShare> shard_shares_;
+  std::optional<std::uint32_t> crash_round_;
   bool has_shared_memory_ = false;
   std::uint64_t operation_count_ = 0;
 };

@@ -105,7 +105,6 @@ TEST_F(GoldenTest, ResultManifest) {
   }
 }
 
-// Only the current version of a checkpoint is readable.
 TEST_F(GoldenTest, Checkpoint) {
   Checkpoint checkpoint{
       .input = {kShape, kDataset}, .input_checksum = 42, .progress = {Phase::kRounds, 2, 9}};
@@ -114,6 +113,8 @@ TEST_F(GoldenTest, Checkpoint) {
   const Bytes encoded = encode_checkpoint(checkpoint);
   expect_unchanged("checkpoint", read_version(encoded), encoded);
   EXPECT_THROW(decode_checkpoint(raise_version(encoded)), UnsupportedVersionError);
+  for (const Bytes& golden : read_all_versions("checkpoint"))
+    EXPECT_TRUE(encode_checkpoint(decode_checkpoint(golden)) == encoded);
 }
 
 // The encoders of pieces may improve within a version, so their bytes are not compared.

@@ -2,9 +2,11 @@
 
 #include "base/record_codec.h"
 #include "refine/jumps/distances.h"
+#include "refine/jumps/exact_depths.h"
 #include "refine/jumps/jump_schedule.h"
 #include "refine/jumps/path_hashes.h"
 #include "refine/jumps/probes.h"
+#include "refine/search/saved_progress.h"
 #include "shard/shard_io.h"
 
 namespace dfamin {
@@ -62,6 +64,33 @@ void append_records(const Shard& shard, const JumpColumns& columns, DatasetWrite
   writer.flush_segment();
 }
 
+JumpColumns split_records(std::span<const JumpRecord> records) {
+  JumpColumns columns{.parameters = Buffer<std::uint32_t>(records.size()),
+                      .values = Buffer<std::uint64_t>(records.size())};
+  std::ranges::transform(records, columns.parameters.begin(), &JumpRecord::parameter);
+  std::ranges::transform(records, columns.values.begin(), &JumpRecord::value);
+  for (LocalIndex index{}; index < records.size(); ++index) {
+    if (records[index].source_tag != 0) columns.source_tags.push_back({index, records[index].source_tag});
+  }
+  return columns;
+}
+
+/// Collective. Like make_distance_equation, but a jump that was interrupted before saves the result.
+DistanceEquation load_or_make_equation(const JumpScope& scope, std::span<const std::uint32_t> depths,
+                                       bool reverses_direction) {
+  JumpProgress& progress = scope.context.checkpoint.jump_progress;
+  if (!scope.is_resumed) return make_distance_equation(scope, depths, reverses_direction);
+  if (const auto records = load_saved_column<JumpRecord>(scope.shard, progress.equation))
+    return {static_cast<Direction>(progress.equation_direction), split_records(*records)};
+  DistanceEquation equation = make_distance_equation(scope, depths, reverses_direction);
+  DatasetWriter writer(scope.shard.store, Retention::kScratch);
+  append_records(scope.shard, equation.columns, writer);
+  collect_segments(scope.shard, writer, progress.equation);
+  progress.equation_direction = static_cast<std::uint32_t>(equation.direction);
+  scope.context.commit_checkpoint();
+  return equation;
+}
+
 }  // namespace
 
 std::uint32_t JumpPlanner::get_next_check_round() const {
@@ -91,7 +120,10 @@ void JumpPlanner::consider_jump(const JumpRound& round, RoundLog& log) {
     build_edge_entries(context_.shard, context_.input, round.indexes, bytes_per_state);
   };
   std::optional<Jump> jump;
-  if (is_forced()) {
+  if (const JumpCertificate& finished = checkpoint.jump_progress.finished_jump; finished.round == number) {
+    jump = Jump{finished.rule, finished.symbol,
+                split_records(read_column<JumpRecord>(context_.shard, finished.records))};
+  } else if (is_forced()) {
     release_memory();
     jump = try_forced_jump(scope, begin_jump);
   } else if (is_early_jump_due(scope)) {
@@ -140,8 +172,8 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_early_jump(const JumpScope& sc
   scope.shard.report_step({"jump"});
   return Jump{
       .rule = JumpRule::kDistance,
-      .columns = solve_distances(
-          scope, *depths, make_distance_equation(scope, depths->depths, /*reverses_direction=*/false))};
+      .columns = solve_distances(scope, *depths,
+                                 load_or_make_equation(scope, depths->depths, /*reverses_direction=*/false))};
 }
 
 std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope& scope,
@@ -169,7 +201,7 @@ std::optional<JumpPlanner::Jump> JumpPlanner::try_distance_jump(const JumpScope&
   return Jump{.rule = JumpRule::kDistance,
               .columns = solve_distances(
                   scope, *exact_depths_,
-                  make_distance_equation(scope, exact_depths_->depths, failure_count % 3 == 2))};
+                  load_or_make_equation(scope, exact_depths_->depths, failure_count % 3 == 2))};
 }
 
 std::optional<JumpPlanner::Jump> JumpPlanner::try_path_hash_jump(const JumpScope& scope,
@@ -188,14 +220,20 @@ void JumpPlanner::apply_jump(const Jump& jump, const JumpRound& round) const {
   const Shard& shard = context_.shard;
   const JumpColumns& columns = jump.columns;
   DatasetWriter writer(shard.store, Retention::kScratch);
-  append_records(shard, columns, writer);
+  JumpCertificate& certificate = context_.checkpoint.jump_progress.finished_jump;
+  const bool is_stored = certificate.round != 0;
+  if (!is_stored) append_records(shard, columns, writer);
   for (LocalIndex index{}; index < columns.values.size(); ++index) {
     if (columns.parameters[index] != JumpRecord::kFixed && columns.values[index] != 0)
       round.fingerprints.add_value(round.partition.get_local_position(index), columns.values[index]);
   }
-  JumpCertificate certificate{context_.checkpoint.progress.round, jump.rule, jump.symbol};
-  collect_segments(shard, writer, certificate.records);
-  context_.checkpoint.quotient.jumps.push_back(std::move(certificate));
+  if (!is_stored) {
+    certificate = {context_.checkpoint.progress.round, jump.rule, jump.symbol};
+    collect_segments(shard, writer, certificate.records);
+    context_.checkpoint.jump_progress.equation.clear();
+    if (shard.profile.is_resumable) context_.commit_checkpoint();
+  }
+  context_.checkpoint.quotient.jumps.push_back(std::exchange(certificate, {}));
 }
 
 }  // namespace dfamin

@@ -14,10 +14,14 @@ struct StateDepths {
   Buffer<StateId> parents;
 };
 
-/// Collective. Returns the distances from the start. Continues from `context.checkpoint`, and saves its
-/// progress there, which requires that all rounds are committed. See SaveTimer for `is_resumed`,
-/// and DepthSearch for `spare_bytes`.
-StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed, std::uint64_t spare_bytes);
+/// Collective. Whether each state but the start has a lower predecessor.
+bool has_ascending_tree(const RefineContext& context);
+
+/// Collective. Carries `depths` down the forest of `parents` by pointer jumping, and calls `lower_depth` for
+/// each state whose depth that lowers.
+void carry_depths(const RefineContext& context, std::span<const StateId> parents,
+                  std::span<const std::uint32_t> depths,
+                  absl::FunctionRef<void(LocalIndex, std::uint32_t depth)> lower_depth);
 
 /// Collective. Returns the depths in the forest of lowest predecessors, which cost a fraction of the exact
 /// ones, if a sample shows that the states are numbered breadth-first. An error can only make a jump less

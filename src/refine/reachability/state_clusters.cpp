@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "refine/recent_states.h"
+#include "refine/search/parents.h"
 #include "refine/sort.h"
 #include "shard/lookup.h"
 
@@ -42,25 +43,52 @@ std::uint32_t add_saturating(std::uint32_t left, std::uint32_t right) {
   return std::min<std::uint64_t>(std::uint64_t{left} + right, std::numeric_limits<std::uint32_t>::max());
 }
 
+/// Collective. Returns the states that are not expanded, without most of those to which no path from the
+/// frontier or from a cycle leads. They are unreachable, and their transitions would tie distant clusters
+/// together.
+Buffer<LocalIndex> list_open_states(const RefineContext& context, const DepthSearch& search) {
+  constexpr std::uint32_t kMaxPassCount = 8;
+  const Shard& shard = context.shard;
+  Buffer<std::uint32_t> keys(shard.local_state_count);
+  for (LocalIndex index{}; index < keys.size(); ++index)
+    keys[index] = search.is_expanded(index) ? kNoState : 0;
+  for (std::uint32_t pass = 0; pass < kMaxPassCount; ++pass) {
+    const Buffer<StateId> parents = select_parents(context, search.get_edges(), keys);
+    bool has_removed = false;
+    for (LocalIndex index{}; index < keys.size(); ++index) {
+      if (keys[index] == kNoState || parents[index] != kNoState || search.is_visited(index)) continue;
+      // select_parents may miss the predecessors of such a state.
+      if (std::ranges::count(search.get_edges().get_targets(index), shard.get_state(index)) != 0) continue;
+      keys[index] = kNoState;
+      has_removed = true;
+    }
+    if (!is_true_on_any_rank(shard.communicator, has_removed)) break;
+  }
+  Buffer<LocalIndex> states;
+  states.reserve(std::ranges::count(keys, 0U));
+  for (LocalIndex index{}; index < keys.size(); ++index) {
+    if (keys[index] == 0) states.push_back(index);
+  }
+  return states;
+}
+
 class Clustering {
  public:
   Clustering(const RefineContext& context, const DepthSearch& search)
       : shard_(context.shard),
         search_(search),
         expanded_states_(shard_.shape.state_count),
+        members_(list_open_states(context, search)),
         roots_(shard_.local_state_count, kNoState),
         state_sizes_(shard_.local_state_count),
         sizes_(shard_.local_state_count, 0) {
-    members_.reserve(shard_.local_state_count);
     std::uint64_t size = 0;
-    for (LocalIndex index{}; index < shard_.local_state_count; ++index) {
-      if (search.is_expanded(index)) continue;
-      members_.push_back(index);
+    for (const LocalIndex index : members_) {
       roots_[index] = shard_.get_state(index);
       size += sizes_[index] = state_sizes_[index] =
           kWordsPerState + search.get_edges().get_targets(index).size();
     }
-    members_.shrink_to_fit();
+
     const std::uint64_t batch_size = context.options.batch_record_count;
     plan_capacity(size, batch_size);
     sample_size_ = batch_size / 4;
@@ -325,8 +353,8 @@ class Clustering {
   const Shard& shard_;
   const DepthSearch& search_;
   RecentStates expanded_states_;       ///< Some that a lookup has found expanded.
-  Buffer<LocalIndex> members_;         ///< The states that are not expanded.
-  Buffer<StateId> roots_;              ///< By LocalIndex. kNoState for an expanded state.
+  Buffer<LocalIndex> members_;         ///< Of list_open_states.
+  Buffer<StateId> roots_;              ///< By LocalIndex. kNoState for other states.
   Buffer<std::uint16_t> state_sizes_;  ///< By LocalIndex.
   Buffer<std::uint32_t> sizes_;        ///< By LocalIndex: that of the cluster for a root, and otherwise 0.
   Buffer<StateId> proposals_;          ///< By LocalIndex: a root that this one may join, or kNoState.

@@ -8,7 +8,8 @@ namespace dfamin {
 struct ClusterBins {
   static constexpr std::uint32_t kNoBin = kNoState;
 
-  Buffer<std::uint32_t> state_bins;  ///< By LocalIndex. kNoBin for an expanded state.
+  Buffer<std::uint32_t>
+      state_bins;  ///< By LocalIndex. kNoBin for an expanded state, and for some unreachable ones.
   Buffer<Rank> bin_ranks;
   bool fit_at_once = true;  ///< No rank has several bins.
 };

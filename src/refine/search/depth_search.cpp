@@ -13,6 +13,11 @@ constexpr std::size_t kRepetitionsPerStep = 256;
 /// A frontier with more than this fraction of the states is sorted, to read their rows sequentially.
 constexpr std::size_t kMaxSortedGap = 64;
 
+/// A search saves only between steps, so a step of one that was interrupted expands at most this fraction of
+/// the states.
+constexpr std::size_t kResumedStepDivisor = 16;
+constexpr std::size_t kMinResumedStepSize = 1024;
+
 enum Counter { kVisitedCount, kOfferCount, kHasWork, kIsSaveDue };
 
 /// The bitmap, and the messages and the result of KnownStates::insert_visited_states.
@@ -37,10 +42,10 @@ std::uint32_t get_sharing_threshold(const Shard& shard) { return shard.shape.sta
 }  // namespace
 
 DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span<std::uint32_t> depths,
-                         bool is_resumed, std::uint64_t spare_bytes)
+                         bool is_resumed, std::uint64_t spare_bytes, const Bitmap* frontier)
     : context_(context),
       shard_(context.shard),
-      is_exact_(goal == DepthGoal::kShortest),
+      goal_(goal),
       edges_(context, spare_bytes),
       spare_bytes_(spare_bytes - std::min(spare_bytes, edges_.get_memory_bytes())),
       depths_(depths),
@@ -50,6 +55,8 @@ DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span
       repetition_budget_(context.options.jump_mode == JumpMode::kForced
                              ? depths.size() / 4
                              : kRepetitionsPerState * depths.size()),
+      max_expansion_count_(is_resumed ? std::max(depths.size() / kResumedStepDivisor, kMinResumedStepSize)
+                                      : SIZE_MAX),
       cache_(1),
       batch_offer_count_(context.options.batch_record_count),
       outbox_(shard_.rank_count),
@@ -61,8 +68,12 @@ DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span
   } else {
     cache_ = OfferCache(shard_.shape.state_count);
   }
-  for (LocalIndex index{}; index < depths.size(); ++index)
-    lower_depth(index, std::exchange(depths[index], kUnvisitedDepth));
+  for (LocalIndex index{}; index < depths.size(); ++index) {
+    if (depths[index] == kUnvisitedDepth) continue;
+    is_visited_.set_bit(index);
+    ++visited_count_;
+    if (frontier == nullptr || frontier->test_bit(index)) queue_state(index);
+  }
 }
 
 bool DepthSearch::run_steps(std::uint64_t step_count, Shortcut* shortcut) {
@@ -82,7 +93,9 @@ bool DepthSearch::run_step(Shortcut* shortcut) {
   expand_frontier(shortcut);
   Summary summary{};
   summary[kVisitedCount] = visited_count_;
-  summary[kHasWork] = offer_count_ != 0 || !deferred_.empty() ? 1 : 0;
+  const bool has_frontier =
+      expanded_count_ != frontier_.size() || !next_frontier_.empty() || !deferred_.empty();
+  summary[kHasWork] = offer_count_ != 0 || has_frontier ? 1 : 0;
   summary[kOfferCount] = std::exchange(offer_count_, 0);
   summary[kIsSaveDue] = save_timer_.poll_timer() ? 1 : 0;
   const Delivery<Offer> delivery =
@@ -90,7 +103,7 @@ bool DepthSearch::run_step(Shortcut* shortcut) {
 
   const StateId visited_count = sum_summaries(delivery.summaries, kVisitedCount);
   unvisited_count_ = shard_.shape.state_count - visited_count;
-  if (!is_exact_) context_.report_reached_states(visited_count);
+  if (goal_ == DepthGoal::kAny) context_.report_reached_states(visited_count);
   for (const Buffer<Offer>& message : delivery.messages) {
     for (const Offer& offer : message) {
       if (offer.index == kShortcutIndex) {
@@ -106,17 +119,16 @@ bool DepthSearch::run_step(Shortcut* shortcut) {
   is_sparse_ = offer_count <= kMaxSparseOfferCount;
   if (known_states_ && 2 * offer_count / shard_.rank_count >= get_sharing_threshold(shard_))
     known_states_->insert_visited_states(shard_, is_visited_);
-  if (sum_summaries(delivery.summaries, kIsSaveDue) != 0) {
-    Checkpoint& checkpoint = context_.checkpoint;
-    save_column<std::uint32_t>(
-        context_, depths_, is_exact_ ? checkpoint.jump_progress.depths : checkpoint.quotient.search_depths);
-  }
+  is_save_due_ = sum_summaries(delivery.summaries, kIsSaveDue) != 0;
+  if (is_save_due_ && goal_ == DepthGoal::kAny)
+    save_column<std::uint32_t>(context_, depths_, context_.checkpoint.quotient.search_depths);
   return true;
 }
 
-/// Leaves states in the frontier only if the outbox is full.
+/// Leaves states in the frontier only if the outbox is full, or after `max_expansion_count_` states.
 void DepthSearch::expand_frontier(const Shortcut* shortcut) {
-  for (std::size_t repetition_count = 0; offer_count_ < batch_offer_count_;) {
+  for (std::size_t repetition_count = 0, expansion_count = 0;
+       offer_count_ < batch_offer_count_ && expansion_count < max_expansion_count_;) {
     if (expanded_count_ == frontier_.size()) {
       if (next_frontier_.empty() && repetition_count < kRepetitionsPerStep)
         repetition_count += queue_deferred_level();
@@ -129,6 +141,7 @@ void DepthSearch::expand_frontier(const Shortcut* shortcut) {
     const std::span<const LocalIndex> group = std::span(frontier_).subspan(
         expanded_count_, std::min(ForwardEdges::kGroupSize, frontier_.size() - expanded_count_));
     expanded_count_ += group.size();
+    expansion_count += group.size();
     expand_group(group);
     if (shortcut == nullptr) continue;
     for (const LocalIndex index : group) {

@@ -12,6 +12,7 @@ inline constexpr std::uint32_t kUnvisitedDepth = std::numeric_limits<std::uint32
 
 enum class DepthGoal : std::uint8_t {
   kAny,       ///< Each state is expanded once. The depths depend on the ranks and on timing.
+  kHint,      ///< Like kAny, but the progress is neither reported nor saved.
   kShortest,  ///< A state is expanded again when its depth falls, so the depths end as distances.
 };
 
@@ -35,14 +36,18 @@ class Shortcut {
 class DepthSearch {
  public:
   /// Collective. Continues from `depths`, which is by LocalIndex. Its greatest depth plus its number of
-  /// unvisited states is below kUnvisitedDepth. Saves it at intervals in the field of `context.checkpoint`
-  /// for `goal`; see SaveTimer for `is_resumed`. `spare_bytes` is the memory beyond that of the arrays by
-  /// state.
+  /// unvisited states is below kUnvisitedDepth. Of the visited states, only those in `frontier` still need an
+  /// expansion, or all if it is null. With DepthGoal::kAny, saves the depths at intervals in
+  /// `context.checkpoint`; see SaveTimer for `is_resumed`. `spare_bytes` is the memory beyond that of the
+  /// arrays by state.
   DepthSearch(const RefineContext& context, DepthGoal goal, std::span<std::uint32_t> depths, bool is_resumed,
-              std::uint64_t spare_bytes);
+              std::uint64_t spare_bytes, const Bitmap* frontier = nullptr);
 
   /// Collective. Returns whether the search goes on.
   bool run_steps(std::uint64_t step_count, Shortcut* shortcut = nullptr);
+
+  /// Whether the caller of a search with DepthGoal::kShortest should save it after the last step.
+  bool is_save_due() const { return is_save_due_; }
 
   /// Requires that a predecessor has a depth below `depth` before the next step ends.
   void lower_depth(LocalIndex index, std::uint32_t depth);
@@ -58,10 +63,12 @@ class DepthSearch {
   /// Requires DepthGoal::kShortest, and a step since the last call.
   Buffer<StateId> take_improvers() { return std::exchange(improvers_, {}); }
 
-  /// Calls `visit(index, depth)` for each state of this rank that awaits its expansion.
+  /// Calls `visit(index, depth)` for each state of this rank that awaits its expansion. With
+  /// DepthGoal::kShortest, also for a few others.
   void for_each_frontier_state(auto visit) const {
     for (const LocalIndex index : std::span(frontier_).subspan(expanded_count_)) visit(index, depths_[index]);
     for (const LocalIndex index : next_frontier_) visit(index, depths_[index]);
+    for (const std::uint64_t entry : deferred_) visit(LocalIndex(get_low(entry)), depths_[get_low(entry)]);
   }
 
   /// Whether the next exchange has a whole batch of offers.
@@ -97,7 +104,8 @@ class DepthSearch {
 
   const RefineContext& context_;
   const Shard& shard_;
-  bool is_exact_;
+  DepthGoal goal_;
+  bool is_exact_ = goal_ == DepthGoal::kShortest;
   ForwardEdges edges_;
   std::uint64_t spare_bytes_;
   std::span<std::uint32_t> depths_;
@@ -114,12 +122,14 @@ class DepthSearch {
   std::size_t repetition_budget_;
   Buffer<std::uint64_t> deferred_;  ///< A heap of (~depth, index). An entry with an old depth is stale.
 
+  std::size_t max_expansion_count_;          ///< In one step.
   std::optional<KnownStates> known_states_;  ///< Replaces `cache_`.
   OfferCache cache_;
   std::uint32_t batch_offer_count_;
   Outbox<Offer> outbox_;
   std::uint32_t offer_count_ = 0;  ///< In `outbox_`.
   bool is_sparse_ = false;
+  bool is_save_due_ = false;
   SaveTimer save_timer_;
 };
 

@@ -6,20 +6,24 @@
 
 namespace dfamin {
 
-/// Decides when to save. An undisturbed search does so seldom. One that was interrupted before does so often,
-/// because the next fault may come as soon.
+/// Decides when to save. An undisturbed search does so seldom. One that was interrupted before does so at
+/// once, because the next fault may come as soon, and then at intervals that grow with its undisturbed time.
 class SaveTimer {
  public:
   SaveTimer(const RefineContext& context, bool is_resumed)
       : context_(context),
-        ticks_per_save_((is_resumed ? kResumedTickCount : kUndisturbedTickCount) +
-                        context.shard.local_state_count / kStatesPerTick) {}
+        max_interval_((is_resumed ? kResumedTickCount : kUndisturbedTickCount) +
+                      context.shard.local_state_count / kStatesPerTick),
+        next_save_tick_(is_resumed ? 1 : max_interval_) {}
 
   /// Never true on a rank other than 0, which must tell the others. Returning true restarts the interval.
   bool poll_timer() {
     const Shard& shard = context_.shard;
-    return shard.profile.is_resumable && shard.rank == 0 && context_.sink.poll_checkpoint_timer() &&
-           ++tick_count_ % ticks_per_save_ == 0;
+    if (!shard.profile.is_resumable || shard.rank != 0 || !context_.sink.poll_checkpoint_timer() ||
+        ++tick_count_ < next_save_tick_)
+      return false;
+    next_save_tick_ += std::min(tick_count_, max_interval_);
+    return true;
   }
 
  private:
@@ -30,7 +34,8 @@ class SaveTimer {
   static constexpr std::uint32_t kResumedTickCount = 2;
 
   const RefineContext& context_;
-  std::uint32_t ticks_per_save_;
+  std::uint32_t max_interval_;
+  std::uint32_t next_save_tick_;
   std::uint32_t tick_count_ = 0;
 };
 

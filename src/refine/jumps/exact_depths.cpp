@@ -1,0 +1,221 @@
+// Policy iteration: at intervals, the search improves the parents, and carries the depths down their tree.
+// The intervals grow geometrically, so that takes a bounded share of the exchanges.
+#include "refine/jumps/exact_depths.h"
+
+#include "refine/reachability/shortcut_schedule.h"
+#include "refine/search/parents.h"
+
+namespace dfamin {
+namespace {
+
+/// About half the exchanges of carry_depths.
+constexpr std::uint64_t kMinTreeInterval = 16;
+/// A search with a good tree ends within fewer of those intervals.
+constexpr std::uint64_t kIntervalsBeforeNewTree = 4;
+constexpr std::uint64_t kNewTreeBackoffFactor = 3;
+
+/// A record of JumpProgress::search_states.
+struct SearchState {
+  StateId parent;
+  std::uint32_t awaits_expansion;
+};
+
+/// Collective. Each reachable state but the start has a predecessor with a lower key, and the others have
+/// kNoState.
+Buffer<std::uint32_t> read_search_keys(const RefineContext& context) {
+  const Shard& shard = context.shard;
+  if (auto keys = load_saved_column<std::uint32_t>(shard, context.checkpoint.quotient.search_depths))
+    return *std::move(keys);
+  Buffer<std::uint32_t> keys(shard.local_state_count);
+  for (LocalIndex index{}; index < keys.size(); ++index)
+    keys[index] = shard.get_state(index) == shard.shape.start_state ? 0 : shard.get_state(index) + 1;
+  return keys;
+}
+
+/// Collective. Replaces the parents that are no shallower than their children by the `improvers`.
+void replace_deep_parents(const RefineContext& context, Buffer<StateId> improvers, StateDepths& forest) {
+  Buffer<StateId>& parents = forest.parents;
+  Worklist worklist(context);
+  worklist.keep_states([&](LocalIndex index) {
+    return improvers[index] != kNoState && parents[index] != kNoState && parents[index] != improvers[index];
+  });
+  worklist.look_up_targets<std::uint32_t>(
+      forest.depths, [&](LocalIndex index) { return parents[index]; },
+      [&](LocalIndex index, std::uint32_t parent_depth) {
+        if (parent_depth < forest.depths[index]) improvers[index] = kNoState;
+      });
+  for (LocalIndex index{}; index < parents.size(); ++index) {
+    if (improvers[index] != kNoState) parents[index] = improvers[index];
+  }
+}
+
+/// All functions but copy_frontier and lower_depth are collective.
+class ExactDepths {
+ public:
+  ExactDepths(const RefineContext& context, bool is_resumed, std::uint64_t spare_bytes)
+      : context_(context), is_resumed_(is_resumed), spare_bytes_(spare_bytes) {}
+
+  StateDepths compute_forest() && {
+    load_progress();
+    if (progress_.has_exact_depths == 0) {
+      while (run_step()) continue;
+      update_parents();
+      if (shard_.profile.is_resumable) progress_.has_exact_depths = 1;
+      save_progress();
+    }
+    return std::move(forest_);
+  }
+
+ private:
+  void load_progress() {
+    std::optional<Buffer<std::uint32_t>> depths = load_saved_column<std::uint32_t>(shard_, progress_.depths);
+    forest_.parents.assign(shard_.local_state_count, kNoState);
+    if (!depths) {
+      forest_.depths.assign(shard_.local_state_count, kUnvisitedDepth);
+      const StateLocation start = shard_.placement.locate_state(shard_.shape.start_state);
+      if (start.rank == shard_.rank) lower_depth(start.index, 0);
+      return;
+    }
+    forest_.depths = *std::move(depths);
+    const std::optional<Buffer<SearchState>> states =
+        load_saved_column<SearchState>(shard_, progress_.search_states);
+    for (LocalIndex index{}; index < shard_.local_state_count; ++index) {
+      if (states) forest_.parents[index] = (*states)[index].parent;
+      if (!states || (*states)[index].awaits_expansion != 0) frontier_.set_bit(index);
+    }
+    // A checkpoint of version 6 has the depths alone.
+    if (!states) forest_.parents = build_search_tree(forest_.depths);
+  }
+
+  /// Requires update_parents since the last step.
+  void save_progress() {
+    if (!shard_.profile.is_resumable) return;
+    copy_frontier();
+    Buffer<SearchState> states(shard_.local_state_count);
+    for (LocalIndex index{}; index < states.size(); ++index)
+      states[index] = {forest_.parents[index], frontier_.test_bit(index) ? 1U : 0U};
+    progress_.search_states = write_column<SearchState>(shard_, states, Retention::kScratch);
+    save_column<std::uint32_t>(context_, forest_.depths, progress_.depths);
+  }
+
+  /// Listing the edges takes as long as any other stage, so it waits for the first stage that needs them.
+  DepthSearch& start_search() {
+    if (!search_)
+      search_.emplace(context_, DepthGoal::kShortest, forest_.depths, is_resumed_, spare_bytes_, &frontier_);
+    return *search_;
+  }
+
+  Buffer<StateId> build_search_tree(Buffer<std::uint32_t> keys) {
+    return build_spanning_tree(context_, start_search().get_edges(), std::move(keys));
+  }
+
+  void copy_frontier() {
+    if (!search_) return;
+    frontier_ = Bitmap(shard_.local_state_count);
+    search_->for_each_frontier_state(
+        [&](LocalIndex index, std::uint32_t /*depth*/) { frontier_.set_bit(index); });
+  }
+
+  void lower_depth(LocalIndex index, std::uint32_t depth) {
+    if (search_) return search_->lower_depth(index, depth);
+    forest_.depths[index] = depth;
+    frontier_.set_bit(index);
+  }
+
+  void update_parents() {
+    if (std::exchange(has_improvers_, false))
+      replace_deep_parents(context_, search_->take_improvers(), forest_);
+  }
+
+  /// Runs the stages that are due, and a step. Returns whether the search goes on.
+  bool run_step() {
+    DepthSchedule& schedule = progress_.depth_schedule;
+    if (schedule.next_tree_step == 0 && schedule.step_count >= (is_resumed_ ? 1 : min_interval_)) {
+      attach_unvisited_states();
+      schedule.next_tree_step = schedule.step_count;
+      if (is_resumed_) save_progress();
+    }
+    if (schedule.next_tree_step != 0 && schedule.step_count >= schedule.next_tree_step) {
+      update_parents();
+      carry_depths(context_, forest_.parents, forest_.depths,
+                   std::bind_front(&ExactDepths::lower_depth, this));
+      schedule.next_tree_step = schedule.step_count + std::max(min_interval_, schedule.step_count / 4);
+      if (is_resumed_) save_progress();
+    }
+    if (++own_step_count_ == new_tree_step_) {
+      new_tree_step_ *= kNewTreeBackoffFactor;
+      try_frontier_tree();
+    }
+    ++schedule.step_count;
+    has_improvers_ = true;
+    if (!start_search().run_steps(1)) return false;
+    if (search_->is_save_due()) {
+      update_parents();
+      save_progress();
+    }
+    return true;
+  }
+
+  /// Gives the unvisited states their parents in the proof of reachability.
+  void attach_unvisited_states() {
+    update_parents();
+    const Buffer<StateId> parents = has_ascending_tree(context_)
+                                        ? select_lowest_parents(context_)
+                                        : build_search_tree(read_search_keys(context_));
+    for (LocalIndex index{}; index < parents.size(); ++index) {
+      if (forest_.depths[index] == kUnvisitedDepth) forest_.parents[index] = parents[index];
+    }
+  }
+
+  /// Returns the tree of a search with shortcuts from the frontier, through the states whose depths can still
+  /// fall.
+  Buffer<StateId> build_frontier_tree() const {
+    std::uint32_t min_depth = kUnvisitedDepth;
+    for (LocalIndex index{}; index < shard_.local_state_count; ++index) {
+      if (frontier_.test_bit(index)) min_depth = std::min(min_depth, forest_.depths[index]);
+    }
+    min_depth = all_reduce_value(shard_.communicator, min_depth, std::ranges::min);
+    Buffer<std::uint32_t> keys(shard_.local_state_count);
+    for (LocalIndex index{}; index < keys.size(); ++index)
+      keys[index] = frontier_.test_bit(index) || forest_.depths[index] <= min_depth ? 0 : kUnvisitedDepth;
+    DepthSearch search(context_, DepthGoal::kHint, keys, /*is_resumed=*/false, spare_bytes_, &frontier_);
+    search_with_shortcuts(context_, search);
+    return build_spanning_tree(context_, search.get_edges(), keys);
+  }
+
+  /// A tree is useless for a chain that it enters through its end, and the search would pass that chain at
+  /// one level a step. A tree from the frontier enters it through its start.
+  void try_frontier_tree() {
+    update_parents();
+    if (is_resumed_) save_progress();
+    copy_frontier();
+    search_.reset();
+    const Buffer<StateId> parents = build_frontier_tree();
+    carry_depths(context_, parents, forest_.depths, [&](LocalIndex index, std::uint32_t depth) {
+      lower_depth(index, depth);
+      forest_.parents[index] = parents[index];
+    });
+  }
+
+  const RefineContext& context_;
+  const Shard& shard_ = context_.shard;
+  JumpProgress& progress_ = context_.checkpoint.jump_progress;
+  bool is_resumed_;
+  std::uint64_t spare_bytes_;
+  std::uint64_t min_interval_ = context_.options.jump_mode == JumpMode::kForced ? 1 : kMinTreeInterval;
+  /// Only the steps of this epoch count toward try_frontier_tree, which saves no progress.
+  std::uint64_t own_step_count_ = 0;
+  std::uint64_t new_tree_step_ = kIntervalsBeforeNewTree * min_interval_;
+  StateDepths forest_;
+  Bitmap frontier_{shard_.local_state_count};  ///< Outdated while `search_` exists.
+  std::optional<DepthSearch> search_;
+  bool has_improvers_ = false;
+};
+
+}  // namespace
+
+StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed, std::uint64_t spare_bytes) {
+  return ExactDepths(context, is_resumed, spare_bytes).compute_forest();
+}
+
+}  // namespace dfamin

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "refine/jumps/state_depths.h"
+
+namespace dfamin {
+
+/// Collective. Returns the distances from the start. Continues from `context.checkpoint`, and saves its
+/// progress there, which requires that all rounds are committed. See SaveTimer for `is_resumed`, and
+/// DepthSearch for `spare_bytes`.
+StateDepths compute_exact_depths(const RefineContext& context, bool is_resumed, std::uint64_t spare_bytes);
+
+}  // namespace dfamin
