@@ -315,15 +315,17 @@ components:
     PartCheck:
       type: object
       additionalProperties: false
-      required: [parts, scope]
+      required: [parts, scope, revision]
       properties:
         parts: {description: In ascending order., type: array, maxItems: 128, items: {$ref: "#/components/schemas/Part"}}
         scope:
           description: Unless `upload_id` is 0, a sealed job records or renews this `unconfirmed_upload`.
           type: object
           additionalProperties: false
-          required: [upload_id, first_state, end_state, range_hash]
-          properties: {upload_id: *uint64, first_state: *uint32, end_state: *uint32, range_hash: *uint64}
+          required: [upload_id, first_state, end_state, range_hash, path_hash]
+          properties:
+            {upload_id: *uint64, first_state: *uint32, end_state: *uint32, range_hash: *uint64, path_hash: *uint64}
+        revision: {type: integer, description: Of an earlier response.}
     PartCheckResult:
       type: object
       additionalProperties: false
@@ -334,6 +336,9 @@ components:
         part_count: {type: integer, description: "Of an uploading job, if the request has parts."}
         symbol_hash: {type: string}
         is_stored: {type: array, items: {type: boolean}, description: For each part before the first contradicting one.}
+        revision: {type: integer}
+        is_outdated: {type: boolean, description: "`scope` was not recorded: an upload has ended since the request's `revision`."}
+        has_unknown_symbols: {type: boolean, description: The job has neither names nor `records_symbol_names`.}
         conflict: {type: string, description: "Why that part is refused, or empty."}
     Receipt:
       type: object
@@ -403,6 +408,7 @@ components:
             end_state: *uint32
             revision: {type: integer, description: Increases every 2 s while all such uploads still run.}
         digest_formula: *digest_formula
+        records_symbol_names: {type: boolean, description: False if a client before 0.4.0 created the job.}
         data_status:
           description: Set if some of the input, or of a complete job's result, cannot be read.
           enum: [unreachable, lost, null]

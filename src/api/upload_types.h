@@ -51,7 +51,8 @@ struct UploadScope {
   std::uint64_t upload_id = 0;  ///< Random.
   StateId first_state = 0;
   StateId end_state = 0;
-  std::uint64_t range_hash = 0;  ///< Equal for equal sets of states.
+  std::uint64_t range_hash = 0;  ///< Equal for equal sets of states. 0 while the command does not know them.
+  std::uint64_t path_hash = 0;   ///< Of the command's inputs, which then identify it.
 
   bool operator==(const UploadScope&) const = default;
 };
@@ -59,6 +60,9 @@ struct UploadScope {
 struct PartCheck {
   std::vector<PartRange> parts;  ///< In ascending order, and at most kMaxCheckedPartCount.
   UploadScope scope;  ///< Unless its `upload_id` is 0, a sealed job records it as an unconfirmed upload.
+  /// Of an earlier result. `scope` is not recorded if an upload was confirmed since, as this may be a delayed
+  /// request.
+  std::int64_t revision = 0;
 };
 
 struct PartCheckResult {
@@ -68,6 +72,9 @@ struct PartCheckResult {
   std::string symbol_hash;       ///< Of the job's JobSymbols.
   std::vector<bool> is_stored;   ///< As in UploadSession, for each part before the first contradicting one.
   std::string conflict;          ///< Why that part is refused, or empty.
+  std::int64_t revision = 0;
+  bool is_outdated = false;          ///< The request's `revision` was too old to record its `scope`.
+  bool has_unknown_symbols = false;  ///< It has none, but a release before 0.4.0 uploaded its input.
 };
 
 /// The names of a job's symbols. Both fields are opaque to the nodes, and empty if the job has no names.
@@ -132,10 +139,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, state_count, symbol_count, start_state
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRange, shape, first_state, row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, digest, hash, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadScope, upload_id, first_state, end_state, range_hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts, scope)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadScope, upload_id, first_state, end_state, range_hash, path_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts, scope, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
-                                   conflict)
+                                   conflict, revision, is_outdated, has_unknown_symbols)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSymbols, hash, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts, hash, members)

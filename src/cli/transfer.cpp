@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "api/input_check.h"
 #include "automaton/digest.h"
 #include "base/clock.h"
 #include "base/file.h"
@@ -59,21 +60,36 @@ void save_symbol_names(const Input& input, const TransferOptions& options) try {
   spdlog::warn("only the job has the symbol names: {}", error.what());
 }
 
+/// For a job whose names are only in ./JOB.syms, where the releases before 0.4.0 kept them.
+void require_saved_names(const Input& input, const TransferOptions& options) {
+  const std::string table_path = get_symbol_table_path(options.job_name);
+  if (!input.symbol_names.empty() && std::filesystem::exists(table_path) &&
+      !has_symbol_names(table_path, input.symbol_names, options.text.dialect)) {
+    throw JobConflictError(
+        describe_different_input(options.job_name, "it has other symbol names, in " + table_path));
+  }
+}
+
 /// With `must_cover_all_states`, a gap between the inputs and the job's other parts is found before any row
 /// is read. Sets `job_id` as soon as it is known.
 UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
                             bool must_cover_all_states, JobId& job_id) {
-  const Input input = open_input(options.inputs, options.text);
-  if (must_cover_all_states) {
-    if (!covers_all_states(input.parts)) job_id = client.find_job_id(options.job_name);
-    validate_joint_coverage(client, options.job_name, input.parts);
+  UploadAnnouncement announcement(client, options.job_name, options.inputs);
+  Input input;
+  try {
+    input = open_input(options.inputs, options.text);
+    if (must_cover_all_states) validate_joint_coverage(client, options.job_name, input.parts);
+  } catch (const InvalidInputError&) {
+    job_id = announcement.try_get_job_id();
+    if (job_id != 0) announcement.withdraw_upload();
+    throw;
   }
   std::uint64_t state_count = 0;
   for (const Part& part : input.parts) state_count += part.range.row_count;
-  const UploadOptions upload{options.thread_count, options.expected_input_digest,
-                             encode_job_symbols(input.symbol_names),
-                             [&](JobId known_job_id) { job_id = known_job_id; }};
-  UploadSummary summary = upload_parts(client, options.job_name, input.parts, upload,
+  const UploadOptions upload{
+      options.thread_count, options.expected_input_digest, encode_job_symbols(input.symbol_names),
+      [&](JobId known_job_id) { job_id = known_job_id; }, [&] { require_saved_names(input, options); }};
+  UploadSummary summary = upload_parts(client, options.job_name, announcement, input.parts, upload,
                                        make_observer(display, "upload", state_count));
   display.finish_line();
   // Other parts of the job may have come with names.
@@ -151,6 +167,12 @@ TextOptions apply_job_symbols(ApiClient& client, const JobResult& result, TextOp
   const JobSymbols symbols = client.get_symbols(result.name, result.job_id);
   const std::string table_path = get_symbol_table_path(result.name);
   if (text.symbol_names.empty()) {
+    if (symbols.hash.empty() && result.status.at("records_symbol_names") == false &&
+        std::filesystem::exists(table_path)) {
+      fmt::print(stderr, "the output has symbol numbers; for the names in {0}, add --symbol-table {0}\n",
+                 table_path);
+      text.protected_files.emplace_back(table_path);
+    }
     text.symbol_names = decode_job_symbols(symbols);
     // As in read_symbol_table, for a dialect without escapes.
     if (text.dialect == AttDialect::kFoma) {

@@ -19,6 +19,7 @@ constexpr milliseconds kMaxSilenceTimeout{20'000};
 /// This many nodes are tried without a pause, whatever the retry timeout.
 constexpr std::size_t kImmediateAttemptCount = 8;
 constexpr milliseconds kPausePerFailure{10};
+constexpr milliseconds kSlowFailureDuration{5000};
 constexpr milliseconds kMaxPause{500};
 /// An internal error or a foreign certificate is final once this many attempts in a row end with one.
 constexpr std::size_t kMaxHardFailureCount = 5;
@@ -43,6 +44,7 @@ FailoverTransport::FailoverTransport(ClientConfig config, RetryPolicy policy)
       policy_(std::move(policy)),
       selector_(find_local_nodes(config_)),
       idle_connections_(config_.endpoints.size()),
+      slow_failures_(config_.endpoints.size()),
       silence_timeout_(kMinSilenceTimeout) {}
 
 Bytes FailoverTransport::send_request(const ApiRequest& request) {
@@ -97,6 +99,7 @@ Bytes FailoverTransport::send_to_node(std::size_t node, const ApiRequest& reques
   const milliseconds silence_timeout = silence_timeout_;
   lock.unlock();
 
+  const auto start_time = Clock::now();
   ApiResponse response;
   try {
     response = connection.send_request(request, silence_timeout, stop_source_.get_token());
@@ -105,19 +108,28 @@ Bytes FailoverTransport::send_to_node(std::size_t node, const ApiRequest& reques
     silence_timeout_ = std::clamp(silence_timeout * 5 / 4, silence_timeout_, kMaxSilenceTimeout);
     throw;
   }
-  if (response.status != http_status::kOk) {
-    const std::string message = get_error_message(response);
-    // A node of an earlier release lacks some routes, which says nothing about the job.
-    if (message.starts_with("no route for "))
-      throw UnavailableError("the node runs another release: " + message);
-    throw_http_error(response.status, message);
-  }
+  if (response.status != http_status::kOk)
+    throw_response_error(node, response,
+                         request.is_bulk && Clock::now() - start_time >= kSlowFailureDuration);
 
   lock.lock();
   silence_timeout_ = std::max(silence_timeout_ * 15 / 16, kMinSilenceTimeout);
+  if (request.is_bulk) slow_failures_[node].clear();
   selector_.record_success(node, response.is_from_coordinator);
   idle_connections.push_back(std::move(connection));
   return std::move(response.body);
+}
+
+void FailoverTransport::throw_response_error(std::size_t node, const ApiResponse& response, bool is_slow) {
+  const std::string message = get_error_message(response);
+  // A node of an earlier release lacks some routes, which says nothing about the job.
+  if (message.starts_with("no route for "))
+    throw UnavailableError("the node runs another release: " + message);
+  const std::lock_guard lock(mutex_);
+  if (response.status == http_status::kServiceUnavailable && is_slow) slow_failures_[node] = message;
+  if (response.status == http_status::kTooManyRequests && !slow_failures_[node].empty())
+    throw HttpError(http_status::kServiceUnavailable, slow_failures_[node]);
+  throw_http_error(response.status, message);
 }
 
 void FailoverTransport::pause_before_retry(std::size_t failure_count, const std::string& cause) {

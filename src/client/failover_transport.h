@@ -24,6 +24,7 @@ class FailoverTransport {
  private:
   /// Sends `request` once. Throws UnavailableError, or the exception of an error response.
   Bytes send_to_node(std::size_t node, const ApiRequest& request);
+  [[noreturn]] void throw_response_error(std::size_t node, const ApiResponse& response, bool is_slow);
   void pause_before_retry(std::size_t failure_count, const std::string& cause);
 
   const ClientConfig config_;
@@ -33,6 +34,8 @@ class FailoverTransport {
   std::mutex mutex_;  ///< Guards all members below.
   NodeSelector selector_;
   std::vector<std::vector<HttpConnection>> idle_connections_;  ///< Per node.
+  /// Per node: the error of a transfer that failed slowly, until one succeeds. Such transfers cause 429s.
+  std::vector<std::string> slow_failures_;
   /// Short, to leave a paused node soon. Grows whenever it expires, so that a slow network still works.
   std::chrono::milliseconds silence_timeout_;
 };

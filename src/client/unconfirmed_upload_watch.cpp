@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "api/input_check.h"
-#include "client/upload_check.h"
+#include "client/upload_announcement.h"
 
 namespace dfamin {
 namespace {

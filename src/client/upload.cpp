@@ -223,12 +223,15 @@ void validate_joint_coverage(ApiClient& client, const std::string& name, std::sp
   validate_coverage(merged);
 }
 
-UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
-                           const UploadOptions& options, const TransferObserver& observe) {
-  UploadCheck check(client, name, parts);
-  if (const JobId job_id = client.find_job_id(name); job_id != 0) {
+UploadSummary upload_parts(ApiClient& client, const std::string& name, UploadAnnouncement& announcement,
+                           std::span<const Part> parts, const UploadOptions& options,
+                           const TransferObserver& observe) {
+  UploadCheck check(client, name, announcement, parts);
+  if (const JobId job_id = announcement.wait_for_job_id(); job_id != 0) {
     options.observe_job_id(job_id);
     check.check_job(job_id);
+    const PartCheckResult& job = check.get_result();
+    if (job.has_unknown_symbols && (job.is_sealed || job.part_count > 0)) options.check_unknown_symbols();
   }
   std::vector<PartRange> new_runs;
   for (const Part& part : parts) {
@@ -244,8 +247,7 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span
       // Another client may have finished some members of a group, with the same rows.
       if (!uploader.has_begun() || !check.check_job(check.get_result().job_id)) throw;
     } catch (const InvalidInputError&) {
-      // A file without one valid segment is no other input.
-      if (!uploader.has_begun()) check.withdraw_upload();
+      if (!uploader.has_begun()) announcement.withdraw_upload();
       throw;
     }
   }

@@ -2,6 +2,7 @@
 
 #include "automaton/part.h"
 #include "client/request_pipeline.h"
+#include "client/upload_announcement.h"
 
 namespace dfamin {
 
@@ -19,6 +20,8 @@ struct UploadOptions {
   JobSymbols symbols;
   /// Receives the ID of the job as soon as it is known.
   std::function<void(JobId)> observe_job_id = [](JobId /*job_id*/) {};
+  /// Is called before any part is sent if the job may have symbol names that it has not stored.
+  std::function<void()> check_unknown_symbols = [] {};
 };
 
 struct UploadSummary {
@@ -31,7 +34,8 @@ struct UploadSummary {
 
 /// Validates, compresses and stores `parts`. The parts count for the job only if all are valid. Throws
 /// InvalidInputError otherwise.
-UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
-                           const UploadOptions& options, const TransferObserver& observe);
+UploadSummary upload_parts(ApiClient& client, const std::string& name, UploadAnnouncement& announcement,
+                           std::span<const Part> parts, const UploadOptions& options,
+                           const TransferObserver& observe);
 
 }  // namespace dfamin

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "api/part_ranges.h"
-#include "base/periodic_task.h"
 
 namespace dfamin {
 
@@ -26,10 +25,6 @@ bool UploadCheck::check_job(JobId job_id) {
   return result_.is_sealed ? !was_sealed : stored_first_states_.size() > stored_count;
 }
 
-void UploadCheck::withdraw_upload() const {
-  if (scope_.upload_id != 0) client_.finish_parts(name_, {result_.job_id, scope_.upload_id}, {});
-}
-
 void UploadCheck::check_batch(std::span<const Part* const> batch) {
   PartCheck check;
   for (const Part* part : batch) check.parts.push_back(get_part_range(*part));
@@ -45,23 +40,8 @@ void UploadCheck::check_batch(std::span<const Part* const> batch) {
 void UploadCheck::announce_upload() {
   std::vector<PartRange> runs;
   for (const Part& part : parts_) append_to_runs(runs, get_part_range(part));
-  if (runs.empty()) return;
-  scope_ = make_upload_scope(generate_row_hash_key()[0] | 1, runs);
-  const auto send_scope = [this, job_id = result_.job_id] {
-    client_.check_parts(name_, job_id, {.scope = scope_});
-  };
-  send_scope();
-  renewal_ = std::jthread([send_scope](const std::stop_token& stop_token) {
-    for (;;) {
-      sleep_until(Clock::now() + kUploadRenewalInterval, stop_token);
-      if (stop_token.stop_requested()) return;
-      try {
-        send_scope();
-      } catch (const std::exception& error) {
-        spdlog::debug("renewing the upload: {}", error.what());  // finish_parts reports a lasting error.
-      }
-    }
-  });
+  if (runs.empty()) return announcement_.withdraw_upload();
+  announcement_.announce_states(result_.job_id, runs);
 }
 
 }  // namespace dfamin

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "api/protocol.h"
 #include "client/api_client.h"
 #include "client/http_connection.h"
 #include "tests/api/mock_cluster.h"
@@ -28,6 +29,20 @@ TEST(FailoverTest, ReportsTheCauseAfterTheRetryTimeout) {
   ON_CALL(cluster.get_service(0), list_jobs).WillByDefault(Throw(UnavailableError("no quorum")));
   ApiClient client(cluster.get_config(), {.timeout = 200ms});
   EXPECT_THAT([&] { client.list_jobs(); }, ThrowsMessage<UnavailableError>(HasSubstr("no quorum")));
+}
+
+TEST(FailoverTest, NodeThatIsBusyWithFailingTransfersDoesNotExtendTheRetryTimeout) {
+  MockCluster cluster(1);
+  ApiClient client(cluster.get_config(), {.timeout = 200ms});
+  std::atomic<int> request_count = 0;
+  ON_CALL(cluster.get_service(0), store_segment).WillByDefault([&]() -> SegmentReceipt {
+    if (request_count == 30) client.abort_requests();
+    if (request_count++ > 0) throw HttpError(http_status::kTooManyRequests, "too many transfers");
+    std::this_thread::sleep_for(5s);
+    throw UnavailableError("disk is full");
+  });
+  EXPECT_THAT([&] { client.store_segment("job", 1, {}, 0, view_as_bytes("rows")); },
+              ThrowsMessage<UnavailableError>(HasSubstr("disk is full")));
 }
 
 TEST(FailoverTest, AbortEndsTheRetries) {

@@ -110,7 +110,8 @@ TEST_F(TransferTest, ResumedUploadSkipsOnlySegmentsWithAMatchingReceipt) {
         EXPECT_TRUE(std::ranges::is_permutation(receipts, expected_receipts));
       });
 
-  EXPECT_EQ(upload_parts(client, "job", parts, {kThreadCount}, ignore_progress).skipped_bytes,
+  UploadAnnouncement announcement(client, "job", {});
+  EXPECT_EQ(upload_parts(client, "job", announcement, parts, {kThreadCount}, ignore_progress).skipped_bytes,
             segments[1].content.size());
 }
 

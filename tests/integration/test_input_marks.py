@@ -6,13 +6,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import TIMEOUT_SECONDS
+from local_cluster import TIMEOUT_SECONDS, wait_until
 from test_transfer import encode_table, write_parts
 from xxhash import xxh3_64_intdigest
 
 SHAPE = {"state_count": 2, "symbol_count": 1, "start_state": 0}
 WHOLE_PART = {"shape": SHAPE, "first_state": 0, "row_count": 2}
-SCOPE_CHECK = {"parts": [], "scope": {"upload_id": 7, "first_state": 0, "end_state": 2, "range_hash": 1}}
+SCOPE_CHECK = {"parts": [], "revision": 2**62,
+               "scope": {"upload_id": 7, "first_state": 0, "end_state": 2, "range_hash": 1, "path_hash": 1}}
 
 
 def post_json(cluster, job_name, target, body, status=200):
@@ -46,6 +47,35 @@ def test_upload_that_fails_before_its_comparison_blocks_the_result(cluster, job_
     cluster.run("upload", job_name, first, second)
     for command in commands:
         cluster.run(*command)
+
+
+def test_upload_that_dies_before_it_knows_its_states_is_unconfirmed(cluster, job_name, parts):
+    def get_unconfirmed_upload():
+        return cluster.run_json("status", job_name)["unconfirmed_upload"]
+
+    cluster.run("submit", job_name, *parts[:2])
+    with cluster.start_process("upload", job_name, "-", stdin=subprocess.PIPE):
+        wait_until(get_unconfirmed_upload)
+    cluster.run("upload", job_name, parts[0])
+    assert get_unconfirmed_upload()
+    with parts[0].open() as file, cluster.start_process("upload", job_name, "-", stdin=file) as upload:
+        assert upload.wait(TIMEOUT_SECONDS) == 0
+    assert get_unconfirmed_upload() is None
+
+
+def test_delayed_request_of_a_failed_upload_does_not_undo_its_repetition(cluster, job_name, parts):
+    status = cluster.run_json("submit", job_name, *parts[:2])
+    cluster.run("upload", job_name, *parts[:2])
+    delayed_check = {**SCOPE_CHECK, "revision": status["revision"]}
+    assert post_json(cluster, job_name, f"checks?job_id={status['job_id']}", delayed_check)["is_outdated"]
+    cluster.run("wait", job_name)
+
+
+def test_truncated_part_is_the_reason_of_an_uploading_job(cluster, job_name, parts):
+    cluster.run("upload", job_name, parts[0])
+    parts[1].write_bytes(parts[1].read_bytes()[:-1])
+    cluster.run("upload", job_name, parts[1], exit_code=2)
+    assert str(parts[1]) in cluster.run_json("status", job_name)["reason"]
 
 
 def test_first_request_of_an_upload_marks_only_its_own_job(cluster, job_name, parts):

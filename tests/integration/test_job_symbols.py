@@ -3,6 +3,8 @@
 from pathlib import Path
 
 import pytest
+from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
+from local_cluster import run_program
 from small_automata import write_text
 from test_transfer import encode_table, write_parts
 
@@ -74,6 +76,20 @@ def test_table_of_a_deleted_job_never_names_a_later_one(cluster, job_name, tmp_p
     cluster.run("submit", job_name, *arguments)
     assert table.exists() == (len(arguments) > 1)
     check_download(cluster, job_name, arguments[0], *(["--symbol-table", table] if table.exists() else []))
+
+
+def test_job_of_an_earlier_client_keeps_the_names_in_its_local_table(cluster, job_name):
+    old_binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
+    for name in ("abcd", "abce"):  # With 4 symbols, both releases compute one digest.
+        write_text(Path(f"{name}.att"), "".join(f"0 1 {symbol}\n" for symbol in name) + "1\n")
+    run_program(old_binary, "submit", job_name, "abcd.att", "--wait", env=cluster.environment)
+
+    assert f"{job_name}.syms" in cluster.run("download", job_name, "-o", "output.att").stderr
+    cluster.run("download", job_name, "-o", job_name, exit_code=2)
+    check_download(cluster, job_name, "abcd.att", "--symbol-table", f"{job_name}.syms")
+    assert "other symbol names" in cluster.run("submit", job_name, "abce.att", exit_code=2).stderr
+    cluster.run("submit", job_name, "abcd.att")
+    check_download(cluster, job_name, "abcd.att")
 
 
 def test_table_of_a_user_is_kept(cluster, job_name):

@@ -5,6 +5,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from local_cluster import run_program
 from test_recovery import restart_with_setting
 from test_transfer import encode_table, write_parts
 
@@ -31,6 +32,22 @@ def test_interleaved_uploaders_complete_a_job(cluster, job_name, tmp_path):
     assert list_first_states(cluster, job_name) == list(range(part_count))
     assert list_first_states(cluster, job_name, "first_state=300&limit=200") == list(range(300, 500))
     cluster.run("submit", job_name, *cluster.make_digest_option(tmp_path), "--wait")
+
+
+def test_uploader_reads_only_the_neighbors_of_its_parts(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    paths = write_single_state_parts(tmp_path, range(0, 2000, 2), 2000)
+    cluster.run("upload", "job", *paths[1:-1])
+    etcd_process_id = run_program("pgrep", "-P", str(cluster.get_process_id(0)), "etcd").strip()
+
+    def count_written_bytes():
+        return int(re.search(r"wchar: (\d+)", Path(f"/proc/{etcd_process_id}/io").read_text())[1])
+
+    initial_bytes = count_written_bytes()
+    cluster.run("upload", "job", paths[0], paths[-1])
+    upload_bytes = count_written_bytes() - initial_bytes
+    assert len(list_first_states(cluster, "job")) == len(paths)
+    assert upload_bytes < (count_written_bytes() - initial_bytes - upload_bytes) / 2
 
 
 def test_readers_of_a_long_part_list_stay_within_the_memory_limit(start_cluster, tmp_path):

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,7 @@ from test_input_marks import post_json
 from test_recovery import restart_with_setting
 from test_transfer import encode_table, write_parts
 
+STORAGE_TIMEOUT_SECONDS = 20
 STATE_COUNT = 4
 SHAPE = {"state_count": STATE_COUNT, "symbol_count": 1, "start_state": 0}
 PART = {"shape": SHAPE, "first_state": 0, "row_count": STATE_COUNT}
@@ -102,6 +104,38 @@ def test_lost_input_is_neither_accepted_nor_awaited_nor_resumed(start_cluster, s
         assert "input is lost" in cluster.run(*command, exit_code=1).stderr
     assert cluster.run_json("status", "uploaded")["state"] == "uploading"
     assert not post_json(cluster, "partial", "uploads", PART)["receipts"]
+
+
+@pytest.mark.parametrize("event", ["deletion", "loss of the quorum"])
+def test_request_ends_when_it_cannot_succeed(start_cluster, event):
+    cluster = start_cluster(3)
+    job_id = post_json(cluster, "job", "uploads", PART)["job_id"]
+    restart_with_setting(cluster, "disk_reserve_mib", 2**30)  # Every write waits for its timeout.
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(1) as pool:
+        request = pool.submit(send_segment, cluster, "job", job_id, 0, [1, 0])
+        time.sleep(1)
+        assert not request.done()
+        if event == "deletion":
+            cluster.run("delete", "job")
+        else:
+            for node_id in (1, 2):
+                cluster.signal_node(node_id, signal.SIGKILL)
+        assert "error" in request.result()[1]
+    assert time.monotonic() - start_time < STORAGE_TIMEOUT_SECONDS
+
+
+def test_unreachable_result_is_refused_without_a_read(start_cluster, small_input, tmp_path):
+    cluster = start_cluster(3)
+    cluster.run("submit", "job", small_input, "--wait")
+    cluster.stop_nodes()
+    for directory in cluster.directory.glob("node-*/data/fragments"):
+        shutil.rmtree(directory)
+    cluster.start_nodes()
+    cluster.signal_node(2, signal.SIGKILL)  # The others cannot know that it has no fragment either.
+    wait_until(lambda: cluster.run_json("status", "job")["data_status"] == "unreachable")
+    download = ("download", "job", "-o", tmp_path / "output.dfa", "--retry-timeout", 0)
+    assert "unreadable without nodes that are down" in cluster.run(*download, exit_code=1).stderr
 
 
 def test_clock_step_expires_no_upload(start_cluster, small_input, tmp_path):

@@ -19,6 +19,9 @@ std::string get_ended_key(const JobKeys& keys, std::uint64_t upload_id) {
   return fmt::format("{}{:016x}", keys.ended_upload_prefix, upload_id);
 }
 
+/// Every confirmation writes it.
+std::string get_fence_key(const JobKeys& keys) { return keys.ended_upload_prefix + "latest"; }
+
 }  // namespace
 
 void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal,
@@ -33,15 +36,21 @@ void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, cons
   etcd.commit_transaction(transaction);
 }
 
-void write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope) {
+bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope, Revision revision) {
   const JobKeys keys(job.name);
   const Compare has_not_ended = compare_create_revision(get_ended_key(keys, scope.upload_id), 0);
   // Further uploads share one record, which only the whole input confirms.
   if (job.unconfirmed_uploads.size() >= kMaxUnconfirmedCount &&
-      std::ranges::count(job.unconfirmed_uploads, scope) == 0)
-    scope = {.end_state = job.record.specification.shape.state_count};
-  etcd.commit_transaction({{keys.compare_exists(job.id), has_not_ended},
-                           {make_put(get_unconfirmed_key(keys, scope), encode_record(scope))}});
+      (scope.upload_id == 0 ||
+       std::ranges::count(job.unconfirmed_uploads, scope.upload_id, &UploadScope::upload_id) == 0))
+    scope = {.end_state = kNoState};
+  scope.end_state = std::min(scope.end_state, job.record.specification.shape.state_count);
+  const std::string fence_key = get_fence_key(keys);
+  return etcd
+      .commit_transaction({{keys.compare_exists(job.id), has_not_ended,
+                            compare_no_write_after(fence_key, fence_key + '\0', revision)},
+                           {make_put(get_unconfirmed_key(keys, scope), encode_record(scope))}})
+      .succeeded;
 }
 
 void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
@@ -49,15 +58,24 @@ void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
   const JobKeys keys(job.name);
   std::vector<Operation> operations;
   const auto commit_operations = [&] {
-    etcd.commit_transaction({{keys.compare_exists(job.id)}, std::exchange(operations, {})});
+    operations.push_back(make_put(get_fence_key(keys), encode_record({})));
+    etcd.commit_transaction(
+        {{keys.compare_exists(job.id), compare_create_revision(get_ended_key(keys, upload_id), 0)},
+         std::exchange(operations, {})});
   };
-  if (upload_id != 0) {
-    operations = {make_put(get_ended_key(keys, upload_id), encode_record({})),
-                  make_delete(get_unconfirmed_key(keys, {upload_id}))};
-  }
+  const auto own = std::ranges::find(job.unconfirmed_uploads, upload_id, &UploadScope::upload_id);
+  const auto is_repeated = [&](const UploadScope& scope) {
+    return scope.range_hash == 0 && scope.upload_id != 0 && !equal_runs.empty() &&
+           own != job.unconfirmed_uploads.end() && own->path_hash == scope.path_hash;
+  };
   for (const UploadScope& scope : job.unconfirmed_uploads) {
-    if (covers_scope(equal_runs, scope)) operations.push_back(make_delete(get_unconfirmed_key(keys, scope)));
+    if (covers_scope(equal_runs, scope) || is_repeated(scope))
+      operations.push_back(make_delete(get_unconfirmed_key(keys, scope)));
     if (operations.size() == kMaxUnconfirmedCount) commit_operations();
+  }
+  if (upload_id != 0) {
+    operations.push_back(make_put(get_ended_key(keys, upload_id), encode_record({})));
+    operations.push_back(make_delete(get_unconfirmed_key(keys, {upload_id})));
   }
   if (!operations.empty()) commit_operations();
 }

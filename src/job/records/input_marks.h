@@ -10,10 +10,12 @@ namespace dfamin {
 void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal,
                    bool is_digest_ambiguous = false);
 
-/// Adds or renews an unconfirmed upload, unless that upload has ended.
-void write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope);
+/// Adds or renews an unconfirmed upload, and returns true, unless that upload has ended or any was confirmed
+/// after `revision`.
+bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope, Revision revision);
 
-/// Ends the upload `upload_id`, and removes the unconfirmed uploads that `equal_runs` cover.
+/// Ends the upload `upload_id`, and removes the unconfirmed uploads that `equal_runs` cover or that it
+/// repeats.
 void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
                      std::span<const PartRange> equal_runs);
 

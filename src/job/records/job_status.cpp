@@ -108,6 +108,7 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
       {"refused_input", include_if(!job.refused_input.empty(), job.refused_input)},
       {"is_digest_ambiguous", job.is_digest_ambiguous},
       {"unconfirmed_upload", describe_unconfirmed_uploads(job)},
+      {"records_symbol_names", record.records_symbol_names},
       {"digest_formula", record.digest_formula},
       {"priority", record.specification.priority},
       {"queue_position", find_queue_position(job, snapshot)},

@@ -53,6 +53,7 @@ std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
   // The first two runs show the first gap.
   runs.resize(std::min<std::size_t>(runs.size(), 2));
   std::vector<Part> descriptions;
+  descriptions.reserve(runs.size());
   for (const PartRange& run : runs) descriptions.push_back(describe_part(run, "uploaded"));
   validate_coverage(descriptions);
   return parts;

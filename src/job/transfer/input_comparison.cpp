@@ -109,7 +109,9 @@ class PartComparison {
 PartCheckResult check_part_headers(const NodeContext& node, const Job& job, const PartCheck& check) {
   PartCheckResult result{.job_id = job.id,
                          .is_sealed = job.record.state != JobState::kUploading,
-                         .symbol_hash = job.symbol_hash};
+                         .symbol_hash = job.symbol_hash,
+                         .revision = job.read_revision,
+                         .has_unknown_symbols = !job.record.records_symbol_names && job.symbol_hash.empty()};
   try {
     if (result.is_sealed) {
       const Shape& shape = job.record.specification.shape;

@@ -19,6 +19,7 @@ constexpr std::size_t kMaxCachedKeyCount = 256;
 /// A record with all its members takes about 20 KB.
 constexpr std::size_t kPartsPerTransaction = kMaxTransactionBytes / (100 * kMaxMemberCount);
 
+constexpr Revision kAnyRevision = std::numeric_limits<Revision>::max() - 1;
 constexpr std::chrono::seconds kContentionTimeout{30};
 constexpr int kMaxContentionPauseMilliseconds = 200;
 
@@ -36,12 +37,10 @@ void validate_next_part(const PartRange* previous, const PartRange& part) {
 }
 
 /// A job that ended under release 0.1.0 may be unable to compare any input, so no upload could confirm it.
-void mark_unconfirmed_upload(EtcdClient& etcd, const Job& job, const UploadScope& scope) {
-  if (job.record.state == JobState::kUploading) return;
-  if (job.record.has_ended() && !job.record.specification.has_input_digest &&
-      !std::ranges::all_of(read_part_records(etcd, job.name), &PartRecord::is_hashed))
-    return;
-  write_unconfirmed_upload(etcd, job, scope);
+bool tracks_unconfirmed_uploads(EtcdClient& etcd, const Job& job) {
+  if (job.record.state == JobState::kUploading) return false;
+  return !job.record.has_ended() || job.record.specification.has_input_digest ||
+         std::ranges::all_of(read_part_records(etcd, job.name), &PartRecord::is_hashed);
 }
 
 void validate_members(const FinishedPart& part) {
@@ -111,8 +110,9 @@ PartCheckResult UploadService::check_parts(const std::string& name, JobId job_id
   if (!job) return {};
   require_not_abandoned(*job);
   PartCheckResult result = check_part_headers(node_, *job, check);
-  if (result.conflict.empty() && check.scope.upload_id != 0)
-    mark_unconfirmed_upload(node_.etcd, *job, check.scope);
+  if (result.conflict.empty() && check.scope.upload_id != 0 && tracks_unconfirmed_uploads(node_.etcd, *job))
+    result.is_outdated =
+        !write_unconfirmed_upload(node_.etcd, *job, check.scope, std::min(check.revision, kAnyRevision));
   return result;
 }
 
@@ -128,7 +128,7 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
     if (node_.mirror.get_snapshot()->find_job(name) == nullptr)
       require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
     const JobRecord record{.digest_formula = DigestFormula::kCurrent,
-                           .records_symbol_names = true,
+                           .records_symbol_names = options.is_checked,
                            .created_at = get_unix_time()};
     // The condition now holds if the name is free.
     transaction.on_failure = std::exchange(
@@ -152,8 +152,8 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
     const Job current_job = read_active_job(node_.etcd, name, job.id);
     const PartCheckResult checked = check_part_headers(node_, current_job, {{part}});
     if (!checked.conflict.empty()) throw JobConflictError(checked.conflict);
-    if (part.row_count > 0)
-      mark_unconfirmed_upload(node_.etcd, current_job, make_upload_scope(0, {&part, 1}));
+    if (part.row_count > 0 && tracks_unconfirmed_uploads(node_.etcd, current_job))
+      write_unconfirmed_upload(node_.etcd, current_job, make_upload_scope(0, {&part, 1}), kAnyRevision);
     session.is_stored = checked.is_stored[0];
   }
   if (!session.is_stored) session.receipts = collect_receipts(job, part, !result.entries[1].empty());

@@ -49,7 +49,7 @@ def observe_cluster(config_file: Path, history: HistoryWriter, seed: str, stop: 
                 if status["state"] == "running" and generator.random() < EARLY_DOWNLOAD_PROBABILITY:
                     # A missing digest must not be the reason for the refusal.
                     options = (["--expect-input-digest", status["input_digest"]]
-                               if status.get("refused_input") else [])
+                               if status.get("refused_input") or status.get("unconfirmed_upload") else [])
                     client.run_command("download", status["name"], *make_download_options(), *options,
                                        "--retry-timeout", 0, "--threads", 1)
         if statuses and generator.random() < UNAUTHORIZED_COMMAND_PROBABILITY:

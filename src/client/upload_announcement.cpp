@@ -1,0 +1,79 @@
+#include "client/upload_announcement.h"
+
+#include <xxhash.h>
+
+#include "api/part_ranges.h"
+#include "base/periodic_task.h"
+
+namespace dfamin {
+
+UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
+                                       std::span<const std::string> input_paths)
+    : client_(client),
+      name_(std::move(name)),
+      upload_id_(generate_row_hash_key()[0] | 1),
+      request_{.scope = {upload_id_, 0, kNoState}} {
+  for (const std::string& path : input_paths)
+    request_.scope.path_hash += XXH3_64bits(path.data(), path.size());
+  job_id_ = std::async(std::launch::async, [this] {
+    const PartCheckResult job = client_.check_parts(name_, 0, {});
+    request_.revision = job.revision;
+    if (job.is_sealed) start_renewal(job.job_id);
+    return job.job_id;
+  });
+}
+
+UploadAnnouncement::~UploadAnnouncement() {
+  if (std::uncaught_exceptions() > 0) client_.abort_requests();
+}
+
+JobId UploadAnnouncement::try_get_job_id() const try {
+  return job_id_.wait_for(std::chrono::seconds(3)) == std::future_status::ready ? job_id_.get() : 0;
+} catch (const std::runtime_error&) {
+  return 0;
+}
+
+void UploadAnnouncement::announce_states(JobId job_id, std::span<const PartRange> runs) {
+  UploadScope scope = make_upload_scope(upload_id_, runs);
+  {
+    const std::lock_guard lock(mutex_);
+    scope.path_hash = request_.scope.path_hash;
+    request_.scope = scope;
+  }
+  start_renewal(job_id);
+}
+
+void UploadAnnouncement::withdraw_upload() const try {
+  if (const JobId job_id = try_get_job_id(); job_id != 0 && get_upload_id() != 0)
+    client_.finish_parts(name_, {job_id, upload_id_}, {});
+} catch (const std::runtime_error& error) {
+  spdlog::warn("job {} may keep this upload as unconfirmed: {}", name_, error.what());
+}
+
+void UploadAnnouncement::start_renewal(JobId job_id) {
+  send_scope(job_id, {});
+  if (renewal_.joinable()) return;
+  renewal_ = std::jthread([this, job_id](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      sleep_until(Clock::now() + kUploadRenewalInterval, stop_token);
+      try {
+        send_scope(job_id, stop_token);
+      } catch (const std::exception& error) {
+        spdlog::debug("renewing the upload: {}", error.what());  // finish_parts reports a lasting error.
+      }
+    }
+  });
+}
+
+void UploadAnnouncement::send_scope(JobId job_id, const std::stop_token& stop_token) {
+  for (std::unique_lock lock(mutex_); !stop_token.stop_requested();) {
+    const PartCheck request = request_;
+    lock.unlock();
+    const PartCheckResult result = client_.check_parts(name_, job_id, request);
+    lock.lock();
+    request_.revision = result.revision;
+    if (!result.is_outdated) return;
+  }
+}
+
+}  // namespace dfamin
