@@ -77,7 +77,7 @@ select_job() {
     status=$(run_until_deadline status "$name" --json) || continue
     case $(read_fields state "$status") in
       failed | cancelled) ;;
-      complete) if grep -vx run "$run_log" | tail -n 1 | grep -Fq "begin $name $digest "; then selected_job=$name; fi ;;
+      complete) if grep -F " $name " "$run_log" | tail -n 1 | grep -Fq "begin $name $digest "; then selected_job=$name; fi ;;
       *) selected_job=$name ;;
     esac
   done
@@ -104,7 +104,7 @@ publish_result() {
   run_with_timeout flock 9
   latest_run_number=$(sort -n "$resolved_output.lock" | tail -n 1)
   if [ "${latest_run_number:-0}" -gt "$run_number" ]; then
-    echo "$0: $output belongs to a run that began later; to replace it anyway, use dfamin download $job" >&2
+    echo "$0: $output belongs to a run that began later; to replace it anyway, pass another JOB than $job" >&2
     exit 1
   fi
   echo "$run_number" >&9

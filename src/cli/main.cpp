@@ -11,29 +11,13 @@
 #include "base/program_version.h"
 #include "base/units.h"
 #include "cli/allocator.h"
+#include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/standard_streams.h"
 
 namespace {
 
 constexpr int kBadInputExitCode = 2;
-
-/// CLI11 would read an integer with a leading zero as octal, and an empty value as 0.
-void require_decimal_integers(CLI::App& command) {
-  for (CLI::Option* option : command.get_options()) {
-    const std::string type_name = option->get_type_name();
-    if (!type_name.starts_with("INT") && !type_name.starts_with("UINT")) continue;
-    option->transform([](std::string text) {
-      const std::size_t index = text.find_first_of("0123456789");
-      if (index == std::string::npos)
-        throw CLI::ValidationError(fmt::format("\"{}\" is not an integer", text));
-      while (text[index] == '0' && std::isdigit(static_cast<unsigned char>(text[index + 1])) != 0)
-        text.erase(index, 1);
-      return text;
-    });
-  }
-  for (CLI::App* subcommand : command.get_subcommands({})) require_decimal_integers(*subcommand);
-}
 
 int run_command(int argc, char** argv) {
   dfamin::prepare_standard_streams();
@@ -54,9 +38,8 @@ int run_command(int argc, char** argv) {
   dfamin::add_job_control_commands(app);
   dfamin::add_cluster_commands(app);
   dfamin::add_node_command(app);
-  require_decimal_integers(app);
   try {
-    app.parse(argc, argv);
+    dfamin::parse_arguments(app, {argv + 1, argv + argc});
   } catch (const CLI::ParseError& error) {
     if (app.exit(error) != 0) return kBadInputExitCode;
   }

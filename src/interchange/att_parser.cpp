@@ -33,9 +33,10 @@ std::optional<AttLine> AttParser::parse_line() {
   }
   // foma escapes no symbol. Such an arc to state 0 would otherwise be read as a final state of weight 0.
   if (fields.size() == 2 && is_numeral(fields[1]) &&
-      std::find(fields[1].end(), reader_.get_line().end(), '\t') != reader_.get_line().end()) {
+      (reader_.get_line().end() - fields[1].end() > 1 || reader_.get_line().ends_with('\t'))) {
     reader_.reject_line(
-        "symbol is empty, a tab or a line break; give it a name, or remove the trailing tabs if this is a "
+        "symbol is empty, a tab or a line break; give it a name, or remove the trailing whitespace if this "
+        "is a "
         "final state");
   }
   // OpenFst prints a state that has no arc and is not final with an infinite weight.
@@ -122,8 +123,10 @@ std::string_view AttParser::parse_symbol_columns(LineReader::Fields fields) {
   const bool has_equal_symbols = fields.size() > 3 && fields[3] == symbol;
   const bool has_weight_column =
       options_.dialect == AttDialect::kOpenFstAcceptor || has_weight_after_name(fields);
-  has_weighted_arc_ |= has_weight_column && fields.size() == 4 && !is_numeral(fields[3]);
-  has_zero_symbol_arc_ |= fields.size() == 3 && !is_numeral(symbol) && parse_weight(symbol) == 0.0;
+  has_weighted_arc_ |= has_weight_column && fields.size() == 4;
+  const bool follows_wider_gap = symbol.begin() - fields[1].end() > fields[1].begin() - fields[0].end();
+  has_zero_symbol_arc_ |=
+      fields.size() == 3 && (follows_wider_gap || !is_numeral(symbol)) && parse_weight(symbol) == 0.0;
   if (has_weighted_arc_ && has_zero_symbol_arc_)
     reader_.reject_line("symbol is empty here or in an earlier arc, which has its weight in column 3");
   const bool has_output_column = fields.size() > 3 && !has_weight_column;

@@ -31,6 +31,11 @@ std::string read_table_prefix(const std::string& table_path) {
   return PartStream(InputFile(table_path)).take_text(kPlaceholderPrefix.size() + kOwnerEntryPrefix.size());
 }
 
+/// Beside rules.zst, which has none, rules.syms may be the table of a user or of a job.
+bool has_format_extension(const std::string& path) {
+  return find_part_format(path) || find_text_format(path);
+}
+
 /// Returns `path`, and then its siblings.
 Paths list_sibling_paths(const std::string& path) {
   const std::string plain_path = path.substr(0, path.size() - parse_file_extension(path).compression.size());
@@ -62,27 +67,45 @@ Paths list_usable_tables(const std::string& owner, const std::string& path) {
   return tables;
 }
 
+/// Whether the automaton of `orphan` may have been compressed or decompressed onto `path`: `orphan` is a copy
+/// for this content or newer than `own_table`, and `path` has changed since.
+bool may_supersede(const std::string& orphan, const std::string& own_table, const std::string& path) {
+  const std::uint64_t time = InputFile(orphan).version.modification_nanoseconds;
+  const bool is_copy = read_table_prefix(orphan).starts_with(kOwnerEntryPrefix);
+  return has_format_extension(path) &&
+         (is_copy || InputFile(own_table).version.modification_nanoseconds <= time) &&
+         time <= InputFile(path).version.change_nanoseconds;
+}
+
 /// As find_symbol_tables, without following a link.
 Paths find_adjacent_tables(const std::string& path) {
   Paths tables = list_usable_tables(path, path);
-  if (!tables.empty()) return tables;
-  Paths existing_siblings;
+  Paths orphans;
+  Paths siblings;
   for (const std::string& sibling : list_sibling_paths(path)) {
     if (!has_directory_entry(sibling)) {
-      std::ranges::move(list_usable_tables(sibling, path), std::back_inserter(tables));
+      std::ranges::move(list_usable_tables(sibling, path), std::back_inserter(orphans));
     } else if (sibling != path) {
-      existing_siblings.push_back(sibling);
+      siblings.push_back(sibling);
     }
   }
-  for (const std::string& sibling : existing_siblings) {
-    if (!tables.empty() && !read_table_prefix(tables[0]).starts_with(kOwnerEntryPrefix) &&
-        list_usable_tables(sibling, sibling).empty() && !has_equal_content(path, sibling)) {
-      throw InvalidInputError(fmt::format("{} may belong to {} or to {}; rename it to {} or {}", tables[0],
+  if (orphans.empty()) return tables;
+  std::erase_if(siblings,
+                [](const std::string& sibling) { return !list_usable_tables(sibling, sibling).empty(); });
+  if (!tables.empty()) {
+    for (const std::string& orphan : orphans) {
+      if (siblings.empty() && may_supersede(orphan, tables[0], path)) tables.push_back(orphan);
+    }
+    return tables;
+  }
+  for (const std::string& sibling : siblings) {
+    if (!read_table_prefix(orphans[0]).starts_with(kOwnerEntryPrefix) && !has_equal_content(path, sibling)) {
+      throw InvalidInputError(fmt::format("{} may belong to {} or to {}; rename it to {} or {}", orphans[0],
                                           path, sibling, get_symbol_table_path(path),
                                           get_symbol_table_path(sibling)));
     }
   }
-  return tables;
+  return orphans;
 }
 
 /// Returns the siblings of `path` that take their names from `table`.
@@ -124,14 +147,13 @@ void release_own_tables(const std::string& path, const SymbolNames& names, const
 
 /// Adds the stale orphans beside the output `path` to `removals`. Returns whether an orphan remains.
 bool release_orphans(const std::string& path, const TextOptions& options, std::set<std::string>& removals) {
-  // Beside rules.zst, rules.syms may be the table of a user or of a job.
-  const bool has_format_extension = find_part_format(path) || find_text_format(path);
   bool has_orphan = false;
   for (const std::string& sibling : list_sibling_paths(path)) {
     if (sibling == path || has_directory_entry(sibling)) continue;
     for (const std::string& table : list_table_paths(sibling)) {
       if (!has_directory_entry(table)) continue;
-      if (has_format_extension && is_replaceable(table, options) && list_table_users(table, path).empty()) {
+      if (has_format_extension(path) && is_replaceable(table, options) &&
+          list_table_users(table, path).empty()) {
         removals.insert(table);
       } else {
         has_orphan = true;

@@ -23,7 +23,8 @@ void read_companion_names(Input& input, AttDialect dialect) {
         input.symbol_names = std::move(table.symbol_names);
       } else if (input.symbol_names != table.symbol_names) {
         throw InvalidInputError(
-            fmt::format("{}: symbol names differ from those in {}", table_path, first_table_path));
+            fmt::format("{}: symbol names differ from those in {}; remove the outdated table", table_path,
+                        first_table_path));
       }
       input.protected_files.push_back(table.protected_files[0]);
     }

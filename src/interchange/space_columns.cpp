@@ -14,8 +14,13 @@ SpaceColumns::SpaceColumns(std::string_view header, LineReader::Fields names, bo
 }
 
 LineReader::Fields SpaceColumns::select_cells(const LineReader& reader, LineReader::Fields fields) {
-  if (has_single_spaces_ && may_have_index_ && fields.size() == names_.size() + 1 && is_numeral(fields[0]))
-    return fields.subspan(1);
+  const bool has_index =
+      has_single_spaces_ && may_have_index_ && fields.size() == names_.size() + 1 && is_numeral(fields[0]);
+  if (has_index != has_index_.value_or(has_index))
+    reader.reject_line(
+        "columns are ambiguous: only one of this row and the first row has a field for a row index");
+  has_index_ = has_index;
+  if (has_index) return fields.subspan(1);
   while (fields.size() > names_.size() && fields.back().empty()) fields = fields.first(fields.size() - 1);
   if (has_single_spaces_ && fields.size() == names_.size()) return fields;
   while (!fields.empty() && fields.back().empty()) fields = fields.first(fields.size() - 1);

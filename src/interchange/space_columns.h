@@ -27,7 +27,8 @@ class SpaceColumns {
   std::vector<Extent> names_;
   bool has_free_text_;
   bool has_single_spaces_ = true;
-  bool may_have_index_;  ///< pandas gives its row index an empty name.
+  bool may_have_index_;            ///< pandas gives its row index an empty name.
+  std::optional<bool> has_index_;  ///< Of the first row.
   std::vector<std::string_view> cells_;
 };
 

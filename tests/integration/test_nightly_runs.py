@@ -92,6 +92,15 @@ def test_run_resumes_after_midnight(start_cluster, digests):
     assert [job["state"] for job in cluster.run_json("jobs")] == ["complete"] * 3
 
 
+def test_run_that_resumes_after_midnight_stays_the_earlier_one(start_cluster, digests):
+    cluster = start_cluster(1)
+    write_text(Path("out.dfa.lock"), "1000\n")  # Ends the first run before its download.
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa", TZ="AAA+12") == 1
+    Path("out.dfa.lock").unlink()
+    for label, exit_code in [(1, 0), (0, 1)]:
+        assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", TZ="BBB-12") == exit_code
+
+
 def test_clean_up_keeps_unfinished_jobs_and_those_of_live_runs(start_cluster, digests):
     cluster = start_cluster(1)
     uploading, alive, ended, own = (f"nightly-2020-01-{suffix}" for suffix in ["01", "02", "03-z", "03-a"])

@@ -176,6 +176,18 @@ def test_repeated_compression_keeps_no_earlier_names(dfamin, pattern):
         assert read_as_att(dfamin, "out.dfa.gz") == text
 
 
+@pytest.mark.parametrize("first_command, second_command, name", [
+    ("gzip out.dfa", "gzip -f out.dfa", "out.dfa.gz"),
+    ("zstd --rm out.dfa out.dfa.syms", "zstd -f --rm out.dfa", "out.dfa.zst"),
+    ("gzip out.dfa", "gunzip -f out.dfa.gz", "out.dfa"),
+])
+def test_overwritten_sibling_does_not_keep_its_names(dfamin, first_command, second_command, name):
+    for text, command in [(AB, first_command), (AB.replace("b", "c"), second_command)]:
+        dfamin.run("minimize", write_text(Path("new.att"), text), "-o", "out.dfa")
+        subprocess.check_call(command.split())
+    assert "remove the outdated table" in dfamin.run("info", name, exit_code=2).stderr
+
+
 def test_table_of_two_possible_owners_is_refused(dfamin):
     dfamin.run("minimize", "numbers.att", "-o", "out.dfa.zst")
     dfamin.run("minimize", "ab.att", "-o", "out.dfa")

@@ -51,6 +51,7 @@ def test_padding_is_not_an_empty_cell(load_files, edges, tmp_path, text):
 @pytest.mark.parametrize("text", [
     "state  label  start\n0      0      1\n1             0\n2      0      0\n",
     "state label start\n0 0 1\n1  0\n2 0 0\n",
+    " state label start\n0 0 1 1\n1 1 0\n2 2 0\n",
     "state  label  notes\n0      0\n1             2 rules\n2      0\n",
     "state  notes  label  start\n0      a      0      1\n1             7      0\n2      b      0      0\n",
 ])
@@ -86,6 +87,14 @@ def test_empty_att_column_is_refused(dfamin, tmp_path, dialect, columns):
         arc = "\t".join([*fields[:index], "", *fields[index + 1:]])
         path = write_text(tmp_path / "input.att", f"{arc}\n2\n")
         assert "line " in dfamin.run("info", path, *make_dialect_option(dialect), exit_code=2).stderr
+
+
+@pytest.mark.parametrize("text, dialect", [
+    ("0 1 a a\n1 0    \n", None), ("0 1 a a\n1 0  \n", "foma"), ("0 1 a 0\n1 2  0\n", "openfst-acceptor"),
+])
+def test_empty_symbol_between_spaces_is_refused(dfamin, tmp_path, text, dialect):
+    path = write_text(tmp_path / "input.att", text)
+    assert "symbol is empty" in dfamin.run("info", path, *make_dialect_option(dialect), exit_code=2).stderr
 
 
 def test_weight_does_not_become_a_symbol(dfamin, tmp_path):
@@ -141,6 +150,16 @@ def test_options_are_decimal(dfamin, tmp_path):
     assert (report["state_count"], report["symbol_count"]) == (100, 9)
     assert "1001" in dfamin.run("estimate", path, "--nodes", "01001", "--memory-mib", 999, exit_code=2).stderr
     dfamin.run("generate", "random", "--states", 100, "--seed", "", "-o", path, exit_code=2)
+
+
+def test_arguments_are_literal(dfamin, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_table(tmp_path / "a.dfa", [(0, 0)])
+    for name in ["[a.dfa]", "[]", "[a,b]"]:
+        write_table(tmp_path / name, ROWS)
+        assert dfamin.run_json("info", name)["state_count"] == 3
+        assert dfamin.run_json("verify", f"--input={name}", "--output", name)["minimal_state_count"] == 3
+    dfamin.run("minimize", "a.dfa", "-o", "out.dfa", "--state-map", "", exit_code=2)
 
 
 def test_unreachable_state_is_reported_before_a_redundant_one(dfamin, tmp_path):
