@@ -18,6 +18,8 @@ using nlohmann::json;
 using std::chrono::milliseconds;
 
 constexpr milliseconds kPollTimeout{2000};
+constexpr milliseconds kMinPollDuration{400};
+constexpr milliseconds kShortPollInterval{1000};
 /// A request may finish this long after the deadline, so that even `--timeout 0` gets one answer.
 constexpr milliseconds kLastRequestTimeout{3000};
 
@@ -79,12 +81,17 @@ void poll_status(const ClientOptions& options, JobId job_id, Clock::time_point d
         !ignores_uploads && watch.has_running_upload(status) && status.at("state") == "complete";
     if (awaits_upload && remaining.count() <= 0) reject_unconfirmed_upload(status);
     if ((is_wait_over(status) && !awaits_upload) || remaining.count() <= 0) return;
+    const auto poll_time = Clock::now();
     try {
       next_status =
           client.wait_for_status(options.job_name, status.at("revision"), std::min(remaining, kPollTimeout));
     } catch (const JobNotFoundError&) {
       break;
     }
+    // A node with too many long polls answers at once.
+    if (Clock::now() < poll_time + kMinPollDuration && next_status.at("state") == status.at("state") &&
+        !is_wait_over(next_status))
+      std::this_thread::sleep_for(std::min(remaining, kShortPollInterval));
   }
   throw std::runtime_error(fmt::format("job {} was deleted", options.job_name));
 }

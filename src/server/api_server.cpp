@@ -1,10 +1,12 @@
 #include "server/api_server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "api/job_name.h"
 #include "api/protocol.h"
+#include "server/limits.h"
 #include "server/routes.h"
 
 namespace dfamin {
@@ -53,6 +55,13 @@ RequestHandler ApiServer::route_request(const RequestHeader& header) const {
     spdlog::info("event=request client={} method={} path={}", header.client_address, route.method, job_path);
   return {route.request_class, route.max_body_size, [this, &route, request](Bytes body) mutable {
             request.body = std::move(body);
+            // Long polls that took all sessions would lock other clients out, so further ones end at once.
+            const std::size_t increment = route.request_class == RequestClass::kLongPoll ? 1 : 0;
+            const std::size_t long_poll_count = long_poll_count_ += increment;
+            const absl::Cleanup end_poll = [&] { long_poll_count_ -= increment; };
+            if (increment != 0 &&
+                long_poll_count > get_max_session_count(get_process_budget().get_limit_bytes()) / 2)
+              request.query["timeout_ms"] = "0";
             HttpResponse response = route.handle_request(service_, request);
             if (service_.is_coordinator()) response.headers.emplace_back(kCoordinatorHeader, "1");
             return response;

@@ -1,6 +1,8 @@
 // The HTTPS API of a node (docs/openapi.yaml), with the status page and the metrics.
 #pragma once
 
+#include <atomic>
+
 #include "api/job_service.h"
 #include "server/access_control.h"
 
@@ -18,6 +20,7 @@ class ApiServer {
 
   AccessControl& access_;
   JobService& service_;
+  mutable std::atomic<std::size_t> long_poll_count_ = 0;
   HttpServer http_server_;  ///< Last, so that it stops first.
 };
 

@@ -12,10 +12,7 @@
 namespace dfamin {
 
 ConnectionTable::ConnectionTable(std::uint64_t memory_limit_bytes)
-    : max_session_count_(memory_limit_bytes == 0
-                             ? SIZE_MAX
-                             : std::max<std::size_t>(memory_limit_bytes, kMinMemoryLimitBytes) /
-                                   kSessionMemoryDivisor / kSessionBytes) {}
+    : max_session_count_(get_max_session_count(memory_limit_bytes)) {}
 
 bool ConnectionTable::add_connection(int descriptor) {
   const std::scoped_lock lock(mutex_);
@@ -36,7 +33,9 @@ bool ConnectionTable::try_begin_session(int descriptor, Clock::time_point now) {
   std::tuple victim(ConnectionState::kBusy, Clock::time_point::min(), 0);
   for (const auto& [other_descriptor, start_time] : sessions_) {
     const auto entry = entries_.find(other_descriptor);
-    if (entry == entries_.end() || !start_time || now < *start_time + kMinSessionDuration) continue;
+    if (entry == entries_.end() || !start_time) continue;
+    if (entry->second.state == ConnectionState::kUnauthenticated && now < *start_time + kMinSessionDuration)
+      continue;
     victim = std::min(victim, {entry->second.state, entry->second.deadline, other_descriptor});
   }
   if (const auto [state, deadline, victim_descriptor] = victim; state != ConnectionState::kBusy) {

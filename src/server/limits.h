@@ -1,8 +1,11 @@
 // The limits of a node's HTTP server. docs/api.md states them.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
+
+#include "base/memory_budget.h"
 
 namespace dfamin {
 
@@ -13,7 +16,12 @@ inline constexpr std::size_t kMaxHeaderSize = 8 << 10;
 inline constexpr std::size_t kSessionBytes = 192 << 10;
 /// All sessions get the memory limit divided by this.
 inline constexpr std::size_t kSessionMemoryDivisor = 16;
-/// A session is not evicted earlier, so that a burst of clients can finish their handshakes.
+/// `memory_limit_bytes` is 0 for no limit.
+constexpr std::size_t get_max_session_count(std::uint64_t memory_limit_bytes) {
+  if (memory_limit_bytes == 0) return SIZE_MAX;
+  return std::max(memory_limit_bytes, kMinMemoryLimitBytes) / kSessionMemoryDivisor / kSessionBytes;
+}
+/// An unauthenticated session is not evicted earlier, so that a burst of clients can finish their handshakes.
 inline constexpr std::chrono::milliseconds kMinSessionDuration{500};
 inline constexpr std::chrono::milliseconds kSessionPollInterval{50};
 

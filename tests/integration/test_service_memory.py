@@ -3,6 +3,7 @@
 import resource
 import socket
 import struct
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -38,6 +39,20 @@ def test_clients_beyond_the_sessions_of_a_small_node_are_served(start_small_clus
             token = cluster.load_config()["token"]
             connection.request("GET", "/v1/jobs", headers={"Authorization": f"Bearer {token}"})
             assert connection.getresponse().read() == b"[]"
+
+
+def test_long_polls_leave_sessions_for_other_clients(start_small_cluster, small_input):
+    cluster = start_small_cluster(1, 128)
+    cluster.run("upload", "job", small_input)
+    with ExitStack() as stack:
+        waits = [stack.enter_context(cluster.start_process("wait", "job", stderr=subprocess.PIPE))
+                 for _ in range(100)]
+        for process in waits:
+            assert process.stderr.readline()
+        for _ in range(5):
+            cluster.run("status", "job")
+        cluster.run("submit", "job")
+        assert {process.wait() for process in waits} == {0}
 
 
 def make_segment_with_many_states(row_count):

@@ -247,7 +247,10 @@ TEST_F(FaultResponseTest, JobThatFitsNoPlanGoesLastAndIsTriedAgainWithinAMinuteO
   EXPECT_TRUE(exceeds_cluster_memory(job_.record, view_));
   view_ = make_view(21);
   EXPECT_FALSE(exceeds_cluster_memory(job_.record, view_));
+  expire_shortages(job_.record, retry_, view_, /*now=*/10);
   EXPECT_TRUE(start_epoch());
+  EXPECT_EQ(job_.record.memory.transfer_mode, TransferMode::kConcurrent);
+  EXPECT_EQ(job_.record.memory.reduction_count, 0);
 }
 
 TEST_F(FaultResponseTest, JobThatKeepsLosingWorkersWithoutACommitStalls) {

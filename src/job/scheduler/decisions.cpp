@@ -313,8 +313,13 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
 }
 
 void expire_shortages(JobRecord& job, const RetryState& retry, const ClusterView& view, double now) {
-  if (now < retry.shortage_expiry_time || fits_healthy_nodes(job, view)) return;
-  job.memory.required_bytes = job.memory.insufficient_thread_bytes = 0;
+  MemoryHistory& memory = job.memory;
+  if (!fits_healthy_nodes(job, view)) {
+    if (now >= retry.shortage_expiry_time) memory.required_bytes = memory.insufficient_thread_bytes = 0;
+  } else if (memory.required_bytes > memory.exhausted_bytes) {
+    memory.reduction_count = 0;
+    memory.transfer_mode = TransferMode::kConcurrent;
+  }
 }
 
 bool exceeds_cluster_memory(const JobRecord& job, const ClusterView& view) {

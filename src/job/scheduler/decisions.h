@@ -96,7 +96,7 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
                       const std::string& interruption, double unix_time);
 
 /// Lets a job without a plan try the nodes again on which it ran out of memory a while ago, because the
-/// shortage may have had a passing cause.
+/// shortage may have had a passing cause. A job that now gets more memory than that drops its restrictions.
 void expire_shortages(JobRecord& job, const RetryState& retry, const ClusterView& view, double now);
 
 /// Whether `job` is stalled because it ran out of memory, and has no other plan although all nodes are
