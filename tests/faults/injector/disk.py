@@ -41,8 +41,8 @@ class Disk:
     def sync_writes(self) -> None:
         run_tool("sync", "--file-system", self.mount_point)
 
-    def drop_unsynced_writes(self) -> None:
-        """Requires that no process uses the disk."""
+    def shut_down(self) -> None:
+        """Every later operation fails with EIO, and unsynced writes are lost."""
         descriptor = os.open(self.mount_point, os.O_RDONLY)
         try:
             if os.major(os.fstat(descriptor).st_dev) != LOOP_DEVICE_MAJOR or not self.mount_point.is_mount():
@@ -50,6 +50,10 @@ class Disk:
             fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         finally:
             os.close(descriptor)
+
+    def drop_unsynced_writes(self) -> None:
+        """Requires that no process uses the disk."""
+        self.shut_down()
         self.unmount_image()
         self.mount_image()
 
