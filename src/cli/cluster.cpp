@@ -117,7 +117,8 @@ bool is_node_answering(ClientConfig client, const NodeConfig& node) try {
 void stop_cluster(const ClusterArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
   const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
-  stop_local_nodes(directory, nodes);
+  if (!stop_local_nodes(directory, nodes))
+    throw UnavailableError("a node still runs after SIGKILL; check its disk");
   std::vector<std::string> names;
   for (const auto& [node_id, node] : nodes) {
     // A node that has ever run from this directory has left its lock file.
@@ -214,7 +215,8 @@ void remove_node(const ClusterArguments& arguments) {
   const File lock = directory.acquire_lock();
   if (const fs::path config_file = directory.get_node_config_file(arguments.node_id);
       fs::exists(config_file)) {
-    stop_local_nodes(directory, {{arguments.node_id, load_node_config(config_file)}});
+    if (!stop_local_nodes(directory, {{arguments.node_id, load_node_config(config_file)}}))
+      fmt::print(stderr, "The killed process of node {} ends when its disk responds.\n", arguments.node_id);
     directory.retire_node(arguments.node_id);
   }
   fmt::print(stderr, "Node {} is removed. The cluster no longer needs its process or its data.\n",

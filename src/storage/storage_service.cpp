@@ -22,7 +22,7 @@ class ClusterStore : public JobStore {
   }
 
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
-    node_.last_read_time = Clock::now();
+    if (!is_surveying_) node_.last_read_time = Clock::now();
     return node_.reader.read_ranges(*session_, job_id_, ranges);
   }
 
@@ -35,6 +35,7 @@ class ClusterStore : public JobStore {
   }
 
   SegmentSurvey survey_segments(std::span<const SegmentRef> segments) override {
+    is_surveying_ = true;
     return storage::probe_segments(node_, *session_, job_id_, segments, storage::ProbeScope::kRedundancy);
   }
 
@@ -65,6 +66,8 @@ class ClusterStore : public JobStore {
 
   storage::StorageNode& node_;
   const std::uint64_t job_id_;
+  std::atomic<bool> is_surveying_ =
+      false;  ///< If so, its reads must not throttle the repair that it observes.
   const std::shared_ptr<storage::Session> session_ = std::make_shared<storage::Session>();
 };
 

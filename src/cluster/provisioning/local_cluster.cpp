@@ -27,6 +27,7 @@ constexpr unsigned kEphemeralPortStart = 32768;
 constexpr unsigned kFirstPortChoices = 1024;
 constexpr auto kPollInterval = 25ms;
 constexpr auto kStopTimeout = 10s;
+constexpr auto kKillTimeout = 20s;
 constexpr int kMaxStartCount = 3;
 
 bool is_port_free(const std::string& host, std::uint16_t port) {
@@ -138,13 +139,16 @@ void start_local_nodes(const ClusterDirectory& directory, const std::map<NodeId,
   }
 }
 
-void stop_local_nodes(const ClusterDirectory& directory, const std::map<NodeId, NodeConfig>& nodes) {
+bool stop_local_nodes(const ClusterDirectory& directory, const std::map<NodeId, NodeConfig>& nodes) {
   signal_nodes(nodes, SIGTERM);
   const auto deadline = Clock::now() + kStopTimeout;
   // SIGCONT lets a paused node handle the SIGTERM.
-  while (signal_nodes(nodes, Clock::now() < deadline ? SIGCONT : SIGKILL))
+  while (signal_nodes(nodes, Clock::now() < deadline ? SIGCONT : SIGKILL)) {
+    if (Clock::now() > deadline + kKillTimeout) return false;
     std::this_thread::sleep_for(kPollInterval);
+  }
   for (const auto& [node_id, config] : nodes) fs::remove(directory.get_node_directory(node_id) / "node.pid");
+  return true;
 }
 
 }  // namespace dfamin

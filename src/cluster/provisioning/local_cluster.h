@@ -19,7 +19,9 @@ void start_local_nodes(const ClusterDirectory& directory, const std::map<NodeId,
                        const std::filesystem::path& executable,
                        const std::function<bool(const NodeConfig&)>& is_ready, std::chrono::seconds timeout);
 
-/// Returns when none of `nodes` runs on this machine any more.
-void stop_local_nodes(const ClusterDirectory& directory, const std::map<NodeId, NodeConfig>& nodes);
+/// Returns true when none of `nodes` runs on this machine any more, or false if one outlasts SIGKILL, as a
+/// process does that waits for a hung disk.
+[[nodiscard]] bool stop_local_nodes(const ClusterDirectory& directory,
+                                    const std::map<NodeId, NodeConfig>& nodes);
 
 }  // namespace dfamin
