@@ -6,7 +6,7 @@ Found by a tester, which is a model. It never formed on machines with an old `ru
 
 **Fix.** Their file names do.
 
-**Cost.** The unnamed `run/joined` of 0.3.0 may belong to either cluster, so it makes the first start need `cluster bootstrap`.
-Its `run/recover` is ignored.
+**Cost.** The unnamed `run/joined` of 0.3.0 may belong to either cluster, so it still counts, and the status names it. Letting
+`cluster bootstrap` override it was a mistake: a tester formed a second cluster that way. The `run/recover` of 0.3.0 is ignored.
 
 **Test.** `test_new_cluster_ignores_the_markers_of_an_earlier_one`.

@@ -10,6 +10,7 @@ namespace dfamin {
 struct VoterList {
   std::int64_t revision = 0;
   std::vector<NodeAddress> addresses;
+  std::size_t current_count = 0;  ///< 0 if unknown.
 };
 
 bool has_formation_record(const NodeConfig& config);

@@ -11,7 +11,7 @@ namespace dfamin {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
                                    etcd_peer_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterList, revision, addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VoterList, revision, addresses, current_count)
 
 /// Markers have the name of their cluster, so that those of an earlier cluster on the machine mean nothing.
 struct NodeFiles {

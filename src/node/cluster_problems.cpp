@@ -78,11 +78,10 @@ json list_bootstrap_problems(const json& nodes, const std::vector<VoterReport>& 
       "The cluster has not formed yet: its first start needs all {} initial voters.", voter_count)});
   const std::size_t quorum_size = voter_count / 2 + 1;
   const std::size_t reply_count = voter_count - std::ranges::count_if(nodes, is_silent_voter);
-  add_node_problem(
-      problems, nodes, "Voters that cannot tell a first start from the loss of their data",
-      "They cannot write beside node.toml, or have served an earlier cluster. If this cluster has never "
-      "run, form it: `dfamin cluster bootstrap --directory DIRECTORY`.",
-      match_reports(reports, &VoterReport::needs_bootstrap_request));
+  add_node_problem(problems, nodes, "Voters that cannot tell a first start from the loss of their data",
+                   "They cannot write beside node.toml. If this cluster has never "
+                   "run, form it: `dfamin cluster bootstrap --directory DIRECTORY`.",
+                   match_reports(reports, &VoterReport::needs_bootstrap_request));
   if (reply_count == voter_count && std::ranges::none_of(reports, &VoterReport::needs_bootstrap_request))
     problems.push_back("All of them reply. If this lasts, check their logs and their etcd ports.");
   add_node_problem(
@@ -111,6 +110,10 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
       problems, nodes, "Silent voters",
       "Start or reconnect them, and the jobs resume by themselves. If they cannot return, " + last_remedy,
       is_silent_voter);
+  add_node_problem(problems, nodes, "Nodes with the marker of a release up to 0.3.0",
+                   "If this cluster has never run, an earlier one left it: delete the file `joined` in their "
+                   "runtime directories, and restart them.",
+                   match_reports(reports, &VoterReport::has_only_unnamed_marker));
   const auto match_stopped = [&](DiskState disk) {
     return match_reports(
         reports, [&](const VoterReport& report) { return !report.is_running && report.disk == disk; });

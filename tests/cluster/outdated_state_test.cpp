@@ -2,6 +2,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "etcd/client/etcd_admin.h"
+#include "etcd/client/etcd_gateway.h"
 #include "etcd/client/prefix_mirror.h"
 #include "tests/cluster/test_cluster.h"
 
@@ -17,6 +18,21 @@ TEST_F(OutdatedStateTest, ExpiredDecisionRemovesNoMember) {
   EXPECT_THROW(remove_member(get_etcd(0), member_id, Clock::now()), UnavailableError);
   confirm_quorum(get_etcd(0));
   EXPECT_THAT(list_members(get_etcd(0)), testing::Contains(testing::Field(&EtcdMember::id, member_id)));
+}
+
+TEST_F(OutdatedStateTest, MemberFromBeforeTheGrowthNeitherAnswersAloneNorDisablesAClient) {
+  start_cluster(1);
+  const NodeConfig config = get_config(0);
+  const std::string absent_endpoint = config.address.get_api_url();  // Not served here.
+  for (const Revision seen_revision : {0, 1'000'000}) {
+    EtcdClient etcd({.endpoints = {config.address.get_etcd_client_url(), absent_endpoint, absent_endpoint},
+                     .credentials = config.credentials,
+                     .high_water_mark = {.revision = seen_revision},
+                     .timeout = std::chrono::seconds(1)});
+    etcd.get_gateway().set_voter_count(3);
+    EXPECT_THROW(etcd.get_key("key"), UnavailableError);
+    EXPECT_EQ(etcd.get_gateway().get_regression(), "");
+  }
 }
 
 TEST_F(OutdatedStateTest, MirrorNeverAdoptsADamagedRevision) {

@@ -102,6 +102,18 @@ def test_new_cluster_ignores_the_markers_of_an_earlier_one(tmp_path):
         assert "the only voter" not in cluster.read_log(0)
 
 
+def test_unnamed_marker_of_an_earlier_release_prevents_formation_and_is_reported(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        (cluster.directory / "node-0/run").mkdir()
+        (cluster.directory / "node-0/run/joined").touch()
+        cluster.start_processes([0])
+        cluster.wait_for_problem("delete the file `joined`")
+        cluster.run_operator("bootstrap", "--timeout", 3, exit_code=1)
+        cluster.stop_processes([0])
+        (cluster.get_machine(0) / "run/joined").unlink()
+        cluster.start_all()
+
+
 @pytest.mark.parametrize("restored", [["node-0"], ["node-0", "node-0.run"]])
 def test_backup_from_before_the_growth_waits_for_the_later_voters(tmp_path, small_input, restored):
     with MachineCluster(tmp_path, 1, "--data-directory", tmp_path / "disk") as cluster:
@@ -219,8 +231,24 @@ def test_recovery_outranks_later_voters_and_revisions(tmp_path, small_input):
             accept_lost_writes(cluster, node_id, max(node_id, 2))  # The survivor never heard of node 3.
         cluster.start_all()
         assert [(job["name"], job["job_id"]) for job in cluster.run_json("jobs")] == [("kept", kept_id)]
-        assert complete_job(cluster, "lost", small_input)[0] >> 40 == 1
+        assert complete_job(cluster, "lost", small_input)[0] > 1 << 35
         for name in ("kept", "lost"):
             assert_downloads(cluster, name, digest)
             cluster.run("delete", name)
         assert cluster.run_json("jobs") == []
+
+
+def test_recoveries_from_two_survivors_share_no_revision(tmp_path):
+    with MachineCluster(tmp_path, 2) as cluster:
+        cluster.start_all()
+        for node_id in range(2):
+            cluster.stop_processes(cluster.processes)
+            config_file = cluster.get_machine(node_id) / "node.toml"
+            cluster.run("cluster", "recover", "--config", config_file, "--accept-data-loss")
+            cluster.start_processes([node_id])
+            wait_until(lambda: cluster.read_saved_revision(node_id) > 1 << 35)
+        assert abs(cluster.read_saved_revision(0) - cluster.read_saved_revision(1)) > 1 << 34
+        shutil.rmtree(cluster.get_machine(0) / "data/etcd")
+        cluster.start_processes([0])
+        accept_lost_writes(cluster, 0, 1)
+        cluster.start_all()

@@ -48,6 +48,7 @@ void VoterDiscovery::observe_view(const ClusterView& view) {
   std::set<NodeId> departing_voters;
   for (const auto& [node_id, node] : view.nodes) {
     if (node.voter || view.desired_voters.contains(node_id)) voters.addresses.push_back(node.address);
+    if (node.voter) ++voters.current_count;
     if (node.voter && !view.desired_voters.contains(node_id)) departing_voters.insert(node_id);
   }
   adopt_voters(std::move(voters), departing_voters);
@@ -65,8 +66,7 @@ void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& vi
 }
 
 void VoterDiscovery::observe_peer_voters(VoterList voters) {
-  if (!is_connected_ ||
-      voters.revision / kRevisionsPerRecovery > get_voters().revision / kRevisionsPerRecovery)
+  if (!is_connected_ || get_generation(voters.revision) > get_generation(get_voters().revision))
     adopt_voters(std::move(voters));
 }
 
@@ -137,6 +137,7 @@ void VoterDiscovery::adopt_voters(VoterList voters, const std::set<NodeId>& depa
     endpoints.insert(voter.id == config_.address.id ? endpoints.begin() : endpoints.end(),
                      voter.get_etcd_client_url());
   }
+  etcd_.get_gateway().set_voter_count(voters_.current_count);
   etcd_.get_gateway().set_endpoints(std::move(staying_endpoints), departing_endpoints);
 }
 

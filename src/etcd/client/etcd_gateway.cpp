@@ -289,6 +289,7 @@ std::optional<json> EtcdGateway::query_member(const std::string& endpoint, const
 }
 
 bool EtcdGateway::has_few_voters(const std::string& endpoint) {
+  if (voter_count_ >= kMinVoterCountForConfirmation) return false;
   const std::optional<json> reply = query_member(endpoint, "cluster/member/list", json::object());
   const auto is_voter = [](const json& member) { return !member.value("isLearner", false); };
   return reply &&

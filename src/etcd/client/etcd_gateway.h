@@ -66,6 +66,8 @@ class EtcdGateway {
   /// Keeps the current member if it is among `endpoints`. Those of `departing_endpoints` are a last resort.
   void set_endpoints(std::vector<std::string> endpoints,
                      const std::vector<std::string>& departing_endpoints = {});
+  /// From three voters on, no member's own claim that there are fewer spares it a confirmation.
+  void set_voter_count(std::size_t voter_count) { voter_count_ = voter_count; }
   /// The current member is first.
   std::vector<std::string> get_endpoints() const;
   /// Moves to the next member if `endpoint` is the current one.
@@ -104,6 +106,7 @@ class EtcdGateway {
   const bool has_high_water_mark_;
   std::atomic<bool> is_aborted_ = false;
   std::atomic<bool> lacks_witness_ = false;
+  std::atomic<std::size_t> voter_count_ = 0;
 
   mutable std::mutex mutex_;            // Guards the members below.
   std::vector<std::string> endpoints_;  // The first is the current one.

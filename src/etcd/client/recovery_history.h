@@ -1,6 +1,6 @@
-// `cluster recover` discards the end of etcd's history, and etcd then repeats those revision numbers. So a
-// Revision has the number of earlier recoveries in its high bits. Job IDs and fencing tokens, which are
-// revisions, never repeat, and a revision of a discarded history stays recognizable.
+// `cluster recover` discards the end of etcd's history, and etcd then repeats those revision numbers. So each
+// recovery starts a generation, which is in the high bits of a Revision. Job IDs and fencing tokens, which
+// are revisions, never repeat, and a revision of a discarded history stays recognizable.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -9,21 +9,21 @@
 
 namespace dfamin {
 
-/// A JSON array with etcd's own number of the first revision after each recovery.
+/// A JSON array with the first revision after each recovery.
 inline constexpr const char* kRecoveriesKey = "scrubbed/cluster/recoveries";
 
-/// 35 years of 1,000 writes a second. Revisions stay exact as doubles for 8,191 recoveries.
-inline constexpr Revision kRevisionsPerRecovery = Revision{1} << 40;
+/// 10 years of 100 writes a second. Revisions stay exact as doubles for at least 63 recoveries.
+inline constexpr Revision kRevisionsPerGeneration = Revision{1} << 35;
+
+inline std::int64_t get_generation(Revision revision) { return revision / kRevisionsPerGeneration; }
 
 class RecoveryHistory {
  public:
   /// `record` is the entry of kRecoveriesKey.
   explicit RecoveryHistory(const std::optional<KeyValue>& record = std::nullopt);
 
-  std::size_t get_recovery_count() const { return start_numbers_.size(); }
-  bool is_discarded(Revision revision) const {
-    return get_etcd_number(revision) == get_number_limit(revision);
-  }
+  std::size_t get_recovery_count() const { return start_revisions_.size(); }
+  bool is_discarded(Revision revision) const;
 
   /// Replaces the revisions in `request` by etcd's own numbers.
   nlohmann::json translate_request(nlohmann::json request) const;
@@ -34,11 +34,11 @@ class RecoveryHistory {
   std::int64_t get_number_limit(Revision revision) const;
   std::int64_t get_etcd_number(Revision revision) const;
 
-  std::vector<std::int64_t> start_numbers_;
+  std::vector<Revision> start_revisions_;
 };
 
 /// Records a recovery in `member`, which no other client may have used since. Returns a revision that exceeds
-/// all those of the discarded history. Throws UnavailableError.
-Revision record_recovery(EtcdClient& member);
+/// all those of the discarded history, and `known_revision`. Throws UnavailableError.
+Revision record_recovery(EtcdClient& member, Revision known_revision);
 
 }  // namespace dfamin

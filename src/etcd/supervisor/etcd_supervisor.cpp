@@ -206,7 +206,8 @@ void EtcdSupervisor::finish_recovery() {
   EtcdClient member({.endpoints = {get_recovery_address(context_.config.address).get_etcd_client_url()},
                      .credentials = context_.config.credentials,
                      .has_high_water_mark = false});
-  context_.replace_voters({record_recovery(member), {context_.config.address}});
+  context_.replace_voters(
+      {record_recovery(member, context_.get_latest_voters().revision), {context_.config.address}});
   const std::uint64_t member_id = fetch_member_status(member).member_id;
   member_.stop_process();
   member_.record_members({{context_.config.address, member_id}});

@@ -68,7 +68,7 @@ LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Tr
     }
   }
   const bool can_record = can_record_formation(config);
-  report_.needs_bootstrap_request = !can_record || std::filesystem::exists(files_.unnamed_joined_marker);
+  report_.needs_bootstrap_request = !can_record;
   if (!can_record || report_.disk == DiskState::kReplaced) {
     std::ranges::copy_if(config.seeds, std::back_inserter(report_.added_seeds),
                          [&](const NodeAddress& seed) { return seed.id >= config.initial_hosts.size(); });
@@ -90,6 +90,9 @@ VoterReport LocalMember::get_report() const {
   complete_report_(report);
   report.has_joined = report.recorded_voters.revision > 0 || has_formation_record(config_) ||
                       std::filesystem::exists(files_.state);
+  report.has_only_unnamed_marker =
+      !report.has_joined && std::filesystem::exists(files_.unnamed_joined_marker);
+  report.has_joined |= report.has_only_unnamed_marker;
   return report;
 }
 

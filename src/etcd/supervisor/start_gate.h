@@ -44,6 +44,7 @@ struct VoterReport {
   bool is_bootstrap_requested = false;
   /// The node could not tell a later first start from this one, so only the operator may form the cluster.
   bool needs_bootstrap_request = false;
+  bool has_only_unnamed_marker = false;  ///< So `has_joined` may refer to an earlier cluster.
   VoterList recorded_voters;  ///< From outside the data directory, so they may be newer than `members`.
   std::vector<NodeAddress>
       added_seeds;               ///< Of `cluster add`, if node.toml may be newer than `recorded_voters`.
