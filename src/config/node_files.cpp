@@ -42,6 +42,7 @@ File lock_node_directories(const NodeConfig& config) try {
 
 void write_state_file(const fs::path& file, nlohmann::json object) {
   object["version"] = kStateFileVersion;
+  object["checksum"] = compute_checksum(object);
   write_file_atomically(file, object.dump(2), kPrivateFileMode);
 }
 

@@ -230,7 +230,11 @@ TEST_F(GoldenTest, StateFile) {
   const fs::path path = directory.get_path() / "state.json";
   write_state_file(path, {{"address", NodeAddress{1, "host", 2, 3, 4, 5}}});
   json state = read_state_file(path).value();
-  expect_unchanged("state-file", state["version"], copy_bytes(read_file(path)));
+  expect_unchanged("checksummed-state-file", state["version"], copy_bytes(read_file(path)));
+  state.erase("checksum");  // Releases up to 0.3.0 neither write nor read it.
+  expect_unchanged("state-file", state["version"], copy_bytes(state.dump(2)));
+  write_file_atomically(path, state.dump(2));
+  EXPECT_TRUE(read_state_file(path).value() == state);
   state["version"] = state["version"].get<int>() + 1;
   write_file_atomically(path, state.dump());
   EXPECT_THROW(read_state_file(path), UnsupportedVersionError);

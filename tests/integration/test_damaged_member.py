@@ -67,6 +67,7 @@ def test_damaged_state_files_neither_stop_a_node_nor_spread(tmp_path):
         cluster.start_all()
         wait_until(lambda: all(path.exists() for path in paths))
         cluster.stop_processes(range(3))
+        paths[0].write_text(paths[0].read_text().replace('"revision": ', '"revision": 7777777'))
         with edit_state_file(paths[1]) as state:
             state["voters"]["revision"] = 7777777
         with edit_state_file(paths[2]) as state:
