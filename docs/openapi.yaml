@@ -399,6 +399,9 @@ components:
         exceeds_cluster_memory:
           description: The job is stalled because it ran out of memory on all nodes together. It resumes when memory is added.
           type: boolean
+        refused_submission:
+          description: Why a sealed job refused the latest `expect_input_digest`. Also the `reason`, if it has no other.
+          type: [string, "null"]
         is_digest_ambiguous: {type: boolean, description: A refused input may have the job's own digest.}
         unconfirmed_upload:
           description: An upload began after the job was sealed, and its rows have not been compared.

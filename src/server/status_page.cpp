@@ -23,6 +23,7 @@ Markup render_state(const std::string& state) { return format_markup("<span clas
 
 bool has_refusal(const json& job) {
   return format_field(job, "refused_input") != "-" || format_field(job, "unconfirmed_upload") != "-" ||
+         format_field(job, "refused_submission") != "-" ||
          (job.at("state") == "uploading" && !job.at("reason").is_null());
 }
 

@@ -78,6 +78,14 @@ def test_truncated_part_is_the_reason_of_an_uploading_job(cluster, job_name, par
     assert str(parts[1]) in cluster.run_json("status", job_name)["reason"]
 
 
+def test_sealed_job_shows_a_wrong_digest_until_the_right_one_is_submitted(cluster, job_name, parts):
+    cluster.run("submit", job_name, *parts[:2], "--wait")
+    cluster.run("submit", job_name, "--expect-input-digest", "0" * 16, exit_code=2)
+    assert f"expected {'0' * 16}" in cluster.run_json("wait", job_name)["reason"]
+    assert "complete, digest refused" in cluster.send_request("GET", f"/?job={job_name}").body.decode()
+    assert cluster.run_json("submit", job_name, *cluster.make_digest_option(*parts[:2]))["reason"] is None
+
+
 def test_first_request_of_an_upload_marks_only_its_own_job(cluster, job_name, parts):
     job_id = cluster.run_json("submit", job_name, *parts[:2])["job_id"]
     assert post_json(cluster, job_name, "uploads", WHOLE_PART)["is_stored"]

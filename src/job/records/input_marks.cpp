@@ -36,6 +36,15 @@ void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, cons
   etcd.commit_transaction(transaction);
 }
 
+void write_refused_submission(EtcdClient& etcd, Job& job, const std::string& reason) {
+  if (reason.empty() && job.refused_submission.empty()) return;
+  const JobKeys keys(job.name);
+  job.refused_submission = truncate_message(reason);
+  const Operation put =
+      make_put(keys.refused_submission, encode_record({{"reason", job.refused_submission}}));
+  job.upload_revision = etcd.commit_transaction({{keys.compare_exists(job.id)}, {put}}).revision;
+}
+
 bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope, Revision revision) {
   const JobKeys keys(job.name);
   const Compare has_not_ended = compare_create_revision(get_ended_key(keys, scope.upload_id), 0);

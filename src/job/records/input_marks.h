@@ -10,6 +10,9 @@ namespace dfamin {
 void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal,
                    bool is_digest_ambiguous = false);
 
+/// Sets `job.refused_submission`, also in etcd.
+void write_refused_submission(EtcdClient& etcd, Job& job, const std::string& reason);
+
 /// Adds or renews an unconfirmed upload, and returns true, unless that upload has ended or any was confirmed
 /// after `revision`.
 bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope, Revision revision);

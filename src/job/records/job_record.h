@@ -229,6 +229,7 @@ struct Job {
   Revision read_revision = 0;  ///< Of the whole store, when find_job read the job.
   std::string refused_input;   ///< The reason of the latest Refusal of a different input, or empty.
   std::string upload_error;    ///< The reason of any other Refusal since the latest upload began, or empty.
+  std::string refused_submission;    ///< Why a sealed job refused the latest expected digest, or empty.
   bool is_digest_ambiguous = false;  ///< A refused input may have the digest of the job's own.
   std::vector<UploadScope> unconfirmed_uploads;
   Revision unconfirmed_revision = 0;  ///< Of the one that was renewed least recently.

@@ -77,6 +77,12 @@ nlohmann::json find_queue_position(const Job& job, const JobSnapshot& snapshot) 
   return include_if(job.get_state() == JobState::kQueued, 1 + std::ranges::count_if(snapshot.jobs, is_ahead));
 }
 
+const std::string& select_reason(const Job& job) {
+  if (job.record.state == JobState::kUploading) return job.upload_error;
+  return job.get_state() == job.record.state && !job.record.reason.empty() ? job.record.reason
+                                                                           : job.refused_submission;
+}
+
 nlohmann::json describe_unconfirmed_uploads(const Job& job) {
   if (job.unconfirmed_uploads.empty()) return nullptr;
   return {{"first_state", job.unconfirmed_uploads[0].first_state},
@@ -89,7 +95,7 @@ nlohmann::json describe_unconfirmed_uploads(const Job& job) {
 nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double now) {
   const JobRecord& record = job.record;
   const ProgressRecord& progress = job.progress;
-  const std::string& reason = record.state == JobState::kUploading ? job.upload_error : record.reason;
+  const std::string& reason = select_reason(job);
   const bool is_complete = record.state == JobState::kComplete;
   const bool has_started = record.started_at > 0;
   const std::vector<NodeId> workers =
@@ -104,8 +110,9 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
       {"job_id", job.id},
       {"revision", job.get_status_revision()},
       {"state", get_state_name(job.get_state())},
-      {"reason", include_if(!reason.empty() && job.get_state() == record.state, reason)},
+      {"reason", include_if(!reason.empty(), reason)},
       {"refused_input", include_if(!job.refused_input.empty(), job.refused_input)},
+      {"refused_submission", include_if(!job.refused_submission.empty(), job.refused_submission)},
       {"is_digest_ambiguous", job.is_digest_ambiguous},
       {"unconfirmed_upload", describe_unconfirmed_uploads(job)},
       {"records_symbol_names", record.records_symbol_names},

@@ -49,6 +49,7 @@ void attach_refusals(Job& job, std::span<const KeyValue> entries) {
     if (entry->key == keys.data_status) job.data_status = fields.at("data_status");
     if (entry->key == keys.ambiguous_digest) job.is_digest_ambiguous = true;
     if (entry->key == keys.refused_input) job.refused_input = fields.at("reason");
+    if (entry->key == keys.refused_submission) job.refused_submission = fields.at("reason");
     if (entry->key == keys.upload_error) job.upload_error = fields.at("reason");
     if (entry->key != keys.upload_error || job.record.state == JobState::kUploading)
       job.upload_revision = std::max(job.upload_revision, entry->mod_revision);
@@ -58,9 +59,10 @@ void attach_refusals(Job& job, std::span<const KeyValue> entries) {
 /// `entries` are as for attach_refusals.
 void attach_activity(Job& job, std::span<const KeyValue> entries) {
   if (job.record.state != JobState::kUploading) return;
-  for (const KeyValue& entry :
-       std::ranges::equal_range(entries, kActivityPrefix + job.name, {}, &KeyValue::key))
-    job.upload_revision = std::max(job.upload_revision, entry.mod_revision);
+  const std::string key = kActivityPrefix + job.name;
+  const auto entry = std::ranges::lower_bound(entries, key, {}, &KeyValue::key);
+  if (entry != entries.end() && entry->key == key)
+    job.upload_revision = std::max(job.upload_revision, entry->mod_revision);
 }
 
 }  // namespace
@@ -74,6 +76,7 @@ JobKeys::JobKeys(const std::string& name)
       refused_input(kRefusalPrefix + name + "/input"),
       ambiguous_digest(kRefusalPrefix + name + "/digest"),
       data_status(kRefusalPrefix + name + "/data"),
+      refused_submission(kRefusalPrefix + name + "/submission"),
       upload_error(kRefusalPrefix + name + "/upload"),
       unconfirmed_prefix(kRefusalPrefix + name + "/unconfirmed/"),
       ended_upload_prefix("job/ended-upload/" + name + "/"),

@@ -45,6 +45,7 @@ struct JobKeys {
   std::string refused_input;
   std::string ambiguous_digest;  ///< Exists if Job::is_digest_ambiguous.
   std::string data_status;
+  std::string refused_submission;
   std::string upload_error;
   std::string unconfirmed_prefix;
   std::string ended_upload_prefix;  ///< The uploads that a delayed request must not make unconfirmed again.

@@ -4,6 +4,7 @@
 
 #include "api/input_check.h"
 #include "automaton/digest.h"
+#include "job/records/input_marks.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
 #include "job/records/part_table.h"
@@ -140,7 +141,13 @@ Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& store
   require_not_abandoned(job);
   if (options.expected_input_digest) {
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
-    compute_input_digest(node, job, parts, options);
+    try {
+      compute_input_digest(node, job, parts, options);
+    } catch (const InvalidInputError& error) {
+      write_refused_submission(node.etcd, job, error.what());
+      throw;
+    }
+    write_refused_submission(node.etcd, job, {});
   }
   return job;
 }
