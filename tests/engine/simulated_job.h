@@ -38,6 +38,7 @@ class SimulatedJob final : private ProgressSink {
   std::uint32_t get_scratch_error_count() const { return scratch_error_count_; }
 
   const Checkpoint& get_checkpoint() const { return checkpoint_; }
+  Checkpoint& get_checkpoint() { return checkpoint_; }
   /// The collective operations of the last epoch.
   std::uint64_t get_operation_count() const { return operation_count_; }
   /// Whether the ranks of the last epoch could read each other's arrays.

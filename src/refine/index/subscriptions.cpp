@@ -86,7 +86,7 @@ Subscriptions::Subscriptions(const Shard& shard, std::span<const EdgeIndex> inde
   const std::uint64_t entries_per_chunk =
       all_reduce_value(shard.communicator, entry_count) / shard.placement.get_chunk_count() + 1;
 
-  group_offsets_.reserve((shard.local_state_count >> group_bits_) + 2);
+  group_lists_.reserve((shard.local_state_count >> group_bits_) + 1);
   StateId first_target = 0;
   std::uint64_t owned_count = 0;
   for (const ChunkBatch& batch :
@@ -110,7 +110,7 @@ void Subscriptions::append_groups(std::size_t end_group, std::span<const Bytes> 
     std::uint32_t group;  ///< Relative to the first new one.
     Subscription subscription;
   };
-  const std::size_t first_group = group_offsets_.size() - 1;
+  const std::size_t first_group = group_lists_.size();
   Buffer<Request> requests;
   Buffer<std::uint32_t> counts(end_group - first_group, 0);
   for (std::size_t rank = 0; rank < messages.size(); ++rank) {
@@ -128,12 +128,14 @@ void Subscriptions::append_groups(std::size_t end_group, std::span<const Bytes> 
     }
   }
 
-  for (std::uint32_t& count : counts)
-    group_offsets_.push_back(group_offsets_.back() + std::exchange(count, 0));
-  subscriptions_.resize(group_offsets_.back());
-  std::fill(subscriptions_.begin() + group_offsets_[first_group], subscriptions_.end(), Subscription{});
+  Subscription* end =
+      pages_.emplace_back(std::make_unique<Buffer<Subscription>>(requests.size(), Subscription{}))->data();
+  for (std::uint32_t& count : counts) {
+    group_lists_.push_back({end, count});
+    end += std::exchange(count, 0);
+  }
   for (const auto [group, request] : requests) {
-    Subscription* list = &subscriptions_[group_offsets_[first_group + group]];
+    Subscription* list = group_lists_[first_group + group].data();
     // A rank sends a request for each of its indexes. Merging them leaves unused elements without a mask.
     if (counts[group] != 0 && list[counts[group] - 1].rank == request.rank) {
       list[counts[group] - 1].mask |= request.mask;

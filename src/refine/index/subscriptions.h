@@ -21,7 +21,7 @@ class Subscriptions {
 
   /// Calls `visit(rank)` once for each subscriber of a state.
   void for_each_subscriber(LocalIndex index, auto visit) const {
-    for (const Subscription subscription : get_subscriptions(index >> group_bits_)) {
+    for (const Subscription subscription : group_lists_[index >> group_bits_]) {
       if ((subscription.mask >> get_bit(index) & 1) != 0) visit(Rank{subscription.rank});
     }
   }
@@ -31,7 +31,7 @@ class Subscriptions {
 
   /// Prefetches what for_each_subscriber reads.
   void prefetch_list(LocalIndex index) const {
-    __builtin_prefetch(get_subscriptions(index >> group_bits_).data());
+    __builtin_prefetch(group_lists_[index >> group_bits_].data());
   }
 
  private:
@@ -41,15 +41,12 @@ class Subscriptions {
   };
 
   unsigned get_bit(LocalIndex index) const { return index & ((1U << group_bits_) - 1); }
-  std::span<const Subscription> get_subscriptions(std::size_t group) const {
-    return {subscriptions_.data() + group_offsets_[group], subscriptions_.data() + group_offsets_[group + 1]};
-  }
-
   void append_groups(std::size_t end_group, std::span<const Bytes> messages);
 
-  unsigned group_bits_;  ///< A group is smaller if the chunks are.
-  Buffer<std::uint64_t> group_offsets_{0};
-  Buffer<Subscription> subscriptions_;
+  unsigned group_bits_;                          ///< A group is smaller if the chunks are.
+  Buffer<std::span<Subscription>> group_lists_;  ///< In `pages_`.
+  /// One for each batch, because a single array would take up to three times its size while it grows.
+  std::vector<std::unique_ptr<Buffer<Subscription>>> pages_;
   IndexedBuffer<LocalIndex, std::uint32_t> in_degrees_;
 };
 

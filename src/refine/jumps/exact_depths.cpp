@@ -130,9 +130,9 @@ class ExactDepths {
   /// Runs the stages that are due, and a step. Returns whether the search goes on.
   bool run_step() {
     DepthSchedule& schedule = progress_.depth_schedule;
-    if (schedule.next_tree_step == 0 && schedule.step_count >= (is_resumed_ ? 1 : min_interval_)) {
+    if (schedule.next_tree_step == 0 && (is_resumed_ || schedule.step_count >= min_interval_)) {
       attach_unvisited_states();
-      schedule.next_tree_step = schedule.step_count;
+      schedule.next_tree_step = ++schedule.step_count;  // Not 0, even before the first step.
       if (is_resumed_) save_progress();
     }
     if (schedule.next_tree_step != 0 && schedule.step_count >= schedule.next_tree_step) {

@@ -63,6 +63,35 @@ Buffer<std::uint64_t> sum_by_key(const Shard& shard, Buffer<std::uint64_t> pairs
   return pairs;
 }
 
+/// Collective. Returns a share of the number of distinct pairs of a block and the `mask` bits of a summary,
+/// among the states that have a summary. Blocks of one member are left out if they are known to be such.
+std::uint64_t count_distinct_summaries(const JumpScope& scope, std::span<const std::uint64_t> summaries,
+                                       std::uint64_t mask, std::size_t slice_count) {
+  using Key = std::array<std::uint32_t, 3>;
+  const auto sort_distinct = [](Buffer<Key>& keys) {
+    std::ranges::sort(keys);
+    keys.resize(std::unique(keys.begin(), keys.end()) - keys.begin());
+  };
+  std::uint64_t count = 0;
+  for (std::size_t slice = 0; slice < slice_count; ++slice) {
+    Outbox<Key> outbox(scope.shard.rank_count);
+    for (LocalIndex index{}; index < summaries.size(); ++index) {
+      if (summaries[index] == 0) continue;
+      const Member member = scope.partition.get_member(index);
+      const std::uint64_t summary = summaries[index] & mask;
+      const std::uint64_t hash = mix_bits(mix_bits(summary) + member.block);
+      if (!can_split(member.size_class) || get_low(hash) % slice_count != slice) continue;
+      outbox[scope.shard.placement.get_shares().find_owner(get_high(hash), 32)].push_back(
+          {member.block, get_high(summary), get_low(summary)});
+    }
+    std::ranges::for_each(outbox, sort_distinct);
+    Buffer<Key> keys = concatenate_messages(exchange_records(scope.shard.communicator, outbox).messages);
+    sort_distinct(keys);
+    count += keys.size();
+  }
+  return count;
+}
+
 }  // namespace
 
 std::uint64_t count_slow_states(const JumpScope& scope, std::uint64_t min_round_count) {
@@ -103,25 +132,16 @@ std::uint64_t count_lost_blocks(const JumpScope& scope) {
       });
 
   // Blocks of one member have one key each, so it makes no difference whether they are known to be such.
-  using Key = std::array<std::uint32_t, 3>;
-  const auto sort_distinct = [](Buffer<Key>& keys) {
-    std::ranges::sort(keys);
-    keys.resize(std::unique(keys.begin(), keys.end()) - keys.begin());
-  };
-  Buffer<Key> keys;
-  for (LocalIndex index{}; index < summaries.size(); ++index) {
-    if (summaries[index] != 0 && can_split(scope.partition.get_member(index).size_class))
-      keys.push_back(
-          {scope.partition.get_member(index).block, get_high(summaries[index]), get_low(summaries[index])});
-  }
-  sort_distinct(keys);
-  Outbox<Key> outbox(scope.shard.rank_count);
-  for (const Key& key : keys) outbox[mix_bits(pack_pair(key[0], key[1])) % outbox.size()].push_back(key);
-  keys = concatenate_messages(exchange_records(scope.shard.communicator, outbox).messages);
-  sort_distinct(keys);
-  std::uint64_t lost_count = 0;
-  for (std::size_t index = 1; index < keys.size(); ++index)
-    lost_count += keys[index][0] == keys[index - 1][0] && keys[index][1] == keys[index - 1][1] ? 1 : 0;
+  constexpr std::size_t kMaxSliceCount = 8;
+  const std::size_t key_count = summaries.size() - std::ranges::count(summaries, 0U);
+  const std::size_t slice_count =
+      std::min(all_reduce_value(scope.shard.communicator, key_count, std::ranges::max) /
+                       scope.context.options.batch_record_count +
+                   1,
+               kMaxSliceCount);
+  std::uint64_t lost_count = count_distinct_summaries(scope, summaries, UINT64_MAX, slice_count);
+  lost_count -=
+      count_distinct_summaries(scope, summaries, pack_pair(UINT32_MAX, 0), slice_count);  // Modulo 2^64.
   return all_reduce_value(scope.shard.communicator, lost_count);
 }
 
