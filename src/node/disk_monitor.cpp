@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr auto kCheckInterval = 500ms;
 /// Exceeds the interval of the disk probe, so that the nodes which share a fault have all noticed it.
 constexpr auto kMinFailureDuration = 7s;
+/// The log is asynchronous, and may be blocked for good.
+constexpr auto kLogDrainTime = 1s;
 /// How long a node stays in the cluster after its withdrawal has left a job unreadable.
 constexpr auto kWithdrawalBackoff = 10min;
 
@@ -33,7 +35,7 @@ void DiskMonitor::check_data_directory() const {
   if (opened.st_dev == current.st_dev && opened.st_ino == current.st_ino) return;
   spdlog::critical("event=data_directory_replaced path={}: the node exits; start it again",
                    data_directory_.get_path().string());
-  spdlog::default_logger()->flush();
+  std::this_thread::sleep_for(kLogDrainTime);
   std::_Exit(EXIT_FAILURE);
 }
 

@@ -37,7 +37,7 @@ MUTATIONS = {
               r"transaction\.conditions\.push_back\(compare_mod_revision.*"),),
         "delayed_commit", frozenset({"committed_round", "end_final"})),
     "no_fsync": Mutation(
-        (Edit("src/storage/fragment_disk.cpp", r"file\.sync_to_disk\(\);"),),
+        (Edit("src/storage/pack_file.cpp", r"file\.sync_to_disk\(\);"),),
         "total_power_loss", frozenset({"completion"})),
     "no_verification": Mutation(
         (WRONG_MERGE,

@@ -184,6 +184,9 @@ TEST_F(GoldenTest, PlacementLog) {
   for (const storage::PlacementEvent& event :
        {storage::PlacementEvent{0, Kind::kLeave, 5}, {0, Kind::kSpreadByPosition}})
     encoded = storage::PlacementLog(encoded).encode_extended({&event, 1});
+  std::vector<storage::PlacementEvent> outage = {{0, Kind::kAdoptLossModel}};
+  for (NodeId node = 50; node < 70; ++node) outage.push_back({0, Kind::kSuspend, node, joins[node].domains});
+  encoded = storage::PlacementLog(encoded).encode_extended(outage);
   expect_unchanged("placement-log", read_version(view_as_bytes(encoded)), copy_bytes(encoded));
   for (const Bytes& golden : read_all_versions("placement-log")) {
     const storage::PlacementLog log(view_as_text(golden));

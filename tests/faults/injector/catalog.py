@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from . import (commit_faults, disk_faults, membership_faults, memory_faults, network_faults, process_faults,
-               relay_faults, upgrade_faults)
+               relay_faults, storage_faults, upgrade_faults)
 from .machine import Machine
 from .testbed import Testbed
 
@@ -64,6 +64,14 @@ FAULTS = {
                                destroys_data=True),
     "truncated_fragments": Fault(partial(disk_faults.damage_fragments, damage_file=disk_faults.truncate_file),
                                  destroys_data=True),
+    "failed_disk": Fault(storage_faults.fail_disks, weight=0),
+    "hung_disk": Fault(storage_faults.hang_disks, weight=0),
+    "loss_after_deleted_packs": Fault(
+        partial(storage_faults.damage_packs_before_loss, damage_file=storage_faults.delete_file), weight=0),
+    "loss_after_damaged_headers": Fault(
+        partial(storage_faults.damage_packs_before_loss, damage_file=storage_faults.damage_record_headers),
+        weight=0),
+    "loss_after_removal": Fault(storage_faults.remove_node_before_loss, weight=0),
     "lost_checkpoints": Fault(disk_faults.delete_checkpoints, ("all",), weight=0),
     "corrupt_scratch": Fault(disk_faults.damage_scratch_files, ALL_SCOPES, weight=0),
     "corrupt_index": Fault(disk_faults.damage_index_files, ALL_SCOPES, weight=0),

@@ -73,6 +73,13 @@ NAMED_SCHEDULES = {
     "repair_under_load": Schedule(5, 5, (FaultStep("empty_data", "one", "voter", "commit"),
                                          FaultStep("kill", "one", "worker", "commit", 0, True)),
                                   starts_jobs_during_repair=True),
+    "failing_disks": Schedule(16, 5, (
+        FaultStep("failed_disk", "one", "coordinator", "commit", 0, True),
+        FaultStep("hung_disk", "one", "worker", "commit", 0, True))),
+    "loss_after_pack_damage": Schedule(17, 5, (
+        FaultStep("loss_after_deleted_packs", "minority", "worker", "commit"),
+        FaultStep("loss_after_damaged_headers", "minority", "worker", "commit"))),
+    "loss_after_removal": Schedule(18, 7, (FaultStep("loss_after_removal", "minority", "worker", "commit"),)),
     "minority_partition": Schedule(
         4, 5, (FaultStep("partition", "minority", "coordinator", "rounds", 0, True),)),
     "paused_relays": Schedule(
