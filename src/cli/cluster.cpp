@@ -45,6 +45,12 @@ struct ClusterArguments {
     return {thread_count, std::uint64_t{memory_limit_mib} << 20, data_root, no_disk_rollback};
   }
 
+  /// A client.toml may be the one in the operator's directory.
+  ClusterDirectory find_directory() const {
+    return ClusterDirectory(directory.empty() ? (fs::path(".") / config_file).parent_path()
+                                              : fs::path(directory));
+  }
+
   ClientConfig load_client() const {
     if (!directory.empty()) return load_client_config(ClusterDirectory(directory).get_client_config_file());
     if (config_file.empty()) throw InvalidInputError("--config, --directory or DFAMIN_CONFIG is required");
@@ -101,6 +107,7 @@ void start_cluster(const ClusterArguments& arguments) {
                                           directory.get_node_config_file(node_id).string()));
     }
   }
+  const std::jthread confirmation = start_voter_confirmation(directory);
   start_nodes(directory, nodes, arguments);
   fmt::print(stderr, "The cluster is up. For clients: DFAMIN_CONFIG={}\n",
              directory.get_client_config_file().string());
@@ -156,11 +163,9 @@ void resume_from_majority(const ClusterArguments& arguments) {
   fmt::print(stderr, "The cluster has a quorum.\n");
 }
 
-/// For a command that has seen a quorum. Its client.toml may be the one in the operator's directory.
+/// For a command that has seen a quorum.
 void record_formation(const ClusterArguments& arguments) try {
-  const fs::path path = arguments.directory.empty() ? fs::absolute(arguments.config_file).parent_path()
-                                                    : fs::path(arguments.directory);
-  const ClusterDirectory directory(path);
+  const ClusterDirectory directory = arguments.find_directory();
   if (std::error_code error; fs::exists(directory.get_operator_credentials().key_file, error))
     directory.record_formation();
 } catch (const std::exception& error) {
@@ -173,6 +178,7 @@ void print_status(const ClusterArguments& arguments) {
 }
 
 void wait_for_nodes(const ClusterArguments& arguments) {
+  const std::jthread confirmation = start_voter_confirmation(arguments.find_directory());
   wait_for_cluster(arguments.load_client(), arguments.node_count,
                    std::chrono::seconds(arguments.start_timeout_seconds));
   record_formation(arguments);

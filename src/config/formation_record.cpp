@@ -1,7 +1,9 @@
 #include "config/formation_record.h"
 
-#include <unistd.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
+#include <array>
 #include <mutex>
 
 #include "config/node_files.h"
@@ -11,11 +13,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
+struct FileTimes {
+  std::pair<std::int64_t, std::uint32_t> birth;  ///< Zero if the file system has none.
+  std::pair<std::int64_t, std::uint32_t> modification;
+};
+
+FileTimes get_file_times(const fs::path& path) {
+  struct statx status = {};
+  statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status);
+  return {{status.stx_btime.tv_sec, status.stx_btime.tv_nsec},
+          {status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec}};
+}
+
 void write_record(const fs::path& file, const VoterList& voters) {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   if (voters.addresses.empty() && fs::exists(file)) return;
-  write_state_file(file, voters);
+  nlohmann::json record = voters;
+  record["directory_birth_time"] = get_file_times(file.parent_path()).birth;
+  write_state_file(file, record);
 }
 
 }  // namespace
@@ -25,18 +41,28 @@ bool has_formation_record(const NodeConfig& config) {
   return fs::exists(files.runtime_formation_record) || fs::exists(files.config_formation_record);
 }
 
-bool can_record_formation(const NodeConfig& config) {
-  return access(config.file.parent_path().c_str(), W_OK) == 0;
+bool can_record_formation(const NodeConfig& config) try {
+  const File file = create_scratch_file(config.file.parent_path());
+  file.write_at(0, std::array<std::byte, 4096>{});
+  file.sync_to_disk();
+  return true;
+} catch (const std::system_error&) {
+  return false;
 }
 
 void record_formation_beside_config(const NodeConfig& config) {
-  if (can_record_formation(config)) write_record(NodeFiles(config).config_formation_record, {});
+  const fs::path file = NodeFiles(config).config_formation_record;
+  if (!fs::exists(file) && can_record_formation(config)) write_record(file, {});
 }
 
 void record_formation(const NodeConfig& config, const VoterList& voters) {
   const NodeFiles files(config);
   write_record(files.runtime_formation_record, voters);
-  if (can_record_formation(config)) write_record(files.config_formation_record, voters);
+  try {
+    write_record(files.config_formation_record, voters);
+  } catch (const std::system_error& error) {
+    spdlog::info("the formation is recorded only in runtime_directory: {}", error.what());
+  }
   fs::remove(files.unnamed_joined_marker);
 }
 
@@ -48,6 +74,22 @@ VoterList read_recorded_voters(const NodeConfig& config) {
     if (stored && stored->revision > voters.revision) voters = *stored;
   }
   return voters;
+}
+
+bool are_recorded_voters_restored(const NodeConfig& config) {
+  const NodeFiles files(config);
+  bool has_voters = false;
+  for (const fs::path& file : {files.runtime_formation_record, files.config_formation_record}) {
+    std::optional<nlohmann::json> record = read_state_file(file);
+    if (!record || (*record)["addresses"].empty()) continue;
+    has_voters = true;
+    // A copy is in a new directory, or keeps a modification time from before its own birth.
+    const FileTimes times = get_file_times(file);
+    if (times.birth <= times.modification &&
+        (*record)["directory_birth_time"] == nlohmann::json(get_file_times(file.parent_path()).birth))
+      return false;
+  }
+  return has_voters;
 }
 
 }  // namespace dfamin

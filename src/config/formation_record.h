@@ -14,7 +14,7 @@ struct VoterList {
 };
 
 bool has_formation_record(const NodeConfig& config);
-/// Whether the directory of node.toml is writable.
+/// Whether a write beside node.toml succeeds.
 bool can_record_formation(const NodeConfig& config);
 
 /// Writes the copy beside node.toml if that is missing and possible. For the operator's directory.
@@ -24,5 +24,9 @@ void record_formation(const NodeConfig& config, const VoterList& voters = {});
 
 /// Of the newer copy; empty if there is none.
 VoterList read_recorded_voters(const NodeConfig& config);
+
+/// Whether the node has recorded voters, but only in files that were copied, so it may have missed later
+/// ones.
+bool are_recorded_voters_restored(const NodeConfig& config);
 
 }  // namespace dfamin

@@ -114,6 +114,12 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
                    "If this cluster has never run, an earlier one left it: delete the file `joined` in their "
                    "runtime directories, and restart them.",
                    match_reports(reports, &VoterReport::has_only_unnamed_marker));
+  add_node_problem(problems, nodes, "Voters that were restored with their whole directories",
+                   "The cluster may have grown since that backup. Start a majority of all nodes, and run "
+                   "`dfamin cluster bootstrap --directory DIRECTORY`.",
+                   match_reports(reports, [&](const VoterReport& report) {
+                     return needs_voter_confirmation(report, reports);
+                   }));
   const auto match_stopped = [&](DiskState disk) {
     return match_reports(
         reports, [&](const VoterReport& report) { return !report.is_running && report.disk == disk; });

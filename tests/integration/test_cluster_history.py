@@ -12,6 +12,11 @@ from machine_cluster import MachineCluster, edit_state_file
 # The last argument is node.toml. Permissions would not bind root.
 READ_ONLY_PREFIX = ("unshare", "--map-root-user", "--mount", "sh", "-c",
                     'mount --bind --read-only "${4%/*}" "${4%/*}" && exec "$@"', "sh")
+FULL_DISK_PREFIX = (*READ_ONLY_PREFIX[:5], 'cd "${4%/*}" && mount -t tmpfs -o size=64k none "$PWD" && '
+                    'cp -r . "$PWD/copy" && mv "$PWD"/copy/* "$PWD" && '
+                    '! cp /dev/zero "$PWD/filler" && exec "$@"', "sh")
+needs_namespaces = pytest.mark.skipif(subprocess.run([*READ_ONLY_PREFIX[:3], "true"]).returncode != 0,
+                                      reason="needs mount namespaces")
 
 
 def complete_job(cluster, name, input_file):
@@ -54,9 +59,8 @@ def test_emptied_first_node_of_a_grown_cluster_waits(tmp_path, small_input, loss
         assert_downloads(cluster, "job", digest)
 
 
+@needs_namespaces
 def test_node_with_a_read_only_configuration_forms_a_cluster_only_by_command_and_once(tmp_path):
-    if subprocess.run([*READ_ONLY_PREFIX[:3], "true"]).returncode != 0:
-        pytest.skip("needs mount namespaces")
     with MachineCluster(tmp_path, 1, "--data-directory", tmp_path / "disk") as cluster:
         cluster.start_processes([0], READ_ONLY_PREFIX)
         assert_waits(cluster, 0, "needs `dfamin cluster bootstrap`")
@@ -132,6 +136,38 @@ def test_backup_from_before_the_growth_waits_for_the_later_voters(tmp_path, smal
         cluster.start_all()
         assert_downloads(cluster, "job", digest)
         assert not any("lost writes" in cluster.read_log(node_id) for node_id in range(3))
+
+
+def test_restored_node_directory_resumes_only_if_the_cluster_has_not_grown(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        def restore_first_node():
+            cluster.stop_processes(cluster.processes)
+            replace_directory(tmp_path / "backup", cluster.get_machine(0))
+            cluster.start_processes([0])
+            assert_waits(cluster, 0, "may have grown")
+
+        cluster.start_all()
+        wait_until(lambda: cluster.read_saved_revision(0))
+        cluster.stop_processes([0], signal.SIGTERM)
+        replace_directory(cluster.get_machine(0), tmp_path / "backup")
+        restore_first_node()
+        assert "cluster bootstrap" in cluster.wait_for_problem("may have grown")
+        cluster.run_operator("wait", "--min-nodes", 1)
+        cluster.grow_to(3)
+        _, digest = complete_job(cluster, "job", small_input)
+        restore_first_node()
+        cluster.run_operator("bootstrap", "--timeout", 3, exit_code=1)
+        cluster.start_all()
+        assert_downloads(cluster, "job", digest)
+
+
+@needs_namespaces
+def test_node_runs_although_its_formation_record_cannot_be_written(tmp_path):
+    with MachineCluster(tmp_path, 1, "--data-directory", tmp_path / "disk") as cluster:
+        cluster.start_processes([0], FULL_DISK_PREFIX)
+        cluster.wait_for_problem("cannot write beside node.toml")
+        cluster.run_operator("bootstrap")
+        assert cluster.run_json("jobs") == []
 
 
 @pytest.mark.parametrize("remedy", ["last_voter", "command", "setting"])

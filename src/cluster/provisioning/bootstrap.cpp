@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "base/clock.h"
+#include "base/periodic_task.h"
 #include "cluster/membership/records.h"
 #include "etcd/supervisor/local_member.h"
 #include "etcd/supervisor/member_requests.h"
@@ -13,6 +13,7 @@ namespace dfamin {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
+constexpr std::chrono::seconds kConfirmationInterval{3};
 constexpr NodeId kOperatorId = std::numeric_limits<NodeId>::max() - 1;
 
 std::vector<NodeAddress> list_absent_voters(const NodeConfig& config,
@@ -46,7 +47,37 @@ std::vector<VoterReport> survey_voters(Transport& transport, const NodeConfig& c
   return addresses == config.seeds ? reports : fetch_voter_reports(transport, addresses);
 }
 
+void confirm_restored_voters(Transport& transport, const std::map<NodeId, NodeConfig>& nodes,
+                             const std::vector<VoterReport>& voters) {
+  if (std::ranges::none_of(voters, &VoterReport::are_voters_restored)) return;
+  std::vector<NodeAddress> addresses;
+  addresses.reserve(nodes.size());
+  for (const auto& [node_id, node] : nodes) addresses.push_back(node.address);
+  const std::vector<VoterReport> reports = fetch_voter_reports(transport, addresses);
+  if (2 * reports.size() <= nodes.size()) return;
+  std::map<Revision, std::vector<NodeId>> nodes_by_revision;
+  for (const VoterReport& report : reports)
+    nodes_by_revision[report.recorded_voters.revision].push_back(report.node_id);
+  send_member_request(transport, nodes_by_revision.rbegin()->second, MemberRequest::kConfirmVoters);
+}
+
 }  // namespace
+
+std::jthread start_voter_confirmation(const ClusterDirectory& directory) {
+  return std::jthread([directory](const std::stop_token& stop_token) {
+    while (true) {
+      sleep_until(Clock::now() + kConfirmationInterval, stop_token);
+      if (stop_token.stop_requested()) return;
+      try {
+        const std::map<NodeId, NodeConfig> nodes = directory.load_nodes();
+        Transport transport({.node_id = kOperatorId, .credentials = directory.get_operator_credentials()});
+        confirm_restored_voters(transport, nodes, survey_voters(transport, nodes.begin()->second));
+      } catch (const std::exception& error) {
+        spdlog::debug("cannot confirm the voters: {}", error.what());  // As in the directory of a client.
+      }
+    }
+  });
+}
 
 void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout) {
   const auto deadline = Clock::now() + timeout;
@@ -70,6 +101,7 @@ void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds t
         register_absent_voter(etcd, address);
       return;
     }
+    confirm_restored_voters(transport, nodes, reports);
     const auto waiting_voter = std::ranges::find(reports, false, &VoterReport::is_running);
     if (!has_formed && waiting_voter != reports.end()) {
       if (!can_record_formation(config))

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "cluster/provisioning/cluster_directory.h"
 
 namespace dfamin {
@@ -9,6 +11,10 @@ namespace dfamin {
 /// nodes cannot decide this, because an absent voter may hold the last copy of a cluster whose other voters
 /// were reinstalled. See journal/first-start.md. Throws UnavailableError after `timeout`.
 void bootstrap_cluster(const ClusterDirectory& directory, std::chrono::seconds timeout);
+
+/// Until the thread is stopped, lets voters start that were restored with their whole directories, once a
+/// majority of the nodes of `directory` answer and none knows later voters.
+[[nodiscard]] std::jthread start_voter_confirmation(const ClusterDirectory& directory);
 
 /// Tells the rebooted voters that their disks were not rolled back, and returns when etcd has a quorum.
 /// Throws UnavailableError after `timeout`.

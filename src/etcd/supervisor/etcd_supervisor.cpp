@@ -78,6 +78,7 @@ bool EtcdSupervisor::handle_requests() {
     member_.mark_intact();
     spdlog::warn("the operator states that the disk of this node was not rolled back");
   });
+  requests_.handle_request(MemberRequest::kConfirmVoters, [this] { member_.confirm_voters(); });
   requests_.handle_request(MemberRequest::kYield, [&] {
     if (!self.is_running || is_recovering_ || status_.leader_id != 0) return;
     member_.stop_process();

@@ -69,6 +69,7 @@ LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Tr
   }
   const bool can_record = can_record_formation(config);
   report_.needs_bootstrap_request = !can_record;
+  report_.are_voters_restored = report_.disk == DiskState::kReplaced && are_recorded_voters_restored(config);
   if (!can_record || report_.disk == DiskState::kReplaced) {
     std::ranges::copy_if(config.seeds, std::back_inserter(report_.added_seeds),
                          [&](const NodeAddress& seed) { return seed.id >= config.initial_hosts.size(); });
@@ -165,6 +166,11 @@ void LocalMember::erase_directory() {
 void LocalMember::mark_intact() {
   seal_etcd_directory(files_);
   update_report([](VoterReport& report) { report.disk = DiskState::kIntact; });
+  confirm_voters();
+}
+
+void LocalMember::confirm_voters() {
+  update_report([](VoterReport& report) { report.are_voters_restored = false; });
 }
 
 void LocalMember::mark_rebooted() {

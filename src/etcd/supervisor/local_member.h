@@ -42,6 +42,8 @@ class LocalMember {
   void erase_directory();
   /// Declares that the member has caught up with a quorum.
   void mark_intact();
+  /// Clears VoterReport::are_voters_restored.
+  void confirm_voters();
   /// Makes the stopped member pass the start gate.
   void mark_rebooted();
   void record_leader(bool has_leader);

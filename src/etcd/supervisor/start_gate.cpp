@@ -55,6 +55,8 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
   if (uncertain_count >= quorum_size && !silent_voters.empty()) {
     return fmt::format("the unreachable voters {} may hold newer writes", fmt::join(silent_voters, ", "));
   }
+  if (needs_voter_confirmation(self, peers))
+    return "the cluster may have grown since its backup; run `dfamin cluster bootstrap`";
   if (self.disk == DiskState::kReplaced && !self.members.empty() && !has_node(self.members, newest.node_id))
     return "it predates the present voters, and could elect a leader without them";
   const auto is_ahead = [&](const VoterReport& peer) { return peer.log.position > self.log.position; };
@@ -66,6 +68,13 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
   if (newest.is_yielding && std::ranges::none_of(peers, is_complete))
     return "the voter with the most complete log has stopped";
   return std::nullopt;
+}
+
+bool needs_voter_confirmation(const VoterReport& self, const std::vector<VoterReport>& peers) {
+  return self.are_voters_restored && self.disk == DiskState::kReplaced &&
+         std::ranges::all_of(peers, [](const VoterReport& peer) {
+           return peer.disk == DiskState::kEmpty || peer.are_voters_restored;
+         });
 }
 
 std::vector<KnownMember> list_possible_members(const VoterReport& self,

@@ -47,11 +47,12 @@ struct VoterReport {
   bool has_only_unnamed_marker = false;  ///< So `has_joined` may refer to an earlier cluster.
   VoterList recorded_voters;  ///< From outside the data directory, so they may be newer than `members`.
   std::vector<NodeAddress>
-      added_seeds;               ///< Of `cluster add`, if node.toml may be newer than `recorded_voters`.
-  bool is_yielding = false;      ///< See list_voters_to_stop.
-  bool is_connected = false;     ///< The node holds its lease.
-  bool is_vote_overdue = false;  ///< The node reaches a quorum, but its member has long been outside it.
-  std::string regression;        ///< See EtcdGateway::get_regression.
+      added_seeds;                   ///< Of `cluster add`, if node.toml may be newer than `recorded_voters`.
+  bool are_voters_restored = false;  ///< Even `recorded_voters` is a copy of unknown age.
+  bool is_yielding = false;          ///< See list_voters_to_stop.
+  bool is_connected = false;         ///< The node holds its lease.
+  bool is_vote_overdue = false;      ///< The node reaches a quorum, but its member has long been outside it.
+  std::string regression;            ///< See EtcdGateway::get_regression.
 };
 
 /// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.
@@ -65,6 +66,9 @@ struct VoterReport {
 /// q of the latter run, and they cannot elect a leader.
 std::optional<std::string> find_start_obstacle(const VoterReport& self,
                                                const std::vector<VoterReport>& peers);
+
+/// Whether only the operator's directory can show that the cluster has not grown since the backup of `self`.
+bool needs_voter_confirmation(const VoterReport& self, const std::vector<VoterReport>& peers);
 
 /// Returns the members of the most recent list, and the nodes that may have become voters after it.
 std::vector<KnownMember> list_possible_members(const VoterReport& self,
