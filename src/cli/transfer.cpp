@@ -16,6 +16,7 @@
 #include "client/job_symbols.h"
 #include "client/unconfirmed_upload_watch.h"
 #include "client/upload.h"
+#include "interchange/input_files.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/symbol_table.h"
 
@@ -70,6 +71,14 @@ void require_saved_names(const Input& input, const TransferOptions& options) {
   }
 }
 
+/// If so, an invalid file may hide a valid one with other rows.
+bool has_several_files(std::span<const std::string> inputs) try {
+  if (inputs.size() > 1) return true;
+  return std::filesystem::is_directory(inputs[0]) && find_input_files(inputs).paths.size() > 1;
+} catch (const std::runtime_error&) {
+  return true;
+}
+
 /// With `must_cover_all_states`, a gap between the inputs and the job's other parts is found before any row
 /// is read. Sets `job_id` as soon as it is known.
 UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
@@ -81,14 +90,15 @@ UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const T
     if (must_cover_all_states) validate_joint_coverage(client, options.job_name, input.parts);
   } catch (const InvalidInputError&) {
     job_id = announcement.try_get_job_id();
-    if (job_id != 0) announcement.withdraw_upload();
+    if (job_id != 0 && !has_several_files(options.inputs)) announcement.withdraw_upload();
     throw;
   }
   std::uint64_t state_count = 0;
   for (const Part& part : input.parts) state_count += part.range.row_count;
-  const UploadOptions upload{
-      options.thread_count, options.expected_input_digest, encode_job_symbols(input.symbol_names),
-      [&](JobId known_job_id) { job_id = known_job_id; }, [&] { require_saved_names(input, options); }};
+  const UploadOptions upload{options.thread_count, options.expected_input_digest,
+                             encode_job_symbols(input.symbol_names, options.text.dialect),
+                             [&](JobId known_job_id) { job_id = known_job_id; },
+                             [&] { require_saved_names(input, options); }};
   UploadSummary summary = upload_parts(client, options.job_name, announcement, input.parts, upload,
                                        make_observer(display, "upload", state_count));
   display.finish_line();
@@ -173,11 +183,7 @@ TextOptions apply_job_symbols(ApiClient& client, const JobResult& result, TextOp
                  table_path);
       text.protected_files.emplace_back(table_path);
     }
-    text.symbol_names = decode_job_symbols(symbols);
-    // As in read_symbol_table, for a dialect without escapes.
-    if (text.dialect == AttDialect::kFoma) {
-      for (std::string& name : text.symbol_names) name = decode_symbol_name(name, text.dialect);
-    }
+    text.symbol_names = decode_job_symbols(symbols, text.dialect);
   } else if (symbols.hash.empty() ? text.is_protected(table_path) && is_job_symbol_table(table_path)
                                   : hash_symbol_names(text.symbol_names) != symbols.hash) {
     throw InvalidInputError(fmt::format("job {} has {} symbol names; download it without --symbol-table",

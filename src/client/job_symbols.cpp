@@ -14,8 +14,9 @@ namespace {
 constexpr int kCompressionLevel = 9;
 constexpr std::size_t kMaxNameBytes = 256 << 20;
 
-Bytes serialize_names(const SymbolNames& names) {
+Bytes serialize_names(const SymbolNames& names, bool has_escapes = false) {
   ByteWriter writer;
+  writer.write_value<std::uint8_t>(has_escapes ? 1 : 0);
   for (const std::string& name : names) {
     writer.write_value<std::uint64_t>(name.size());
     writer.write_bytes(view_as_bytes(name));
@@ -30,9 +31,9 @@ std::string hash_symbol_names(SymbolNames names) {
   return fmt::format("{:02x}", fmt::join(compute_sha256(serialize_names(names)), ""));
 }
 
-JobSymbols encode_job_symbols(const SymbolNames& names) {
+JobSymbols encode_job_symbols(const SymbolNames& names, AttDialect dialect) {
   if (names.empty()) return {};
-  const Bytes serialized = serialize_names(names);
+  const Bytes serialized = serialize_names(names, dialect != AttDialect::kFoma);
   Bytes compressed;
   compress_frame(serialized, kCompressionLevel, compressed);
   JobSymbols symbols{hash_symbol_names(names), encode_base64(view_as_text(compressed))};
@@ -45,14 +46,19 @@ JobSymbols encode_job_symbols(const SymbolNames& names) {
   return symbols;
 }
 
-SymbolNames decode_job_symbols(const JobSymbols& symbols) {
+SymbolNames decode_job_symbols(const JobSymbols& symbols, AttDialect dialect) {
   if (symbols.hash.empty()) return {};
   const Bytes serialized = decompress_frame(view_as_bytes(decode_base64(symbols.content)), kMaxNameBytes);
   SymbolNames names;
-  for (ByteReader reader(serialized); !reader.get_remaining().empty();)
+  ByteReader reader(serialized);
+  const bool has_escapes = reader.read_value<std::uint8_t>() != 0;
+  while (!reader.get_remaining().empty())
     names.emplace_back(view_as_text(reader.read_bytes(reader.read_value<std::uint64_t>())));
   if (hash_symbol_names(names) != symbols.hash)
     throw CorruptDataError("the job's symbol names do not match their hash");
+  if (has_escapes && dialect == AttDialect::kFoma) {
+    for (std::string& name : names) name = decode_symbol_name(name, dialect);
+  }
   return names;
 }
 

@@ -10,9 +10,9 @@ namespace dfamin {
 std::string hash_symbol_names(SymbolNames names);
 
 /// Throws InvalidInputError if `names` are too long.
-JobSymbols encode_job_symbols(const SymbolNames& names);
+JobSymbols encode_job_symbols(const SymbolNames& names, AttDialect dialect);
 
-/// Throws CorruptDataError.
-SymbolNames decode_job_symbols(const JobSymbols& symbols);
+/// Returns the names for an output in `dialect`. Throws CorruptDataError.
+SymbolNames decode_job_symbols(const JobSymbols& symbols, AttDialect dialect);
 
 }  // namespace dfamin

@@ -247,7 +247,7 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, UploadAnn
       // Another client may have finished some members of a group, with the same rows.
       if (!uploader.has_begun() || !check.check_job(check.get_result().job_id)) throw;
     } catch (const InvalidInputError&) {
-      if (!uploader.has_begun()) announcement.withdraw_upload();
+      if (!uploader.has_begun() && parts.size() == 1) announcement.withdraw_upload();
       throw;
     }
   }

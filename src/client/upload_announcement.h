@@ -26,7 +26,7 @@ class UploadAnnouncement {
 
   /// Announces the states `runs` to the sealed job `job_id`. Requires wait_for_job_id.
   void announce_states(JobId job_id, std::span<const PartRange> runs);
-  /// For an input without one valid segment, which is no other input. A failure leaves the record.
+  /// For a single file without a valid segment, which is no other input. A failure leaves the record.
   void withdraw_upload() const;
 
  private:

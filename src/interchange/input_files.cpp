@@ -11,6 +11,7 @@
 #include "automaton/part_stream.h"
 #include "interchange/companion_tables.h"
 #include "interchange/csv_parser.h"
+#include "interchange/job_symbol_table.h"
 #include "interchange/text_format.h"
 
 namespace dfamin {
@@ -114,6 +115,8 @@ void require_data_file(const std::string& path) {
 void erase_symbol_tables(std::vector<std::string>& paths) {
   std::set<std::string> table_paths;
   for (const std::string& path : paths) {
+    if (path.ends_with(".syms") && is_job_symbol_table(path))
+      table_paths.insert({path, get_marker_path(path)});
     std::ranges::move(list_candidate_tables(path), std::inserter(table_paths, table_paths.end()));
   }
   std::erase_if(paths, [&](const std::string& path) { return table_paths.contains(path); });

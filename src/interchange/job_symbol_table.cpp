@@ -13,10 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path get_marker_path(const fs::path& table_path) {
-  return table_path.parent_path() / fmt::format(".{}.job", table_path.filename().string());
-}
-
 std::string format_marker(std::string_view table) {
   return fmt::format("{:02x}\n", fmt::join(compute_sha256(view_as_bytes(table)), ""));
 }
@@ -31,6 +27,10 @@ bool is_companion_path(const std::string& job_name) {
 }
 
 }  // namespace
+
+fs::path get_marker_path(const fs::path& table_path) {
+  return table_path.parent_path() / fmt::format(".{}.job", table_path.filename().string());
+}
 
 bool is_job_symbol_table(const std::string& table_path) {
   const fs::path marker_path = get_marker_path(table_path);

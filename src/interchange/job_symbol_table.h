@@ -6,6 +6,7 @@
 
 namespace dfamin {
 
+std::filesystem::path get_marker_path(const std::filesystem::path& table_path);
 bool is_job_symbol_table(const std::string& table_path);
 
 /// Makes ./JOB.syms have `names`, or removes it if there are none. Changes no table of a user or of an

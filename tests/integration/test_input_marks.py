@@ -86,6 +86,18 @@ def test_sealed_job_shows_a_wrong_digest_until_the_right_one_is_submitted(cluste
     assert cluster.run_json("submit", job_name, *cluster.make_digest_option(*parts[:2]))["reason"] is None
 
 
+@pytest.mark.parametrize("invalid_part", [encode_table([0])[:-1], encode_table([2])],
+                         ids=["truncated", "target out of range"])
+def test_invalid_part_does_not_hide_a_contradicting_one(cluster, job_name, tmp_path, invalid_part):
+    valid_parts = [encode_table([0]), encode_table([0], first_state=1)]
+    cluster.run("submit", job_name, *write_parts(tmp_path, valid_parts))
+    write_parts(tmp_path, [invalid_part, encode_table([1], first_state=1)])
+    cluster.run("upload", job_name, tmp_path, exit_code=2)
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"]
+    cluster.run("upload", job_name, *write_parts(tmp_path, valid_parts))
+    cluster.run("wait", job_name)
+
+
 def test_first_request_of_an_upload_marks_only_its_own_job(cluster, job_name, parts):
     job_id = cluster.run_json("submit", job_name, *parts[:2])["job_id"]
     assert post_json(cluster, job_name, "uploads", WHOLE_PART)["is_stored"]

@@ -92,6 +92,23 @@ def test_job_of_an_earlier_client_keeps_the_names_in_its_local_table(cluster, jo
     check_download(cluster, job_name, "abcd.att")
 
 
+@pytest.mark.parametrize(("dialect", "expected_name"), [("foma", "@_SPACE_@"), ("hfst", " ")])
+def test_download_for_foma_decodes_only_escaped_names(cluster, job_name, dialect, expected_name):
+    write_text(Path("input.att"), "0\t1\t@_SPACE_@\t@_SPACE_@\n1\n")
+    cluster.run("submit", job_name, "input.att", "--att-dialect", dialect, "--wait")
+    output = cluster.run("download", job_name, "-o", "-", "--att-dialect", "foma").stdout
+    assert output.split("\t")[2] == expected_name
+
+
+def test_upload_of_the_working_directory_can_be_repeated(cluster, job_name, tmp_path, monkeypatch):
+    (tmp_path / "parts").mkdir()
+    monkeypatch.chdir(tmp_path / "parts")
+    cluster.run("convert", "../ab.att", "-o", "part.dfa")
+    cluster.run("upload", job_name, ".")
+    assert Path(f"{job_name}.syms").exists()
+    cluster.run("submit", job_name, ".")
+
+
 def test_table_of_a_user_is_kept(cluster, job_name):
     cluster.run("submit", job_name, "xy.att")
     cluster.run("delete", job_name)

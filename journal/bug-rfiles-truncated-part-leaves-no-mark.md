@@ -1,0 +1,9 @@
+# A contradicting part beside a truncated one left no mark
+
+Found by a tester, which is a model. The name returned the old result.
+
+**Cause.** An input that was invalid before its first segment counted as no upload.
+
+**Fix.** That holds only for a single file. With several, the upload stays unconfirmed.
+
+**Test.** `test_invalid_part_does_not_hide_a_contradicting_one`.
