@@ -17,6 +17,7 @@ class CurlLibrary {
   DFAMIN_CURL_FUNCTION(easy_perform);
   DFAMIN_CURL_FUNCTION(easy_setopt);
   DFAMIN_CURL_FUNCTION(easy_strerror);
+  DFAMIN_CURL_FUNCTION(free);
   DFAMIN_CURL_FUNCTION(global_init);
   DFAMIN_CURL_FUNCTION(multi_add_handle);
   DFAMIN_CURL_FUNCTION(multi_cleanup);
@@ -28,6 +29,10 @@ class CurlLibrary {
   DFAMIN_CURL_FUNCTION(multi_setopt);
   DFAMIN_CURL_FUNCTION(slist_append);
   DFAMIN_CURL_FUNCTION(slist_free_all);
+  DFAMIN_CURL_FUNCTION(url);
+  DFAMIN_CURL_FUNCTION(url_cleanup);
+  DFAMIN_CURL_FUNCTION(url_get);
+  DFAMIN_CURL_FUNCTION(url_set);
 #undef DFAMIN_CURL_FUNCTION
 
  private:

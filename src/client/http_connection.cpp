@@ -20,6 +20,8 @@ constexpr std::chrono::seconds kProgressTimeout{120};
 /// A body that is slow to transfer shares a congested link, on which one connection can pause for long. So it
 /// may be silent for as long as it has made progress, up to this.
 constexpr std::chrono::seconds kMaxCongestionPause{30};
+/// Outlasts one silent name server. A longer lookup goes on, and serves a later attempt.
+constexpr std::chrono::seconds kLookupTimeout{6};
 
 struct Transfer {
   std::chrono::milliseconds silence_timeout;
@@ -110,6 +112,10 @@ HttpConnection::HttpConnection(const ClientConfig& config, std::string endpoint)
 ApiResponse HttpConnection::send_request(const ApiRequest& request, std::chrono::milliseconds silence_timeout,
                                          std::stop_token stop_token) {
   CURL* handle = handle_.get();
+  const auto lookup_deadline = Clock::now() + kLookupTimeout;
+  const auto should_wait = [&] { return Clock::now() < lookup_deadline && !stop_token.stop_requested(); };
+  if (const std::optional error = addresses_.assign_addresses(handle, endpoint_, should_wait))
+    throw UnavailableError(*error);
   Transfer transfer{silence_timeout, std::move(stop_token)};
   std::array<char, CURL_ERROR_SIZE> error_text{};
   const HeaderList headers = make_header_list(

@@ -7,7 +7,7 @@
 
 #include "api/client_config.h"
 #include "base/buffer.h"
-#include "base/curl_library.h"
+#include "base/curl_addresses.h"
 
 namespace dfamin {
 
@@ -50,6 +50,7 @@ class HttpConnection {
  private:
   std::string endpoint_;
   std::string authorization_header_;
+  CurlAddresses addresses_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_;
 };
 

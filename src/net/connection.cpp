@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/asio/post.hpp>
 
+#include "base/host_lookup.h"
 #include "base/serialization.h"
 
 namespace dfamin {
@@ -128,23 +129,33 @@ void Connection::start_locked() {
   }));
   if (role_ == TlsRole::kServer) return start_handshake_locked();
   if (!address_) throw UnavailableError("address is unknown");
-  resolver_.async_resolve(
-      address_->host, std::to_string(address_->port), tcp::resolver::numeric_service,
-      make_completion([this](const Endpoints& endpoints) { connect_locked(endpoints.begin()); }));
+  resolve_host_locked();
+}
+
+void Connection::resolve_host_locked() {
+  HostLookup lookup = poll_host(address_->host);
+  if (!lookup.is_pending) {
+    if (lookup.addresses.empty()) throw UnavailableError(lookup.error);
+    return connect_locked(std::move(lookup.addresses));
+  }
+  lookup_timer_.expires_after(kLookupPollInterval + (Clock::now() - creation_time_) / 16);
+  lookup_timer_.async_wait(make_completion([this] { resolve_host_locked(); }));
 }
 
 // asio::async_connect would reopen the socket for the next endpoint without holding `mutex_`.
-void Connection::connect_locked(const Endpoints::const_iterator& endpoint) {
+void Connection::connect_locked(std::vector<std::string> addresses) {
+  const tcp::endpoint endpoint(asio::ip::make_address(addresses.front()), address_->port);
+  addresses.erase(addresses.begin());
   socket_.close();
   boost::system::error_code open_error;  // async_connect reports it, if it recurs.
-  socket_.open(endpoint->endpoint().protocol(), open_error);
+  socket_.open(endpoint.protocol(), open_error);
   if (!open_error && context_.lane == Lane::kCollective) disable_pacing(socket_.native_handle());
-  socket_.async_connect(*endpoint, [this, self = shared_from_this(),
-                                    next = std::next(endpoint)](const boost::system::error_code& error) {
+  socket_.async_connect(endpoint, [this, self = shared_from_this(),
+                                   next = std::move(addresses)](const boost::system::error_code& error) {
     const std::lock_guard lock(mutex_);
     run_or_close_locked([&] {
       if (!error) return start_handshake_locked();
-      if (next != Endpoints::const_iterator()) return connect_locked(next);
+      if (!next.empty()) return connect_locked(next);
       throw std::system_error(error, fmt::format("cannot connect to {}:{}", address_->host, address_->port));
     });
   });
@@ -237,7 +248,7 @@ void Connection::close_locked(std::string_view reason) {
   if (previous_state == State::kHandshaking)
     socket_.write_some(get_unsent_ciphertext_locked(), ignored_error);
   socket_.close(ignored_error);
-  resolver_.cancel();
+  lookup_timer_.cancel();
   handshake_timer_.cancel();
   encoder_ = {};
   for (auto& [call_id, call] : calls_) fail_call_locked(call, reason);

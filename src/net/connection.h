@@ -59,8 +59,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
                        Transport::CallCallback& callback);
 
  private:
-  using Endpoints = asio::ip::tcp::resolver::results_type;
-
   enum class State : std::uint8_t { kNew, kConnecting, kHandshaking, kOpen, kClosed };
 
   struct PendingCall {
@@ -76,7 +74,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void run_or_close_locked(const Action& action);
 
   void start_locked();
-  void connect_locked(const Endpoints::const_iterator& endpoint);
+  void resolve_host_locked();
+  /// Tries the numeric `addresses` in order.
+  void connect_locked(std::vector<std::string> addresses);
   void start_handshake_locked();
   void enqueue_locked(const FrameHeader& header, const SharedMessage& body);
   asio::const_buffer get_unsent_ciphertext_locked() const;
@@ -100,7 +100,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::atomic<State> state_ = State::kNew;
   std::optional<NodeId> peer_;  ///< Set at most once, by the reading thread, which may read it unlocked.
   asio::ip::tcp::socket socket_;
-  asio::ip::tcp::resolver resolver_{context_.io};
+  asio::steady_timer lookup_timer_{context_.io};
   asio::steady_timer handshake_timer_{context_.io};
   FrameEncoder encoder_;
   FrameDecoder decoder_{get_max_frame_size(context_.lane)};

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "base/host_lookup.h"
 #include "cluster/membership/records.h"
 #include "etcd/supervisor/local_member.h"
 #include "etcd/supervisor/member_requests.h"
@@ -13,6 +14,24 @@ namespace {
 /// In failure timeouts. A restarted process is back sooner, and keeps its member.
 constexpr int kReplacementDelay = 5;
 constexpr int kMaxRemovalRequestCount = 8;
+
+/// A learner's etcd starts only if it can resolve the name of every member. Returns the index of a dead voter
+/// whose name is gone, while that of a learner resolves.
+std::optional<std::size_t> find_blocking_voter(const ClusterView& view,
+                                               const std::vector<MemberState>& states) {
+  const auto poll_member = [&](const MemberState& state) {
+    return poll_host(view.nodes.at(state.node_id).address.host);
+  };
+  const auto learner = std::ranges::find_if(states, &MemberState::is_learner);
+  if (learner == states.end()) return std::nullopt;
+  if (const HostLookup lookup = poll_member(*learner); lookup.addresses.empty() || !lookup.error.empty())
+    return std::nullopt;
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    if (!states[index].is_learner && !states[index].is_alive && !poll_member(states[index]).error.empty())
+      return index;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -46,7 +65,8 @@ void VoterManager::manage_voters() {
     if (!member.is_learner) record.current.insert(address->id);
   }
   record.desired = select_voters(availability_.list_candidates(*view, states, Clock::now()));
-  const std::optional<std::size_t> removal_index = plan_member_removal(states, record.desired);
+  std::optional<std::size_t> removal_index = plan_member_removal(states, record.desired);
+  if (!removal_index) removal_index = find_blocking_voter(*view, states);
   if (!removal_index && record == get_voter_record(*view)) return;
 
   const Transaction publication{{view->coordinator->get_fence()},

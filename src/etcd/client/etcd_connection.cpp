@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/clock.h"
+
 namespace dfamin {
 namespace {
 
@@ -45,10 +47,15 @@ PostResponse EtcdConnection::post_request(const PostRequest& request) {
 
   PostResponse response;
   CURL* easy = easy_.get();
+  const auto deadline = Clock::now() + request.timeout;
+  const auto should_wait = [&] { return Clock::now() < deadline && request.on_progress(response.body); };
+  if (std::optional error = addresses_.assign_addresses(easy, request.url, should_wait))
+    return {.body = std::move(*error)};
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
   get_curl().easy_setopt(easy, CURLOPT_URL, request.url.c_str());
   get_curl().easy_setopt(easy, CURLOPT_HTTPHEADER, headers);
   get_curl().easy_setopt(easy, CURLOPT_POSTFIELDS, request.body.c_str());
-  get_curl().easy_setopt(easy, CURLOPT_TIMEOUT_MS, std::max<long>(1, request.timeout.count()));
+  get_curl().easy_setopt(easy, CURLOPT_TIMEOUT_MS, std::max<long>(1, timeout.count()));
   get_curl().easy_setopt(easy, CURLOPT_WRITEDATA, &response);
   get_curl().easy_setopt(easy, CURLOPT_PREREQDATA, &response);
   const CURLcode code = run_transfer([&] { return request.on_progress(response.body); });

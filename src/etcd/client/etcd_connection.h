@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "base/curl_library.h"
+#include "base/curl_addresses.h"
 #include "net/transport.h"
 
 namespace dfamin {
@@ -37,6 +37,7 @@ class EtcdConnection {
  private:
   CURLcode run_transfer(const std::function<bool()>& should_continue);
 
+  CurlAddresses addresses_;
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{nullptr, get_curl().multi_cleanup};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_{nullptr, get_curl().easy_cleanup};
 };
