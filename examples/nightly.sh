@@ -75,6 +75,8 @@ select_job() {
   for name in $(read_fields name "$jobs" | grep -E "$dated_name"); do
     [ "${name#nightly-????-??-??-}" = "$digest" ] || continue
     status=$(run_until_deadline status "$name" --json) || continue
+    [ "$(read_fields data_status "$status")" != lost ] || continue
+    [ "$(read_fields is_digest_ambiguous "$status")" != true ] || continue
     case $(read_fields state "$status") in
       failed | cancelled) ;;
       complete) if grep -F " $name " "$run_log" | tail -n 1 | grep -Fq "begin $name $digest "; then selected_job=$name; fi ;;
@@ -145,12 +147,17 @@ if [ "${NIGHTLY_RUN:-}" != "$cluster_id/$job" ]; then
   exec sh "$0" "$input" "$digest" "$output" "$job"
 fi
 register_run
+# A run whose input is refused has nothing to resume.
+end_refused_run() {
+  [ "$1" -ne 2 ] || echo "end $job $digest" >>"$run_log"
+  exit "$1"
+}
 
 if [ "$input" = --uploaded ]; then
   wait_for_parts
-  run_until_deadline submit "$job" --expect-input-digest "$digest" --wait
+  run_until_deadline submit "$job" --expect-input-digest "$digest" --wait || end_refused_run $?
 else
-  run_until_deadline submit "$job" "$input" --expect-input-digest "$digest" --wait
+  run_until_deadline submit "$job" "$input" --expect-input-digest "$digest" --wait || end_refused_run $?
 fi
 publish_result 9>>"$resolved_output.lock"
 echo "$job" | grep -Eq "$dated_name" || delete_job "$job" "$(read_fields job_id "$report")"

@@ -29,7 +29,7 @@ fs::path resolve_output_path(const fs::path& path, LinkPolicy link_policy) {
   const std::vector<fs::path> paths = follow_output_links(path);
   fs::path resolved = link_policy == LinkPolicy::kFollow ? paths.back() : paths.front();
   if (resolved == kStandardStreamPath) return resolved;
-  if (fs::exists(path) && !fs::is_regular_file(path)) {
+  if (const fs::file_status status = fs::status(path); fs::exists(status) && !fs::is_regular_file(status)) {
     throw InvalidInputError(fmt::format("{}: output exists and is not a regular file", path.string()));
   }
   if (!path.has_filename() || !fs::is_directory(resolved.parent_path())) {

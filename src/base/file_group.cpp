@@ -70,26 +70,39 @@ class GroupCommit {
  public:
   ~GroupCommit() {
     for (const Replacement& replacement : replacements_) {
-      if (!replacement.is_invalidated && !replacement.old_content.empty())
-        unlink(replacement.old_content.c_str());
+      if (replacement.is_invalidated) continue;
+      for (const fs::path* content : {&replacement.old_content, &replacement.new_content}) {
+        if (!content->empty()) unlink(content->c_str());
+      }
     }
   }
 
-  void prepare_companion(const CompanionFile& companion) {
+  void prepare_companion(const CompanionFile& companion, ino_t new_main_inode) {
     if (!companion.file && !has_directory_entry(companion.path)) return;
     Replacement& replacement = add_replacement(companion.path, companion.file.get());
-    std::string message = fmt::format("{}; write the output again", kPlaceholderPrefix);
+    if (companion.file) {  // Under this name it outlasts its AtomicFile, in case the placeholder remains.
+      const fs::path staged_path = std::exchange(
+          replacement.new_content, make_temporary_path(companion.path.parent_path() / ".dfamin"));
+      install_content(staged_path, replacement.new_content);
+    }
     if (!replacement.old_content.empty()) {
       // Hard links are refused by FAT, and for the file of another user.
       if (link(replacement.path.c_str(), replacement.old_content.c_str()) != 0) {
         fs::copy_file(replacement.path, replacement.old_content);
         File(replacement.old_content, O_RDONLY).sync_to_disk();
       }
-      message += fmt::format("; the previous content is in {}", replacement.old_content.filename().string());
     }
+    const auto describe_repair = [](const fs::path& content) {
+      return content.empty() ? "remove this file"
+                             : fmt::format("rename {} to this file", content.filename().string());
+    };
+    const std::string message = fmt::format(
+        "{}. Write the output again, or repair it: if `ls -i OUTPUT` prints {}, {}; otherwise {}.\n",
+        kPlaceholderPrefix, new_main_inode, describe_repair(replacement.new_content),
+        describe_repair(replacement.old_content));
     replacement.placeholder =
         std::make_unique<AtomicFile>(companion.path, kDefaultFileMode, LinkPolicy::kReplace);
-    replacement.placeholder->append_bytes(view_as_bytes(message + "\n"));
+    replacement.placeholder->append_bytes(view_as_bytes(message));
     replacement.placeholder_content = replacement.placeholder->stage_file();
   }
 
@@ -160,16 +173,19 @@ void commit_file_group(FileGroup group) {
   std::unique_ptr<AtomicFile> streamed_file;
   std::optional<GroupLock> lock;
   fs::path main_content;
+  struct stat main_status {};
   for (std::unique_ptr<AtomicFile>& file : group.derived_files) {
     if (file->get_path() == kStandardStreamPath) streamed_file.swap(file);
     if (file) file->sync_to_disk();  // A kill during the long syncs leaves no named temporary file.
   }
   if (group.main_file->get_path() != kStandardStreamPath) {
     main_content = group.main_file->stage_file();
+    if (stat(main_content.c_str(), &main_status) != 0) throw_file_error("stat", main_content);
     lock.emplace(group.main_file->get_path());
   }
   GroupCommit commit;
-  for (const CompanionFile& companion : group.companions) commit.prepare_companion(companion);
+  for (const CompanionFile& companion : group.companions)
+    commit.prepare_companion(companion, main_status.st_ino);
   for (const std::unique_ptr<AtomicFile>& file : group.derived_files) {
     if (file) commit.prepare_derived_file(*file);
   }

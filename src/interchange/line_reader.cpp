@@ -33,9 +33,9 @@ std::string describe_nondeterminism(StateId state, std::string_view symbol, Stat
 LineReader::LineReader(const InputFile& file) : path_(file.path), stream_(file) {
   read_block();
   if (remaining_.starts_with(kPlaceholderPrefix)) {
-    throw InvalidInputError(fmt::format(
-        "{}: the command that writes this file was interrupted or is still running; write its output again",
-        path_));
+    throw InvalidInputError(
+        fmt::format("{}: the command that writes this file was interrupted or is still running. {}", path_,
+                    absl::CHexEscape(std::string(remaining_.substr(0, remaining_.find('\n'))))));
   }
   if (remaining_.starts_with(kByteOrderMark)) remaining_.remove_prefix(kByteOrderMark.size());
 }

@@ -101,6 +101,14 @@ def test_run_that_resumes_after_midnight_stays_the_earlier_one(start_cluster, di
         assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", TZ="BBB-12") == exit_code
 
 
+def test_next_day_does_not_select_a_job_that_refused_the_input(start_cluster, digests):
+    cluster = start_cluster(1)
+    for name, zone, exit_code in [("a", "AAA+12", 0), ("b", "AAA+12", 2), ("b", "BBB-12", 0)]:
+        path = write_text(Path("input.att"), f"0 1 {name}\n1\n")
+        assert run_nightly(cluster, path, cluster.run_json("info", path)["digest"], "out.att",
+                           TZ=zone) == exit_code
+
+
 def test_clean_up_keeps_unfinished_jobs_and_those_of_live_runs(start_cluster, digests):
     cluster = start_cluster(1)
     uploading, alive, ended, own = (f"nightly-2020-01-{suffix}" for suffix in ["01", "02", "03-z", "03-a"])

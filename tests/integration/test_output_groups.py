@@ -99,6 +99,24 @@ def test_fault_in_any_call_leaves_no_mixture(dfamin, extension, old_input, new_i
         assert read_visible_files() == new_files
 
 
+@pytest.mark.parametrize("fault", ["error=EIO:when={}+", "signal=KILL:when={}"])
+def test_input_that_is_replaced_in_place_can_be_repaired(dfamin, fault):
+    arguments = ["minimize", "results/out.csv", "-o", "results/out.csv"]
+    repair_count = 0
+    for ordinal in itertools.count(1):
+        dfamin.run("generate", "random", "--states", 100, "--reduction", 2, "-o", "results/out.csv")
+        expected = dfamin.run_json("minimize", "results/out.csv", "-o", "expected.dfa")["digest"]
+        if trace_command(arguments, "-e", f"inject=rename:{fault.format(ordinal)}")[0] == 0:
+            break
+        message = dfamin.run(*arguments, exit_code=None).stderr
+        if repair := re.search(r"prints (\d+), rename (\S+) .* rename (\S+)", message):
+            is_new = Path("results/out.csv").stat().st_ino == int(repair[1])
+            Path("results", repair[2 if is_new else 3]).rename("results/out.labels.csv")
+            repair_count += 1
+        assert dfamin.run_json(*arguments)["digest"] == expected
+    assert repair_count == 2
+
+
 @pytest.mark.parametrize("new_input", ["xy", "numbers"])
 def test_each_change_of_a_name_is_durable_before_the_next(dfamin, new_input):
     options = ["-o", "results/out.csv", "--state-map", "results/out.map"]
