@@ -8,6 +8,6 @@
   An error before the main rename restores the old files, and one after it completes the new ones.
 - **Test:** `test_fault_in_any_call_leaves_no_mixture` in `test_output_groups.py`.
 - **Cost:** Two directory syncs for each companion. After a kill inside the switch, the output is refused until it is written
-  again; the placeholder names the hidden file with the old content.
+  again; the placeholder names the hidden file with the content.
 - **Other options:** Renaming back to back leaves a window. Removing the old table first is wrong too: a part without its table is
   valid, with another language.

@@ -1,0 +1,53 @@
+"""Each test states a promise that is known to be broken. The README lists them."""
+
+import signal
+
+import pytest
+from local_cluster import wait_until
+from test_recovery import SCRATCH_RETENTION, start_deep_job
+from test_upgrade import restore_cluster
+
+
+class KnownIssueError(Exception):
+    """Unlike a failed assertion or set-up, the expected failure."""
+
+
+pytestmark = pytest.mark.xfail(raises=KnownIssueError, strict=True)
+
+
+def require_promise(is_kept, description):
+    if not is_kept:
+        raise KnownIssueError(description)
+
+
+def test_eleven_nodes_outlast_the_loss_of_five_voters(start_cluster):
+    cluster = start_cluster(11)
+
+    def list_nine_voters():
+        voters = [node["id"] for node in cluster.run_json("cluster", "status")["nodes"] if node["voter"]]
+        return len(voters) == 9 and voters
+
+    for node_id in wait_until(list_nine_voters)[:5]:
+        cluster.signal_node(node_id, signal.SIGKILL)
+    for _ in range(20):  # The etcd members end shortly after their nodes.
+        process = cluster.run("jobs", exit_code=None)
+        require_promise(process.returncode == 0, process.stderr)
+
+
+def test_job_keeps_its_rounds_after_a_lost_checkpoint(start_cluster, tmp_path):
+    cluster, path = start_cluster(3), tmp_path / "deep.dfa"
+    cluster.run("generate", "layered", "--states", 200_000, "--symbols", 8, "--depth", 20_000, "-o", path)
+    committed_round = start_deep_job(cluster, path)["committed_round"]
+    cluster.stop_nodes()
+    for pack in cluster.directory.glob(f"node-*/data/fragments/*-{SCRATCH_RETENTION}-*.pack"):
+        pack.unlink()
+    cluster.start_nodes()
+    recovery = cluster.run_json("wait", "deep")["recoveries"][-1]
+    require_promise(recovery["resumed_from_round"] >= committed_round, recovery)
+
+
+def test_job_that_the_first_release_queued_gets_its_input_digest(tmp_path):
+    with restore_cluster(tmp_path, "0.1.0") as cluster:
+        cluster.start_nodes()
+        status = cluster.run_json("wait", "queued")
+        require_promise(status.get("input_digest") is not None, status)
