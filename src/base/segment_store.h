@@ -42,6 +42,7 @@ enum class Retention : std::uint8_t {
   kInput,    ///< Uploaded rows.
   kScratch,  ///< Logs and certificates, needed until the job ends.
   kResult,   ///< Output rows and the state map, needed until the job is deleted.
+  kSave,     ///< The saved progress of a long step, needed until a later save is committed.
 };
 
 /// The segments of one job. Thread-safe. Operations throw UnavailableError or AbortedError.

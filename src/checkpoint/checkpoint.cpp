@@ -48,6 +48,18 @@ void visit_jumps(auto& jumps, auto visit) {
 
 }  // namespace
 
+std::vector<SegmentRef> list_dataset_segments(const Checkpoint& checkpoint) {
+  std::vector<SegmentRef> segments;
+  const auto add_field = [&]<typename Field>(const Field& field) {
+    if constexpr (std::is_same_v<Field, Dataset>) {
+      for (const DatasetSegment& entry : field) segments.push_back(entry.segment);
+    }
+  };
+  visit_fields(checkpoint, kCheckpointFormat.current, add_field);
+  visit_jumps(checkpoint.quotient.jumps, add_field);
+  return segments;
+}
+
 Bytes encode_checkpoint(const Checkpoint& checkpoint) {
   ByteWriter writer;
   const auto write_field = [&]<typename Field>(const Field& field) {

@@ -86,6 +86,9 @@ struct Checkpoint {
   std::uint64_t state_map_digest = 0;  ///< The sum over its verified pieces, in Phase::kDone. Not encoded.
 };
 
+/// Returns the segments of all its fields of type Dataset.
+std::vector<SegmentRef> list_dataset_segments(const Checkpoint& checkpoint);
+
 Bytes encode_checkpoint(const Checkpoint& checkpoint);
 
 /// Throws CorruptDataError or UnsupportedVersionError.

@@ -131,7 +131,15 @@ void FragmentDisk::delete_dead_groups() {
 
 bool FragmentDisk::is_live(const SegmentGroup& key) const {
   const std::scoped_lock lock(groups_mutex_);
-  return key.job_id >= live_groups_.job_id_limit || live_groups_.groups.contains(key);
+  return key.job_id >= live_groups_.job_id_limit || live_groups_.groups.contains(key) ||
+         live_groups_.is_uncommitted_save(key);
+}
+
+bool FragmentDisk::has_uncommitted_saves(std::uint64_t job_id) const {
+  const std::scoped_lock lock(groups_mutex_);
+  return std::ranges::any_of(groups_, [&](const auto& entry) {
+    return entry.first.job_id == job_id && live_groups_.is_uncommitted_save(entry.first);
+  });
 }
 
 FragmentDisk::Groups FragmentDisk::copy_groups() const {

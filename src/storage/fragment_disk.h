@@ -40,6 +40,7 @@ class FragmentDisk {
   std::string get_directory_error() const;
 
   void retain_groups(const LiveGroups& live_groups);
+  bool has_uncommitted_saves(std::uint64_t job_id) const;
   bool is_live(const SegmentGroup& key) const;
 
   std::uint64_t get_used_bytes() const { return counters_.used_bytes; }

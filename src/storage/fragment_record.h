@@ -23,7 +23,9 @@ struct FragmentId {
   SegmentRef segment;
   std::uint64_t index = 0;
 
-  SegmentGroup get_group() const { return {job_id, get_locator(segment).retention}; }
+  SegmentGroup get_group() const {
+    return {job_id, get_locator(segment).retention, get_save_number(segment)};
+  }
   bool operator==(const FragmentId&) const = default;
   bool operator<(const FragmentId& other) const {
     return std::tie(job_id, segment.locator, segment.size, index) <

@@ -16,6 +16,9 @@ inline constexpr std::uint64_t kMessageCostBytes = 20 << 10;
 /// The cost of a segment of up to this size is mostly that of its messages.
 inline constexpr std::uint64_t kMaxSmallSegmentSize = 32 << 10;
 
+/// With Retention::kSave, the bits of a `segment_id` from this one on are the number of its save.
+inline constexpr unsigned kSaveNumberShift = 40;
+
 /// The content of SegmentRef::locator. Fragments 0, 1, ... belong to the slots in `preferred_slots`, in
 /// cyclic order from `first_slot`, and then to the other slots in the same order.
 struct Locator {

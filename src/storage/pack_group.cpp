@@ -17,7 +17,8 @@ constexpr std::uint64_t kMaxPackSize = 64 << 20;
 constexpr Clock::duration kMaxRetryInterval = std::chrono::minutes(10);
 
 std::string make_pack_name(const SegmentGroup& key, std::uint32_t number) {
-  return fmt::format("{}-{}-{}.pack", key.job_id, static_cast<int>(key.retention), number);
+  return fmt::format("{}-{}-{}{}.pack", key.job_id, static_cast<int>(key.retention), number,
+                     key.save_number == 0 ? "" : fmt::format("-{}", key.save_number));
 }
 
 }  // namespace
@@ -26,9 +27,11 @@ std::optional<std::pair<SegmentGroup, std::uint32_t>> PackGroup::parse_pack_name
   std::uint64_t job_id = 0;
   std::uint8_t retention = 0;
   std::uint32_t number = 0;
-  if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu8 "-%" SCNu32, &job_id, &retention, &number) != 3)
+  std::uint32_t save_number = 0;
+  if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu8 "-%" SCNu32 "-%" SCNu32, &job_id, &retention, &number,
+                  &save_number) < 3)
     return std::nullopt;
-  const SegmentGroup key{job_id, Retention{retention}};
+  const SegmentGroup key{job_id, Retention{retention}, save_number};
   return name == make_pack_name(key, number) ? std::make_optional(std::pair(key, number)) : std::nullopt;
 }
 

@@ -91,7 +91,10 @@ std::future<SegmentRef> SegmentWriter::put_segment(std::shared_ptr<Session> sess
     session->throw_if_aborted();
   } while (!capacity_available_.wait_for(lock, kPollInterval, has_capacity));
 
-  const std::uint64_t segment_id = next_segment_ids_[size <= kMaxSmallSegmentSize]++;
+  std::uint64_t segment_id = next_segment_ids_[size <= kMaxSmallSegmentSize]++;
+  if (group.retention == Retention::kSave)
+    segment_id = segment_id % (1ULL << kSaveNumberShift) | std::uint64_t{group.save_number}
+                                                               << kSaveNumberShift;
   const auto write = std::make_shared<Write>(
       Write{std::move(session), group, segment_id, std::make_shared<Bytes>(std::move(content))});
   std::future<SegmentRef> future = write->promise.get_future();

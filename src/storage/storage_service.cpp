@@ -18,7 +18,9 @@ class ClusterStore : public JobStore {
   }
 
   std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
-    return node_.writer.put_segment(session_, {job_id_, retention}, std::move(content));
+    return node_.writer.put_segment(
+        session_, {job_id_, retention, retention == Retention::kSave ? save_number_.load() : 0},
+        std::move(content));
   }
 
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
@@ -39,6 +41,7 @@ class ClusterStore : public JobStore {
     return storage::probe_segments(node_, *session_, job_id_, segments, storage::ProbeScope::kRedundancy);
   }
 
+  void set_save_number(std::uint32_t number) override { save_number_ = number; }
   bool is_remote() const override { return true; }
   void abort_operations() override { session_->abort_source.request_stop(); }
   std::uint64_t get_bytes_sent() const override { return session_->bytes_sent; }
@@ -66,6 +69,7 @@ class ClusterStore : public JobStore {
 
   storage::StorageNode& node_;
   const std::uint64_t job_id_;
+  std::atomic<std::uint32_t> save_number_ = 0;
   std::atomic<bool> is_surveying_ =
       false;  ///< If so, its reads must not throttle the repair that it observes.
   const std::shared_ptr<storage::Session> session_ = std::make_shared<storage::Session>();
@@ -82,6 +86,11 @@ SegmentSurvey& SegmentSurvey::operator+=(const SegmentSurvey& other) {
   awaited_nodes.insert(other.awaited_nodes.begin(), other.awaited_nodes.end());
   if (pack_problem.empty()) pack_problem = other.pack_problem;
   return *this;
+}
+
+std::uint32_t get_save_number(const SegmentRef& segment) {
+  const storage::Locator locator = storage::get_locator(segment);
+  return locator.retention == Retention::kSave ? locator.segment_id >> storage::kSaveNumberShift : 0;
 }
 
 struct StorageService::State : storage::StorageNode {
@@ -102,6 +111,10 @@ void StorageService::set_members(std::vector<StorageMember> members) {
 
 std::shared_ptr<JobStore> StorageService::open_store(std::uint64_t job_id) {
   return std::make_shared<ClusterStore>(*state_, job_id);
+}
+
+bool StorageService::has_uncommitted_saves(std::uint64_t job_id) const {
+  return state_->disk.has_uncommitted_saves(job_id);
 }
 
 void StorageService::retain_groups(LiveGroups live_groups) {

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -45,9 +46,13 @@ class PlacementRegister {
 struct SegmentGroup {
   std::uint64_t job_id = 0;
   Retention retention = Retention::kInput;
+  std::uint32_t save_number = 0;  ///< Positive exactly for Retention::kSave.
 
   auto operator<=>(const SegmentGroup&) const = default;  // NOLINT(modernize-use-nullptr): false positive.
 };
+
+/// Returns SegmentGroup::save_number.
+std::uint32_t get_save_number(const SegmentRef& segment);
 
 /// One consistent snapshot of the job records. A stale snapshot is safe: it deletes less.
 struct LiveGroups {
@@ -55,6 +60,13 @@ struct LiveGroups {
   std::uint64_t job_id_limit = 0;
   /// Every group that a job of the snapshot needs now *or will write later*.
   std::set<SegmentGroup> groups;
+  /// For each unfinished job, the number of its latest committed save. Later saves need not be in `groups`.
+  std::map<std::uint64_t, std::uint32_t> latest_save_numbers;
+
+  bool is_uncommitted_save(const SegmentGroup& group) const {
+    const auto latest = latest_save_numbers.find(group.job_id);
+    return latest != latest_save_numbers.end() && group.save_number > latest->second;
+  }
 };
 
 struct StorageOptions {
@@ -137,6 +149,8 @@ class JobStore : public SegmentStore {
   virtual SegmentSurvey survey_segments(std::span<const SegmentRef> segments) = 0;
   /// Makes the pending and future operations of this view throw AbortedError. Does not block.
   virtual void abort_operations() = 0;
+  /// Sets the SegmentGroup::save_number of later writes with Retention::kSave.
+  virtual void set_save_number(std::uint32_t number) = 0;
   /// The fragment bytes that this view sent to other nodes, and that other nodes sent to it.
   virtual std::uint64_t get_bytes_sent() const = 0;
   virtual std::uint64_t get_bytes_received() const = 0;
@@ -161,6 +175,8 @@ class StorageService {
 
   /// Deletes this node's fragments of all other groups in the background. Call it on every node.
   void retain_groups(LiveGroups live_groups);
+  /// Whether this node holds a save that was not committed as of the last retain_groups.
+  bool has_uncommitted_saves(std::uint64_t job_id) const;
 
   /// Names the jobs that need a segment which is not readable. Storage cannot find them itself: the remains
   /// of an interrupted write look like a lost segment, and a segment may have no fragment left.

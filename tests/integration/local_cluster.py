@@ -34,7 +34,7 @@ def run_program(*arguments, **options):
 
 
 def read_process_bytes(process_id, field):
-    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[1]) << 10
+    return int(re.findall(rf"{field}:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[0]) << 10
 
 
 class CommandRunner:

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,7 @@ struct EpochPlan {
   std::uint64_t batch_bytes = 0;       ///< A rank's memory for one batch of records, or 0 for the defaults.
   std::uint64_t full_share_bytes = 0;  ///< The memory of a thread with a full share. See MemoryLayout.
   std::vector<MemoryShare> shard_shares;  ///< Empty if all are full.
+  std::uint32_t latest_save_number = 0;   ///< That of the ProgressRecord when the epoch began.
 
   std::vector<NodeId> get_node_ids() const;
   MemoryShare get_share(const Participant& participant) const {
@@ -179,7 +181,9 @@ struct ProgressRecord {
   /// Returns the checkpoint from which the next epoch resumes.
   CheckpointRef get_resume_checkpoint() const;
   void record_commit(const CheckpointRef& committed, Revision epoch);
-  /// Returns the record of a new attempt, which keeps only the times.
+  /// `numbers` are those of the saves that the committed checkpoint of `phase` names.
+  void record_saves(Phase phase, std::set<std::uint32_t> numbers);
+  /// Returns the record of a new attempt, which keeps only the times and the saves.
   ProgressRecord make_next_attempt() const;
 
   SegmentRef checkpoint;  ///< Of size 0 until the attempt has committed one.
@@ -189,6 +193,10 @@ struct ProgressRecord {
   /// The last checkpoint of each earlier phase, in case a later one is lost. They may be of an earlier
   /// attempt with the same seed.
   std::vector<CheckpointRef> fallback_checkpoints;
+  /// The saves that the last checkpoint of each phase names. All others up to `latest_save_number` are
+  /// deleted.
+  std::map<Phase, std::set<std::uint32_t>> save_numbers;
+  std::uint32_t latest_save_number = 0;  ///< Of all committed checkpoints.
 
   // The remaining fields are for display only.
   double committed_at = 0;  ///< When the engine last stored a checkpoint.
@@ -249,7 +257,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRef, locator, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Progress, phase, round, block_count, numbering_digest,
                                                 reached_state_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochPlan, participants, shard_count, batch_bytes,
-                                                full_share_bytes, shard_shares)
+                                                full_share_bytes, shard_shares, latest_save_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemoryHistory, reduction_count, exhausted_bytes,
                                                 required_bytes, insufficient_thread_bytes, transfer_mode,
                                                 oom_kill_count, oom_kill_epoch)
@@ -272,7 +280,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, name, fraction, seconds_left, exc
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProgressRecord, checkpoint, committed_round, checkpoint_epoch,
                                                 checkpoint_phase, fallback_checkpoints, current,
                                                 phase_seconds, blocks_by_round, usage, committed_at,
-                                                advanced_at, step, seconds_left)
+                                                advanced_at, step, seconds_left, save_numbers,
+                                                latest_save_number)
 
 /// Returns the JSON text of `fields` with a format version.
 std::string encode_record(nlohmann::json fields);

@@ -295,6 +295,7 @@ JobRecord begin_epoch(const Job& job, EpochPlan plan, const RetryState& retry,
                       const std::string& interruption, double unix_time) {
   JobRecord record = job.record;
   record.plan = std::move(plan);
+  record.plan.latest_save_number = job.progress.latest_save_number;
   record.interruption.clear();
   record.retry_at = 0;
   if (record.started_at == 0) record.started_at = unix_time;

@@ -5,6 +5,7 @@
 #include "base/program_version.h"
 #include "job/records/manifests.h"
 #include "refine/options.h"
+#include "storage/storage_service.h"
 
 namespace dfamin {
 namespace {
@@ -20,6 +21,14 @@ constexpr double kProgressIntervalSeconds = 0.5;
 /// A job that ends sooner writes only its result.
 constexpr double kMinCommitIntervalSeconds = 0.1;
 constexpr double kWriteFailureTimeoutSeconds = 10;
+
+std::set<std::uint32_t> list_save_numbers(const Checkpoint& checkpoint) {
+  std::set<std::uint32_t> numbers;
+  for (const SegmentRef& segment : list_dataset_segments(checkpoint))
+    numbers.insert(get_save_number(segment));
+  numbers.erase(0);
+  return numbers;
+}
 
 void log_outcome(const Job& job) {
   for (const auto& [phase, bytes_sent] : job.progress.usage.phase_bytes_sent) {
@@ -193,8 +202,10 @@ void Committer::write_records(PendingWrite write) {
     stored_checkpoint_ = write.checkpoint;
     if (segment) {
       const Progress committed = checkpoint.get_reported_progress();
+      std::set<std::uint32_t> save_numbers = list_save_numbers(checkpoint);
       const std::lock_guard lock(mutex_);
       pending_.progress.record_commit({*segment, committed.round, committed.phase}, job_.revision);
+      pending_.progress.record_saves(committed.phase, std::move(save_numbers));
       pending_.progress.committed_at = get_unix_time();
       write.progress = pending_.progress;
     }

@@ -73,6 +73,10 @@ class EpochRun::RankSink : public ProgressSink {
   bool poll_checkpoint_timer() override {
     return committer_ != nullptr && committer_->poll_checkpoint_timer();
   }
+  // The ranks of a node agree, because each write ends with an exchange.
+  void begin_save() override {
+    run_.store_->set_save_number(run_.job_.record.plan.latest_save_number + ++save_count_);
+  }
   void commit_checkpoint(const Checkpoint& checkpoint) override {
     if (committer_ != nullptr) committer_->commit_checkpoint(checkpoint);
   }
@@ -82,6 +86,7 @@ class EpochRun::RankSink : public ProgressSink {
   Rank local_index_;
   Committer* committer_;
   RankPosition position_;
+  std::uint32_t save_count_ = 0;
 };
 
 EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, AttemptState& attempt,

@@ -94,7 +94,7 @@ class ExactDepths {
     Buffer<SearchState> states(shard_.local_state_count);
     for (LocalIndex index{}; index < states.size(); ++index)
       states[index] = {forest_.parents[index], frontier_.test_bit(index) ? 1U : 0U};
-    progress_.search_states = write_column<SearchState>(shard_, states, Retention::kScratch);
+    progress_.search_states = write_saved_column<SearchState>(context_, states);
     save_column<std::uint32_t>(context_, forest_.depths, progress_.depths);
   }
 

@@ -47,10 +47,17 @@ std::optional<Buffer<Value>> load_saved_column(const Shard& shard, const Dataset
   return read_column<Value>(shard, column);
 }
 
+/// Collective. The result must be part of the next committed checkpoint.
+template <Serializable Value>
+Dataset write_saved_column(const RefineContext& context, std::span<const Value> values) {
+  context.sink.begin_save();
+  return write_column(context.shard, values, Retention::kSave);
+}
+
 /// Collective. Stores `values` as `column`, which is a field of `context.checkpoint`, and commits that.
 template <Serializable Value>
 void save_column(const RefineContext& context, std::span<const Value> values, Dataset& column) {
-  column = write_column(context.shard, values, Retention::kScratch);
+  column = write_saved_column(context, values);
   context.commit_checkpoint();
 }
 
