@@ -4,6 +4,7 @@ import signal
 
 import pytest
 from local_cluster import wait_until
+from test_output_groups import trace_command
 from test_recovery import SCRATCH_RETENTION, start_deep_job
 from test_upgrade import restore_cluster
 
@@ -51,3 +52,12 @@ def test_job_that_the_first_release_queued_gets_its_input_digest(tmp_path):
         cluster.start_nodes()
         status = cluster.run_json("wait", "queued")
         require_promise(status.get("input_digest") is not None, status)
+
+
+def test_killed_command_that_works_in_place_can_be_repeated(dfamin, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    dfamin.run("generate", "random", "--states", 100, "-o", "rules.csv")
+    arguments = ["minimize", "rules.csv", "-o", "rules.csv"]
+    assert trace_command(arguments, "-e", "inject=rename:signal=KILL:when=3")[0] == -signal.SIGKILL
+    process = dfamin.run(*arguments, exit_code=None)
+    require_promise(process.returncode == 0, process.stderr)

@@ -1,6 +1,7 @@
 #include "job/scheduler/fault_detector.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/job/test_view.h"
 
@@ -189,6 +190,17 @@ TEST_F(FaultDetectorTest, ExcludesANodeWithATenthOfTheProcessorAndBandwidth) {
     report.counters.traffic_bytes += kBytesPerStep / 10;
   };
   EXPECT_THAT(simulate_epoch(15, compute_slowly, wait_for_target), is_target_fault(FaultKind::kSlow));
+}
+
+// A known issue, so the expectation must fail.
+TEST_F(FaultDetectorTest, ExcludesANodeWithAThirdOfTheProcessor) {
+  delay_target_by_one_operation();
+  const auto compute_slowly = [](WorkerReport& report) {
+    report.counters.cpu_seconds += kStepSeconds / 3;
+    report.counters.traffic_bytes += kBytesPerStep / 3;
+  };
+  const std::optional<Fault> fault = simulate_epoch(15, compute_slowly, wait_for_target);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fault, is_target_fault(FaultKind::kSlow)), "not engaged");
 }
 
 TEST_F(FaultDetectorTest, ExcludesAThrottledNodeUnlessAllAreThrottled) {
