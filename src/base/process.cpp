@@ -98,6 +98,10 @@ ChildProcess::~ChildProcess() {
   }
 }
 
+void ChildProcess::kill_process() {
+  if (!has_exited()) kill(process_id_, SIGKILL);
+}
+
 bool ChildProcess::has_exited() {
   has_exited_ = has_exited_ || waitpid(process_id_, nullptr, WNOHANG) != 0;
   return has_exited_;

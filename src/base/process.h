@@ -31,6 +31,8 @@ class ChildProcess {
   ChildProcess& operator=(const ChildProcess&) = delete;
 
   bool has_exited();
+  /// Sends SIGKILL, and does not wait.
+  void kill_process();
 
  private:
   pid_t process_id_ = 0;

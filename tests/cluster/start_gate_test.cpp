@@ -84,6 +84,22 @@ TEST(StartGateTest, NoQuorumLacksAnAcknowledgedWriteAfterVotersYield) {
   EXPECT_GT(yield_count, 1000U);
 }
 
+TEST(StartGateTest, MemberFromBeforeTheGrowthNeverStarts) {
+  std::vector<KnownMember> members(6);
+  for (NodeId node_id = 0; node_id < members.size(); ++node_id) members[node_id].address.id = node_id;
+  std::vector<VoterReport> peers;
+  for (const NodeId node_id : {1, 2, 3})
+    peers.push_back(
+        {.node_id = node_id, .disk = DiskState::kIntact, .log = {0, {3, 90}}, .members = members});
+  for (const DiskState disk : {DiskState::kRebooted, DiskState::kReplaced}) {
+    for (const int known_count : {1, 3, 5, 6}) {
+      const VoterReport self{
+          .disk = disk, .log = {0, {2, 5}}, .members = {members.begin(), members.begin() + known_count}};
+      EXPECT_EQ(find_start_obstacle(self, peers).has_value(), known_count < 5) << known_count;
+    }
+  }
+}
+
 TEST(StartGateTest, RefusesAMemberThatWasReplaced) {
   const VoterReport self{.node_id = 0,
                          .disk = DiskState::kRebooted,

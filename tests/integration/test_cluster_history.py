@@ -277,7 +277,7 @@ def test_recovery_outranks_later_voters_and_revisions(tmp_path, small_input):
 def test_recoveries_from_two_survivors_share_no_revision(tmp_path):
     with MachineCluster(tmp_path, 2) as cluster:
         cluster.start_all()
-        for node_id in range(2):
+        for node_id in (0, 0, 1):  # The abandoned survivor gets the higher revisions.
             cluster.stop_processes(cluster.processes)
             config_file = cluster.get_machine(node_id) / "node.toml"
             cluster.run("cluster", "recover", "--config", config_file, "--accept-data-loss")

@@ -214,6 +214,9 @@ void Membership::resign_coordinator(std::chrono::milliseconds hold_off) {
   impl_->election_task_.request_run();
 }
 
-void Membership::set_withdrawn(bool is_withdrawn) { impl_->registration_.set_withdrawn(is_withdrawn); }
+void Membership::set_withdrawn(bool is_withdrawn) {
+  impl_->registration_.set_withdrawn(is_withdrawn);
+  if (is_withdrawn) impl_->supervisor_.kill_member();
+}
 
 }  // namespace dfamin

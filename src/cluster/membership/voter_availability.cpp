@@ -6,6 +6,8 @@ namespace dfamin {
 namespace {
 
 constexpr std::chrono::minutes kExclusionDuration{10};
+/// A starting learner asks each member in turn for its members and its version, with a timeout of 10 s each.
+constexpr std::chrono::seconds kJoinDelayPerSilentMember{20};
 
 /// Afterwards exactly `node_ids` have a start time.
 void update_timers(std::map<NodeId, Clock::time_point>& start_times, const std::set<NodeId>& node_ids,
@@ -51,7 +53,11 @@ std::vector<VoterCandidate> VoterAvailability::list_candidates(const ClusterView
 
 Clock::duration VoterAvailability::get_join_timeout(const ClusterView& view) const {
   const auto is_passed_over = [&](const auto& entry) { return !view.desired_voters.contains(entry.first); };
-  return replacement_delay_ * (1 + std::ranges::count_if(exclusion_deadlines_, is_passed_over));
+  const auto is_down_voter = [](const auto& entry) {
+    return entry.second.voter && !entry.second.has_lease();
+  };
+  return replacement_delay_ * (1 + std::ranges::count_if(exclusion_deadlines_, is_passed_over)) +
+         kJoinDelayPerSilentMember * std::ranges::count_if(view.nodes, is_down_voter);
 }
 
 void VoterAvailability::stop_timers() {

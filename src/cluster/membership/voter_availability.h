@@ -16,8 +16,8 @@ class VoterAvailability {
   std::vector<VoterCandidate> list_candidates(const ClusterView& view,
                                               const std::vector<MemberState>& members, Clock::time_point now);
 
-  /// Grows with each node that was passed over. An overloaded cluster would otherwise abandon every join, and
-  /// add the load of the next one.
+  /// Grows with each voter that is down, and each node that was passed over. An overloaded cluster would
+  /// otherwise abandon every join, and add the load of the next one.
   Clock::duration get_join_timeout(const ClusterView& view) const;
 
   /// For a caller that cannot observe the nodes at present.

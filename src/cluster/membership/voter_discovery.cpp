@@ -66,8 +66,17 @@ void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& vi
 }
 
 void VoterDiscovery::observe_peer_voters(VoterList voters) {
-  if (!is_connected_ || get_generation(voters.revision) > get_generation(get_voters().revision))
-    adopt_voters(std::move(voters));
+  const std::int64_t generation = get_generation(get_voters().revision);
+  const bool is_other_generation = get_generation(voters.revision) != generation;
+  // Two recoveries from different survivors have no order. The operator has kept the etcd data of the valid
+  // one.
+  if (is_other_generation && generation != 0 && std::filesystem::exists(NodeFiles(config_).members)) return;
+  if (is_connected_ && !(is_other_generation && generation == 0)) return;
+  if (is_other_generation && get_generation(voters.revision) != 0) {
+    const std::lock_guard lock(mutex_);
+    voters_.revision = 0;
+  }
+  adopt_voters(std::move(voters));
 }
 
 void VoterDiscovery::exchange_voters(const std::vector<NodeId>& peers) {

@@ -24,8 +24,8 @@ class VoterDiscovery {
 
   void observe_view(const ClusterView& view);
 
-  /// A connected node adopts a peer's list only after a recovery, and drops a list that etcd never had, as
-  /// after a restore of the cluster. Call it regularly. Throws UnavailableError.
+  /// A connected node adopts a peer's list only after the first recovery, and drops a list that etcd never
+  /// had, as after a restore of the cluster. Call it regularly. Throws UnavailableError.
   void observe_connection(bool is_connected, const ClusterView& view);
 
   /// Afterwards both nodes have the newer of their voter lists. Waits briefly; an unreachable peer is no

@@ -28,6 +28,9 @@ class EtcdSupervisor {
   /// Becomes true once the member can vote, or the node turns out not to be a voter. Thread-safe.
   bool is_ready() const { return is_ready_; }
 
+  /// For a hung disk, on which the member would give its outdated member list to every learner. Thread-safe.
+  void kill_member() { member_.kill_process(); }
+
  private:
   void supervise_member();
   void complete_report(VoterReport& report) const;

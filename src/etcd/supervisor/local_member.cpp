@@ -139,13 +139,19 @@ void LocalMember::start_recovery() {
   start_process({"--initial-cluster-state=existing", "--force-new-cluster"}, /*is_recovery=*/true);
 }
 
+void LocalMember::kill_process() {
+  const std::unique_lock lock(process_mutex_, std::try_to_lock);
+  if (lock && process_) process_->kill_process();
+}
+
 void LocalMember::stop_process() {
+  const std::lock_guard lock(process_mutex_);
   process_.reset();
   update_report([](VoterReport& report) { report.is_running = report.has_leader = false; });
 }
 
 bool LocalMember::reap_process() {
-  if (!process_ || !process_->has_exited()) return false;
+  if (const std::lock_guard lock(process_mutex_); !process_ || !process_->has_exited()) return false;
   stop_process();
   const RaftLogSummary log = read_raft_log(files_.etcd_directory);
   const DiskState disk = log.position.index == 0 ? DiskState::kEmpty : inspect_disk();
@@ -204,6 +210,7 @@ void LocalMember::create_directory() {
 void LocalMember::start_process(std::vector<std::string> extra_arguments, bool is_recovery) {
   std::vector<std::string> arguments = make_etcd_command(program_, config_, is_recovery);
   std::ranges::move(extra_arguments, std::back_inserter(arguments));
+  const std::lock_guard lock(process_mutex_);
   // ETCD_* variables of the operator's shell must not reach etcd. More Go threads would only spin.
   process_.emplace(arguments,
                    std::vector<std::string>{fmt::format(

@@ -35,6 +35,8 @@ class LocalMember {
   /// Likewise, but drops all other members from the configuration, and listens on get_recovery_address.
   void start_recovery();
   void stop_process();
+  /// May overlap other calls, and does not block. No effect while the process is being started or stopped.
+  void kill_process();
   /// Returns true once, after the process has exited by itself.
   bool reap_process();
 
@@ -61,6 +63,7 @@ class LocalMember {
   const EtcdProgram program_;
   Transport& transport_;
   const std::function<void(VoterReport&)> complete_report_;
+  std::mutex process_mutex_;  // Guards process_.
   std::optional<ChildProcess> process_;
   std::atomic<bool> is_bootstrap_requested_ = false;
   mutable std::mutex mutex_;  // Guards report_.

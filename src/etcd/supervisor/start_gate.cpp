@@ -23,6 +23,21 @@ bool starts_before(const VoterReport& peer, const VoterReport& self) {
          std::pair(peer.log.position, self.node_id) > std::pair(self.log.position, peer.node_id);
 }
 
+/// A member counts votes by its own list. The quorums of two lists intersect only if those differ by one
+/// voter.
+bool has_obsolete_members(const VoterReport& self, const std::vector<VoterReport>& peers) {
+  const VoterReport& newest = find_newest_report(self, peers);
+  if (self.members.empty() || &newest == &self) return false;
+  const auto is_unknown_voter = [&](const KnownMember& member) {
+    return !member.is_learner && !has_node(self.members, member.address.id);
+  };
+  const auto is_known_and_complete = [&](const VoterReport& peer) {
+    return has_node(self.members, peer.node_id) && peer.log.position >= newest.log.position;
+  };
+  return std::ranges::count_if(newest.members, is_unknown_voter) > 1 ||
+         std::ranges::none_of(peers, is_known_and_complete);
+}
+
 }  // namespace
 
 std::optional<std::string> find_start_obstacle(const VoterReport& self,
@@ -57,7 +72,7 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
   }
   if (needs_voter_confirmation(self, peers))
     return "the cluster may have grown since its backup; run `dfamin cluster bootstrap`";
-  if (self.disk == DiskState::kReplaced && !self.members.empty() && !has_node(self.members, newest.node_id))
+  if (has_obsolete_members(self, peers))
     return "it predates the present voters, and could elect a leader without them";
   const auto is_ahead = [&](const VoterReport& peer) { return peer.log.position > self.log.position; };
   if (preceding_count >= quorum_size && std::ranges::any_of(peers, is_ahead))
