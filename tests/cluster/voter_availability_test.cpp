@@ -54,6 +54,14 @@ TEST_F(VoterAvailabilityTest, WaitingForAnotherLearnerIsNoFailure) {
   EXPECT_THAT(list_unavailable_nodes(22s), ElementsAre(3));
 }
 
+TEST_F(VoterAvailabilityTest, LearnerGetsTimeToWaitForASilentVoter) {
+  view_.desired_voters = {0, 1, 2, 3};
+  view_.nodes[0] = {.voter = true};
+  EXPECT_THAT(list_unavailable_nodes(0s), IsEmpty());
+  EXPECT_THAT(list_unavailable_nodes(39s), ElementsAre(0));
+  EXPECT_THAT(list_unavailable_nodes(41s), ElementsAre(0, 3));
+}
+
 TEST_F(VoterAvailabilityTest, EachAbandonedJoinExtendsTheTimeoutForTenMinutes) {
   view_.desired_voters = {0, 1, 2, 3};
   EXPECT_THAT(list_unavailable_nodes(0s), IsEmpty());

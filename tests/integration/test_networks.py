@@ -11,8 +11,10 @@ from local_cluster import BINARY, TIMEOUT_SECONDS
 UNSHARE_COMMAND = ("unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc")
 JOB_SCRIPT = """
 "$DFAMIN" cluster init --hosts hosts.txt --directory cluster --data-directory "$PWD/data" --threads 1
-mount --bind --read-only cluster cluster
-for config_file in cluster/node-*/node.toml; do "$DFAMIN" node --config "$config_file" & done
+mkdir read-only
+mount --bind --read-only cluster read-only
+for config_file in read-only/node-*/node.toml; do "$DFAMIN" node --config "$config_file" & done
+"$DFAMIN" cluster bootstrap --directory cluster
 "$DFAMIN" submit job "$INPUT" --config cluster/client.toml --workers 3 --wait --json > status.json
 """
 
