@@ -25,6 +25,15 @@ std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node
   return names.empty() ? "the other nodes" : join_names(std::move(names));
 }
 
+/// Such a node may have started before its disk was mounted, and then only seems to have lost its fragments.
+bool has_draining_node_restarted(const ClusterView& view, const MirrorSnapshot& mirror) {
+  return std::ranges::any_of(view.nodes, [&](const auto& entry) {
+    const auto removal = mirror.get_entries().find(make_node_key(kRemovedPrefix, entry.first));
+    return removal != mirror.get_entries().end() && !entry.second.drained &&
+           entry.second.registration_revision > removal->second.create_revision;
+  });
+}
+
 /// The jobs that have one kind of obstacle, and the nodes that they wait for.
 struct BlockedJobs {
   void add_job(const Job& job, const SegmentSurvey& survey) {
@@ -102,10 +111,14 @@ void NodeDrainer::add_repair_obstacle(const ClusterView& view, const std::vector
 void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacles) const {
   BlockedJobs moving;
   BlockedJobs unreadable;
+  BlockedJobs lost;
   for (const Job& job : read_all_jobs(node_.etcd)) {
     const SegmentSurvey survey =
         survey_job(node_, job, SurveyedData::kAll, stop_source_.get_token()).segments;
-    if (survey.has_lost_segment) continue;
+    if (survey.has_lost_segment) {
+      lost.add_job(job, survey);
+      continue;
+    }
     if (!survey.is_relocated) moving.add_job(job, survey);
     if (survey.has_unreachable_segment || survey.has_undetermined_segment) unreadable.add_job(job, survey);
   }
@@ -114,6 +127,12 @@ void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacle
         obstacles.relocation.begin(),
         fmt::format("its data is moving to other nodes: fragments of {} are not yet on {}",
                     join_names(moving.names), describe_nodes(view, moving.awaited_nodes)));
+  }
+  if (!lost.names.empty() && has_draining_node_restarted(view, *node_.membership.get_mirror())) {
+    obstacles.data_loss.push_back(
+        fmt::format("data of {} is lost, and a removed node has restarted; check that its disk is mounted, "
+                    "delete those jobs, or pass --accept-data-loss",
+                    join_names(lost.names)));
   }
   if (!unreadable.names.empty()) {
     obstacles.data_loss.push_back(

@@ -101,7 +101,8 @@ PackContent scan_pack(const fs::path& path, const SegmentGroup& group, bool read
 
 FileStamp append_to_pack(const fs::path& path, const FileStamp& expected, std::span<const Bytes> records) {
   const bool is_new = expected.size == 0;
-  const File file(path, O_WRONLY | (is_new ? O_CREAT | O_EXCL : 0), kPrivateFileMode);
+  // With O_APPEND, a concurrent truncation leaves a short file instead of a hole.
+  const File file(path, O_WRONLY | O_APPEND | (is_new ? O_CREAT | O_EXCL : 0), kPrivateFileMode);
   if (!is_new && read_descriptor_stamp(file) != expected)
     throw CorruptDataError(fmt::format("{} has changed since its last write", path.string()));
   try {
@@ -110,9 +111,13 @@ FileStamp append_to_pack(const fs::path& path, const FileStamp& expected, std::s
       file.write_at(offset, record);
       offset += record.size();
     }
+    // Before the sync, so that a change during it is found later.
+    const FileStamp stamp = read_descriptor_stamp(file);
+    if (stamp.size != offset)
+      throw CorruptDataError(fmt::format("{} has {} bytes, expected {}", path.string(), stamp.size, offset));
     file.sync_to_disk();
     if (is_new) sync_directory(path.parent_path());
-    return read_descriptor_stamp(file);
+    return stamp;
   } catch (const std::system_error&) {
     if ((is_new ? unlink(path.c_str())
                 : ftruncate(file.get_descriptor(), static_cast<off_t>(expected.size))) != 0)

@@ -50,7 +50,12 @@ def test_removal_waits_for_a_node_that_is_down_with_the_only_copy(start_cluster,
     config_file = cluster.directory / "node-1/node.toml"
     config_file.write_text(re.sub(r"(?m)^disk_reserve_mib.*", "", config_file.read_text()))
     cluster.stop_nodes()
+    # At first, the node returns without its disk.
+    fragment_directory = cluster.directory / "node-0/data/fragments"
+    hidden_directory = fragment_directory.rename(cluster.directory / "hidden")
     cluster.start_nodes()
+    wait_for_obstacle(cluster, 0, "job finished, job uploaded is lost, and a removed node has restarted")
+    hidden_directory.replace(fragment_directory)
     remove_node(cluster, 0)
     cluster.run("submit", "uploaded", "--wait")
     assert download_result(cluster, "finished", tmp_path) == download_result(cluster, "uploaded", tmp_path)

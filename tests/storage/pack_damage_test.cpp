@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/file.h"
 #include "base/serialization.h"
@@ -204,6 +205,25 @@ TEST_F(PackDamageTest, FailedAppendLeavesNoRecord) {
   reopen_disk();
   EXPECT_EQ(probe_fragment(8), Presence::kAbsent);
   EXPECT_EQ(list_stored_ids(), all_ids);
+}
+
+TEST_F(PackDamageTest, TruncationDuringAnAppendIsFound) {
+  std::uint64_t next_id = all_ids.size();
+  for (std::uint64_t job_id = kTestJobId + 1; job_id < kTestJobId + 20; ++job_id) {
+    append_fragment(make_fragment(0, job_id));
+    const auto truncation = std::async(std::launch::async, [&] {
+      std::this_thread::sleep_for(std::chrono::microseconds(100 * job_id));
+      fs::resize_file(directory / fmt::format("{}-0-0.pack", job_id), 0);
+    });
+    try {
+      while (truncation.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+        append_fragment(make_fragment(next_id++, job_id));
+    } catch (const CorruptDataError&) {
+      truncation.wait();
+    }
+    disk->refresh_index();
+    EXPECT_TRUE(disk->lacks_fragment(make_fragment(0, job_id)));
+  }
 }
 
 TEST_F(PackDamageTest, PackIsNewerOnlyIfNoRecordHasAKnownVersion) {
