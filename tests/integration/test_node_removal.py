@@ -37,6 +37,7 @@ def start_removal_of_only_holder(start_cluster, input_file):
     cluster.run("cluster", "add", "--directory", cluster.directory)
     cluster.node_count = 2
     config_file.write_text(config)
+    remove_node(cluster, 0, "--accept-data-loss", "--timeout", 1, exit_code=1)  # The next command revokes it.
     wait_for_obstacle(cluster, 0, "job finished, job uploaded are not yet on node 1.*disk is full")
 
     cluster.signal_node(0, signal.SIGKILL)

@@ -51,11 +51,11 @@ void claim_node_id(EtcdClient& etcd, const NodeAddress& address) {
 /// Returns what the removal of `node_id` still waits for, or an empty string.
 std::string advance_removal(EtcdClient& etcd, NodeId node_id, bool accepts_data_loss) try {
   const std::string removed_key = make_node_key(kRemovedPrefix, node_id);
-  if (const auto entry = accepts_data_loss ? etcd.get_key(removed_key) : std::nullopt;
-      entry && entry->value.empty()) {
-    etcd.commit_transaction({{compare_mod_revision(removed_key, entry->mod_revision)},
-                             {make_put(removed_key, kDataLossAcceptedValue)}});
-  }
+  const std::string value = accepts_data_loss ? kDataLossAcceptedValue : "";
+  if (const auto entry = etcd.get_key(removed_key);
+      entry && entry->value != value && entry->value != kDrainedValue)
+    etcd.commit_transaction(
+        {{compare_mod_revision(removed_key, entry->mod_revision)}, {make_put(removed_key, value)}});
   if (!etcd.get_key(make_node_key(kNodePrefix, node_id))) return {};
   const std::optional<KeyValue> voters = etcd.get_key(kVotersKey);
   if (!voters || nlohmann::json::parse(voters->value).get<VoterRecord>().current.contains(node_id))
