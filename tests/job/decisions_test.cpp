@@ -105,6 +105,7 @@ TEST(QueueTest, RunsJobsInOrderOfSubmissionAndFailingOnesLast) {
   EXPECT_EQ(get_id(select_next_job(snapshot, {}, 5)), 2);
   RetryStates retries{{2, {.error_count = 2, .retry_time = 4}}};
   EXPECT_EQ(get_id(select_next_job(snapshot, retries, 5)), 10);
+  EXPECT_EQ(get_id(select_next_job(snapshot, retries, 5, /*seconds_since_retry=*/55)), 2);
   retries[10].retry_time = 6;
   EXPECT_EQ(get_id(select_next_job(snapshot, retries, 5)), 2);
   EXPECT_EQ(get_id(select_next_job(snapshot, retries, 3)), 0);

@@ -123,14 +123,18 @@ RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& 
   return states;
 }
 
-const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now) {
-  // A job that keeps stalling goes last, or two of them could take turns for ever.
+const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now,
+                           double seconds_since_retry) {
+  // A job that keeps stalling goes last, or two of them could take turns for ever. But a queue that never
+  // empties must not end its retries.
   std::map<std::tuple<double, std::pair<std::int64_t, Revision>, JobId>, const Job*> runnable_jobs;
   for (const auto& [name, job] : snapshot.jobs) {
     const RetryState retry = retries.contains(job->id) ? retries.at(job->id) : RetryState{};
     if (!job->record.is_waiting() || retry.retry_time > now) continue;
-    runnable_jobs[{retry.error_count > 0 ? retry.retry_time : 0, job->record.specification.get_queue_key(),
-                   job->id}] = job.get();
+    const bool is_overdue =
+        job->get_state() == JobState::kStalled && seconds_since_retry >= kShortageExpirySeconds;
+    runnable_jobs[{retry.error_count > 0 && !is_overdue ? retry.retry_time : 0,
+                   job->record.specification.get_queue_key(), job->id}] = job.get();
   }
   return runnable_jobs.empty() ? nullptr : runnable_jobs.begin()->second;
 }

@@ -33,8 +33,10 @@ using RetryStates = std::map<JobId, RetryState>;
 RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& retries, double now,
                                 double unix_time);
 
-/// Returns the queued or stalled job that gets the next epoch, or null.
-const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now);
+/// Returns the queued or stalled job that gets the next epoch, or null. `seconds_since_retry` is the time
+/// since any stalled job last had an epoch.
+const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now,
+                           double seconds_since_retry = 0);
 
 /// Returns the job that should interrupt the epoch of `running_job`, which is `epoch_seconds` old, or null.
 /// It has a higher priority, and fits `eligible_nodes`. `first_commit_seconds` is the age of the epoch at

@@ -42,6 +42,7 @@ void Scheduler::schedule_jobs() {
       term_.first_commit_seconds = INFINITY;
     }
     const double now = get_clock_seconds();
+    if (job->record.state == JobState::kStalled) term_.retry_time = now;
     const Job* urgent_job =
         select_preempting_job(*snapshot, term_.retries, *job, now - term_.epoch_start_time,
                               term_.first_commit_seconds, *view, select_eligible_nodes(*view), now);
@@ -53,7 +54,8 @@ void Scheduler::schedule_jobs() {
     return review_stalled_jobs(*snapshot, *view);
   }
   term_.monitor.reset();
-  if (const Job* job = select_next_job(*snapshot, term_.retries, get_clock_seconds()))
+  if (const Job* job = select_next_job(*snapshot, term_.retries, get_clock_seconds(),
+                                       get_clock_seconds() - term_.retry_time))
     start_epoch(*job, job->record.interruption);
 }
 

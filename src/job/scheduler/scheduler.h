@@ -25,7 +25,8 @@ class Scheduler {
     ExclusionList exclusions;
     RetryStates retries;
     std::unique_ptr<EpochMonitor> monitor;
-    double epoch_start_time = 0;  ///< Of `monitor`.
+    double epoch_start_time = 0;              ///< Of `monitor`.
+    double retry_time = get_clock_seconds();  ///< When a stalled job last had an epoch.
     double commit_check_time = 0;
     double first_commit_seconds = 0;  ///< See select_preempting_job.
     Revision snapshot_revision = 0;   ///< Of the snapshot on which the current decision rests.
