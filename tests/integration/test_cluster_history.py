@@ -288,3 +288,32 @@ def test_recoveries_from_two_survivors_share_no_revision(tmp_path):
         cluster.start_processes([0])
         accept_lost_writes(cluster, 0, 1)
         cluster.start_all()
+
+
+def does_node_resume(cluster, node_id):
+    """Starts the node, and returns whether it serves requests, or else logs that its member waits."""
+    log_size = len(cluster.read_log(node_id))
+    cluster.start_processes([node_id])
+    return wait_until(lambda: re.search("registered at revision|may be out of date|in an existing cluster",
+                                        cluster.read_log(node_id)[log_size:]))[0].startswith("registered")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a backup copied back in place")
+def test_changed_permissions_after_a_crash_are_no_restore(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.stop_processes(range(3))
+        run_program("chmod", "--recursive", "go-rwx", cluster.get_machine(0))
+        cluster.start_processes([1])
+        assert does_node_resume(cluster, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing on the machine shows the growth")
+def test_first_node_waits_if_its_whole_machine_predates_the_growth(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        shutil.copytree(cluster.directory / "node-0", tmp_path / "image")
+        cluster.start_all()
+        cluster.grow_to(3)
+        cluster.stop_processes(range(3))
+        replace_directory(tmp_path / "image", cluster.get_machine(0))
+        assert not does_node_resume(cluster, 0)

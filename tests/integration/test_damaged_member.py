@@ -90,3 +90,4 @@ def test_status_names_a_voter_whose_member_cannot_start(tmp_path):
         config_file.write_text(config_file.read_text().replace("'etcd'", f"'{hung_etcd}'"))
         cluster.start_processes([2])
         assert "node 2 (" in cluster.wait_for_problem("Voters without a vote")
+        wait_until(lambda: "the etcd member has exited" in cluster.read_log(2))

@@ -20,6 +20,9 @@ constexpr auto kScrubInterval = 60s;
 constexpr auto kScrubRetryInterval = 3s;
 /// About 20 s. Checks are counted instead of time, because the whole machine may have been paused.
 constexpr unsigned kMaxUnansweredCount = 5;
+/// For a member's first answer while a quorum exists. A learner may also wait for four silent members.
+constexpr auto kStartTimeout = 20s;
+constexpr auto kLearnerStartTimeout = 120s;
 constexpr std::size_t kBootstrapTokenBytes = 16;
 constexpr auto kVoteTimeout = 10s;
 constexpr auto kElectionTimeout = 10s;
@@ -142,6 +145,7 @@ void EtcdSupervisor::supervise_member() {
   is_recovering_ = false;
   next_scrub_time_ = {};
   unanswered_count_.reset();
+  start_wait_time_ = Clock::now();
   status_ = {};
   const MemberObservation observation = observe_member(self);
   if (!resolve_missing_leader(observation)) start_member(observation);
@@ -308,6 +312,15 @@ void EtcdSupervisor::stop_member_if_damaged() {
 /// The node renews its lease through other members, so nobody else would notice the missing vote. The next
 /// check restarts the member.
 void EtcdSupervisor::stop_member_if_hung() {
+  if (!context_.get_cluster_state().is_connected) start_wait_time_ = Clock::now();
+  // The timeout grows, in case the member merely has a large database.
+  const auto start_timeout = (1 + hung_start_count_) * (is_joining_ ? kLearnerStartTimeout : kStartTimeout);
+  if (!unanswered_count_ && Clock::now() > start_wait_time_ + start_timeout) {
+    ++hung_start_count_;
+    member_.kill_process();
+    return spdlog::warn("the etcd member has not answered within {} s of its start; restarting it",
+                        start_timeout.count());
+  }
   if (!unanswered_count_ || ++*unanswered_count_ < kMaxUnansweredCount) return;
   spdlog::warn("the etcd member has not answered {} checks; restarting it", *unanswered_count_);
   member_.stop_process();

@@ -69,6 +69,8 @@ class EtcdSupervisor {
   bool is_joining_ = false;
   unsigned exit_count_ = 0;
   std::optional<unsigned> unanswered_count_;  // Of consecutive checks; unset until one is answered.
+  Clock::time_point start_wait_time_;         // Since when the member has run beside a quorum.
+  int hung_start_count_ = 0;
   std::uint64_t leader_id_ = 0;
   MemberStatus status_;  // Of the latest check; empty if that was not answered.
   std::optional<Clock::time_point> gate_wait_start_time_;
