@@ -22,6 +22,8 @@ constexpr std::uint16_t kProtocolVersion = 3;
 constexpr std::size_t kBatchSize = 16 * kTlsRecordSize;
 
 constexpr std::chrono::seconds kStallDuration{2};
+/// Ends a call whose handler hangs while other transfers keep its connection busy.
+constexpr int kMaxBulkTimeoutCount = 30;
 
 struct Hello {
   std::uint16_t version;
@@ -107,17 +109,26 @@ bool Connection::try_call_method(MethodId method, const SharedMessage& request,
   if (is_closed()) return false;
   if (++last_call_id_ == kNoCall) ++last_call_id_;
   const CallId call_id = last_call_id_;
-  PendingCall& call =
-      calls_.emplace(call_id, PendingCall{std::move(callback), asio::steady_timer(context_.io, timeout)})
-          .first->second;
-  call.timer.async_wait(make_completion([this, call_id, timeout] {
-    if (auto expired = calls_.extract(call_id)) {
-      encoder_.cancel_request(call_id);
-      fail_call_locked(expired.mapped(), fmt::format("no reply within {} ms", timeout.count()));
-    }
-  }));
+  calls_.emplace(call_id, PendingCall{std::move(callback), asio::steady_timer(context_.io)});
+  const Clock::time_point now = Clock::now();
+  await_timeout_locked(call_id, timeout, now + timeout,
+                       now + timeout * (context_.lane == Lane::kBulk ? kMaxBulkTimeoutCount : 1));
   enqueue_locked({.call_id = call_id, .method = method}, request);
   return true;
+}
+
+void Connection::await_timeout_locked(CallId call_id, std::chrono::milliseconds timeout,
+                                      Clock::time_point deadline, Clock::time_point limit) {
+  asio::steady_timer& timer = calls_.at(call_id).timer;
+  timer.expires_at(deadline);
+  timer.async_wait(make_completion([this, call_id, timeout, limit] {
+    if (!calls_.contains(call_id)) return;
+    const Clock::time_point extended_deadline = std::min(transfer_time_ + timeout, limit);
+    if (extended_deadline > Clock::now())
+      return await_timeout_locked(call_id, timeout, extended_deadline, limit);
+    encoder_.cancel_request(call_id);
+    fail_call_locked(calls_.extract(call_id).mapped(), fmt::format("no reply within {} ms", timeout.count()));
+  }));
 }
 
 void Connection::start_locked() {
@@ -201,6 +212,7 @@ void Connection::write_batch_locked() {
     written_size_ = 0;
     if (state_ != State::kOpen || encoder_.is_empty()) return;
   }
+  if (size > 0 && state_ == State::kOpen) transfer_time_ = Clock::now();
   is_awaiting_writable_ = true;
   socket_.async_wait(tcp::socket::wait_write, make_completion([this] {
                        is_awaiting_writable_ = false;
@@ -229,6 +241,7 @@ void Connection::read_batch_locked(std::vector<Frame>& frames) {
   while (const std::size_t size = tls_.decrypt_into(decoder_.get_write_buffer())) {
     if (std::optional<Frame> frame = decoder_.commit_bytes(size)) frames.push_back(std::move(*frame));
   }
+  if (input_size > 0 && frames.empty()) transfer_time_ = Clock::now();
 }
 
 void Connection::fail_call_locked(PendingCall& call, std::string_view reason) {
@@ -305,6 +318,9 @@ void Connection::handle_reply(Frame frame) {
   std::unique_lock lock(mutex_);
   auto call = calls_.extract(frame.header.call_id);
   if (!call) return;  // It timed out.
+  if (context_.lane == Lane::kBulk &&
+      std::ranges::all_of(calls_, [&](const auto& other) { return other.first > call.key(); }))
+    transfer_time_ = Clock::now();
   if (frame.header.type == FrameType::kError)
     return fail_call_locked(call.mapped(), view_as_text(frame.body));
   lock.unlock();

@@ -80,6 +80,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start_handshake_locked();
   void enqueue_locked(const FrameHeader& header, const SharedMessage& body);
   asio::const_buffer get_unsent_ciphertext_locked() const;
+  /// Fails the call at `deadline`. On the bulk lane, `timeout` counts from `transfer_time_` instead, until
+  /// `limit`.
+  void await_timeout_locked(CallId call_id, std::chrono::milliseconds timeout, Clock::time_point deadline,
+                            Clock::time_point limit);
   void write_batch_locked();
   void await_input_locked();
   void read_batch_locked(std::vector<Frame>& frames);
@@ -108,6 +112,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::size_t written_size_ = 0;  ///< Of `ciphertext_`.
   bool is_awaiting_writable_ = false;
   TlsSession tls_{context_.tls, role_, ciphertext_};
+  /// When the queue last moved: a part of a frame was sent or received, or the oldest call was answered.
+  Clock::time_point transfer_time_{};
   CallId last_call_id_ = kNoCall;
   std::unordered_map<CallId, PendingCall> calls_;
 };

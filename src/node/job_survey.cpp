@@ -90,17 +90,7 @@ void add_result(SurveyingStore& store, const ResultManifest& manifest) {
 
 void add_checkpoint(SurveyingStore& store, const SegmentRef& root) try {
   const Checkpoint checkpoint = decode_checkpoint(read_slices(store, root));
-  const Renumbering& renumbering = checkpoint.renumbering;
-  const Quotient& quotient = checkpoint.quotient;
-  store.add_segments(checkpoint.input.rows, checkpoint.log, checkpoint.row_index, checkpoint.state_map_index);
-  store.add_segments(renumbering.user_states, renumbering.internal_output.rows,
-                     renumbering.internal_state_map, renumbering.user_output_states);
-  store.add_segments(quotient.output.rows, quotient.state_map, quotient.lineage, quotient.search_depths,
-                     quotient.traces.passes);
-  const JumpProgress& saved_jump = checkpoint.jump_progress;
-  store.add_segments(saved_jump.depths, saved_jump.values, saved_jump.search_states, saved_jump.equation,
-                     saved_jump.finished_jump.records);
-  for (const JumpCertificate& jump : quotient.jumps) store.add_segments(jump.records);
+  store.add_segments(checkpoint.input.rows, checkpoint.log, list_dataset_segments(checkpoint));
   for (const SegmentRef& index : checkpoint.log_indexes) {
     const SharedBytes content = store.read_ranges(std::array{SegmentRange{index, 0, index.size}})[0];
     store.add_segments(decode_records(content.bytes).reinterpret_as<LogSegment>());

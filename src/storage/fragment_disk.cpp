@@ -109,8 +109,10 @@ void FragmentDisk::list_directory() {
       directory_stamp_ = stamp;
     }
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+      std::error_code size_error;
+      const std::uint64_t size = entry.file_size(size_error);
       if (const auto pack = PackGroup::parse_pack_name(entry.path().filename()))
-        find_or_create_group(pack->first)->add_pack(pack->second);
+        find_or_create_group(pack->first)->add_pack(pack->second, size_error ? 0 : size);
     }
   } catch (const std::system_error& error) {
     if (is_resource_shortage(error) && directory_stamp_ != FileStamp()) throw;

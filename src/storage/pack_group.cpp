@@ -35,9 +35,11 @@ std::optional<std::pair<SegmentGroup, std::uint32_t>> PackGroup::parse_pack_name
   return name == make_pack_name(key, number) ? std::make_optional(std::pair(key, number)) : std::nullopt;
 }
 
-void PackGroup::add_pack(std::uint32_t number) {
+void PackGroup::add_pack(std::uint32_t number, std::uint64_t size) {
   const std::scoped_lock lock(mutex_);
-  if (packs_.try_emplace(number).second) unscanned_packs_.insert(number);
+  if (packs_.contains(number)) return;
+  set_stamp(packs_[number], {.size = size});
+  unscanned_packs_.insert(number);
   next_pack_number_ = std::max(next_pack_number_, number + 1);
 }
 

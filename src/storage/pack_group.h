@@ -42,7 +42,7 @@ class PackGroup {
   static std::optional<std::pair<SegmentGroup, std::uint32_t>> parse_pack_name(const std::string& name);
 
   /// Registers a file that is in the directory, unless it is known. Does no I/O.
-  void add_pack(std::uint32_t number);
+  void add_pack(std::uint32_t number, std::uint64_t size);
   /// Compares every pack with its file, and retries the unreadable ones.
   void refresh_packs();
   /// Keeps packs of a newer format, and those that cannot be removed. Returns whether none remains.

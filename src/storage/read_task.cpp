@@ -230,9 +230,17 @@ class ReadTask {
     context_.reconstruction_bytes -= fetch.read->reconstruction_bytes;
   }
 
+  /// A call outlasts its timeout only while its connection transfers other frames.
+  bool is_queued_on_link() const {
+    return std::ranges::any_of(holders_, [&](const auto& holder) {
+      return !holder.second.calls.empty() && holder.second.calls.front().start_time <
+                                                 progress_time_ + context_.options.operation_timeout / 10;
+    });
+  }
+
   void check_progress() {
     session_.throw_if_aborted();
-    if (Clock::now() - progress_time_ > context_.options.operation_timeout) {
+    if (Clock::now() - progress_time_ > context_.options.operation_timeout && !is_queued_on_link()) {
       throw UnavailableError(describe_failure(*std::ranges::find(reads_, false, &PlannedRead::is_complete)));
     }
     view_ = context_.tracker.get_view();

@@ -42,10 +42,11 @@ struct SegmentWriter::Attempt {
   WritePlan plan;
   std::vector<FragmentState> states;
   std::shared_ptr<const Stripe> stripe;
-  Clock::time_point send_time{};      ///< Not counting the sends of deferred fragments.
-  Clock::time_point progress_time{};  ///< `send_time`, or the time of the last acknowledgment.
-  Clock::time_point deferral_time{};  ///< Of the last send, or of the first refusal since.
-  bool is_acknowledged = false;       ///< The caller has its SegmentRef.
+  Clock::time_point send_time{};                     ///< Not counting the sends of deferred fragments.
+  Clock::time_point progress_time{};                 ///< `send_time`, or the time of the last acknowledgment.
+  Clock::time_point deferral_time{};                 ///< Of the last send, or of the first refusal since.
+  std::map<unsigned, Clock::time_point> call_times;  ///< Of the pending fragments.
+  bool is_acknowledged = false;                      ///< The caller has its SegmentRef.
 
   unsigned count_fragments(FragmentState state) const { return std::ranges::count(states, state); }
 };
@@ -153,7 +154,14 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
   if (write->session->abort_source.stop_requested()) {
     return fail_write(write, std::make_exception_ptr(Session::make_aborted_error()));
   }
-  if (Clock::now() - write->progress_time > options_.operation_timeout) {
+  // A call outlasts its timeout only while its connection transfers other frames.
+  const auto is_queued_on_link = [&](const Attempt& attempt) {
+    return std::ranges::any_of(attempt.call_times, [&](const auto& call) {
+      return call.second < write->progress_time + options_.operation_timeout / 10;
+    });
+  };
+  if (Clock::now() - write->progress_time > options_.operation_timeout &&
+      std::ranges::none_of(write->attempts, is_queued_on_link)) {
     const UnavailableError error(
         fmt::format("too few nodes stored a segment of job {} within {} ms: {}", write->group.job_id,
                     options_.operation_timeout.count(),
@@ -254,6 +262,7 @@ void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lo
     state = is_backlogged(holders_[plan.holders[index]]) ? FragmentState::kDeferred : FragmentState::kPending;
     if (state == FragmentState::kPending) indexes.push_back(index);
   }
+  for (const unsigned index : indexes) attempt.call_times[index] = Clock::now();
   attempt.deferral_time = Clock::now();
   if (indexes.empty()) return;
 
@@ -290,6 +299,7 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
     holder.backlog_bytes -= get_record_size(attempt.plan.segment);
     backlog_bytes_ -= get_record_size(attempt.plan.segment);
   }
+  attempt.call_times.erase(index);
   holder.is_stalled = false;
   if (attempt.is_acknowledged) --straggler_count_;
   if (!result.error && !result.reply.empty())
@@ -332,7 +342,7 @@ void SegmentWriter::acknowledge_write(const std::shared_ptr<Write>& write, Attem
   straggler_count_ += attempt.count_fragments(FragmentState::kPending);
   for (std::size_t index = 0; index < attempt.states.size(); ++index) {
     const FragmentState state = attempt.states[index];
-    if (state == FragmentState::kUnsent || state == FragmentState::kFailed) {
+    if (state != FragmentState::kPending && state != FragmentState::kDurable) {
       ++lagging_nodes_[attempt.plan.holders[index]];
     }
   }

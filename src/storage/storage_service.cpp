@@ -70,8 +70,8 @@ class ClusterStore : public JobStore {
   storage::StorageNode& node_;
   const std::uint64_t job_id_;
   std::atomic<std::uint32_t> save_number_ = 0;
-  std::atomic<bool> is_surveying_ =
-      false;  ///< If so, its reads must not throttle the repair that it observes.
+  /// The reads of a survey must not throttle the repair that it observes.
+  std::atomic<bool> is_surveying_ = false;
   const std::shared_ptr<storage::Session> session_ = std::make_shared<storage::Session>();
 };
 

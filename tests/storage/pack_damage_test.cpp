@@ -110,6 +110,11 @@ TEST_F(PackDamageTest, DamagedHeaderIsFoundByAReadAndClosesItsPack) {
   EXPECT_EQ(list_stored_ids(), all_ids);
 }
 
+TEST_F(PackDamageTest, PacksCountAsUsedBeforeTheirScan) {
+  reopen_disk();
+  EXPECT_EQ(disk->get_used_bytes(), 4 * record_size);
+}
+
 TEST_F(PackDamageTest, OneReadOfADeletedPackDropsAllItsFragments) {
   fs::remove(pack_path);
   EXPECT_FALSE(read_fragment(0));

@@ -134,6 +134,20 @@ TEST(QueueLimitTest, SilentHolderIsSentOnlyAShareOfTheMemoryLimit) {
   stored.expect_readable(*cluster.open_store(1));
 }
 
+TEST(QueueLimitTest, HolderThatRefusedAFragmentIsAskedToRepair) {
+  std::atomic<bool> is_repair_requested = false;
+  StorageCluster cluster(3, {.reserved_disk_bytes = 0, .repair_interval = 1s});
+  cluster.stop_node(2);
+  cluster.get_transport(2).register_handler(
+      kWriteFragment, [](NodeId, const Bytes&, const Responder& responder) {
+        responder.send_reply(Bytes(1, static_cast<std::byte>(WriteRefusal::kQueueFull)));
+      });
+  cluster.get_transport(2).register_handler(
+      kRequestRepair, [&](NodeId, const Bytes&, const Responder&) { is_repair_requested = true; });
+  StoredSegments().write_segments(*cluster.open_store(0), {1000});
+  EXPECT_TRUE(wait_until([&] { return is_repair_requested.load(); }));
+}
+
 TEST(QueueLimitTest, WritesWaitForFullDiskQueues) {
   // Each queue has room for one fragment, and each read for one reconstruction.
   StorageCluster cluster(5, {.memory_limit_bytes = 1 << 10, .reserved_disk_bytes = 0});
