@@ -15,6 +15,10 @@ std::vector<NodeId> list_nodes_by_position(const Topology& topology) {
   return nodes;
 }
 
+std::size_t count_tolerated_losses(std::size_t member_count) {
+  return member_count <= kMaxSmallClusterSize ? (member_count - 1) / 2 : (member_count + 2) / 3;
+}
+
 LossModel::LossModel(const Topology& topology, const Topology& suspended_nodes) {
   for (const Topology* nodes : {&topology, &suspended_nodes}) members_.insert(nodes->begin(), nodes->end());
   nodes_by_position_ = list_nodes_by_position(members_);
@@ -31,7 +35,7 @@ LossModel::Loss LossModel::find_worst_minority(const std::vector<NodeId>& holder
   const auto count_fragments = [&](NodeId node) { return std::ranges::count(holders, node); };
   Loss loss{nodes_by_position_};
   std::ranges::stable_sort(loss.nodes, std::greater(), count_fragments);
-  loss.nodes.resize(members_.empty() ? 0 : (members_.size() - 1) / 2);
+  loss.nodes.resize(members_.empty() ? 0 : count_tolerated_losses(members_.size()));
   for (const NodeId node : loss.nodes) loss.fragment_count += count_fragments(node);
   return loss;
 }
@@ -40,7 +44,7 @@ LossModel::Loss LossModel::find_worst_third(const std::vector<NodeId>& holders) 
   std::vector<std::size_t> positions(holders.size());
   std::ranges::transform(holders, positions.begin(), [&](NodeId node) { return positions_.at(node); });
   std::ranges::sort(positions);
-  const std::size_t third_size = (members_.size() + 2) / 3;
+  const std::size_t third_size = count_tolerated_losses(members_.size());
   std::size_t begin = 0;
   unsigned worst_count = 0;
   for (auto first = positions.begin(); first != positions.end(); ++first) {

@@ -9,6 +9,9 @@ namespace dfamin::storage {
 /// The order of the hosts file, in which a host has the position of its lowest node ID.
 std::vector<NodeId> list_nodes_by_position(const Topology& topology);
 
+/// The size of a minority or an adjacent third. Requires `member_count` > 0.
+std::size_t count_tolerated_losses(std::size_t member_count);
+
 /// The sets of nodes whose loss a cluster tolerates: any minority of up to kMaxSmallClusterSize members, and
 /// otherwise any adjacent third, or any zone with up to two fifths of the members, both rounded up. Stripes
 /// are derived from it, so it is part of the stored format.

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include "storage/loss_model.h"
+
 namespace dfamin::storage {
 namespace {
 
@@ -120,6 +122,7 @@ void PlacementTracker::publish_view(std::shared_ptr<const PlacementLog> placemen
   view.is_settled = view.cluster_size > 0 && propose_events(*view.placement).empty();
   view.is_writable =
       view.cluster_size > 0 &&
+      view.placement->get_topology().size() > count_tolerated_losses(view.cluster_size) &&
       view.placement->get_topology().size() >=
           std::clamp<std::size_t>(std::ranges::count_if(members_, is_active), 1, kMaxStripeWidth);
   view_ = std::make_shared<PlacementView>(std::move(view));

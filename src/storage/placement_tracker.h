@@ -23,7 +23,8 @@ struct PlacementView {
   std::map<NodeId, std::uint64_t> latest_recoveries;  ///< The `recovery_count` after each node's latest one.
   bool is_settled = false;                            ///< `placement` agrees with the membership.
   /// The stripes of `placement` are as wide as the healthy members allow. Right after nodes join they are
-  /// not, and a write would tolerate fewer failures than the cluster promises.
+  /// not, and a write would tolerate fewer failures than the cluster promises. Likewise if the nodes that are
+  /// not suspended are no more than a tolerated loss.
   bool is_writable = false;
 };
 

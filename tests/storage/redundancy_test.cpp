@@ -97,6 +97,23 @@ TEST_F(RedundancyTest, SilentRemovedNodeIsNamedAndRebuiltWithoutIt) {
   EXPECT_TRUE(survey_segments(0).is_relocated);
 }
 
+TEST_F(RedundancyTest, WriteWaitsUntilItCanSurviveAToleratedLoss) {
+  options.replacement_delay = 100ms;
+  start_cluster(5);
+  for (const NodeId node : {3, 4}) fail_node(node);
+  for (const NodeId node : {1, 2}) cluster->remove_node(node);
+  ASSERT_TRUE(wait_until([&] { return get_status(0).redundancy_obstacle.starts_with("too few nodes run"); }));
+  std::future<SegmentRef> write =
+      cluster->open_store(0)->put_segment(make_random_bytes(1000, 1), Retention::kInput);
+  ASSERT_EQ(write.wait_for(500ms), std::future_status::timeout);
+
+  cluster->start_node(3);
+  cluster->set_healthy(3, true);
+  stored = {{write.get()}, {make_random_bytes(1000, 1)}};
+  for (const NodeId node : {0, 1, 2}) cluster->stop_node(node);
+  stored.expect_readable(*cluster->open_store(3));
+}
+
 TEST_F(RedundancyTest, DeletedDirectoryIsRebuiltWithoutARead) {
   start_cluster(3);
   fs::rename(cluster->get_directory(2), cluster->get_directory(2).string() + ".deleted");
