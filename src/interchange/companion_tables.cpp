@@ -1,6 +1,6 @@
 #include "interchange/companion_tables.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 
 #include <set>
 
@@ -178,15 +178,7 @@ Paths find_symbol_tables(const std::string& automaton_path) {
   Paths tables;
   for (const std::filesystem::path& path : paths)
     std::ranges::move(find_adjacent_tables(path), std::back_inserter(tables));
-  if (!tables.empty()) return tables;
-  for (const std::string& sibling : list_sibling_paths(paths.back())) {
-    for (const std::string& table : list_table_paths(sibling)) {
-      if (sibling == paths.back() || !has_directory_entry(table)) continue;
-      spdlog::warn("{0}: {1} is not used, because it belongs to {2}; for its names, add --symbol-table {1}",
-                   automaton_path, table, sibling);
-    }
-  }
-  return {};
+  return tables;
 }
 
 std::vector<CompanionFile> prepare_symbol_tables(std::span<const std::filesystem::path> output_paths,

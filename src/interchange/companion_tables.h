@@ -12,8 +12,7 @@ namespace dfamin {
 /// Returns the paths that a table of `automaton_path` or of a sibling can have.
 std::vector<std::string> list_candidate_tables(const std::string& automaton_path);
 
-/// Returns the tables of `automaton_path` and of the targets of its link: their own, or else the orphans. If
-/// there is none, it warns of the table of a sibling.
+/// Returns the tables of `automaton_path` and of the targets of its link: their own, or else the orphans.
 std::vector<std::string> find_symbol_tables(const std::string& automaton_path);
 
 /// Returns the changes after which exactly `names` are found for an output. `output_paths` is the result of

@@ -1,7 +1,9 @@
 #include "interchange/input.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
+#include "base/symbolic_links.h"
 #include "interchange/att.h"
 #include "interchange/companion_tables.h"
 #include "interchange/csv.h"
@@ -11,11 +13,22 @@
 namespace dfamin {
 namespace {
 
+void warn_of_unused_tables(const std::string& path) {
+  for (const std::string& table_path : list_candidate_tables(follow_links(path).back())) {
+    if (!has_directory_entry(table_path)) continue;
+    spdlog::warn(
+        "{0}: {1} is not used, because it belongs to another file; for its names, add --symbol-table {1}",
+        path, table_path);
+  }
+}
+
 /// Takes the names of `input` from the symbol tables that were written beside its files.
 void read_companion_names(Input& input, AttDialect dialect) {
   std::string first_table_path;
   for (const std::string& path : input.files) {
-    for (const std::string& table_path : find_symbol_tables(path)) {
+    const std::vector<std::string> table_paths = find_symbol_tables(path);
+    if (table_paths.empty() && path != kStandardStreamPath) warn_of_unused_tables(path);
+    for (const std::string& table_path : table_paths) {
       TextOptions table = read_symbol_table(table_path, dialect);
       validate_name_count(table.symbol_names, input.parts[0].shape, table_path);
       if (first_table_path.empty()) {
