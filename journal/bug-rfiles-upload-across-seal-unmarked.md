@@ -4,3 +4,5 @@ Found by a tester, which is a model. The docs excepted only an upload that died 
 
 **Not fixed.** Only a sealed job records unconfirmed uploads. Before the seal, repeated and abandoned uploads of stored parts are ordinary,
 and a mark would block the submission after each. The docs now say "began before"; `--expect-input-digest` detects the case.
+
+**Test.** `test_upload_that_began_before_the_seal_is_unconfirmed` is an expected failure.

@@ -98,6 +98,14 @@ def test_invalid_part_does_not_hide_a_contradicting_one(cluster, job_name, tmp_p
     cluster.run("wait", job_name)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a sealed job records uploads")
+def test_upload_that_began_before_the_seal_is_unconfirmed(cluster, job_name, parts):
+    cluster.run("upload", job_name, *parts[:2])
+    assert post_json(cluster, job_name, "uploads", {**WHOLE_PART, "row_count": 1})["is_stored"]
+    if cluster.run("submit", job_name, exit_code=None).returncode == 0:
+        pytest.fail("submit accepted a part whose latest upload was never compared")
+
+
 def test_first_request_of_an_upload_marks_only_its_own_job(cluster, job_name, parts):
     job_id = cluster.run_json("submit", job_name, *parts[:2])["job_id"]
     assert post_json(cluster, job_name, "uploads", WHOLE_PART)["is_stored"]
