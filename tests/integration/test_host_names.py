@@ -53,7 +53,11 @@ def test_nodes_and_clients_outlast_a_silent_first_name_server(tmp_path, small_in
     run_scenario(tmp_path, small_input, ["node-0", "node-1", "node-2"], """
         : > hosts
         stop_node 0
+        # Requests that time out close their connections, so that the next ones need a lookup.
+        members=$(pgrep -P $(cat 1.pid),$(cat 2.pid))
+        kill -STOP $members; sleep 3; kill -CONT $members
         dfamin submit job "$INPUT" --workers 2 --wait
+        dfamin status job
         dfamin download job -o out.dfa
     """)
 
