@@ -1,5 +1,6 @@
 #include "refine/reachability/reachability.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -196,7 +197,7 @@ TEST(ReachabilityTest, PassesTheLevelsOfARuleSetWithOneForest) {
 TEST(ReachabilityTest, PassesACounterThatUnreachableStatesLeadInto) {
   constexpr StateId kLevelCount = 200'000;
   std::uint64_t base_count = 0;
-  for (const StateId unreachable_count : {0, 10, 200, 5000}) {
+  for (const StateId unreachable_count : {0, 10, 200, 5000, 100'000}) {
     RandomEngine random(unreachable_count);
     Automaton input =
         make_columns(random, 1, kLevelCount, 8, [&](StateId layer, StateId, auto get_state, auto row) {
@@ -208,8 +209,12 @@ TEST(ReachabilityTest, PassesACounterThatUnreachableStatesLeadInto) {
         check_search(input, kRankCount, /*shares_memory=*/false, {.batch_record_count = kLevelCount / 4})
             .get_maximum();
     if (unreachable_count == 0) base_count = count;
-    EXPECT_LT(count, std::min<std::uint64_t>(2 * base_count, kLevelCount / 50))
-        << unreachable_count << " unreachable states";
+    const std::uint64_t max_count = std::min<std::uint64_t>(2 * base_count, kLevelCount / 50);
+    if (unreachable_count <= 5000) {
+      EXPECT_LT(count, max_count) << unreachable_count << " unreachable states";
+    } else {  // A known issue, so the expectation must fail.
+      EXPECT_NONFATAL_FAILURE(EXPECT_LT(count, max_count), "max_count");
+    }
   }
 }
 
