@@ -15,3 +15,8 @@ input gets its tree without them.
 **Tests.** `Jumps.CommitEachStageAfterACrash`, and the property tests with forced jumps and crashes.
 
 **Cost.** Version 7 of the checkpoint, which still reads version 6. A save of the depths has 12 bytes a state in place of 4.
+
+**Remains.** Listing the edges and one pointer jumping save nothing within themselves. On that busy core each takes 1.1 to 1.5 s, and listing the
+edges over 2 s on a loaded machine, so kills after 2 s still stopped the job there. The whole jump had needed 8 s without a fault.
+`ReachabilityTest.ExactDepthsCommitWithinEachStage` is an expected failure for this. The schedule `frequent41000` passed unchanged in one run, at a
+load average of about 150 on 32 cores.

@@ -1,10 +1,12 @@
 #include "refine/index/edge_index.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "automaton/stored_automaton.h"
 #include "base/memory_store.h"
 #include "collective/in_process.h"
+#include "engine/resources.h"
 #include "generate/generator.h"
 #include "refine/bitmap.h"
 #include "refine/hashing/digit_exchange.h"
@@ -86,11 +88,29 @@ TEST_F(EdgeIndexTest, FindsEachTransitionInMemoryAndOnDisk) {
   }
 }
 
-// One partition has almost all entries, in more symbol sets than a small budget numbers.
-TEST_F(EdgeIndexTest, SortsTheEntriesOfHotTargetsOnDisk) {
+/// One partition has almost all entries, in more symbol sets than a small budget numbers. A row has at most
+/// three patches.
+Automaton make_input_with_hot_targets() {
   Automaton input = generate_input("random");
   for (std::size_t index = 0; index < input.rows.targets.size(); ++index)
     input.rows.targets[index] = mix_bits(index) % (index % 64 == 0 ? 500 : 2);
+  return input;
+}
+
+// An expected failure: the estimate counts patches, each of which here causes many entries.
+TEST_F(EdgeIndexTest, RunsOfHotTargetsFitTheDiskEstimate) {
+  const Automaton input = make_input_with_hot_targets();
+  std::uint64_t run_bytes = 0;
+  index_on_ranks(input, 1, {1, &space}, [&](const Shard&, const EdgeIndex& edges, auto&) {
+    run_bytes = edges.get_entry_count() * sizeof(PagedBuckets::Value);
+  });
+  const ResourceEstimate estimate =
+      estimate_resources({input.shape, /*patch_count=*/3ULL * input.shape.state_count});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(run_bytes, estimate.scratch_bytes), "run_bytes");
+}
+
+TEST_F(EdgeIndexTest, SortsTheEntriesOfHotTargetsOnDisk) {
+  const Automaton input = make_input_with_hot_targets();
   EXPECT_LT(check_index(input, 1, 1), 0.2);
   space.begin_epoch(std::filesystem::space(directory.get_path()).capacity);
   EXPECT_GE(check_index(input, 1, 1), 4);

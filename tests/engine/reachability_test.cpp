@@ -218,6 +218,43 @@ TEST(ReachabilityTest, PassesACounterThatUnreachableStatesLeadInto) {
   }
 }
 
+/// Has a timer that is always due, and measures the operations between commits.
+struct CommitGapSink final : ProgressSink {
+  explicit CommitGapSink(const FaultyCommunicator& communicator) : communicator(communicator) {}
+
+  void report_progress(const Progress& /*progress*/) override {}
+  bool poll_checkpoint_timer() override { return true; }
+  void commit_checkpoint(const Checkpoint& /*checkpoint*/) override {
+    const std::uint64_t count = communicator.get_operation_count();
+    max_gap = std::max(max_gap, count - std::exchange(last_count, count));
+  }
+
+  const FaultyCommunicator& communicator;
+  std::uint64_t last_count = communicator.get_operation_count();
+  std::uint64_t max_gap = 0;
+};
+
+// An expected failure: pointer jumping saves no progress.
+TEST(ReachabilityTest, ExactDepthsCommitWithinEachStage) {
+  Automaton input{{kDepth, 1, 0}, {1, Buffer<Label>(kDepth, 0)}};
+  for (StateId state = 0; state < kDepth; ++state) input.rows.targets.push_back((state + 1) % kDepth);
+  MemoryStore store;
+  const Dataset dataset = store_automaton(store, input).rows;
+  const Placement placement(input.shape, kRankCount);
+  std::uint64_t max_gap = 0;
+  run_in_process(kRankCount, [&](Communicator& inner) {
+    FaultyCommunicator communicator(inner, {});
+    const Shard shard(communicator, store, placement, {.is_resumable = true});
+    InputRows rows;
+    rows.load_chunks(shard, shard.rank == 0 ? dataset : Dataset());
+    Checkpoint checkpoint;
+    CommitGapSink sink(communicator);
+    compute_exact_depths({shard, {}, rows, checkpoint, sink}, /*is_resumed=*/true, /*spare_bytes=*/0);
+    if (shard.rank == 0) max_gap = sink.max_gap;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_gap, 10), "max_gap");
+}
+
 // With 64 ranks, few levels are passed within a rank. A search by levels takes over 1,500 operations.
 TEST(ReachabilityTest, PassesTheLevelsOfIncompressibleRows) {
   RandomEngine random(2);
