@@ -79,21 +79,22 @@ select_job() {
     [ "$(read_fields is_digest_ambiguous "$status")" != true ] || continue
     case $(read_fields state "$status") in
       failed | cancelled) ;;
-      complete) if grep -F " $name " "$run_log" | tail -n 1 | grep -Fq "begin $name $digest "; then selected_job=$name; fi ;;
+      complete) if grep -F " $name $digest" "$run_log" | tail -n 1 | grep -Fq "begin $name $digest "; then selected_job=$name; fi ;;
       *) selected_job=$name ;;
     esac
   done
   echo "$selected_job"
 }
 
-# The log has the lines "run", "begin JOB DIGEST RUN_NUMBER" and "end JOB DIGEST". Prints the number of a new line "run".
+# The log has the lines "run", "begin JOB DIGEST RUN_NUMBER", "end JOB DIGEST" and "delete JOB DIGEST".
+# Prints the number of a new line "run".
 allocate_run_number() {
   flock 8 && echo run >&8 && sync "$run_log" && wc -l <"$run_log"
 }
 
 # A run that resumes an interrupted one takes its number.
 register_run() {
-  last_event=$(grep -F " $job " "$run_log" | tail -n 1)
+  last_event=$(grep -F -e " $job $digest" -e "delete $job " "$run_log" | tail -n 1)
   case $last_event in
     "begin $job $digest "*) run_number=${last_event##* } ;;
     *) run_number=$NIGHTLY_RUN_NUMBER ;;
@@ -147,9 +148,9 @@ if [ "${NIGHTLY_RUN:-}" != "$cluster_id/$job" ]; then
   exec sh "$0" "$input" "$digest" "$output" "$job"
 fi
 register_run
-# A run whose input is refused has nothing to resume.
+# A new run whose input is refused has nothing to resume.
 end_refused_run() {
-  [ "$1" -ne 2 ] || echo "end $job $digest" >>"$run_log"
+  [ "$1" -ne 2 ] || [ "$run_number" -ne "$NIGHTLY_RUN_NUMBER" ] || echo "end $job $digest" >>"$run_log"
   exit "$1"
 }
 
@@ -160,5 +161,8 @@ else
   run_until_deadline submit "$job" "$input" --expect-input-digest "$digest" --wait || end_refused_run $?
 fi
 publish_result 9>>"$resolved_output.lock"
-echo "$job" | grep -Eq "$dated_name" || delete_job "$job" "$(read_fields job_id "$report")"
+if ! echo "$job" | grep -Eq "$dated_name"; then
+  delete_job "$job" "$(read_fields job_id "$report")"
+  echo "delete $job $digest" >>"$run_log"
+fi
 delete_old_jobs

@@ -54,6 +54,8 @@ def test_earlier_run_does_not_replace_a_later_result(cluster, job_name, digests)
         assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", f"{job_name}-corrected") == 0
         cluster.run("upload", job_name, "0.dfa")
         assert earlier_run.wait(TIMEOUT_SECONDS) == 1
+    for path, digest in [("1.dfa", digests[1]), ("absent.dfa", digests[0])]:
+        assert run_nightly(cluster, path, digest, "out.dfa", job_name) == 2
     assert run_nightly(cluster, *arguments) == 1
     assert read_table(Path("out.dfa"))[0] == [(1, 0)]
     for label in [0, 1, 0]:
