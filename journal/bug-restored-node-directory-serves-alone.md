@@ -9,6 +9,9 @@ records, they wait until `cluster bootstrap`, `wait` or `up` has asked a majorit
 
 **Rejected.** A delay in which later voters can speak up: they may all be down.
 
+A second tester passed the first version with `cp -r` into the emptied directory, and with the operator's record, which has no voters.
+So the birth time of the credentials' directory counts too, and a record without voters is a copy.
+
 **Cost.** A cluster whose node directories were all copied needs one of those commands. Backups of 0.3.0 have no record, and a file system
 without birth times shows no copy; both resume as before.
 

@@ -25,12 +25,18 @@ FileTimes get_file_times(const fs::path& path) {
           {status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec}};
 }
 
-void write_record(const fs::path& file, const VoterList& voters) {
+/// A restore may keep the node's directory, but then creates those within it anew.
+nlohmann::json get_directory_birth_times(const NodeConfig& config, const fs::path& file) {
+  return {get_file_times(file.parent_path()).birth,
+          get_file_times(config.credentials.key_file.parent_path()).birth};
+}
+
+void write_record(const NodeConfig& config, const fs::path& file, const VoterList& voters) {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   if (voters.addresses.empty() && fs::exists(file)) return;
   nlohmann::json record = voters;
-  record["directory_birth_time"] = get_file_times(file.parent_path()).birth;
+  record["directory_birth_time"] = get_directory_birth_times(config, file);
   write_state_file(file, record);
 }
 
@@ -52,14 +58,14 @@ bool can_record_formation(const NodeConfig& config) try {
 
 void record_formation_beside_config(const NodeConfig& config) {
   const fs::path file = NodeFiles(config).config_formation_record;
-  if (!fs::exists(file) && can_record_formation(config)) write_record(file, {});
+  if (!fs::exists(file) && can_record_formation(config)) write_record(config, file, {});
 }
 
 void record_formation(const NodeConfig& config, const VoterList& voters) {
   const NodeFiles files(config);
-  write_record(files.runtime_formation_record, voters);
+  write_record(config, files.runtime_formation_record, voters);
   try {
-    write_record(files.config_formation_record, voters);
+    write_record(config, files.config_formation_record, voters);
   } catch (const std::system_error& error) {
     spdlog::info("the formation is recorded only in runtime_directory: {}", error.what());
   }
@@ -78,18 +84,16 @@ VoterList read_recorded_voters(const NodeConfig& config) {
 
 bool are_recorded_voters_restored(const NodeConfig& config) {
   const NodeFiles files(config);
-  bool has_voters = false;
   for (const fs::path& file : {files.runtime_formation_record, files.config_formation_record}) {
     std::optional<nlohmann::json> record = read_state_file(file);
     if (!record || (*record)["addresses"].empty()) continue;
-    has_voters = true;
     // A copy is in a new directory, or keeps a modification time from before its own birth.
     const FileTimes times = get_file_times(file);
     if (times.birth <= times.modification &&
-        (*record)["directory_birth_time"] == nlohmann::json(get_file_times(file.parent_path()).birth))
+        (*record)["directory_birth_time"] == get_directory_birth_times(config, file))
       return false;
   }
-  return has_voters;
+  return has_formation_record(config);
 }
 
 }  // namespace dfamin

@@ -25,8 +25,7 @@ void record_formation(const NodeConfig& config, const VoterList& voters = {});
 /// Of the newer copy; empty if there is none.
 VoterList read_recorded_voters(const NodeConfig& config);
 
-/// Whether the node has recorded voters, but only in files that were copied, so it may have missed later
-/// ones.
+/// Whether the node has formation records, but only copies, so it may have missed later voters.
 bool are_recorded_voters_restored(const NodeConfig& config);
 
 }  // namespace dfamin

@@ -140,22 +140,26 @@ def test_backup_from_before_the_growth_waits_for_the_later_voters(tmp_path, smal
 
 def test_restored_node_directory_resumes_only_if_the_cluster_has_not_grown(tmp_path, small_input):
     with MachineCluster(tmp_path, 1) as cluster:
-        def restore_first_node():
-            cluster.stop_processes(cluster.processes)
-            replace_directory(tmp_path / "backup", cluster.get_machine(0))
-            cluster.start_processes([0])
-            assert_waits(cluster, 0, "may have grown")
-
         cluster.start_all()
         wait_until(lambda: cluster.read_saved_revision(0))
         cluster.stop_processes([0], signal.SIGTERM)
         replace_directory(cluster.get_machine(0), tmp_path / "backup")
-        restore_first_node()
+        replace_directory(tmp_path / "backup", cluster.get_machine(0))
+        assert not does_node_resume(cluster, 0)
         assert "cluster bootstrap" in cluster.wait_for_problem("may have grown")
         cluster.run_operator("wait", "--min-nodes", 1)
         cluster.grow_to(3)
         _, digest = complete_job(cluster, "job", small_input)
-        restore_first_node()
+        cluster.stop_processes(range(3))
+        for path in cluster.get_machine(0).iterdir():
+            run_program("rm", "-r", path)
+        run_program("cp", "-rT", tmp_path / "backup", cluster.get_machine(0))  # With new modification times.
+        assert not does_node_resume(cluster, 0)
+        shutil.rmtree(tmp_path / "backup/run")
+        shutil.copy(next(cluster.directory.glob("node-0/formed-*")), tmp_path / "backup")  # It has no voters.
+        cluster.stop_processes([0])
+        replace_directory(tmp_path / "backup", cluster.get_machine(0))
+        assert not does_node_resume(cluster, 0)
         cluster.run_operator("bootstrap", "--timeout", 3, exit_code=1)
         cluster.start_all()
         assert_downloads(cluster, "job", digest)
