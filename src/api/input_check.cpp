@@ -25,7 +25,7 @@ void reject_ambiguous_job(std::string_view name, std::string_view refused_input,
 void reject_unconfirmed_upload(std::string_view name, std::uint32_t first_state, std::uint32_t end_state) {
   throw JobConflictError(
       fmt::format("job {} has an unconfirmed upload of states {} to {}, which was never compared with its "
-                  "input, so that input may be stale; repeat that upload, "
+                  "input, so that input may be stale; repeat that upload or upload the whole input, "
                   "use another name or delete the job, or confirm its input with --expect-input-digest",
                   name, first_state, end_state - 1));
 }

@@ -1,11 +1,29 @@
 #include "client/upload_announcement.h"
 
+#include <unistd.h>
 #include <xxhash.h>
 
+#include <climits>
+#include <filesystem>
+
 #include "api/part_ranges.h"
+#include "base/file.h"
 #include "base/periodic_task.h"
 
 namespace dfamin {
+namespace {
+
+/// On another machine or in another working directory, the same path has other parts.
+std::uint64_t hash_path(const std::string& path) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), HOST_NAME_MAX);
+  std::error_code ignored;
+  const std::string text =
+      fmt::format("{}:{}", host_name.data(), std::filesystem::absolute(path, ignored).string());
+  return XXH3_64bits(text.data(), text.size());
+}
+
+}  // namespace
 
 UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
                                        std::span<const std::string> input_paths)
@@ -13,8 +31,9 @@ UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
       name_(std::move(name)),
       upload_id_(generate_row_hash_key()[0] | 1),
       request_{.scope = {upload_id_, 0, kNoState}} {
+  // Standard input may be another part each time.
   for (const std::string& path : input_paths)
-    request_.scope.path_hash += XXH3_64bits(path.data(), path.size());
+    request_.scope.path_hash += path == kStandardStreamPath ? upload_id_ : hash_path(path);
   job_id_ = std::async(std::launch::async, [this] {
     const PartCheckResult job = client_.check_parts(name_, 0, {});
     request_.revision = job.revision;
@@ -24,7 +43,9 @@ UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
 }
 
 UploadAnnouncement::~UploadAnnouncement() {
-  if (std::uncaught_exceptions() > 0) client_.abort_requests();
+  if (std::uncaught_exceptions() == 0) return;
+  try_get_job_id();  // An early error must not overtake the announcement.
+  client_.abort_requests();
 }
 
 JobId UploadAnnouncement::try_get_job_id() const try {

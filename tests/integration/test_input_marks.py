@@ -56,10 +56,10 @@ def test_upload_that_dies_before_it_knows_its_states_is_unconfirmed(cluster, job
     cluster.run("submit", job_name, *parts[:2])
     with cluster.start_process("upload", job_name, "-", stdin=subprocess.PIPE):
         wait_until(get_unconfirmed_upload)
-    cluster.run("upload", job_name, parts[0])
-    assert get_unconfirmed_upload()
     with parts[0].open() as file, cluster.start_process("upload", job_name, "-", stdin=file) as upload:
         assert upload.wait(TIMEOUT_SECONDS) == 0
+    assert get_unconfirmed_upload()
+    cluster.run("upload", job_name, *parts[:2])
     assert get_unconfirmed_upload() is None
 
 
@@ -104,6 +104,38 @@ def test_upload_that_began_before_the_seal_is_unconfirmed(cluster, job_name, par
     assert post_json(cluster, job_name, "uploads", {**WHOLE_PART, "row_count": 1})["is_stored"]
     if cluster.run("submit", job_name, exit_code=None).returncode == 0:
         pytest.fail("submit accepted a part whose latest upload was never compared")
+
+
+def test_equal_path_in_another_directory_confirms_no_upload(cluster, job_name, parts, tmp_path, monkeypatch):
+    cluster.run("submit", job_name, *parts[:2])
+    for name, contents, exit_code in (("failed", [b"", b""], 2), ("unchanged", [parts[0].read_bytes()], 0)):
+        (tmp_path / name).mkdir()
+        write_parts(tmp_path / name, contents)
+        monkeypatch.chdir(tmp_path / name)
+        cluster.run("upload", job_name, ".", exit_code=exit_code)
+        assert cluster.run_json("status", job_name)["unconfirmed_upload"]
+    write_parts(tmp_path / "failed", [parts[1].read_bytes(), encode_table([])])
+    monkeypatch.chdir(tmp_path / "failed")
+    cluster.run("upload", job_name, ".")
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"] is None
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="confirmations do not add up")
+def test_separate_uploads_of_all_parts_confirm_a_mistyped_one(cluster, job_name, parts, tmp_path):
+    cluster.run("submit", job_name, *parts[:2])
+    cluster.run("upload", job_name, parts[0], tmp_path / "absent.dfa", exit_code=2)
+    for path in parts[:2]:
+        cluster.run("upload", job_name, path)
+    if cluster.run_json("status", job_name)["unconfirmed_upload"]:
+        pytest.fail("all parts were compared, and the upload is still unconfirmed")
+
+
+def test_upload_that_fails_at_once_on_its_own_machine_is_unconfirmed(cluster, job_name, parts, monkeypatch):
+    cluster.run("submit", job_name, *parts[:2])
+    monkeypatch.setitem(cluster.environment, "TMPDIR", str(parts[0]))
+    with parts[0].open() as file, cluster.start_process("upload", job_name, "-", stdin=file) as upload:
+        assert upload.wait(TIMEOUT_SECONDS) == 1
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"]
 
 
 def test_first_request_of_an_upload_marks_only_its_own_job(cluster, job_name, parts):

@@ -1,0 +1,9 @@
+# An upload from another machine confirmed a failed one with the same path
+
+Found by a tester, which is a model. Every machine ran `upload JOB parts`, and the name returned the old result.
+
+**Cause.** An upload that had failed before it knew its states was identified by the text of its paths.
+
+**Fix.** It is identified by the host name and the absolute paths. Standard input identifies none.
+
+**Test.** `test_equal_path_in_another_directory_confirms_no_upload`.
