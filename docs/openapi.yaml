@@ -493,7 +493,7 @@ components:
         coordinator: {type: [integer, "null"]}
         connected: {type: boolean, description: "The node has a quorum. If not, no node is `healthy`."}
         version: {type: string, description: The program version that the cluster runs.}
-        fully_redundant: {type: boolean, description: No stored data awaits repair or is unreadable.}
+        fully_redundant: {type: boolean, description: All stored data survives each tolerated loss. Otherwise `problems` says why.}
         problems: {type: array, items: {type: string}, description: "Each says what is wrong, and what to do."}
         unreadable_jobs:
           description: Null without a quorum.

@@ -127,6 +127,8 @@ bool PackGroup::read_range(const FragmentRange& range, Bytes& output) {
   if (is_intact) {
     counters_.unverified_count -= unverified_fragments_.erase(range.fragment);
   } else {
+    // Otherwise the next refresh of a changed pack would list the record again.
+    if (packs_.contains(location.pack_number)) refresh_pack(location.pack_number);
     drop_corrupt_record(range.fragment, location);
   }
   return is_intact;

@@ -75,7 +75,8 @@ NAMED_SCHEDULES = {
                                   starts_jobs_during_repair=True),
     "failing_disks": Schedule(16, 5, (
         FaultStep("failed_disk", "one", "coordinator", "commit", 0, True),
-        FaultStep("hung_disk", "one", "worker", "commit", 0, True))),
+        FaultStep("hung_disk", "one", "worker", "commit", 0, True,
+                  FaultStep("replace_running", "one", "worker", "immediate")))),
     "loss_after_pack_damage": Schedule(17, 5, (
         FaultStep("loss_after_deleted_packs", "minority", "worker", "commit"),
         FaultStep("loss_after_damaged_headers", "minority", "worker", "commit"))),
