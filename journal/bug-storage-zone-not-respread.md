@@ -20,6 +20,8 @@ Slots are never taken away, so old segments grow with each large outage. Over 20
 of a history took 2.5 times its size after 10 changes in the median and 5.0 at most, against about 2 when written. After 40
 changes the worst of 20 histories was 6.1.
 
+Those 200 histories took minutes under the sanitizers, so the test has 60 of 10 changes.
+
 **What did not work.** The first version of the test also bounded that factor by 6, a guess that one history exceeded. No
 bound is proved or promised, so the test has none. Moving a slot would save no space, because its old holder keeps the
 fragments until the job is deleted.

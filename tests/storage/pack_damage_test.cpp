@@ -187,6 +187,9 @@ TEST_F(PackDamageTest, UnreadablePackStopsNeitherRepairNorDeletion) {
 }
 
 TEST_F(PackDamageTest, LackOfDescriptorsIsNotDamage) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "UBSan needs file descriptors to check the type of an exception";
+#endif
   reopen_disk();
   for (int attempt = 0; attempt < 2; ++attempt) {  // Before and after the scan of the pack.
     {
