@@ -294,6 +294,24 @@ def test_recoveries_from_two_survivors_share_no_revision(tmp_path):
         cluster.start_all()
 
 
+def test_new_members_agree_with_a_survivor_that_was_killed_after_a_write(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.run("upload", "job", small_input)
+        assert cluster.call_etcd(0, "kv/put", {"key": "bGFzdC13cml0ZQ=="})
+        database = cluster.get_machine(0) / "data/etcd/member/snap/db"
+        wait_until(lambda: b"last-write" in database.read_bytes())
+        cluster.stop_processes(range(3))
+        config_file = cluster.get_machine(0) / "node.toml"
+        cluster.run("cluster", "recover", "--config", config_file, "--accept-data-loss")
+        for node_id in (1, 2):
+            for name in ("etcd", "cluster"):
+                shutil.rmtree(cluster.get_machine(node_id) / "data" / name)
+        cluster.start_all()
+        cluster.run("submit", "job", "--wait")
+        assert not any(re.search("differs from|is damaged", cluster.read_log(index)) for index in range(3))
+
+
 def does_node_resume(cluster, node_id):
     """Starts the node, and returns whether it serves requests, or else logs that its member waits."""
     log_size = len(cluster.read_log(node_id))

@@ -136,6 +136,7 @@ void LocalMember::restart_process() {
 }
 
 void LocalMember::start_recovery() {
+  commit_raft_log(files_.etcd_directory);
   start_process({"--initial-cluster-state=existing", "--force-new-cluster"}, /*is_recovery=*/true);
 }
 

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <optional>
 #include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
 #include <set>
 
 #include "base/file.h"
@@ -18,7 +19,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-enum RecordType : std::uint8_t { kMetadata = 1, kEntry = 2, kChecksum = 4, kSnapshot = 5 };
+constexpr int kLengthBits = 56;
+
+enum RecordType : std::uint8_t { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 
 /// The messages read here have integers in fields 1 to 3 and at most one byte string.
 struct Message {
@@ -43,7 +46,6 @@ Message parse_message(protozero::data_view encoded) {
 
 /// Returns the record of the next frame, or nothing at the end of the written frames.
 std::optional<std::string> read_frame(std::istream& stream, std::uint64_t file_size) {
-  constexpr int kLengthBits = 56;
   std::uint64_t length_word = 0;
   stream.read(reinterpret_cast<char*>(&length_word), sizeof length_word);
   const std::uint64_t size = length_word % (std::uint64_t{1} << kLengthBits);
@@ -54,13 +56,32 @@ std::optional<std::string> read_frame(std::istream& stream, std::uint64_t file_s
   return record;
 }
 
+std::uint32_t extend_checksum(std::uint32_t checksum, protozero::data_view bytes) {
+  auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
+  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~checksum);
+}
+
+/// `state` has the term, the vote and the commit index.
+std::string encode_state_frame(const Message& state, std::uint32_t checksum) {
+  std::string data;
+  for (const unsigned tag : {1U, 2U, 3U}) protozero::pbf_writer(data).add_uint64(tag, state.integers.at(tag));
+  std::string record;
+  protozero::pbf_writer writer(record);
+  writer.add_uint64(1, kState);
+  writer.add_uint32(2, extend_checksum(checksum, data));
+  writer.add_bytes(3, data);
+  const std::uint64_t padding_size = (8 - record.size() % 8) % 8;
+  const std::uint64_t length_word =
+      record.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << kLengthBits);
+  return std::string(reinterpret_cast<const char*>(&length_word), sizeof length_word) + record +
+         std::string(padding_size, '\0');
+}
+
 /// Returns false if the record is damaged.
 bool apply_record(protozero::data_view encoded, std::uint32_t& checksum, RaftLogSummary& summary) try {
   const Message record = parse_message(encoded);
   const std::uint64_t type = record.integers[1];
-  auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(record.bytes.data()));
-  checksum = type == kChecksum ? record.integers[2]
-                               : ~crc32_iscsi(data, static_cast<int>(record.bytes.size()), ~checksum);
+  checksum = type == kChecksum ? record.integers[2] : extend_checksum(checksum, record.bytes);
   if (checksum != record.integers[2]) return false;
 
   const auto fields = parse_message(record.bytes).integers;
@@ -102,6 +123,32 @@ RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
     if (summary.position.index != 0) break;
   }
   return summary;
+}
+
+void commit_raft_log(const fs::path& etcd_directory) {
+  const LogPosition position = read_raft_log(etcd_directory).position;
+  const File file(find_newest_log_file(etcd_directory), O_RDWR);
+  const std::uint64_t file_size = file.get_size();
+  std::ifstream stream(file.get_path(), std::ios::binary);
+  RaftLogSummary summary;
+  Message state;
+  std::uint32_t checksum = 0;
+  std::uint64_t end_offset = 0;
+  while (const std::optional<std::string> encoded = read_frame(stream, file_size)) {
+    std::uint32_t next_checksum = checksum;
+    if (!apply_record(*encoded, next_checksum, summary)) break;
+    if (const Message record = parse_message(*encoded); record.integers[1] == kState)
+      state = parse_message(record.bytes);
+    checksum = next_checksum;
+    end_offset = stream.tellg();
+  }
+  if (end_offset == 0 || state.integers[3] >= position.index) return;
+  state.integers[1] = std::max(state.integers[1], position.term);
+  state.integers[3] = position.index;
+  const std::string frame = encode_state_frame(state, checksum);
+  fs::resize_file(file.get_path(), end_offset);  // Drops a torn record.
+  file.write_at(end_offset, std::as_bytes(std::span(frame)));
+  file.sync_to_disk();
 }
 
 fs::path find_newest_log_file(const fs::path& etcd_directory) {

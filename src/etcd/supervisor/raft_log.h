@@ -25,6 +25,10 @@ struct RaftLogSummary {
 /// Ignores a torn or damaged record and the rest of its file. etcd may be running.
 RaftLogSummary read_raft_log(const std::filesystem::path& etcd_directory);
 
+/// Marks all entries of a stopped member as committed. `--force-new-cluster` drops those after the recorded
+/// commit index, which a crash leaves behind the database; new members would then replay another history.
+void commit_raft_log(const std::filesystem::path& etcd_directory);
+
 /// The file that etcd appends to, or an empty path.
 std::filesystem::path find_newest_log_file(const std::filesystem::path& etcd_directory);
 
