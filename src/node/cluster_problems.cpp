@@ -156,7 +156,8 @@ json list_node_problems(const json& nodes, const std::vector<VoterReport>& repor
                      return report.is_connected && report.is_vote_overdue;
                    }));
   add_node_problem(problems, nodes, "Down",
-                   "Restart them, or run `dfamin cluster remove` for those that cannot return.",
+                   "Restart them, or run `dfamin cluster remove` for those that cannot return. A node is "
+                   "also down while its disk fails.",
                    [is_disabled = match_reports(reports, has_regression)](const json& node) {
                      return node.at("state") == "down" && !is_disabled(node);
                    });

@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
 #include "api/job_service.h"
 #include "base/memory_budget.h"
 #include "job/records/job_table.h"
+#include "job/scheduler/disk_capacity.h"
 #include "job/scheduler/sizing.h"
 #include "tests/job/test_view.h"
 
@@ -139,6 +141,14 @@ TEST_P(UnequalNodesTest, AnotherNodeNeverHurtsAndWhatIsAdmittedHasAPlan) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UnequalNodesTest, testing::Values(1, 2));
+
+// A known issue: admission leaves no disk space for the outage of a minority.
+TEST(DiskDemandTest, AcceptedJobFitsTheDisksWithoutAMinority) {
+  const DiskDemand demand{.stored_bytes = 1 << 30};
+  const std::vector<std::uint64_t> free_bytes(5, demand.get_bytes_per_node(5, 5));
+  ASSERT_TRUE(demand.fits_disks(5, free_bytes));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(demand.fits_disks(5, std::span(free_bytes).first(3))), "fits_disks");
+}
 
 }  // namespace
 }  // namespace dfamin
