@@ -91,3 +91,19 @@ def test_status_names_a_voter_whose_member_cannot_start(tmp_path):
         cluster.start_processes([2])
         assert "node 2 (" in cluster.wait_for_problem("Voters without a vote")
         wait_until(lambda: "the etcd member has exited" in cluster.read_log(2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file looks like that of a newer release")
+def test_flipped_version_of_a_state_file_does_not_stop_its_node(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        path = cluster.get_machine(0) / "data/cluster/state.json"
+        wait_until(path.exists)
+        cluster.stop_processes([0])
+        path.write_text(path.read_text().replace('"version": 2', '"version": 3'))
+        cluster.start_processes([0])
+        wait_until(lambda: cluster.processes[0].poll() is not None or cluster.get_job_code("job", 0) == 404)
+        exit_code = cluster.processes[0].poll()
+        if exit_code is not None:
+            del cluster.processes[0]
+        assert exit_code is None
