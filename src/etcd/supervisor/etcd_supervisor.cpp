@@ -262,6 +262,8 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     spdlog::debug("{}", error.what());  // etcd serves no client before it has had a leader.
     stop_member_if_hung();
   }
+  // The destructor aborts a running check, and then needs the index to renew the seal.
+  if (status.raft_index == 0) status.raft_index = status_.raft_index;
   status_ = status;
   gate_wait_start_time_.reset();
   // A member that cannot campaign, such as a learner, never forgets its last leader.

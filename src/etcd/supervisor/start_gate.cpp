@@ -68,6 +68,7 @@ std::optional<std::string> find_start_obstacle(const VoterReport& self,
   const std::size_t quorum_size = voter_count / 2 + 1;
   // Once all voters have answered, waiting cannot produce a more complete log.
   if (uncertain_count >= quorum_size && !silent_voters.empty()) {
+    std::ranges::sort(silent_voters);
     return fmt::format("the unreachable voters {} may hold newer writes", fmt::join(silent_voters, ", "));
   }
   if (needs_voter_confirmation(self, peers))
