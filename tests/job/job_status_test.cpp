@@ -74,10 +74,9 @@ TEST(JobStatusTest, CauseNamesAllLostWorkers) {
 
 TEST(JobStatusTest, HistoryKeepsJobsOfOneSizeForEachWorkerCount) {
   const auto get_key = [](std::size_t worker_count) {
-    return make_history_update("job", {.state = JobState::kComplete},
-                               {.usage = {std::vector<NodeId>(worker_count)}})
-        .value_or(Operation{})
-        .key;
+    ProgressRecord progress;
+    progress.usage.workers.resize(worker_count);
+    return make_history_update("job", {.state = JobState::kComplete}, progress).value_or(Operation{}).key;
   };
   EXPECT_NE(get_key(5), get_key(1));
 }
