@@ -33,16 +33,17 @@ json parse_document(ByteSpan body, const ObjectFilter& keep_object) {
   std::size_t value_count = 0;
   std::array<std::size_t, kMaxDepth + 1> counts_before_object{};
   const auto handle_event = [&](int depth, json::parse_event_t event, json& parsed) {
-    using enum json::parse_event_t;
+    using Event = json::parse_event_t;
     if (depth > kMaxDepth) reject_body(fmt::format("its depth exceeds {}", kMaxDepth));
     // The parser's copies begin anew only at a string or a number.
     if (parsed.is_string() || parsed.is_number()) token_size = 0;
-    if (event == object_start) counts_before_object.at(depth) = value_count;
-    if (event == object_end && keep_object && !keep_object(depth, parsed)) {
+    if (event == Event::object_start) counts_before_object.at(depth) = value_count;
+    if (event == Event::object_end && keep_object && !keep_object(depth, parsed)) {
       value_count = counts_before_object.at(depth);
       return false;
     }
-    if (event != key && event != object_end && event != array_end && ++value_count > kMaxValueCount)
+    if (event != Event::key && event != Event::object_end && event != Event::array_end &&
+        ++value_count > kMaxValueCount)
       reject_body(fmt::format("an element has over {} values", kMaxValueCount));
     return true;
   };
