@@ -15,4 +15,5 @@ have let a node with an old view delete a new save.
 
 **Not freed.** The checkpoints themselves, the verifier's flags, and what a rejected attempt or an interrupted epoch wrote besides saves.
 
-**Tests.** `test_saved_progress.py`, `FaultResponseTest.SavesOfFallbackCheckpointsStayAndTheirNumbersAreNeverReused`.
+**Tests.** A first test watched the packs of a real search, and depended on how long that search took. It was replaced by
+`CommitterTest.CommitFreesExactlyTheOutdatedSaves` and `FaultResponseTest.SavesOfFallbackCheckpointsStayAndTheirNumbersAreNeverReused`.

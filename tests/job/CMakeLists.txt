@@ -10,5 +10,5 @@ dfamin_add_test(job
     oom_kill_marker_test.cpp
     planning_test.cpp
     receipt_test.cpp
-  LIBRARIES dfamin_job
+  LIBRARIES dfamin_node storage_test_cluster
 )

@@ -2,7 +2,9 @@
 
 #include "base/memory_store.h"
 #include "job/records/epoch_fence.h"
+#include "node/storage_binding.h"
 #include "tests/cluster/test_cluster.h"
+#include "tests/storage/storage_cluster.h"
 
 namespace dfamin {
 namespace {
@@ -54,6 +56,41 @@ TEST_F(CommitterTest, DelayedStartOfAnEpochFailsAfterAnotherJobHasStarted) {
   EXPECT_EQ(start_job("second", revision), UpdateOutcome::kApplied);
   EXPECT_EQ(start_job("first", revision), UpdateOutcome::kFenced);
   EXPECT_EQ(start_job("first", read_job(get_etcd(0), "second").revision), UpdateOutcome::kApplied);
+}
+
+TEST_F(CommitterTest, CommitFreesExactlyTheOutdatedSaves) {
+  constexpr std::size_t kSaveSize = 100'000;
+  const Job job = start_epoch();
+  storage::StorageCluster cluster(1);
+  std::vector<SegmentRef> saves;
+  for (std::uint32_t number = 1; number <= 5; ++number) {
+    const auto store = cluster.get_service(0).open_store(job.id);
+    store->set_save_number(number);
+    saves.push_back(
+        store->put_segment(storage::make_random_bytes(kSaveSize, number), Retention::kSave).get());
+  }
+  cluster.start_node(0);  // It must recognize the packs by their names.
+  StorageService& service = cluster.get_service(0);
+
+  Committer committer = make_committer(job);
+  const auto commit_save = [&](Phase phase, std::size_t index, const std::vector<std::size_t>& kept_indexes) {
+    Checkpoint checkpoint{.progress = {phase}};
+    checkpoint.jump_progress.values = {{saves[index]}};
+    committer.commit_checkpoint(checkpoint);
+    ASSERT_TRUE(wait_until([&] { return read_stored_job().progress.latest_save_number == index + 1; }));
+    service.retain_groups(list_live_groups(get_etcd(0).get_prefix(kRecordPrefix),
+                                           get_etcd(0).get_prefix(kProgressPrefix).entries));
+    EXPECT_TRUE(
+        wait_until([&] { return service.get_status().used_bytes / kSaveSize == kept_indexes.size(); }));
+    EXPECT_EQ(service.has_uncommitted_saves(job.id), index + 1 < saves.size());
+    for (const std::size_t kept_index : kept_indexes)
+      EXPECT_NO_THROW(
+          service.open_store(job.id)->read_ranges(std::array{SegmentRange{saves[kept_index], 0, kSaveSize}}));
+  };
+  commit_save(Phase::kReachability, 0, {0, 1, 2, 3, 4});
+  commit_save(Phase::kReachability, 1, {1, 2, 3, 4});
+  commit_save(Phase::kRounds, 3, {1, 3, 4});
+  commit_save(Phase::kRounds, 4, {1, 4});
 }
 
 TEST_F(CommitterTest, ReplacedEpochAndDelayedWriteChangeNothing) {
