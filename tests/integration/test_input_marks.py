@@ -71,6 +71,13 @@ def test_delayed_request_of_a_failed_upload_does_not_undo_its_repetition(cluster
     cluster.run("wait", job_name)
 
 
+def test_upload_of_another_part_does_not_outdate_an_announcement(cluster, job_name, parts):
+    status = cluster.run_json("submit", job_name, *parts[:2])
+    cluster.run("upload", job_name, parts[0])
+    check = {**SCOPE_CHECK, "revision": status["revision"]}
+    assert not post_json(cluster, job_name, f"checks?job_id={status['job_id']}", check)["is_outdated"]
+
+
 def test_truncated_part_is_the_reason_of_an_uploading_job(cluster, job_name, parts):
     cluster.run("upload", job_name, parts[0])
     parts[1].write_bytes(parts[1].read_bytes()[:-1])

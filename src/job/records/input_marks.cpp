@@ -19,8 +19,12 @@ std::string get_ended_key(const JobKeys& keys, std::uint64_t upload_id) {
   return fmt::format("{}{:016x}", keys.ended_upload_prefix, upload_id);
 }
 
-/// Every confirmation writes it.
-std::string get_fence_key(const JobKeys& keys) { return keys.ended_upload_prefix + "latest"; }
+/// A confirmation writes the fence of its `path_hash`. One of the whole input writes this fence instead.
+constexpr std::uint64_t kWholeInputFence = 0;
+
+std::string get_fence_key(const JobKeys& keys, std::uint64_t path_hash) {
+  return fmt::format("{}fence/{:016x}", keys.ended_upload_prefix, path_hash);
+}
 
 }  // namespace
 
@@ -47,18 +51,20 @@ void write_refused_submission(EtcdClient& etcd, Job& job, const std::string& rea
 
 bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope, Revision revision) {
   const JobKeys keys(job.name);
-  const Compare has_not_ended = compare_create_revision(get_ended_key(keys, scope.upload_id), 0);
+  std::vector conditions{keys.compare_exists(job.id),
+                         compare_create_revision(get_ended_key(keys, scope.upload_id), 0)};
+  for (const std::uint64_t path_hash : {scope.path_hash, kWholeInputFence}) {
+    const std::string key = get_fence_key(keys, path_hash);
+    conditions.push_back(compare_no_write_after(key, key + '\0', revision));
+  }
   // Further uploads share one record, which only the whole input confirms.
   if (job.unconfirmed_uploads.size() >= kMaxUnconfirmedCount &&
       (scope.upload_id == 0 ||
        std::ranges::count(job.unconfirmed_uploads, scope.upload_id, &UploadScope::upload_id) == 0))
     scope = {.end_state = kNoState};
   scope.end_state = std::min(scope.end_state, job.record.specification.shape.state_count);
-  const std::string fence_key = get_fence_key(keys);
   return etcd
-      .commit_transaction({{keys.compare_exists(job.id), has_not_ended,
-                            compare_no_write_after(fence_key, fence_key + '\0', revision)},
-                           {make_put(get_unconfirmed_key(keys, scope), encode_record(scope))}})
+      .commit_transaction({conditions, {make_put(get_unconfirmed_key(keys, scope), encode_record(scope))}})
       .succeeded;
 }
 
@@ -67,7 +73,6 @@ void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
   const JobKeys keys(job.name);
   std::vector<Operation> operations;
   const auto commit_operations = [&] {
-    operations.push_back(make_put(get_fence_key(keys), encode_record({})));
     etcd.commit_transaction(
         {{keys.compare_exists(job.id), compare_create_revision(get_ended_key(keys, upload_id), 0)},
          std::exchange(operations, {})});
@@ -83,6 +88,11 @@ void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
     if (operations.size() == kMaxUnconfirmedCount) commit_operations();
   }
   if (upload_id != 0) {
+    const bool is_whole_input =
+        covers_scope(equal_runs, {.end_state = job.record.specification.shape.state_count});
+    if (is_whole_input || own != job.unconfirmed_uploads.end())
+      operations.push_back(make_put(get_fence_key(keys, is_whole_input ? kWholeInputFence : own->path_hash),
+                                    encode_record({})));
     operations.push_back(make_put(get_ended_key(keys, upload_id), encode_record({})));
     operations.push_back(make_delete(get_unconfirmed_key(keys, {upload_id})));
   }

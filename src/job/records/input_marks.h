@@ -13,8 +13,8 @@ void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, cons
 /// Sets `job.refused_submission`, also in etcd.
 void write_refused_submission(EtcdClient& etcd, Job& job, const std::string& reason);
 
-/// Adds or renews an unconfirmed upload, and returns true, unless that upload has ended or any was confirmed
-/// after `revision`.
+/// Adds or renews an unconfirmed upload and returns true, unless that upload has ended, or the same paths or
+/// the whole input were confirmed after `revision`.
 bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope, Revision revision);
 
 /// Ends the upload `upload_id`, and removes the unconfirmed uploads that `equal_runs` cover or that it
