@@ -111,9 +111,9 @@ class RandomHistory {
 };
 
 TEST(ToleranceTest, SegmentsSurviveEachToleratedLossAfterRandomChanges) {
-  for (unsigned seed = 0; seed < 60; ++seed) {
+  for (unsigned seed = 0; seed < 100; ++seed) {
     RandomHistory history(seed, Kind::kAdoptLossModel);
-    for (int step = 0; step < 10; ++step) {
+    for (int step = 0; step < (seed % 20 < 2 ? 40 : 10); ++step) {
       history.apply_random_change();
       ASSERT_EQ(history.count_violations(), 0) << "seed " << seed << ", step " << step;
     }
