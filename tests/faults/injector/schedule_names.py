@@ -77,6 +77,8 @@ NAMED_SCHEDULES = {
         FaultStep("failed_disk", "one", "coordinator", "commit", 0, True),
         FaultStep("hung_disk", "one", "worker", "commit", 0, True,
                   FaultStep("replace_running", "one", "worker", "immediate")))),
+    "hung_coordinator_disk": Schedule(
+        19, 3, (FaultStep("hung_disk", "one", "coordinator", "commit", 0, True),)),
     "loss_after_pack_damage": Schedule(17, 5, (
         FaultStep("loss_after_deleted_packs", "minority", "worker", "commit"),
         FaultStep("loss_after_damaged_headers", "minority", "worker", "commit"))),
