@@ -82,7 +82,9 @@ TEST_F(CommitterTest, CommitFreesExactlyTheOutdatedSaves) {
                                            get_etcd(0).get_prefix(kProgressPrefix).entries));
     EXPECT_TRUE(
         wait_until([&] { return service.get_status().used_bytes / kSaveSize == kept_indexes.size(); }));
-    EXPECT_EQ(service.has_uncommitted_saves(job.id), index + 1 < saves.size());
+    // retain_groups works in the background.
+    EXPECT_TRUE(
+        wait_until([&] { return service.has_uncommitted_saves(job.id) == (index + 1 < saves.size()); }));
     for (const std::size_t kept_index : kept_indexes)
       EXPECT_NO_THROW(
           service.open_store(job.id)->read_ranges(std::array{SegmentRange{saves[kept_index], 0, kSaveSize}}));
