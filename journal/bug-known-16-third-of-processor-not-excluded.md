@@ -1,10 +1,12 @@
-# A worker with a third of its processor is not excluded
+# A worker with a third of its processor was not excluded
 
-Open. The developers had recorded it, and a tester reproduced it; all are models. The job takes about twice as long, and its result is right.
+The developers had recorded it, and a tester reproduced it; all are models. The job took about twice as long, and its result was right.
 
-**Cause.** The rule for a starved node needs under a quarter of the usual processor time. The limit of 40% applies only to pauses of the whole process.
+**Cause.** The rule for a starved node needed under a quarter of the usual processor time. The limit of 40% applied only to pauses of the whole process.
 
-**Fix.** None has been tried. The time for which the ranks wait for a processor, in `/proc/self/task/*/schedstat`, would tell a busy
-machine from a larger share of the work.
+**Fix.** Workers report how long their ranks wait for a processor (`schedstat`). That tells a busy machine from a larger share of the work. A node is slow
+if its ranks get under 40% of what the median node's get of the time that they ask for. The rule is off while the median is under a half, or most nodes are idle.
 
-**Test.** An expected failure in `fault_detector_test.cpp`.
+**Cost.** One more field in the worker's report. A node with 2.5 times as many threads as cores now counts as slow among nodes that have enough.
+
+**Test.** `FaultDetectorTest.ExcludesANodeWithAThirdOfTheProcessor`.

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "base/file.h"
+#include "node/audit_record.h"
 #include "node/node_job_service.h"
 
 namespace dfamin {
@@ -23,7 +24,10 @@ Node::Node(NodeConfig config)
       mirror_(membership_),
       context_{config_, transport_, membership_, membership_.get_etcd(), storage_, mirror_},
       worker_(context_, groups_),
-      scheduler_(context_, worker_),
+      scheduler_(context_, worker_,
+                 [this](const Job& job) {
+                   return get_audit_record(membership_).get_readability(job) == Readability::kLost;
+                 }),
       status_poller_(context_),
       garbage_collection_("garbage collection", 1s, [this] { collect_garbage(); }),
       maintenance_("maintenance", 2s, [this] { run_coordinator_maintenance(); }),

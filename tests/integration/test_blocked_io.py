@@ -1,9 +1,32 @@
-"""Nodes that answer their peers while a write of theirs is blocked."""
+"""Nodes that answer their peers while a write or a thread of theirs is blocked."""
 
+import ctypes
 import fcntl
 import os
+from contextlib import contextmanager
 
-from local_cluster import wait_until
+from local_cluster import run_program, wait_until
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_FOR_THREADS = 0x40000000  # __WALL
+
+
+@contextmanager
+def suspend_thread(process_id, name):
+    """Stops the oldest thread of that name, while the other threads of the process run."""
+    threads = map(str.split, run_program("ps", "-L", "-p", str(process_id), "-o", "tid=,comm=").splitlines())
+    thread_id = next(int(fields[0]) for fields in threads if fields[1] == name)
+
+    def call_ptrace(request):
+        assert ctypes.CDLL(None).ptrace(request, thread_id, None, None) == 0
+
+    call_ptrace(PTRACE_SEIZE)
+    call_ptrace(PTRACE_INTERRUPT)
+    os.waitpid(thread_id, WAIT_FOR_THREADS)
+    try:
+        yield
+    finally:
+        call_ptrace(PTRACE_DETACH)
 
 
 def test_node_whose_log_is_blocked_runs_jobs(start_cluster, small_input):
@@ -28,3 +51,13 @@ def test_job_continues_without_a_worker_that_blocks_before_it_starts(start_clust
     assert status["workers"] and 2 not in status["workers"]
     assert "node 2 answered but made no progress" in str(status["recoveries"])
     marker.read_text()
+
+
+def test_coordinator_whose_scheduler_is_stuck_resigns(start_cluster, small_input):
+    cluster = start_cluster(3)
+    cluster.run("upload", "job", small_input)
+    coordinator = cluster.run_json("cluster", "status")["coordinator"]
+    with suspend_thread(cluster.get_process_id(coordinator), "scheduler"):
+        cluster.run("submit", "job")
+        assert cluster.run_json("wait", "job", "--timeout", 200)["state"] == "complete"
+        assert cluster.run_json("cluster", "status")["coordinator"] != coordinator

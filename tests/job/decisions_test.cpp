@@ -267,6 +267,25 @@ TEST_F(FaultResponseTest, JobThatKeepsLosingWorkersWithoutACommitStalls) {
   EXPECT_EQ(inject_fault(FaultKind::kLost), 0);
 }
 
+TEST_F(FaultResponseTest, PreemptionsDoNotCountAsLostWorkers) {
+  const std::string cause = requeue_job(job_.record, "urgent").interruption;
+  for (int index = 0; index < 20; ++index) job_.record.add_recovery({.cause = cause, .time = kUnixTime});
+  EXPECT_EQ(inject_fault(FaultKind::kLost), 0);
+}
+
+TEST(QueueTest, UrgentJobThatRanOutOfMemoryIsRetriedBesideALongJob) {
+  const Job running_job = make_job(1, JobState::kRunning);
+  Job job = make_job(2, JobState::kStalled);
+  job.record.specification.priority = 1;
+  job.record.memory.required_bytes = 100 * kGibibyte;
+  const auto preempts = [&](double now) {
+    return select_preempting_job(make_snapshot({running_job, job}), {{job.id, {.shortage_expiry_time = 50}}},
+                                 running_job, 100, 20, make_view(3), {0, 1, 2}, now) != nullptr;
+  };
+  EXPECT_FALSE(preempts(49));
+  EXPECT_TRUE(preempts(50));
+}
+
 TEST_F(FaultResponseTest, ShortageWhileANodeIsDownWaitsForThatNode) {
   view_.nodes[7].alive = false;
   repeat_fault(FaultKind::kMemoryShortage, 4);

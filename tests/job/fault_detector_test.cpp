@@ -1,7 +1,6 @@
 #include "job/scheduler/fault_detector.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/job/test_view.h"
 
@@ -192,15 +191,20 @@ TEST_F(FaultDetectorTest, ExcludesANodeWithATenthOfTheProcessorAndBandwidth) {
   EXPECT_THAT(simulate_epoch(15, compute_slowly, wait_for_target), is_target_fault(FaultKind::kSlow));
 }
 
-// A known issue, so the expectation must fail.
 TEST_F(FaultDetectorTest, ExcludesANodeWithAThirdOfTheProcessor) {
-  delay_target_by_one_operation();
-  const auto compute_slowly = [](WorkerReport& report) {
-    report.counters.cpu_seconds += kStepSeconds / 3;
-    report.counters.traffic_bytes += kBytesPerStep / 3;
+  const auto compute_with_share = [](double share, double active_fraction) {
+    return [=](WorkerReport& report) {
+      compute_normally(report);
+      report.counters.rank_cpu_seconds += share * active_fraction * kStepSeconds;
+      report.counters.rank_runnable_seconds += (1 - share) * active_fraction * kStepSeconds;
+    };
   };
-  const std::optional<Fault> fault = simulate_epoch(15, compute_slowly, wait_for_target);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fault, is_target_fault(FaultKind::kSlow)), "not engaged");
+  EXPECT_FALSE(simulate_epoch(600, compute_with_share(0.1, 1), compute_with_share(0.4, 0.25)));
+  EXPECT_FALSE(simulate_epoch(600, compute_with_share(0.33, 1), compute_with_share(1, 0.01)));
+  EXPECT_FALSE(simulate_epoch(600, compute_with_share(0.5, 1), compute_with_share(1, 0.5)));
+  EXPECT_THAT(simulate_epoch(12, compute_with_share(0.33, 1), compute_with_share(1, 0.33)),
+              is_target_fault(FaultKind::kSlow));
+  EXPECT_THAT(get_slow_nodes(), ElementsAre(kTarget));
 }
 
 TEST_F(FaultDetectorTest, ExcludesAThrottledNodeUnlessAllAreThrottled) {

@@ -15,6 +15,8 @@ constexpr double kJoinPauseSeconds = 2;
 /// The retries of a stalled job leave a job of lower priority this long to make progress.
 constexpr double kMinEpochSecondsBeforeRetry = 60;
 
+constexpr std::string_view kPreemptionCausePrefix = "interrupted by job";
+
 constexpr int kMinStalledErrorCount = 2;
 constexpr double kMaxErrorRetrySeconds = 15;
 /// An error that is no outage and recurs this often at one checkpoint would recur for ever.
@@ -96,7 +98,9 @@ int count_recoveries_since_commit(const Job& job) {
     return recovery.time <= job.progress.committed_at ||
            recovery.resumed_from_round != job.progress.get_resume_checkpoint().round;
   };
-  return std::find_if(recoveries.rbegin(), recoveries.rend(), precedes_commit) - recoveries.rbegin();
+  return std::count_if(
+      recoveries.rbegin(), std::find_if(recoveries.rbegin(), recoveries.rend(), precedes_commit),
+      [](const Recovery& recovery) { return !recovery.cause.starts_with(kPreemptionCausePrefix); });
 }
 
 }  // namespace
@@ -148,17 +152,19 @@ const Job* select_preempting_job(const JobSnapshot& snapshot, const RetryStates&
   JobSnapshot urgent_jobs;
   for (const auto& [name, job] : snapshot.jobs) {
     const JobRecord& record = job->record;
-    if (record.is_waiting() && record.specification.priority > running_job.record.specification.priority &&
-        (record.state == JobState::kQueued || allows_retry) && plan_epoch(record, view, eligible_nodes)) {
-      urgent_jobs.jobs[name] = job;
-    }
+    if (!record.is_waiting() || record.specification.priority <= running_job.record.specification.priority ||
+        (record.state != JobState::kQueued && !allows_retry))
+      continue;
+    JobRecord retried_record = record;
+    if (retries.contains(job->id)) expire_shortages(retried_record, retries.at(job->id), view, now);
+    if (plan_epoch(retried_record, view, eligible_nodes)) urgent_jobs.jobs[name] = job;
   }
   return select_next_job(urgent_jobs, retries, now);
 }
 
 JobRecord requeue_job(JobRecord record, const std::string& preempting_job_name) {
   const std::string cause =
-      fmt::format("interrupted by job {}, which has a higher priority", preempting_job_name);
+      fmt::format("{} {}, which has a higher priority", kPreemptionCausePrefix, preempting_job_name);
   record.stall_job(cause, cause);
   record.state = JobState::kQueued;
   return record;

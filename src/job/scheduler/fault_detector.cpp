@@ -41,6 +41,10 @@ constexpr double kMinSlowPollCount = 5;
 constexpr double kSlowFactor = 4;
 /// Lower, because the health probe misses the first 20 ms of each pause.
 constexpr double kThrottledFactor = 2.5;
+constexpr double kRankAverageSeconds = 2;
+constexpr double kMinActiveRankCount = 0.1;
+/// If most nodes get less, all are overloaded, and their shares differ by chance.
+constexpr double kMinUsualProcessorShare = 0.5;
 constexpr double kSlowRoundTripFactor = 10;
 constexpr double kMinSlowRoundTripSeconds = 0.01;
 constexpr double kMinStragglerWaitSeconds = 0.3;
@@ -122,6 +126,12 @@ void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
       outage_seconds =
           std::max(outage_seconds, std::min(member.paused_fraction * seconds, kMaxOutageSeconds / 2));
     member.traffic_rate = static_cast<double>(after.traffic_bytes - before.traffic_bytes) / seconds;
+    const auto update_average = [&](double& average, double ActivityCounters::*counter) {
+      average = std::lerp(std::max(0.0, after.*counter - before.*counter) / seconds, average,
+                          std::exp(-seconds / kRankAverageSeconds));
+    };
+    update_average(member.running_rank_count, &ActivityCounters::rank_cpu_seconds);
+    update_average(member.runnable_rank_count, &ActivityCounters::rank_runnable_seconds);
     member.peak_cpu_load = std::max(member.peak_cpu_load, member.cpu_load);
     member.peak_traffic_rate = std::max(member.peak_traffic_rate, member.traffic_rate);
   }
@@ -162,6 +172,12 @@ UsageSummary FaultDetector::get_usage() const {
     if (member.delay_seconds > kMinReportedDelaySeconds) usage.slow_nodes.push_back(node_id);
   }
   return usage;
+}
+
+std::optional<double> FaultDetector::get_processor_share(const Member& member) {
+  const double active_count = member.running_rank_count + member.runnable_rank_count;
+  if (active_count < kMinActiveRankCount) return std::nullopt;
+  return member.running_rank_count / active_count;
 }
 
 double FaultDetector::compute_median(const std::function<double(const Member&)>& get_value) const {
@@ -305,6 +321,8 @@ std::optional<Fault> FaultDetector::detect_flapping(double elapsed_seconds) {
 // needs evidence that the node gets less from its processor or network than the others do.
 std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
   const double running_fraction = 1 - compute_median(&Member::paused_fraction);
+  const double processor_share =
+      compute_median([](const Member& member) { return get_processor_share(member).value_or(0); });
   const double cpu_load = compute_median(&Member::cpu_load);
   const double peak_cpu_load = std::min(1.0, compute_median(&Member::peak_cpu_load));
   const double traffic_rate = compute_median(&Member::traffic_rate);
@@ -318,13 +336,16 @@ std::optional<Fault> FaultDetector::detect_slowness(double elapsed_seconds) {
 
   for (auto& [node_id, member] : members_) {
     const bool is_throttled = (1 - member.paused_fraction) * kThrottledFactor < running_fraction;
+    const bool shares_processor =
+        processor_share > kMinUsualProcessorShare &&
+        get_processor_share(member).value_or(1) * kThrottledFactor < processor_share;
     const bool is_loaded = member.cpu_load > std::max(kSkewFactor * cpu_load, 1 / kSlowFactor) ||
                            member.traffic_rate > std::max(kSkewFactor * traffic_rate, queueing_rate);
     const bool is_delayed = member.report.round_trip_seconds > slow_round_trip && !is_loaded;
     const bool is_starved = contains_node(stragglers, node_id) &&
                             member.cpu_load * kSlowFactor < peak_cpu_load &&
                             member.traffic_rate * kSlowFactor < peak_traffic_rate;
-    const bool looks_slow = is_throttled || is_delayed || is_starved;
+    const bool looks_slow = is_throttled || shares_processor || is_delayed || is_starved;
     member.slow_seconds =
         std::max(0.0, member.slow_seconds + (looks_slow ? elapsed_seconds : -elapsed_seconds));
     const bool delays_others = looks_slow || contains_node(stragglers, node_id);

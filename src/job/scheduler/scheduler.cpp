@@ -1,6 +1,7 @@
 #include "job/scheduler/scheduler.h"
 
 #include <fmt/format.h>
+#include <pthread.h>
 
 #include <cmath>
 
@@ -15,48 +16,76 @@ namespace {
 constexpr std::chrono::minutes kResignationDuration{1};
 constexpr double kMemoryRetrySeconds = 1;
 constexpr double kCommitCheckIntervalSeconds = 20;
+constexpr double kLostInputCheckSeconds = 10;
+constexpr int kMaxUndecidedCheckCount = 60;
 
 }  // namespace
 
-Scheduler::Scheduler(const NodeContext& node, Worker& worker)
+Scheduler::Scheduler(const NodeContext& node, Worker& worker, std::function<bool(const Job&)> has_lost_input)
     : node_(node),
       worker_(worker),
-      task_("scheduler", std::chrono::milliseconds(100), [this] { schedule_jobs(); }),
+      has_lost_input_(std::move(has_lost_input)),
+      task_("scheduler", std::chrono::milliseconds(100),
+            [this] {
+              pthread_setname_np(pthread_self(), "scheduler");
+              if (schedule_jobs()) undecided_check_count_ = 0;
+            }),
+      watchdog_("scheduler watchdog", std::chrono::seconds(1), [this] { check_progress(); }),
       subscription_(node.mirror.subscribe([this](const JobSnapshot&) { task_.request_run(); })) {}
 
-void Scheduler::schedule_jobs() {
+bool Scheduler::schedule_jobs() {
   const auto view = node_.membership.get_view();
   quorum_watch_.record_connection(node_.membership.is_connected(), get_clock_seconds());
   startup_ = advance_startup(startup_, *view, get_clock_seconds());
   if (node_.mirror.get_snapshot()->find_job_with_epoch() != nullptr)
     coordinator_watch_.check_coordinator(*view);
-  if (!startup_.has_started || !update_term(*view)) return;
+  if (!startup_.has_started || !update_term(*view)) return true;
   const auto snapshot = node_.mirror.get_snapshot();
-  if (snapshot->revision < term_.required_mirror_revision) return;
+  if (snapshot->revision < term_.required_mirror_revision) return false;
   term_.snapshot_revision = snapshot->revision;
   term_.retries = update_retry_states(*snapshot, term_.retries, get_clock_seconds(), get_unix_time());
   if (const Job* job = snapshot->find_job_with_epoch()) {
-    if (!term_.monitor || term_.monitor->get_epoch() != job->revision) {
-      term_.monitor = std::make_unique<EpochMonitor>(node_.transport, *job);
-      term_.epoch_start_time = term_.commit_check_time = get_clock_seconds();
-      term_.first_commit_seconds = INFINITY;
-    }
-    const double now = get_clock_seconds();
-    if (job->record.state == JobState::kStalled) term_.retry_time = now;
-    const Job* urgent_job =
-        select_preempting_job(*snapshot, term_.retries, *job, now - term_.epoch_start_time,
-                              term_.first_commit_seconds, *view, select_eligible_nodes(*view), now);
-    if (urgent_job != nullptr) return preempt_job(*job, *urgent_job);
-    if (std::optional<Fault> fault = term_.monitor->check_participants(*view))
-      return handle_fault(*job, std::move(*fault), *view);
-    if (term_.monitor->are_all_computing()) quorum_watch_.forget_loss();
-    check_first_commit(*job);
-    return review_stalled_jobs(*snapshot, *view);
+    supervise_epoch(*job, *snapshot, *view);
+    return true;
   }
   term_.monitor.reset();
   if (const Job* job = select_next_job(*snapshot, term_.retries, get_clock_seconds(),
                                        get_clock_seconds() - term_.retry_time))
     start_epoch(*job, job->record.interruption);
+  return true;
+}
+
+void Scheduler::supervise_epoch(const Job& job, const JobSnapshot& snapshot, const ClusterView& view) {
+  if (!term_.monitor || term_.monitor->get_epoch() != job.revision) {
+    term_.monitor = std::make_unique<EpochMonitor>(node_.transport, job);
+    term_.epoch_start_time = term_.commit_check_time = get_clock_seconds();
+    term_.first_commit_seconds = INFINITY;
+  }
+  const double now = get_clock_seconds();
+  if (job.record.state == JobState::kStalled) term_.retry_time = now;
+  if (const Job* urgent_job =
+          select_preempting_job(snapshot, term_.retries, job, now - term_.epoch_start_time,
+                                term_.first_commit_seconds, view, select_eligible_nodes(view), now)) {
+    if (urgent_job->record.state != JobState::kStalled || !has_lost_input_(*urgent_job))
+      return preempt_job(job, *urgent_job);
+    term_.retries.at(urgent_job->id).retry_time = now + kLostInputCheckSeconds;
+  }
+  if (std::optional<Fault> fault = term_.monitor->check_participants(view))
+    return handle_fault(job, std::move(*fault), view);
+  if (term_.monitor->are_all_computing()) quorum_watch_.forget_loss();
+  check_first_commit(job);
+  review_stalled_jobs(snapshot, view);
+}
+
+void Scheduler::check_progress() {
+  if (++undecided_check_count_ > kMaxUndecidedCheckCount && node_.is_coordinator())
+    resign_coordinator("its scheduler makes no progress");
+}
+
+void Scheduler::resign_coordinator(std::string_view cause) {
+  spdlog::warn("event=coordinator_resigned cause=\"{}\"", cause);
+  worker_.decline_work(kResignationDuration);
+  node_.membership.resign_coordinator(kResignationDuration);
 }
 
 bool Scheduler::update_term(const ClusterView& view) {
@@ -161,11 +190,8 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
   const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job, probes);
   const auto view = node_.membership.get_view();
   RetryState& retry = term_.retries[job.id];
-  if (term_.exclusions.is_majority_unreachable(*view, get_clock_seconds())) {
-    spdlog::warn("event=coordinator_resigned cause=\"most nodes do not answer\"");
-    worker_.decline_work(kResignationDuration);
-    return node_.membership.resign_coordinator(kResignationDuration);
-  }
+  if (term_.exclusions.is_majority_unreachable(*view, get_clock_seconds()))
+    return resign_coordinator("most nodes do not answer");
   if (plan) {
     if (const auto response = respond_to_oom_kill(job, retry, probes, get_plan_memory(*plan, *view),
                                                   get_clock_seconds(), get_unix_time())) {

@@ -15,7 +15,7 @@ namespace dfamin {
 /// correctness needs is in etcd, so a new coordinator simply adopts the running epoch.
 class Scheduler {
  public:
-  Scheduler(const NodeContext& node, Worker& worker);
+  Scheduler(const NodeContext& node, Worker& worker, std::function<bool(const Job&)> has_lost_input);
 
  private:
   /// Is discarded when the term ends.
@@ -32,7 +32,12 @@ class Scheduler {
     Revision snapshot_revision = 0;   ///< Of the snapshot on which the current decision rests.
   };
 
-  void schedule_jobs();
+  /// Returns false if the mirror is too old for a decision.
+  bool schedule_jobs();
+  void supervise_epoch(const Job& job, const JobSnapshot& snapshot, const ClusterView& view);
+  /// Resigns if schedule_jobs has been blocked or failing for a minute, whatever the cause.
+  void check_progress();
+  void resign_coordinator(std::string_view cause);
   /// Returns whether this node is the coordinator and reaches etcd.
   bool update_term(const ClusterView& view);
   void check_first_commit(const Job& mirrored_job);
@@ -56,6 +61,10 @@ class Scheduler {
 
   NodeContext node_;
   Worker& worker_;
+  const std::function<bool(const Job&)> has_lost_input_;
+  /// Runs of `watchdog_` since the last decision. Unlike a clock, it stands still while the process is
+  /// paused.
+  std::atomic<int> undecided_check_count_ = 0;
   // Only `task_` uses these.
   Term term_;
   StartupState startup_;
@@ -63,6 +72,7 @@ class Scheduler {
   CoordinatorWatch coordinator_watch_{node_};
 
   PeriodicTask task_;
+  PeriodicTask watchdog_;
   Subscription subscription_;
 };
 

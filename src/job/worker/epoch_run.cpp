@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/memory_budget.h"
 #include "collective/collectives.h"
 #include "config/node_files.h"
@@ -26,6 +28,15 @@ double get_cpu_seconds(std::jthread& thread) {
   timespec time{};
   if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / std::nano::den;
+}
+
+/// Returns the time that the thread has waited for a processor, or 0 if it has ended.
+double read_runnable_seconds(pid_t thread_id) {
+  double running_nanoseconds = 0;
+  double runnable_nanoseconds = 0;
+  std::ifstream(fmt::format("/proc/self/task/{}/schedstat", thread_id)) >> running_nanoseconds >>
+      runnable_nanoseconds;
+  return runnable_nanoseconds / std::nano::den;
 }
 
 ErrorKind classify_error(const std::exception& error) {
@@ -129,6 +140,8 @@ void EpochRun::complete_report(const ReportRequest& request, WorkerReport& repor
   report.unsent_nodes = std::move(progress.unsent_nodes);
 
   const std::lock_guard lock(mutex_);
+  for (const pid_t thread_id : rank_thread_ids_)
+    report.counters.rank_runnable_seconds += read_runnable_seconds(thread_id);
   report.error = error_.message.empty() && committer_ ? committer_->get_error() : error_;
   // A shortage on any thread is the cause of whatever error followed it.
   if (const std::optional<MemoryShortage> shortage = get_process_budget().get_shortage())
@@ -171,6 +184,10 @@ void EpochRun::run_rank(Rank local_index) {
   std::optional<Checkpoint> checkpoint = is_root ? start_committer() : Checkpoint{};
   if (!checkpoint) return;
   lower_thread_priority();  // After the committer's thread has started, which would inherit it.
+  {
+    const std::lock_guard lock(mutex_);
+    rank_thread_ids_.push_back(gettid());
+  }
 
   RankSink sink(*this, local_index, is_root ? committer_.get() : nullptr);
   std::optional<TracingCommunicator> tracer;

@@ -60,8 +60,10 @@ class EpochRun {
   std::optional<CollectiveTrace> trace_;
   HealthProbe health_probe_;
 
-  std::mutex mutex_;  ///< Guards `error_` and the pointer `committer_`, which only rank 0 sets.
+  std::mutex
+      mutex_;  ///< Guards `error_`, `rank_thread_ids_` and the pointer `committer_`, which only rank 0 sets.
   EpochError error_;
+  std::vector<pid_t> rank_thread_ids_;
   std::unique_ptr<Committer> committer_;
 
   std::vector<std::jthread> rank_threads_;

@@ -29,9 +29,10 @@ struct ReportRequest {
 struct ActivityCounters {
   double clock_seconds = 0;
   double cpu_seconds = 0;
-  double rank_cpu_seconds = 0;      ///< Of the ranks that have not ended.
-  std::uint64_t storage_bytes = 0;  ///< That the epoch has sent to or received from storage.
-  double paused_seconds = 0;        ///< In which the process could not run at all.
+  double rank_cpu_seconds = 0;       ///< Of the ranks that have not ended.
+  double rank_runnable_seconds = 0;  ///< In which those ranks waited for a processor.
+  std::uint64_t storage_bytes = 0;   ///< That the epoch has sent to or received from storage.
+  double paused_seconds = 0;         ///< In which the process could not run at all.
   std::uint64_t traffic_bytes = 0;
   std::uint64_t collective_bytes_received = 0;
 };
