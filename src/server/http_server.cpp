@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "api/protocol.h"
+#include "api/request_stop_token.h"
 #include "base/clock.h"
 #include "base/memory_budget.h"
 #include "base/periodic_task.h"
@@ -202,8 +203,11 @@ class Connection {
     asio::steady_timer timer(executor);
     HttpResponse response;
     bool is_done = false;
+    const std::stop_source stop_source;
     context_.worker_pools.at(static_cast<std::size_t>(handler.request_class)).submit_task([&, executor] {
       try {
+        if (has_client_left(descriptor_)) throw UnavailableError("the client has closed the connection");
+        request_stop_token = stop_source.get_token();
         response = handler.handle_body(std::move(body));
       } catch (const std::exception& error) {
         response = make_error_response(error);
@@ -220,6 +224,7 @@ class Connection {
       set_state(ConnectionState::kBusy, kBodyProgressTimeout);
       timer.expires_after(kHeartbeatInterval);
       co_await timer.async_wait(ignore_error);
+      if (!is_done && has_client_left(descriptor_)) stop_source.request_stop();
       if (!is_done && send_heartbeats)
         co_await asio::async_write(stream_, asio::buffer(kHeartbeat), ignore_error);
     }

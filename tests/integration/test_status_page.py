@@ -40,9 +40,8 @@ def test_refresh_keeps_scroll_positions_and_selection_and_marks_a_stale_page(sta
         cluster.run("upload", "second", small_input)
         wait_until(lambda: "Jobs: 2" in page.get_text())
         assert page.evaluate_script(read_position) == f"200,50,{digest}"
-        assert page.evaluate_script("document.querySelector('#jobs a').getBoundingClientRect().left") >= 0
-        assert "inset" in page.evaluate_script(
-            "getComputedStyle(document.querySelector('#jobs td')).boxShadow")
+        read_edge = "document.querySelector('#jobs td:nth-child({})').getBoundingClientRect().{}".format
+        assert page.evaluate_script(read_edge(1, "right")) <= page.evaluate_script(read_edge(2, "left"))
         assert "out of date" not in page.get_text()
 
         cluster.stop_nodes()

@@ -61,7 +61,8 @@ def send_segment(cluster, job_name, job_id, position, states):
 
 def erase_fragments(cluster):
     cluster.stop_nodes()
-    shutil.rmtree(cluster.directory / "node-0/data/fragments")
+    for directory in cluster.directory.glob("node-*/data/fragments"):
+        shutil.rmtree(directory)
     cluster.start_nodes()
 
 
@@ -128,10 +129,7 @@ def test_request_ends_when_it_cannot_succeed(start_cluster, event):
 def test_unreachable_result_is_refused_without_a_read(start_cluster, small_input, tmp_path):
     cluster = start_cluster(3)
     cluster.run("submit", "job", small_input, "--wait")
-    cluster.stop_nodes()
-    for directory in cluster.directory.glob("node-*/data/fragments"):
-        shutil.rmtree(directory)
-    cluster.start_nodes()
+    erase_fragments(cluster)
     cluster.signal_node(2, signal.SIGKILL)  # The others cannot know that it has no fragment either.
     wait_until(lambda: cluster.run_json("status", "job")["data_status"] == "unreachable")
     download = ("download", "job", "-o", tmp_path / "output.dfa", "--retry-timeout", 0)

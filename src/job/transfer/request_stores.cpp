@@ -1,5 +1,7 @@
 #include "job/transfer/request_stores.h"
 
+#include "api/request_stop_token.h"
+
 namespace dfamin {
 
 RequestStores::RequestStores(const NodeContext& node)
@@ -10,7 +12,7 @@ RequestStores::RequestStores(const NodeContext& node)
 std::shared_ptr<JobStore> RequestStores::open_store(const Job& job, Retention data) {
   std::shared_ptr<JobStore> store = node_.storage.open_store(job.id);
   const std::lock_guard lock(mutex_);
-  entries_.push_back({job.name, job.id, data, store});
+  entries_.push_back({job.name, job.id, data, store, request_stop_token});
   return store;
 }
 
@@ -19,6 +21,7 @@ void RequestStores::abort_obsolete_stores() {
   const bool has_quorum = node_.membership.is_connected();
   const auto snapshot = node_.mirror.get_snapshot();
   const auto is_obsolete = [&](const Entry& entry) {
+    if (entry.stop_token.stop_requested()) return true;
     const Job* job = snapshot->find_job(entry.job_name);
     if (job == nullptr || job->id != entry.job_id)
       return snapshot->revision >= static_cast<Revision>(entry.job_id);

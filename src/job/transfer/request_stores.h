@@ -6,7 +6,7 @@
 namespace dfamin {
 
 /// Opens the stores of client requests, and aborts each when it can no longer succeed: its job has ended or
-/// was deleted since, or the node has lost its quorum. Thread-safe.
+/// was deleted since, its client has left, or the node has lost its quorum. Thread-safe.
 class RequestStores {
  public:
   explicit RequestStores(const NodeContext& node);
@@ -20,6 +20,7 @@ class RequestStores {
     JobId job_id = 0;
     Retention data = Retention::kInput;
     std::weak_ptr<JobStore> store;
+    std::stop_token stop_token;
   };
 
   void abort_obsolete_stores();
