@@ -467,7 +467,7 @@ components:
         worker_count: {type: integer}
         workers: {type: array, items: {type: integer}, description: Node IDs.}
         slow_nodes:
-          description: Workers for which the others wait, or that got a smaller share of the work.
+          description: Workers for which the others wait, or that get far less processor time or bandwidth.
           type: array
           items: {type: integer}
         excluded_nodes:
@@ -508,7 +508,7 @@ components:
             required: [id, healthy]
             properties:
               id: {type: integer}
-              healthy: {type: boolean, description: The node holds its lease and is not removed.}
+              healthy: {type: boolean, description: The node holds its lease and is not removed. Only `state` says whether it replies.}
               state:
                 description: A `silent` node did not reply within a second. A `down` node has lost its lease.
                 enum: [healthy, silent, down, never-started, no-quorum, standby, removed]
