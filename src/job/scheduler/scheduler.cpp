@@ -16,7 +16,7 @@ namespace {
 constexpr std::chrono::minutes kResignationDuration{1};
 constexpr double kMemoryRetrySeconds = 1;
 constexpr double kCommitCheckIntervalSeconds = 20;
-constexpr double kLostInputCheckSeconds = 10;
+constexpr double kLostInputRetrySeconds = 1;
 constexpr int kMaxUndecidedCheckCount = 60;
 
 }  // namespace
@@ -44,6 +44,7 @@ bool Scheduler::schedule_jobs() {
   if (snapshot->revision < term_.required_mirror_revision) return false;
   term_.snapshot_revision = snapshot->revision;
   term_.retries = update_retry_states(*snapshot, term_.retries, get_clock_seconds(), get_unix_time());
+  postpone_lost_jobs(*snapshot);
   if (const Job* job = snapshot->find_job_with_epoch()) {
     supervise_epoch(*job, *snapshot, *view);
     return true;
@@ -53,6 +54,13 @@ bool Scheduler::schedule_jobs() {
                                        get_clock_seconds() - term_.retry_time))
     start_epoch(*job, job->record.interruption);
   return true;
+}
+
+void Scheduler::postpone_lost_jobs(const JobSnapshot& snapshot) {
+  for (const auto& [name, job] : snapshot.jobs) {
+    if (job->get_state() == JobState::kStalled && has_lost_input_(*job))
+      term_.retries.at(job->id).retry_time = get_clock_seconds() + kLostInputRetrySeconds;
+  }
 }
 
 void Scheduler::supervise_epoch(const Job& job, const JobSnapshot& snapshot, const ClusterView& view) {
@@ -65,11 +73,8 @@ void Scheduler::supervise_epoch(const Job& job, const JobSnapshot& snapshot, con
   if (job.record.state == JobState::kStalled) term_.retry_time = now;
   if (const Job* urgent_job =
           select_preempting_job(snapshot, term_.retries, job, now - term_.epoch_start_time,
-                                term_.first_commit_seconds, view, select_eligible_nodes(view), now)) {
-    if (urgent_job->record.state != JobState::kStalled || !has_lost_input_(*urgent_job))
-      return preempt_job(job, *urgent_job);
-    term_.retries.at(urgent_job->id).retry_time = now + kLostInputCheckSeconds;
-  }
+                                term_.first_commit_seconds, view, select_eligible_nodes(view), now))
+    return preempt_job(job, *urgent_job);
   if (std::optional<Fault> fault = term_.monitor->check_participants(view))
     return handle_fault(job, std::move(*fault), view);
   if (term_.monitor->are_all_computing()) quorum_watch_.forget_loss();

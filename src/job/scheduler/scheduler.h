@@ -34,6 +34,8 @@ class Scheduler {
 
   /// Returns false if the mirror is too old for a decision.
   bool schedule_jobs();
+  /// A stalled job gets no epoch while the audit finds its input lost, because that would only delay others.
+  void postpone_lost_jobs(const JobSnapshot& snapshot);
   void supervise_epoch(const Job& job, const JobSnapshot& snapshot, const ClusterView& view);
   /// Resigns if schedule_jobs has been blocked or failing for a minute, whatever the cause.
   void check_progress();
