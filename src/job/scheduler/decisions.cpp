@@ -17,7 +17,6 @@ constexpr double kMinEpochSecondsBeforeRetry = 60;
 
 constexpr std::string_view kPreemptionCausePrefix = "interrupted by job";
 
-constexpr int kMinStalledErrorCount = 2;
 constexpr double kMaxErrorRetrySeconds = 15;
 /// An error that is no outage and recurs this often at one checkpoint would recur for ever.
 constexpr int kMaxInternalErrorCount = 5;
@@ -129,18 +128,24 @@ RetryStates update_retry_states(const JobSnapshot& snapshot, const RetryStates& 
 
 const Job* select_next_job(const JobSnapshot& snapshot, const RetryStates& retries, double now,
                            double seconds_since_retry) {
-  // A job that keeps stalling goes last, or two of them could take turns for ever. But a queue that never
-  // empties must not end its retries.
+  // A job that keeps stalling goes last, or two of them could take turns for ever.
   std::map<std::tuple<double, std::pair<std::int64_t, Revision>, JobId>, const Job*> runnable_jobs;
   for (const auto& [name, job] : snapshot.jobs) {
     const RetryState retry = retries.contains(job->id) ? retries.at(job->id) : RetryState{};
     if (!job->record.is_waiting() || retry.retry_time > now) continue;
-    const bool is_overdue =
-        job->get_state() == JobState::kStalled && seconds_since_retry >= kShortageExpirySeconds;
-    runnable_jobs[{retry.error_count > 0 && !is_overdue ? retry.retry_time : 0,
-                   job->record.specification.get_queue_key(), job->id}] = job.get();
+    runnable_jobs[{retry.error_count > 0 ? retry.retry_time : 0, job->record.specification.get_queue_key(),
+                   job->id}] = job.get();
   }
-  return runnable_jobs.empty() ? nullptr : runnable_jobs.begin()->second;
+  if (runnable_jobs.empty()) return nullptr;
+  const Job* first_job = runnable_jobs.begin()->second;
+  if (seconds_since_retry < kShortageExpirySeconds || std::get<double>(runnable_jobs.begin()->first) > 0)
+    return first_job;
+  // A queue that never empties must not end the retries of the jobs that it has overtaken.
+  for (const auto& [key, job] : runnable_jobs) {
+    if (job->record.specification.get_queue_key() < first_job->record.specification.get_queue_key())
+      return job;
+  }
+  return first_job;
 }
 
 const Job* select_preempting_job(const JobSnapshot& snapshot, const RetryStates& retries,

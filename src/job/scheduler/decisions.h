@@ -16,6 +16,8 @@ struct StartupState {
 
 StartupState advance_startup(StartupState state, const ClusterView& view, double now);
 
+inline constexpr int kMinStalledErrorCount = 2;
+
 /// The errors of a job since it last committed a checkpoint.
 struct RetryState {
   SegmentRef checkpoint;

@@ -70,7 +70,7 @@ void Scheduler::supervise_epoch(const Job& job, const JobSnapshot& snapshot, con
     term_.first_commit_seconds = INFINITY;
   }
   const double now = get_clock_seconds();
-  if (job.record.state == JobState::kStalled) term_.retry_time = now;
+  if (term_.retries.at(job.id).error_count >= kMinStalledErrorCount) term_.retry_time = now;
   if (const Job* urgent_job =
           select_preempting_job(snapshot, term_.retries, job, now - term_.epoch_start_time,
                                 term_.first_commit_seconds, view, select_eligible_nodes(view), now))
