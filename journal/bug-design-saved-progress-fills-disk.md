@@ -13,7 +13,7 @@ have let a node with an old view delete a new save.
 
 **Cost.** Packs of saves have a new kind of file name. Each save costs each node a read of etcd.
 
-**Not freed.** The checkpoints themselves, the verifier's flags, and what a rejected attempt or an interrupted epoch wrote besides saves.
+**Replaced.** That fix freed neither the saves of a renumbered input, which a wrapper stored as scratch segments, nor anything but saves. On 400 nodes,
+each node read the record only every 41 s. The [general collection](bug-minority-outage-fills-disks.md) took its place, and kept the numbers.
 
-**Tests.** A first test watched the packs of a real search, and depended on how long that search took. It was replaced by
-`CommitterTest.CommitFreesExactlyTheOutdatedSaves` and `FaultResponseTest.SavesOfFallbackCheckpointsStayAndTheirNumbersAreNeverReused`.
+**Tests.** `test_long_search_frees_its_saves_and_checkpoints_and_resumes`, and `CommitterTest.CommitFreesExactlyTheOutdatedSavesAndARejectionFreesAll`.

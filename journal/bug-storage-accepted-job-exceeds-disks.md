@@ -11,4 +11,4 @@ least figure, because small segments have more parity.
 
 **Cost.** Clusters of three or four nodes, degraded ones and those with a long queue refuse some jobs that they accepted.
 
-**Tests.** `AdmissionTest.UsesTheRateOfTheCodeThatTheHealthyNodesWrite`, `AdmissionTest.OneLargeDiskDoesNotMakeUpForSmallOnes`.
+**Tests.** `AdmissionTest.UsesTheRateOfTheCodeThatTheSurvivorsOfAnOutageWrite`, `AdmissionTest.OneLargeDiskDoesNotMakeUpForSmallOnes`.

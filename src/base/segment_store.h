@@ -37,12 +37,13 @@ inline SharedBytes share_bytes(Bytes bytes) {
   return {owner, *owner};
 }
 
-/// Decides when a segment is deleted.
+/// Decides when a segment is deleted. Also deleted is whatever an ended epoch wrote and no checkpoint names.
 enum class Retention : std::uint8_t {
-  kInput,    ///< Uploaded rows.
-  kScratch,  ///< Logs and certificates, needed until the job ends.
-  kResult,   ///< Output rows and the state map, needed until the job is deleted.
-  kSave,     ///< The saved progress of a long step, needed until a later save is committed.
+  kInput,       ///< Uploaded rows.
+  kScratch,     ///< Logs and certificates, needed until the job ends.
+  kResult,      ///< Output rows and the state map, needed until the job is deleted.
+  kSave,        ///< The saved progress of a long step, needed until a later save is committed.
+  kCheckpoint,  ///< The slices of a checkpoint, needed until a later one is committed.
 };
 
 /// The segments of one job. Thread-safe. Operations throw UnavailableError or AbortedError.

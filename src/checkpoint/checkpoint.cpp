@@ -1,6 +1,7 @@
 #include "checkpoint/checkpoint.h"
 
 #include "base/format_version.h"
+#include "base/record_codec.h"
 #include "base/serialization.h"
 
 namespace dfamin {
@@ -57,6 +58,18 @@ std::vector<SegmentRef> list_dataset_segments(const Checkpoint& checkpoint) {
   };
   visit_fields(checkpoint, kCheckpointFormat.current, add_field);
   visit_jumps(checkpoint.quotient.jumps, add_field);
+  return segments;
+}
+
+std::vector<SegmentRef> list_log_segments(SegmentStore& store, const Checkpoint& checkpoint) {
+  std::vector<SegmentRef> segments = checkpoint.log_indexes;
+  const auto output = std::back_inserter(segments);
+  std::ranges::transform(checkpoint.log, output, &LogSegment::segment);
+  for (const SegmentRef& index : checkpoint.log_indexes) {
+    const SharedBytes content = store.read_ranges(std::array{SegmentRange{index, 0, index.size}})[0];
+    std::ranges::transform(decode_records(content.bytes).reinterpret_as<LogSegment>(), output,
+                           &LogSegment::segment);
+  }
   return segments;
 }
 

@@ -89,6 +89,9 @@ struct Checkpoint {
 /// Returns the segments of all its fields of type Dataset.
 std::vector<SegmentRef> list_dataset_segments(const Checkpoint& checkpoint);
 
+/// Returns the segments of its log, and their indexes, which it reads from `store`.
+std::vector<SegmentRef> list_log_segments(SegmentStore& store, const Checkpoint& checkpoint);
+
 Bytes encode_checkpoint(const Checkpoint& checkpoint);
 
 /// Throws CorruptDataError or UnsupportedVersionError.

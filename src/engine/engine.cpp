@@ -74,6 +74,7 @@ VerifiedResult minimize_input(const Shard& shard, Checkpoint& checkpoint, Refine
   if (!shard.profile.is_resumable) save_progress = nullptr;
   VerificationTask task{checkpoint.input, checkpoint.input_checksum, checkpoint.quotient, saved_progress,
                         save_progress};
+  task.begin_save = [&] { sink.begin_save(); };
   task.batch_bytes = options.verification_batch_bytes;
   if (loads_input) task.take_loaded_input = [&] { return std::exchange(cache, {}).input.take_pieces(); };
   return verify_quotient(Shard(shard, certificate_store, shard.placement), task);
@@ -96,6 +97,14 @@ Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions o
   if (shard.profile.indexes_result) write_result_indexes(shard, result.pieces, checkpoint);
   checkpoint.progress.phase = Phase::kDone;
   return checkpoint;
+}
+
+std::vector<SegmentRef> list_data_segments(const Checkpoint& checkpoint) {
+  std::vector<SegmentRef> segments = list_dataset_segments(checkpoint);
+  std::ranges::copy(list_saved_segments({checkpoint.input, checkpoint.input_checksum, checkpoint.quotient,
+                                         checkpoint.verification_progress}),
+                    std::back_inserter(segments));
+  return segments;
 }
 
 }  // namespace dfamin

@@ -22,4 +22,8 @@ std::shared_ptr<ShardCache> create_shard_cache();
 Checkpoint run_engine(const Shard& shard, Checkpoint checkpoint, RefineOptions options, ProgressSink& sink,
                       ShardCache& cache);
 
+/// Returns the segments of the datasets of `checkpoint` and of its saved verification: all but those of its
+/// log.
+std::vector<SegmentRef> list_data_segments(const Checkpoint& checkpoint);
+
 }  // namespace dfamin

@@ -13,8 +13,9 @@ class ScratchRetentionStore final : public SegmentStore {
  public:
   explicit ScratchRetentionStore(SegmentStore& store) : store_(store) {}
 
-  std::future<SegmentRef> put_segment(Bytes content, Retention /*retention*/) override {
-    return store_.put_segment(std::move(content), Retention::kScratch);
+  std::future<SegmentRef> put_segment(Bytes content, Retention retention) override {
+    return store_.put_segment(std::move(content),
+                              retention == Retention::kResult ? Retention::kScratch : retention);
   }
   std::vector<SharedBytes> read_ranges(std::span<const SegmentRange> ranges) override {
     return store_.read_ranges(ranges);

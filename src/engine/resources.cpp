@@ -14,6 +14,10 @@ constexpr std::uint64_t kIndexMemoryPerPatch = 10;
 constexpr std::uint64_t kScratchPerPatch = 16;
 /// The log, the hash rounds, the state map and the certificate.
 constexpr std::uint64_t kStoragePerState = 32;
+/// The saved depths and parents, which the checkpoints name until the job ends.
+constexpr std::uint64_t kLastingSaveStoragePerState = 12;
+/// The other saves of a jump, and the outdated ones until their deletion. They are gone before the output.
+constexpr std::uint64_t kTransientSaveStoragePerState = 32;
 /// The permutation, and the input and the output in the internal numbering.
 constexpr std::uint64_t kRenumberingStoragePerState = 64;
 
@@ -36,9 +40,10 @@ ResourceEstimate estimate_resources(const InputStatistics& input) {
   const std::uint64_t search_bytes = estimate_search_memory(state_count, patch_count);
   const std::uint64_t round_bytes = kRoundMemoryPerState * state_count + kRoundMemoryPerPatch * patch_count;
   return {.memory_bytes = std::max(search_bytes, round_bytes),
-          .storage_bytes =
-              input.input_bytes +
-              (kStoragePerState + (input.is_permuted ? kRenumberingStoragePerState : 0)) * state_count,
+          .storage_bytes = std::max(input.input_bytes, kTransientSaveStoragePerState * state_count) +
+                           (kStoragePerState + kLastingSaveStoragePerState +
+                            (input.is_permuted ? kRenumberingStoragePerState : 0)) *
+                               state_count,
           .in_memory_bytes =
               input.input_bytes + std::max(search_bytes, round_bytes + kIndexMemoryPerPatch * patch_count),
           .scratch_bytes = input.input_bytes + kScratchPerPatch * patch_count};

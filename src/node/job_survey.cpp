@@ -3,12 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/format_version.h"
-#include "base/record_codec.h"
 #include "engine/result_index.h"
-#include "job/records/checkpoint_store.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
 #include "job/records/part_table.h"
+#include "node/checkpoint_segments.h"
 
 namespace dfamin {
 namespace {
@@ -89,22 +88,30 @@ void add_result(SurveyingStore& store, const ResultManifest& manifest) {
 }
 
 void add_checkpoint(SurveyingStore& store, const SegmentRef& root) try {
-  const Checkpoint checkpoint = decode_checkpoint(read_slices(store, root));
-  store.add_segments(checkpoint.input.rows, checkpoint.log, list_dataset_segments(checkpoint));
-  for (const SegmentRef& index : checkpoint.log_indexes) {
-    const SharedBytes content = store.read_ranges(std::array{SegmentRange{index, 0, index.size}})[0];
-    store.add_segments(decode_records(content.bytes).reinterpret_as<LogSegment>());
-  }
+  store.add_segments(list_checkpoint_segments(store, root));
 } catch (const UnsupportedVersionError& error) {
   spdlog::debug("the job will discard its checkpoint: {}", error.what());
 }
 
-SegmentSurvey survey_checkpoints(SurveyingStore& store, const ProgressRecord& progress) {
-  std::vector<SegmentRef> roots;
-  collect_segments(progress.checkpoint, roots);
-  collect_segments(progress.fallback_checkpoints, roots);
+std::vector<SegmentRef> read_checkpoint_roots(EtcdClient& etcd, const Job& job) {
+  const std::optional<Job> current = find_job(etcd, job.name);
+  if (!current || current->id != job.id || current->record.has_ended()) return {};
+  return list_checkpoint_roots(current->progress);
+}
+
+/// A checkpoint is deleted soon after the next commit, so it is looked up as late as possible.
+SegmentSurvey survey_checkpoints(EtcdClient& etcd, SurveyingStore& store, const Job& job) {
+  const std::vector<SegmentRef> roots = read_checkpoint_roots(etcd, job);
   SegmentSurvey survey;
-  for (const SegmentRef& root : roots) survey += store.run_survey([&] { add_checkpoint(store, root); });
+  for (const SegmentRef& root : roots) {
+    bool is_listed = false;
+    survey += store.run_survey([&] {
+      add_checkpoint(store, root);
+      is_listed = true;
+    });
+    if (!is_listed && std::ranges::count(read_checkpoint_roots(etcd, job), root) == 0)
+      survey.is_relocated = false;
+  }
   return survey;
 }
 
@@ -134,8 +141,8 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
   });
   const bool has_lost_data = survey.has_lost_segment;
   if (data == SurveyedData::kAll && stage == JobStage::kSealed)
-    survey += survey_checkpoints(store, job.progress);
-  if (!survey.is_redundant) {
+    survey += survey_checkpoints(node.etcd, store, job);
+  if (!survey.is_redundant || (data == SurveyedData::kAll && stage == JobStage::kSealed)) {
     // The segments of a job that has moved on may have been deleted.
     const std::optional<Job> current = find_job(node.etcd, job.name);
     if (!current || current->id != job.id) return {JobStage::kAbandoned};

@@ -19,8 +19,7 @@ struct JobSurvey {
 
 enum class SurveyedData : std::uint8_t {
   kIrreplaceable,  ///< The finished parts, the input or the result.
-  /// Also the checkpoints, which needs `Job::progress`. Their lost segments are ignored, since the job
-  /// computes them again.
+  /// Also the checkpoints. Their lost segments are ignored, since the job computes them again.
   kAll,
 };
 

@@ -53,17 +53,10 @@ void Node::collect_garbage() {
   constexpr std::size_t kNodesPerTurn = 10;
   const std::size_t turn_count = membership_.get_view()->nodes.size() / kNodesPerTurn + 1;
   if ((++collection_turn_ + config_.address.id) % turn_count != 0) return;
-  const auto snapshot = mirror_.get_snapshot();
-  const Job* running_job = snapshot->find_job_with_epoch();
-  if (snapshot->revision <= collected_revision_ &&
-      (running_job == nullptr || !storage_.has_uncommitted_saves(running_job->id)))
-    return;
+  if (mirror_.get_snapshot()->revision <= collected_revision_) return;
   // Not the mirror's records, because a watch event that etcd dropped would delete a job's data.
   const RangeResult records = context_.etcd.get_confirmed_prefix(kRecordPrefix);
-  RangeResult progress;
-  if (running_job != nullptr)
-    progress = context_.etcd.get_confirmed_prefix(JobKeys(running_job->name).progress, records.revision);
-  storage_.retain_groups(list_live_groups(records, progress.entries));
+  storage_.retain_groups(list_live_groups(records));
   collected_revision_ = records.revision;
 }
 

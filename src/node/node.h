@@ -8,6 +8,7 @@
 #include "node/disk_monitor.h"
 #include "node/node_drainer.h"
 #include "node/peer_connector.h"
+#include "node/segment_collector.h"
 #include "node/storage_binding.h"
 #include "server/api_server.h"
 
@@ -39,6 +40,7 @@ class Node {
   StatusPoller status_poller_;
   DataAuditor data_auditor_{context_, status_poller_};
   NodeDrainer node_drainer_{context_, status_poller_};
+  SegmentCollector segment_collector_{context_};
   DiskMonitor disk_monitor_{context_, status_poller_};
   Revision collected_revision_ = 0;  // Only `garbage_collection_` uses this member and the next.
   std::size_t collection_turn_ = 0;

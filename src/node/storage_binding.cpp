@@ -41,21 +41,14 @@ std::vector<StorageMember> list_storage_members(const ClusterView& view) {
   return members;
 }
 
-LiveGroups list_live_groups(const RangeResult& job_records, std::span<const KeyValue> progress_records) {
+LiveGroups list_live_groups(const RangeResult& job_records) {
   LiveGroups live{.job_id_limit = static_cast<JobId>(job_records.revision) + 1};
   for (const KeyValue& entry : job_records.entries) {
     const Job job = decode_job(entry);
     if (!job.record.has_ended()) {
-      live.groups.insert(
-          {{job.id, Retention::kInput}, {job.id, Retention::kScratch}, {job.id, Retention::kResult}});
-      const auto stored = std::ranges::find(progress_records, JobKeys(job.name).progress, &KeyValue::key);
-      const auto progress = stored == progress_records.end()
-                                ? ProgressRecord{}
-                                : decode_record(stored->value).get<ProgressRecord>();
-      live.latest_save_numbers[job.id] = progress.latest_save_number;
-      for (const auto& [phase, numbers] : progress.save_numbers) {
-        for (const std::uint32_t number : numbers) live.groups.insert({job.id, Retention::kSave, number});
-      }
+      using enum Retention;
+      for (const Retention retention : {kInput, kScratch, kResult, kSave, kCheckpoint})
+        live.groups.insert({job.id, retention});
     } else if (job.record.state == JobState::kComplete) {
       live.groups.insert({job.id, Retention::kResult});
     }

@@ -8,7 +8,19 @@
 
 namespace dfamin::storage {
 
+namespace {
+
 namespace fs = std::filesystem;
+
+bool contains_group(const LiveGroups& live_groups, std::uint64_t job_id, Retention retention) {
+  return job_id >= live_groups.job_id_limit || live_groups.groups.contains({job_id, retention});
+}
+
+bool has_ended(const LiveGroups& live_groups, std::uint64_t job_id) {
+  return !contains_group(live_groups, job_id, Retention::kInput);
+}
+
+}  // namespace
 
 FragmentDisk::FragmentDisk(fs::path directory, std::uint64_t reserved_bytes)
     : directory_(std::move(directory)), reserved_bytes_(reserved_bytes) {
@@ -46,7 +58,7 @@ FragmentPresence FragmentDisk::probe_fragment(const FragmentId& fragment) {
 
 bool FragmentDisk::lacks_fragment(const FragmentId& fragment) {
   const std::shared_ptr<PackGroup> group = find_group(fragment.get_group());
-  return is_live(fragment.get_group()) && !(group && group->has_fragment(fragment));
+  return is_live(fragment.get_group()) && !(group && group->has_fragment(fragment)) && !is_garbage(fragment);
 }
 
 std::vector<FragmentId> FragmentDisk::list_fragments() {
@@ -85,9 +97,38 @@ void FragmentDisk::retain_groups(const LiveGroups& live_groups) {
     const std::scoped_lock write_lock(write_mutex_);
     const std::scoped_lock groups_lock(groups_mutex_);
     live_groups_ = live_groups;
+    std::erase_if(live_segments_,
+                  [&](const auto& entry) { return has_ended(live_groups, entry.first.job_id); });
   }
   const std::scoped_lock lock(maintenance_mutex_);
   delete_dead_groups();
+}
+
+void FragmentDisk::set_live_segments(LiveSegments live_segments) {
+  const SegmentGroup key = live_segments.get_group();
+  const std::scoped_lock lock(groups_mutex_);
+  if (has_ended(live_groups_, key.job_id)) return;
+  unswept_live_segments_[key] = live_segments_[key] =
+      std::make_shared<LiveSegments>(std::move(live_segments));
+}
+
+void FragmentDisk::delete_garbage() {
+  const std::scoped_lock maintenance_lock(maintenance_mutex_);
+  std::unique_lock groups_lock(groups_mutex_);
+  const LiveSegmentsByGroup live_segments = std::exchange(unswept_live_segments_, {});
+  groups_lock.unlock();
+  for (const auto& [key, group] : copy_groups()) {
+    const auto live = live_segments.find({key.job_id, key.retention});
+    if (live == live_segments.end()) continue;
+    std::vector<FragmentId> garbage = group->list_fragments();
+    std::erase_if(garbage,
+                  [&](const FragmentId& fragment) { return !live->second->is_garbage(fragment.segment); });
+    if (garbage.empty()) continue;
+    const std::scoped_lock write_lock(write_mutex_);
+    if (!group->delete_fragments(garbage)) continue;
+    const std::scoped_lock lock(groups_mutex_);
+    groups_.erase(key);
+  }
 }
 
 std::uint64_t FragmentDisk::get_free_bytes() const {
@@ -133,15 +174,13 @@ void FragmentDisk::delete_dead_groups() {
 
 bool FragmentDisk::is_live(const SegmentGroup& key) const {
   const std::scoped_lock lock(groups_mutex_);
-  return key.job_id >= live_groups_.job_id_limit || live_groups_.groups.contains(key) ||
-         live_groups_.is_uncommitted_save(key);
+  return contains_group(live_groups_, key.job_id, key.retention);
 }
 
-bool FragmentDisk::has_uncommitted_saves(std::uint64_t job_id) const {
+bool FragmentDisk::is_garbage(const FragmentId& fragment) const {
   const std::scoped_lock lock(groups_mutex_);
-  return std::ranges::any_of(groups_, [&](const auto& entry) {
-    return entry.first.job_id == job_id && live_groups_.is_uncommitted_save(entry.first);
-  });
+  const auto live = live_segments_.find({fragment.job_id, get_locator(fragment.segment).retention});
+  return live != live_segments_.end() && live->second->is_garbage(fragment.segment);
 }
 
 FragmentDisk::Groups FragmentDisk::copy_groups() const {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "storage/live_segments.h"
 #include "storage/pack_group.h"
 
 namespace dfamin::storage {
@@ -22,7 +23,7 @@ class FragmentDisk {
 
   /// Also compares the fragment's pack with its file.
   FragmentPresence probe_fragment(const FragmentId& fragment);
-  /// Whether `fragment` is absent or in an unreadable pack, although its group has not been deleted.
+  /// Whether `fragment` is absent or in an unreadable pack, although it has not been deleted.
   bool lacks_fragment(const FragmentId& fragment);
   /// The fragments of one segment are adjacent.
   std::vector<FragmentId> list_fragments();
@@ -40,7 +41,10 @@ class FragmentDisk {
   std::string get_directory_error() const;
 
   void retain_groups(const LiveGroups& live_groups);
-  bool has_uncommitted_saves(std::uint64_t job_id) const;
+  /// Replaces the earlier value of the same group. Ignores a job that is known to have ended. Does no I/O.
+  void set_live_segments(LiveSegments live_segments);
+  /// Deletes the garbage of each set_live_segments since the previous call.
+  void delete_garbage();
   bool is_live(const SegmentGroup& key) const;
 
   std::uint64_t get_used_bytes() const { return counters_.used_bytes; }
@@ -51,11 +55,13 @@ class FragmentDisk {
 
  private:
   using Groups = std::map<SegmentGroup, std::shared_ptr<PackGroup>>;
+  using LiveSegmentsByGroup = std::map<SegmentGroup, std::shared_ptr<const LiveSegments>>;
 
   // These require that `maintenance_mutex_` is held.
   void list_directory();
   void delete_dead_groups();
 
+  bool is_garbage(const FragmentId& fragment) const;
   Groups copy_groups() const;
   /// Returns null if the group has no packs.
   std::shared_ptr<PackGroup> find_group(const SegmentGroup& key) const;
@@ -71,6 +77,8 @@ class FragmentDisk {
 
   mutable std::mutex groups_mutex_;  ///< Guards the members below. Locked last, and never held during I/O.
   LiveGroups live_groups_;
+  LiveSegmentsByGroup live_segments_;
+  LiveSegmentsByGroup unswept_live_segments_;  ///< Those that delete_garbage has yet to apply.
   Groups groups_;
   std::string directory_error_;
 };

@@ -25,6 +25,12 @@ FragmentServer::FragmentServer(const StorageOptions& options, Transport& transpo
   transport_.register_handler(kWriteFragment, [this](NodeId, Bytes request, Responder responder) {
     enqueue_write(std::move(request), std::move(responder));
   });
+  transport_.register_handler(kRetainSegments,
+                              [this](NodeId, const Bytes& request, const Responder& responder) {
+                                disk_.set_live_segments(LiveSegments(request));
+                                post_deletion([this] { disk_.delete_garbage(); });
+                                responder.send_reply({});
+                              });
   serve_method(kReadFragments, read_pool_,
                [this](NodeId, ByteSpan request) { return read_fragments(request); });
   serve_method(kProbeFragments, read_pool_,
@@ -36,15 +42,20 @@ FragmentServer::FragmentServer(const StorageOptions& options, Transport& transpo
 }
 
 FragmentServer::~FragmentServer() {
-  for (const MethodId method : {kWriteFragment, kReadFragments, kProbeFragments, kCompareInventory}) {
+  for (const MethodId method :
+       {kWriteFragment, kReadFragments, kProbeFragments, kCompareInventory, kRetainSegments}) {
     transport_.unregister_handler(method);
   }
 }
 
 void FragmentServer::retain_groups(LiveGroups live_groups) {
-  boost::asio::post(deletion_pool_, [this, live_groups = std::move(live_groups)] {
+  post_deletion([this, live_groups = std::move(live_groups)] { disk_.retain_groups(live_groups); });
+}
+
+void FragmentServer::post_deletion(std::function<void()> deletion) {
+  boost::asio::post(deletion_pool_, [deletion = std::move(deletion)] {
     try {
-      disk_.retain_groups(live_groups);
+      deletion();
     } catch (const std::exception& error) {
       spdlog::warn("deletion of fragments failed: {}", error.what());
     }

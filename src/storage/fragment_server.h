@@ -34,6 +34,7 @@ class FragmentServer {
 
   void serve_method(MethodId method, boost::asio::thread_pool& pool,
                     std::function<Bytes(NodeId, ByteSpan)> compute_reply);
+  void post_deletion(std::function<void()> deletion);
   Bytes read_fragments(ByteSpan request);
   Bytes probe_fragments(ByteSpan request);
   void enqueue_write(Bytes record, Responder responder);

@@ -51,6 +51,7 @@ StripePlan plan_on_stripe(const PlacementLog& placement, const WriteRequest& req
   Locator locator{.segment_id = request.segment_id,
                   .placement_version = placement.get_version(),
                   .stripe_index = static_cast<std::uint32_t>(stripe_number % stripes.size()),
+                  .epoch_number = request.epoch_number >> kEpochNumberBits == 0 ? request.epoch_number : 0,
                   .retention = request.retention};
   const Stripe& stripe = stripes[locator.stripe_index];
   locator.first_slot = select_first_slot(request.segment_id / stripes.size(), stripe.width);

@@ -18,13 +18,17 @@ inline constexpr std::uint64_t kMaxSmallSegmentSize = 32 << 10;
 
 /// With Retention::kSave, the bits of a `segment_id` from this one on are the number of its save.
 inline constexpr unsigned kSaveNumberShift = 40;
+inline constexpr unsigned kEpochNumberBits = 24;
 
 /// The content of SegmentRef::locator. Fragments 0, 1, ... belong to the slots in `preferred_slots`, in
 /// cyclic order from `first_slot`, and then to the other slots in the same order.
 struct Locator {
   std::uint64_t segment_id = 0;
   std::uint32_t placement_version = 0;
-  std::uint32_t stripe_index = 0;
+  std::uint32_t stripe_index : 32 - kEpochNumberBits = 0;
+  /// Of the writer. 0 if the segment is deleted only with its group, like all that a release before 0.4.0
+  /// wrote.
+  std::uint32_t epoch_number : kEpochNumberBits = 0;
   std::uint32_t preferred_slots = 0;  ///< A bit mask of the slots whose holders were usable at the write.
   std::uint8_t first_slot = 0;
   std::uint8_t data_count = 0;      ///< Any `data_count` fragments determine the segment.
@@ -55,6 +59,7 @@ struct WriteRequest {
   /// Includes the nodes that have left the placement log only because they are unhealthy.
   std::size_t cluster_size = 0;
   std::function<bool(NodeId)> is_usable;
+  std::uint32_t epoch_number = 0;
 };
 
 struct WritePlan {

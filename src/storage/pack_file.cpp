@@ -39,6 +39,7 @@ class PackScanner {
     record_errors([&] { file_.sync_to_disk(); });
     evict_pages(file_);
     for (std::uint64_t offset = 0; offset < size_ && error_count_ < kMaxScanErrorCount;) {
+      offset = skip_hole(offset);
       const std::uint64_t begin = std::exchange(offset, (offset / kBlockSize + 1) * kBlockSize);
       record_errors([&] { offset = find_record(begin, offset); });
     }
@@ -51,6 +52,14 @@ class PackScanner {
   void record_errors(const auto& operation) try { operation(); } catch (const std::system_error& error) {
     content_.error = error.what();
     ++error_count_;
+  }
+
+  std::uint64_t skip_hole(std::uint64_t offset) {
+    const off_t data_offset = lseek(file_.get_descriptor(), static_cast<off_t>(offset), SEEK_DATA);
+    if (data_offset < 0 && errno != ENXIO) return offset;
+    const std::uint64_t end = data_offset < 0 ? size_ : std::min<std::uint64_t>(data_offset, size_);
+    content_.hole_bytes += end - offset;
+    return end;
   }
 
   /// Lists the first record that starts from `begin` to `end`, and returns its end, or else `end`.
@@ -124,6 +133,23 @@ FileStamp append_to_pack(const fs::path& path, const FileStamp& expected, std::s
       spdlog::warn("cannot remove the unsynced records of {}", path.string());
     throw;
   }
+}
+
+FileStamp punch_holes(const fs::path& path, const FileStamp& expected,
+                      std::map<std::uint64_t, std::uint64_t> sizes_by_offset) {
+  const File file(path, O_WRONLY);
+  if (read_descriptor_stamp(file) != expected) return expected;
+  sizes_by_offset.emplace(expected.size, 0);
+  for (std::uint64_t record_end = 0; const auto& [end, size] : sizes_by_offset) {
+    const std::uint64_t begin = std::exchange(record_end, end + size);
+    if (begin < end &&
+        fallocate(file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(begin), static_cast<off_t>(end - begin)) != 0 &&
+        errno != EOPNOTSUPP)
+      throw_file_error("punch a hole in", path);
+  }
+  const FileStamp stamp = read_descriptor_stamp(file);
+  return stamp.size == expected.size ? stamp : expected;
 }
 
 bool read_from_pack(const fs::path& path, std::uint64_t record_offset, const FragmentRange& range,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <span>
 #include <string>
 #include <system_error>
@@ -28,6 +29,7 @@ bool is_resource_shortage(const std::system_error& error);
 
 struct PackContent {
   std::vector<std::pair<FragmentId, std::uint64_t>> record_offsets;
+  std::uint64_t hole_bytes = 0;  ///< Of deleted records.
   /// Set if no record has a known version, and some record has this newer one.
   std::uint8_t newer_version = 0;
   /// Set if the pack was not synced or not read completely.
@@ -42,6 +44,11 @@ PackContent scan_pack(const std::filesystem::path& path, const SegmentGroup& gro
 /// durable. A failure removes them again. Throws CorruptDataError if the pack's stamp is not `expected`.
 FileStamp append_to_pack(const std::filesystem::path& path, const FileStamp& expected,
                          std::span<const Bytes> records);
+
+/// Frees the disk space outside the records of `sizes_by_offset`, which then reads as zeros.
+/// Returns the new stamp, or `expected` if another process has changed the pack.
+FileStamp punch_holes(const std::filesystem::path& path, const FileStamp& expected,
+                      std::map<std::uint64_t, std::uint64_t> sizes_by_offset);
 
 /// Appends `range` to `output` and returns true if its checksums match. A range at offset 0 also requires an
 /// intact header.

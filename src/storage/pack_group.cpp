@@ -72,6 +72,21 @@ bool PackGroup::delete_packs() {
   return packs_.empty();
 }
 
+bool PackGroup::delete_fragments(std::span<const FragmentId> fragments) {
+  refresh_packs();
+  const auto lock = lock_index();
+  std::set<std::uint32_t> pack_numbers;
+  for (const FragmentId& fragment : fragments) {
+    const auto entry = index_.find(fragment);
+    if (entry == index_.end() || packs_.at(entry->second.pack_number).failure_time) continue;
+    pack_numbers.insert(entry->second.pack_number);
+    counters_.unverified_count -= unverified_fragments_.erase(fragment);
+    index_.erase(entry);
+  }
+  for (const std::uint32_t number : pack_numbers) free_unindexed_bytes(number);
+  return packs_.empty();
+}
+
 void PackGroup::append_records(std::span<const Bytes> records) {
   auto lock = lock_index();
   if (packs_.empty() || !packs_.rbegin()->second.is_appendable)
@@ -95,7 +110,7 @@ void PackGroup::append_records(std::span<const Bytes> records) {
   lock.lock();
   pack.is_being_written = false;
   pack.is_appendable &= stamp.size < kMaxPackSize;
-  set_stamp(pack, stamp);
+  set_stamp(pack, stamp, previous_stamp.size - pack.used_bytes);
   Location location{number, previous_stamp.size};
   for (const Bytes& record : records) {
     index_[parse_record_header(record).value()] = location;
@@ -201,7 +216,7 @@ void PackGroup::refresh_pack(std::uint32_t number) try {
     if (!is_resource_shortage(error)) set_stamp(pack, stamp);
     throw;
   }
-  set_stamp(pack, stamp);
+  set_stamp(pack, stamp, content.hole_bytes);
   pack.newer_version = content.newer_version;
   if (pack.newer_version != 0) {
     spdlog::error("{} is left unchanged: {}", get_pack_path(number).string(),
@@ -287,12 +302,32 @@ std::vector<FragmentId> PackGroup::list_pack_fragments(std::uint32_t number) con
   return fragments;
 }
 
-void PackGroup::set_stamp(Pack& pack, const FileStamp& stamp) {
-  counters_.used_bytes += stamp.size - std::exchange(pack.stamp, stamp).size;
+void PackGroup::free_unindexed_bytes(std::uint32_t number) try {
+  Pack& pack = packs_.at(number);
+  std::map<std::uint64_t, std::uint64_t> record_sizes;
+  std::uint64_t record_bytes = 0;
+  for (const auto& [fragment, location] : index_) {
+    if (location.pack_number == number)
+      record_bytes += record_sizes[location.offset] = get_record_size(fragment.segment);
+  }
+  if (record_sizes.empty()) {
+    fs::remove(get_pack_path(number));
+    return erase_pack(number);
+  }
+  set_stamp(pack, punch_holes(get_pack_path(number), pack.stamp, std::move(record_sizes)),
+            pack.stamp.size - record_bytes);
+} catch (const std::system_error& error) {
+  handle_pack_error(number, error);
+}
+
+void PackGroup::set_stamp(Pack& pack, const FileStamp& stamp, std::uint64_t hole_bytes) {
+  pack.stamp = stamp;
+  const std::uint64_t used_bytes = stamp.size - std::min(hole_bytes, stamp.size);
+  counters_.used_bytes += used_bytes - std::exchange(pack.used_bytes, used_bytes);
 }
 
 void PackGroup::erase_pack(std::uint32_t number) {
-  counters_.used_bytes -= packs_.at(number).stamp.size;
+  counters_.used_bytes -= packs_.at(number).used_bytes;
   packs_.erase(number);
 }
 

@@ -32,7 +32,7 @@ struct DiskCounters {
 
 /// The packs of one segment group, and an index of their records that follows the files. A pack is scanned on
 /// first use, and again if its stamp changes. Only a pack that this process has created and found no fault in
-/// is appended to. Thread-safe, but calls of append_records and delete_packs must not overlap.
+/// is appended to. Thread-safe, but a call of append_records must overlap no other, and no deletion.
 class PackGroup {
  public:
   PackGroup(std::filesystem::path directory, const SegmentGroup& key, DiskCounters& counters)
@@ -47,6 +47,8 @@ class PackGroup {
   void refresh_packs();
   /// Keeps packs of a newer format, and those that cannot be removed. Returns whether none remains.
   bool delete_packs();
+  /// Frees the space of `fragments`, unless their pack is unreadable. Returns whether no pack remains.
+  bool delete_fragments(std::span<const FragmentId> fragments);
 
   // See FragmentDisk.
   void append_records(std::span<const Bytes> records);
@@ -60,6 +62,7 @@ class PackGroup {
  private:
   struct Pack {
     FileStamp stamp;
+    std::uint64_t used_bytes = 0;  ///< Its size without the deleted records.
     bool is_appendable = false;
     bool is_being_written = false;
     std::uint8_t newer_version = 0;  ///< See PackContent.
@@ -86,7 +89,8 @@ class PackGroup {
   void mark_unreadable(std::uint32_t number, const std::string& error);
   void drop_corrupt_record(const FragmentId& fragment, Location location);
   std::vector<FragmentId> list_pack_fragments(std::uint32_t number) const;
-  void set_stamp(Pack& pack, const FileStamp& stamp);
+  void free_unindexed_bytes(std::uint32_t number);
+  void set_stamp(Pack& pack, const FileStamp& stamp, std::uint64_t hole_bytes = 0);
   void erase_pack(std::uint32_t number);
 
   const std::filesystem::path directory_;

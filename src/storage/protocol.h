@@ -29,4 +29,7 @@ inline constexpr MethodId kRequestRepair = 103;
 /// Request: consecutive FragmentId values. Reply: a FragmentPresence for each.
 inline constexpr MethodId kProbeFragments = 104;
 
+/// Request: see LiveSegments. The reply is empty, and precedes the deletion.
+inline constexpr MethodId kRetainSegments = 105;
+
 }  // namespace dfamin::storage

@@ -70,6 +70,8 @@ std::string Repairer::find_obstacle(const PlacementView& view, bool is_repaired,
         "node {} does not answer the comparison of fragments; if this lasts, check its firewall and its disk",
         *outcome_.silent_peers.begin());
   }
+  if (awaits_job_reserve_)
+    return "the disk is too full for both the repair and the accepted jobs; wait for them, or add disk space";
   if (!is_repaired) return "fragments are being compared and rebuilt";
   if (outcome_.is_endangered) return "too few nodes run to survive another tolerated loss";
   if (!has_scrubbed) return "stored fragments are being verified";
@@ -184,7 +186,7 @@ void Repairer::run_pass(const PlacementView& view) {
   if (!missing_fragments.empty()) publish_outcome(outcome);
 
   session_.silent_nodes = outcome.silent_peers;
-  rebuild_fragments(missing_fragments);
+  rebuild_fragments(*view.placement, missing_fragments);
   count_unrecoverable_fragments();
   if (missing_count_ == 0) {
     unchecked_peers_ = outcome.silent_peers;
@@ -205,13 +207,17 @@ bool Repairer::update_silence_times(const std::set<NodeId>& silent_peers) {
   });
 }
 
-void Repairer::rebuild_fragments(const std::set<FragmentId>& fragments) {
+void Repairer::rebuild_fragments(const PlacementLog& placement, const std::set<FragmentId>& fragments) {
+  awaits_job_reserve_ = false;
   missing_count_ = fragments.size();
   auto fragment = fragments.upper_bound(last_failed_fragment_);
   for (std::size_t count = 0; count < fragments.size(); ++count, ++fragment) {
     if (fragment == fragments.end()) fragment = fragments.begin();
     const Clock::time_point start_time = Clock::now();
-    if (!node_.disk.lacks_fragment(*fragment) || rebuild_fragment(*fragment)) {
+    const bool is_lacking = node_.disk.lacks_fragment(*fragment);
+    if (is_lacking && needs_job_reserve(placement, *fragment)) {
+      awaits_job_reserve_ = true;
+    } else if (!is_lacking || rebuild_fragment(*fragment)) {
       --missing_count_;
     } else if (Clock::now() - start_time > node_.options.operation_timeout / 4) {
       // Each further fragment might wait as long. The next pass finds the silent peer, and reads around it.
@@ -219,6 +225,18 @@ void Repairer::rebuild_fragments(const std::set<FragmentId>& fragments) {
       return;
     }
   }
+}
+
+bool Repairer::needs_job_reserve(const PlacementLog& placement, const FragmentId& fragment) const {
+  const std::uint64_t reserve_bytes = node_.job_reserve_bytes;
+  if (reserve_bytes == 0 || node_.disk.get_free_bytes() >= reserve_bytes + get_record_size(fragment.segment))
+    return false;
+  // Admission has counted the fragments that a write gives to its holders.
+  return std::ranges::none_of(locate_fragments(placement, fragment.segment),
+                              [&](const FragmentHolders& entry) {
+                                return entry.fragment_index == fragment.index && entry.holders.size() == 1 &&
+                                       fragment.index < get_locator(fragment.segment).fragment_count;
+                              });
 }
 
 void Repairer::count_unrecoverable_fragments() {

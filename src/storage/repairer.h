@@ -57,7 +57,8 @@ class Repairer {
   /// Returns PassOutcome::awaits_silent_peer.
   bool update_silence_times(const std::set<NodeId>& silent_peers);
   /// Leaves the number of those that it has not rebuilt or found unrecoverable in `missing_count_`.
-  void rebuild_fragments(const std::set<FragmentId>& fragments);
+  void rebuild_fragments(const PlacementLog& placement, const std::set<FragmentId>& fragments);
+  bool needs_job_reserve(const PlacementLog& placement, const FragmentId& fragment) const;
   void count_unrecoverable_fragments();
   void add_unchecked_peers(const PlacementView& view, const Triggers& triggers);
   /// Returns the healthy peers that have not replied.
@@ -72,6 +73,7 @@ class Repairer {
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<std::uint64_t> missing_count_ = 0;
   std::atomic<std::uint64_t> repaired_count_ = 0;
+  std::atomic<bool> awaits_job_reserve_ = false;   ///< The last pass has left out a fragment for it.
   std::atomic<bool> has_refreshed_index_ = false;  ///< The packs that the process started with are scanned.
 
   mutable std::mutex mutex_;  ///< Guards this group of members.

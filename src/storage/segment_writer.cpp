@@ -66,7 +66,7 @@ SegmentWriter::SegmentWriter(const StorageOptions& options, Transport& transport
     : options_(options),
       node_(transport.get_node_id()),
       tracker_(tracker),
-      next_segment_ids_{draw_first_segment_id(), draw_first_segment_id()},
+      next_segment_ids_{draw_first_segment_id(), draw_first_segment_id(), draw_first_segment_id()},
       calls_(transport, options.operation_timeout),
       thread_([this](std::stop_token stop_token) { run_loop(std::move(stop_token)); }) {}
 
@@ -92,7 +92,9 @@ std::future<SegmentRef> SegmentWriter::put_segment(std::shared_ptr<Session> sess
     session->throw_if_aborted();
   } while (!capacity_available_.wait_for(lock, kPollInterval, has_capacity));
 
-  std::uint64_t segment_id = next_segment_ids_[size <= kMaxSmallSegmentSize]++;
+  std::uint64_t segment_id = group.retention == Retention::kCheckpoint
+                                 ? next_segment_ids_.back()++
+                                 : next_segment_ids_[size <= kMaxSmallSegmentSize]++;
   if (group.retention == Retention::kSave)
     segment_id = segment_id % (1ULL << kSaveNumberShift) | std::uint64_t{group.save_number}
                                                                << kSaveNumberShift;
@@ -248,7 +250,7 @@ WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& v
            !holder.is_stalled && !is_backlogged(holder) && now >= holder.backoff_deadline;
   };
   return plan_write(*view.placement, {write.segment_id, write.content->size(), write.group.retention,
-                                      view.cluster_size, is_usable});
+                                      view.cluster_size, is_usable, write.session->epoch_number});
 }
 
 void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lock) {

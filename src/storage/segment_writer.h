@@ -81,8 +81,9 @@ class SegmentWriter {
   std::condition_variable_any work_available_;
   std::condition_variable capacity_available_;
   bool has_new_failure_ = false;
-  /// For large and for small segments, so that each kind rotates evenly over the holders.
-  std::array<std::uint64_t, 2> next_segment_ids_;
+  /// For large and for small segments, so that each kind rotates evenly over the holders, and for
+  /// checkpoints, whose IDs show their order.
+  std::array<std::uint64_t, 3> next_segment_ids_;
   std::uint64_t active_bytes_ = 0;
   std::vector<std::shared_ptr<Write>> active_writes_;
   absl::flat_hash_map<NodeId, Holder> holders_;

@@ -17,6 +17,7 @@ inline constexpr std::chrono::milliseconds kPollInterval{20};
 
 /// The state that the operations of one JobStore share.
 struct Session {
+  std::uint32_t epoch_number = 0;  ///< See Locator.
   std::stop_source abort_source;
   std::atomic<std::uint64_t> bytes_sent = 0;
   std::atomic<std::uint64_t> bytes_received = 0;

@@ -29,7 +29,8 @@ struct StorageNode {
   FragmentServer server{options, transport, disk, disk_probe, tracker};
   FragmentReader reader{options, transport, tracker};
   SegmentWriter writer{options, transport, tracker};
-  std::atomic<Clock::time_point> last_read_time{};  ///< Of a job's read, not of repair.
+  std::atomic<Clock::time_point> last_read_time{};   ///< Of a job's read, not of repair.
+  std::atomic<std::uint64_t> job_reserve_bytes = 0;  ///< See StorageService::set_job_reserve.
 };
 
 }  // namespace dfamin::storage

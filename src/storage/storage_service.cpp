@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "storage/live_segments.h"
 #include "storage/repairer.h"
 #include "storage/segment_probe.h"
 
@@ -13,7 +14,9 @@ constexpr std::uint64_t kFullDiskThreshold = 16 << 20;
 
 class ClusterStore : public JobStore {
  public:
-  ClusterStore(storage::StorageNode& node, std::uint64_t job_id) : node_(node), job_id_(job_id) {
+  ClusterStore(storage::StorageNode& node, std::uint64_t job_id, std::uint32_t epoch_number)
+      : node_(node), job_id_(job_id) {
+    session_->epoch_number = epoch_number;
     session_->check_unreadable_segment = std::bind_front(&ClusterStore::require_not_lost, this);
   }
 
@@ -109,17 +112,32 @@ void StorageService::set_members(std::vector<StorageMember> members) {
   state_->tracker.set_members(std::move(members));
 }
 
-std::shared_ptr<JobStore> StorageService::open_store(std::uint64_t job_id) {
-  return std::make_shared<ClusterStore>(*state_, job_id);
+std::shared_ptr<JobStore> StorageService::open_store(std::uint64_t job_id, std::uint32_t epoch_number) {
+  return std::make_shared<ClusterStore>(*state_, job_id, epoch_number);
 }
 
-bool StorageService::has_uncommitted_saves(std::uint64_t job_id) const {
-  return state_->disk.has_uncommitted_saves(job_id);
+std::uint64_t StorageService::retain_segments(NamedSegments named, std::span<const Retention> retentions) {
+  std::ranges::sort(named.segments, {}, &SegmentRef::locator);
+  named.segments.erase(std::unique(named.segments.begin(), named.segments.end()), named.segments.end());
+  const std::shared_ptr<const storage::PlacementView> view = state_->tracker.get_view();
+  std::uint64_t cost_bytes = 0;
+  for (const Retention retention : retentions) {
+    const storage::LiveSegmentsEncoder encoder(named, retention, *view->placement);
+    for (const NodeId node : view->healthy_nodes) {
+      Bytes request = encoder.encode_for_node(node);
+      cost_bytes += storage::kMessageCostBytes + request.size();
+      state_->transport.call_method(node, Lane::kBulk, storage::kRetainSegments, std::move(request),
+                                    state_->options.operation_timeout);
+    }
+  }
+  return cost_bytes;
 }
 
 void StorageService::retain_groups(LiveGroups live_groups) {
   state_->server.retain_groups(std::move(live_groups));
 }
+
+void StorageService::set_job_reserve(std::uint64_t bytes) { state_->job_reserve_bytes = bytes; }
 
 void StorageService::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {
   state_->repairer.set_unreadable_jobs(std::move(job_ids));

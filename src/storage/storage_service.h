@@ -58,15 +58,16 @@ std::uint32_t get_save_number(const SegmentRef& segment);
 struct LiveGroups {
   /// Every job created after the snapshot has at least this ID; the groups of such jobs are kept.
   std::uint64_t job_id_limit = 0;
-  /// Every group that a job of the snapshot needs now *or will write later*.
+  /// Every group that a job of the snapshot needs now *or will write later*, with a `save_number` of 0.
   std::set<SegmentGroup> groups;
-  /// For each unfinished job, the number of its latest committed save. Later saves need not be in `groups`.
-  std::map<std::uint64_t, std::uint32_t> latest_save_numbers;
+};
 
-  bool is_uncommitted_save(const SegmentGroup& group) const {
-    const auto latest = latest_save_numbers.find(group.job_id);
-    return latest != latest_save_numbers.end() && group.save_number > latest->second;
-  }
+/// One consistent snapshot of an unfinished job. A stale snapshot is safe: it deletes less.
+struct NamedSegments {
+  std::uint64_t job_id = 0;
+  std::uint32_t epoch_number = 0;        ///< No epoch with a lower one can commit any more.
+  std::uint32_t latest_save_number = 0;  ///< The highest that a committed checkpoint has ever named.
+  std::vector<SegmentRef> segments;      ///< All that the committed checkpoint and its fallbacks need.
 };
 
 struct StorageOptions {
@@ -170,13 +171,17 @@ class StorageService {
   void set_members(std::vector<StorageMember> members);
 
   /// `job_id` is never reused, and later jobs have larger IDs. A SegmentRef is valid on every node, in any
-  /// store with the same `job_id`.
-  std::shared_ptr<JobStore> open_store(std::uint64_t job_id);
+  /// store with the same `job_id`. retain_segments can delete only what a store with an `epoch_number` wrote.
+  std::shared_ptr<JobStore> open_store(std::uint64_t job_id, std::uint32_t epoch_number = 0);
 
   /// Deletes this node's fragments of all other groups in the background. Call it on every node.
   void retain_groups(LiveGroups live_groups);
-  /// Whether this node holds a save that was not committed as of the last retain_groups.
-  bool has_uncommitted_saves(std::uint64_t job_id) const;
+  /// Has all healthy nodes delete, in the background, the job's segments of `retentions` that no later
+  /// checkpoint can name. Returns the cost of the messages in bytes.
+  std::uint64_t retain_segments(NamedSegments named, std::span<const Retention> retentions);
+
+  /// Repair leaves this much free for the accepted jobs, instead of taking over fragments or adding parity.
+  void set_job_reserve(std::uint64_t bytes);
 
   /// Names the jobs that need a segment which is not readable. Storage cannot find them itself: the remains
   /// of an interrupted write look like a lost segment, and a segment may have no fragment left.

@@ -60,6 +60,15 @@ Bytes Progress::broadcast_initial_state(const Shard& shard, const VerificationTa
   return shard.communicator.broadcast_bytes(writer.take_bytes());
 }
 
+Progress::SavedChecks::SavedChecks(ByteReader& reader, const Quotient& quotient)
+    : positions(get_signature_check(quotient) + 1) {
+  for (StateId& position : positions) position = reader.read_value<StateId>();
+  row_sums = reader.read_value<Totals::RowSums>();
+  unproved_states = reader.read_array<Dataset>();
+  key_segments = reader.read_array<std::vector<SegmentRef>>();
+  key_balance = reader.read_value<Uint128>();
+}
+
 Progress::Progress(const Shard& shard, const VerificationTask& task, ByteSpan initial_state)
     : shard_(shard), task_(task), positions_(get_signature_check(task.quotient) + 1, 0) {
   const auto read_fingerprint = [](ByteSpan state) { return ByteReader(state).read_value<std::uint64_t>(); };
@@ -69,11 +78,12 @@ Progress::Progress(const Shard& shard, const VerificationTask& task, ByteSpan in
   header_ = reader.read_value<Header>();
   multiset_key_ = reader.read_array<MultisetKey>();
   if (!is_resumed) return;
-  for (StateId& position : positions_) position = reader.read_value<StateId>();
-  row_sums_ = reader.read_value<Totals::RowSums>();
-  unproved_states = reader.read_array<Dataset>();
-  key_segments = reader.read_array<std::vector<SegmentRef>>();
-  key_balance_ = reader.read_value<Uint128>();
+  SavedChecks saved(reader, task.quotient);
+  positions_ = std::move(saved.positions);
+  row_sums_ = saved.row_sums;
+  unproved_states = std::move(saved.unproved_states);
+  key_segments = std::move(saved.key_segments);
+  key_balance_ = saved.key_balance;
   if (shard.rank == 0) totals = {.rows = row_sums_, .signature_balance = key_balance_};
 }
 
@@ -127,3 +137,14 @@ void Progress::report_position(std::uint32_t check, StateId end_state, StateId s
 }
 
 }  // namespace dfamin::verify
+
+std::vector<dfamin::SegmentRef> dfamin::list_saved_segments(const VerificationTask& task) {
+  ByteReader reader(task.saved_progress);
+  if (task.saved_progress.empty() ||
+      reader.read_value<verify::Progress::Header>().task_fingerprint != verify::fingerprint_task(task))
+    return {};
+  reader.read_array<verify::MultisetKey>();
+  verify::Progress::SavedChecks saved(reader, task.quotient);
+  for (const DatasetSegment& entry : saved.unproved_states) saved.key_segments.push_back(entry.segment);
+  return std::move(saved.key_segments);
+}

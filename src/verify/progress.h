@@ -93,6 +93,19 @@ class Progress {
     std::uint64_t has_search_depths = 0;
   };
 
+  /// What save_state writes after the header and the multiset key.
+  struct SavedChecks {
+    SavedChecks(ByteReader& reader, const Quotient& quotient);
+
+    Buffer<StateId> positions;
+    Totals::RowSums row_sums;
+    Dataset unproved_states;
+    std::vector<SegmentRef> key_segments;
+    Uint128 key_balance = 0;
+  };
+
+  friend std::vector<SegmentRef> dfamin::list_saved_segments(const VerificationTask& task);
+
   const Shard& shard_;
   const VerificationTask& task_;
   Header header_;

@@ -107,7 +107,10 @@ Totals sweep_input_rows(const Context& context, InputColumns columns, Equivalenc
     if (is_last) progress.unproved_states.clear();
     // The last save stores no column, and spares a resumed run the whole setup of this sweep.
     if (!progress.is_save_due(is_last ? 0.1 : 1)) return;
-    if (!is_last) progress.unproved_states = reachability.write_unproved_states();
+    if (!is_last) {
+      context.task.begin_save();
+      progress.unproved_states = reachability.write_unproved_states();
+    }
     progress.save_state();
   };
   // This sweep reads from storage, so spare memory does not enlarge its batches. Several batches overlap

@@ -47,6 +47,8 @@ struct VerificationTask {
   std::function<std::vector<LoadedPiece>()> take_loaded_input;
   /// The clock of `progress_interval`.
   std::function<std::chrono::steady_clock::time_point()> get_time = std::chrono::steady_clock::now;
+  /// Precedes each collective write with Retention::kSave, on every rank.
+  std::function<void()> begin_save = [] {};
 };
 
 struct VerifiedResult {
@@ -58,5 +60,8 @@ struct VerifiedResult {
 
 /// Collective. If any check fails, throws VerificationError on every rank.
 VerifiedResult verify_quotient(const Shard& shard, const VerificationTask& task);
+
+/// Returns the segments that `task.saved_progress` names, unless verify_quotient would ignore that progress.
+std::vector<SegmentRef> list_saved_segments(const VerificationTask& task);
 
 }  // namespace dfamin

@@ -58,6 +58,7 @@ SimulatedJob::SimulatedJob(const Automaton& input, Rank rank_count, std::uint64_
 }
 
 bool SimulatedJob::run_epoch(const RefineOptions& options, std::uint64_t operation_limit) {
+  store_.begin_epoch(checkpoint_);
   std::vector<std::size_t> rank_shards;
   for (std::size_t shard = 0; shard < caches_.size(); ++shard) {
     if (caches_[shard]) rank_shards.push_back(shard);
@@ -122,6 +123,7 @@ void SimulatedJob::commit_checkpoint(const Checkpoint& checkpoint) {
   EXPECT_GE(checkpoint.progress.round, checkpoint_.progress.round);
   EXPECT_GE(checkpoint.progress.phase, checkpoint_.progress.phase);
   checkpoint_ = decode_checkpoint(encode_checkpoint(checkpoint));
+  store_.record_commit(checkpoint_);
   if (checkpoint.progress.phase == Phase::kRounds && checkpoint.progress.round == crash_round_)
     throw SimulatedCrash();
 }

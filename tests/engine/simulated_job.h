@@ -3,6 +3,7 @@
 
 #include "base/memory_store.h"
 #include "engine/engine.h"
+#include "tests/engine/collecting_store.h"
 #include "tests/engine/test_automata.h"
 #include "tests/support/temporary_directory.h"
 
@@ -53,7 +54,7 @@ class SimulatedJob final : private ProgressSink {
 
   Shape shape_;
   RandomEngine random_;
-  MemoryStore store_;
+  CollectingStore store_;
   Checkpoint checkpoint_;
   TemporaryDirectory directory_;
   ScratchSpace scratch_space_{directory_.get_path() / "scratch"};

@@ -166,7 +166,7 @@ TEST_F(GoldenTest, SegmentOfAColumn) {
 // Covers the locator, the checksums and the erasure code.
 TEST_F(GoldenTest, Fragments) {
   const Bytes content = copy_bytes(kDataset);
-  const storage::Locator locator{1, 2, 3, 0b11111, 4, 3, 5, Retention::kResult};
+  const storage::Locator locator{1, 2, 3, 0, 0b11111, 4, 3, 5, Retention::kResult};
   const SegmentRef segment{std::bit_cast<decltype(SegmentRef::locator)>(locator), content.size()};
   Bytes pack;
   for (const Bytes& record : storage::encode_segment(42, segment, content)) pack.append(record);

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -25,15 +24,19 @@ void admit_job(const ResourceEstimate& estimate, const ClusterView& view, std::u
   require_capacity(estimate, view, std::vector(node_count, free_disk_bytes / node_count));
 }
 
-TEST(AdmissionTest, UsesTheRateOfTheCodeThatTheHealthyNodesWrite) {
+TEST(AdmissionTest, UsesTheRateOfTheCodeThatTheSurvivorsOfAnOutageWrite) {
   const ResourceEstimate estimate{kGibibyte, kGibibyte};
   EXPECT_NO_THROW(admit_job(estimate, make_view(3), 3 * kGibibyte));
   EXPECT_THROW(admit_job(estimate, make_view(3), 3 * kGibibyte - 3), JobRefusedError);
 
   ClusterView view = make_view(10);
-  EXPECT_NO_THROW(admit_job(estimate, view, 3 * kGibibyte));
+  EXPECT_NO_THROW(admit_job(estimate, view, 10 * kGibibyte));
+  EXPECT_THROW(admit_job(estimate, view, 9 * kGibibyte), JobRefusedError);
   for (const NodeId node_id : {6, 7, 8, 9}) view.nodes[node_id].alive = false;
-  EXPECT_THROW(admit_job(estimate, view, 5 * kGibibyte), UnavailableError);
+  EXPECT_THROW(admit_job(estimate, view, 5 * kGibibyte), JobRefusedError);
+  std::vector free_bytes(6, kGibibyte);
+  --free_bytes[0];
+  EXPECT_THROW(require_capacity(estimate, view, free_bytes), UnavailableError);
   EXPECT_NO_THROW(admit_job(estimate, view, 6 * kGibibyte));
 }
 
@@ -61,16 +64,16 @@ TEST(AdmissionTest, JobWithTheEstimateOfAReleaseWithoutScratchFilesHasAPlan) {
 
 TEST(AdmissionTest, KeepsSlackAndNamesTheFigures) {
   ClusterView view = make_view(10);
-  EXPECT_NO_THROW(admit_job({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte));
+  EXPECT_NO_THROW(admit_job({60 * kGibibyte, kGibibyte}, view, 10 * kGibibyte));
   EXPECT_THAT(
       [&] {
-        admit_job({62 * kGibibyte, kGibibyte}, view, 3 * kGibibyte);
+        admit_job({62 * kGibibyte, kGibibyte}, view, 10 * kGibibyte);
       },
       ThrowsMessage<JobRefusedError>(AllOf(HasSubstr("of memory on 10 nodes"), HasSubstr("of disk"))));
   EXPECT_THROW(admit_job({kGibibyte, kGibibyte}, view, 2 * kGibibyte), JobRefusedError);
 
   view.nodes[8].alive = view.nodes[9].alive = false;
-  EXPECT_THROW(admit_job({60 * kGibibyte, kGibibyte}, view, 3 * kGibibyte), UnavailableError);
+  EXPECT_THROW(admit_job({60 * kGibibyte, kGibibyte}, view, 10 * kGibibyte), UnavailableError);
 }
 
 TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
@@ -79,7 +82,7 @@ TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
     const std::uint64_t transition_count = std::uint64_t{shape.state_count} * shape.symbol_count;
     const ResourceEstimate estimate =
         estimate_resources({shape, /*patch_count=*/transition_count, transition_count * sizeof(StateId)});
-    EXPECT_NO_THROW(admit_job(estimate, make_view(node_count), node_count * 10 * kGibibyte));
+    EXPECT_NO_THROW(admit_job(estimate, make_view(node_count), node_count * 25 * kGibibyte));
   }
 }
 
@@ -142,12 +145,18 @@ TEST_P(UnequalNodesTest, AnotherNodeNeverHurtsAndWhatIsAdmittedHasAPlan) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UnequalNodesTest, testing::Values(1, 2));
 
-// A known issue: admission leaves no disk space for the outage of a minority.
 TEST(DiskDemandTest, AcceptedJobFitsTheDisksWithoutAMinority) {
   const DiskDemand demand{.stored_bytes = 1 << 30};
-  const std::vector<std::uint64_t> free_bytes(5, demand.get_bytes_per_node(5, 5));
-  ASSERT_TRUE(demand.fits_disks(5, free_bytes));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(demand.fits_disks(5, std::span(free_bytes).first(3))), "fits_disks");
+  for (const auto& [node_count, lost_count] :
+       {std::pair(3U, 1U), {5, 2}, {10, 4}, {16, 6}, {40, 14}, {400, 134}}) {
+    const std::uint64_t disk_bytes = demand.get_bytes_per_node(node_count, node_count);
+    EXPECT_FALSE(demand.fits_disks(node_count, std::vector(node_count, disk_bytes - 1)));
+    for (unsigned usable_count = node_count - lost_count; usable_count <= node_count;
+         usable_count += 1 + node_count / 40) {
+      EXPECT_LE(get_fragment_bytes_per_node(demand.stored_bytes, node_count, usable_count), disk_bytes);
+      EXPECT_TRUE(demand.fits_disks(node_count, std::vector(usable_count, disk_bytes)));
+    }
+  }
 }
 
 }  // namespace

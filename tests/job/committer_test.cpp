@@ -1,8 +1,10 @@
 #include "job/worker/committer.h"
 
+#include <numeric>
+
 #include "base/memory_store.h"
 #include "job/records/epoch_fence.h"
-#include "node/storage_binding.h"
+#include "node/checkpoint_segments.h"
 #include "tests/cluster/test_cluster.h"
 #include "tests/storage/storage_cluster.h"
 
@@ -58,41 +60,50 @@ TEST_F(CommitterTest, DelayedStartOfAnEpochFailsAfterAnotherJobHasStarted) {
   EXPECT_EQ(start_job("first", read_job(get_etcd(0), "second").revision), UpdateOutcome::kApplied);
 }
 
-TEST_F(CommitterTest, CommitFreesExactlyTheOutdatedSaves) {
+TEST_F(CommitterTest, CommitFreesExactlyTheOutdatedSavesAndARejectionFreesAll) {
   constexpr std::size_t kSaveSize = 100'000;
-  const Job job = start_epoch();
+  const Job job = start_epoch({.epoch_number = 1});
   storage::StorageCluster cluster(1);
   std::vector<SegmentRef> saves;
   for (std::uint32_t number = 1; number <= 5; ++number) {
-    const auto store = cluster.get_service(0).open_store(job.id);
+    const auto store = cluster.get_service(0).open_store(job.id, job.record.epoch_number);
     store->set_save_number(number);
     saves.push_back(
         store->put_segment(storage::make_random_bytes(kSaveSize, number), Retention::kSave).get());
   }
   cluster.start_node(0);  // It must recognize the packs by their names.
   StorageService& service = cluster.get_service(0);
+  const auto store = service.open_store(job.id, job.record.epoch_number);
+  const auto collect_segments = [&] {
+    const Job stored = read_stored_job();
+    NamedSegments named{job.id, stored.record.epoch_number, stored.progress.latest_save_number};
+    for (const SegmentRef& root : list_checkpoint_roots(stored.progress))
+      std::ranges::copy(list_checkpoint_segments(*store, root), std::back_inserter(named.segments));
+    service.retain_segments(named, std::array{Retention::kCheckpoint, Retention::kSave});
+  };
 
-  Committer committer = make_committer(job);
+  Committer committer(get_etcd(0), *store, job);
   const auto commit_save = [&](Phase phase, std::size_t index, const std::vector<std::size_t>& kept_indexes) {
-    Checkpoint checkpoint{.progress = {phase}};
+    Checkpoint checkpoint{.progress = {phase}, .block_counts = std::vector<StateId>(4000)};
+    std::iota(checkpoint.block_counts.begin(), checkpoint.block_counts.end(), 0);
     checkpoint.jump_progress.values = {{saves[index]}};
     committer.commit_checkpoint(checkpoint);
     ASSERT_TRUE(wait_until([&] { return read_stored_job().progress.latest_save_number == index + 1; }));
-    service.retain_groups(list_live_groups(get_etcd(0).get_prefix(kRecordPrefix),
-                                           get_etcd(0).get_prefix(kProgressPrefix).entries));
+    collect_segments();
     EXPECT_TRUE(
         wait_until([&] { return service.get_status().used_bytes / kSaveSize == kept_indexes.size(); }));
-    // retain_groups works in the background.
-    EXPECT_TRUE(
-        wait_until([&] { return service.has_uncommitted_saves(job.id) == (index + 1 < saves.size()); }));
     for (const std::size_t kept_index : kept_indexes)
-      EXPECT_NO_THROW(
-          service.open_store(job.id)->read_ranges(std::array{SegmentRange{saves[kept_index], 0, kSaveSize}}));
+      EXPECT_NO_THROW(store->read_ranges(std::array{SegmentRange{saves[kept_index], 0, kSaveSize}}));
   };
   commit_save(Phase::kReachability, 0, {0, 1, 2, 3, 4});
   commit_save(Phase::kReachability, 1, {1, 2, 3, 4});
   commit_save(Phase::kRounds, 3, {1, 3, 4});
   commit_save(Phase::kRounds, 4, {1, 4});
+
+  committer.reject_result(VerificationError("wrong"));
+  wait_for_state(JobState::kQueued);
+  collect_segments();
+  EXPECT_TRUE(wait_until([&] { return service.get_status().used_bytes == 0; }));
 }
 
 TEST_F(CommitterTest, ReplacedEpochAndDelayedWriteChangeNothing) {

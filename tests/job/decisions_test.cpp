@@ -378,14 +378,9 @@ TEST_F(FaultResponseTest, LostCheckpointsGiveWayToThoseOfEarlierPhasesInOneNewAt
   EXPECT_EQ(job_.record.rejection_count, 1);
 }
 
-TEST_F(FaultResponseTest, SavesOfFallbackCheckpointsStayAndTheirNumbersAreNeverReused) {
-  job_.progress.record_saves(Phase::kReachability, {1});
-  job_.progress.record_saves(Phase::kReachability, {2});
-  job_.progress.record_saves(Phase::kRounds, {3, 5});
-  job_.progress.record_saves(Phase::kRounds, {3});
+TEST_F(FaultResponseTest, NumbersOfCommittedSavesAreNeverReused) {
+  job_.progress.latest_save_number = 5;
   job_ = discard_lost_checkpoint(job_);
-  EXPECT_THAT(job_.progress.save_numbers, ElementsAre(testing::Pair(Phase::kReachability, ElementsAre(2)),
-                                                      testing::Pair(Phase::kRounds, ElementsAre(3))));
   ASSERT_TRUE(start_epoch());
   EXPECT_EQ(job_.record.plan.latest_save_number, 5);
 }

@@ -60,7 +60,7 @@ SegmentRef SliceWriter::write_slices(ByteSpan content) {
   return segment;
 }
 
-Bytes read_slices(SegmentStore& store, const SegmentRef& segment) {
+Bytes read_slices(SegmentStore& store, const SegmentRef& segment, std::vector<SegmentRef>* read_segments) {
   const SharedBytes content = store.read_ranges(std::array{SegmentRange{segment, 0, segment.size}})[0];
   ByteReader reader(content.bytes);
   kSliceTableFormat.require_readable(reader.read_value<std::uint32_t>());
@@ -68,6 +68,10 @@ Bytes read_slices(SegmentStore& store, const SegmentRef& segment) {
   std::vector<SegmentRange> old_ranges = ranges;
   std::erase_if(old_ranges, is_new_slice);
   const std::vector<SharedBytes> old_slices = store.read_ranges(old_ranges);
+  if (read_segments != nullptr) {
+    read_segments->push_back(segment);
+    std::ranges::transform(old_ranges, std::back_inserter(*read_segments), &SegmentRange::segment);
+  }
 
   Bytes encoded;
   auto old_slice = old_slices.begin();

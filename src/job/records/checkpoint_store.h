@@ -25,7 +25,8 @@ class SliceWriter {
 };
 
 /// Returns what write_slices stored. Throws CorruptDataError, UnsupportedVersionError or the errors of
-/// `store`.
-Bytes read_slices(SegmentStore& store, const SegmentRef& segment);
+/// `store`. Appends the segments that it has read to `read_segments`, unless that is null.
+Bytes read_slices(SegmentStore& store, const SegmentRef& segment,
+                  std::vector<SegmentRef>* read_segments = nullptr);
 
 }  // namespace dfamin

@@ -90,18 +90,9 @@ void ProgressRecord::record_commit(const CheckpointRef& committed, Revision epoc
   checkpoint_epoch = epoch;
 }
 
-void ProgressRecord::record_saves(Phase phase, std::set<std::uint32_t> numbers) {
-  save_numbers.erase(save_numbers.lower_bound(phase), save_numbers.end());
-  if (numbers.empty()) return;
-  latest_save_number = std::max(latest_save_number, *numbers.rbegin());
-  save_numbers[phase] = std::move(numbers);
-}
-
 ProgressRecord ProgressRecord::make_next_attempt() const {
-  return {.save_numbers = save_numbers,
-          .latest_save_number = latest_save_number,
-          .advanced_at = advanced_at,
-          .phase_seconds = phase_seconds};
+  return {
+      .latest_save_number = latest_save_number, .advanced_at = advanced_at, .phase_seconds = phase_seconds};
 }
 
 std::string truncate_message(const std::string& message) {

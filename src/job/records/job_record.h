@@ -113,6 +113,7 @@ struct JobRecord {
   JobSpecification specification;
   std::uint32_t attempt = 1;
   std::uint32_t rejection_count = 0;  ///< Of attempts that failed verification. Selects the seed.
+  std::uint32_t epoch_number = 0;  ///< Each update_job of this record raises it, because that ends the epoch.
   EpochPlan plan;
   MemoryHistory memory;
   double retry_at = 0;               ///< Until then, a stalled job gets no epoch.
@@ -181,9 +182,7 @@ struct ProgressRecord {
   /// Returns the checkpoint from which the next epoch resumes.
   CheckpointRef get_resume_checkpoint() const;
   void record_commit(const CheckpointRef& committed, Revision epoch);
-  /// `numbers` are those of the saves that the committed checkpoint of `phase` names.
-  void record_saves(Phase phase, std::set<std::uint32_t> numbers);
-  /// Returns the record of a new attempt, which keeps only the times and the saves.
+  /// Returns the record of a new attempt, which keeps only the times and `latest_save_number`.
   ProgressRecord make_next_attempt() const;
 
   SegmentRef checkpoint;  ///< Of size 0 until the attempt has committed one.
@@ -193,9 +192,6 @@ struct ProgressRecord {
   /// The last checkpoint of each earlier phase, in case a later one is lost. They may be of an earlier
   /// attempt with the same seed.
   std::vector<CheckpointRef> fallback_checkpoints;
-  /// The saves that the last checkpoint of each phase names. All others up to `latest_save_number` are
-  /// deleted.
-  std::map<Phase, std::set<std::uint32_t>> save_numbers;
   std::uint32_t latest_save_number = 0;  ///< Of all committed checkpoints.
 
   // The remaining fields are for display only.
@@ -272,7 +268,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, digest
                                                 plan, memory, retry_at, is_requeued, interruption, recoveries,
                                                 recovery_count, result, result_version, minimal_shape,
                                                 reachable_state_count, digest, created_at, submitted_at,
-                                                started_at, finished_at, excluded_nodes, requeued_seconds)
+                                                started_at, finished_at, excluded_nodes, requeued_seconds,
+                                                epoch_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
                                                 phase_bytes_sent, slow_nodes)
@@ -280,8 +277,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepRecord, name, fraction, seconds_left, exc
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProgressRecord, checkpoint, committed_round, checkpoint_epoch,
                                                 checkpoint_phase, fallback_checkpoints, current,
                                                 phase_seconds, blocks_by_round, usage, committed_at,
-                                                advanced_at, step, seconds_left, save_numbers,
-                                                latest_save_number)
+                                                advanced_at, step, seconds_left, latest_save_number)
 
 /// Returns the JSON text of `fields` with a format version.
 std::string encode_record(nlohmann::json fields);

@@ -171,7 +171,10 @@ UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
   transaction.conditions.push_back(compare_mod_revision(keys.record, job.revision));
   // Orders the writes within an epoch, where one with an unknown outcome may arrive late.
   transaction.conditions.push_back(compare_mod_revision(keys.progress, job.progress_revision));
-  if (update.record) transaction.on_success.push_back(make_put(keys.record, encode_record(*update.record)));
+  if (update.record) {
+    update.record->epoch_number = job.record.epoch_number + 1;
+    transaction.on_success.push_back(make_put(keys.record, encode_record(*update.record)));
+  }
   if (update.progress) {
     transaction.on_success.push_back(make_put(keys.progress, encode_record(*update.progress)));
   }

@@ -45,7 +45,8 @@ std::string describe_misfit(const ResourceEstimate& estimate, std::uint64_t memo
   return fmt::format(
       "it needs {} of memory and {} of disk on each node; the cluster has {} of memory on {} nodes",
       format_bytes(estimate.memory_bytes),
-      format_bytes(get_required_disk(estimate, memory_bytes).get_bytes_per_node(member_count, node_count)),
+      format_bytes(get_required_disk(estimate, memory_bytes, member_count)
+                       .get_bytes_per_node(member_count, node_count)),
       format_bytes(memory_bytes), node_count);
 }
 
@@ -96,8 +97,10 @@ std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const Nod
   return bytes;
 }
 
-DiskDemand get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes) {
-  return {estimate.storage_bytes, memory_bytes < estimate.in_memory_bytes ? estimate.scratch_bytes : 0};
+DiskDemand get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes,
+                             std::size_t node_count) {
+  const std::uint64_t surviving_bytes = memory_bytes * count_surviving_nodes(node_count) / node_count;
+  return {estimate.storage_bytes, surviving_bytes < estimate.in_memory_bytes ? estimate.scratch_bytes : 0};
 }
 
 std::vector<NodeId> list_member_ids(const ClusterView& view) {
@@ -114,7 +117,7 @@ void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
   const std::vector<NodeId> healthy_ids = view.get_healthy_node_ids();
   const std::uint64_t admissible_bytes = get_admissible_memory(view, member_ids);
   const std::uint64_t memory_bytes = std::min(admissible_bytes, get_usable_memory(view, healthy_ids));
-  const DiskDemand disk = get_required_disk(estimate, admissible_bytes);
+  const DiskDemand disk = get_required_disk(estimate, admissible_bytes, member_ids.size());
   if (estimate.memory_bytes <= memory_bytes && disk.fits_disks(member_ids.size(), free_disk_bytes)) return;
   const auto [min_free_bytes, max_free_bytes] = std::ranges::minmax(free_disk_bytes);
   const std::string message =

@@ -41,8 +41,10 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
 /// Up to the memory of two such nodes, there is no slack. Another node never lowers the result.
 std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const NodeId> node_ids);
 
-/// Returns the free disk space that a job needs on nodes with `memory_bytes`, once its input is stored.
-DiskDemand get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes);
+/// Returns the free disk space that a job needs on `node_count` nodes with `memory_bytes` in total, once its
+/// input is stored.
+DiskDemand get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes,
+                             std::size_t node_count);
 
 /// Returns the nodes that are not removed, healthy or not.
 std::vector<NodeId> list_member_ids(const ClusterView& view);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/locator.h"
+#include "storage/loss_model.h"
 
 namespace dfamin {
 namespace {
@@ -39,6 +40,15 @@ std::uint64_t get_fragment_bytes_per_node(std::uint64_t stored_bytes, std::size_
   };
   return std::max(expand_bytes(kMinExpansion) / node_count,
                   expand_bytes(compute_expansion(node_count, usable_count)) / usable_count);
+}
+
+std::size_t count_surviving_nodes(std::size_t node_count) {
+  return node_count - storage::count_tolerated_losses(node_count);
+}
+
+std::uint64_t DiskDemand::get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const {
+  usable_count = std::min(usable_count, count_surviving_nodes(node_count));
+  return get_fragment_bytes_per_node(stored_bytes, node_count, usable_count) + scratch_bytes / usable_count;
 }
 
 bool DiskDemand::fits_disks(std::size_t node_count, std::span<const std::uint64_t> free_bytes) const {

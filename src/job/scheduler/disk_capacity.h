@@ -11,17 +11,19 @@ namespace dfamin {
 std::uint64_t get_fragment_bytes_per_node(std::uint64_t stored_bytes, std::size_t node_count,
                                           std::size_t usable_count);
 
+/// Returns the nodes that remain after the largest tolerated loss.
+std::size_t count_surviving_nodes(std::size_t node_count);
+
 /// What a job writes once its input is stored.
 struct DiskDemand {
   std::uint64_t stored_bytes = 0;   ///< Of segments.
   std::uint64_t scratch_bytes = 0;  ///< Of scratch files.
 
-  std::uint64_t get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const {
-    return get_fragment_bytes_per_node(stored_bytes, node_count, usable_count) + scratch_bytes / usable_count;
-  }
+  /// Assumes the largest tolerated outage, unless `usable_count` is lower still.
+  std::uint64_t get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const;
 
-  /// `free_bytes` has an element for each healthy node. Writes bypass a minority of full disks, at the
-  /// expense of the others.
+  /// `free_bytes` has an element for each healthy node. Writes bypass a minority of full disks, which then
+  /// count toward the tolerated outage.
   bool fits_disks(std::size_t node_count, std::span<const std::uint64_t> free_bytes) const;
 };
 

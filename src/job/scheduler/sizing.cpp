@@ -12,6 +12,10 @@ namespace {
 /// Holds any job on one node.
 constexpr std::uint64_t kMaxLimitMib = std::uint64_t{1} << 32;
 
+/// A stored input also has manifests, checksums and partly filled blocks, and admission sees those as used.
+constexpr std::uint64_t kInputOverheadDivisor = 32;
+constexpr std::uint64_t kMinInputOverheadBytes = 1 << 20;
+
 /// Returns the least value from 1 to `max_value` for which the monotonic `suffices` holds.
 std::optional<std::uint64_t> find_least_value(std::uint64_t max_value, const auto& suffices) {
   std::uint64_t low = 0;
@@ -54,8 +58,9 @@ ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
       return get_cluster_memory(count, memory_limit_bytes) >= bytes;
     });
   };
-  DiskDemand disk = get_required_disk(estimate, get_cluster_memory(node_count, memory_limit_bytes));
-  disk.stored_bytes += input.input_bytes;
+  DiskDemand disk =
+      get_required_disk(estimate, get_cluster_memory(node_count, memory_limit_bytes), node_count);
+  disk.stored_bytes += input.input_bytes + input.input_bytes / kInputOverheadDivisor + kMinInputOverheadBytes;
   return {find_limit(estimate.memory_bytes), find_limit(estimate.in_memory_bytes),
           disk.get_bytes_per_node(node_count, node_count), find_node_count(estimate.memory_bytes),
           find_node_count(estimate.in_memory_bytes)};

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/program_version.h"
+#include "engine/engine.h"
 #include "job/records/manifests.h"
 #include "refine/options.h"
 #include "storage/storage_service.h"
@@ -22,12 +23,11 @@ constexpr double kProgressIntervalSeconds = 0.5;
 constexpr double kMinCommitIntervalSeconds = 0.1;
 constexpr double kWriteFailureTimeoutSeconds = 10;
 
-std::set<std::uint32_t> list_save_numbers(const Checkpoint& checkpoint) {
-  std::set<std::uint32_t> numbers;
-  for (const SegmentRef& segment : list_dataset_segments(checkpoint))
-    numbers.insert(get_save_number(segment));
-  numbers.erase(0);
-  return numbers;
+std::uint32_t find_latest_save_number(const Checkpoint& checkpoint) {
+  std::uint32_t number = 0;
+  for (const SegmentRef& segment : list_data_segments(checkpoint))
+    number = std::max(number, get_save_number(segment));
+  return number;
 }
 
 void log_outcome(const Job& job) {
@@ -51,7 +51,7 @@ Committer::Committer(EtcdClient& etcd, SegmentStore& store, const Job& job)
       resumed_round_(job.progress.get_resume_checkpoint().round),
       pending_{job.progress},
       job_(job),
-      checkpoint_writer_(store, Retention::kScratch),
+      checkpoint_writer_(store, Retention::kCheckpoint),
       task_("committing job " + job.name, 100ms, [this] { publish_if_due(); }) {}
 
 void Committer::set_resumed_checkpoint(ByteSpan encoded) {
@@ -202,10 +202,10 @@ void Committer::write_records(PendingWrite write) {
     stored_checkpoint_ = write.checkpoint;
     if (segment) {
       const Progress committed = checkpoint.get_reported_progress();
-      std::set<std::uint32_t> save_numbers = list_save_numbers(checkpoint);
+      const std::uint32_t save_number = find_latest_save_number(checkpoint);
       const std::lock_guard lock(mutex_);
       pending_.progress.record_commit({*segment, committed.round, committed.phase}, job_.revision);
-      pending_.progress.record_saves(committed.phase, std::move(save_numbers));
+      pending_.progress.latest_save_number = std::max(pending_.progress.latest_save_number, save_number);
       pending_.progress.committed_at = get_unix_time();
       write.progress = pending_.progress;
     }

@@ -109,7 +109,7 @@ EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, Atte
       scratch_space_(scratch_space),
       placement_(job_.record.specification.shape, job_.record.plan.get_shard_ranks(),
                  job_.record.plan.shard_shares),
-      store_(node.storage.open_store(job_.id)),
+      store_(node.storage.open_store(job_.id, job_.record.epoch_number)),
       health_probe_(node.transport, job_.record.plan.get_node_ids(),
                     node.membership.get_view()->get_healthy_node_ids()) {
   attempt_.usage_meter.begin_epoch();

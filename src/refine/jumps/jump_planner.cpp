@@ -83,7 +83,8 @@ DistanceEquation load_or_make_equation(const JumpScope& scope, std::span<const s
   if (const auto records = load_saved_column<JumpRecord>(scope.shard, progress.equation))
     return {static_cast<Direction>(progress.equation_direction), split_records(*records)};
   DistanceEquation equation = make_distance_equation(scope, depths, reverses_direction);
-  DatasetWriter writer(scope.shard.store, Retention::kScratch);
+  scope.context.sink.begin_save();
+  DatasetWriter writer(scope.shard.store, Retention::kSave);
   append_records(scope.shard, equation.columns, writer);
   collect_segments(scope.shard, writer, progress.equation);
   progress.equation_direction = static_cast<std::uint32_t>(equation.direction);

@@ -77,7 +77,7 @@ Dataset ReachabilityCheck::write_unproved_states() const {
   for (const Chunk& chunk : shard_.chunks) {
     std::ranges::transform(targets_.select_range(chunk), &flags[chunk.first_index], is_unproved);
   }
-  return write_column<std::uint32_t>(shard_, flags, Retention::kScratch);
+  return write_column<std::uint32_t>(shard_, flags, Retention::kSave);
 }
 
 }  // namespace dfamin::verify

@@ -1,0 +1,25 @@
+#include "node/checkpoint_segments.h"
+
+#include "engine/engine.h"
+#include "job/records/checkpoint_store.h"
+
+namespace dfamin {
+
+std::vector<SegmentRef> list_checkpoint_roots(const ProgressRecord& progress) {
+  std::vector<SegmentRef> roots;
+  if (progress.checkpoint.size != 0) roots.push_back(progress.checkpoint);
+  for (const CheckpointRef& fallback : progress.fallback_checkpoints) roots.push_back(fallback.segment);
+  return roots;
+}
+
+std::vector<SegmentRef> list_checkpoint_segments(SegmentStore& store, const SegmentRef& root,
+                                                 LogListing log_listing) {
+  std::vector<SegmentRef> segments;
+  const Checkpoint checkpoint = decode_checkpoint(read_slices(store, root, &segments));
+  const auto output = std::back_inserter(segments);
+  std::ranges::copy(list_data_segments(checkpoint), output);
+  if (log_listing == LogListing::kWithLog) std::ranges::copy(list_log_segments(store, checkpoint), output);
+  return segments;
+}
+
+}  // namespace dfamin

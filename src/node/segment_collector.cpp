@@ -1,0 +1,106 @@
+#include "node/segment_collector.h"
+
+#include "job/records/job_table.h"
+#include "job/scheduler/planning.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kCheckInterval = 500ms;
+/// Of a job that has an epoch, whose garbage other than saves grows slowly.
+constexpr Clock::duration kMinFullInterval = 5s;
+/// Of any other job. A repetition reaches the nodes that have missed a collection.
+constexpr Clock::duration kIdleJobInterval = 30s;
+/// Limits the periodic collections to 500 kB/s of the coordinator's link.
+constexpr auto kPausePerByte = 2us;
+/// A job whose checkpoint is unreadable must not take most of the time.
+constexpr int kPauseFactor = 2;
+
+constexpr std::array kCollectedRetentions = {Retention::kSave, Retention::kScratch, Retention::kResult,
+                                             Retention::kCheckpoint};
+
+/// Reads both records at one revision. A damaged database that lacks the progress would delete a checkpoint.
+std::optional<Job> find_confirmed_job(EtcdClient& etcd, const std::string& name) {
+  const JobKeys keys(name);
+  const RangeResult records = etcd.get_confirmed_prefix(keys.record);
+  if (records.entries.empty() || records.entries[0].key != keys.record) return std::nullopt;
+  Job job = decode_job(records.entries[0]);
+  const RangeResult progress = etcd.get_confirmed_prefix(keys.progress, records.revision);
+  if (!progress.entries.empty() && progress.entries[0].key == keys.progress)
+    job.progress = decode_record(progress.entries[0].value).get<ProgressRecord>();
+  return job;
+}
+
+}  // namespace
+
+SegmentCollector::SegmentCollector(const NodeContext& node)
+    : node_(node), task_("collecting unused segments", kCheckInterval, [this] {
+        update_job_reserve();
+        collect_all_jobs();
+      }) {}
+
+SegmentCollector::~SegmentCollector() { stop_source_.request_stop(); }
+
+void SegmentCollector::update_job_reserve() {
+  const auto snapshot = node_.mirror.get_snapshot();
+  const auto view = node_.membership.get_view();
+  if (!view->is_healthy(node_.config.address.id) ||
+      std::exchange(reserve_revision_, snapshot->revision) == snapshot->revision)
+    return;
+  const JobRecord* largest = nullptr;
+  for (const auto& [name, job] : snapshot->jobs) {
+    if (!job->record.has_ended() && (largest == nullptr || job->record.specification.storage_bytes >
+                                                               largest->specification.storage_bytes))
+      largest = &job->record;
+  }
+  node_.storage.set_job_reserve(largest == nullptr ? 0 : estimate_new_fragment_bytes(*largest, *view));
+}
+
+void SegmentCollector::collect_all_jobs() {
+  if (!node_.is_coordinator()) return schedules_.clear();
+  const auto snapshot = node_.mirror.get_snapshot();
+  std::map<JobId, Schedule> previous = std::exchange(schedules_, {});
+  for (const auto& [name, job] : snapshot->jobs) {
+    if (job->record.started_at != 0 && !job->record.has_ended())
+      collect_if_due(*job, schedules_[job->id] = previous[job->id]);
+  }
+}
+
+void SegmentCollector::collect_if_due(const Job& job, Schedule& schedule) {
+  const Clock::time_point start_time = Clock::now();
+  if (start_time < schedule.next_time) return;
+  try {
+    if (job.revision != schedule.revision || start_time >= schedule.next_full_time) {
+      const std::uint64_t cost_bytes = collect_segments(job.name, kCollectedRetentions, LogListing::kWithLog);
+      schedule.revision = job.revision;
+      schedule.next_full_time = Clock::now() + static_cast<Clock::rep>(cost_bytes) * kPausePerByte +
+                                (job.record.has_epoch() ? kMinFullInterval : kIdleJobInterval);
+    } else if (job.record.has_epoch()) {
+      const std::uint32_t save_number = read_job(node_.etcd, job.name).progress.latest_save_number;
+      if (save_number != schedule.latest_save_number)
+        collect_segments(job.name, std::array{Retention::kSave}, LogListing::kWithoutLog);
+      schedule.latest_save_number = save_number;
+    }
+  } catch (const std::exception& error) {
+    spdlog::debug("cannot collect the unused segments of job {}: {}", job.name, error.what());
+  }
+  schedule.next_time = Clock::now() + kPauseFactor * (Clock::now() - start_time);
+}
+
+std::uint64_t SegmentCollector::collect_segments(const std::string& job_name,
+                                                 std::span<const Retention> retentions,
+                                                 LogListing log_listing) const {
+  const std::optional<Job> job = find_confirmed_job(node_.etcd, job_name);
+  if (!job || job->record.has_ended()) return 0;
+  const auto store = node_.storage.open_store(job->id);
+  const std::stop_callback abort_on_stop(stop_source_.get_token(), [&] { store->abort_operations(); });
+  NamedSegments named{job->id, job->record.epoch_number, job->progress.latest_save_number};
+  for (const SegmentRef& root : list_checkpoint_roots(job->progress))
+    std::ranges::copy(list_checkpoint_segments(*store, root, log_listing),
+                      std::back_inserter(named.segments));
+  return node_.storage.retain_segments(std::move(named), retentions);
+}
+
+}  // namespace dfamin
