@@ -111,6 +111,22 @@ TEST(QueueTest, RunsJobsInOrderOfSubmissionAndFailingOnesLast) {
   EXPECT_EQ(get_id(select_next_job(snapshot, retries, 3)), 0);
 }
 
+TEST(QueueTest, OvertakenJobsAreRetriedInTurn) {
+  std::vector<Job> jobs{make_job(1, JobState::kStalled), make_job(2, JobState::kStalled), make_job(3),
+                        make_job(4, JobState::kStalled)};
+  jobs[0].record.is_requeued = jobs[1].record.is_requeued = true;
+  RetryStates retries{{1, {.error_count = 2, .retry_time = 3}},
+                      {2, {.error_count = 2, .retry_time = 2}},
+                      {4, {.error_count = 2, .retry_time = 1}}};
+  const auto select_id = [&](double seconds_since_retry) {
+    return get_id(select_next_job(make_snapshot(jobs), retries, 100, seconds_since_retry));
+  };
+  EXPECT_EQ(select_id(49), 3);
+  EXPECT_EQ(select_id(50), 2);
+  retries[2].retry_time = 4;
+  EXPECT_EQ(select_id(50), 1);
+}
+
 TEST(QueueTest, PriorityPrecedesTheOrderOfSubmission) {
   std::vector<Job> jobs{make_job(1), make_job(2), make_job(3), make_job(4, JobState::kRunning)};
   jobs[0].record.specification.priority = std::numeric_limits<std::int32_t>::min();
