@@ -130,6 +130,8 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
       is_connected ? list_unreadable_jobs(*context.mirror.get_snapshot(), audit, problems) : json();
   if (is_connected)
     std::copy(redundancy_problems.begin(), redundancy_problems.end(), std::back_inserter(problems));
+  if (const auto problem = find_voter_concentration(view); problem && is_connected)
+    problems.push_back(*problem);
   return {{"connected", is_connected},
           {"version", view.version},
           {"coordinator", view.coordinator ? json(view.coordinator->node_id) : json()},

@@ -6,7 +6,9 @@
 #include "engine/result_index.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
+#include "job/records/paged_read.h"
 #include "job/records/part_table.h"
+#include "job/transfer/receipt.h"
 #include "node/checkpoint_segments.h"
 
 namespace dfamin {
@@ -87,6 +89,19 @@ void add_result(SurveyingStore& store, const ResultManifest& manifest) {
   }
 }
 
+/// Returns the segments of the saved receipts.
+std::vector<SegmentRef> read_unfinished_segments(EtcdClient& etcd, const Job& job) {
+  std::vector<SegmentRef> segments;
+  visit_records(etcd, JobKeys(job.name).receipt_prefix, [&](const nlohmann::json& batch) {
+    for (const SegmentReceipt& receipt : parse_saved_receipts(batch)) {
+      if (const auto stored = find_stored_segment(receipt, job.id, batch.at("part").get<PartRange>().shape))
+        segments.push_back(stored->extent.segment);
+    }
+    return true;
+  });
+  return segments;
+}
+
 void add_checkpoint(SurveyingStore& store, const SegmentRef& root) try {
   store.add_segments(list_checkpoint_segments(store, root));
 } catch (const UnsupportedVersionError& error) {
@@ -139,7 +154,9 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
       add_result(store, read_result_manifest(store, job.record.result));
     }
   });
-  const bool has_lost_data = survey.has_lost_segment;
+  const SegmentSurvey irreplaceable = survey;
+  if (data == SurveyedData::kAll && stage == JobStage::kUploading)
+    survey += store.run_survey([&] { store.add_segments(read_unfinished_segments(node.etcd, job)); });
   if (data == SurveyedData::kAll && stage == JobStage::kSealed)
     survey += survey_checkpoints(node.etcd, store, job);
   if (!survey.is_redundant || (data == SurveyedData::kAll && stage == JobStage::kSealed)) {
@@ -148,7 +165,8 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
     if (!current || current->id != job.id) return {JobStage::kAbandoned};
     if (get_stage(*current) != stage) return survey_job(node, *current, data, stop_token);
   }
-  survey.has_lost_segment = has_lost_data;
+  survey.has_lost_segment = irreplaceable.has_lost_segment;
+  survey.has_segment_lost_elsewhere = irreplaceable.has_segment_lost_elsewhere;
   return {stage, std::move(survey)};
 }
 

@@ -19,7 +19,8 @@ struct JobSurvey {
 
 enum class SurveyedData : std::uint8_t {
   kIrreplaceable,  ///< The finished parts, the input or the result.
-  /// Also the checkpoints. Their lost segments are ignored, since the job computes them again.
+  /// Also the checkpoints and the unfinished parts. Their lost segments are ignored, since they are computed
+  /// or uploaded again.
   kAll,
 };
 

@@ -25,12 +25,16 @@ std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node
   return names.empty() ? "the other nodes" : join_names(std::move(names));
 }
 
-/// Such a node may have started before its disk was mounted, and then only seems to have lost its fragments.
-bool has_draining_node_restarted(const ClusterView& view, const MirrorSnapshot& mirror) {
+/// A node that has restarted may have done so before its disk was mounted, and then only seems to have lost
+/// its fragments. Before its removal, that matters only for a job which those fragments would restore.
+bool may_draining_node_have_job(const ClusterView& view, const MirrorSnapshot& mirror, const Job& job,
+                                const SegmentSurvey& survey) {
   return std::ranges::any_of(view.nodes, [&](const auto& entry) {
     const auto removal = mirror.get_entries().find(make_node_key(kRemovedPrefix, entry.first));
-    return removal != mirror.get_entries().end() && !entry.second.drained &&
-           entry.second.registration_revision > removal->second.create_revision;
+    if (removal == mirror.get_entries().end() || entry.second.drained) return false;
+    const Revision start_revision = entry.second.registration_revision;
+    return start_revision > removal->second.create_revision ||
+           (start_revision > static_cast<Revision>(job.id) && !survey.has_segment_lost_elsewhere);
   });
 }
 
@@ -116,7 +120,8 @@ void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacle
     const SegmentSurvey survey =
         survey_job(node_, job, SurveyedData::kAll, stop_source_.get_token()).segments;
     if (survey.has_lost_segment) {
-      lost.add_job(job, survey);
+      if (may_draining_node_have_job(view, *node_.membership.get_mirror(), job, survey))
+        lost.add_job(job, survey);
       continue;
     }
     if (!survey.is_relocated) moving.add_job(job, survey);
@@ -128,7 +133,7 @@ void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacle
         fmt::format("its data is moving to other nodes: fragments of {} are not yet on {}",
                     join_names(moving.names), describe_nodes(view, moving.awaited_nodes)));
   }
-  if (!lost.names.empty() && has_draining_node_restarted(view, *node_.membership.get_mirror())) {
+  if (!lost.names.empty()) {
     obstacles.data_loss.push_back(
         fmt::format("data of {} is lost, and a removed node has restarted; check that its disk is mounted, "
                     "delete those jobs, or pass --accept-data-loss",

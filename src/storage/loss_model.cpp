@@ -1,8 +1,14 @@
 #include "storage/loss_model.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 namespace dfamin::storage {
+
+FailureDomains make_failure_domains(const std::string& zone, const std::string& host) {
+  return {XXH32(zone.data(), zone.size(), 0), XXH32(host.data(), host.size(), 0)};
+}
 
 std::vector<NodeId> list_nodes_by_position(const Topology& topology) {
   absl::flat_hash_map<std::uint32_t, NodeId> first_node_by_host;

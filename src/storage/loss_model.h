@@ -6,6 +6,8 @@
 
 namespace dfamin::storage {
 
+FailureDomains make_failure_domains(const std::string& zone, const std::string& host);
+
 /// The order of the hosts file, in which a host has the position of its lowest node ID.
 std::vector<NodeId> list_nodes_by_position(const Topology& topology);
 

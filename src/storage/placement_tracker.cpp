@@ -1,7 +1,6 @@
 #include "storage/placement_tracker.h"
 
 #include <spdlog/spdlog.h>
-#include <xxhash.h>
 
 #include "storage/loss_model.h"
 
@@ -17,8 +16,6 @@ constexpr Clock::duration kMinChangeInterval = 500ms;
 /// A removal waits for the fragments of nodes that are down, so those are replaced sooner while one is
 /// pending.
 constexpr std::chrono::milliseconds kReplacementDelayDuringRemoval = 10s;
-
-std::uint32_t hash_name(const std::string& name) { return XXH32(name.data(), name.size(), 0); }
 
 bool is_active(const StorageMember& member) { return member.is_healthy && !member.is_removed; }
 bool is_draining(const StorageMember& member) { return member.is_removed && !member.is_drained; }
@@ -148,8 +145,8 @@ std::vector<PlacementEvent> PlacementTracker::propose_events(const PlacementLog&
   Topology suspended;
   for (const StorageMember& member : members_) {
     if (!member.is_removed)
-      (stores_fragments(member) ? desired : suspended)[member.node] = {hash_name(member.zone),
-                                                                       hash_name(member.host)};
+      (stores_fragments(member) ? desired : suspended)[member.node] =
+          make_failure_domains(member.zone, member.host);
   }
 
   std::vector<PlacementEvent> events;

@@ -19,6 +19,7 @@ struct Replica {
   NodeId node = 0;
   std::uint8_t fragment_index = 0;
   bool is_assigned = false;                ///< `node` is the present holder.
+  bool is_original = false;                ///< `node` is the earliest holder.
   std::optional<FragmentPresence> answer;  ///< Empty if the node was not asked, or has not replied.
 
   bool has_presence(Presence minimum) const { return answer && answer->presence >= minimum; }
@@ -75,7 +76,8 @@ class SegmentProbe {
     SegmentState state{segment};
     for (const auto& [index, holders] : locate_fragments(placement_, segment)) {
       for (auto holder = holders.rbegin(); holder != holders.rend(); ++holder)
-        state.replicas.push_back({*holder, static_cast<std::uint8_t>(index), holder == holders.rbegin()});
+        state.replicas.push_back({*holder, static_cast<std::uint8_t>(index), holder == holders.rbegin(),
+                                  *holder == holders.front() && index < get_locator(segment).fragment_count});
     }
     return state;
   }
@@ -128,6 +130,9 @@ class SegmentProbe {
     survey.is_redundant = false;
     if (!state.is_enough(may_exist)) {
       survey.has_lost_segment = true;
+      survey.has_segment_lost_elsewhere |= !state.is_enough([&](const Replica& replica) {
+        return may_exist(replica) || (replica.answer && replica.is_original && is_removed(replica.node));
+      });
       return;
     }
     const bool depends_on_silent_node = state.is_enough([&](const Replica& replica) {

@@ -82,6 +82,7 @@ class ClusterStore : public JobStore {
 
 SegmentSurvey& SegmentSurvey::operator+=(const SegmentSurvey& other) {
   has_lost_segment |= other.has_lost_segment;
+  has_segment_lost_elsewhere |= other.has_segment_lost_elsewhere;
   has_unreachable_segment |= other.has_unreachable_segment;
   has_undetermined_segment |= other.has_undetermined_segment;
   is_redundant &= other.is_redundant;

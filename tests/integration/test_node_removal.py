@@ -5,6 +5,8 @@ import shutil
 import signal
 
 from local_cluster import wait_until
+from test_input_marks import post_json
+from test_upload_lifecycle import PART, send_segment
 
 
 def get_status(cluster):
@@ -25,11 +27,7 @@ def download_result(cluster, name, directory):
     return (directory / "result.dfa").read_bytes()
 
 
-def start_removal_of_only_holder(start_cluster, input_file):
-    """Returns a cluster whose node 0 is removed and dead, and has the only copy of a result and an upload."""
-    cluster = start_cluster(1)
-    cluster.run("submit", "finished", input_file, "--wait")
-    cluster.run("upload", "uploaded", input_file)
+def add_node_without_space(cluster):
     # The new node inherits a reserve that leaves it no space.
     config_file = cluster.directory / "node-0/node.toml"
     config = config_file.read_text()
@@ -37,6 +35,20 @@ def start_removal_of_only_holder(start_cluster, input_file):
     cluster.run("cluster", "add", "--directory", cluster.directory)
     cluster.node_count = 2
     config_file.write_text(config)
+
+
+def stop_and_free_space(cluster):
+    config_file = cluster.directory / "node-1/node.toml"
+    config_file.write_text(re.sub(r"(?m)^disk_reserve_mib.*", "", config_file.read_text()))
+    cluster.stop_nodes()
+
+
+def start_removal_of_only_holder(start_cluster, input_file):
+    """Returns a cluster whose node 0 is removed and dead, and has the only copy of a result and an upload."""
+    cluster = start_cluster(1)
+    cluster.run("submit", "finished", input_file, "--wait")
+    cluster.run("upload", "uploaded", input_file)
+    add_node_without_space(cluster)
     remove_node(cluster, 0, "--accept-data-loss", "--timeout", 1, exit_code=1)  # The next command revokes it.
     wait_for_obstacle(cluster, 0, "job finished, job uploaded are not yet on node 1.*disk is full")
 
@@ -48,9 +60,7 @@ def start_removal_of_only_holder(start_cluster, input_file):
 
 def test_removal_waits_for_a_node_that_is_down_with_the_only_copy(start_cluster, small_input, tmp_path):
     cluster = start_removal_of_only_holder(start_cluster, small_input)
-    config_file = cluster.directory / "node-1/node.toml"
-    config_file.write_text(re.sub(r"(?m)^disk_reserve_mib.*", "", config_file.read_text()))
-    cluster.stop_nodes()
+    stop_and_free_space(cluster)
     # At first, the node returns without its disk.
     fragment_directory = cluster.directory / "node-0/data/fragments"
     hidden_directory = fragment_directory.rename(cluster.directory / "hidden")
@@ -60,6 +70,46 @@ def test_removal_waits_for_a_node_that_is_down_with_the_only_copy(start_cluster,
     remove_node(cluster, 0)
     cluster.run("submit", "uploaded", "--wait")
     assert download_result(cluster, "finished", tmp_path) == download_result(cluster, "uploaded", tmp_path)
+
+
+def test_removal_waits_for_a_node_that_restarted_without_its_disk(start_cluster, small_input, tmp_path):
+    cluster = start_cluster(1)
+    cluster.run("submit", "finished", small_input, "--wait")
+    add_node_without_space(cluster)
+    stop_and_free_space(cluster)
+    fragment_directory = cluster.directory / "node-0/data/fragments"
+    hidden_directory = fragment_directory.rename(cluster.directory / "hidden")
+    cluster.start_nodes()
+    wait_until(lambda: cluster.run_json("status", "finished")["data_status"] == "lost")
+    wait_for_obstacle(cluster, 0, "job finished is lost, and a removed node has restarted")
+    hidden_directory.replace(fragment_directory)
+    remove_node(cluster, 0)
+    download_result(cluster, "finished", tmp_path)
+
+
+def test_unfinished_part_holds_up_a_removal_and_is_not_finished_once_lost(start_cluster):
+    cluster = start_cluster(1)
+    job_id = post_json(cluster, "partial", "uploads", PART)["job_id"]
+
+    def send_part():
+        checksum, receipt = send_segment(cluster, "partial", job_id, 0, [3, 0, 2, 1])
+        return {"range": PART, "checksum": checksum, "receipts": [receipt], "members": [],
+                "hash": receipt["hash"]}
+
+    part = send_part()
+    wait_until(lambda: cluster.run_json("status", "partial")["uploaded_state_count"])
+    add_node_without_space(cluster)
+    wait_for_obstacle(cluster, 0, "disk is full")
+    cluster.signal_node(0, signal.SIGKILL)
+    wait_for_obstacle(cluster, 0, r"job partial cannot be read from node 0 \(down\)")
+    remove_node(cluster, 0, "--accept-data-loss")
+    stop_and_free_space(cluster)
+    cluster.node_count = 1
+    cluster.start_nodes()
+    refusal = post_json(cluster, "partial", f"parts?job_id={job_id}", [part], 422)
+    assert "repeat the upload" in refusal["error"]
+    post_json(cluster, "partial", f"parts?job_id={job_id}", [send_part()])
+    cluster.run("submit", "partial", "--wait")
 
 
 def test_accepted_loss_ends_a_removal_and_blocks_no_other(start_cluster, small_input):

@@ -10,5 +10,6 @@ dfamin_add_test(job
     oom_kill_marker_test.cpp
     planning_test.cpp
     receipt_test.cpp
+    redundancy_problems_test.cpp
   LIBRARIES dfamin_node storage_test_cluster
 )

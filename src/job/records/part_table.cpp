@@ -31,15 +31,21 @@ std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& nam
   return ranges;
 }
 
+std::vector<SegmentReceipt> parse_saved_receipts(const nlohmann::json& batch) {
+  std::vector<SegmentReceipt> receipts;
+  for (const auto& receipt : batch.at("receipts")) {
+    // One of release 0.1.0 has no hash, and does not prove which rows are stored.
+    if (receipt.contains("hash")) receipts.push_back(receipt.get<SegmentReceipt>());
+  }
+  return receipts;
+}
+
 std::vector<SegmentReceipt> read_saved_receipts(EtcdClient& etcd, const std::string& name,
                                                 const PartRange& part) {
   std::vector<SegmentReceipt> receipts;
   visit_records(etcd, JobKeys(name).get_receipt_prefix(part.first_state), [&](const nlohmann::json& batch) {
     if (batch.at("part").get<PartRange>() != part) return true;
-    for (const auto& receipt : batch.at("receipts")) {
-      // One of release 0.1.0 has no hash, and does not prove which rows are stored.
-      if (receipt.contains("hash")) receipts.push_back(receipt.get<SegmentReceipt>());
-    }
+    std::ranges::move(parse_saved_receipts(batch), std::back_inserter(receipts));
     return true;
   });
   return receipts;

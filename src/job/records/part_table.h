@@ -34,6 +34,9 @@ std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& n
 std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& name, StateId first_state,
                                         std::size_t limit);
 
+/// `batch` is a record under JobKeys::receipt_prefix.
+std::vector<SegmentReceipt> parse_saved_receipts(const nlohmann::json& batch);
+
 /// Returns the saved receipts of the unfinished `part`.
 std::vector<SegmentReceipt> read_saved_receipts(EtcdClient& etcd, const std::string& name,
                                                 const PartRange& part);

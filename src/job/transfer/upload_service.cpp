@@ -251,15 +251,27 @@ RowHashKey UploadService::get_hash_key(const std::string& name, JobId job_id) {
 void UploadService::assemble_records(const Job& job, const PartList& parts, RecordMap& records) const {
   const auto store = stores_.open_store(job, Retention::kInput);
   std::vector<std::pair<PartRecord*, std::future<SegmentRef>>> writes;
+  std::vector<SegmentRef> references;
   for (const FinishedPart* part : parts) {
     if (records.contains(part->range.first_state)) continue;
     PartRecord& record = records[part->range.first_state] = assemble_part(*part, job.id);
+    std::ranges::transform(record.segments, std::back_inserter(references), &DatasetSegment::segment);
     if (record.segments.size() == 1) continue;
     const Dataset segments = std::exchange(record.segments, {});
     writes.emplace_back(&record,
                         store->put_segment(Bytes(std::as_bytes(std::span(segments))), Retention::kInput));
   }
   for (auto& [record, write] : writes) record->manifest = write.get();
+  // A removal cannot wait for a segment whose receipt only the client has.
+  if (std::ranges::none_of(node_.membership.get_view()->nodes,
+                           [](const auto& node) { return node.second.removed; }))
+    return;
+  const Readability readability = store->probe_segments(references);
+  if (readability == Readability::kLost)
+    throw JobRefusedError(
+        "segments of this upload were lost with a removed node or failed disks; repeat the upload");
+  if (readability != Readability::kReadable)
+    throw UnavailableError("segments of this upload are unreadable without nodes that are down; start them");
 }
 
 void UploadService::record_parts(Job job, const PartList& parts, const std::string& symbol_hash) const {
