@@ -16,6 +16,12 @@ class UnsupportedVersionError : public InvalidInputError {
   using InvalidInputError::InvalidInputError;
 };
 
+/// A later release reads the data.
+class NewerVersionError : public UnsupportedVersionError {
+ public:
+  using UnsupportedVersionError::UnsupportedVersionError;
+};
+
 struct FormatVersion {
   std::string_view name;
   std::uint32_t current = 1;  ///< The version that is written.
@@ -24,8 +30,10 @@ struct FormatVersion {
   /// Returns `version`. Throws UnsupportedVersionError unless it is readable.
   std::uint32_t require_readable(std::uint32_t version) const {
     if (version >= oldest_readable && version <= current) return version;
-    throw UnsupportedVersionError(fmt::format("{} has format version {}, expected {}{}", name, version,
-                                              oldest_readable < current ? "at most " : "", current));
+    const std::string message = fmt::format("{} has format version {}, expected {}{}", name, version,
+                                            oldest_readable < current ? "at most " : "", current);
+    if (version > current) throw NewerVersionError(message);
+    throw UnsupportedVersionError(message);
   }
 };
 

@@ -10,6 +10,8 @@ namespace dfamin::storage {
 namespace {
 
 constexpr int kProbesPerTimeout = 4;
+/// One read can have several MB, which takes a slow disk longer than a probe.
+constexpr int kTimeoutsPerRead = 2;
 
 /// Returns an empty string on success. A missing directory is no fault of a disk.
 std::string probe_directory(const std::filesystem::path& path) try {
@@ -24,8 +26,10 @@ std::string probe_directory(const std::filesystem::path& path) try {
 
 }  // namespace
 
-DiskProbe::DiskProbe(std::vector<std::filesystem::path> directories, std::chrono::milliseconds timeout)
+DiskProbe::DiskProbe(std::vector<std::filesystem::path> directories, const ReadMonitor& reads,
+                     std::chrono::milliseconds timeout)
     : directories_(std::move(directories)),
+      reads_(reads),
       timeout_(timeout),
       task_("probing the disk", timeout / kProbesPerTimeout, [this] { probe_directories(); }) {}
 
@@ -35,6 +39,10 @@ void DiskProbe::record_progress() {
 }
 
 std::string DiskProbe::get_error() const {
+  if (const auto path = reads_.find_hung_read(kTimeoutsPerRead * timeout_)) {
+    return fmt::format("a read of {} has not completed within {} ms", path->string(),
+                       kTimeoutsPerRead * timeout_.count());
+  }
   const std::scoped_lock lock(mutex_);
   if (!pending_directory_ || Clock::now() - progress_time_ < timeout_) return error_;
   return fmt::format("a write to {} has not completed within {} ms", pending_directory_->string(),

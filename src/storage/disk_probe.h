@@ -5,14 +5,16 @@
 #include <vector>
 
 #include "base/periodic_task.h"
+#include "storage/read_monitor.h"
 
 namespace dfamin::storage {
 
 /// Finds a failed or hung disk on a node that is otherwise idle: it sets the times of each of `directories`
-/// and syncs them, which needs no free space. Thread-safe.
+/// and syncs them, which needs no free space. It also reports the hung reads of `reads`. Thread-safe.
 class DiskProbe {
  public:
-  DiskProbe(std::vector<std::filesystem::path> directories, std::chrono::milliseconds timeout);
+  DiskProbe(std::vector<std::filesystem::path> directories, const ReadMonitor& reads,
+            std::chrono::milliseconds timeout);
 
   /// Another write has completed, so the disk is at worst slow.
   void record_progress();
@@ -25,6 +27,7 @@ class DiskProbe {
   void probe_directories();
 
   const std::vector<std::filesystem::path> directories_;
+  const ReadMonitor& reads_;
   const std::chrono::milliseconds timeout_;
 
   mutable std::mutex mutex_;  ///< Guards the next three members.

@@ -197,7 +197,7 @@ std::shared_ptr<PackGroup> FragmentDisk::find_group(const SegmentGroup& key) con
 std::shared_ptr<PackGroup> FragmentDisk::find_or_create_group(const SegmentGroup& key) {
   const std::scoped_lock lock(groups_mutex_);
   std::shared_ptr<PackGroup>& group = groups_[key];
-  if (!group) group = std::make_shared<PackGroup>(directory_, key, counters_);
+  if (!group) group = std::make_shared<PackGroup>(directory_, key, counters_, read_monitor_);
   return group;
 }
 

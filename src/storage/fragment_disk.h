@@ -47,6 +47,7 @@ class FragmentDisk {
   void delete_garbage();
   bool is_live(const SegmentGroup& key) const;
 
+  const ReadMonitor& get_read_monitor() const { return read_monitor_; }
   std::uint64_t get_used_bytes() const { return counters_.used_bytes; }
   /// 0 if the file system has no free inode.
   std::uint64_t get_free_bytes() const;
@@ -70,6 +71,7 @@ class FragmentDisk {
   const std::filesystem::path directory_;
   const std::uint64_t reserved_bytes_;
   DiskCounters counters_;
+  ReadMonitor read_monitor_;
 
   std::mutex write_mutex_;        ///< Serializes appends, and is held to change `live_groups_`.
   std::mutex maintenance_mutex_;  ///< Serializes listings and deletions, and guards the next member.

@@ -98,8 +98,9 @@ Bytes FragmentServer::probe_fragments(ByteSpan request) {
   const Presence best_presence = disk_probe_.get_error().empty() ? Presence::kStored : Presence::kUnverified;
   ByteWriter reply;
   for (const FragmentId& fragment : Bytes(request).reinterpret_as<FragmentId>()) {
-    const FragmentPresence answer = disk_.probe_fragment(fragment);
-    reply.write_value(FragmentPresence{std::min(answer.presence, best_presence), answer.newer_version});
+    FragmentPresence answer = disk_.probe_fragment(fragment);
+    answer.presence = std::min(answer.presence, best_presence);
+    reply.write_value(answer);
   }
   return reply.take_bytes();
 }

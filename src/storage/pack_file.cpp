@@ -31,7 +31,8 @@ void evict_pages(const File& file) { posix_fadvise(file.get_descriptor(), 0, 0, 
 
 class PackScanner {
  public:
-  PackScanner(const fs::path& path, const SegmentGroup& group) : file_(path, O_RDONLY), group_(group) {}
+  PackScanner(const ReadMonitor::Read& read, const SegmentGroup& group)
+      : read_(read), file_(read.get_path(), O_RDONLY), group_(group) {}
 
   PackContent scan_records(bool reads_payloads) {
     // An earlier process may have died before its sync. After a failed one, Linux keeps the unwritten pages
@@ -65,7 +66,7 @@ class PackScanner {
   /// Lists the first record that starts from `begin` to `end`, and returns its end, or else `end`.
   std::uint64_t find_record(std::uint64_t begin, std::uint64_t end) {
     Bytes bytes(end - begin + kRecordHeaderSize - 1);
-    bytes.resize(file_.read_at(begin, bytes));
+    bytes.resize(read_bytes(begin, bytes));
     for (std::size_t index = 0; index + kRecordHeaderSize <= bytes.size(); ++index) {
       const ByteSpan header = ByteSpan(bytes).subspan(index);
       content_.newer_version = std::max(content_.newer_version, parse_newer_version(header));
@@ -82,9 +83,15 @@ class PackScanner {
 
   void read_all_bytes() const {
     Bytes chunk(kPayloadChunkSize);
-    for (std::uint64_t offset = 0; offset < size_; offset += chunk.size()) file_.read_at(offset, chunk);
+    for (std::uint64_t offset = 0; offset < size_; offset += chunk.size()) read_bytes(offset, chunk);
   }
 
+  std::size_t read_bytes(std::uint64_t offset, Bytes& bytes) const {
+    read_.record_progress();
+    return file_.read_at(offset, bytes);
+  }
+
+  const ReadMonitor::Read& read_;
   const File file_;
   const SegmentGroup group_;
   const std::uint64_t size_ = file_.get_size();
@@ -104,8 +111,8 @@ bool is_resource_shortage(const std::system_error& error) {
   return std::ranges::count(std::array{EMFILE, ENFILE, ENOMEM, ENOSPC, EDQUOT}, error.code().value()) > 0;
 }
 
-PackContent scan_pack(const fs::path& path, const SegmentGroup& group, bool reads_payloads) {
-  return PackScanner(path, group).scan_records(reads_payloads);
+PackContent scan_pack(const ReadMonitor::Read& read, const SegmentGroup& group, bool reads_payloads) {
+  return PackScanner(read, group).scan_records(reads_payloads);
 }
 
 FileStamp append_to_pack(const fs::path& path, const FileStamp& expected, std::span<const Bytes> records) {

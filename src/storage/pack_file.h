@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "storage/fragment_record.h"
+#include "storage/read_monitor.h"
 
 namespace dfamin::storage {
 
@@ -38,7 +39,7 @@ struct PackContent {
 
 /// Syncs the pack, and lists the records of `group` that have an intact header on the device, also behind
 /// damage. With `reads_payloads`, an I/O error in any byte of the pack is reported.
-PackContent scan_pack(const std::filesystem::path& path, const SegmentGroup& group, bool reads_payloads);
+PackContent scan_pack(const ReadMonitor::Read& read, const SegmentGroup& group, bool reads_payloads);
 
 /// The only write path of storage. Creates the pack if `expected.size` is 0, and returns once `records` are
 /// durable. A failure removes them again. Throws CorruptDataError if the pack's stamp is not `expected`.

@@ -21,6 +21,12 @@ std::string make_pack_name(const SegmentGroup& key, std::uint32_t number) {
                      key.save_number == 0 ? "" : fmt::format("-{}", key.save_number));
 }
 
+FragmentPresence make_unreadable_presence(Clock::time_point failure_time) {
+  const std::int64_t seconds = (Clock::now() - failure_time) / std::chrono::seconds(1);
+  return {.presence = Presence::kInUnreadablePack,
+          .unreadable_seconds = static_cast<std::uint8_t>(std::min<std::int64_t>(seconds, UINT8_MAX))};
+}
+
 }  // namespace
 
 std::optional<std::pair<SegmentGroup, std::uint32_t>> PackGroup::parse_pack_name(const std::string& name) {
@@ -131,7 +137,8 @@ bool PackGroup::read_range(const FragmentRange& range, Bytes& output) {
   validate_range(range.offset, range.size, fragment_size);
   bool is_intact = false;
   try {
-    is_intact = read_from_pack(get_pack_path(location.pack_number), location.offset, range, output);
+    const ReadMonitor::Read read(read_monitor_, get_pack_path(location.pack_number));
+    is_intact = read_from_pack(read.get_path(), location.offset, range, output);
   } catch (const std::system_error& error) {
     lock.lock();
     if (packs_.contains(location.pack_number)) handle_pack_error(location.pack_number, error);
@@ -153,14 +160,16 @@ FragmentPresence PackGroup::probe_fragment(const FragmentId& fragment) {
   const auto lock = lock_index();
   if (index_.contains(fragment)) refresh_pack(index_.at(fragment).pack_number);
   if (const auto entry = index_.find(fragment); entry != index_.end()) {
-    if (packs_.at(entry->second.pack_number).failure_time) return {Presence::kInUnreadablePack};
+    if (const auto time = packs_.at(entry->second.pack_number).failure_time)
+      return make_unreadable_presence(*time);
     return {unverified_fragments_.contains(fragment) ? Presence::kUnverified : Presence::kStored};
   }
+  std::optional<Clock::time_point> latest_failure_time;
   for (const auto& [number, pack] : packs_) {
-    if (pack.failure_time) return {Presence::kInUnreadablePack};
-    if (pack.newer_version != 0) return {Presence::kInNewerPack, pack.newer_version};
+    if (pack.newer_version != 0 && !pack.failure_time) return {Presence::kInNewerPack, pack.newer_version};
+    latest_failure_time = std::max(latest_failure_time, pack.failure_time);
   }
-  return {};
+  return latest_failure_time ? make_unreadable_presence(*latest_failure_time) : FragmentPresence();
 }
 
 bool PackGroup::has_fragment(const FragmentId& fragment) {
@@ -203,7 +212,8 @@ std::unique_lock<std::mutex> PackGroup::lock_index() {
 void PackGroup::refresh_pack(std::uint32_t number) try {
   Pack& pack = packs_.at(number);
   if (pack.is_being_written) return;
-  const FileStamp stamp = read_file_stamp(get_pack_path(number));
+  const ReadMonitor::Read read(read_monitor_, get_pack_path(number));
+  const FileStamp stamp = read_file_stamp(read.get_path());
   if (stamp == pack.stamp && !(pack.failure_time && Clock::now() >= pack.retry_time)) return;
   pack.is_appendable = false;
   const bool is_retry = pack.failure_time.has_value();
@@ -211,7 +221,7 @@ void PackGroup::refresh_pack(std::uint32_t number) try {
     pack.retry_time = Clock::now() + std::min(Clock::now() - *pack.failure_time, kMaxRetryInterval);
   PackContent content;
   try {
-    content = scan_pack(get_pack_path(number), key_, is_retry);
+    content = scan_pack(read, key_, is_retry);
   } catch (const std::system_error& error) {
     if (!is_resource_shortage(error)) set_stamp(pack, stamp);
     throw;

@@ -20,7 +20,8 @@ enum class Presence : std::uint8_t {
 
 struct FragmentPresence {
   Presence presence = Presence::kAbsent;
-  std::uint8_t newer_version = 0;  ///< Of kInNewerPack.
+  std::uint8_t newer_version = 0;       ///< Of kInNewerPack.
+  std::uint8_t unreadable_seconds = 0;  ///< Of a pack of kInUnreadablePack, up to the maximum of the type.
 };
 
 /// Sums over the groups of a disk.
@@ -35,8 +36,9 @@ struct DiskCounters {
 /// is appended to. Thread-safe, but a call of append_records must overlap no other, and no deletion.
 class PackGroup {
  public:
-  PackGroup(std::filesystem::path directory, const SegmentGroup& key, DiskCounters& counters)
-      : directory_(std::move(directory)), key_(key), counters_(counters) {}
+  PackGroup(std::filesystem::path directory, const SegmentGroup& key, DiskCounters& counters,
+            ReadMonitor& read_monitor)
+      : directory_(std::move(directory)), key_(key), counters_(counters), read_monitor_(read_monitor) {}
 
   /// Returns the group and the number of a pack's file name.
   static std::optional<std::pair<SegmentGroup, std::uint32_t>> parse_pack_name(const std::string& name);
@@ -96,6 +98,7 @@ class PackGroup {
   const std::filesystem::path directory_;
   const SegmentGroup key_;
   DiskCounters& counters_;
+  ReadMonitor& read_monitor_;
 
   std::mutex mutex_;  ///< Guards the members below.
   std::map<std::uint32_t, Pack> packs_;

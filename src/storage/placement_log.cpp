@@ -36,6 +36,15 @@ PlacementLog::PlacementLog(std::string_view encoded) {
   }
 }
 
+void PlacementLog::reuse_stripes(const PlacementLog& earlier) {
+  const auto [earlier_event, event] = std::ranges::mismatch(earlier.events_, events_);
+  if (earlier_event != earlier.events_.end() ||
+      (event != events_.end() && event->version <= earlier.get_version()))
+    return;
+  const std::scoped_lock lock(earlier.mutex_);
+  replays_ = earlier.replays_;
+}
+
 std::string PlacementLog::encode_extended(std::span<const PlacementEvent> events) const {
   std::vector<PlacementEvent> extended = events_;
   for (const PlacementEvent& event : events) extended.emplace_back(event).version = get_version() + 1;
@@ -57,18 +66,26 @@ bool PlacementLog::has_ever_joined(NodeId node) const {
 }
 
 const std::vector<Stripe>& PlacementLog::get_stripes(std::uint32_t version) const {
-  const std::scoped_lock lock(mutex_);
-  std::vector<Stripe>& stripes = stripe_cache_[version];
-  if (stripes.empty()) stripes = replay_events(version);
-  return stripes;
+  std::unique_lock lock(mutex_);
+  Replay& cached = replays_[version];
+  const auto is_current = [&] { return cached.stripes && cached.replayed_version == get_version(); };
+  if (is_current()) return *cached.stripes;
+  const Replay earlier = cached;
+  lock.unlock();
+  Replay replay = replay_events(version, earlier);
+  lock.lock();
+  // Another thread may have returned a reference to its result.
+  if (!is_current()) cached = std::move(replay);
+  return *cached.stripes;
 }
 
-std::vector<Stripe> PlacementLog::replay_events(std::uint32_t version) const {
+PlacementLog::Replay PlacementLog::replay_events(std::uint32_t version, const Replay& earlier) const {
   Topology topology;
   Topology suspended_nodes;
-  std::vector<Stripe> stripes;
+  std::vector<Stripe> stripes = earlier.stripes ? *earlier.stripes : std::vector<Stripe>();
   auto event = events_.begin();
-  for (std::uint32_t current = version; current <= get_version(); ++current) {
+  for (std::uint32_t current = std::max(version, earlier.replayed_version + 1); current <= get_version();
+       ++current) {
     for (; event != events_.end() && event->version <= current; ++event)
       apply_event(*event, topology, suspended_nodes);
     if (current == version) {
@@ -77,7 +94,7 @@ std::vector<Stripe> PlacementLog::replay_events(std::uint32_t version) const {
       adapt_stripes(stripes, topology, get_layout(current), suspended_nodes);
     }
   }
-  return stripes;
+  return {get_version(), std::make_shared<std::vector<Stripe>>(std::move(stripes))};
 }
 
 }  // namespace dfamin::storage

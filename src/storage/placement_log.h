@@ -24,6 +24,8 @@ struct PlacementEvent {
   Kind kind = Kind::kJoin;
   NodeId node = 0;
   FailureDomains domains;
+
+  bool operator==(const PlacementEvent&) const = default;
 };
 
 /// The history of the nodes that store fragments, and the only shared metadata of storage. Each version has
@@ -34,6 +36,10 @@ class PlacementLog {
   /// Parses a result of encode_extended, or the empty string as version 0. Throws CorruptDataError or
   /// UnsupportedVersionError.
   explicit PlacementLog(std::string_view encoded = {});
+
+  /// Continues from the stripes that `earlier` has computed, if it is a prefix of this log. Call it before
+  /// this log is shared.
+  void reuse_stripes(const PlacementLog& earlier);
 
   /// Returns the encoding of this log followed by `events` as the next version.
   std::string encode_extended(std::span<const PlacementEvent> events) const;
@@ -48,15 +54,21 @@ class PlacementLog {
   const std::vector<Stripe>& get_stripes(std::uint32_t version) const;
 
  private:
-  std::vector<Stripe> replay_events(std::uint32_t version) const;
+  /// The stripes of one version, adapted to all versions up to `replayed_version`.
+  struct Replay {
+    std::uint32_t replayed_version = 0;
+    std::shared_ptr<const std::vector<Stripe>> stripes;
+  };
+
+  Replay replay_events(std::uint32_t version, const Replay& earlier) const;
 
   std::vector<PlacementEvent> events_;
   Topology topology_;
   Topology suspended_nodes_;
   std::uint32_t first_spread_version_ = UINT32_MAX;      ///< Of the kSpreadByPosition event.
   std::uint32_t first_loss_model_version_ = UINT32_MAX;  ///< Of the kAdoptLossModel event.
-  mutable std::mutex mutex_;                             ///< Guards `stripe_cache_`.
-  mutable std::map<std::uint32_t, std::vector<Stripe>> stripe_cache_;
+  mutable std::mutex mutex_;  ///< Guards `replays_`, and is not held during a replay.
+  mutable std::map<std::uint32_t, Replay> replays_;
 };
 
 }  // namespace dfamin::storage

@@ -86,7 +86,12 @@ void PlacementTracker::run_loop(std::stop_token stop_token) {
 
 void PlacementTracker::synchronize_log() {
   const PlacementRegister::Snapshot snapshot = register_.load_value();
-  auto placement = std::make_shared<const PlacementLog>(snapshot.value);
+  const auto parse_log = [&](const std::string& encoded) -> std::shared_ptr<const PlacementLog> {
+    const auto log = std::make_shared<PlacementLog>(encoded);
+    log->reuse_stripes(*get_view()->placement);
+    return log;
+  };
+  auto placement = parse_log(snapshot.value);
   std::unique_lock lock(mutex_);
   if (placement->get_version() < view_->placement->get_version()) return;
   // An unchanged log keeps its cached stripes.
@@ -99,7 +104,7 @@ void PlacementTracker::synchronize_log() {
 
   const std::string extended = placement->encode_extended(events);
   if (!register_.compare_and_swap(snapshot.version, extended)) return;
-  placement = std::make_shared<const PlacementLog>(extended);
+  placement = parse_log(extended);
   spdlog::info("storage placement changed: version={} node_count={}", placement->get_version(),
                placement->get_topology().size());
   lock.lock();

@@ -83,6 +83,11 @@ void Repairer::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {
   unreadable_jobs_ = std::move(job_ids);
 }
 
+bool Repairer::is_job_unreadable(std::uint64_t job_id) const {
+  const std::scoped_lock lock(mutex_);
+  return unreadable_jobs_.contains(job_id);
+}
+
 Repairer::Triggers Repairer::get_triggers(const PlacementView& view) const {
   return {view.placement->get_version(), node_.disk.get_corrupt_count(), request_count_, view.recovery_count};
 }

@@ -17,8 +17,9 @@ class Repairer {
 
   /// Sets the fields of `status` that describe redundancy and repair. Thread-safe.
   void report_status(StorageStatus& status) const;
-  /// Thread-safe.
+  // These are thread-safe too.
   void set_unreadable_jobs(std::set<std::uint64_t> job_ids);
+  bool is_job_unreadable(std::uint64_t job_id) const;
 
  private:
   /// The inputs of a pass. A change of any of them calls for another pass.

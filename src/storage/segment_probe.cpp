@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kMaxBatchSize = 2048;
 constexpr std::chrono::seconds kCallTimeout{3};
+constexpr int kLastingTimeoutCount = 3;
 
 /// One fragment on one of its present or former holders.
 struct Replica {
@@ -139,6 +140,10 @@ class SegmentProbe {
       return replica.is_present() || (!replica.answer && is_healthy(replica.node));
     });
     (depends_on_silent_node ? survey.has_undetermined_segment : survey.has_unreachable_segment) = true;
+    survey.has_lasting_pack_problem |= !state.is_enough([&](const Replica& replica) {
+      const std::chrono::seconds duration(replica.answer.value_or(FragmentPresence()).unreadable_seconds);
+      return may_exist(replica) && duration < kLastingTimeoutCount * node_.options.operation_timeout;
+    });
     const bool depends_on_packs = !state.is_enough(
         [&](const Replica& replica) { return replica.answer ? replica.is_present() : may_exist(replica); });
     for (const Replica& replica : state.replicas) {

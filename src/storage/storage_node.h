@@ -24,7 +24,7 @@ struct StorageNode {
   const StorageOptions options;
   Transport& transport;
   FragmentDisk disk{options.directory, options.reserved_disk_bytes};
-  DiskProbe disk_probe{list_directories(), options.operation_timeout};
+  DiskProbe disk_probe{list_directories(), disk.get_read_monitor(), options.operation_timeout};
   PlacementTracker tracker;
   FragmentServer server{options, transport, disk, disk_probe, tracker};
   FragmentReader reader{options, transport, tracker};

@@ -14,8 +14,9 @@ constexpr std::uint64_t kFullDiskThreshold = 16 << 20;
 
 class ClusterStore : public JobStore {
  public:
-  ClusterStore(storage::StorageNode& node, std::uint64_t job_id, std::uint32_t epoch_number)
-      : node_(node), job_id_(job_id) {
+  ClusterStore(storage::StorageNode& node, const storage::Repairer& repairer, std::uint64_t job_id,
+               std::uint32_t epoch_number)
+      : node_(node), repairer_(repairer), job_id_(job_id) {
     session_->epoch_number = epoch_number;
     session_->check_unreadable_segment = std::bind_front(&ClusterStore::require_not_lost, this);
   }
@@ -62,8 +63,12 @@ class ClusterStore : public JobStore {
       return;
     }
     if (!survey.pack_problem.empty()) {
-      throw UnavailableError(
-          fmt::format("segment {:016x} of job {} is {}", locator.segment_id, job_id_, survey.pack_problem));
+      const std::string message =
+          fmt::format("segment {:016x} of job {} is {}", locator.segment_id, job_id_, survey.pack_problem);
+      const bool is_recomputable = session_->epoch_number != 0 && locator.retention != Retention::kInput &&
+                                   !repairer_.is_job_unreadable(job_id_);
+      if (survey.has_lasting_pack_problem && is_recomputable) throw LostSegmentError(message);
+      throw UnavailableError(message);
     }
     if (locator.retention == Retention::kInput || !survey.has_lost_segment) return;
     throw LostSegmentError(fmt::format("segment {:016x} of job {} is lost: fewer than {} fragments remain",
@@ -71,6 +76,7 @@ class ClusterStore : public JobStore {
   }
 
   storage::StorageNode& node_;
+  const storage::Repairer& repairer_;
   const std::uint64_t job_id_;
   std::atomic<std::uint32_t> save_number_ = 0;
   /// The reads of a survey must not throttle the repair that it observes.
@@ -85,6 +91,7 @@ SegmentSurvey& SegmentSurvey::operator+=(const SegmentSurvey& other) {
   has_segment_lost_elsewhere |= other.has_segment_lost_elsewhere;
   has_unreachable_segment |= other.has_unreachable_segment;
   has_undetermined_segment |= other.has_undetermined_segment;
+  has_lasting_pack_problem |= other.has_lasting_pack_problem;
   is_redundant &= other.is_redundant;
   is_relocated &= other.is_relocated;
   awaited_nodes.insert(other.awaited_nodes.begin(), other.awaited_nodes.end());
@@ -114,7 +121,7 @@ void StorageService::set_members(std::vector<StorageMember> members) {
 }
 
 std::shared_ptr<JobStore> StorageService::open_store(std::uint64_t job_id, std::uint32_t epoch_number) {
-  return std::make_shared<ClusterStore>(*state_, job_id, epoch_number);
+  return std::make_shared<ClusterStore>(*state_, state_->repairer, job_id, epoch_number);
 }
 
 std::uint64_t StorageService::retain_segments(NamedSegments named, std::span<const Retention> retentions) {

@@ -133,6 +133,8 @@ struct SegmentSurvey {
   /// Completes "the data is ..." if a segment is unreachable because of packs that a running node cannot
   /// read.
   std::string pack_problem;
+  /// A segment depends on packs that have been unreadable for three operation timeouts.
+  bool has_lasting_pack_problem = false;
 
   /// Ignores the undetermined segments.
   Readability get_readability() const {

@@ -51,6 +51,8 @@ struct Stripe {
   bool has_shared_holders = false;
   /// So many members are suspended that the others are within one loss of the LossModel.
   bool is_endangered = false;
+
+  bool operator==(const Stripe&) const = default;
 };
 
 /// The parity fragments of a segment: `tolerance` of them for durability, and the remainder so that a write

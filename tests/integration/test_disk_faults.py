@@ -1,8 +1,13 @@
 """What a cluster does and reports when the files of its nodes change."""
 
+import re
 import shutil
+import struct
 
+import pytest
 from local_cluster import wait_until
+from test_recovery import wait_for_status
+from xxhash import xxh3_64_intdigest
 
 
 def get_status(cluster):
@@ -69,3 +74,45 @@ def test_node_exits_when_its_data_directory_is_replaced(start_cluster, small_inp
     cluster.start_nodes()
     wait_until(lambda: get_status(cluster)["fully_redundant"])
     assert list_result_packs(cluster, 2)
+
+
+def raise_pack_version(content):
+    return content.replace(b"DFAFRAG1", b"DFAFRAG2")
+
+
+def raise_slice_table_version(content):
+    """Requires that each fragment is a whole segment."""
+    content = bytearray(content)
+    for start in [match.start() for match in re.finditer(b"DFAFRAG1", content)]:
+        size, _, identity = struct.unpack_from("<3Q", content, start + 40)
+        payload = start + 64 + 8 * -(-size // 4096)
+        content[payload] = 2
+        first_block = bytes(content[payload:payload + min(size, 4096)])
+        seed = identity ^ 0xE220A8397B1DCDAF  # mix_bits of the block index 0.
+        struct.pack_into("<Q", content, start + 64, xxh3_64_intdigest(first_block, seed))
+    return content
+
+
+@pytest.mark.parametrize("raise_version", [raise_pack_version, raise_slice_table_version])
+def test_checkpoint_of_a_newer_release_stalls_its_job(start_cluster, tmp_path, raise_version):
+    cluster = start_cluster(1)
+    input_file = tmp_path / "chain.dfa"  # It has too many rounds to end during the test.
+    cluster.run("generate", "fibonacci", "--states", 3_000_000, "--symbols", 1, "--reduction", 1,
+                "-o", input_file)
+    cluster.run("submit", "job", input_file, "--jumps", "off")
+    wait_for_status(cluster, "job", lambda status: status["committed_round"] > 0)
+    cluster.stop_nodes()
+    contents = {path: path.read_bytes() for path in cluster.directory.glob("*/data/fragments/*-4-?.pack")}
+    for path, content in contents.items():
+        path.write_bytes(raise_version(content))
+    cluster.start_nodes()
+    stalled = wait_for_status(cluster, "job", lambda job: job["state"] == "stalled" or job["attempt"] > 1)
+    assert stalled["attempt"] == 1 and "version 2, expected 1" in stalled["reason"]
+
+    cluster.stop_nodes()
+    for path, content in contents.items():
+        assert path.read_bytes() == raise_version(content)
+        path.write_bytes(content)
+    cluster.start_nodes()
+    resumed = wait_for_status(cluster, "job", lambda job: job["committed_round"] > stalled["committed_round"])
+    assert resumed["attempt"] == 1

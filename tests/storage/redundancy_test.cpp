@@ -1,4 +1,8 @@
 // What storage reports about redundancy and removed nodes is true.
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/file.h"
 #include "storage/protocol.h"
 #include "tests/storage/stored_segments.h"
 #include "tests/support/wait_until.h"
@@ -134,6 +138,44 @@ TEST_F(RedundancyTest, FailingDiskOfAnIdleNodeIsReported) {
   EXPECT_FALSE(survey_segments(0).is_redundant);
   fs::remove(directory);
   EXPECT_TRUE(wait_for_redundancy());
+}
+
+TEST_F(RedundancyTest, HungReadOfAPackIsReportedAlthoughWritesComplete) {
+  start_cluster(1);
+  const fs::path pack = cluster->get_directory(0) / "99-0-0.pack";
+  cluster->stop_node(0);
+  ASSERT_EQ(mkfifo(pack.c_str(), S_IRWXU), 0);  // Opening it blocks until it has a writer.
+  cluster->options.operation_timeout = 1s;
+  cluster->start_node(0);
+  EXPECT_TRUE(wait_until([&] { return get_status(0).disk_error.starts_with("a read of " + pack.string()); }));
+  const File writer(pack, O_RDWR);
+  fs::remove(pack);
+  EXPECT_TRUE(wait_for_redundancy());
+}
+
+TEST_F(RedundancyTest, CheckpointInPacksThatStayUnreadableIsLostUnlessTheInputIsUnreadable) {
+  start_cluster(1);
+  const auto open_store = [&] { return cluster->get_service(0).open_store(kTestJobId, /*epoch_number=*/1); };
+  const SegmentRef segment = open_store()->put_segment(make_random_bytes(100, 1), Retention::kScratch).get();
+  const auto is_lost = [&] {
+    try {
+      open_store()->read_ranges(std::array{SegmentRange{segment, 0, segment.size}});
+    } catch (const LostSegmentError&) {
+      return true;
+    } catch (const UnavailableError&) {
+      return false;
+    }
+    throw std::logic_error("the segment is readable");
+  };
+  cluster->stop_node(0);
+  const fs::path pack = cluster->get_directory(0) / "7-1-0.pack";
+  ASSERT_TRUE(fs::remove(pack));
+  fs::create_symlink(pack, pack);
+  cluster->options.operation_timeout = 3s;
+  cluster->start_node(0);
+  EXPECT_TRUE(wait_until(is_lost));
+  cluster->get_service(0).set_unreadable_jobs({kTestJobId});
+  EXPECT_FALSE(is_lost());
 }
 
 TEST(QueueLimitTest, SilentHolderIsSentOnlyAShareOfTheMemoryLimit) {

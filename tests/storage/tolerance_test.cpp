@@ -75,6 +75,14 @@ class RandomHistory {
     return count;
   }
 
+  bool agrees_with_full_replay() const {
+    const PlacementLog replayed(encoded_);
+    for (std::uint32_t version = 1; version <= replayed.get_version(); ++version) {
+      if (replayed.get_stripes(version) != placement_->get_stripes(version)) return false;
+    }
+    return true;
+  }
+
  private:
   template <typename Range>
   typename Range::value_type draw_element(const Range& range) {
@@ -91,7 +99,9 @@ class RandomHistory {
   }
 
   void commit_version() {
-    placement_ = std::make_unique<PlacementLog>(placement_->encode_extended(std::exchange(events_, {})));
+    encoded_ = placement_->encode_extended(std::exchange(events_, {}));
+    const auto earlier = std::exchange(placement_, std::make_unique<PlacementLog>(encoded_));
+    placement_->reuse_stripes(*earlier);
     for (std::uint64_t index = 0; index < 6; ++index) {
       const std::uint64_t size = index % 2 == 0 ? 4 << 20 : random_() % 40'000;
       segments_.push_back(plan_write(*placement_, {random_(), size, Retention::kResult, members_.size(),
@@ -106,6 +116,7 @@ class RandomHistory {
   std::set<NodeId> members_;
   std::set<NodeId> down_nodes_;
   std::vector<PlacementEvent> events_;
+  std::string encoded_;
   std::unique_ptr<PlacementLog> placement_ = std::make_unique<PlacementLog>();
   std::vector<SegmentRef> segments_;
 };
@@ -117,6 +128,7 @@ TEST(ToleranceTest, SegmentsSurviveEachToleratedLossAfterRandomChanges) {
       history.apply_random_change();
       ASSERT_EQ(history.count_violations(), 0) << "seed " << seed << ", step " << step;
     }
+    ASSERT_TRUE(history.agrees_with_full_replay()) << "seed " << seed;
   }
 }
 

@@ -37,7 +37,7 @@ class Committer {
   /// Queues an attempt with the next seed, or fails the job if this was its second rejection.
   void reject_result(const VerificationError& error);
 
-  /// Queues an attempt with the first seed, because the checkpoint is of another version.
+  /// Queues an attempt with the first seed, because the checkpoint is of an earlier version.
   void discard_checkpoint(const UnsupportedVersionError& error);
 
   /// Is set while writes have been failing for several seconds.

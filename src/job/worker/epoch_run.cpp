@@ -241,6 +241,8 @@ std::optional<Checkpoint> EpochRun::start_committer() {
     const Bytes encoded = read_slices(*store_, checkpoint);
     committer_->set_resumed_checkpoint(encoded);
     return decode_checkpoint(encoded);
+  } catch (const NewerVersionError&) {
+    throw;
   } catch (const UnsupportedVersionError& error) {
     committer_->discard_checkpoint(error);
     return std::nullopt;
