@@ -24,10 +24,12 @@ struct NodeFiles {
         lock(config.runtime_directory / "lock"),
         runtime_formation_record(config.runtime_directory / ("formed-" + config.cluster_name + ".json")),
         config_formation_record(config.file.parent_path() / runtime_formation_record.filename()),
-        removal_marker(config.runtime_directory / ("removed-" + config.cluster_name)),
+        removal_marker(config.runtime_directory /
+                       ("removed-" + config.cluster_name + "-" + std::to_string(config.address.id))),
         unnamed_joined_marker(config.runtime_directory / "joined"),
         oom_kill_marker(config.runtime_directory / "computing"),
-        recovery_marker(config.runtime_directory / ("recover-" + config.cluster_name)) {}
+        recovery_marker(config.runtime_directory / ("recover-" + config.cluster_name)),
+        etcd_recovery_marker(etcd_directory / "recover") {}
 
   std::filesystem::path state;  ///< See VoterDiscovery.
   std::filesystem::path etcd_directory;
@@ -41,6 +43,8 @@ struct NodeFiles {
   std::filesystem::path unnamed_joined_marker;     ///< Up to 0.3.0: the node has joined some cluster.
   std::filesystem::path oom_kill_marker;           ///< See OomKillMarker.
   std::filesystem::path recovery_marker;           ///< The operator has made this node the only voter.
+  /// Must exist too, so that the request applies neither to a restored directory nor, from a backup, again.
+  std::filesystem::path etcd_recovery_marker;
 };
 
 /// Creates `directory` and its parents. A newly created `directory` is durable and has mode 0700.

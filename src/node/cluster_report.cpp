@@ -72,8 +72,8 @@ void add_unregistered_nodes(const NodeConfig& config, ClusterView& view) {
   }
 }
 
-/// Of this node, the voters that have replied with one of `statuses`, and the nodes that may run without a
-/// lease.
+/// Of this node, the current and desired voters that have replied with one of `statuses`, and the nodes that
+/// may run without a lease.
 std::vector<VoterReport> fetch_reports(const NodeContext& context, const ClusterView& view,
                                        const std::map<NodeId, NodeStatus>& statuses) {
   constexpr std::chrono::milliseconds kDownNodeTimeout{500};
@@ -82,7 +82,8 @@ std::vector<VoterReport> fetch_reports(const NodeContext& context, const Cluster
   for (const auto& [node_id, node] : view.nodes) {
     const bool is_down = node.incarnation != 0 && !node.has_lease() && !node.removed;
     if (is_down) timeout = kDownNodeTimeout;
-    if (node_id == context.config.address.id || is_down || (node.voter && statuses.contains(node_id)))
+    if (node_id == context.config.address.id || is_down ||
+        ((node.voter || view.desired_voters.contains(node_id)) && statuses.contains(node_id)))
       addresses.push_back(node_id == context.config.address.id ? context.config.address : node.address);
   }
   return fetch_voter_reports(context.transport, addresses, timeout);

@@ -110,6 +110,10 @@ std::vector<MetricSample> collect_node_metrics(const NodeContext& node) {
   const bool is_connected = !samples.empty();
   const TrafficCounters traffic = node.transport.get_total_traffic();
   const StorageStatus storage = node.storage.get_status();
+  const auto view = node.membership.get_view();
+  const NodeId node_id = node.config.address.id;
+  const bool lacks_vote =
+      view->desired_voters.contains(node_id) && view->is_healthy(node_id) && !view->nodes.at(node_id).voter;
   samples.insert(
       samples.end(),
       {make_sample("connected", "1 if this node reaches an etcd quorum.", is_connected),
@@ -120,8 +124,9 @@ std::vector<MetricSample> collect_node_metrics(const NodeContext& node) {
        make_sample("received_bytes_total", "Bytes received from nodes.", traffic.bytes_received),
        make_sample("stored_bytes", "Bytes of the fragments on this node.", storage.used_bytes),
        make_sample("free_disk_bytes", "Disk space available for fragments.", storage.free_bytes),
-       make_sample("fully_redundant", "1 if this node has nothing to repair and no job is unreadable.",
-                   is_connected && storage.is_fully_redundant),
+       make_sample("fully_redundant",
+                   "1 if this node has nothing to repair, lacks no vote, and no job is unreadable.",
+                   is_connected && storage.is_fully_redundant && !lacks_vote),
        make_sample("missing_fragments", "Fragments that await repair.", storage.missing_fragment_count),
        make_sample("unrecoverable_fragments", "Fragments of unreadable jobs with too few reachable sources.",
                    storage.unrecoverable_fragment_count),

@@ -285,6 +285,7 @@ def test_recoveries_from_two_survivors_share_no_revision(tmp_path):
             cluster.stop_processes(cluster.processes)
             config_file = cluster.get_machine(node_id) / "node.toml"
             cluster.run("cluster", "recover", "--config", config_file, "--accept-data-loss")
+            assert cluster.read_saved_revision(node_id) == 0
             cluster.start_processes([node_id])
             wait_until(lambda: cluster.read_saved_revision(node_id) > 1 << 35)
         assert abs(cluster.read_saved_revision(0) - cluster.read_saved_revision(1)) > 1 << 34

@@ -135,6 +135,10 @@ class Membership::Impl {
       write_file_atomically(NodeFiles(config_).removal_marker, "");
       has_removal_marker_ = true;
       spdlog::warn("this node is removed from the cluster, and refuses all requests; stop and disable it");
+    } else if (has_removal_marker_ && registration_.is_connected() &&
+               views_.get_value()->is_healthy(config_.address.id)) {
+      std::filesystem::remove(NodeFiles(config_).removal_marker);  // A restore has undone the removal.
+      has_removal_marker_ = false;
     }
   }
 
@@ -166,7 +170,8 @@ class Membership::Impl {
          return find_member_address(url, *views_.get_value(), config_.seeds);
        },
        [this] { return discovery_.get_latest_voters(); },
-       [this](VoterList voters) { discovery_.replace_voters(std::move(voters)); }},
+       [this](VoterList voters) { discovery_.replace_voters(std::move(voters)); },
+       [this](EtcdClient& member) { upgrade_recovered_cluster(member, config_.program_version); }},
       transport_};
 
   // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.

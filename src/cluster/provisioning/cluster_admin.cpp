@@ -8,7 +8,7 @@
 #include "base/process.h"
 #include "cluster/membership/records.h"
 #include "config/node_files.h"
-#include "etcd/supervisor/raft_log.h"
+#include "etcd/supervisor/local_member.h"
 
 namespace dfamin {
 namespace {
@@ -147,7 +147,8 @@ std::vector<NodeAddress> ClusterAdmin::choose_seeds(const ClusterView& view) con
   std::vector<NodeAddress> others;
   for (const auto& [node_id, config] : directory_.load_nodes()) {
     const NodeInfo node = view.nodes.contains(node_id) ? view.nodes.at(node_id) : NodeInfo{config.address};
-    if (!view.removed_nodes.contains(node_id)) (node.voter ? seeds : others).push_back(node.address);
+    if (node.voter || !view.removed_nodes.contains(node_id))
+      (node.voter ? seeds : others).push_back(node.address);
   }
   const std::size_t other_count =
       std::min(others.size(), kMaxSeedCount - std::min(seeds.size(), kMaxSeedCount));
@@ -173,7 +174,12 @@ void request_recovery(const NodeConfig& config) {
     throw InvalidInputError(
         fmt::format("{} holds no etcd log; choose a node that was a voter", files.etcd_directory.string()));
   }
+  if (is_stored_member_learner(files)) {
+    throw InvalidInputError(
+        fmt::format("node {} was still joining etcd; choose a node that was a voter", config.address.id));
+  }
   create_private_directory(config.runtime_directory);
+  write_file_atomically(files.etcd_recovery_marker, "");
   write_file_atomically(files.recovery_marker, "");
   // The accepted loss includes the writes that this node has seen on other members.
   if (std::optional<nlohmann::json> state = read_state_file(files.state)) {

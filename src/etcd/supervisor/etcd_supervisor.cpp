@@ -152,10 +152,12 @@ void EtcdSupervisor::supervise_member() {
 }
 
 MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
-  MemberObservation observation{.self = self,
-                                .exit_count = exit_count_,
-                                .is_damaged = is_damaged_,
-                                .is_recovery_requested = std::filesystem::exists(files_.recovery_marker)};
+  MemberObservation observation{
+      .self = self,
+      .exit_count = exit_count_,
+      .is_damaged = is_damaged_,
+      .is_recovery_requested = std::filesystem::exists(files_.recovery_marker) &&
+                               std::filesystem::exists(files_.etcd_recovery_marker)};
   if (self.disk == DiskState::kEmpty) {
     if (may_bootstrap_ && std::ranges::count(context_.config.initial_voters, self.node_id) > 0) {
       observation.bootstrap_members = context_.config.initial_voters;
@@ -211,6 +213,7 @@ void EtcdSupervisor::finish_recovery() {
   EtcdClient member({.endpoints = {get_recovery_address(context_.config.address).get_etcd_client_url()},
                      .credentials = context_.config.credentials,
                      .has_high_water_mark = false});
+  context_.prepare_recovery(member);
   context_.replace_voters(
       {record_recovery(member, context_.get_latest_voters().revision), {context_.config.address}});
   const std::uint64_t member_id = fetch_member_status(member).member_id;
@@ -219,6 +222,7 @@ void EtcdSupervisor::finish_recovery() {
   member_.mark_intact();
   std::filesystem::remove(files_.recovery_marker);
   sync_directory(context_.config.runtime_directory);
+  std::filesystem::remove(files_.etcd_recovery_marker);
   next_check_time_ = Clock::now();
 }
 
@@ -238,7 +242,6 @@ void EtcdSupervisor::leave_cluster() {
   may_bootstrap_ = false;
   if (const std::uint64_t member_id = confirm_member_id())
     remove_member(context_.etcd, member_id, Clock::now() + kMaxRemovalPlanAge);
-  std::filesystem::remove(files_.recovery_marker);  // It must not apply to the next member.
   member_.erase_directory();
   is_damaged_ = false;
   next_check_time_ = Clock::now();

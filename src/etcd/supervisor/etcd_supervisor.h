@@ -16,7 +16,8 @@ struct SupervisorContext {
   std::function<ClusterState()> get_cluster_state;
   std::function<std::optional<NodeAddress>(const std::string& peer_url)> find_member_address;
   std::function<VoterList()> get_latest_voters;
-  std::function<void(VoterList)> replace_voters;  ///< Durably, after a recovery.
+  std::function<void(VoterList)> replace_voters;             ///< Durably, after a recovery.
+  std::function<void(EtcdClient& member)> prepare_recovery;  ///< Precedes record_recovery.
 };
 
 /// Carries out choose_member_action while this node's etcd member is stopped, and monitors it while it runs.

@@ -48,6 +48,14 @@ std::vector<KnownMember> get_initial_members(const NodeConfig& config) {
   return members;
 }
 
+bool is_stored_member_learner(const NodeFiles& files) {
+  const RaftLogSummary log = read_raft_log(files.etcd_directory);
+  const auto stored = read_state_record<MembersFile>(files.members);
+  return stored && !log.has_promotion && std::ranges::any_of(stored->members, [&](const KnownMember& member) {
+           return member.member_id == log.member_id && member.is_learner;
+         });
+}
+
 LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport,
                          std::function<void(VoterReport&)> complete_report)
     : config_(config),
@@ -70,7 +78,11 @@ LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Tr
   const bool can_record = can_record_formation(config);
   report_.needs_bootstrap_request = !can_record;
   report_.are_voters_restored = report_.disk == DiskState::kReplaced && are_recorded_voters_restored(config);
-  if (!can_record || report_.disk == DiskState::kReplaced) {
+  // An installation replaces the record beside node.toml by the operator's copy, which has no voters.
+  const bool is_reinstalled =
+      read_state_record<VoterList>(files_.config_formation_record).value_or(VoterList{}).addresses.empty();
+  if (!can_record || report_.disk == DiskState::kReplaced ||
+      (report_.disk == DiskState::kRebooted && is_reinstalled)) {
     std::ranges::copy_if(config.seeds, std::back_inserter(report_.added_seeds),
                          [&](const NodeAddress& seed) { return seed.id >= config.initial_hosts.size(); });
   }

@@ -13,6 +13,9 @@ namespace dfamin {
 
 inline constexpr std::chrono::milliseconds kReportTimeout{1500};
 
+/// Whether the stopped member has not yet learned of its promotion to a voter.
+bool is_stored_member_learner(const NodeFiles& files);
+
 /// A node's etcd member: its process, its directory, and the report that peers can ask for.
 /// Calls must not overlap. The process dies with the thread that started it.
 class LocalMember {

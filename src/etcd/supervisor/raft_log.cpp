@@ -20,6 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kLengthBits = 56;
+constexpr std::uint64_t kConfigurationEntry = 1;
+constexpr std::uint64_t kAddVoterChange = 0;
 
 enum RecordType : std::uint8_t { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 
@@ -84,7 +86,11 @@ bool apply_record(protozero::data_view encoded, std::uint32_t& checksum, RaftLog
   checksum = type == kChecksum ? record.integers[2] : extend_checksum(checksum, record.bytes);
   if (checksum != record.integers[2]) return false;
 
-  const auto fields = parse_message(record.bytes).integers;
+  const auto [fields, data] = parse_message(record.bytes);
+  if (type == kEntry && fields[1] == kConfigurationEntry) {
+    const auto change = parse_message(data).integers;
+    summary.has_promotion |= change[2] == kAddVoterChange && change[3] == summary.member_id;
+  }
   if (type == kMetadata) summary.member_id = fields[1];
   // An entry replaces all earlier ones from its index on.
   if (type == kEntry) summary.position = {.term = fields[2], .index = fields[3]};

@@ -20,6 +20,7 @@ struct LogPosition {
 struct RaftLogSummary {
   std::uint64_t member_id = 0;  ///< 0 if there is no readable log.
   LogPosition position;
+  bool has_promotion = false;  ///< An entry of the newest file makes this member a voter.
 };
 
 /// Ignores a torn or damaged record and the rest of its file. etcd may be running.

@@ -1,0 +1,136 @@
+"""An operator's procedure that follows or interrupts another."""
+
+import shutil
+import signal
+import socket
+
+import pytest
+from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
+from local_cluster import BINARY, wait_until
+from machine_cluster import MachineCluster, edit_state_file
+from test_cluster_history import assert_downloads, assert_waits, complete_job, replace_directory
+
+
+def request_recovery(cluster, node_id, exit_code=0):
+    return cluster.run("cluster", "recover", "--config", cluster.get_machine(node_id) / "node.toml",
+                       "--accept-data-loss", exit_code=exit_code)
+
+
+def occupy_etcd_port(cluster, node_id):
+    return socket.create_server((cluster.get_host(node_id), 7403))
+
+
+def add_node(cluster, node_id):
+    cluster.run_operator("add", cluster.get_host(node_id), *cluster.options)
+    cluster.start_processes([node_id])
+
+
+def back_up_nodes(cluster):
+    cluster.stop_processes(cluster.processes, signal.SIGTERM)
+    for node_id in range(cluster.node_count):
+        replace_directory(cluster.get_machine(node_id) / "data", cluster.root / f"backup-{node_id}")
+
+
+def restore_nodes(cluster):
+    cluster.stop_processes(cluster.processes)
+    for node_id in range(cluster.node_count):
+        replace_directory(cluster.root / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
+
+
+def test_restore_cancels_an_unfinished_recovery(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "job", small_input)
+        back_up_nodes(cluster)
+        request_recovery(cluster, 0)
+        restore_nodes(cluster)
+        cluster.start_processes([0])
+        assert_waits(cluster, 0, "may hold newer writes")
+        cluster.start_all()
+        assert_downloads(cluster, "job", digest)
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY, reason=MISSING_BINARY_MESSAGE)
+def test_recovery_completes_an_upgrade(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.node_binary = PREVIOUS_BINARY
+        cluster.start_all()
+        cluster.stop_processes(range(3))
+        request_recovery(cluster, 0)
+        cluster.node_binary = BINARY
+        cluster.start_processes([0])
+        cluster.run_operator("wait", "--min-nodes", 1)
+        cluster.run_operator("remove", 1)
+
+
+def test_joining_node_is_refused_as_the_survivor(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        cluster.grow_to(2)
+        cluster.stop_processes(range(2))
+        with edit_state_file(cluster.get_machine(1) / "data/etcd/members.json") as stored:
+            for member in stored["members"]:
+                member["is_learner"] = member["address"]["id"] == 1
+        request_recovery(cluster, 1)  # The list may lag behind the log.
+        log_file, = cluster.get_machine(1).glob("data/etcd/member/wal/*.wal")
+        log_file.write_bytes(log_file.read_bytes().partition(b'"isPromote":true')[0])
+        assert "still joining" in request_recovery(cluster, 1, exit_code=2).stderr
+
+
+def test_added_node_finds_a_survivor_that_is_being_removed(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster, occupy_etcd_port(cluster, 1):
+        cluster.start_all()
+        add_node(cluster, 1)
+        cluster.run_operator("wait", "--min-nodes", 2)
+        cluster.run_operator("remove", 0, "--timeout", 0, exit_code=1)
+        cluster.stop_processes([1])  # Node 0 is the only voter, as after a recovery.
+        add_node(cluster, 2)
+        wait_until(lambda: cluster.get_job_code("unknown", 2) == 404)
+
+
+@pytest.mark.parametrize("procedure", ["add", "restore"])
+def test_removed_machine_serves_again(tmp_path, procedure):
+    with MachineCluster(tmp_path, 2) as cluster:
+        cluster.start_all()
+        back_up_nodes(cluster)
+        cluster.start_all()
+        cluster.run_operator("remove", 1)
+        wait_until(lambda: "refuses all requests" in cluster.read_log(1))
+        cluster.stop_processes([1])
+        if procedure == "restore":
+            restore_nodes(cluster)
+        else:
+            cluster.run_operator("add", cluster.get_host(1), *cluster.options)
+            shutil.rmtree(cluster.get_machine(1) / "data")
+            shutil.copytree(cluster.directory / "node-2", cluster.get_machine(1), dirs_exist_ok=True)
+        cluster.start_all()
+        wait_until(lambda: cluster.get_job_code("unknown", 1) == 404)
+
+
+def test_reinstalled_node_with_an_old_disk_waits_for_the_added_nodes(tmp_path):
+    with MachineCluster(tmp_path, 1, "--data-directory", tmp_path / "disk") as cluster:
+        cluster.start_all()
+        wait_until(lambda: list(tmp_path.glob("disk/node-0/cluster/state.json")))
+        cluster.stop_processes([0], signal.SIGTERM)
+        (tmp_path / "disk").rename(tmp_path / "snapshot")  # A snapshot keeps the inodes.
+        replace_directory(tmp_path / "snapshot", tmp_path / "disk")
+        cluster.start_all()
+        cluster.grow_to(3)
+        cluster.stop_processes(range(3))
+        shutil.copytree(cluster.directory / "node-0", cluster.get_machine(0), dirs_exist_ok=True)
+        shutil.rmtree(tmp_path / "disk")
+        (tmp_path / "snapshot").rename(tmp_path / "disk")
+        with edit_state_file(tmp_path / "disk/node-0.run/seal.json") as seal:
+            seal["boot_id"] = "previous"
+        cluster.start_processes([0])
+        assert_waits(cluster, 0, "may hold newer writes")
+        cluster.start_all()
+
+
+def test_missing_vote_is_in_the_status_and_the_metrics(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster, occupy_etcd_port(cluster, 1):
+        cluster.start_all()
+        cluster.write_client_config(tmp_path / "client.toml", cluster.get_address(0))
+        add_node(cluster, 1)
+        cluster.wait_for_problem("without a vote: node 1", "--config", tmp_path / "client.toml")
+        assert b"dfamin_fully_redundant 0" in cluster.send_request("GET", "/metrics", node_id=1).body
