@@ -192,15 +192,18 @@ TEST_F(FaultDetectorTest, ExcludesANodeWithATenthOfTheProcessorAndBandwidth) {
 }
 
 TEST_F(FaultDetectorTest, ExcludesANodeWithAThirdOfTheProcessor) {
-  const auto compute_with_share = [](double share, double active_fraction) {
+  const auto compute_with_share = [](double share, double active_fraction, double transfer_load = 0) {
     return [=](WorkerReport& report) {
       compute_normally(report);
+      report.counters.cpu_seconds += (share * active_fraction + transfer_load - 1) * kStepSeconds;
       report.counters.rank_cpu_seconds += share * active_fraction * kStepSeconds;
       report.counters.rank_runnable_seconds += (1 - share) * active_fraction * kStepSeconds;
     };
   };
   EXPECT_FALSE(simulate_epoch(600, compute_with_share(0.1, 1), compute_with_share(0.4, 0.25)));
   EXPECT_FALSE(simulate_epoch(600, compute_with_share(0.33, 1), compute_with_share(1, 0.01)));
+  EXPECT_FALSE(
+      simulate_epoch(600, compute_with_share(0.25, 1, /*transfer_load=*/0.75), compute_with_share(1, 0.25)));
   EXPECT_FALSE(simulate_epoch(600, compute_with_share(0.5, 1), compute_with_share(1, 0.5)));
   EXPECT_THAT(simulate_epoch(12, compute_with_share(0.33, 1), compute_with_share(1, 0.33)),
               is_target_fault(FaultKind::kSlow));

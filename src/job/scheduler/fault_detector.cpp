@@ -130,6 +130,7 @@ void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
       average = std::lerp(std::max(0.0, after.*counter - before.*counter) / seconds, average,
                           std::exp(-seconds / kRankAverageSeconds));
     };
+    update_average(member.running_thread_count, &ActivityCounters::cpu_seconds);
     update_average(member.running_rank_count, &ActivityCounters::rank_cpu_seconds);
     update_average(member.runnable_rank_count, &ActivityCounters::rank_runnable_seconds);
     member.peak_cpu_load = std::max(member.peak_cpu_load, member.cpu_load);
@@ -177,7 +178,7 @@ UsageSummary FaultDetector::get_usage() const {
 std::optional<double> FaultDetector::get_processor_share(const Member& member) {
   const double active_count = member.running_rank_count + member.runnable_rank_count;
   if (active_count < kMinActiveRankCount) return std::nullopt;
-  return member.running_rank_count / active_count;
+  return std::min(1.0, member.running_thread_count / active_count);
 }
 
 double FaultDetector::compute_median(const std::function<double(const Member&)>& get_value) const {

@@ -78,13 +78,14 @@ class FaultDetector {
     // Moving averages of the number of its ranks that run, and of those that wait for a processor.
     double running_rank_count = 0;
     double runnable_rank_count = 0;
-    double outage_seconds = 0;  ///< The sum of its recent silences.
-    double slow_seconds = 0;    ///< Grows while the node looks slow, and shrinks otherwise.
-    double delay_seconds = 0;   ///< Likewise, but also while the others wait for it. For display only.
+    double running_thread_count = 0;  ///< Likewise, with those that serve transfers and repairs.
+    double outage_seconds = 0;        ///< The sum of its recent silences.
+    double slow_seconds = 0;          ///< Grows while the node looks slow, and shrinks otherwise.
+    double delay_seconds = 0;         ///< Likewise, but also while the others wait for it. For display only.
   };
 
-  /// Returns the part of the processor time that its ranks ask for and get, or nothing if they are nearly
-  /// idle.
+  /// Returns the part of the processor time that its ranks ask for and its process gets, or nothing if they
+  /// are nearly idle.
   static std::optional<double> get_processor_share(const Member& member);
   double get_silence(const Member& member) const { return now_ - member.unanswered_since.value_or(now_); }
   /// Returns the traffic, in bytes per second, above which a delay may be queueing.
