@@ -8,7 +8,7 @@ namespace dfamin::storage {
 class FragmentReader {
  public:
   FragmentReader(const StorageOptions& options, Transport& transport, PlacementTracker& tracker)
-      : context_{options, transport, tracker, history_, reconstruction_bytes_} {}
+      : context_{options, transport, tracker, history_, reconstruction_bytes_, bytes_in_flight_} {}
 
   std::vector<SharedBytes> read_ranges(Session& session, std::uint64_t job_id,
                                        std::span<const SegmentRange> ranges);
@@ -19,6 +19,7 @@ class FragmentReader {
  private:
   ReadHistory history_;
   std::atomic<std::uint64_t> reconstruction_bytes_ = 0;
+  std::atomic<std::uint64_t> bytes_in_flight_ = 0;
   const ReadContext context_;
 };
 

@@ -12,13 +12,13 @@ struct MemoryShares {
         active_write_bytes(std::min<std::uint64_t>(limit_bytes / 32, 32 << 20)),
         backlog_bytes(std::min<std::uint64_t>(limit_bytes / 16, 256 << 20)),
         reconstruction_bytes(limit_bytes / 16),
-        read_window_bytes(std::min<std::uint64_t>(limit_bytes / 64, 16 << 20)) {}
+        read_window_bytes(std::min<std::uint64_t>(limit_bytes / 32, 32 << 20)) {}
 
   std::uint64_t disk_queue_bytes;      ///< Received fragments that are not durable yet.
   std::uint64_t active_write_bytes;    ///< Segments that await their quorum.
   std::uint64_t backlog_bytes;         ///< Fragments of ended writes that still await their holders' replies.
   std::uint64_t reconstruction_bytes;  ///< The inputs of incomplete reconstructions, over all reads.
-  std::uint64_t read_window_bytes;     ///< What one read has requested and not received.
+  std::uint64_t read_window_bytes;     ///< What all reads have requested and not received.
 };
 
 }  // namespace dfamin::storage

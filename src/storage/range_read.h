@@ -13,6 +13,7 @@ enum class HolderHealth : std::uint8_t {
   kSlow,       ///< A read has recently failed on it or been hedged against it.
   kUnhealthy,  ///< According to the membership.
   kStalled,    ///< A call of this read is overdue.
+  kExcluded,   ///< It is never asked.
 };
 
 /// One range of one fragment, and the ways to get it: directly from a holder, or by reconstruction from the

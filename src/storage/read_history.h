@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <memory>
 #include <mutex>
 
 #include "storage/protocol.h"
@@ -24,21 +25,33 @@ class ReadHistory {
 
   void mark_slow(NodeId node) {
     const std::scoped_lock lock(mutex_);
-    slow_until_[node] = Clock::now() + kSlowDuration;
+    holders_[node].slow_until = Clock::now() + kSlowDuration;
+  }
+
+  /// `node` also counts as slow while `call` exists, so that abandoned replies do not pile up on its link.
+  void mark_overdue(NodeId node, std::weak_ptr<const void> call) {
+    const std::scoped_lock lock(mutex_);
+    holders_[node] = {Clock::now() + kSlowDuration, std::move(call)};
   }
 
   bool is_slow(NodeId node) const {
     const std::scoped_lock lock(mutex_);
-    const auto entry = slow_until_.find(node);
-    return entry != slow_until_.end() && Clock::now() < entry->second;
+    const auto entry = holders_.find(node);
+    return entry != holders_.end() &&
+           (Clock::now() < entry->second.slow_until || !entry->second.overdue_call.expired());
   }
 
  private:
+  struct Holder {
+    Clock::time_point slow_until;
+    std::weak_ptr<const void> overdue_call;
+  };
+
   static constexpr std::chrono::seconds kSlowDuration{2};
 
   mutable std::mutex mutex_;  ///< Guards the members below.
   Clock::duration mean_latency_{};
-  absl::flat_hash_map<NodeId, Clock::time_point> slow_until_;
+  absl::flat_hash_map<NodeId, Holder> holders_;
 };
 
 }  // namespace dfamin::storage

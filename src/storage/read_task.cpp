@@ -28,7 +28,10 @@ class ReadTask {
  public:
   ReadTask(const ReadContext& context, Session& session, ReadMode mode)
       : context_(context), session_(session), mode_(mode) {}
-  ~ReadTask() { context_.reconstruction_bytes -= reconstruction_bytes_; }
+  ~ReadTask() {
+    context_.reconstruction_bytes -= reconstruction_bytes_;
+    context_.bytes_in_flight -= bytes_in_flight_;
+  }
 
   std::vector<SharedBytes> read_ranges(std::span<const FragmentRange> ranges) {
     session_.throw_if_aborted();
@@ -66,6 +69,8 @@ class ReadTask {
     std::uint64_t size = 0;
     Clock::time_point start_time = Clock::now();
     bool is_overdue = false;  ///< It has been hedged, and no longer counts as in flight.
+    /// Its callback has a copy, which may outlive this task.
+    std::shared_ptr<const void> token = std::make_shared<bool>();
   };
   struct Holder {
     NodeId node = 0;
@@ -95,9 +100,11 @@ class ReadTask {
   }
 
   HolderHealth assess_holder(const Holder& holder) const {
+    const bool is_unhealthy =
+        !view_->healthy_nodes.contains(holder.node) || session_.silent_nodes.contains(holder.node);
+    if (is_unhealthy && mode_ == ReadMode::kSinglePass) return HolderHealth::kExcluded;
     if (!holder.calls.empty() && holder.calls.front().is_overdue) return HolderHealth::kStalled;
-    if (!view_->healthy_nodes.contains(holder.node) || session_.silent_nodes.contains(holder.node))
-      return HolderHealth::kUnhealthy;
+    if (is_unhealthy) return HolderHealth::kUnhealthy;
     return context_.history.is_slow(holder.node) ? HolderHealth::kSlow : HolderHealth::kGood;
   }
 
@@ -110,8 +117,7 @@ class ReadTask {
 
   void plan_read(PlannedRead& read) {
     const std::vector<std::size_t> selected =
-        read.select_sources([&](NodeId node) { return get_holder(node).health; },
-                            mode_ == ReadMode::kPersistent ? HolderHealth::kStalled : HolderHealth::kSlow);
+        read.select_sources([&](NodeId node) { return get_holder(node).health; }, HolderHealth::kStalled);
     read.is_blocked = selected.empty();
     read.has_been_blocked |= read.is_blocked;
     if (read.is_blocked) handle_blocked_read(read);
@@ -142,10 +148,16 @@ class ReadTask {
     }
   }
 
+  /// A read may always have one call in flight, so that it never waits for another read.
+  bool is_window_full() const {
+    return calls_in_flight_ >= kMaxCallsInFlight ||
+           (calls_in_flight_ > 0 && context_.bytes_in_flight >= shares_.read_window_bytes);
+  }
+
   void send_calls() {
     for (std::size_t call_count = 0; call_count < kMaxCallsPerHolder; ++call_count) {
       for (std::size_t visit = 0; visit < holders_.size(); ++visit) {
-        if (bytes_in_flight_ >= shares_.read_window_bytes || calls_in_flight_ >= kMaxCallsInFlight) return;
+        if (is_window_full()) return;
         if (next_holder_ == holders_.end()) next_holder_ = holders_.begin();
         Holder& holder = (next_holder_++)->second;
         if (holder.calls.size() == call_count && !holder.queue.empty()) send_call(holder);
@@ -167,11 +179,12 @@ class ReadTask {
     }
     if (call.fetches.empty()) return;
     bytes_in_flight_ += call.size;
+    context_.bytes_in_flight += call.size;
     ++calls_in_flight_;
     if (holder.node != node_) session_.bytes_sent += call.fetches.size() * sizeof(FragmentRange);
     const auto position = holder.calls.insert(holder.calls.end(), std::move(call));
     calls_.call_method(holder.node, kReadFragments, request.take_bytes(),
-                       [this, &holder, position](CallResult result) {
+                       [this, &holder, position, token = position->token](CallResult result) {
                          const std::scoped_lock lock(mutex_);
                          replies_.push_back({&holder, position, std::move(result)});
                          reply_arrived_.notify_one();
@@ -180,6 +193,7 @@ class ReadTask {
 
   void release_window(const Call& call) {
     bytes_in_flight_ -= call.size;
+    context_.bytes_in_flight -= call.size;
     --calls_in_flight_;
   }
 
@@ -198,7 +212,8 @@ class ReadTask {
       last_error_ = reply.result.error;
       context_.history.mark_slow(holder.node);
       update_health();
-    } else if (!call.is_overdue && holder.node != node_) {
+    } else if (holder.node != node_ && (!call.is_overdue || !call.fetches.front().read->is_complete())) {
+      // A call that beats its hedge shows that the delay is on this node's own link.
       context_.history.record_latency(Clock::now() - call.start_time);
     }
 
@@ -244,7 +259,7 @@ class ReadTask {
       throw UnavailableError(describe_failure(*std::ranges::find(reads_, false, &PlannedRead::is_complete)));
     }
     view_ = context_.tracker.get_view();
-    if (mode_ == ReadMode::kPersistent) mark_overdue_calls();
+    mark_overdue_calls();
     update_health();
     check_for_loss();
     if (Clock::now() - retry_time_ < kRetryInterval) return;
@@ -300,7 +315,7 @@ class ReadTask {
       const bool is_unhealthy = holder->health == HolderHealth::kUnhealthy;
       if (!is_unhealthy && holder->calls.front().start_time + estimate_transfer_time(hedge_bytes) > late_time)
         continue;
-      context_.history.mark_slow(holder->node);
+      context_.history.mark_overdue(holder->node, holder->calls.back().token);
       for (Call& call : holder->calls) {
         if (!std::exchange(call.is_overdue, true)) release_window(call);
       }

@@ -31,6 +31,7 @@ struct ReadContext {
   PlacementTracker& tracker;
   ReadHistory& history;
   std::atomic<std::uint64_t>& reconstruction_bytes;  ///< Of all reads of the node.
+  std::atomic<std::uint64_t>& bytes_in_flight;       ///< Likewise.
 };
 
 /// Returns the bytes of `ranges` in the same order. Decodes on the calling thread.

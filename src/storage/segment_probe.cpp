@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::size_t kMaxBatchSize = 2048;
 constexpr std::chrono::seconds kCallTimeout{3};
+/// Then a probe of ProbeScope::kReadability also asks the other holders.
+constexpr std::chrono::milliseconds kHedgeDelay{500};
 constexpr int kLastingTimeoutCount = 3;
 
 /// One fragment on one of its present or former holders.
@@ -110,17 +112,31 @@ class SegmentProbe {
       call.reply = node_.transport.call_method(holder, Lane::kBulk, kProbeFragments,
                                                call.request.take_bytes(), kCallTimeout);
     }
-    for (auto& [holder, call] : calls) receive_reply(call);
+    const Clock::time_point hedge_time = Clock::now() + kHedgeDelay;
+    const auto is_readable = [](const SegmentState& state) { return state.is_enough(&Replica::is_present); };
+    while (!calls.empty()) {
+      session_.throw_if_aborted();
+      calls.begin()->second.reply.wait_for(kPollInterval);
+      for (auto call = calls.begin(); call != calls.end();)
+        call = receive_reply(call->second) ? calls.erase(call) : std::next(call);
+      if (scope_ == ProbeScope::kReadability &&
+          (ask_all_holders ? std::ranges::all_of(states, is_readable) : Clock::now() >= hedge_time))
+        break;
+    }
     sleep_until(end_time, session_.abort_source.get_token());
   }
 
-  void receive_reply(Call& call) const try {
-    while (call.reply.wait_for(kPollInterval) != std::future_status::ready) session_.throw_if_aborted();
-    const Bytes reply = call.reply.get();
-    ByteReader reader(reply);
-    for (Replica* replica : call.replicas) replica->answer = reader.read_value<FragmentPresence>();
-  } catch (const UnavailableError& error) {
-    spdlog::debug("probe of fragments failed: {}", error.what());
+  /// Returns false if the call is still pending.
+  static bool receive_reply(Call& call) {
+    if (call.reply.wait_for(Clock::duration()) != std::future_status::ready) return false;
+    try {
+      const Bytes reply = call.reply.get();
+      ByteReader reader(reply);
+      for (Replica* replica : call.replicas) replica->answer = reader.read_value<FragmentPresence>();
+    } catch (const UnavailableError& error) {
+      spdlog::debug("probe of fragments failed: {}", error.what());
+    }
+    return true;
   }
 
   void assess_unreadable_segment(const SegmentState& state, SegmentSurvey& survey) const {
