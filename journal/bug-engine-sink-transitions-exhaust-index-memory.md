@@ -13,5 +13,7 @@ sets get a fixed fraction of the memory.
 
 **Tests.** `test_admitted_shapes.py` (`hot_targets`), and `EdgeIndexTest.SortsTheEntriesOfHotTargetsOnDisk`.
 
-**Cost.** A second copy of that partition on disk during its sort. The disk estimate still counts patches and not entries, so it is too low for such
-rows: an upload does not record their runs.
+**Cost.** A second copy of that partition on disk during its sort.
+
+**Disk.** The estimate counted patches and not entries, so it was too low for such rows. An upload now counts the runs of one piece in 16, and each run
+beyond three for two patches adds 22 bytes. The test is `EdgeIndexTest.RunsOfHotTargetsFitTheDiskEstimate`.

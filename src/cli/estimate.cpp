@@ -3,6 +3,7 @@
 
 #include "automaton/input_segment.h"
 #include "cli/local_commands.h"
+#include "engine/run_count.h"
 #include "job/scheduler/sizing.h"
 
 namespace dfamin {
@@ -25,12 +26,13 @@ void run_estimate(const EstimateOptions& options) {
       row_count += segment.summary.range.row_count;
       statistics.is_permuted |= segment.summary.permuted_piece_count > 0;
       statistics.patch_count += segment.summary.patch_count;
+      statistics.run_count += estimate_run_count(segment.content, shape);
       statistics.input_bytes += segment.content.size();
     });
   }
   if (row_count == 0) throw InvalidInputError("the parts have 0 rows, expected a sample of at least 1");
   const double factor = shape.state_count / static_cast<double>(row_count);
-  for (std::uint64_t* count : {&statistics.patch_count, &statistics.input_bytes})
+  for (std::uint64_t* count : {&statistics.patch_count, &statistics.input_bytes, &statistics.run_count})
     *count = static_cast<std::uint64_t>(static_cast<double>(*count) * factor);
   const ClusterSizing sizing = size_cluster(statistics, options.node_count, options.memory_mib << 20);
   const auto encode_count = [](std::optional<std::size_t> count) {

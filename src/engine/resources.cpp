@@ -12,6 +12,8 @@ constexpr std::uint64_t kRoundMemoryPerPatch = 2;
 constexpr std::uint64_t kIndexMemoryPerPatch = 10;
 /// The unsorted runs, and the index.
 constexpr std::uint64_t kScratchPerPatch = 16;
+/// The same for a run into a hot target, whose partition also has a sorted copy.
+constexpr std::uint64_t kScratchPerRun = 22;
 /// The log, the hash rounds, the state map and the certificate.
 constexpr std::uint64_t kStoragePerState = 32;
 /// The saved depths and parents, which the checkpoints name until the job ends.
@@ -39,14 +41,18 @@ ResourceEstimate estimate_resources(const InputStatistics& input) {
   const std::uint64_t patch_count = input.patch_count;
   const std::uint64_t search_bytes = estimate_search_memory(state_count, patch_count);
   const std::uint64_t round_bytes = kRoundMemoryPerState * state_count + kRoundMemoryPerPatch * patch_count;
+  // The figures for a patch include about three runs for two patches.
+  const std::uint64_t extra_run_count = input.run_count - std::min(input.run_count, patch_count * 3 / 2);
+  const std::uint64_t extra_run_bytes = kScratchPerRun * extra_run_count;
   return {.memory_bytes = std::max(search_bytes, round_bytes),
           .storage_bytes = std::max(input.input_bytes, kTransientSaveStoragePerState * state_count) +
                            (kStoragePerState + kLastingSaveStoragePerState +
                             (input.is_permuted ? kRenumberingStoragePerState : 0)) *
                                state_count,
           .in_memory_bytes =
-              input.input_bytes + std::max(search_bytes, round_bytes + kIndexMemoryPerPatch * patch_count),
-          .scratch_bytes = input.input_bytes + kScratchPerPatch * patch_count};
+              input.input_bytes +
+              std::max(search_bytes, round_bytes + kIndexMemoryPerPatch * patch_count + extra_run_bytes),
+          .scratch_bytes = input.input_bytes + kScratchPerPatch * patch_count + extra_run_bytes};
 }
 
 void limit_batch_memory(std::uint64_t batch_bytes, RefineOptions& options) {

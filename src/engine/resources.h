@@ -20,6 +20,7 @@ struct InputStatistics {
   std::uint64_t patch_count = 0;  ///< The total over its PackedRows.
   std::uint64_t input_bytes = 0;  ///< The size of its segments.
   bool is_permuted = false;       ///< An uploader has sorted rows, so the job renumbers the states.
+  std::uint64_t run_count = 0;    ///< See estimate_run_count.
 };
 
 /// Is fitted to measured peaks: see journal/memory-limit.md.

@@ -1,12 +1,12 @@
 #include "refine/index/edge_index.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "automaton/stored_automaton.h"
 #include "base/memory_store.h"
 #include "collective/in_process.h"
 #include "engine/resources.h"
+#include "engine/run_count.h"
 #include "generate/generator.h"
 #include "refine/bitmap.h"
 #include "refine/hashing/digit_exchange.h"
@@ -97,16 +97,23 @@ Automaton make_input_with_hot_targets() {
   return input;
 }
 
-// An expected failure: the estimate counts patches, each of which here causes many entries.
 TEST_F(EdgeIndexTest, RunsOfHotTargetsFitTheDiskEstimate) {
   const Automaton input = make_input_with_hot_targets();
   std::uint64_t run_bytes = 0;
   index_on_ranks(input, 1, {1, &space}, [&](const Shard&, const EdgeIndex& edges, auto&) {
     run_bytes = edges.get_entry_count() * sizeof(PagedBuckets::Value);
   });
-  const ResourceEstimate estimate =
-      estimate_resources({input.shape, /*patch_count=*/3ULL * input.shape.state_count});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(run_bytes, estimate.scratch_bytes), "run_bytes");
+  InputStatistics statistics{input.shape, /*patch_count=*/3ULL * input.shape.state_count};
+  MemoryStore store;
+  for (const DatasetSegment& entry : store_automaton(store, input).rows) {
+    const SharedBytes segment =
+        store.read_ranges(std::array{SegmentRange{entry.segment, 0, entry.segment.size}})[0];
+    statistics.run_count += estimate_run_count(segment.bytes, input.shape);
+  }
+  // The runs, their sorted copy and the index.
+  const std::uint64_t scratch_bytes = estimate_resources(statistics).scratch_bytes;
+  EXPECT_GE(scratch_bytes, run_bytes * 5 / 2);
+  EXPECT_LE(scratch_bytes, run_bytes * 4);
 }
 
 TEST_F(EdgeIndexTest, SortsTheEntriesOfHotTargetsOnDisk) {

@@ -57,6 +57,7 @@ PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
     const StoredSegment segment = decode_receipt(receipt, job_id, part.range.shape);
     stored.segments.push_back(segment.extent);
     stored.patch_count += segment.patch_count;
+    stored.run_count += segment.run_count;
     stored.checksum += segment.checksum;
     stored.digest += segment.digest;
     stored.hash += segment.hash;

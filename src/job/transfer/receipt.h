@@ -14,8 +14,9 @@ struct StoredSegment {
   std::uint64_t checksum = 0;
   std::uint64_t digest = 0;
   RowHash hash;
-  RowHash state_hash;     ///< See ValidSegment.
-  RowHash position_hash;  ///< Likewise.
+  RowHash state_hash;           ///< See ValidSegment.
+  RowHash position_hash;        ///< Likewise.
+  std::uint64_t run_count = 0;  ///< See estimate_run_count.
 };
 
 SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const Shape& shape);

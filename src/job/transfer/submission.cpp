@@ -93,12 +93,16 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
   JobSpecification specification{.shape = input.automaton.shape, .input_checksum = input.checksum};
   for (const DatasetSegment& segment : input.automaton.rows)
     specification.input_bytes += segment.segment.size;
-  std::uint64_t patch_count = 0;
-  for (const PartRecord& part : parts) patch_count += part.patch_count;
+  InputStatistics statistics{
+      .shape = specification.shape,
+      .input_bytes = specification.input_bytes,
+      .is_permuted = std::ranges::any_of(input.automaton.rows, &DatasetSegment::permuted_piece_count)};
+  for (const PartRecord& part : parts) {
+    statistics.patch_count += part.patch_count;
+    statistics.run_count += part.run_count;
+  }
 
-  const ResourceEstimate estimate =
-      estimate_resources({specification.shape, patch_count, specification.input_bytes,
-                          std::ranges::any_of(input.automaton.rows, &DatasetSegment::permuted_piece_count)});
+  const ResourceEstimate estimate = estimate_resources(statistics);
   require_capacity(add_pending_results(estimate, *node.mirror.get_snapshot()), *view,
                    estimate_free_disk_bytes(poller, *view));
   specification.memory_bytes = estimate.memory_bytes;

@@ -5,6 +5,7 @@
 #include "api/part_ranges.h"
 #include "api/protocol.h"
 #include "automaton/input_segment.h"
+#include "engine/run_count.h"
 #include "job/records/input_marks.h"
 #include "job/records/job_table.h"
 #include "job/records/symbol_store.h"
@@ -193,6 +194,7 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
   // A sealed job has all its rows, so only their hash is needed.
   SegmentReceipt receipt{summary.range.first_state, summary.range.get_end_state(), valid.digest, valid.hash};
   if (job.record.state != JobState::kUploading) return receipt;
+  const std::uint64_t run_count = estimate_run_count(segment, part.shape);
   SegmentRef stored;
   try {
     stored =
@@ -210,7 +212,8 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
        valid.digest,
        valid.hash,
        valid.state_hash,
-       valid.position_hash},
+       valid.position_hash,
+       run_count},
       job.id, part.shape);
   receipt_log_.add_receipt(name, job.id, part, receipt);
   return receipt;

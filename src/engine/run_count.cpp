@@ -1,0 +1,51 @@
+#include "engine/run_count.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "automaton/row_set.h"
+#include "base/hash.h"
+#include "refine/index/edge_runs.h"
+
+namespace dfamin {
+namespace {
+
+/// The index numbers a limited number of symbol sets. A run of any other takes an entry for each symbol.
+std::uint64_t count_entries(const PackedRows& packed) {
+  // A piece with more sets than this has random ones, which exhaust any limit.
+  constexpr std::uint32_t kMaxSetCountPerPiece = 1024;
+  absl::flat_hash_set<std::pair<SymbolMask, std::uint16_t>> sets;
+  DenseRows rows;
+  unpack_rows(packed, rows);
+  std::uint64_t run_count = 0;
+  std::uint64_t symbol_count = 0;
+  find_edge_runs(rows, list_rows_in_preorder(packed.references), [&](std::span<const EdgeRun> runs) {
+    run_count += runs.size();
+    for (const EdgeRun& run : runs) {
+      symbol_count += std::popcount(run.mask);
+      if (!std::has_single_bit(run.mask) && sets.size() <= kMaxSetCountPerPiece)
+        sets.emplace(run.mask, run.first_symbol);
+    }
+  });
+  return sets.size() <= kMaxSetCountPerPiece ? run_count : symbol_count;
+}
+
+}  // namespace
+
+std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape) {
+  constexpr std::size_t kPiecesPerSample = 16;
+  const std::vector<Piece> pieces = parse_segment({.bytes = segment});
+  RowSetCodec codec(shape);
+  std::uint64_t run_count = 0;
+  for (std::size_t first = 0; first < pieces.size(); first += kPiecesPerSample) {
+    const auto group = std::span(pieces).subspan(first, std::min(kPiecesPerSample, pieces.size() - first));
+    std::uint64_t row_count = 0;
+    for (const Piece& piece : group) row_count += piece.row_count;
+    // The piece of a random row, because a short piece has more runs for each row.
+    const std::uint64_t position = group[0].first_state + mix_bits(group[0].first_state) % row_count;
+    const Piece& sample = *std::prev(std::ranges::upper_bound(group, position, {}, &Piece::first_state));
+    run_count += count_entries(codec.decode_piece(sample).rows) * row_count / sample.row_count;
+  }
+  return run_count;
+}
+
+}  // namespace dfamin

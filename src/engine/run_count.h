@@ -1,0 +1,12 @@
+#pragma once
+
+#include "automaton/types.h"
+#include "base/buffer.h"
+
+namespace dfamin {
+
+/// Returns about the number of entries that the rows of a valid input `segment` take in the edge index, from
+/// a sample of its pieces. A patch that sets many symbols can cause one for each.
+std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape);
+
+}  // namespace dfamin
