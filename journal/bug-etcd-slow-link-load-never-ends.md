@@ -13,5 +13,21 @@ whose handler hangs on a busy connection. A read or write does not time out befo
 
 **Cost.** A hung holder on a busy connection is given up later. Reads and writes still bypass it.
 
-**What remains.** The threads have separate windows, and hedged calls add traffic. In one run that load took 152 s without a recovery,
-where the tester had measured about 70 s with one thread.
+**Second part.** With that fix, hedges still doubled the traffic of a saturated link, and writes that waited for their turn timed out.
+
+- The reads of a node share one window, which includes overdue calls. Each read may keep one call in flight, so none waits for another.
+- A holder with an overdue call of any read gets no hedge. On a saturated link that is all of them. A shared window alone gained nothing.
+- A write that no holder has failed shares the progress of the others. It is not copied to all slots while its first attempt can still succeed.
+
+One run each, with 400,000 random states, five nodes, one worker of 16 threads, and 15 Mbit/s into each node with a queue of 0.8 s:
+
+| | load | whole job | expired leases |
+| --- | --- | --- | --- |
+| first fix | 68 s | 130 s | at least 10 |
+| shared window alone | 67 s | a write timed out | |
+| all three changes | 45 s | 98 s | 4 |
+
+The test is `SlowLinkTest.WritesWaitForTheirTurnWhileTheHoldersHaveNoLeases`.
+
+**What remains.** Transfers fill the queue of such a link, and etcd's messages wait in it, so leases still expire. Preventing that needs a limit on the rate of
+all transfers, which was not tried.

@@ -12,7 +12,7 @@ enum class HolderHealth : std::uint8_t {
   kGood,
   kSlow,       ///< A read has recently failed on it or been hedged against it.
   kUnhealthy,  ///< According to the membership.
-  kStalled,    ///< A call of this read is overdue.
+  kStalled,    ///< A call of this node is overdue.
   kExcluded,   ///< It is never asked.
 };
 

@@ -28,7 +28,7 @@ class ReadHistory {
     holders_[node].slow_until = Clock::now() + kSlowDuration;
   }
 
-  /// `node` also counts as slow while `call` exists, so that abandoned replies do not pile up on its link.
+  /// Also marks `node` as slow. The call is pending while `call` exists.
   void mark_overdue(NodeId node, std::weak_ptr<const void> call) {
     const std::scoped_lock lock(mutex_);
     holders_[node] = {Clock::now() + kSlowDuration, std::move(call)};
@@ -37,8 +37,13 @@ class ReadHistory {
   bool is_slow(NodeId node) const {
     const std::scoped_lock lock(mutex_);
     const auto entry = holders_.find(node);
-    return entry != holders_.end() &&
-           (Clock::now() < entry->second.slow_until || !entry->second.overdue_call.expired());
+    return entry != holders_.end() && Clock::now() < entry->second.slow_until;
+  }
+
+  bool has_overdue_call(NodeId node) const {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = holders_.find(node);
+    return entry != holders_.end() && !entry->second.overdue_call.expired();
   }
 
  private:

@@ -68,7 +68,7 @@ class ReadTask {
     std::vector<Fetch> fetches;
     std::uint64_t size = 0;
     Clock::time_point start_time = Clock::now();
-    bool is_overdue = false;  ///< It has been hedged, and no longer counts as in flight.
+    bool is_overdue = false;  ///< It has been hedged, and is no longer among `calls_in_flight_`.
     /// Its callback has a copy, which may outlive this task.
     std::shared_ptr<const void> token = std::make_shared<bool>();
   };
@@ -103,7 +103,10 @@ class ReadTask {
     const bool is_unhealthy =
         !view_->healthy_nodes.contains(holder.node) || session_.silent_nodes.contains(holder.node);
     if (is_unhealthy && mode_ == ReadMode::kSinglePass) return HolderHealth::kExcluded;
-    if (!holder.calls.empty() && holder.calls.front().is_overdue) return HolderHealth::kStalled;
+    // On a saturated link all holders have overdue calls, and so none gets a hedge.
+    if ((!holder.calls.empty() && holder.calls.front().is_overdue) ||
+        context_.history.has_overdue_call(holder.node))
+      return HolderHealth::kStalled;
     if (is_unhealthy) return HolderHealth::kUnhealthy;
     return context_.history.is_slow(holder.node) ? HolderHealth::kSlow : HolderHealth::kGood;
   }
@@ -191,12 +194,6 @@ class ReadTask {
                        });
   }
 
-  void release_window(const Call& call) {
-    bytes_in_flight_ -= call.size;
-    context_.bytes_in_flight -= call.size;
-    --calls_in_flight_;
-  }
-
   std::vector<Reply> wait_for_replies() {
     std::unique_lock lock(mutex_);
     reply_arrived_.wait_for(lock, kPollInterval, [&] { return !replies_.empty(); });
@@ -207,7 +204,9 @@ class ReadTask {
     Holder& holder = *reply.holder;
     const Call call = std::move(*reply.call);
     holder.calls.erase(reply.call);
-    if (!call.is_overdue) release_window(call);
+    if (!call.is_overdue) --calls_in_flight_;
+    bytes_in_flight_ -= call.size;
+    context_.bytes_in_flight -= call.size;
     if (reply.result.error) {
       last_error_ = reply.result.error;
       context_.history.mark_slow(holder.node);
@@ -317,7 +316,7 @@ class ReadTask {
         continue;
       context_.history.mark_overdue(holder->node, holder->calls.back().token);
       for (Call& call : holder->calls) {
-        if (!std::exchange(call.is_overdue, true)) release_window(call);
+        if (!std::exchange(call.is_overdue, true)) --calls_in_flight_;
       }
     }
   }

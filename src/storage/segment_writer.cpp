@@ -49,6 +49,10 @@ struct SegmentWriter::Attempt {
   bool is_acknowledged = false;                      ///< The caller has its SegmentRef.
 
   unsigned count_fragments(FragmentState state) const { return std::ranges::count(states, state); }
+  bool awaits_only_replies() const {
+    return plan.is_feasible() &&
+           count_fragments(FragmentState::kDurable) + count_fragments(FragmentState::kPending) >= plan.quorum;
+  }
 };
 
 struct SegmentWriter::Write {
@@ -59,6 +63,8 @@ struct SegmentWriter::Write {
   std::promise<SegmentRef> promise;
   std::list<Attempt> attempts;
   Clock::time_point progress_time = Clock::now();  ///< Of the last reply of a working disk.
+  /// Until then, it waits at most for other writes, and so their progress is its own.
+  bool has_failed_call = false;
 };
 
 SegmentWriter::SegmentWriter(const StorageOptions& options, Transport& transport,
@@ -156,14 +162,7 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
   if (write->session->abort_source.stop_requested()) {
     return fail_write(write, std::make_exception_ptr(Session::make_aborted_error()));
   }
-  // A call outlasts its timeout only while its connection transfers other frames.
-  const auto is_queued_on_link = [&](const Attempt& attempt) {
-    return std::ranges::any_of(attempt.call_times, [&](const auto& call) {
-      return call.second < write->progress_time + options_.operation_timeout / 10;
-    });
-  };
-  if (Clock::now() - write->progress_time > options_.operation_timeout &&
-      std::ranges::none_of(write->attempts, is_queued_on_link)) {
+  if (has_timed_out(*write)) {
     const UnavailableError error(
         fmt::format("too few nodes stored a segment of job {} within {} ms: {}", write->group.job_id,
                     options_.operation_timeout.count(),
@@ -184,8 +183,10 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
   if (!view->is_writable) return;
 
   WritePlan plan = plan_attempt(*write, *view);
-  // Without a feasible plan, every slot gets a full copy. One large write at a time bounds the memory.
-  if (!plan.is_feasible() && plan.segment.size > kMaxSmallSegmentSize && write != active_writes_.front())
+  // Without a feasible plan, every slot gets a full copy. One large write at a time bounds the memory, and
+  // the copies would only queue behind the fragments of an attempt that can still succeed.
+  if (!plan.is_feasible() && plan.segment.size > kMaxSmallSegmentSize &&
+      (write != active_writes_.front() || std::ranges::any_of(attempts, &Attempt::awaits_only_replies)))
     return;
   if (attempts.empty() || plan.is_feasible() || attempts.back().plan.is_feasible()) {
     const std::size_t fragment_count = plan.holders.size();
@@ -198,6 +199,20 @@ void SegmentWriter::advance_write(const std::shared_ptr<Write>& write, Lock& loc
   }
   attempts.back().send_time = attempts.back().progress_time = Clock::now();
   send_fragments(write, lock);
+}
+
+bool SegmentWriter::has_timed_out(const Write& write) const {
+  // A call outlasts its timeout only while its connection transfers other frames.
+  const auto is_queued_on_link = [&](const Write& sender) {
+    return std::ranges::any_of(sender.attempts, [&](const Attempt& attempt) {
+      return std::ranges::any_of(attempt.call_times, [&](const auto& call) {
+        return call.second < sender.progress_time + options_.operation_timeout / 10;
+      });
+    });
+  };
+  if (Clock::now() - write.progress_time <= options_.operation_timeout || is_queued_on_link(write))
+    return false;
+  return write.has_failed_call || !is_queued_on_link(*active_writes_.front());
 }
 
 bool SegmentWriter::needs_retry(const Attempt& attempt) {
@@ -310,6 +325,7 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
   if (result.error) {
     holder.backoff_deadline = Clock::now() + kFailureBackoff;
     if (attempt.is_acknowledged) ++lagging_nodes_[node];
+    write->has_failed_call = true;
     last_error_ = result.error;
     has_new_failure_ = true;
     work_available_.notify_one();
@@ -317,6 +333,9 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
   }
   holder.backoff_deadline = {};
   attempt.progress_time = write->progress_time = Clock::now();
+  for (const std::shared_ptr<Write>& other : active_writes_) {
+    if (!other->has_failed_call) other->progress_time = write->progress_time;
+  }
   if (write->content && attempt.count_fragments(FragmentState::kDurable) >= attempt.plan.quorum) {
     acknowledge_write(write, attempt);
   }

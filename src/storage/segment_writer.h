@@ -54,6 +54,7 @@ class SegmentWriter {
   void run_loop(std::stop_token stop_token);
   // These require that `mutex_` is held. Those that take the lock release it while they encode.
   void advance_write(const std::shared_ptr<Write>& write, Lock& lock);
+  bool has_timed_out(const Write& write) const;
   /// Also marks the stragglers of `attempt` as stalled.
   bool needs_retry(const Attempt& attempt);
   /// Whether `holder` is so far behind the quorums that it gets no more fragments.

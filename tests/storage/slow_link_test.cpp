@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "tests/storage/stored_segments.h"
+#include "tests/support/wait_until.h"
 
 namespace dfamin::storage {
 namespace {
@@ -13,11 +14,11 @@ namespace asio = boost::asio;
 using namespace std::chrono_literals;
 using asio::ip::tcp;
 
-/// Relays one connection to a loopback port, at up to 1 MB/s in each direction, until either side closes it.
+/// Relays one connection to a loopback port, with `byte_time` for each byte, until either side closes it.
 class SlowRelay {
  public:
-  explicit SlowRelay(std::uint16_t target_port)
-      : thread_([this, target_port] {
+  SlowRelay(std::uint16_t target_port, std::chrono::microseconds byte_time)
+      : byte_time_(byte_time), thread_([this, target_port] {
           tcp::socket client = acceptor_.accept();
           tcp::socket server(io_);
           server.connect({asio::ip::address_v4::loopback(), target_port});
@@ -26,19 +27,24 @@ class SlowRelay {
         }) {}
 
   PeerAddress get_address() const { return make_loopback_address(acceptor_.local_endpoint().port()); }
+  std::size_t get_relayed_bytes() const { return relayed_bytes_; }
+  void remove_limit() { byte_time_ = 0us; }
 
  private:
-  static void copy_bytes(tcp::socket& source, tcp::socket& destination) {
+  void copy_bytes(tcp::socket& source, tcp::socket& destination) {
     std::array<char, 16 << 10> block{};
     boost::system::error_code error;
     while (!error) {
       const std::size_t size = source.read_some(asio::buffer(block), error);
-      std::this_thread::sleep_for(std::chrono::microseconds(size));
+      std::this_thread::sleep_for(byte_time_.load() * size);
+      relayed_bytes_ += size;
       if (!error) asio::write(destination, asio::buffer(block, size), error);
     }
     destination.shutdown(tcp::socket::shutdown_both, error);
   }
 
+  std::atomic<std::chrono::microseconds> byte_time_;
+  std::atomic<std::size_t> relayed_bytes_ = 0;
   asio::io_context io_;
   tcp::acceptor acceptor_{io_, {asio::ip::address_v4::loopback(), 0}};
   std::jthread thread_;
@@ -52,11 +58,15 @@ class SlowLinkTest : public testing::Test {
     cluster.start_node(0);
   }
 
-  void slow_down_links() {
-    for (const NodeId node : {1, 2}) {
+  void TearDown() override {
+    for (SlowRelay& relay : relays) relay.remove_limit();
+  }
+
+  void slow_down_links(const std::vector<NodeId>& nodes = {1, 2}, std::chrono::microseconds byte_time = 1us) {
+    for (const NodeId node : nodes) {
       Transport& transport = cluster.get_transport(0);
       transport.set_peer_address(
-          node, relays.emplace_back(cluster.get_transport(node).get_listen_port()).get_address());
+          node, relays.emplace_back(cluster.get_transport(node).get_listen_port(), byte_time).get_address());
       transport.disconnect_peer(node);
       transport.connect_peer(node, Lane::kBulk);
     }
@@ -72,6 +82,13 @@ class SlowLinkTest : public testing::Test {
 TEST_F(SlowLinkTest, WritesWaitBehindEachOther) {
   slow_down_links();
   stored.write_segments(*cluster.open_store(0), sizes);
+  stored.expect_readable(*cluster.open_store(1));
+}
+
+TEST_F(SlowLinkTest, WritesWaitForTheirTurnWhileTheHoldersHaveNoLeases) {
+  slow_down_links();
+  for (const NodeId node : {1, 2}) cluster.set_healthy(node, false);
+  stored.write_segments(*cluster.open_store(0), std::vector<std::size_t>(14, 500'000));
   stored.expect_readable(*cluster.open_store(1));
 }
 
@@ -91,6 +108,33 @@ TEST_F(SlowLinkTest, ReadsOfManyThreadsWaitBehindEachOther) {
   }
   for (std::size_t index = 0; index < reads.size(); ++index)
     EXPECT_TRUE(reads[index].get() == stored.contents[index]);
+}
+
+TEST_F(SlowLinkTest, ProbeDoesNotWaitBehindTheFragmentsOfASlowHolder) {
+  stored.write_segments(*cluster.open_store(1), sizes);
+  slow_down_links({2}, 20us);
+  constexpr MethodId kLargeReplyMethod = 199;
+  cluster.get_transport(2).register_handler(kLargeReplyMethod,
+                                            [](NodeId, const Bytes&, const Responder& responder) {
+                                              responder.send_reply(make_random_bytes(8 << 20, 0));
+                                            });
+  cluster.get_transport(0).call_method(2, Lane::kBulk, kLargeReplyMethod, {}, 1h);
+  ASSERT_TRUE(wait_until([&] { return relays[0].get_relayed_bytes() > 50'000; }));
+  const auto store = cluster.open_store(0);
+  const auto probe = std::async(
+      std::launch::async, [&] { EXPECT_EQ(store->probe_segments(stored.segments), Readability::kReadable); });
+  EXPECT_TRUE(wait_until([&] { return probe.wait_for(0s) == std::future_status::ready; }));
+  relays[0].remove_limit();
+}
+
+TEST_F(SlowLinkTest, RepairReadsAroundASlowHolder) {
+  stored.write_segments(*cluster.open_store(1), sizes);
+  cluster.options.reserved_disk_bytes = 0;
+  cluster.options.repair_interval = 10s;
+  cluster.start_node(0);
+  slow_down_links({2}, 50us);
+  EXPECT_TRUE(wait_until(
+      [&] { return cluster.get_service(0).get_status().repaired_fragment_count >= sizes.size(); }));
 }
 
 }  // namespace
