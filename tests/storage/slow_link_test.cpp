@@ -67,7 +67,6 @@ class SlowLinkTest : public testing::Test {
       Transport& transport = cluster.get_transport(0);
       transport.set_peer_address(
           node, relays.emplace_back(cluster.get_transport(node).get_listen_port(), byte_time).get_address());
-      transport.disconnect_peer(node);
       transport.connect_peer(node, Lane::kBulk);
     }
   }
