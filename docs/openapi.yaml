@@ -108,7 +108,7 @@ paths:
           in: query
           description: >-
             1 if the client calls `check_parts`. Otherwise this request refuses a contradicting part, and is an
-            `unconfirmed_upload` of a sealed job until `finish_parts` has compared the part.
+            `unconfirmed_upload` of a job that has this part, until `finish_parts` has compared it.
           schema: &flag {enum: [0, 1], default: 0}
       requestBody:
         required: true
@@ -319,7 +319,7 @@ components:
       properties:
         parts: {description: In ascending order., type: array, maxItems: 128, items: {$ref: "#/components/schemas/Part"}}
         scope:
-          description: Unless `upload_id` is 0, a sealed job records or renews this `unconfirmed_upload`.
+          description: Unless `upload_id` is 0, a job with finished parts records or renews this `unconfirmed_upload`.
           type: object
           additionalProperties: false
           required: [upload_id, first_state, end_state, range_hash, path_hash]
@@ -404,7 +404,7 @@ components:
           type: [string, "null"]
         is_digest_ambiguous: {type: boolean, description: A refused input may have the job's own digest.}
         unconfirmed_upload:
-          description: An upload began after the job was sealed, and its rows have not been compared.
+          description: An upload of states that the job already had began, and its rows have not been compared.
           type: [object, "null"]
           properties:
             first_state: *uint32

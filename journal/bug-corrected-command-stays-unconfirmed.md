@@ -4,7 +4,6 @@ Found by a tester, which is a model. `download` exited with 2 although each part
 
 **Cause.** The failed upload never knew its states, so its record covers all, and only one upload of the whole input confirms that.
 
-**Not fixed.** It was found too late to make confirmations add up. The error now names the upload of the whole input;
-`--expect-input-digest` works too.
+**Fix.** An ended upload records the states that it compared. Those that ended after a record's last renewal add up.
 
-**Test.** `test_separate_uploads_of_all_parts_confirm_a_mistyped_one` is an expected failure.
+**Test.** `test_separate_uploads_of_all_parts_confirm_a_mistyped_one`.

@@ -46,7 +46,7 @@ struct SegmentReceipt {
 inline constexpr std::size_t kMaxPartCount = 65'536;
 inline constexpr std::size_t kMaxCheckedPartCount = 128;
 
-/// Identifies one command that uploads to a sealed job, and its states.
+/// Identifies one command that repeats finished parts, and its states.
 struct UploadScope {
   std::uint64_t upload_id = 0;  ///< Random.
   StateId first_state = 0;
@@ -59,7 +59,7 @@ struct UploadScope {
 
 struct PartCheck {
   std::vector<PartRange> parts;  ///< In ascending order, and at most kMaxCheckedPartCount.
-  UploadScope scope;  ///< Unless its `upload_id` is 0, a sealed job records it as an unconfirmed upload.
+  UploadScope scope;  ///< Unless its `upload_id` is 0, the job records it as an unconfirmed upload.
   /// Of an earlier result. `scope` is not recorded if an upload was confirmed since, as this may be a delayed
   /// request.
   std::int64_t revision = 0;

@@ -23,13 +23,15 @@ std::uint64_t hash_path(const std::string& path) {
   return XXH3_64bits(text.data(), text.size());
 }
 
+std::uint64_t generate_upload_id() { return generate_row_hash_key()[0] | 1; }
+
 }  // namespace
 
 UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
                                        std::span<const std::string> input_paths)
     : client_(client),
       name_(std::move(name)),
-      upload_id_(generate_row_hash_key()[0] | 1),
+      upload_id_(generate_upload_id()),
       request_{.scope = {upload_id_, 0, kNoState}} {
   // Standard input may be another part each time.
   for (const std::string& path : input_paths)
@@ -37,7 +39,7 @@ UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
   job_id_ = std::async(std::launch::async, [this] {
     const PartCheckResult job = client_.check_parts(name_, 0, {});
     request_.revision = job.revision;
-    if (job.is_sealed) start_renewal(job.job_id);
+    if (job.is_sealed || job.part_count > 0) start_renewal(job.job_id);
     return job.job_id;
   });
 }
@@ -64,9 +66,12 @@ void UploadAnnouncement::announce_states(JobId job_id, std::span<const PartRange
   start_renewal(job_id);
 }
 
-void UploadAnnouncement::withdraw_upload() const try {
-  if (const JobId job_id = try_get_job_id(); job_id != 0 && get_upload_id() != 0)
-    client_.finish_parts(name_, {job_id, upload_id_}, {});
+void UploadAnnouncement::withdraw_upload() try {
+  const JobId job_id = try_get_job_id();
+  if (job_id == 0 || get_upload_id() == 0) return;
+  renewal_ = {};
+  request_.scope.upload_id = generate_upload_id();
+  client_.finish_parts(name_, {job_id, std::exchange(upload_id_, request_.scope.upload_id)}, {});
 } catch (const std::runtime_error& error) {
   spdlog::warn("job {} may keep this upload as unconfirmed: {}", name_, error.what());
 }

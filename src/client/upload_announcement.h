@@ -9,8 +9,8 @@ namespace dfamin {
 
 inline constexpr std::chrono::seconds kUploadRenewalInterval{2};
 
-/// Makes a sealed job record an upload as unconfirmed, from before the inputs are opened, and renews that
-/// record while it exists. If an exception destroys it, it aborts `client`.
+/// Makes a job with finished parts record an upload as unconfirmed, from before the inputs are opened, and
+/// renews that record while it exists. If an exception destroys it, it aborts `client`.
 class UploadAnnouncement {
  public:
   /// Does not block, so that an invalid input is reported even during an outage.
@@ -24,10 +24,10 @@ class UploadAnnouncement {
   /// Returns 0 unless the upload is announced. Requires wait_for_job_id.
   std::uint64_t get_upload_id() const { return renewal_.joinable() ? upload_id_ : 0; }
 
-  /// Announces the states `runs` to the sealed job `job_id`. Requires wait_for_job_id.
+  /// Announces the states `runs` to the job `job_id`. Requires wait_for_job_id.
   void announce_states(JobId job_id, std::span<const PartRange> runs);
-  /// For a single file without a valid segment, which is no other input. A failure leaves the record.
-  void withdraw_upload() const;
+  /// For an upload that has no rows to compare. A failure leaves the record.
+  void withdraw_upload();
 
  private:
   void start_renewal(JobId job_id);
@@ -35,8 +35,8 @@ class UploadAnnouncement {
 
   ApiClient& client_;
   const std::string name_;
-  const std::uint64_t upload_id_;
-  std::mutex mutex_;  ///< Guards `request_`.
+  std::uint64_t upload_id_;  ///< A job never records the ID of an ended upload again.
+  std::mutex mutex_;         ///< Guards `request_`.
   PartCheck request_;
   std::jthread renewal_;
   std::shared_future<JobId> job_id_;  ///< Last, because its task uses the other members.

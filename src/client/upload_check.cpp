@@ -21,7 +21,7 @@ bool UploadCheck::check_job(JobId job_id) {
     if (result_.is_sealed || result_.part_count == 0) break;
     rest = rest.subspan(batch_size);
   }
-  if (result_.is_sealed && !was_sealed) announce_upload();
+  if (!was_sealed) announce_upload();
   return result_.is_sealed ? !was_sealed : stored_first_states_.size() > stored_count;
 }
 
@@ -40,7 +40,8 @@ void UploadCheck::check_batch(std::span<const Part* const> batch) {
 void UploadCheck::announce_upload() {
   std::vector<PartRange> runs;
   for (const Part& part : parts_) append_to_runs(runs, get_part_range(part));
-  if (runs.empty()) return announcement_.withdraw_upload();
+  if (runs.empty() || (!result_.is_sealed && stored_first_states_.empty()))
+    return announcement_.withdraw_upload();
   announcement_.announce_states(result_.job_id, runs);
 }
 

@@ -105,12 +105,32 @@ def test_invalid_part_does_not_hide_a_contradicting_one(cluster, job_name, tmp_p
     cluster.run("wait", job_name)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a sealed job records uploads")
 def test_upload_that_began_before_the_seal_is_unconfirmed(cluster, job_name, parts):
-    cluster.run("upload", job_name, *parts[:2])
+    cluster.run("upload", job_name, parts[0])
     assert post_json(cluster, job_name, "uploads", {**WHOLE_PART, "row_count": 1})["is_stored"]
-    if cluster.run("submit", job_name, exit_code=None).returncode == 0:
-        pytest.fail("submit accepted a part whose latest upload was never compared")
+    cluster.run("upload", job_name, parts[1])
+    assert cluster.send_request("POST", f"/v1/jobs/{job_name}/submit").status == 409
+    cluster.run("upload", job_name, parts[0])
+    cluster.run("submit", job_name)
+
+
+def test_command_that_is_killed_before_the_seal_is_unconfirmed(cluster, job_name, parts):
+    cluster.run("upload", job_name, *parts[:2])
+    with cluster.start_process("upload", job_name, "-", stdin=subprocess.PIPE):
+        wait_until(lambda: cluster.run_json("status", job_name)["unconfirmed_upload"])
+    assert "unconfirmed upload of states 0 to 1" in cluster.run("submit", job_name, exit_code=2).stderr
+    cluster.run("submit", job_name, *parts[:2])
+
+
+@pytest.mark.parametrize("content", [b"", encode_table([2], first_state=1)], ids=["header", "rows"])
+def test_corrected_part_supersedes_the_upload_that_left_its_gap(cluster, job_name, parts, content):
+    first, second, invalid = parts
+    invalid.write_bytes(content)
+    cluster.run("upload", job_name, first)
+    cluster.run("upload", job_name, first, invalid, exit_code=2)
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"]
+    cluster.run("upload", job_name, second)
+    cluster.run("submit", job_name)
 
 
 def test_equal_path_in_another_directory_confirms_no_upload(cluster, job_name, parts, tmp_path, monkeypatch):
@@ -127,14 +147,14 @@ def test_equal_path_in_another_directory_confirms_no_upload(cluster, job_name, p
     assert cluster.run_json("status", job_name)["unconfirmed_upload"] is None
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="confirmations do not add up")
 def test_separate_uploads_of_all_parts_confirm_a_mistyped_one(cluster, job_name, parts, tmp_path):
     cluster.run("submit", job_name, *parts[:2])
+    cluster.run("upload", job_name, parts[1])  # An earlier comparison does not count.
     cluster.run("upload", job_name, parts[0], tmp_path / "absent.dfa", exit_code=2)
     for path in parts[:2]:
+        assert cluster.run_json("status", job_name)["unconfirmed_upload"]
         cluster.run("upload", job_name, path)
-    if cluster.run_json("status", job_name)["unconfirmed_upload"]:
-        pytest.fail("all parts were compared, and the upload is still unconfirmed")
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"] is None
 
 
 def test_upload_that_fails_at_once_on_its_own_machine_is_unconfirmed(cluster, job_name, parts, monkeypatch):

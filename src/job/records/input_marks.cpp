@@ -4,11 +4,16 @@
 
 #include "api/part_ranges.h"
 #include "job/records/job_table.h"
+#include "job/records/part_table.h"
 
 namespace dfamin {
 namespace {
 
 constexpr std::size_t kMaxUnconfirmedCount = kMaxTransactionOperations - 8;
+// Together, these keep the ended uploads within one reply of etcd.
+constexpr std::size_t kMaxRecordedRunCount = 16;
+constexpr std::size_t kMaxCombinedUploadCount = 4096;
+constexpr char kEndOfHexDigits = 'g';
 
 std::string get_unconfirmed_key(const JobKeys& keys, const UploadScope& scope) {
   return fmt::format("{}{:016x}", keys.unconfirmed_prefix,
@@ -23,7 +28,55 @@ std::string get_ended_key(const JobKeys& keys, std::uint64_t upload_id) {
 constexpr std::uint64_t kWholeInputFence = 0;
 
 std::string get_fence_key(const JobKeys& keys, std::uint64_t path_hash) {
-  return fmt::format("{}fence/{:016x}", keys.ended_upload_prefix, path_hash);
+  return fmt::format("{}path-fence/{:016x}", keys.ended_upload_prefix, path_hash);
+}
+
+bool overlaps_scope(std::span<const PartRange> runs, const UploadScope& scope) {
+  const auto run = std::ranges::upper_bound(runs, scope.first_state, {}, &PartRange::get_end_state);
+  return run != runs.end() && run->first_state < scope.end_state;
+}
+
+/// The first and the end state of each run.
+using StateIntervals = std::vector<std::pair<StateId, StateId>>;
+
+std::string encode_ended_upload(std::span<const PartRange> equal_runs) {
+  StateIntervals intervals;
+  for (const PartRange& run : equal_runs.first(std::min(equal_runs.size(), kMaxRecordedRunCount)))
+    intervals.emplace_back(run.first_state, run.get_end_state());
+  return encode_record({{"equal_states", intervals}});
+}
+
+/// Removes the unconfirmed uploads whose states several later uploads have compared together.
+void combine_confirmations(EtcdClient& etcd, const Job& job) {
+  const JobKeys keys(job.name);
+  const TransactionResult stored = etcd.commit_transaction(
+      {.on_success = {make_get_range(keys.unconfirmed_prefix, keys.unconfirmed_prefix + kEndOfHexDigits,
+                                     kMaxUnconfirmedCount),
+                      make_get_range(keys.ended_upload_prefix, keys.ended_upload_prefix + kEndOfHexDigits,
+                                     kMaxCombinedUploadCount)}});
+  std::vector<std::tuple<StateId, StateId, Revision>> confirmations;
+  for (const KeyValue& entry : stored.entries[1]) {
+    for (const auto& [first_state, end_state] :
+         decode_record(entry.value).value("equal_states", StateIntervals{}))
+      confirmations.emplace_back(first_state, end_state, entry.mod_revision);
+  }
+  std::ranges::sort(confirmations);
+  Transaction removal{{keys.compare_exists(job.id)}};
+  for (const KeyValue& entry : stored.entries[0]) {
+    UploadScope rest = decode_record(entry.value);
+    for (const auto& [first_state, end_state, revision] : confirmations) {
+      if (revision > entry.mod_revision && first_state <= rest.first_state)
+        rest.first_state = std::max(rest.first_state, end_state);
+    }
+    if (rest.first_state >= rest.end_state) removal.on_success.push_back(make_delete(entry.key));
+  }
+  if (!removal.on_success.empty()) etcd.commit_transaction(removal);
+}
+
+/// Returns 0 for an uploading job without a finished part.
+StateId read_state_count(EtcdClient& etcd, const Job& job) {
+  if (job.record.state != JobState::kUploading) return job.record.specification.shape.state_count;
+  return read_neighboring_parts(etcd, job.name, {}).first_part.value_or(PartRange{}).shape.state_count;
 }
 
 }  // namespace
@@ -62,7 +115,8 @@ bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scop
       (scope.upload_id == 0 ||
        std::ranges::count(job.unconfirmed_uploads, scope.upload_id, &UploadScope::upload_id) == 0))
     scope = {.end_state = kNoState};
-  scope.end_state = std::min(scope.end_state, job.record.specification.shape.state_count);
+  scope.end_state = std::min(scope.end_state, read_state_count(etcd, job));
+  if (scope.end_state == 0) return true;
   return etcd
       .commit_transaction({conditions, {make_put(get_unconfirmed_key(keys, scope), encode_record(scope))}})
       .succeeded;
@@ -82,21 +136,36 @@ void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
     return scope.range_hash == 0 && scope.upload_id != 0 && !equal_runs.empty() &&
            own != job.unconfirmed_uploads.end() && own->path_hash == scope.path_hash;
   };
+  bool has_partial_match = false;
   for (const UploadScope& scope : job.unconfirmed_uploads) {
-    if (covers_scope(equal_runs, scope) || is_repeated(scope))
+    if (covers_scope(equal_runs, scope) || is_repeated(scope)) {
       operations.push_back(make_delete(get_unconfirmed_key(keys, scope)));
+    } else {
+      has_partial_match |= overlaps_scope(equal_runs, scope);
+    }
     if (operations.size() == kMaxUnconfirmedCount) commit_operations();
   }
   if (upload_id != 0) {
     const bool is_whole_input =
-        covers_scope(equal_runs, {.end_state = job.record.specification.shape.state_count});
+        !equal_runs.empty() && equal_runs[0].row_count == equal_runs[0].shape.state_count;
     if (is_whole_input || own != job.unconfirmed_uploads.end())
       operations.push_back(make_put(get_fence_key(keys, is_whole_input ? kWholeInputFence : own->path_hash),
                                     encode_record({})));
-    operations.push_back(make_put(get_ended_key(keys, upload_id), encode_record({})));
+    operations.push_back(make_put(get_ended_key(keys, upload_id), encode_ended_upload(equal_runs)));
     operations.push_back(make_delete(get_unconfirmed_key(keys, {upload_id})));
   }
   if (!operations.empty()) commit_operations();
+  if (has_partial_match) combine_confirmations(etcd, job);
+}
+
+void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::span<const PartRange> new_runs) {
+  const JobKeys keys(job.name);
+  Transaction removal{{compare_mod_revision(keys.record, job.revision)}};
+  for (const UploadScope& scope : job.unconfirmed_uploads) {
+    if (overlaps_scope(new_runs, scope) && removal.on_success.size() < kMaxUnconfirmedCount)
+      removal.on_success.push_back(make_delete(get_unconfirmed_key(keys, scope)));
+  }
+  if (!removal.on_success.empty()) etcd.commit_transaction(removal);
 }
 
 }  // namespace dfamin

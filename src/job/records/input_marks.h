@@ -17,9 +17,13 @@ void write_refused_submission(EtcdClient& etcd, Job& job, const std::string& rea
 /// the whole input were confirmed after `revision`.
 bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope, Revision revision);
 
-/// Ends the upload `upload_id`, and removes the unconfirmed uploads that `equal_runs` cover or that it
-/// repeats.
+/// Ends the upload `upload_id`, and removes the unconfirmed uploads that it repeats, or that `equal_runs` and
+/// the other uploads which have ended since cover.
 void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
                      std::span<const PartRange> equal_runs);
+
+/// Removes the unconfirmed uploads that have states of `new_runs`, which an uploading job still lacks. Those
+/// uploads left a gap, so their failure was noticed.
+void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::span<const PartRange> new_runs);
 
 }  // namespace dfamin

@@ -118,7 +118,10 @@ PartCheckResult check_part_headers(const NodeContext& node, const Job& job, cons
       if (!check.parts.empty())
         require_equal_header(node, job, PartRange{shape, 0, shape.state_count}, check.parts[0]);
       result.is_stored.resize(check.parts.size(), true);
-    } else if (!check.parts.empty()) {
+    } else if (check.parts.empty()) {
+      if (check.scope.upload_id == 0)
+        result.part_count = read_neighboring_parts(node.etcd, job.name, {}).total_count;
+    } else {
       const NeighboringParts stored = read_neighboring_parts(node.etcd, job.name, check.parts);
       result.part_count = stored.total_count;
       require_equal_header(node, job, stored.first_part, check.parts[0]);

@@ -39,7 +39,6 @@ void validate_next_part(const PartRange* previous, const PartRange& part) {
 
 /// A job that ended under release 0.1.0 may be unable to compare any input, so no upload could confirm it.
 bool tracks_unconfirmed_uploads(EtcdClient& etcd, const Job& job) {
-  if (job.record.state == JobState::kUploading) return false;
   return !job.record.has_ended() || job.record.specification.has_input_digest ||
          std::ranges::all_of(read_part_records(etcd, job.name), &PartRecord::is_hashed);
 }
@@ -73,6 +72,12 @@ PartList sort_parts(std::span<const FinishedPart> parts) {
   for (std::size_t index = 1; index < sorted.size(); ++index)
     validate_next_part(&sorted[index - 1]->range, sorted[index]->range);
   return sorted;
+}
+
+std::vector<PartRange> list_runs(const PartList& parts) {
+  std::vector<PartRange> runs;
+  for (const FinishedPart* part : parts) append_to_runs(runs, part->range);
+  return runs;
 }
 
 ValidSegment validate_segment(ByteSpan segment, const PartRange& part, std::uint64_t checksum,
@@ -153,7 +158,7 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
     const Job current_job = read_active_job(node_.etcd, name, job.id);
     const PartCheckResult checked = check_part_headers(node_, current_job, {{part}});
     if (!checked.conflict.empty()) throw JobConflictError(checked.conflict);
-    if (part.row_count > 0 && tracks_unconfirmed_uploads(node_.etcd, current_job))
+    if (part.row_count > 0 && checked.is_stored[0] && tracks_unconfirmed_uploads(node_.etcd, current_job))
       write_unconfirmed_upload(node_.etcd, current_job, make_upload_scope(0, {&part, 1}), kAnyRevision);
     session.is_stored = checked.is_stored[0];
   }
@@ -231,14 +236,12 @@ void UploadService::finish_parts(const std::string& name, const FinishOptions& o
   if (check_symbol_names(node_, job, options.symbol_hash, pending.empty() && is_whole_input(sorted)) &&
       pending.empty())
     record_parts(job, {}, options.symbol_hash);
+  discard_superseded_uploads(node_.etcd, job, list_runs(pending));
   for (auto first = pending.begin(); first != pending.end();) {
     const auto end = std::ranges::next(first, kPartsPerTransaction, pending.end());
     record_parts(job, PartList(std::exchange(first, end), end), options.symbol_hash);
   }
-  if (job.record.state == JobState::kUploading) return;
-  std::vector<PartRange> runs;
-  for (const FinishedPart* part : sorted) append_to_runs(runs, part->range);
-  confirm_uploads(node_.etcd, job, options.upload_id, runs);
+  confirm_uploads(node_.etcd, job, options.upload_id, list_runs(sorted));
 }
 
 RowHashKey UploadService::get_hash_key(const std::string& name, JobId job_id) {
