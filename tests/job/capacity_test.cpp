@@ -90,6 +90,7 @@ TEST(AdmissionTest, CountsScratchFilesOnlyForAJobThatNeedsThem) {
   const ResourceEstimate estimate{
       .memory_bytes = kGibibyte, .in_memory_bytes = 10 * kGibibyte, .scratch_bytes = 9 * kGibibyte};
   EXPECT_NO_THROW(admit_job(estimate, make_view(2), 0));
+  EXPECT_NO_THROW(admit_job(estimate, make_view(3), 0));
   EXPECT_NO_THROW(admit_job(estimate, make_view(1), 9 * kGibibyte));
   EXPECT_THROW(admit_job(estimate, make_view(1), 8 * kGibibyte), JobRefusedError);
 }

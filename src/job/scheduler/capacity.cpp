@@ -41,12 +41,12 @@ std::vector<MemoryLayout> list_layouts(const ClusterView& view, std::span<const 
 }
 
 std::string describe_misfit(const ResourceEstimate& estimate, std::uint64_t memory_bytes,
-                            std::size_t member_count, std::size_t node_count) {
+                            const ClusterView& view, std::size_t node_count) {
   return fmt::format(
       "it needs {} of memory and {} of disk on each node; the cluster has {} of memory on {} nodes",
       format_bytes(estimate.memory_bytes),
-      format_bytes(get_required_disk(estimate, memory_bytes, member_count)
-                       .get_bytes_per_node(member_count, node_count)),
+      format_bytes(
+          get_required_disk(estimate, view).get_bytes_per_node(list_member_ids(view).size(), node_count)),
       format_bytes(memory_bytes), node_count);
 }
 
@@ -97,9 +97,11 @@ std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const Nod
   return bytes;
 }
 
-DiskDemand get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes,
-                             std::size_t node_count) {
-  const std::uint64_t surviving_bytes = memory_bytes * count_surviving_nodes(node_count) / node_count;
+DiskDemand get_required_disk(const ResourceEstimate& estimate, const ClusterView& view) {
+  const std::vector<NodeId> node_ids = list_member_ids(view);
+  const std::uint64_t surviving_bytes =
+      std::min(get_admissible_memory(view, node_ids),
+               get_usable_memory(view, node_ids) * count_surviving_nodes(node_ids.size()) / node_ids.size());
   return {estimate.storage_bytes, surviving_bytes < estimate.in_memory_bytes ? estimate.scratch_bytes : 0};
 }
 
@@ -117,12 +119,12 @@ void require_capacity(const ResourceEstimate& estimate, const ClusterView& view,
   const std::vector<NodeId> healthy_ids = view.get_healthy_node_ids();
   const std::uint64_t admissible_bytes = get_admissible_memory(view, member_ids);
   const std::uint64_t memory_bytes = std::min(admissible_bytes, get_usable_memory(view, healthy_ids));
-  const DiskDemand disk = get_required_disk(estimate, admissible_bytes, member_ids.size());
+  const DiskDemand disk = get_required_disk(estimate, view);
   if (estimate.memory_bytes <= memory_bytes && disk.fits_disks(member_ids.size(), free_disk_bytes)) return;
   const auto [min_free_bytes, max_free_bytes] = std::ranges::minmax(free_disk_bytes);
   const std::string message =
       fmt::format("job does not fit: {}, with slack for failures, and {} to {} of free disk on each",
-                  describe_misfit(estimate, memory_bytes, member_ids.size(), healthy_ids.size()),
+                  describe_misfit(estimate, memory_bytes, view, healthy_ids.size()),
                   format_bytes(min_free_bytes), format_bytes(max_free_bytes));
   std::vector all_free_bytes(free_disk_bytes.begin(), free_disk_bytes.end());
   all_free_bytes.resize(member_ids.size(), max_free_bytes);
@@ -148,10 +150,9 @@ void require_capacity_for_shape(const Shape& shape, ClusterView view, std::size_
   const std::uint64_t memory_bytes = get_admissible_memory(view, node_ids);
   const ResourceEstimate estimate = estimate_resources({shape});
   if (estimate.memory_bytes <= memory_bytes || node_ids.empty()) return;
-  throw JobRefusedError(
-      fmt::format("job does not fit: for its {} states alone {}, with slack for failures",
-                  format_count(shape.state_count),
-                  describe_misfit(estimate, memory_bytes, node_ids.size(), node_ids.size())));
+  throw JobRefusedError(fmt::format("job does not fit: for its {} states alone {}, with slack for failures",
+                                    format_count(shape.state_count),
+                                    describe_misfit(estimate, memory_bytes, view, node_ids.size())));
 }
 
 }  // namespace dfamin

@@ -41,10 +41,9 @@ std::uint64_t get_usable_memory(const ClusterView& view, std::span<const NodeId>
 /// Up to the memory of two such nodes, there is no slack. Another node never lowers the result.
 std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const NodeId> node_ids);
 
-/// Returns the free disk space that a job needs on `node_count` nodes with `memory_bytes` in total, once its
-/// input is stored.
-DiskDemand get_required_disk(const ResourceEstimate& estimate, std::uint64_t memory_bytes,
-                             std::size_t node_count);
+/// Returns the free disk space that a job needs once its input is stored. That includes scratch files, unless
+/// the survivors of a tolerated outage have the memory to do without.
+DiskDemand get_required_disk(const ResourceEstimate& estimate, const ClusterView& view);
 
 /// Returns the nodes that are not removed, healthy or not.
 std::vector<NodeId> list_member_ids(const ClusterView& view);

@@ -32,12 +32,17 @@ std::optional<std::uint64_t> find_least_value(std::uint64_t max_value, const aut
 }
 
 /// Assumes two threads a node, with which the voters and the coordinator of a large cluster give up the most.
-std::uint64_t get_cluster_memory(std::size_t node_count, std::uint64_t memory_limit_bytes) {
+ClusterView make_cluster_view(std::size_t node_count, std::uint64_t memory_limit_bytes) {
   ClusterView view{.coordinator = Coordinator{.node_id = kMaxVoterCount}};
   for (NodeId node_id = 0; node_id < node_count; ++node_id) {
     view.nodes[node_id] = {
         .thread_count = 2, .memory_limit_bytes = memory_limit_bytes, .voter = node_id < kMaxVoterCount};
   }
+  return view;
+}
+
+std::uint64_t get_cluster_memory(std::size_t node_count, std::uint64_t memory_limit_bytes) {
+  const ClusterView view = make_cluster_view(node_count, memory_limit_bytes);
   return get_admissible_memory(view, list_member_ids(view));
 }
 
@@ -58,8 +63,7 @@ ClusterSizing size_cluster(const InputStatistics& input, std::size_t node_count,
       return get_cluster_memory(count, memory_limit_bytes) >= bytes;
     });
   };
-  DiskDemand disk =
-      get_required_disk(estimate, get_cluster_memory(node_count, memory_limit_bytes), node_count);
+  DiskDemand disk = get_required_disk(estimate, make_cluster_view(node_count, memory_limit_bytes));
   disk.stored_bytes += input.input_bytes + input.input_bytes / kInputOverheadDivisor + kMinInputOverheadBytes;
   return {find_limit(estimate.memory_bytes), find_limit(estimate.in_memory_bytes),
           disk.get_bytes_per_node(node_count, node_count), find_node_count(estimate.memory_bytes),
