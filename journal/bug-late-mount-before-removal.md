@@ -6,8 +6,9 @@
 
 **Cause.** A lost job blocked a removal only if the node had restarted since the command.
 
-**Fix.** It also does if the node has restarted since the job was created, and the fragments that were written to the draining nodes would
-restore the job. Blocking on every lost job is simpler, but a job that is lost on other nodes would then hold up each later removal.
+**Fix.** It also does if the fragments of the draining nodes would restore the job, and the node has started since the job was created and since an
+operator last accepted a loss. Blocking on every lost job is simpler, but a job that is lost on other nodes would then hold up each later removal.
+A first version counted only the fragments that were written to the node. Another tester lost a result that an earlier removal had moved there.
 
 **Test.** `test_removal_waits_for_a_node_that_restarted_without_its_disk`.
 

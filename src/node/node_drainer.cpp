@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kCheckInterval = 1000ms;
 constexpr auto kPausePerNode = 25ms;
+/// Under kDrainedPrefix, for a removal with `--accept-data-loss`.
+constexpr const char* kAcceptedLossValue = "accepted-loss";
 
 std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node_ids) {
   std::vector<std::string> names;
@@ -25,16 +27,26 @@ std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node
   return names.empty() ? "the other nodes" : join_names(std::move(names));
 }
 
+Revision read_accepted_loss_revision(EtcdClient& etcd) {
+  Revision revision = 0;
+  for (const KeyValue& entry : etcd.get_prefix(kDrainedPrefix).entries) {
+    if (entry.value == kAcceptedLossValue) revision = std::max(revision, entry.mod_revision);
+  }
+  return revision;
+}
+
 /// A node that has restarted may have done so before its disk was mounted, and then only seems to have lost
-/// its fragments. Before its removal, that matters only for a job which those fragments would restore.
+/// its fragments. Before its removal, that matters only for a job which those fragments would restore, and
+/// whose loss no operator has accepted since.
 bool may_draining_node_have_job(const ClusterView& view, const MirrorSnapshot& mirror, const Job& job,
-                                const SegmentSurvey& survey) {
+                                const SegmentSurvey& survey, Revision accepted_loss_revision) {
   return std::ranges::any_of(view.nodes, [&](const auto& entry) {
     const auto removal = mirror.get_entries().find(make_node_key(kRemovedPrefix, entry.first));
     if (removal == mirror.get_entries().end() || entry.second.drained) return false;
     const Revision start_revision = entry.second.registration_revision;
     return start_revision > removal->second.create_revision ||
-           (start_revision > static_cast<Revision>(job.id) && !survey.has_segment_lost_elsewhere);
+           (start_revision > std::max(static_cast<Revision>(job.id), accepted_loss_revision) &&
+            !survey.has_segment_lost_elsewhere);
   });
 }
 
@@ -120,7 +132,8 @@ void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacle
     const SegmentSurvey survey =
         survey_job(node_, job, SurveyedData::kAll, stop_source_.get_token()).segments;
     if (survey.has_lost_segment) {
-      if (may_draining_node_have_job(view, *node_.membership.get_mirror(), job, survey))
+      if (may_draining_node_have_job(view, *node_.membership.get_mirror(), job, survey,
+                                     read_accepted_loss_revision(node_.etcd)))
         lost.add_job(job, survey);
       continue;
     }
@@ -148,10 +161,12 @@ void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacle
 }
 
 void NodeDrainer::mark_drained(const ClusterView& view, NodeId node_id) const {
-  const Transaction transaction{{view.coordinator->get_fence()},
-                                {make_put(make_node_key(kRemovedPrefix, node_id), kDrainedValue),
-                                 make_put(make_node_key(kDrainedPrefix, node_id), ""),
-                                 make_delete(make_node_key(kDrainObstaclePrefix, node_id))}};
+  const Transaction transaction{
+      {view.coordinator->get_fence()},
+      {make_put(make_node_key(kRemovedPrefix, node_id), kDrainedValue),
+       make_put(make_node_key(kDrainedPrefix, node_id),
+                view.nodes.at(node_id).data_loss_accepted ? kAcceptedLossValue : ""),
+       make_delete(make_node_key(kDrainObstaclePrefix, node_id))}};
   if (node_.etcd.commit_transaction(transaction).succeeded)
     spdlog::info("event=node_drained node={}", node_id);
 }

@@ -22,7 +22,6 @@ struct Replica {
   NodeId node = 0;
   std::uint8_t fragment_index = 0;
   bool is_assigned = false;                ///< `node` is the present holder.
-  bool is_original = false;                ///< `node` is the earliest holder.
   std::optional<FragmentPresence> answer;  ///< Empty if the node was not asked, or has not replied.
 
   bool has_presence(Presence minimum) const { return answer && answer->presence >= minimum; }
@@ -79,8 +78,7 @@ class SegmentProbe {
     SegmentState state{segment};
     for (const auto& [index, holders] : locate_fragments(placement_, segment)) {
       for (auto holder = holders.rbegin(); holder != holders.rend(); ++holder)
-        state.replicas.push_back({*holder, static_cast<std::uint8_t>(index), holder == holders.rbegin(),
-                                  *holder == holders.front() && index < get_locator(segment).fragment_count});
+        state.replicas.push_back({*holder, static_cast<std::uint8_t>(index), holder == holders.rbegin()});
     }
     return state;
   }
@@ -148,7 +146,7 @@ class SegmentProbe {
     if (!state.is_enough(may_exist)) {
       survey.has_lost_segment = true;
       survey.has_segment_lost_elsewhere |= !state.is_enough([&](const Replica& replica) {
-        return may_exist(replica) || (replica.answer && replica.is_original && is_removed(replica.node));
+        return may_exist(replica) || (replica.answer && is_removed(replica.node));
       });
       return;
     }

@@ -118,7 +118,7 @@ enum class Readability : std::uint8_t {
 /// What the holders of some segments have answered.
 struct SegmentSurvey {
   bool has_lost_segment = false;
-  /// A segment would be lost even if the draining nodes still had the fragments that were written to them.
+  /// A segment would be lost even if the draining nodes still had the fragments of their slots.
   bool has_segment_lost_elsewhere = false;
   bool has_unreachable_segment = false;
   /// The readability of a segment depends on a healthy node that has not replied.

@@ -75,15 +75,17 @@ def test_removal_waits_for_a_node_that_is_down_with_the_only_copy(start_cluster,
 def test_removal_waits_for_a_node_that_restarted_without_its_disk(start_cluster, small_input, tmp_path):
     cluster = start_cluster(1)
     cluster.run("submit", "finished", small_input, "--wait")
-    add_node_without_space(cluster)
-    stop_and_free_space(cluster)
-    fragment_directory = cluster.directory / "node-0/data/fragments"
+    cluster.run("cluster", "add", "--directory", cluster.directory)
+    remove_node(cluster, 0)  # The fragments were not written to their holder, but have moved there.
+    cluster.stop_nodes()
+    fragment_directory = cluster.directory / "node-1/data/fragments"
     hidden_directory = fragment_directory.rename(cluster.directory / "hidden")
     cluster.start_nodes()
+    cluster.run("cluster", "add", "--directory", cluster.directory)
     wait_until(lambda: cluster.run_json("status", "finished")["data_status"] == "lost")
-    wait_for_obstacle(cluster, 0, "job finished is lost, and a removed node has restarted")
+    wait_for_obstacle(cluster, 1, "job finished is lost, and a removed node has restarted")
     hidden_directory.replace(fragment_directory)
-    remove_node(cluster, 0)
+    remove_node(cluster, 1)
     download_result(cluster, "finished", tmp_path)
 
 
