@@ -24,5 +24,7 @@ stripe. It stays until its job is deleted.
 **Cost.** `disk_bytes_per_node` for 2 billion `ids` states on machines of 8 GiB rose from 14.6 to 40.8 GB on 40, and from 0.9 to 2.7 GB on 400.
 After `cluster recover` from an outdated voter, the checkpoint that it names may be gone, and the job then repeats a phase or more.
 
+With a minority killed every 1.5 to 5 s, four inputs of 2 to 6 million states peaked at 0.43 to 0.63 times the new estimate.
+
 **Tests.** `test_disk_space.py`, `garbage_test.cpp`, `DiskDemandTest`. Every simulated job of the engine's tests now runs on a store that fails
 the test if the engine reads a segment that an earlier commit did not name.

@@ -22,4 +22,17 @@ std::vector<SegmentRef> list_checkpoint_segments(SegmentStore& store, const Segm
   return segments;
 }
 
+NamedSegments list_named_segments(SegmentStore& store, const Job& job, LogListing log_listing) {
+  NamedSegments named{job.id, job.record.epoch_number, job.progress.latest_save_number};
+  for (const SegmentRef& root : list_checkpoint_roots(job.progress)) {
+    try {
+      std::ranges::copy(list_checkpoint_segments(store, root, log_listing),
+                        std::back_inserter(named.segments));
+    } catch (const LostSegmentError&) {
+      if (root == job.progress.get_resume_checkpoint().segment) throw;
+    }
+  }
+  return named;
+}
+
 }  // namespace dfamin

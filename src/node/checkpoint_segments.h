@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/records/job_record.h"
+#include "storage/storage_service.h"
 
 namespace dfamin {
 
@@ -13,5 +14,8 @@ enum class LogListing : std::uint8_t { kWithLog, kWithoutLog };
 /// other segment may be deleted. Throws CorruptDataError, UnsupportedVersionError or the errors of `store`.
 std::vector<SegmentRef> list_checkpoint_segments(SegmentStore& store, const SegmentRef& root,
                                                  LogListing log_listing = LogListing::kWithLog);
+
+/// Lists the segments of all checkpoints of `job`, except for those of a lost fallback.
+NamedSegments list_named_segments(SegmentStore& store, const Job& job, LogListing log_listing);
 
 }  // namespace dfamin

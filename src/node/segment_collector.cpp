@@ -2,6 +2,7 @@
 
 #include "job/records/job_table.h"
 #include "job/scheduler/planning.h"
+#include "node/audit_record.h"
 
 namespace dfamin {
 namespace {
@@ -49,10 +50,11 @@ void SegmentCollector::update_job_reserve() {
   if (!view->is_healthy(node_.config.address.id) ||
       std::exchange(reserve_revision_, snapshot->revision) == snapshot->revision)
     return;
+  const AuditRecord audit = find_audit_record(*node_.membership.get_mirror());
   const JobRecord* largest = nullptr;
   for (const auto& [name, job] : snapshot->jobs) {
-    if (!job->record.has_ended() && (largest == nullptr || job->record.specification.storage_bytes >
-                                                               largest->specification.storage_bytes))
+    if (job->record.has_ended() || audit.get_readability(*job) == Readability::kLost) continue;
+    if (largest == nullptr || job->record.specification.storage_bytes > largest->specification.storage_bytes)
       largest = &job->record;
   }
   node_.storage.set_job_reserve(largest == nullptr ? 0 : estimate_new_fragment_bytes(*largest, *view));
@@ -96,11 +98,7 @@ std::uint64_t SegmentCollector::collect_segments(const std::string& job_name,
   if (!job || job->record.has_ended()) return 0;
   const auto store = node_.storage.open_store(job->id);
   const std::stop_callback abort_on_stop(stop_source_.get_token(), [&] { store->abort_operations(); });
-  NamedSegments named{job->id, job->record.epoch_number, job->progress.latest_save_number};
-  for (const SegmentRef& root : list_checkpoint_roots(job->progress))
-    std::ranges::copy(list_checkpoint_segments(*store, root, log_listing),
-                      std::back_inserter(named.segments));
-  return node_.storage.retain_segments(std::move(named), retentions);
+  return node_.storage.retain_segments(list_named_segments(*store, *job, log_listing), retentions);
 }
 
 }  // namespace dfamin

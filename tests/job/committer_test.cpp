@@ -75,11 +75,8 @@ TEST_F(CommitterTest, CommitFreesExactlyTheOutdatedSavesAndARejectionFreesAll) {
   StorageService& service = cluster.get_service(0);
   const auto store = service.open_store(job.id, job.record.epoch_number);
   const auto collect_segments = [&] {
-    const Job stored = read_stored_job();
-    NamedSegments named{job.id, stored.record.epoch_number, stored.progress.latest_save_number};
-    for (const SegmentRef& root : list_checkpoint_roots(stored.progress))
-      std::ranges::copy(list_checkpoint_segments(*store, root), std::back_inserter(named.segments));
-    service.retain_segments(named, std::array{Retention::kCheckpoint, Retention::kSave});
+    service.retain_segments(list_named_segments(*store, read_stored_job(), LogListing::kWithLog),
+                            std::array{Retention::kCheckpoint, Retention::kSave});
   };
 
   Committer committer(get_etcd(0), *store, job);
@@ -99,6 +96,13 @@ TEST_F(CommitterTest, CommitFreesExactlyTheOutdatedSavesAndARejectionFreesAll) {
   commit_save(Phase::kReachability, 1, {1, 2, 3, 4});
   commit_save(Phase::kRounds, 3, {1, 3, 4});
   commit_save(Phase::kRounds, 4, {1, 4});
+
+  Job damaged = read_stored_job();
+  ++damaged.progress.fallback_checkpoints.at(0).segment.size;  // No node has such a segment.
+  const NamedSegments named = list_named_segments(*store, damaged, LogListing::kWithLog);
+  EXPECT_EQ(std::ranges::count(named.segments, saves[4]), 1);
+  ++damaged.progress.checkpoint.size;
+  EXPECT_THROW(list_named_segments(*store, damaged, LogListing::kWithLog), LostSegmentError);
 
   committer.reject_result(VerificationError("wrong"));
   wait_for_state(JobState::kQueued);
