@@ -15,8 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr auto kCheckInterval = 1000ms;
 constexpr auto kPausePerNode = 25ms;
-/// Under kDrainedPrefix, for a removal with `--accept-data-loss`.
-constexpr const char* kAcceptedLossValue = "accepted-loss";
 
 std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node_ids) {
   std::vector<std::string> names;
@@ -30,7 +28,7 @@ std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node
 Revision read_accepted_loss_revision(EtcdClient& etcd) {
   Revision revision = 0;
   for (const KeyValue& entry : etcd.get_prefix(kDrainedPrefix).entries) {
-    if (entry.value == kAcceptedLossValue) revision = std::max(revision, entry.mod_revision);
+    if (entry.value == kDataLossAcceptedValue) revision = std::max(revision, entry.mod_revision);
   }
   return revision;
 }
@@ -165,7 +163,7 @@ void NodeDrainer::mark_drained(const ClusterView& view, NodeId node_id) const {
       {view.coordinator->get_fence()},
       {make_put(make_node_key(kRemovedPrefix, node_id), kDrainedValue),
        make_put(make_node_key(kDrainedPrefix, node_id),
-                view.nodes.at(node_id).data_loss_accepted ? kAcceptedLossValue : ""),
+                view.nodes.at(node_id).data_loss_accepted ? kDataLossAcceptedValue : ""),
        make_delete(make_node_key(kDrainObstaclePrefix, node_id))}};
   if (node_.etcd.commit_transaction(transaction).succeeded)
     spdlog::info("event=node_drained node={}", node_id);
