@@ -1,9 +1,12 @@
 """Each test states a promise that is known to be broken. The README lists them."""
 
 import signal
+import subprocess
 
 import pytest
 from local_cluster import wait_until
+from small_automata import write_table, write_text
+from test_nightly_runs import list_job_names, run_nightly, start_nightly, wait_for_first_run
 from test_output_groups import trace_command
 from test_recovery import SCRATCH_RETENTION, start_deep_job
 from test_upgrade import restore_cluster
@@ -61,3 +64,28 @@ def test_killed_command_that_works_in_place_can_be_repeated(dfamin, tmp_path, mo
     assert trace_command(arguments, "-e", "inject=rename:signal=KILL:when=3")[0] == -signal.SIGKILL
     process = dfamin.run(*arguments, exit_code=None)
     require_promise(process.returncode == 0, process.stderr)
+
+
+def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, tmp_path):
+    for name in "ab":
+        text = f"0\t1\t{name}\t{name}\n1\n"
+        dfamin.run("minimize", write_text(tmp_path / "rules.att", text), "-o", tmp_path / "out.dfa")
+        subprocess.check_call(["gzip", "-f", tmp_path / "out.dfa"])
+    process = dfamin.run("convert", tmp_path / "out.dfa.gz", "-o", "-", exit_code=None)
+    require_promise(process.returncode == 0, process.stderr)
+    assert process.stdout == text
+
+
+def test_nightly_clean_up_keeps_the_job_of_a_run_that_it_cannot_see(start_cluster, tmp_path):
+    cluster, path = start_cluster(1), write_table(tmp_path / "input.dfa", [(0, 0)])
+    digest, name = cluster.run_json("info", path)["digest"], "nightly-2020-01-01"
+    # Runs find each other by the text of their configuration, so this one is as invisible as a remote one.
+    with open(cluster.environment["DFAMIN_CONFIG"]) as file:
+        config_path = write_text(tmp_path / "remote.toml", file.read() + "\n# remote\n")
+    with start_nightly(cluster, "--uploaded", digest, tmp_path / "remote.dfa", name,
+                       DFAMIN_CONFIG=str(config_path)) as remote_run:
+        wait_for_first_run(tmp_path / "remote.dfa")
+        remote_run.send_signal(signal.SIGSTOP)
+        cluster.run("submit", name, path, "--wait")
+        assert run_nightly(cluster, path, digest, tmp_path / "out.dfa", NIGHTLY_KEPT_JOB_COUNT="1") == 0
+        require_promise(name in list_job_names(cluster), f"{name} was deleted before its download")
