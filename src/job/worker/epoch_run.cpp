@@ -161,8 +161,8 @@ void EpochRun::start_ranks(GroupRegistry& groups) {
   }
   group_ = groups.create_group(job_.revision, members);
   const Rank rank_count = group_->get_local_rank_count();
-  spdlog::info("event=epoch_joined job={} epoch={} local_rank_count={}", job_.name, job_.revision,
-               rank_count);
+  spdlog::info("event=epoch_joined job={} epoch={} local_rank_count={} has_equal_shares={}", job_.name,
+               job_.revision, rank_count, job_.record.plan.shard_shares.empty());
   if (const std::filesystem::path& directory = node_.config.trace_directory; !directory.empty()) {
     trace_.emplace(
         directory / fmt::format("{}.{}.{}.trace.csv", job_.name, job_.revision, node_.config.address.id),
