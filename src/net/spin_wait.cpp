@@ -4,31 +4,36 @@
 #include <chrono>
 #include <thread>
 
-#include "base/clock.h"
-
 namespace dfamin {
 namespace {
 
 constexpr Clock::duration kSpinDuration = std::chrono::milliseconds(1);
 /// A longer yield means that a compute-bound thread shares the core.
 constexpr Clock::duration kMaxYieldDuration = std::chrono::milliseconds(1);
-/// Limits the time lost in such yields to about one part in this many.
+/// Limits the time that one thread loses in such yields to about one part in this many.
 constexpr int kBackoffFactor = 10;
-constexpr Clock::duration kMaxBackoff = std::chrono::milliseconds(100);
+constexpr Clock::duration kMaxFirstBackoff = std::chrono::milliseconds(100);
+constexpr Clock::duration kMaxBackoff = std::chrono::seconds(2);
 
 }  // namespace
 
+void SpinBackoff::record_yield(Clock::time_point yield_time, Clock::time_point resume_time) {
+  const Clock::duration yield_duration = resume_time - yield_time;
+  if (yield_duration <= kMaxYieldDuration) return;
+  const Clock::duration first_backoff = std::min(kBackoffFactor * yield_duration, kMaxFirstBackoff);
+  const bool is_recurring = yield_time - end_time_ < std::max(duration_, kMaxFirstBackoff);
+  duration_ = is_recurring ? std::clamp(4 * duration_, first_backoff, kMaxBackoff) : first_backoff;
+  end_time_ = resume_time + duration_;
+}
+
 bool spin_until(absl::FunctionRef<bool()> condition) {
-  thread_local Clock::time_point backoff_end_time;
+  thread_local SpinBackoff backoff;
   const Clock::time_point deadline = Clock::now() + kSpinDuration;
   while (!condition()) {
     const Clock::time_point yield_time = Clock::now();
-    if (yield_time >= deadline || yield_time < backoff_end_time) return false;
+    if (yield_time >= deadline || !backoff.allows_spinning(yield_time)) return false;
     std::this_thread::yield();
-    const Clock::time_point resume_time = Clock::now();
-    if (resume_time - yield_time > kMaxYieldDuration) {
-      backoff_end_time = resume_time + std::min(kBackoffFactor * (resume_time - yield_time), kMaxBackoff);
-    }
+    backoff.record_yield(yield_time, Clock::now());
   }
   return true;
 }
