@@ -26,7 +26,7 @@ UploadScope make_upload_scope(std::uint64_t upload_id, std::span<const PartRange
 bool covers_scope(std::span<const PartRange> runs, const UploadScope& scope) {
   const auto run = std::ranges::upper_bound(runs, scope.first_state, {}, &PartRange::get_end_state);
   if (run == runs.end() || run->first_state > scope.first_state) return false;
-  return scope.end_state <= run->get_end_state() || make_upload_scope(scope.upload_id, runs) == scope;
+  return scope.end_state <= run->get_end_state() || make_upload_scope(0, runs).range_hash == scope.range_hash;
 }
 
 void validate_part_count(std::string_view job_name, std::uint64_t part_count) {

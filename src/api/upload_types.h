@@ -53,6 +53,7 @@ struct UploadScope {
   StateId end_state = 0;
   std::uint64_t range_hash = 0;  ///< Equal for equal sets of states. 0 while the command does not know them.
   std::uint64_t path_hash = 0;   ///< Of the command's inputs, which then identify it.
+  bool has_new_states = false;   ///< The job lacks some of them.
 
   bool operator==(const UploadScope&) const = default;
 };
@@ -139,7 +140,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, state_count, symbol_count, start_state
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRange, shape, first_state, row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, digest, hash, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadScope, upload_id, first_state, end_state, range_hash, path_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadScope, upload_id, first_state, end_state, range_hash, path_hash,
+                                   has_new_states)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts, scope, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
                                    conflict, revision, is_outdated, has_unknown_symbols)

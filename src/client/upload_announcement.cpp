@@ -56,8 +56,9 @@ JobId UploadAnnouncement::try_get_job_id() const try {
   return 0;
 }
 
-void UploadAnnouncement::announce_states(JobId job_id, std::span<const PartRange> runs) {
+void UploadAnnouncement::announce_states(JobId job_id, std::span<const PartRange> runs, bool has_new_states) {
   UploadScope scope = make_upload_scope(upload_id_, runs);
+  scope.has_new_states = has_new_states;
   {
     const std::lock_guard lock(mutex_);
     scope.path_hash = request_.scope.path_hash;

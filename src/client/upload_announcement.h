@@ -25,7 +25,7 @@ class UploadAnnouncement {
   std::uint64_t get_upload_id() const { return renewal_.joinable() ? upload_id_ : 0; }
 
   /// Announces the states `runs` to the job `job_id`. Requires wait_for_job_id.
-  void announce_states(JobId job_id, std::span<const PartRange> runs);
+  void announce_states(JobId job_id, std::span<const PartRange> runs, bool has_new_states);
   /// For an upload that has no rows to compare. A failure leaves the record.
   void withdraw_upload();
 

@@ -13,7 +13,8 @@ from xxhash import xxh3_64_intdigest
 SHAPE = {"state_count": 2, "symbol_count": 1, "start_state": 0}
 WHOLE_PART = {"shape": SHAPE, "first_state": 0, "row_count": 2}
 SCOPE_CHECK = {"parts": [], "revision": 2**62,
-               "scope": {"upload_id": 7, "first_state": 0, "end_state": 2, "range_hash": 1, "path_hash": 1}}
+               "scope": {"upload_id": 7, "first_state": 0, "end_state": 2, "range_hash": 1, "path_hash": 1,
+                         "has_new_states": False}}
 
 
 def post_json(cluster, job_name, target, body, status=200):
@@ -131,6 +132,28 @@ def test_corrected_part_supersedes_the_upload_that_left_its_gap(cluster, job_nam
     assert cluster.run_json("status", job_name)["unconfirmed_upload"]
     cluster.run("upload", job_name, second)
     cluster.run("submit", job_name)
+
+
+def test_interleaved_parts_are_confirmed_only_by_their_own_repetition(cluster, job_name, tmp_path):
+    contents = [encode_table([0], first_state=state, state_count=3) for state in range(3)]
+    first, second, third, invalid = write_parts(
+        tmp_path, [*contents, encode_table([3], first_state=2, state_count=3)])
+    cluster.run("upload", job_name, first, third)
+    cluster.run("upload", job_name, first, invalid, exit_code=2)
+    cluster.run("upload", job_name, second)
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"]
+    cluster.run("upload", job_name, first, third)
+    cluster.run("submit", job_name)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the new part may be its repetition")
+def test_upload_that_never_knew_its_states_outlasts_a_new_part(cluster, job_name, parts):
+    cluster.run("upload", job_name, parts[0])
+    with cluster.start_process("upload", job_name, "-", stdin=subprocess.PIPE):
+        wait_until(lambda: cluster.run_json("status", job_name)["unconfirmed_upload"])
+    cluster.run("upload", job_name, parts[1])
+    if not cluster.run_json("status", job_name)["unconfirmed_upload"]:
+        pytest.fail("the killed upload may have had other rows for the first part")
 
 
 def test_equal_path_in_another_directory_confirms_no_upload(cluster, job_name, parts, tmp_path, monkeypatch):

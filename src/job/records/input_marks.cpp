@@ -162,7 +162,8 @@ void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::span<cons
   const JobKeys keys(job.name);
   Transaction removal{{compare_mod_revision(keys.record, job.revision)}};
   for (const UploadScope& scope : job.unconfirmed_uploads) {
-    if (overlaps_scope(new_runs, scope) && removal.on_success.size() < kMaxUnconfirmedCount)
+    const bool may_leave_gap = scope.has_new_states || scope.range_hash == 0;
+    if (may_leave_gap && overlaps_scope(new_runs, scope) && removal.on_success.size() < kMaxUnconfirmedCount)
       removal.on_success.push_back(make_delete(get_unconfirmed_key(keys, scope)));
   }
   if (!removal.on_success.empty()) etcd.commit_transaction(removal);

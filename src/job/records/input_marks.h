@@ -22,8 +22,7 @@ bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scop
 void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
                      std::span<const PartRange> equal_runs);
 
-/// Removes the unconfirmed uploads that have states of `new_runs`, which an uploading job still lacks. Those
-/// uploads left a gap, so their failure was noticed.
+/// Removes the unconfirmed uploads that may have left the gaps `new_runs` in an uploading job.
 void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::span<const PartRange> new_runs);
 
 }  // namespace dfamin
