@@ -1,5 +1,6 @@
 """An operator's procedure that follows or interrupts another."""
 
+import json
 import shutil
 import signal
 import socket
@@ -61,6 +62,23 @@ def test_recovery_completes_an_upgrade(tmp_path):
         cluster.start_processes([0])
         cluster.run_operator("wait", "--min-nodes", 1)
         cluster.run_operator("remove", 1)
+
+
+def test_recovery_outranks_the_earlier_voter_list_and_raft_terms(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        # The lease of the coordinator outlasts the recovery, so the voters rejoin before there is a new one.
+        survivor = (cluster.get_status()["coordinator"] + 1) % 3
+        cluster.stop_processes(range(3))
+        for node_id in {0, 1, 2} - {survivor}:
+            shutil.rmtree(cluster.get_machine(node_id) / "data")
+        request_recovery(cluster, survivor)
+        cluster.start_all()
+        state_file = cluster.get_machine(survivor) / "data/cluster/state.json"
+        wait_until(lambda: len(json.loads(state_file.read_text())["voters"]["addresses"]) == 3)
+        assert int(cluster.call_etcd(survivor, "maintenance/status", {})["raftTerm"]) > 1 << 20
+        cluster.stop_processes([survivor])
+        assert cluster.run_json("jobs", "--retry-timeout", 120) == []
 
 
 def test_joining_node_is_refused_as_the_survivor(tmp_path):

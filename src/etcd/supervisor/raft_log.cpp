@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 constexpr int kLengthBits = 56;
 constexpr std::uint64_t kConfigurationEntry = 1;
 constexpr std::uint64_t kAddVoterChange = 0;
+constexpr std::uint64_t kRecoveryTermIncrement = 1 << 20;
 
 enum RecordType : std::uint8_t { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 
@@ -148,8 +149,8 @@ void commit_raft_log(const fs::path& etcd_directory) {
     checksum = next_checksum;
     end_offset = stream.tellg();
   }
-  if (end_offset == 0 || state.integers[3] >= position.index) return;
-  state.integers[1] = std::max(state.integers[1], position.term);
+  if (end_offset == 0) return;
+  state.integers[1] = std::max(state.integers[1], position.term) + kRecoveryTermIncrement;
   state.integers[3] = position.index;
   const std::string frame = encode_state_frame(state, checksum);
   fs::resize_file(file.get_path(), end_offset);  // Drops a torn record.

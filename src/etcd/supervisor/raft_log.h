@@ -28,6 +28,7 @@ RaftLogSummary read_raft_log(const std::filesystem::path& etcd_directory);
 
 /// Marks all entries of a stopped member as committed. `--force-new-cluster` drops those after the recorded
 /// commit index, which a crash leaves behind the database; new members would then replay another history.
+/// Also raises the term, so that no discarded log has a greater LogPosition than the recovered ones.
 void commit_raft_log(const std::filesystem::path& etcd_directory);
 
 /// The file that etcd appends to, or an empty path.
