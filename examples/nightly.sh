@@ -86,10 +86,14 @@ select_job() {
   echo "$selected_job"
 }
 
-# The log has the lines "run", "begin JOB DIGEST RUN_NUMBER", "end JOB DIGEST" and "delete JOB DIGEST".
-# Prints the number of a new line "run".
+# The log has the lines "run DIGEST[/JOB]", "begin JOB DIGEST RUN_NUMBER", "end JOB DIGEST" and "delete JOB DIGEST".
+# Prints the number of a new line "run", or of an equal one whose run was interrupted before its "begin".
 allocate_run_number() {
-  flock 8 && echo run >&8 && sync "$run_log" && wc -l <"$run_log"
+  line="run $digest${job:+/$job}"
+  flock 8 && printf '%s\n' "$line" >&8 && sync "$run_log" && LINE=$line DIGEST=$digest awk '
+    $1 == "begin" && $3 "" == ENVIRON["DIGEST"] { number = 0 }
+    $0 == ENVIRON["LINE"] && !number { number = NR }
+    END { print number }' "$run_log"
 }
 
 # A run that resumes an interrupted one takes its number.

@@ -62,12 +62,11 @@ void save_symbol_names(const Input& input, const TransferOptions& options) try {
 }
 
 /// For a job whose names are only in ./JOB.syms, where the releases before 0.4.0 kept them.
-void require_saved_names(const Input& input, const TransferOptions& options) {
-  const std::string table_path = get_symbol_table_path(options.job_name);
-  if (!input.symbol_names.empty() && std::filesystem::exists(table_path) &&
-      !has_symbol_names(table_path, input.symbol_names, options.text.dialect)) {
-    throw JobConflictError(
-        describe_different_input(options.job_name, "it has other symbol names, in " + table_path));
+void require_saved_names(const SymbolNames& names, const std::string& job_name, AttDialect dialect) {
+  const std::string table_path = get_symbol_table_path(job_name);
+  if (!names.empty() && std::filesystem::exists(table_path) &&
+      !has_symbol_names(table_path, names, dialect)) {
+    throw JobConflictError(describe_different_input(job_name, "it has other symbol names, in " + table_path));
   }
 }
 
@@ -95,10 +94,11 @@ UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const T
   }
   std::uint64_t state_count = 0;
   for (const Part& part : input.parts) state_count += part.range.row_count;
-  const UploadOptions upload{options.thread_count, options.expected_input_digest,
-                             encode_job_symbols(input.symbol_names, options.text.dialect),
-                             [&](JobId known_job_id) { job_id = known_job_id; },
-                             [&] { require_saved_names(input, options); }};
+  const UploadOptions upload{
+      options.thread_count, options.expected_input_digest,
+      encode_job_symbols(input.symbol_names, options.text.dialect),
+      [&](JobId known_job_id) { job_id = known_job_id; },
+      [&] { require_saved_names(input.symbol_names, options.job_name, options.text.dialect); }};
   UploadSummary summary = upload_parts(client, options.job_name, announcement, input.parts, upload,
                                        make_observer(display, "upload", state_count));
   display.finish_line();
@@ -176,16 +176,19 @@ void run_submit(const TransferOptions& options) {
 TextOptions apply_job_symbols(ApiClient& client, const JobResult& result, TextOptions text) {
   const JobSymbols symbols = client.get_symbols(result.name, result.job_id);
   const std::string table_path = get_symbol_table_path(result.name);
+  // A job of an earlier release adopts the names of a repeated upload, which no node can compare.
+  const bool has_original_names = result.status.at("records_symbol_names");
   if (text.symbol_names.empty()) {
-    if (symbols.hash.empty() && result.status.at("records_symbol_names") == false &&
-        std::filesystem::exists(table_path)) {
+    text.symbol_names = decode_job_symbols(symbols, text.dialect);
+    if (!has_original_names) require_saved_names(text.symbol_names, result.name, text.dialect);
+    if (symbols.hash.empty() && !has_original_names && std::filesystem::exists(table_path)) {
       fmt::print(stderr, "the output has symbol numbers; for the names in {0}, add --symbol-table {0}\n",
                  table_path);
       text.protected_files.emplace_back(table_path);
     }
-    text.symbol_names = decode_job_symbols(symbols, text.dialect);
-  } else if (symbols.hash.empty() ? text.is_protected(table_path) && is_job_symbol_table(table_path)
-                                  : hash_symbol_names(text.symbol_names) != symbols.hash) {
+  } else if (symbols.hash.empty()
+                 ? text.is_protected(table_path) && is_job_symbol_table(table_path)
+                 : has_original_names && hash_symbol_names(text.symbol_names) != symbols.hash) {
     throw InvalidInputError(fmt::format("job {} has {} symbol names; download it without --symbol-table",
                                         result.name, symbols.hash.empty() ? "no" : "other"));
   }

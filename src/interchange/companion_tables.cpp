@@ -36,16 +36,6 @@ bool has_format_extension(const std::string& path) {
   return find_part_format(path) || find_text_format(path);
 }
 
-/// Returns `path`, and then its siblings.
-Paths list_sibling_paths(const std::string& path) {
-  const std::string plain_path = path.substr(0, path.size() - parse_file_extension(path).compression.size());
-  Paths paths{path};
-  for (const char* extension : {"", ".zst", ".gz"}) {
-    if (plain_path + extension != path) paths.push_back(plain_path + extension);
-  }
-  return paths;
-}
-
 /// Returns the paths that the own table of `path` can have. `gzip a.dfa*` gives a.dfa.gz and a.dfa.syms.gz.
 Paths list_table_paths(const std::string& path) {
   const std::string table_path = get_symbol_table_path(path);
@@ -163,7 +153,41 @@ bool release_orphans(const std::string& path, const TextOptions& options, std::s
   return has_orphan;
 }
 
+/// Keeps the output `path` and its siblings from taking each other's names once one of them is deleted.
+/// Returns whether the output needs a table for that.
+bool separate_siblings(const std::string& path, const SymbolNames& names, const TextOptions& options) {
+  bool needs_table = false;
+  for (const std::string& sibling : list_sibling_paths(path)) {
+    if (sibling == path || !has_format_extension(path) || !std::filesystem::is_regular_file(sibling))
+      continue;
+    const std::string table = get_symbol_table_path(sibling);
+    if (!find_adjacent_tables(sibling).empty()) {
+      needs_table = true;
+    } else if (!names.empty() && is_replaceable(table, options)) {
+      write_file_atomically(table, format_owner_entry(sibling) + format_symbol_table({}, options.dialect));
+    }
+  }
+  return needs_table;
+}
+
 }  // namespace
+
+Paths list_sibling_paths(const std::string& path) {
+  const std::string plain_path = path.substr(0, path.size() - parse_file_extension(path).compression.size());
+  Paths paths{path};
+  for (const char* extension : {"", ".zst", ".gz"}) {
+    if (plain_path + extension != path) paths.push_back(plain_path + extension);
+  }
+  return paths;
+}
+
+bool may_come_from_sibling(const std::string& path, const std::string& own_companion,
+                           const std::string& sibling) {
+  // An output's companions are renamed after it.
+  return sibling != path && has_format_extension(path) &&
+         InputFile(own_companion).version.change_nanoseconds < InputFile(path).version.change_nanoseconds &&
+         (!has_directory_entry(sibling) || has_equal_content(path, sibling));
+}
 
 Paths list_candidate_tables(const std::string& automaton_path) {
   Paths tables;
@@ -176,8 +200,16 @@ Paths find_symbol_tables(const std::string& automaton_path) {
   if (automaton_path == kStandardStreamPath) return {};
   const std::vector<std::filesystem::path> paths = follow_links(automaton_path);
   Paths tables;
-  for (const std::filesystem::path& path : paths)
+  for (const std::filesystem::path& path : paths) {
     std::ranges::move(find_adjacent_tables(path), std::back_inserter(tables));
+    const Paths own_tables = list_usable_tables(path, path);
+    for (const std::string& sibling : own_tables.empty() ? Paths{} : list_sibling_paths(path)) {
+      for (const std::string& table : list_usable_tables(sibling, path)) {
+        if (!has_equal_content(table, own_tables[0]) && may_come_from_sibling(path, own_tables[0], sibling))
+          tables.push_back(table);
+      }
+    }
+  }
   return tables;
 }
 
@@ -189,6 +221,7 @@ std::vector<CompanionFile> prepare_symbol_tables(std::span<const std::filesystem
     release_own_tables(path, names, options, removals);
     // A table without names keeps a reader from taking those of an orphan.
     needs_table |= release_orphans(path, options, removals);
+    needs_table |= separate_siblings(path, names, options);
   }
   std::vector<CompanionFile> companions;
   for (const std::string& table : removals) {

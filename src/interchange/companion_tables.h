@@ -9,6 +9,13 @@
 
 namespace dfamin {
 
+/// Returns `path`, and then its siblings.
+std::vector<std::string> list_sibling_paths(const std::string& path);
+
+/// Whether `sibling` may have been compressed or decompressed onto `path` since `own_companion` was written.
+bool may_come_from_sibling(const std::string& path, const std::string& own_companion,
+                           const std::string& sibling);
+
 /// Returns the paths that a table of `automaton_path` or of a sibling can have.
 std::vector<std::string> list_candidate_tables(const std::string& automaton_path);
 

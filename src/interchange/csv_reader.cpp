@@ -2,6 +2,7 @@
 
 #include "automaton/table_memory.h"
 #include "base/symbolic_links.h"
+#include "interchange/companion_tables.h"
 #include "interchange/content_hash.h"
 #include "interchange/csv.h"
 #include "interchange/csv_parser.h"
@@ -123,9 +124,14 @@ std::vector<std::string> find_label_files(std::span<const std::string> paths) {
         throw InvalidInputError(
             fmt::format("{}: labels are missing, expected the header state,label", label_path));
       if (label_paths.size() == index) label_paths.push_back(label_path);
-      if (!has_equal_content(label_paths[index], label_path)) {
+      for (const std::string& sibling : list_sibling_paths(name)) {
+        const std::string other_path = get_label_path(sibling);
+        if (!has_directory_entry(other_path) ||
+            (sibling != name && !may_come_from_sibling(name, label_path, sibling)) ||
+            has_equal_content(label_paths[index], other_path))
+          continue;
         throw InvalidInputError(fmt::format("{}: its label files {} and {} differ; remove the outdated one",
-                                            path, label_paths[index], label_path));
+                                            path, label_paths[index], other_path));
       }
     }
   }

@@ -72,6 +72,11 @@ Input open_input(std::span<const std::string> paths, const TextOptions& options)
     input.parts = {make_memory_part(files[0], std::move(acceptor.automaton))};
     input.symbol_names = std::move(acceptor.symbol_names);
     input.file_state_count = acceptor.file_state_count;
+    // Only this table has the names of a file with numbers.
+    if (const std::string table = get_symbol_table_path(files[0]);
+        input.symbol_names.empty() && std::filesystem::is_regular_file(table) &&
+        !read_file(table).starts_with(kPlaceholderPrefix))
+      input.protected_files.emplace_back(table);
   } else if (format == InputFormat::kPart) {
     input.parts = open_parts(files);
   } else {

@@ -10,6 +10,7 @@
 #include "base/file.h"
 #include "base/symbolic_links.h"
 #include "interchange/csv.h"
+#include "interchange/csv_parser.h"
 #include "interchange/symbol_table.h"
 
 namespace dfamin {
@@ -41,6 +42,18 @@ void validate_state_map_extension(const std::string& path) {
         fmt::format("{}: a state map is raw 32-bit integers, not {}{}; use an extension such as .map", path,
                     format, compression));
   }
+}
+
+void reject_edge_list(const std::string& label_path) {
+  try {
+    if (!fs::is_regular_file(label_path) || !CsvParser::has_header(label_path) ||
+        CsvParser(InputFile(label_path)).is_label_file())
+      return;
+  } catch (const InvalidInputError&) {
+    return;
+  }
+  throw InvalidInputError(
+      fmt::format("{}: the labels of the output would replace this edge list", label_path));
 }
 
 }  // namespace
@@ -91,6 +104,7 @@ void validate_output_paths(const OutputPaths& paths, const TextOptions& options,
       return is_input(get_label_path(path)) || options.is_protected(get_label_path(path));
     });
     add_file(get_label_path(output_paths.back()), LinkPolicy::kReplace, replaces_labels && !is_in_place);
+    for (const fs::path& path : output_paths) reject_edge_list(get_label_path(path));
   }
   if (format != TextFormat::kDot && output_paths.back() != kStandardStreamPath) {
     const std::string table = get_symbol_table_path(output_paths.back());

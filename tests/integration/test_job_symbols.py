@@ -91,6 +91,11 @@ def test_job_of_an_earlier_client_keeps_the_names_in_its_local_table(cluster, jo
     cluster.run("submit", job_name, "abcd.att")
     check_download(cluster, job_name, "abcd.att")
 
+    # As on the machine of an owner whose input had other names than those that the job has adopted.
+    write_text(Path(f"{job_name}.syms"), "a 1\nb 2\nc 3\ne 4\n")
+    cluster.run("download", job_name, "-o", "output.att", exit_code=2)
+    check_download(cluster, job_name, "abce.att", "--symbol-table", f"{job_name}.syms")
+
 
 @pytest.mark.parametrize(("dialect", "expected_name"), [("foma", "@_SPACE_@"), ("hfst", " ")])
 def test_download_for_foma_decodes_only_escaped_names(cluster, job_name, dialect, expected_name):

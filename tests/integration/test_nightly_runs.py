@@ -63,6 +63,15 @@ def test_earlier_run_does_not_replace_a_later_result(cluster, job_name, digests)
         assert read_table(Path("out.dfa"))[0] == [(label, 0)]
 
 
+def test_run_that_failed_at_its_first_request_keeps_its_order(cluster, job_name, digests, tmp_path):
+    write_text(tmp_path / "bin/dfamin", "#!/bin/sh\nexit 124\n").chmod(0o755)
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    assert run_nightly(cluster, *arguments, PATH=f"{tmp_path}/bin:{os.environ['PATH']}") == 124
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
+    assert run_nightly(cluster, *arguments) == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+
+
 def test_order_of_runs_does_not_depend_on_their_first_request(cluster, job_name, digests, tmp_path):
     proxy = f'#!/bin/sh\ntouch requested\nuntil [ -e out.dfa ]; do sleep 0.1; done\nexec "{BINARY}" "$@"\n'
     write_text(tmp_path / "bin/dfamin", proxy).chmod(0o755)

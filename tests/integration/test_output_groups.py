@@ -209,6 +209,7 @@ def test_overwritten_sibling_does_not_keep_its_names(dfamin, first_command, seco
 def test_table_of_two_possible_owners_is_refused(dfamin):
     dfamin.run("minimize", "numbers.att", "-o", "out.dfa.zst")
     dfamin.run("minimize", "ab.att", "-o", "out.dfa")
+    Path("out.dfa.zst.syms").unlink()  # Releases up to 0.3.0 wrote no empty table.
     compress_in_place("out.dfa")
     assert "may belong to" in dfamin.run("info", "out.dfa.zst", exit_code=2).stderr
 

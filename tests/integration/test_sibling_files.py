@@ -1,0 +1,51 @@
+"""A result never takes or replaces the companion of another file."""
+
+import time
+from pathlib import Path
+
+import pytest
+from local_cluster import run_program
+from small_automata import write_text
+
+
+@pytest.fixture(autouse=True)
+def enter_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_text(Path("ab.att"), "0 1 a\n1 2 b\n2\n")
+    write_text(Path("xy.att"), "0 1 y\n1 2 x\n1\n2\n")
+    write_text(Path("numbers.att"), "0 1 2\n1 2 1\n2\n")
+
+
+@pytest.mark.parametrize("option", ["--rm", "--keep"])
+@pytest.mark.parametrize("order", [1, -1], ids=["newer", "older"])
+@pytest.mark.parametrize(("extension", "companion"), [("dfa", "symbol names"), ("csv", "label files")])
+def test_result_that_was_decompressed_onto_another_is_refused(dfamin, extension, companion, order, option):
+    for source, output in [("ab.att", f"out.{extension}"), ("xy.att", f"out.{extension}.zst")][::order]:
+        dfamin.run("minimize", source, "-o", output)
+    dfamin.run("info", f"out.{extension}")
+    time.sleep(0.02)  # The resolution of file times.
+    run_program("zstd", "-qdf", option, f"out.{extension}.zst")
+    assert companion in dfamin.run("convert", f"out.{extension}", "-o", "read.att", exit_code=2).stderr
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["newer", "older"])
+def test_result_without_names_takes_none_from_a_deleted_sibling(dfamin, order):
+    for source, output in [("ab.att", "out.dfa"), ("numbers.att", "out.dfa.zst")][::order]:
+        dfamin.run("minimize", source, "-o", output)
+    Path("out.dfa").unlink()
+    dfamin.run("convert", "out.dfa.zst", "-o", "read.dfa")
+    assert not Path("read.dfa.syms").exists()
+
+
+def test_labels_do_not_replace_an_edge_list(dfamin):
+    dfamin.run("convert", "ab.att", "-o", "rules.labels.csv")
+    dfamin.run("convert", "xy.att", "-o", "rules.csv", exit_code=2)
+    assert Path("rules.labels.csv").read_text().startswith("source")
+
+
+def test_output_does_not_replace_the_only_names_of_its_input(dfamin):
+    for _ in range(2):
+        dfamin.run("minimize", "numbers.att", "-o", "numbers.att")
+    table = write_text(Path("numbers.att.syms"), "tcp 1\nudp 2\n")
+    dfamin.run("minimize", "numbers.att", "-o", "numbers.att", exit_code=2)
+    assert "tcp" in table.read_text()
