@@ -25,6 +25,8 @@ whose other load varied.
 Without the loops, a round took 7 to 13 ms before. Doubling was reset too often, because a round lasted longer than its window. No spinning
 is best here, but makes small collectives five times slower on free cores.
 
+`paused_relays` on two cores with two busy loops missed its 180 s before the fix, and needed 121 s after it; one run each.
+
 **Cost.** A thread whose core has become free may block instead of spinning for up to 2 s more. We had no idle machine to measure that on.
 
 **Test.** `SpinBackoffTest`.

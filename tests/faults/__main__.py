@@ -11,7 +11,7 @@ from .checker import check_history
 from .checker.coverage import count_coverage, format_coverage
 from .clients.client_group import LIVENESS_TIMEOUT_SECONDS, run_clients
 from .clients.workloads import DEFAULT_WORKLOADS, prepare_workloads
-from .history import HistoryWriter, read_history
+from .history import PROGRESS_EVENT_TYPES, HistoryWriter, read_history
 from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, split_schedule_name
 from .mutations import MUTATIONS, run_mutations
 
@@ -31,7 +31,7 @@ def run_check_command(arguments: argparse.Namespace) -> bool:
     history = read_history(arguments.history)
     for start_time, end_time in getattr(arguments, "progress", None) or []:
         history.events += [{"type": event_type, "start_time": start_time, "time": end_time}
-                           for event_type in ("progress", "busy")]
+                           for event_type in PROGRESS_EVENT_TYPES]
     violations = check_history(history)
     print(*violations, format_coverage(count_coverage(history)), f"{len(violations)} violations", sep="\n")
     return not violations

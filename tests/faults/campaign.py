@@ -13,6 +13,7 @@ from local_cluster import BINARY, PROJECT_DIRECTORY
 from .checker import Violation, check_history
 from .checker.coverage import count_coverage, format_coverage
 from .checker.interruptions import count_interruptions
+from .checker.log_coverage import count_log_events
 from .clients.workloads import prepare_workloads
 from .history import read_history
 from .injector.sandbox import find_missing_requirement, make_sandbox_command
@@ -52,7 +53,8 @@ class Campaign:
             return Outcome([Violation("harness_error", process.stderr)], Counter())
         history = read_history(output_directory / HISTORY_FILE)
         interruptions = count_interruptions(history, output_directory / TRACE_DIRECTORY_NAME)
-        return Outcome(check_history(history), count_coverage(history) + interruptions)
+        coverage = count_coverage(history) + interruptions + count_log_events(output_directory)
+        return Outcome(check_history(history), coverage)
 
     def run_schedules(self, names: list[str], parallel_count: int) -> int:
         """Prints each outcome and the total coverage. Returns the number of schedules with a violation."""

@@ -5,14 +5,15 @@ Types that the checker reads:
     reply      a command has ended; see Reply
     progress   from `start_time` until now the cluster had to accept and complete a job
     busy       from `start_time` until now jobs were waiting, and some job had to keep advancing
+    progress_postponed  a progress check was left for a repetition of its fault
     healed     no more faults follow
     timeout    the cluster did not reach `condition`
     node_exit  a node ended by itself
     peak_memory  a node's process had at most `peak_mib` resident, and the limit `limit_mib`
     upgraded   from now on, all nodes and new commands run the current release
     checkpoints_lost  all copies of all checkpoints were deleted
-Other types (request, fault_start, fault_end, voter_rejoined, progress_postponed) are for readers, for fault
-triggers and for coverage.
+Other types (request, fault_start, fault_end, voter_rejoined) are for readers, for fault triggers and for
+coverage.
 """
 
 import json
@@ -24,6 +25,7 @@ from typing import Any
 
 Event = dict[str, Any]
 Status = dict[str, Any]
+PROGRESS_EVENT_TYPES = ("progress", "busy")  # Every progress check records both.
 
 
 @dataclass(frozen=True)

@@ -58,6 +58,10 @@ MUTATIONS = {
         (Edit("src/etcd/supervisor/start_gate.cpp", r"uncertain_count >= quorum_size",
               "uncertain_count > 0"),),
         "tolerated_reboot_overlap", frozenset({"minority_progress"})),
+    "slow_recovery": Mutation(
+        (Edit("src/job/scheduler/scheduler.cpp", r'spdlog::warn\("event=fault_detected',
+              r"std::this_thread::sleep_for(std::chrono::seconds(35)); \g<0>"),),
+        "stale_committer", frozenset({"stall"})),
     "no_stall_reason": Mutation(
         (Edit("src/job/scheduler/decisions.cpp", r"stall_job\(reason,", 'stall_job("",'),),
         "stalled_job", frozenset({"stall_reason"})),

@@ -47,6 +47,8 @@ def make_busy_events(*statuses):
 
 UPGRADE = {"type": "upgraded", "time": 22}
 CHECKPOINT_LOSS = {"type": "checkpoints_lost", "time": 22}
+POSTPONEMENT = {"type": "progress_postponed", "time": 2}
+PROGRESS_CHECK = {"type": "progress", "start_time": 5, "time": 45}
 CORRECT_EVENTS = [
     {"type": "job", "time": 5, "job": "job",
      "expected": {"fields": FIELDS, "downloads": [FILES, PART_FILES]}},
@@ -68,7 +70,8 @@ ALLOWED_EVENTS = {
     "download_during_delete": [make_reply("delete", 50), make_reply("download", 50.5, files=FILES)],
     "stall_with_reason": [make_reply("status", 25, make_status("stalled", reason="no quorum"))],
     "recovery_from_committed_round": [make_reply("status", 25, make_recovered_status(9))],
-    "progress": [{"type": "progress", "start_time": 5, "time": 45}],
+    "progress": [PROGRESS_CHECK],
+    "postponed_progress": [POSTPONEMENT, PROGRESS_CHECK],
     "long_job": make_busy_events(make_status("running", 1), make_status("running", 2),
                                  make_status("running", 2, step={"name": "jump"}),
                                  make_status("running", 2, phase="output")),
@@ -116,6 +119,8 @@ FORBIDDEN_EVENTS = [
     ("stall_reason", [make_reply("status", 25, make_status("stalled"))]),
     ("minority_progress", [{"type": "progress", "start_time": 15, "time": 45}]),
     ("minority_progress", [{"type": "progress", "start_time": 5, "time": 25}]),
+    ("postponement", [POSTPONEMENT, POSTPONEMENT, PROGRESS_CHECK]),
+    ("postponement", [PROGRESS_CHECK, {**POSTPONEMENT, "time": 50}]),
     ("stall", [{"type": "busy", "start_time": 5, "time": 65}]),
     ("stall", make_busy_events(make_status("running"), make_status("stalled", reason="no memory"))),
     ("stall", make_busy_events(make_status("uploading", phase=None), make_status("queued", phase=None))),

@@ -1,10 +1,10 @@
 """Nodes that answer their peers while a write or a thread of theirs is blocked."""
 
 import ctypes
-import fcntl
 import os
 from contextlib import contextmanager
 
+from full_pipe import fill_pipe
 from local_cluster import run_program, wait_until
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
@@ -33,7 +33,7 @@ def test_node_whose_log_is_blocked_runs_jobs(start_cluster, small_input):
     cluster = start_cluster(1)
     cluster.stop_nodes()
     read_descriptor, write_descriptor = os.pipe()
-    os.write(write_descriptor, bytes(fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ)))
+    fill_pipe(write_descriptor)
     config_file = cluster.directory / "node-0/node.toml"
     with open(read_descriptor, "rb"), open(write_descriptor, "wb") as full_pipe, \
             cluster.start_process("node", "--config", config_file, stderr=full_pipe):

@@ -10,20 +10,11 @@ from test_networks import UNSHARE_COMMAND
 
 # Runs its arguments beside two name servers. The first never answers, and the second ignores lost-*.
 NAME_SERVERS = r"""
-import socket, struct, subprocess, sys, threading
-silent, server = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
-silent.bind(("127.0.0.53", 53))
-server.bind(("127.0.0.54", 53))
-def serve_queries():
-    while True:
-        query, client = server.recvfrom(512)
-        end = query.index(0, 12) + 5
-        count = query[end - 4:end - 2] == b"\0\1"
-        answer = struct.pack(">3HIH4B", 0xC00C, 1, 1, 0, 4, 127, 0, 0, 1) * count
-        header = query[:2] + struct.pack(">5H", 0x8580, 1, count, 0, 0)
-        if b"lost-" not in query:
-            server.sendto(header + query[12:end] + answer, client)
-threading.Thread(target=serve_queries, daemon=True).start()
+import socket, subprocess, sys
+from name_server import DNS_PORT, start_name_server
+silent = socket.socket(type=socket.SOCK_DGRAM)
+silent.bind(("127.0.0.53", DNS_PORT))
+start_name_server("127.0.0.54", lambda label: None if label.startswith("lost-") else "127.0.0.1")
 sys.exit(subprocess.call(sys.argv[1:]))
 """
 START_SCRIPT = """
@@ -43,7 +34,7 @@ def run_scenario(directory, input_path, names, script):
     (directory / "hosts").write_text(f"127.0.0.1 {' '.join(names)}\n")
     (directory / "resolv.conf").write_text("nameserver 127.0.0.53\nnameserver 127.0.0.54\n")
     environment = {"PATH": f"{BINARY.parent}:{os.environ['PATH']}", "INPUT": input_path,
-                   "DFAMIN_CONFIG": "cluster/client.toml"}
+                   "DFAMIN_CONFIG": "cluster/client.toml", "PYTHONPATH": os.path.dirname(__file__)}
     subprocess.run([*UNSHARE_COMMAND, "sh", "-ec", 'ip link set lo up; exec "$@"', "sh",
                     sys.executable, "-c", NAME_SERVERS, "sh", "-ec", START_SCRIPT + script],
                    cwd=directory, env=environment, check=True, timeout=2 * TIMEOUT_SECONDS)

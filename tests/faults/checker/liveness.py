@@ -9,6 +9,7 @@ from .job_history import JobHistory, describe_reply
 
 BAD_INPUT_EXIT_CODE = 2
 MIN_ENFORCED_MEMORY_MIB = 128
+MAX_POSTPONEMENT_COUNT = 1
 MAX_STALL_SECONDS = 30  # Three times the longest pause that docs/guarantees.md gives for any fault.
 
 
@@ -42,6 +43,15 @@ def check_stalls(history: History, jobs: list[JobHistory]) -> Iterator[str]:
         start_time, end_time = find_longest_stall(jobs, event["start_time"], event["time"])
         if end_time - start_time > MAX_STALL_SECONDS:
             yield f"no job advanced from {start_time:.3f} to {end_time:.3f}"
+
+
+def check_postponements(history: History, _: list[JobHistory]) -> Iterator[str]:
+    events = history.select_events("progress_postponed")
+    if len(events) > MAX_POSTPONEMENT_COUNT:
+        yield f"{len(events)} progress checks were postponed, above the limit of {MAX_POSTPONEMENT_COUNT}"
+    for event in events:
+        if all(check["start_time"] < event["time"] for check in history.select_events("progress")):
+            yield f"no progress check followed the one that was postponed at {event['time']:.3f}"
 
 
 def check_completion(history: History, jobs: list[JobHistory]) -> Iterator[str]:
@@ -100,6 +110,7 @@ def check_queue_order(_: History, jobs: list[JobHistory]) -> Iterator[str]:
 LIVENESS_RULES: dict[str, Callable[[History, list[JobHistory]], Iterator[str]]] = {
     "minority_progress": check_progress,
     "stall": check_stalls,
+    "postponement": check_postponements,
     "completion": check_completion,
     "timeout": check_timeouts,
     "exit_code": check_exit_codes,

@@ -51,7 +51,7 @@ def generate_memory_schedule(seed: int) -> Schedule:
     generator = random.Random(seed)
     steps = tuple(generate_short_step(generator) for _ in range(5))
     return Schedule(seed, generator.choice((5, 6)), steps, workloads=MEMORY_WORKLOADS, max_priority=1,
-                    cluster_options=ClusterOptions(thread_count=3, memory_limits_mib=(135,)))
+                    cluster_options=ClusterOptions(thread_count=16, memory_limits_mib=(135,)))
 
 
 def generate_unequal_schedule(seed: int) -> Schedule:

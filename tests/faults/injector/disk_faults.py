@@ -15,7 +15,7 @@ from .testbed import Testbed, poll_until
 
 SIGNAL_DELIVERY_SECONDS = 0.1
 INDEX_DAMAGE_TIMEOUT_SECONDS = 60
-CHECKPOINT_PATTERN = "fragments/*-1-*.pack"  # 1 is Retention::kScratch.
+CHECKPOINT_PATTERN = "fragments/*-[134]-*.pack"  # The digit is a Retention.
 
 
 def get_backup_path(machine: Machine, suffix: str) -> Path:

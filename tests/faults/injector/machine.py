@@ -9,6 +9,7 @@ import uuid
 from contextlib import suppress
 from pathlib import Path
 
+from full_pipe import fill_pipe
 from local_cluster import BINARY
 
 from ..history import HistoryWriter
@@ -26,7 +27,9 @@ class Machine:
         self.node_directory = self.disk.mount_point / "node"
         self.data_directory = self.node_directory / "data"
         self._boot_id_file = STATE_DIRECTORY / f"boot-id-{node_id}"
-        self._log_file = log_directory / f"node-{node_id}.log"
+        log_read_descriptor, self._log_descriptor = os.pipe()
+        with open(log_read_descriptor) as pipe, (log_directory / f"node-{node_id}.log").open("a") as log:
+            self._log_reader = subprocess.Popen(["cat"], stdin=pipe, stdout=log)
         self._history = history
         self._process: subprocess.Popen[bytes] | None = None
         self._memory_limit_mib = 0  # Of the running process.
@@ -49,12 +52,20 @@ class Machine:
             return
         config_file = self.node_directory / "node.toml"
         self._memory_limit_mib = tomllib.loads(config_file.read_text())["memory_limit_mib"]
-        with self._log_file.open("a") as log:
-            self._process = subprocess.Popen(
-                ["ip", "netns", "exec", get_namespace(self.node_id), "sh", "-c", START_SCRIPT, "sh",
-                 self._boot_id_file, BINARY, config_file],
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True,
-                env={**os.environ, "GOMAXPROCS": "2"})
+        self._process = subprocess.Popen(
+            ["ip", "netns", "exec", get_namespace(self.node_id), "sh", "-c", START_SCRIPT, "sh",
+             self._boot_id_file, BINARY, config_file],
+            stdin=subprocess.DEVNULL, stdout=self._log_descriptor, stderr=self._log_descriptor,
+            start_new_session=True, env={**os.environ, "GOMAXPROCS": "2"})
+
+    def block_log(self) -> None:
+        """Every write to the node's standard output or standard error blocks until unblock_log."""
+        self._log_reader.send_signal(signal.SIGSTOP)
+        os.waitpid(self._log_reader.pid, os.WUNTRACED)
+        fill_pipe(self._log_descriptor)
+
+    def unblock_log(self) -> None:
+        self._log_reader.send_signal(signal.SIGCONT)
 
     def kill_node(self) -> None:
         """Returns once the node and its etcd member have ended."""

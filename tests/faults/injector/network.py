@@ -5,17 +5,38 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from name_server import start_name_server
+
 from .delay_line import start_delay_line
-from .sandbox import run_tool
+from .sandbox import STATE_DIRECTORY, run_tool
 
 # The range is reserved for documentation, and the sandbox has no route to any other network.
 ROUTER_ADDRESS = "192.0.2.254"
 DELAY_DEVICE = "delay0"
 DELAY_ROUTING_TABLE = 100
+SLOW_LINK_QDISC = "tbf rate 4mbit burst 16kb latency 500ms"
 
 
 def get_address(node_id: int) -> str:
     return f"192.0.2.{node_id + 1}"
+
+
+def get_host_name(node_id: int) -> str:
+    return f"node-{node_id}"
+
+
+def resolve_host_name(name: str) -> str:
+    """A name of no node, as in a reverse lookup, gets ROUTER_ADDRESS."""
+    return get_address(int(name.removeprefix("node-"))) if name.startswith("node-") else ROUTER_ADDRESS
+
+
+def start_name_service() -> None:
+    """The router resolves the names for every process that starts in the sandbox from now on."""
+    run_ip_commands(f"address add {ROUTER_ADDRESS} dev lo")
+    start_name_server(ROUTER_ADDRESS, resolve_host_name)
+    resolver_file = STATE_DIRECTORY / "resolv.conf"
+    resolver_file.write_text(f"nameserver {ROUTER_ADDRESS}\n")
+    run_tool("mount", "--bind", resolver_file, "/etc/resolv.conf")
 
 
 def get_namespace(node_id: int) -> str:
@@ -64,6 +85,17 @@ class Network:
         run_tool(*command, f"table ip {table} {{ {chain}; }}")
         yield
         run_tool(*command, f"delete table ip {table}")
+
+    @contextmanager
+    def limit_bandwidth(self, node_id: int) -> Iterator[None]:
+        """Applies SLOW_LINK_QDISC to both directions of the node's link."""
+        name = get_namespace(node_id)
+        link_ends = (((), name), (("-netns", name), "eth0"))
+        for options, device in link_ends:
+            run_tool("tc", *options, "qdisc", "add", "dev", device, "root", *SLOW_LINK_QDISC.split())
+        yield
+        for options, device in link_ends:
+            run_tool("tc", *options, "qdisc", "delete", "dev", device, "root")
 
     @contextmanager
     def delay_packets(self, sources: Iterable[int]) -> Iterator[None]:

@@ -4,6 +4,8 @@ import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 
+from name_server import DNS_PORT
+
 from .network import match_packets
 from .process_faults import cut_power, repeat_fault
 from .testbed import API_PORT, PEER_PORT, Testbed
@@ -73,6 +75,16 @@ def drop_client_replies(testbed: Testbed, node_ids: list[int]) -> AbstractContex
 
 def delay_packets(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
     return testbed.network.delay_packets(node_ids)
+
+
+def limit_bandwidth(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    [node_id] = node_ids
+    return testbed.network.limit_bandwidth(node_id)
+
+
+def drop_name_queries(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
+    """Needs ClusterOptions.uses_host_names. The clients still get answers."""
+    return testbed.network.drop_packets(f"{match_packets(node_ids)} udp dport {DNS_PORT}")
 
 
 def flap_links(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:

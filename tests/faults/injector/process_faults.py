@@ -83,6 +83,15 @@ def pause_processes(testbed: Testbed, node_ids: list[int],
         send_signal(testbed.machines[node_id], signal.SIGCONT)
 
 
+@contextmanager
+def block_logs(testbed: Testbed, node_ids: list[int]) -> Iterator[None]:
+    for node_id in node_ids:
+        testbed.machines[node_id].block_log()
+    yield
+    for node_id in node_ids:
+        testbed.machines[node_id].unblock_log()
+
+
 def throttle_nodes(testbed: Testbed, node_ids: list[int]) -> AbstractContextManager[None]:
     """The machines run for a tenth of the time."""
     return repeat_fault(lambda: pause_processes(testbed, node_ids), faulty_seconds=0.09, healthy_seconds=0.01)

@@ -7,7 +7,6 @@ import threading
 import time
 from contextlib import closing
 
-from .network import get_address
 from .testbed import ETCD_CLIENT_PORT, MAX_VOTER_COUNT, Testbed, poll_until
 
 REJOIN_TIMEOUT_SECONDS = 30  # For each voter, because etcd admits one learner at a time.
@@ -17,18 +16,18 @@ LINEARIZABLE_READ = json.dumps({"key": "AA=="})  # The key is in base64, and nee
 
 
 def is_stall_unavoidable(voter_count: int, unreachable_nodes: set[int], rejoining_nodes: set[int]) -> bool:
-    """Returns whether `unreachable_nodes` and `rejoining_nodes` together are a quorum.
+    """Returns whether `unreachable_nodes` could hold the only copies of an acknowledged write.
 
-    That quorum may have acknowledged a write which no reachable node has, if the reboots restored disk
-    snapshots.
+    The rest of the quorum that acknowledged it must then be `rejoining_nodes`, whose reboots may have
+    restored disk snapshots.
     """
-    return (bool(rejoining_nodes - unreachable_nodes)
-            and len(unreachable_nodes | rejoining_nodes) > voter_count // 2)
+    return bool(unreachable_nodes) and len(unreachable_nodes | rejoining_nodes) > voter_count // 2
 
 
 class RejoinMonitor:
     def __init__(self, testbed: Testbed) -> None:
         self._history = testbed.history
+        self._get_host = testbed.get_host
         self._rejoined_boot_counts: dict[int, int] = {}  # By node ID.
         directory = testbed.authority_directory
         self._tls_context = ssl.create_default_context(cafile=directory / "ca.pem")
@@ -64,7 +63,7 @@ class RejoinMonitor:
         """A member serves a linearizable read only if it is no learner, has a quorum and has caught up."""
         try:
             with closing(http.client.HTTPSConnection(
-                    get_address(node_id), ETCD_CLIENT_PORT, context=self._tls_context,
+                    self._get_host(node_id), ETCD_CLIENT_PORT, context=self._tls_context,
                     timeout=REQUEST_TIMEOUT_SECONDS)) as connection:
                 connection.request("POST", "/v3/kv/range", LINEARIZABLE_READ)
                 return connection.getresponse().status == http.HTTPStatus.OK

@@ -20,7 +20,7 @@ def run_tool(*arguments: object, standard_input: str | None = None) -> None:
 def find_missing_requirement() -> str | None:
     if os.geteuid() != 0:
         return "fault injection requires root, for network namespaces and loop devices"
-    for tool in ("unshare", "ip", "ss", "nft", "losetup", "mkfs.ext4", "pgrep"):
+    for tool in ("unshare", "ip", "ss", "tc", "nft", "losetup", "mkfs.ext4", "pgrep"):
         if not shutil.which(tool):
             return f"fault injection requires the program {tool}"
     for device in ("/dev/loop-control", "/dev/net/tun"):

@@ -26,7 +26,7 @@ class FaultStep:
     trigger: str
     seconds: float = 0
     requires_progress: bool = False  # The fault also lasts until a new job has been accepted and completed.
-    second_step: "FaultStep | None" = None  # Runs on other nodes while this fault lasts.
+    second_step: "FaultStep | None" = None  # Runs while this fault lasts, on other nodes if there are any.
     delay_seconds: float = 0  # From the trigger to the fault.
 
 

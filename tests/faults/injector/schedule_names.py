@@ -79,6 +79,16 @@ NAMED_SCHEDULES = {
                   FaultStep("replace_running", "one", "worker", "immediate")))),
     "hung_coordinator_disk": Schedule(
         19, 3, (FaultStep("hung_disk", "one", "coordinator", "commit", 0, True),)),
+    "hung_disks_with_relays": Schedule(20, 11, (
+        FaultStep("hung_disk", "one", "non_voter", "commit", 0, True,
+                  FaultStep("hung_disk", "one", "voter", "commit", 0, True)),)),
+    "slow_links": Schedule(21, 5, tuple(FaultStep("slow_link", "one", role, "commit", 0, True)
+                                        for role in ("worker", "coordinator"))),
+    "blocked_logs_and_lookups": Schedule(
+        22, 5, (FaultStep("blocked_log", "all", "worker", "commit", second_step=FaultStep(
+            "silent_name_server", "all", "worker", "commit", 0, True,
+            FaultStep("kill", "one", "coordinator", "commit", 0, True))),),
+        cluster_options=ClusterOptions(uses_host_names=True)),
     "loss_after_pack_damage": Schedule(17, 5, (
         FaultStep("loss_after_deleted_packs", "minority", "worker", "commit"),
         FaultStep("loss_after_damaged_headers", "minority", "worker", "commit"))),

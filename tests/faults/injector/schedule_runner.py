@@ -6,9 +6,11 @@ from contextlib import ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
 
+from ..checker.liveness import MAX_POSTPONEMENT_COUNT
 from ..clients.client_group import LIVENESS_TIMEOUT_SECONDS, run_clients
 from ..clients.job_client import JobClient
 from ..clients.workloads import Workload
+from ..history import PROGRESS_EVENT_TYPES
 from .catalog import DISK_CHANGES, FAULTS, LARGE_CLUSTER_SCOPES
 from .disk_faults import back_up_disks, replace_disks
 from .log_watcher import LogWatcher
@@ -30,6 +32,7 @@ class ScheduleRunner:
         self._schedule = schedule
         self._watcher = LogWatcher(testbed.output_directory)
         self._is_repair_pending = False
+        self._postponement_count = 0
         self.rejoin_monitor = RejoinMonitor(testbed)
 
     def run_step(self, step: FaultStep | StaleQuorumStep | GrowthStep) -> None:
@@ -53,7 +56,11 @@ class ScheduleRunner:
             self._testbed.refresh_cluster_status()
         # A cluster that has reported full redundancy must tolerate the fault.
         must_progress = awaits_redundancy or self._schedule.cluster_options.no_disk_rollback
-        self._inject_fault(step, [], may_postpone_progress=fault.disconnects_nodes and not must_progress)
+        may_postpone_progress = step.requires_progress and fault.disconnects_nodes and not must_progress
+        if may_postpone_progress and self._postponement_count == MAX_POSTPONEMENT_COUNT:
+            self.rejoin_monitor.wait_until_rejoined()
+            may_postpone_progress = False
+        self._inject_fault(step, [], may_postpone_progress)
 
     def wait_until_redundant(self) -> None:
         with ExitStack() as stack:
@@ -73,11 +80,11 @@ class ScheduleRunner:
         with FAULTS[step.fault].inject(self._testbed, node_ids):
             end_time = time.monotonic() + step.seconds
             if step.second_step:
-                self._inject_fault(step.second_step, node_ids)
+                self._inject_fault(step.second_step, [] if step.scope == "all" else node_ids)
             start_time = self._history.get_time()
-            is_postponed = (step.requires_progress and may_postpone_progress
-                            and self._is_rejoin_blocked(node_ids))
+            is_postponed = may_postpone_progress and self._is_rejoin_blocked(node_ids)
             if is_postponed:
+                self._postponement_count += 1
                 self._history.record_event("progress_postponed",
                                            rejoining_nodes=sorted(self.rejoin_monitor.list_rejoining_nodes()))
             elif step.requires_progress:
@@ -143,7 +150,8 @@ class ScheduleRunner:
         with suppress(TimeoutError):  # The checker decides from the history whether there was progress.
             poll_until(lambda: any(client.last_completed_job_start_time > start_time
                                    for client in self._clients), "a new job completes", timeout)
-        self._history.record_event("progress", start_time=start_time)
+        for event_type in PROGRESS_EVENT_TYPES:
+            self._history.record_event(event_type, start_time=start_time)
 
 
 def run_schedule(schedule: Schedule, workloads: list[Workload], output_directory: Path) -> None:

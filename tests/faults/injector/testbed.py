@@ -15,7 +15,7 @@ from ..clients.client_group import LIVENESS_TIMEOUT_SECONDS
 from ..clients.recording_client import RecordingClient
 from ..history import HistoryWriter
 from .machine import Machine
-from .network import Network, get_address
+from .network import Network, get_address, get_host_name, start_name_service
 from .sandbox import STATE_DIRECTORY, initialize_sandbox, install_previous_release
 
 MAX_NODE_COUNT_WITHOUT_ZONES = 10
@@ -37,6 +37,7 @@ class ClusterOptions:
     writes_traces: bool = False
     runs_previous_release: bool = False  # Until an upgrade fault.
     no_disk_rollback: bool = False  # The setting of that name, which rules out the fault old_disk_image.
+    uses_host_names: bool = False  # Otherwise the hosts file has IP addresses.
 
 
 def poll_until(get_value: Callable[[], Any], condition: str,
@@ -63,6 +64,8 @@ class Testbed:
         self.output_directory = output_directory
         self.history = HistoryWriter(output_directory / HISTORY_FILE)
         self.network = Network()
+        if options.uses_host_names:
+            start_name_service()
         self.machines: dict[int, Machine] = {}
         has_zones = options.allows_zones and node_count > MAX_NODE_COUNT_WITHOUT_ZONES
         # By node ID, including removed nodes.
@@ -86,6 +89,9 @@ class Testbed:
     def get_source_directory(self, node_id: int) -> Path:
         return self._directory / f"node-{node_id}"
 
+    def get_host(self, node_id: int) -> str:
+        return get_host_name(node_id) if self._options.uses_host_names else get_address(node_id)
+
     def list_other_nodes(self, node_ids: list[int]) -> list[int]:
         return [node_id for node_id in self.machines if node_id not in node_ids]
 
@@ -100,8 +106,8 @@ class Testbed:
         is_current = bool(status and status["connected"] and status["coordinator"] is not None)
         if is_current:
             self.cluster_status = status
-            copy_config(self.config_file, self.non_voter_config_file,
-                        [f"https://{get_address(node_id)}:{API_PORT}" for node_id in self.list_non_voters()])
+            endpoints = [f"https://{self.get_host(node_id)}:{API_PORT}" for node_id in self.list_non_voters()]
+            copy_config(self.config_file, self.non_voter_config_file, endpoints)
         return is_current
 
     def wait_until_redundant(self) -> None:
@@ -129,7 +135,7 @@ class Testbed:
                 and sum(node["voter"] for node in nodes) >= expected_voter_count)
 
     def _get_host_entry(self, node_id: int) -> list[str]:
-        return [get_address(node_id), *self.zones[node_id].split()]
+        return [self.get_host(node_id), *self.zones[node_id].split()]
 
     def _start_machine(self, node_id: int) -> None:
         config_file = self.get_source_directory(node_id) / "node.toml"
