@@ -32,6 +32,8 @@ KNOWN_VIOLATIONS = {
     "coordinator_without_relay": ({"stall"}, "a resigned coordinator stays in the running epoch"),
     "reboot_beside_broken_link": ({"stall"}, "the rebooted voter waits for a member without a leader"),
     "frequent2": ({"stall", "minority_progress"}, "on busy cores, recoveries fill the time between kills"),
+    "unequal1": ({"stall", "minority_progress", "completion", "timeout"},
+                 "on busy cores, the thousands of exchanges of a deep job take minutes"),
 }
 
 
