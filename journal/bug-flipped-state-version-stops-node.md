@@ -1,10 +1,13 @@
-# A flipped version in a state file stops its node (open)
+# A flipped version in a state file stopped its node
 
-Found by a tester, which is a model. The error names the file, and deleting that file helps.
+Found by a tester, which is a model.
 
-**Cause.** The version is checked before the checksum.
+**Cause.** The version was checked before the checksum.
 
-**Not fixed.** Checking the checksum first would treat the file of a newer release as damaged if that release computes it
-differently. It was not tried.
+**Fix.** A file whose checksum matches once the current version is put back is damaged, not newer.
 
-**Test.** `test_flipped_version_of_a_state_file_does_not_stop_its_node`, which is expected to fail.
+**Rejected.** Checking the checksum first: a newer release may compute it differently.
+
+**Cost.** None. A file of 0.3.0 has no checksum until it is written again, so its version is still believed.
+
+**Test.** `test_flipped_version_of_a_state_file_does_not_stop_its_node`.

@@ -50,6 +50,12 @@ std::optional<nlohmann::json> read_state_file(const fs::path& file) {
   if (!fs::exists(file)) return std::nullopt;
   nlohmann::json object = nlohmann::json::parse(read_file(file), nullptr, /*allow_exceptions=*/false);
   if (!object.contains("version") || !object["version"].is_number_unsigned()) return std::nullopt;
+  if (object["version"] != kStateFileVersion && object.contains("checksum")) {
+    // A newer release may compute its checksum differently, but not as if it had written this version.
+    nlohmann::json original = object;
+    original["version"] = kStateFileVersion;
+    if (object["checksum"] == compute_checksum(original)) return std::nullopt;
+  }
   FormatVersion{file.native(), kStateFileVersion}.require_readable(object["version"]);
   if (object.contains("checksum") && object["checksum"] != compute_checksum(object)) return std::nullopt;
   return std::make_optional(std::move(object));

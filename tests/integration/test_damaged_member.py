@@ -93,7 +93,6 @@ def test_status_names_a_voter_whose_member_cannot_start(tmp_path):
         wait_until(lambda: "the etcd member has exited" in cluster.read_log(2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file looks like that of a newer release")
 def test_flipped_version_of_a_state_file_does_not_stop_its_node(tmp_path):
     with MachineCluster(tmp_path, 1) as cluster:
         cluster.start_all()
