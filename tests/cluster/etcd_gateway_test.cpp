@@ -17,7 +17,9 @@ using asio::ip::tcp;
 /// Accepts a single connection, and answers each request on it after a delay.
 class FakeMember {
  public:
-  FakeMember(const TransportCredentials& credentials, Clock::duration reply_delay) {
+  FakeMember(const TransportCredentials& credentials, Clock::duration reply_delay, int status = 200,
+             std::string_view body = "{}")
+      : reply_(fmt::format("HTTP/1.1 {} Any\r\nContent-Length: {}\r\n\r\n{}", status, body.size(), body)) {
     tls_.use_certificate_chain_file(credentials.certificate_file);
     tls_.use_private_key_file(credentials.key_file, asio::ssl::context::pem);
     thread_ = std::jthread([this, reply_delay] { serve_connection(reply_delay); });
@@ -27,7 +29,6 @@ class FakeMember {
 
  private:
   void serve_connection(Clock::duration reply_delay) {
-    constexpr std::string_view kReply = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}";
     asio::ssl::stream<tcp::socket> stream(acceptor_.accept(), tls_);
     acceptor_.close();
     boost::system::error_code error;
@@ -35,10 +36,11 @@ class FakeMember {
     for (std::string request; asio::read_until(stream, asio::dynamic_buffer(request), "{}", error) > 0;
          request.clear()) {
       std::this_thread::sleep_for(reply_delay);
-      asio::write(stream, asio::buffer(kReply), error);
+      asio::write(stream, asio::buffer(reply_), error);
     }
   }
 
+  const std::string reply_;
   asio::io_context io_;
   asio::ssl::context tls_{asio::ssl::context::tls_server};
   tcp::acceptor acceptor_{io_, {asio::ip::address_v4::loopback(), 0}};
@@ -73,6 +75,18 @@ TEST_F(EtcdGatewayTest, SlowRepliesExtendTheAttemptTimeout) {
     gateway.call_method("any", nlohmann::json::object(), {.attempt_timeout = 60s});
   EXPECT_NO_THROW(gateway.call_method("any", nlohmann::json::object(),
                                       {.is_idempotent = false, .attempt_timeout = 100ms}));
+}
+
+TEST_F(EtcdGatewayTest, WriteFailsOverFromAnOverloadedMember) {
+  const FakeMember overloaded(get_config(0).credentials, 0s, 429,
+                              R"({"message":"etcdserver: too many requests"})");
+  const FakeMember healthy(get_config(0).credentials, 0s);
+  EtcdGateway gateway = make_gateway(overloaded);
+  gateway.set_endpoints({overloaded.get_url(), healthy.get_url()}, {});
+  gateway.call_method("any", nlohmann::json::object(),
+                      {.attempt_timeout = 60s, .endpoint = healthy.get_url()});
+  EXPECT_NO_THROW(
+      gateway.call_method("any", nlohmann::json::object(), {.is_idempotent = false, .attempt_timeout = 60s}));
 }
 
 }  // namespace

@@ -22,6 +22,8 @@ constexpr Clock::duration kMaxLatencySample = 500ms;
 constexpr std::size_t kMinVoterCountForConfirmation = 3;
 constexpr auto kWitnessTimeout = 700ms;
 constexpr auto kQueryTimeout = 1500ms;
+/// Status 429 of a member that lags in applying its log, and so proposes no request.
+constexpr std::string_view kOverloadMessage = "etcdserver: too many requests";
 
 /// Whether the revisions of `method` are those of RecoveryHistory. Maintenance uses etcd's own numbers.
 bool has_translated_revisions(std::string_view method) {
@@ -44,13 +46,14 @@ std::string describe_failure(const PostResponse& response) {
 /// False if the request was not sent, or the member rejected it without looking at it.
 bool may_have_been_processed(const PostResponse& response) {
   const std::string cause = describe_failure(response);
-  return response.was_sent && cause != "etcdserver: no leader" &&
+  return response.was_sent && cause != "etcdserver: no leader" && cause != kOverloadMessage &&
          cause != "etcdserver: rpc not supported for learner";
 }
 
 std::string explain_failure(const PostResponse& response) {
-  return response.was_sent && !may_have_been_processed(response) ? "the voters have no quorum"
-                                                                 : describe_failure(response);
+  std::string cause = describe_failure(response);
+  if (!response.was_sent || may_have_been_processed(response) || cause == kOverloadMessage) return cause;
+  return "the voters have no quorum";
 }
 
 /// Any other member would refuse the request too.
