@@ -7,7 +7,7 @@ Found by a tester, which is a model. The first node of a grown cluster, restored
 **Fix.** A record that was copied shows that by its birth time, or by that of its directory. If all voters that answer have only such
 records, they wait until `cluster bootstrap`, `wait` or `up` has asked a majority of the nodes in the operator's directory for later voters.
 
-**Rejected.** A delay in which later voters can speak up: they may all be down.
+**Not enough.** A delay in which later voters can speak up: they may all be down. It was [added later](bug-rollback-before-growth-serves-alone.md).
 
 A second tester passed the first version with `cp -r` into the emptied directory, and with the operator's record, which has no voters.
 So the birth time of the credentials' directory counts too, and a record without voters is a copy.

@@ -321,6 +321,42 @@ def does_node_resume(cluster, node_id):
                                         cluster.read_log(node_id)[log_size:]))[0].startswith("registered")
 
 
+def test_first_node_from_before_the_growth_yields_to_the_later_voters(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        shutil.copytree(cluster.directory / "node-0", tmp_path / "unstarted")
+        cluster.start_all()
+        cluster.stop_processes([0], signal.SIGTERM)
+        # Like a backup of 0.3.0, it has no formation record.
+        shutil.copytree(cluster.get_machine(0), tmp_path / "backup",
+                        ignore=shutil.ignore_patterns("formed-*"))
+        cluster.start_all()
+        cluster.grow_to(3)
+        _, digest = complete_job(cluster, "job", small_input)
+
+        def assert_rejoins():
+            cluster.start_processes([0])
+            assert wait_until(lambda: {cluster.get_job_code("job", 0)} - {0, 503}) == {200}
+            cluster.start_all()
+
+        for image in ("unstarted", "backup"):
+            cluster.stop_processes([0])
+            replace_directory(tmp_path / image, cluster.get_machine(0))
+            assert_rejoins()
+
+        # The later voters return only after the node has begun to serve.
+        cluster.stop_processes(range(3))
+        replace_directory(tmp_path / "unstarted", cluster.get_machine(0))
+        cluster.start_processes([0])
+        wait_until(lambda: cluster.get_job_code("job", 0) == 404)
+        cluster.start_processes([1, 2])
+        wait_until(lambda: "rolled back to before" in cluster.read_log(0))
+        assert cluster.get_job_code("job", 0) == 503
+        cluster.stop_processes([0])
+        (cluster.get_machine(0) / "data/cluster/state.json").unlink(missing_ok=True)
+        assert_rejoins()
+        assert_downloads(cluster, "job", digest)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a backup copied back in place")
 def test_changed_permissions_after_a_crash_are_no_restore(tmp_path):
     with MachineCluster(tmp_path, 3) as cluster:
@@ -331,7 +367,7 @@ def test_changed_permissions_after_a_crash_are_no_restore(tmp_path):
         assert does_node_resume(cluster, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing on the machine shows the growth")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running machine shows the growth")
 def test_first_node_waits_if_its_whole_machine_predates_the_growth(tmp_path):
     with MachineCluster(tmp_path, 1) as cluster:
         shutil.copytree(cluster.directory / "node-0", tmp_path / "image")

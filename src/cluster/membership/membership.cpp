@@ -89,6 +89,9 @@ class Membership::Impl {
     const auto view = views_.get_value();
     const bool is_connected = registration_.is_connected();
     discovery_.observe_connection(is_connected, *view);
+    // A voter that was rolled back listens only briefly, while its last process may still hold a lease.
+    if (std::vector<NodeId> voters = discovery_.list_voter_ids(); std::erase(voters, config_.address.id) > 0)
+      discovery_.exchange_voters(voters);
     if (is_connected && !view->is_coordinator(config_.address.id)) return;
     std::set<NodeId> candidates;
     for (const auto& [node_id, node] : view->nodes) {

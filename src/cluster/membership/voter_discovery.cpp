@@ -7,6 +7,7 @@
 #include "cluster/membership/records.h"
 #include "config/node_files.h"
 #include "etcd/client/etcd_gateway.h"
+#include "etcd/supervisor/disk_seal.h"
 #include "net/rpc.h"
 
 namespace dfamin {
@@ -18,6 +19,14 @@ namespace {
 
 constexpr MethodId kExchangeVotersMethod = 200;
 constexpr std::chrono::seconds kExchangeTimeout{1};
+
+/// Whether nodes that have never registered in `view` are a quorum of `voters`. One node's ID may be damaged.
+bool has_unknown_quorum(const VoterList& voters, const ClusterView& view) {
+  const auto unknown_count = std::ranges::count_if(voters.addresses, [&](const NodeAddress& voter) {
+    return !view.nodes.contains(voter.id) && !view.removed_nodes.contains(voter.id);
+  });
+  return unknown_count > 1 && 2 * unknown_count > std::ssize(voters.addresses);
+}
 
 }  // namespace
 
@@ -56,6 +65,7 @@ void VoterDiscovery::observe_view(const ClusterView& view) {
 
 void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& view) {
   is_connected_ = is_connected;
+  disable_if_superseded(view);
   const Revision revision = get_voters().revision;
   if (!is_connected || revision <= view.voters_revision) return;
   const ClusterView current_view = fetch_view(etcd_);
@@ -65,12 +75,39 @@ void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& vi
   observe_view(current_view);
 }
 
+/// The later voters can serve without this node, so whatever its own etcd accepts would be lost.
+void VoterDiscovery::disable_if_superseded(const ClusterView& view) {
+  std::unique_lock lock(mutex_);
+  const VoterList voters = newest_peer_voters_;
+  lock.unlock();
+  if (view.revision == 0 || !has_unknown_quorum(voters, view)) return;
+  // A disconnected node may have adopted the later voters, which confirm no reply of its own member.
+  EtcdClient member({.endpoints = {config_.address.get_etcd_client_url()},
+                     .credentials = config_.credentials,
+                     .timeout = kExchangeTimeout});
+  ClusterView current_view;
+  try {
+    current_view = fetch_view(is_connected_ ? etcd_ : member);
+  } catch (const UnavailableError& error) {
+    return spdlog::debug("the view may merely be outdated: {}", error.what());
+  }
+  if (get_generation(voters.revision) != get_generation(current_view.revision) ||
+      !has_unknown_quorum(voters, current_view))
+    return;
+  revoke_seal(NodeFiles(config_));  // So the next process passes the start gate.
+  etcd_.get_gateway().record_regression(
+      "this node was rolled back to before a `cluster add`, and the later voters are a quorum without it");
+}
+
 void VoterDiscovery::observe_peer_voters(VoterList voters) {
   const std::int64_t generation = get_generation(get_voters().revision);
   const bool is_other_generation = get_generation(voters.revision) != generation;
   // Two recoveries from different survivors have no order. The operator has kept the etcd data of the valid
   // one.
   if (is_other_generation && generation != 0 && std::filesystem::exists(NodeFiles(config_).members)) return;
+  if (const std::lock_guard lock(mutex_);
+      !is_other_generation && voters.revision > newest_peer_voters_.revision)
+    newest_peer_voters_ = voters;
   if (is_connected_ && !(is_other_generation && generation == 0)) return;
   if (is_other_generation && get_generation(voters.revision) != 0) {
     const std::lock_guard lock(mutex_);

@@ -49,6 +49,7 @@ class VoterDiscovery {
   };
 
  private:
+  void disable_if_superseded(const ClusterView& view);
   void observe_peer_voters(VoterList voters);
   State load_state() const;
   VoterList get_voters() const;
@@ -64,6 +65,7 @@ class VoterDiscovery {
   mutable std::mutex mutex_;  // Guards the members below.
   VoterList recorded_voters_ = read_recorded_voters(config_);
   VoterList voters_{.revision = -1};
+  VoterList newest_peer_voters_;  // Adopted or not.
 };
 
 }  // namespace dfamin

@@ -77,6 +77,8 @@ class EtcdGateway {
   void raise_high_water_mark(Revision revision);
   /// Empty unless etcd has lost writes that this client has seen. All calls then fail with this message.
   std::string get_regression() const;
+  /// Disables the client for good, and throws UnavailableError.
+  [[noreturn]] void record_regression(const std::string& evidence);
 
   /// Makes running and later calls fail.
   void abort_calls() { is_aborted_ = true; }
@@ -99,7 +101,6 @@ class EtcdGateway {
   bool accept_header(const std::string& endpoint, const nlohmann::json& reply, HighWaterMark mark,
                      RevisionCheck check);
   bool is_regression_confirmed(const std::string& endpoint, HighWaterMark mark);
-  [[noreturn]] void record_regression(const std::string& evidence);
 
   const TransportCredentials credentials_;
   const std::chrono::milliseconds timeout_;

@@ -28,6 +28,20 @@ constexpr auto kVoteTimeout = 10s;
 constexpr auto kElectionTimeout = 10s;
 /// A member stays stopped for as long again, so that no other starts on an outdated report.
 constexpr auto kYieldDuration = 5s;
+/// Two rounds of voter discovery, in which the nodes of a later membership contact this one.
+constexpr auto kDiscoveryDuration = 5s;
+
+/// `cluster up` gives all nodes one host 127.X.Y.1 and one directory, so they are rolled back together.
+bool is_local_cluster(const NodeConfig& config) {
+  return config.address.host.starts_with("127.") && config.address.host.ends_with(".1");
+}
+
+/// Whether `action` would be the same if all known voters had been rolled back to before a `cluster add`.
+bool may_predate_growth(const MemberAction& action, const MemberObservation& observation) {
+  if (action.kind == MemberAction::kBootstrap) return action.bootstrap_token.empty();
+  return action.kind == MemberAction::kRestart && observation.self.disk != DiskState::kIntact &&
+         std::ranges::count(observation.peers, DiskState::kIntact, &VoterReport::disk) == 0;
+}
 
 }  // namespace
 
@@ -182,7 +196,11 @@ MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
 }
 
 void EtcdSupervisor::start_member(const MemberObservation& observation) {
-  const auto [kind, reason, token] = choose_member_action(observation);
+  const MemberAction action = choose_member_action(observation);
+  if (Clock::now() < start_time_ + kDiscoveryDuration && !is_local_cluster(context_.config) &&
+      may_predate_growth(action, observation))
+    return log_wait_reason("it first listens for nodes that know later voters");
+  const auto& [kind, reason, token] = action;
   if (kind == MemberAction::kStayOut || kind == MemberAction::kBootstrap ||
       observation.self.disk == DiskState::kIntact)
     is_ready_ = true;
@@ -295,8 +313,8 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     const auto former_leader = std::ranges::find(self.members, former_leader_id, &KnownMember::member_id);
     if (former_leader_id != 0 && former_leader != self.members.end()) expire_if_unreachable(*former_leader);
   }
-  maintain_database(local_etcd_, status);
-  stop_member_if_damaged();
+  stop_member_if_damaged();  // First, because repeating a compaction throws.
+  if (!is_damaged_) maintain_database(local_etcd_, status);
   wait_reason_.clear();
 }
 

@@ -61,6 +61,7 @@ class EtcdSupervisor {
 
   std::mutex mutex_;  // Guards the members below, against the destructor.
   LocalMember member_;
+  const Clock::time_point start_time_ = Clock::now();
   Clock::time_point next_check_time_;
   Clock::time_point next_scrub_time_;
   int scrub_attempt_count_ = 0;
