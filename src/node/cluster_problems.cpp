@@ -45,7 +45,9 @@ void add_regression_problem(json& problems, const json& nodes, const std::vector
   add_node_problem(
       problems, nodes, "Disabled by lost writes",
       fmt::format("Node {} says that {}. Jobs may be missing. To accept that, stop each of these nodes, "
-                  "delete cluster/state.json in its data directory, and start it again.",
+                  "delete cluster/state.json in its data directory, and start it again. If they are a "
+                  "majority that went on after a `cluster recover`, keep their jobs instead: see "
+                  "\"Abandoning a recovery\" in docs/operations.md.",
                   report->node_id, report->regression),
       match_reports(reports, has_regression));
 }
