@@ -96,9 +96,13 @@ allocate_run_number() {
     END { print number }' "$run_log"
 }
 
-# A run that resumes an interrupted one takes its number.
+# A run that resumes an interrupted one takes its number, also if the date in its job's name has changed.
 register_run() {
-  last_event=$(grep -F -e " $job $digest" -e "delete $job " "$run_log" | tail -n 1)
+  case $job in
+    nightly-????-??-??-"$digest") name_suffix=-$digest ;;
+    *) name_suffix=" $job" ;;
+  esac
+  last_event=$(grep -F -e "$name_suffix $digest" -e "delete $job " "$run_log" | tail -n 1)
   case $last_event in
     "begin $job $digest "*) run_number=${last_event##* } ;;
     *) run_number=$NIGHTLY_RUN_NUMBER ;;

@@ -26,17 +26,20 @@ Bytes serialize_names(const SymbolNames& names, bool has_escapes = false) {
 
 }  // namespace
 
-std::string hash_symbol_names(SymbolNames names) {
-  for (std::string& name : names) name = decode_symbol_name(name, AttDialect::kPortable);
+std::string hash_symbol_names(SymbolNames names, bool has_escapes) {
+  if (has_escapes) {
+    for (std::string& name : names) name = decode_symbol_name(name, AttDialect::kPortable);
+  }
   return fmt::format("{:02x}", fmt::join(compute_sha256(serialize_names(names)), ""));
 }
 
 JobSymbols encode_job_symbols(const SymbolNames& names, AttDialect dialect) {
   if (names.empty()) return {};
-  const Bytes serialized = serialize_names(names, dialect != AttDialect::kFoma);
+  const bool has_escapes = dialect != AttDialect::kFoma;
+  const Bytes serialized = serialize_names(names, has_escapes);
   Bytes compressed;
   compress_frame(serialized, kCompressionLevel, compressed);
-  JobSymbols symbols{hash_symbol_names(names), encode_base64(view_as_text(compressed))};
+  JobSymbols symbols{hash_symbol_names(names, has_escapes), encode_base64(view_as_text(compressed))};
   if (symbols.content.size() > kMaxSymbolContentSize || serialized.size() > kMaxNameBytes) {
     throw InvalidInputError(
         fmt::format("the symbol names have {} bytes, and {} when compressed and encoded, expected at most {} "
@@ -54,7 +57,7 @@ SymbolNames decode_job_symbols(const JobSymbols& symbols, AttDialect dialect) {
   const bool has_escapes = reader.read_value<std::uint8_t>() != 0;
   while (!reader.get_remaining().empty())
     names.emplace_back(view_as_text(reader.read_bytes(reader.read_value<std::uint64_t>())));
-  if (hash_symbol_names(names) != symbols.hash)
+  if (hash_symbol_names(names, has_escapes) != symbols.hash)
     throw CorruptDataError("the job's symbol names do not match their hash");
   if (has_escapes && dialect == AttDialect::kFoma) {
     for (std::string& name : names) name = decode_symbol_name(name, dialect);

@@ -7,7 +7,7 @@
 namespace dfamin {
 
 /// Does not depend on the spelling of escapes.
-std::string hash_symbol_names(SymbolNames names);
+std::string hash_symbol_names(SymbolNames names, bool has_escapes = true);
 
 /// Throws InvalidInputError if `names` are too long.
 JobSymbols encode_job_symbols(const SymbolNames& names, AttDialect dialect);

@@ -105,6 +105,12 @@ def test_download_for_foma_decodes_only_escaped_names(cluster, job_name, dialect
     assert output.split("\t")[2] == expected_name
 
 
+def test_escape_in_foma_text_is_another_name(cluster, job_name):
+    for name, exit_code in ((":", 0), ("@_COLON_@", 2)):
+        write_text(Path("input.att"), f"0\t1\t{name}\t{name}\n1\n")
+        cluster.run("submit", job_name, "input.att", "--att-dialect", "foma", exit_code=exit_code)
+
+
 def test_upload_of_the_working_directory_can_be_repeated(cluster, job_name, tmp_path, monkeypatch):
     (tmp_path / "parts").mkdir()
     monkeypatch.chdir(tmp_path / "parts")

@@ -72,6 +72,14 @@ def test_run_that_failed_at_its_first_request_keeps_its_order(cluster, job_name,
     assert read_table(Path("out.dfa"))[0] == [(1, 0)]
 
 
+def test_run_whose_job_was_deleted_keeps_its_order_on_another_day(cluster, job_name, digests):
+    with start_nightly(cluster, "--uploaded", digests[0], "out.dfa", f"nightly-2020-01-01-{digests[0]}"):
+        wait_for_first_run("out.dfa")
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa") == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+
+
 def test_order_of_runs_does_not_depend_on_their_first_request(cluster, job_name, digests, tmp_path):
     proxy = f'#!/bin/sh\ntouch requested\nuntil [ -e out.dfa ]; do sleep 0.1; done\nexec "{BINARY}" "$@"\n'
     write_text(tmp_path / "bin/dfamin", proxy).chmod(0o755)

@@ -1,0 +1,9 @@
+# A run of nightly.sh whose job was deleted replaced a later result after midnight
+
+Found by a tester, which is a model. Its repetition exited with 0.
+
+**Cause.** The log identified a run by a job name with the date.
+
+**Fix.** Such a name counts without its date.
+
+**Test.** `test_run_whose_job_was_deleted_keeps_its_order_on_another_day`.
