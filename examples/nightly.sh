@@ -104,7 +104,7 @@ register_run() {
   esac
   last_event=$(grep -F -e "$name_suffix $digest" -e "delete $job " "$run_log" | tail -n 1)
   case $last_event in
-    "begin $job $digest "*) run_number=${last_event##* } ;;
+    begin*) run_number=${last_event##* } ;;
     *) run_number=$NIGHTLY_RUN_NUMBER ;;
   esac
   echo "begin $job $digest $run_number" >>"$run_log"

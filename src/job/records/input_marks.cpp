@@ -4,6 +4,7 @@
 
 #include "api/part_ranges.h"
 #include "job/records/job_table.h"
+#include "job/records/paged_read.h"
 #include "job/records/part_table.h"
 
 namespace dfamin {
@@ -110,16 +111,21 @@ bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scop
     const std::string key = get_fence_key(keys, path_hash);
     conditions.push_back(compare_no_write_after(key, key + '\0', revision));
   }
-  // Further uploads share one record, which only the whole input confirms.
-  if (job.unconfirmed_uploads.size() >= kMaxUnconfirmedCount &&
-      (scope.upload_id == 0 ||
-       std::ranges::count(job.unconfirmed_uploads, scope.upload_id, &UploadScope::upload_id) == 0))
-    scope = {.end_state = kNoState};
   scope.end_state = std::min(scope.end_state, read_state_count(etcd, job));
   if (scope.end_state == 0) return true;
   return etcd
       .commit_transaction({conditions, {make_put(get_unconfirmed_key(keys, scope), encode_record(scope))}})
       .succeeded;
+}
+
+void read_unconfirmed_uploads(EtcdClient& etcd, Job& job, std::optional<std::uint64_t> upload_id) {
+  if (std::exchange(job.unconfirmed_uploads, {}).empty()) return;
+  const JobKeys keys(job.name);
+  visit_records(etcd, upload_id ? get_unconfirmed_key(keys, {*upload_id}) : keys.unconfirmed_prefix,
+                [&](const nlohmann::json& fields) {
+                  job.unconfirmed_uploads.push_back(fields);
+                  return true;
+                });
 }
 
 void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
@@ -155,7 +161,7 @@ void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
     operations.push_back(make_delete(get_unconfirmed_key(keys, {upload_id})));
   }
   if (!operations.empty()) commit_operations();
-  if (has_partial_match) combine_confirmations(etcd, job);
+  if (has_partial_match && upload_id != 0) combine_confirmations(etcd, job);
 }
 
 void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::span<const PartRange> new_runs) {

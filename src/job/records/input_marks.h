@@ -17,6 +17,9 @@ void write_refused_submission(EtcdClient& etcd, Job& job, const std::string& rea
 /// the whole input were confirmed after `revision`.
 bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope, Revision revision);
 
+/// Completes `job.unconfirmed_uploads` for the functions below. With an `upload_id`, reads only that one.
+void read_unconfirmed_uploads(EtcdClient& etcd, Job& job, std::optional<std::uint64_t> upload_id);
+
 /// Ends the upload `upload_id`, and removes the unconfirmed uploads that it repeats, or that `equal_runs` and
 /// the other uploads which have ended since cover.
 void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,

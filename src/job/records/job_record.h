@@ -235,8 +235,8 @@ struct Job {
   std::string upload_error;    ///< The reason of any other Refusal since the latest upload began, or empty.
   std::string refused_submission;    ///< Why a sealed job refused the latest expected digest, or empty.
   bool is_digest_ambiguous = false;  ///< A refused input may have the digest of the job's own.
-  std::vector<UploadScope> unconfirmed_uploads;
-  Revision unconfirmed_revision = 0;  ///< Of the one that was renewed least recently.
+  std::vector<UploadScope> unconfirmed_uploads;  ///< find_job reads only a few.
+  Revision unconfirmed_revision = 0;             ///< Of the one that was renewed least recently.
   Revision upload_revision = 0;  ///< Of the latest refusal, `data_status`, or activity of an uploading job.
   int data_status = 0;           ///< See record_data_status.
   std::string symbol_hash;       ///< Of its JobSymbols. Only find_job reads it.

@@ -16,6 +16,8 @@ constexpr const char* kLatestDeletionKey = "job/latest-deletion";
 constexpr const char* kActivityPrefix = "job/activity/";
 constexpr const char* kRefusalPrefix = "scrubbed/job/refusal/";
 static_assert(std::string_view(kRefusalPrefix).starts_with(kScrubbedPrefix));
+/// Omits only unconfirmed uploads, whose keys follow all others but `upload_error`.
+constexpr std::size_t kMaxAttachedRefusalCount = 8;
 
 /// Releases without scratch files stored one estimate, with which everything stays in memory. The least
 /// memory of such a job is at least that of its shape, and a shortage gets it more.
@@ -104,14 +106,16 @@ Job decode_job(const KeyValue& record_entry) {
 
 std::optional<Job> find_job(EtcdClient& etcd, const std::string& name) {
   const JobKeys keys(name);
-  const auto result =
-      etcd.commit_transaction({.on_success = {make_get(keys.record), make_get(keys.progress),
-                                              make_get_prefix(kRefusalPrefix + name + "/"),
-                                              make_get(keys.activity), make_get(keys.symbol_hash)}});
+  const auto result = etcd.commit_transaction(
+      {.on_success = {
+           make_get(keys.record), make_get(keys.progress),
+           make_get_range(kRefusalPrefix + name + "/", keys.upload_error, kMaxAttachedRefusalCount),
+           make_get(keys.activity), make_get(keys.symbol_hash), make_get(keys.upload_error)}});
   if (result.entries[0].empty()) return std::nullopt;
   Job job = decode_job(result.entries[0][0]);
   attach_progress(job, result.entries[1]);
   attach_refusals(job, result.entries[2]);
+  attach_refusals(job, result.entries[5]);
   attach_activity(job, result.entries[3]);
   for (const KeyValue& entry : result.entries[4]) job.symbol_hash = decode_record(entry.value).at("hash");
   job.read_revision = result.revision;

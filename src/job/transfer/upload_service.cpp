@@ -236,6 +236,7 @@ void UploadService::finish_parts(const std::string& name, const FinishOptions& o
   if (check_symbol_names(node_, job, options.symbol_hash, pending.empty() && is_whole_input(sorted)) &&
       pending.empty())
     record_parts(job, {}, options.symbol_hash);
+  read_unconfirmed_uploads(node_.etcd, job, sorted.empty() ? std::optional(options.upload_id) : std::nullopt);
   discard_superseded_uploads(node_.etcd, job, list_runs(pending));
   for (auto first = pending.begin(); first != pending.end();) {
     const auto end = std::ranges::next(first, kPartsPerTransaction, pending.end());
