@@ -76,6 +76,15 @@ def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, t
     assert process.stdout == text
 
 
+def test_round_trip_through_att_text_keeps_the_order_of_numerals(dfamin, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_table(tmp_path / "input.dfa", [(0, 0, 1), (1, 1, 1)])
+    write_text(tmp_path / "input.dfa.syms", "2 1\n1 2\n")
+    dfamin.run("convert", "input.dfa", "-o", "text.att")
+    digests = {dfamin.run_json("info", name)["digest"] for name in ("input.dfa", "text.att")}
+    require_promise(len(digests) == 1, digests)
+
+
 def test_nightly_clean_up_keeps_the_job_of_a_run_that_it_cannot_see(start_cluster, tmp_path):
     cluster, path = start_cluster(1), write_table(tmp_path / "input.dfa", [(0, 0)])
     digest, name = cluster.run_json("info", path)["digest"], "nightly-2020-01-01"
