@@ -99,10 +99,11 @@ allocate_run_number() {
 # A run that resumes an interrupted one takes its number, also if the date in its job's name has changed.
 register_run() {
   case $job in
-    nightly-????-??-??-"$digest") name_suffix=-$digest ;;
-    *) name_suffix=" $job" ;;
+    nightly-????-??-??-"$digest") # Any run that publishes this input ends it.
+      last_event=$(grep -F " $digest" "$run_log" | grep -E '^end |^begin nightly-.{10}-[[:xdigit:]]{16} ' | tail -n 1)
+      ;;
+    *) last_event=$(grep -F -e " $job $digest" -e "delete $job " "$run_log" | tail -n 1) ;;
   esac
-  last_event=$(grep -F -e "$name_suffix $digest" -e "delete $job " "$run_log" | tail -n 1)
   case $last_event in
     begin*) run_number=${last_event##* } ;;
     *) run_number=$NIGHTLY_RUN_NUMBER ;;

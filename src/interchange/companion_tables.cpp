@@ -62,6 +62,8 @@ Paths list_usable_tables(const std::string& owner, const std::string& path) {
 bool may_supersede(const std::string& orphan, const std::string& own_table, const std::string& path) {
   const std::uint64_t time = InputFile(orphan).version.modification_nanoseconds;
   const bool is_copy = read_table_prefix(orphan).starts_with(kOwnerEntryPrefix);
+  // Writing `path` gave this table to a sibling without names.
+  if (is_copy && read_symbol_table(orphan, AttDialect::kPortable).symbol_names.empty()) return false;
   return has_format_extension(path) &&
          (is_copy || InputFile(own_table).version.modification_nanoseconds <= time) &&
          time <= InputFile(path).version.change_nanoseconds;
@@ -163,7 +165,14 @@ bool separate_siblings(const std::string& path, const SymbolNames& names, const 
     const std::string table = get_symbol_table_path(sibling);
     if (!find_adjacent_tables(sibling).empty()) {
       needs_table = true;
-    } else if (!names.empty() && is_replaceable(table, options)) {
+      continue;
+    }
+    if (!is_replaceable(table, options)) continue;
+    const Paths old_tables =
+        std::filesystem::is_regular_file(path) ? list_usable_tables(path, path) : Paths{};
+    if (!old_tables.empty() && has_equal_content(path, sibling)) {
+      copy_table_for_sibling(old_tables[0], sibling);
+    } else if (!names.empty()) {
       write_file_atomically(table, format_owner_entry(sibling) + format_symbol_table({}, options.dialect));
     }
   }

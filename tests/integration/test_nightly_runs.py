@@ -78,6 +78,8 @@ def test_run_whose_job_was_deleted_keeps_its_order_on_another_day(cluster, job_n
     assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
     assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa") == 1
     assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa", f"{job_name}-reverted") == 0
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa") == 0
 
 
 def test_order_of_runs_does_not_depend_on_their_first_request(cluster, job_name, digests, tmp_path):

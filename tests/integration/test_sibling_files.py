@@ -37,6 +37,35 @@ def test_result_without_names_takes_none_from_a_deleted_sibling(dfamin, order):
     assert not Path("read.dfa.syms").exists()
 
 
+@pytest.mark.parametrize(("deleted", "kept"), [("out.dfa", "out.dfa.zst"), ("out.dfa.zst", "out.dfa")])
+def test_repeated_command_keeps_the_names_of_a_compressed_copy(dfamin, deleted, kept):
+    dfamin.run("minimize", "ab.att", "-o", "out.dfa")
+    run_program("zstd", "-q", "out.dfa")
+    dfamin.run("minimize", "ab.att", "-o", "out.dfa")
+    Path(deleted).unlink()
+    dfamin.run("convert", kept, "-o", "read.att")
+    dfamin.run("verify", "--input", "ab.att", "--output", "read.att")
+
+
+def test_named_copy_outlasts_its_unnamed_source(dfamin):
+    dfamin.run("minimize", "numbers.att", "-o", "out.dfa")
+    table = write_text(Path("names"), "a 1\nb 2\n")
+    dfamin.run("convert", "out.dfa", "--symbol-table", table, "-o", "out.dfa.zst")
+    Path("out.dfa").unlink()
+    dfamin.run("convert", "out.dfa.zst", "-o", "read.att")
+    assert "a" in Path("read.att").read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only change times show the replacement")
+def test_result_that_was_decompressed_onto_another_is_refused_after_chmod(dfamin):
+    dfamin.run("minimize", "ab.att", "-o", "out.dfa")
+    dfamin.run("minimize", "xy.att", "-o", "out.dfa.zst")
+    run_program("zstd", "-qdf", "out.dfa.zst")
+    Path("out.dfa.syms").chmod(0o644)
+    if dfamin.run("convert", "out.dfa", "-o", "read.att", exit_code=None).returncode == 0:
+        pytest.fail("the rows were read with the names of the other result")
+
+
 def test_labels_do_not_replace_an_edge_list(dfamin):
     dfamin.run("convert", "ab.att", "-o", "rules.labels.csv")
     dfamin.run("convert", "xy.att", "-o", "rules.csv", exit_code=2)
