@@ -27,3 +27,6 @@ so the node would have to contact them, and in the open case they do not answer.
 **Test.** `test_first_node_from_before_the_growth_yields_to_the_later_voters`. Its first run showed that a node which has only just
 connected adopts the later list, and can then confirm no read; so the check also reads from the node's own member.
 `test_first_node_waits_if_its_whole_machine_predates_the_growth` is the open case, and is expected to fail.
+
+A tester of this fix showed that one later node disabled a cluster that was deliberately restored, because its list of voters alone counted as a quorum.
+Those voters must now answer.

@@ -155,28 +155,24 @@ bool release_orphans(const std::string& path, const TextOptions& options, std::s
   return has_orphan;
 }
 
-/// Keeps the output `path` and its siblings from taking each other's names once one of them is deleted.
-/// Returns whether the output needs a table for that.
-bool separate_siblings(const std::string& path, const SymbolNames& names, const TextOptions& options) {
-  bool needs_table = false;
-  for (const std::string& sibling : list_sibling_paths(path)) {
-    if (sibling == path || !has_format_extension(path) || !std::filesystem::is_regular_file(sibling))
-      continue;
-    const std::string table = get_symbol_table_path(sibling);
-    if (!find_adjacent_tables(sibling).empty()) {
-      needs_table = true;
-      continue;
-    }
-    if (!is_replaceable(table, options)) continue;
-    const Paths old_tables =
-        std::filesystem::is_regular_file(path) ? list_usable_tables(path, path) : Paths{};
-    if (!old_tables.empty() && has_equal_content(path, sibling)) {
-      copy_table_for_sibling(old_tables[0], sibling);
-    } else if (!names.empty()) {
-      write_file_atomically(table, format_owner_entry(sibling) + format_symbol_table({}, options.dialect));
-    }
+/// Keeps the output `path` and `sibling` from taking each other's names once one of them is deleted. Returns
+/// whether the output needs a table for that.
+bool separate_siblings(const std::string& path, const std::string& sibling, const SymbolNames& names,
+                       const TextOptions& options) try {
+  if (sibling == path || !has_format_extension(path) || !std::filesystem::is_regular_file(sibling))
+    return false;
+  if (!find_adjacent_tables(sibling).empty()) return true;
+  const std::string table = get_symbol_table_path(sibling);
+  if (!is_replaceable(table, options)) return false;
+  const Paths old_tables = std::filesystem::is_regular_file(path) ? list_usable_tables(path, path) : Paths{};
+  if (!old_tables.empty() && has_equal_content(path, sibling)) {
+    copy_table_for_sibling(old_tables[0], sibling);
+  } else if (!names.empty()) {
+    write_file_atomically(table, format_owner_entry(sibling) + format_symbol_table({}, options.dialect));
   }
-  return needs_table;
+  return false;
+} catch (const InvalidInputError&) {
+  return false;  // An unreadable sibling takes no names.
 }
 
 }  // namespace
@@ -230,7 +226,8 @@ std::vector<CompanionFile> prepare_symbol_tables(std::span<const std::filesystem
     release_own_tables(path, names, options, removals);
     // A table without names keeps a reader from taking those of an orphan.
     needs_table |= release_orphans(path, options, removals);
-    needs_table |= separate_siblings(path, names, options);
+    for (const std::string& sibling : list_sibling_paths(path))
+      needs_table |= separate_siblings(path, sibling, names, options);
   }
   std::vector<CompanionFile> companions;
   for (const std::string& table : removals) {

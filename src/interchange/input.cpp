@@ -44,6 +44,16 @@ void read_companion_names(Input& input, AttDialect dialect) {
   }
 }
 
+/// Only its table has the names of AT&T text with numbers.
+void protect_unread_tables(Input& input, AttDialect dialect) try {
+  for (const std::string& table_path : find_symbol_tables(input.files[0])) {
+    const SymbolNames names = read_symbol_table(table_path, dialect).symbol_names;
+    if (names != make_numeral_names(names.size())) input.protected_files.emplace_back(table_path);
+  }
+} catch (const InvalidInputError& error) {
+  spdlog::debug("an invalid table may be replaced: {}", error.what());
+}
+
 Part make_memory_part(const std::string& path, Automaton automaton) {
   return {.path = path,
           .shape = automaton.shape,
@@ -72,11 +82,7 @@ Input open_input(std::span<const std::string> paths, const TextOptions& options)
     input.parts = {make_memory_part(files[0], std::move(acceptor.automaton))};
     input.symbol_names = std::move(acceptor.symbol_names);
     input.file_state_count = acceptor.file_state_count;
-    // Only this table has the names of a file with numbers.
-    if (const std::string table = get_symbol_table_path(files[0]);
-        input.symbol_names.empty() && std::filesystem::is_regular_file(table) &&
-        !read_file(table).starts_with(kPlaceholderPrefix))
-      input.protected_files.emplace_back(table);
+    if (input.symbol_names.empty()) protect_unread_tables(input, options.dialect);
   } else if (format == InputFormat::kPart) {
     input.parts = open_parts(files);
   } else {

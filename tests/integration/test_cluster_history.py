@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 from local_cluster import run_program, wait_until
@@ -310,7 +311,8 @@ def test_abandoning_a_recovery_keeps_the_jobs_of_the_majority(tmp_path, small_in
         cluster.wait_for_problem("Abandoning a recovery")
         cluster.stop_processes(range(3))
         shutil.rmtree(survivor / "data/etcd")
-        (survivor / "data/cluster/state.json").unlink()
+        for node_id in range(3):
+            (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
         cluster.start_all()
         assert_downloads(cluster, "job", digest)
 
@@ -368,7 +370,10 @@ def test_first_node_from_before_the_growth_yields_to_the_later_voters(tmp_path, 
         replace_directory(tmp_path / "unstarted", cluster.get_machine(0))
         cluster.start_processes([0])
         wait_until(lambda: cluster.get_job_code("job", 0) == 404)
-        cluster.start_processes([1, 2])
+        cluster.start_processes([1])  # Alone, it may be left over from before a deliberate restore.
+        time.sleep(7)
+        assert "rolled back to before" not in cluster.read_log(0)
+        cluster.start_processes([2])
         wait_until(lambda: "rolled back to before" in cluster.read_log(0))
         assert cluster.get_job_code("job", 0) == 503
         cluster.stop_processes([0])

@@ -66,6 +66,12 @@ def test_result_that_was_decompressed_onto_another_is_refused_after_chmod(dfamin
         pytest.fail("the rows were read with the names of the other result")
 
 
+def test_unreadable_sibling_blocks_no_output(dfamin):
+    Path("out.dfa.gz").touch()
+    dfamin.run("minimize", "ab.att", "-o", "out.dfa")
+    assert Path("out.dfa.syms").exists()
+
+
 def test_labels_do_not_replace_an_edge_list(dfamin):
     dfamin.run("convert", "ab.att", "-o", "rules.labels.csv")
     dfamin.run("convert", "xy.att", "-o", "rules.csv", exit_code=2)
@@ -73,8 +79,11 @@ def test_labels_do_not_replace_an_edge_list(dfamin):
 
 
 def test_output_does_not_replace_the_only_names_of_its_input(dfamin):
+    dfamin.run("convert", "numbers.att", "-o", "numbers.att.zst")
     for _ in range(2):
         dfamin.run("minimize", "numbers.att", "-o", "numbers.att")
     table = write_text(Path("numbers.att.syms"), "tcp 1\nudp 2\n")
-    dfamin.run("minimize", "numbers.att", "-o", "numbers.att", exit_code=2)
+    Path("link.att").symlink_to("numbers.att")
+    for name in ("numbers.att", "link.att"):
+        dfamin.run("minimize", name, "-o", name, exit_code=2)
     assert "tcp" in table.read_text()

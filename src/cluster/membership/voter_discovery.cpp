@@ -8,6 +8,7 @@
 #include "config/node_files.h"
 #include "etcd/client/etcd_gateway.h"
 #include "etcd/supervisor/disk_seal.h"
+#include "etcd/supervisor/local_member.h"
 #include "net/rpc.h"
 
 namespace dfamin {
@@ -20,12 +21,16 @@ namespace {
 constexpr MethodId kExchangeVotersMethod = 200;
 constexpr std::chrono::seconds kExchangeTimeout{1};
 
-/// Whether nodes that have never registered in `view` are a quorum of `voters`. One node's ID may be damaged.
-bool has_unknown_quorum(const VoterList& voters, const ClusterView& view) {
-  const auto unknown_count = std::ranges::count_if(voters.addresses, [&](const NodeAddress& voter) {
-    return !view.nodes.contains(voter.id) && !view.removed_nodes.contains(voter.id);
+std::vector<NodeAddress> list_unknown_voters(VoterList voters, const ClusterView& view) {
+  std::erase_if(voters.addresses, [&](const NodeAddress& voter) {
+    return view.nodes.contains(voter.id) || view.removed_nodes.contains(voter.id);
   });
-  return unknown_count > 1 && 2 * unknown_count > std::ssize(voters.addresses);
+  return voters.addresses;
+}
+
+/// One node is never enough, because its ID may be damaged.
+bool is_quorum(std::size_t node_count, const VoterList& voters) {
+  return node_count > 1 && 2 * node_count > voters.addresses.size();
 }
 
 }  // namespace
@@ -80,7 +85,7 @@ void VoterDiscovery::disable_if_superseded(const ClusterView& view) {
   std::unique_lock lock(mutex_);
   const VoterList voters = newest_peer_voters_;
   lock.unlock();
-  if (view.revision == 0 || !has_unknown_quorum(voters, view)) return;
+  if (view.revision == 0 || !is_quorum(list_unknown_voters(voters, view).size(), voters)) return;
   // A disconnected node may have adopted the later voters, which confirm no reply of its own member.
   EtcdClient member({.endpoints = {config_.address.get_etcd_client_url()},
                      .credentials = config_.credentials,
@@ -92,7 +97,7 @@ void VoterDiscovery::disable_if_superseded(const ClusterView& view) {
     return spdlog::debug("the view may merely be outdated: {}", error.what());
   }
   if (get_generation(voters.revision) != get_generation(current_view.revision) ||
-      !has_unknown_quorum(voters, current_view))
+      !is_quorum(fetch_voter_reports(transport_, list_unknown_voters(voters, current_view)).size(), voters))
     return;
   revoke_seal(NodeFiles(config_));  // So the next process passes the start gate.
   etcd_.get_gateway().record_regression(
