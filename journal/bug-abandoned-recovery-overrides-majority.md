@@ -9,3 +9,5 @@ of the procedure, and completed a job. When node 0 returned, they were disabled,
 cluster; it was not built. The status and docs/operations.md now name the steps that keep the majority's jobs.
 
 **Test.** `test_abandoning_a_recovery_keeps_the_jobs_of_the_majority` follows those steps.
+
+A second tester showed that the steps left no quorum in 2 of 10 runs, because the majority had saved the survivor's list of voters. They now delete every state file.
