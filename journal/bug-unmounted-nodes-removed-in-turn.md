@@ -1,6 +1,6 @@
 # Several unmounted nodes are released one at a time
 
-Open, without a test. Found by a tester, which is a model. Four nodes had restarted without their disks. Each removal exited with 0, and the parts of a job stayed `lost`.
+Open, without a test. Found by a tester, which is a model. Four nodes had restarted without their disks. Each removal exited with 0, and the parts of a job stayed `lost`. On seven nodes, so did a complete result.
 
 **Cause.** A job blocks no removal if one of its segments would be lost even with that node. The other unmounted nodes make it look so.
 

@@ -17,7 +17,7 @@ These are open. Their tests end as expected failures if they violate only that r
 `frequent2` violated `minority_progress` while it shared four busy cores with two other schedules. Its job committed 921 rounds in the 180 s, and was
 mostly seen rebuilding its index. Without kills, the next job took 20 s. It has the same kind of mark.
 
-`unequal1` passed one of three runs beside other schedules, and is marked likewise for its time limits. In one failure, a search of over 3,000
+`unequal1` passed one of three runs beside other schedules, and is marked likewise. A reviewing model showed that marking `completion` and `timeout` too would hide a lasting stall, so those still fail it. In one failure, a search of over 3,000
 exchanges took 52 s, and its job 123 s; the exchange count rose throughout. In the other, a job did not end within 180 s of the last fault.
 
 ## Purposes

@@ -32,7 +32,7 @@ KNOWN_VIOLATIONS = {
     "coordinator_without_relay": ({"stall"}, "a resigned coordinator stays in the running epoch"),
     "reboot_beside_broken_link": ({"stall"}, "the rebooted voter waits for a member without a leader"),
     "frequent2": ({"stall", "minority_progress"}, "on busy cores, recoveries fill the time between kills"),
-    "unequal1": ({"stall", "minority_progress", "completion", "timeout"},
+    "unequal1": ({"stall", "minority_progress"},
                  "on busy cores, the thousands of exchanges of a deep job take minutes"),
 }
 
