@@ -5,3 +5,5 @@ Open, without a test. Found by a tester, which is a model. Four nodes had restar
 **Cause.** A job blocks no removal if one of its segments would be lost even with that node. The other unmounted nodes make it look so.
 
 **Fix.** None has been tried. Waiting for every restarted holder would let a job that is really lost block removals.
+
+The same tester showed that `--accept-data-loss` for one node lifts this guard for another, unmounted one.
