@@ -13,3 +13,6 @@ The two commits ran alternately on 32 otherwise idle virtual AMD EPYC cores, and
     bench/main_job.py --family FAMILY --states 10000000 --seed 4211 --depth 3000 --repeats 1 --directory /dev/shm
 
 Memory, and clusters of more than these 8 nodes, were not compared. Each bug's file has its costs in disk space and availability.
+
+A repetition with 911d308, which spins less, was inconclusive: the host withheld its processors during four of the six runs. In the two others,
+1054b69 took 4.49, 4.35 and 12.46 s, and 911d308 took 5.20, 4.78 and 12.96 s.
