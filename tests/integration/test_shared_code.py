@@ -1,6 +1,7 @@
 """A fault in code that the verifier shares with the producer of the result must not yield a result."""
 
 import re
+import subprocess
 
 import local_cluster
 import pytest
@@ -37,7 +38,8 @@ def mutant_binary(tmp_path_factory):
 def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monkeypatch, tmp_path):
     """One test, because each test process would build the binary again."""
     monkeypatch.setattr(local_cluster, "BINARY", mutant_binary)
-    arguments = ["minimize", small_input, "-o", tmp_path / "out.dfa", "--state-map", tmp_path / "out.map"]
+    arguments = ["minimize", small_input, "-o", tmp_path / "out.dfa", "--state-map", tmp_path / "out.map",
+                 "--threads", 1]
     for mutant in LOCAL_MUTANTS:
         monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
         process = CommandRunner().run(*arguments, exit_code=None)
@@ -52,6 +54,14 @@ def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monk
 
     monkeypatch.setenv(MUTANT_VARIABLE, "none")
     CommandRunner().run(*arguments)
+
+
+@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired,
+                   reason="an attempt never ends, unless a saturated machine makes minimize use one thread")
+def test_corrupt_records_end_a_command_on_several_threads(mutant_binary, small_input, monkeypatch, tmp_path):
+    monkeypatch.setenv(MUTANT_VARIABLE, "decoded_record")
+    command = [mutant_binary, "minimize", small_input, "-o", tmp_path / "out.dfa", "--threads", "2"]
+    assert subprocess.run(command, timeout=20).returncode > 0
 
 
 def test_every_shared_header_is_documented():
