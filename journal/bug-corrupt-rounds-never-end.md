@@ -7,4 +7,5 @@ A loaded machine hid that, because `minimize` then chooses one thread.
 
 **Fix.** Failing a round that starts with more blocks than states did not help, so the loop is probably within one round.
 
-**Tests.** That test now asks for one thread. `test_corrupt_records_end_a_command_on_several_threads` is an expected failure.
+**Tests.** That test runs this one mutant on one thread. Its original command and assertions are an expected failure with a timeout of 20 s,
+`test_corrupt_records_end_a_command_on_several_threads`. A reviewing model rejected a first change, which gave all mutants one thread.

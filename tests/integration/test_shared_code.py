@@ -20,6 +20,7 @@ LOCAL_MUTANTS = [
     Mutant("written_state_map", "automaton/part_writer.cpp", "digest_ += digest_state_map(",
            "const_cast<StateId&>(entries[0]) ^= 1;", r"out\.map: digest is"),
 ]
+HANGING_MUTANT = next(mutant for mutant in LOCAL_MUTANTS if mutant.name == "decoded_record")
 CLUSTER_MUTANTS = [
     Mutant("swapped_keys", "shard/lookup_plan.cpp", "return values;",
            "if (auto* key = std::ranges::find(values, 5000U); key + 1 < values.end() && key[1] == 5001) "
@@ -35,16 +36,25 @@ def mutant_binary(tmp_path_factory):
     return build_mutant_binary(LOCAL_MUTANTS + CLUSTER_MUTANTS, tmp_path_factory.mktemp("mutants"))
 
 
+def make_arguments(input_file, directory):
+    return ["minimize", input_file, "-o", directory / "out.dfa", "--state-map", directory / "out.map"]
+
+
+def assert_no_result(mutant, arguments, monkeypatch, directory):
+    monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
+    process = CommandRunner().run(*arguments, exit_code=None)
+    assert process.returncode > 0 and re.search(mutant.expected_error, process.stderr), mutant.name
+    assert not list(directory.iterdir())
+
+
 def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monkeypatch, tmp_path):
     """One test, because each test process would build the binary again."""
     monkeypatch.setattr(local_cluster, "BINARY", mutant_binary)
-    arguments = ["minimize", small_input, "-o", tmp_path / "out.dfa", "--state-map", tmp_path / "out.map",
-                 "--threads", 1]
+    arguments = make_arguments(small_input, tmp_path)
     for mutant in LOCAL_MUTANTS:
-        monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
-        process = CommandRunner().run(*arguments, exit_code=None)
-        assert process.returncode > 0 and re.search(mutant.expected_error, process.stderr), mutant.name
-        assert not list(tmp_path.iterdir())
+        # The next test runs HANGING_MUTANT with the default thread count.
+        options = ["--threads", 1] if mutant is HANGING_MUTANT else []
+        assert_no_result(mutant, arguments + options, monkeypatch, tmp_path)
 
     for mutant in CLUSTER_MUTANTS:
         monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
@@ -59,9 +69,9 @@ def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monk
 @pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired,
                    reason="an attempt never ends, unless a saturated machine makes minimize use one thread")
 def test_corrupt_records_end_a_command_on_several_threads(mutant_binary, small_input, monkeypatch, tmp_path):
-    monkeypatch.setenv(MUTANT_VARIABLE, "decoded_record")
-    command = [mutant_binary, "minimize", small_input, "-o", tmp_path / "out.dfa", "--threads", "2"]
-    assert subprocess.run(command, timeout=20).returncode > 0
+    monkeypatch.setattr(local_cluster, "BINARY", mutant_binary)
+    monkeypatch.setattr(local_cluster, "TIMEOUT_SECONDS", 20)
+    assert_no_result(HANGING_MUTANT, make_arguments(small_input, tmp_path), monkeypatch, tmp_path)
 
 
 def test_every_shared_header_is_documented():
