@@ -60,7 +60,7 @@ class Uploader {
     requests_.drain_results();
     if (parts_.empty()) return summary_;
     const FinishOptions finish{summary_.job_id, check_.get_upload_id(), summary_.digest_share,
-                               options_.symbols.hash};
+                               options_.symbols.hash, hash_upload_source()};
     const Shape& shape = parts_[0].range.shape;
     if (parts_[0].range.first_state == 0) summary_.digest_share += digest_shape(shape);
     const auto check_digest = [&] {

@@ -9,6 +9,9 @@ namespace dfamin {
 
 inline constexpr std::chrono::seconds kUploadRenewalInterval{2};
 
+/// Returns the `source_hash` of this process. See UploadScope.
+std::uint64_t hash_upload_source();
+
 /// Makes a job with finished parts record an upload as unconfirmed, from before the inputs are opened, and
 /// renews that record while it exists. If an exception destroys it, it aborts `client`.
 class UploadAnnouncement {

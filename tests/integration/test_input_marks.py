@@ -14,7 +14,7 @@ SHAPE = {"state_count": 2, "symbol_count": 1, "start_state": 0}
 WHOLE_PART = {"shape": SHAPE, "first_state": 0, "row_count": 2}
 SCOPE_CHECK = {"parts": [], "revision": 2**62,
                "scope": {"upload_id": 7, "first_state": 0, "end_state": 2, "range_hash": 1, "path_hash": 1,
-                         "has_new_states": False}}
+                         "has_new_states": False, "source_hash": 0}}
 
 
 def post_json(cluster, job_name, target, body, status=200):
@@ -154,6 +154,24 @@ def test_upload_that_never_knew_its_states_outlasts_a_new_part(cluster, job_name
     cluster.run("upload", job_name, parts[1])
     if not cluster.run_json("status", job_name)["unconfirmed_upload"]:
         pytest.fail("the killed upload may have had other rows for the first part")
+
+
+@pytest.mark.parametrize("content", [None, b"", encode_table([2], first_state=1)],
+                         ids=["killed", "header", "rows"])
+def test_new_part_from_another_source_supersedes_no_upload(cluster, job_name, parts, content, tmp_path,
+                                                           monkeypatch):
+    first, second, invalid = parts
+    cluster.run("upload", job_name, first)
+    if content is None:
+        with cluster.start_process("upload", job_name, "-", stdin=subprocess.PIPE):
+            wait_until(lambda: cluster.run_json("status", job_name)["unconfirmed_upload"])
+    else:
+        invalid.write_bytes(content)
+        cluster.run("upload", job_name, first, invalid, exit_code=2)
+    monkeypatch.chdir(tmp_path)
+    cluster.run("upload", job_name, second)
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"]
+    cluster.run("submit", job_name, first, second)
 
 
 def test_equal_path_in_another_directory_confirms_no_upload(cluster, job_name, parts, tmp_path, monkeypatch):

@@ -164,10 +164,12 @@ void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
   if (has_partial_match && upload_id != 0) combine_confirmations(etcd, job);
 }
 
-void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::span<const PartRange> new_runs) {
+void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::uint64_t source_hash,
+                                std::span<const PartRange> new_runs) {
   const JobKeys keys(job.name);
   Transaction removal{{compare_mod_revision(keys.record, job.revision)}};
   for (const UploadScope& scope : job.unconfirmed_uploads) {
+    if (scope.source_hash != source_hash) continue;
     const bool may_leave_gap = scope.has_new_states || scope.range_hash == 0;
     if (may_leave_gap && overlaps_scope(new_runs, scope) && removal.on_success.size() < kMaxUnconfirmedCount)
       removal.on_success.push_back(make_delete(get_unconfirmed_key(keys, scope)));

@@ -25,7 +25,9 @@ void read_unconfirmed_uploads(EtcdClient& etcd, Job& job, std::optional<std::uin
 void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
                      std::span<const PartRange> equal_runs);
 
-/// Removes the unconfirmed uploads that may have left the gaps `new_runs` in an uploading job.
-void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::span<const PartRange> new_runs);
+/// Removes the unconfirmed uploads that may have left the gaps `new_runs` in an uploading job, if they have
+/// the `source_hash` of those runs. Only then can the runs be their correction.
+void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::uint64_t source_hash,
+                                std::span<const PartRange> new_runs);
 
 }  // namespace dfamin

@@ -237,7 +237,7 @@ void UploadService::finish_parts(const std::string& name, const FinishOptions& o
       pending.empty())
     record_parts(job, {}, options.symbol_hash);
   read_unconfirmed_uploads(node_.etcd, job, sorted.empty() ? std::optional(options.upload_id) : std::nullopt);
-  discard_superseded_uploads(node_.etcd, job, list_runs(pending));
+  discard_superseded_uploads(node_.etcd, job, options.source_hash, list_runs(pending));
   for (auto first = pending.begin(); first != pending.end();) {
     const auto end = std::ranges::next(first, kPartsPerTransaction, pending.end());
     record_parts(job, PartList(std::exchange(first, end), end), options.symbol_hash);
