@@ -38,15 +38,17 @@ void DiskProbe::record_progress() {
   progress_time_ = Clock::now();
 }
 
-std::string DiskProbe::get_error() const {
-  if (const auto path = reads_.find_hung_read(kTimeoutsPerRead * timeout_)) {
+bool DiskProbe::is_stalled() const { return !find_error(timeout_ / kProbesPerTimeout).empty(); }
+
+std::string DiskProbe::find_error(std::chrono::milliseconds timeout) const {
+  if (const auto path = reads_.find_hung_read(kTimeoutsPerRead * timeout)) {
     return fmt::format("a read of {} has not completed within {} ms", path->string(),
-                       kTimeoutsPerRead * timeout_.count());
+                       kTimeoutsPerRead * timeout.count());
   }
   const std::scoped_lock lock(mutex_);
-  if (!pending_directory_ || Clock::now() - progress_time_ < timeout_) return error_;
+  if (!pending_directory_ || Clock::now() - progress_time_ < timeout) return error_;
   return fmt::format("a write to {} has not completed within {} ms", pending_directory_->string(),
-                     timeout_.count());
+                     timeout.count());
 }
 
 void DiskProbe::probe_directories() {

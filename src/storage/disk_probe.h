@@ -21,9 +21,12 @@ class DiskProbe {
 
   /// Returns the error of the last probe, or says that nothing has completed within the timeout. Empty for a
   /// working disk. Does not block.
-  std::string get_error() const;
+  std::string get_error() const { return find_error(timeout_); }
+  /// Whether there is an error by a fraction of the timeout, which a busy disk can exceed too.
+  bool is_stalled() const;
 
  private:
+  std::string find_error(std::chrono::milliseconds timeout) const;
   void probe_directories();
 
   const std::vector<std::filesystem::path> directories_;
