@@ -11,6 +11,8 @@ constexpr auto kPollIntervalPerNode = 25ms;
 /// The pause before the next survey of the degraded jobs, as a multiple of the duration of the last.
 constexpr int kRetryPauseFactor = 4;
 constexpr auto kRepairRequestInterval = 15s;
+/// Bounds the delay of a verdict while faults keep changing the results.
+constexpr int kMaxUnconfirmedPassCount = 4;
 
 /// An undetermined job keeps its entry of `previous`.
 void add_survey(const Job& job, const JobSurvey& survey, const AuditRecord& previous, AuditRecord& record) {
@@ -18,18 +20,23 @@ void add_survey(const Job& job, const JobSurvey& survey, const AuditRecord& prev
   if (segments.is_redundant) return;
   record.degraded_jobs.insert(job.id);
   record.awaited_nodes.insert(segments.awaited_nodes.begin(), segments.awaited_nodes.end());
-  const auto previous_entry = std::ranges::find(previous.unreadable_jobs, job.id, &UnreadableJob::job_id);
-  const bool was_unreadable = previous_entry != previous.unreadable_jobs.end();
-  if (segments.get_readability() == Readability::kReadable) {
-    if (segments.has_undetermined_segment && was_unreadable)
-      record.unreadable_jobs.push_back(*previous_entry);
-    return;
+  if (segments.get_readability() != Readability::kReadable) {
+    record.unreadable_jobs.push_back(
+        {job.id, survey.stage == JobStage::kComplete ? Retention::kResult : Retention::kInput,
+         segments.get_readability(), segments.pack_problem});
+  } else if (const auto entry = std::ranges::find(previous.unreadable_jobs, job.id, &UnreadableJob::job_id);
+             segments.has_undetermined_segment && entry != previous.unreadable_jobs.end()) {
+    record.unreadable_jobs.push_back(*entry);
   }
-  record.unreadable_jobs.push_back(
-      {job.id, survey.stage == JobStage::kComplete ? Retention::kResult : Retention::kInput,
-       segments.get_readability(), segments.pack_problem});
-  if (!was_unreadable || *previous_entry != record.unreadable_jobs.back())
-    spdlog::error("event=job_unreadable job={} reason=\"{}\"", job.name, record.explain_readability(job));
+}
+
+/// Returns the jobs that are unreadable in `record`, and are not so for the same reason in `previous`.
+std::set<JobId> find_new_verdicts(const AuditRecord& record, const AuditRecord& previous) {
+  std::set<JobId> job_ids;
+  for (const UnreadableJob& job : record.unreadable_jobs) {
+    if (std::ranges::count(previous.unreadable_jobs, job) == 0) job_ids.insert(job.job_id);
+  }
+  return job_ids;
 }
 
 }  // namespace
@@ -54,11 +61,31 @@ void DataAuditor::run_audit() {
   if (snapshot->revision < view->revision) return;
   restart_after_fault(*view, *snapshot);
 
+  const AuditRecord previous = find_audit_record(*node_.membership.get_mirror());
+  const AuditRecord record = survey_jobs(*snapshot, previous);
+  const std::set<JobId> new_verdicts = find_new_verdicts(record, previous);
+  // The jobs are surveyed in turn, so a pass during which a node returns or fails mixes two states of the
+  // cluster, and names only some of the affected jobs.
+  const bool is_confirmed = std::exchange(last_verdicts_, record.unreadable_jobs) == record.unreadable_jobs;
+  if (!new_verdicts.empty() && !is_confirmed && ++unconfirmed_pass_count_ <= kMaxUnconfirmedPassCount) {
+    next_retry_time_ = {};
+    return;
+  }
+  unconfirmed_pass_count_ = 0;
+  if (record == previous) return;
+  for (const auto& [name, job] : snapshot->jobs) {
+    if (new_verdicts.contains(job->id))
+      spdlog::error("event=job_unreadable job={} reason=\"{}\"", name, record.explain_readability(*job));
+  }
+  node_.etcd.commit_transaction(
+      {{view->coordinator->get_fence()}, {make_put(kAuditKey, encode_audit_record(record))}});
+}
+
+AuditRecord DataAuditor::survey_jobs(const JobSnapshot& snapshot, const AuditRecord& previous) {
   const Clock::time_point start_time = Clock::now();
   const bool is_retry_due = start_time >= next_retry_time_;
-  const AuditRecord previous = find_audit_record(*node_.membership.get_mirror());
   AuditRecord record{.fault_digest = fault_digest_.value_or(0)};
-  for (const auto& [name, job] : snapshot->jobs) {
+  for (const auto& [name, job] : snapshot.jobs) {
     const auto entry = surveys_.find(job->id);
     if (entry == surveys_.end()) continue;
     JobSurvey& survey = entry->second;
@@ -70,9 +97,7 @@ void DataAuditor::run_audit() {
   if (is_retry_due) next_retry_time_ = Clock::now() + kRetryPauseFactor * (Clock::now() - start_time);
   if (start_time >= next_repair_request_time_)
     next_repair_request_time_ = Clock::now() + kRepairRequestInterval;
-  if (record == previous) return;
-  node_.etcd.commit_transaction(
-      {{view->coordinator->get_fence()}, {make_put(kAuditKey, encode_audit_record(record))}});
+  return record;
 }
 
 void DataAuditor::restart_after_fault(const ClusterView& view, const JobSnapshot& snapshot) {

@@ -6,8 +6,8 @@
 namespace dfamin {
 
 /// After each fault, the coordinator surveys every job's input or result, and publishes an AuditRecord. It
-/// surveys a job again until it survives each tolerated loss. Every node passes the record to its storage
-/// service.
+/// surveys a job again until it survives each tolerated loss. A new verdict is published once two passes
+/// agree. Every node passes the record to its storage service.
 class DataAuditor {
  public:
   DataAuditor(const NodeContext& node, StatusPoller& poller);
@@ -15,6 +15,7 @@ class DataAuditor {
 
  private:
   void run_audit();
+  AuditRecord survey_jobs(const JobSnapshot& snapshot, const AuditRecord& previous);
   void restart_after_fault(const ClusterView& view, const JobSnapshot& snapshot);
   /// Asks the nodes that `survey` waits for to repair, unless they know of missing fragments.
   void request_repairs(const SegmentSurvey& survey) const;
@@ -31,6 +32,8 @@ class DataAuditor {
   std::optional<std::uint64_t> fault_digest_;
   std::map<JobId, JobSurvey> surveys_;  ///< Of the jobs that existed at the last fault.
   Clock::time_point next_repair_request_time_{};
+  std::vector<UnreadableJob> last_verdicts_;  ///< Of the last pass, published or not.
+  int unconfirmed_pass_count_ = 0;
 
   PeriodicTask task_;
 };
