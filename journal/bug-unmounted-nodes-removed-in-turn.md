@@ -1,9 +1,17 @@
-# Several unmounted nodes are released one at a time
+# Several unmounted nodes were released one at a time
 
-Open, without a test. Found by a tester, which is a model. Four nodes had restarted without their disks. Each removal exited with 0, and the parts of a job stayed `lost`. On seven nodes, so did a complete result.
+**Found by** a tester, which is a model.
 
-**Cause.** A job blocks no removal if one of its segments would be lost even with that node. The other unmounted nodes make it look so.
+**How it showed.** Four nodes had restarted without their disks. Each removal exited with 0, and the parts of a job stayed `lost` after the mounts.
+On seven nodes, so did a complete result.
 
-**Fix.** None has been tried. Waiting for every restarted holder would let a job that is really lost block removals.
+**Cause.** A job blocked no removal if one of its segments would be lost even with the removed nodes. The other unmounted nodes made it look so.
 
-The same tester showed that `--accept-data-loss` for one node lifts this guard for another, unmounted one.
+**Fix.** A lost job blocks every removal unless it would be lost even with the fragments of all nodes that have restarted since its creation. Each holder
+says in its answer to the probe whether it has. The coordinator's view cannot tell: a new process answers before it registers, and a node also registers after a lost lease.
+
+A running node that has not restarted waits too. The repair may have copied its fragments below the mount point of another node, where the mount hides them.
+
+**Tests.** `test_each_unmounted_node_waits_until_its_own_loss_is_accepted`. `test_audit.py` removes a node beside jobs that were lost without a restart.
+
+**Cost.** Replaced disks look like unmounted ones. To remove a node after they have destroyed a job, delete that job or pass `--accept-data-loss`.

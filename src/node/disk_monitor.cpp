@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "cluster/membership/records.h"
 #include "node/audit_record.h"
 #include "storage/stripe.h"
 
@@ -25,6 +26,7 @@ DiskMonitor::DiskMonitor(const NodeContext& node, StatusPoller& poller)
       poller_(poller),
       data_directory_(node.config.data_directory, O_RDONLY | O_DIRECTORY),
       directory_task_("checking the data directory", kCheckInterval, [this] { check_data_directory(); }),
+      restart_task_("checking for a restart", kCheckInterval, [this] { report_restart(); }),
       withdrawal_task_("checking the disks", kCheckInterval, [this] { update_withdrawal(); }) {}
 
 void DiskMonitor::check_data_directory() const {
@@ -37,6 +39,17 @@ void DiskMonitor::check_data_directory() const {
                    data_directory_.get_path().string());
   std::this_thread::sleep_for(kLogDrainTime);
   std::_Exit(EXIT_FAILURE);
+}
+
+void DiskMonitor::report_restart() {
+  if (is_restart_reported_ || !node_.membership.is_connected()) return;
+  const std::optional<KeyValue> registration =
+      node_.etcd.get_key(make_node_key(kNodePrefix, node_.config.address.id));
+  if (!registration) return;
+  // A job's ID is the revision of its creation.
+  const bool is_first_start = registration->create_revision == registration->mod_revision;
+  node_.storage.set_restart_job_id_limit(is_first_start ? 0 : registration->mod_revision);
+  is_restart_reported_ = true;
 }
 
 void DiskMonitor::update_withdrawal() {

@@ -8,12 +8,14 @@ namespace dfamin {
 /// Responds to faults of the node's own disks. While a disk fails or hangs, the node gives up its lease, and
 /// so its work, its role and its vote, unless the other nodes cannot do without it. If the data directory is
 /// replaced, for example by a late mount, the process exits: its etcd member and its lock are in the old one.
+/// It also tells the storage service which jobs an earlier process may have stored on another disk.
 class DiskMonitor {
  public:
   DiskMonitor(const NodeContext& node, StatusPoller& poller);
 
  private:
   void check_data_directory() const;
+  void report_restart();
   void update_withdrawal();
   bool are_other_nodes_sufficient() const;
 
@@ -26,7 +28,10 @@ class DiskMonitor {
   Clock::time_point next_withdrawal_time_{};
   bool is_withdrawn_ = false;
 
+  bool is_restart_reported_ = false;  ///< Only `restart_task_` uses it.
+
   PeriodicTask directory_task_;
+  PeriodicTask restart_task_;
   PeriodicTask withdrawal_task_;  ///< Does no disk I/O before it acts, and so logs only afterwards.
 };
 

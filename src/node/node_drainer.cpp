@@ -25,29 +25,6 @@ std::string describe_nodes(const ClusterView& view, const std::set<NodeId>& node
   return names.empty() ? "the other nodes" : join_names(std::move(names));
 }
 
-Revision read_accepted_loss_revision(EtcdClient& etcd) {
-  Revision revision = 0;
-  for (const KeyValue& entry : etcd.get_prefix(kDrainedPrefix).entries) {
-    if (entry.value == kDataLossAcceptedValue) revision = std::max(revision, entry.mod_revision);
-  }
-  return revision;
-}
-
-/// A node that has restarted may have done so before its disk was mounted, and then only seems to have lost
-/// its fragments. Before its removal, that matters only for a job which those fragments would restore, and
-/// whose loss no operator has accepted since.
-bool may_draining_node_have_job(const ClusterView& view, const MirrorSnapshot& mirror, const Job& job,
-                                const SegmentSurvey& survey, Revision accepted_loss_revision) {
-  return std::ranges::any_of(view.nodes, [&](const auto& entry) {
-    const auto removal = mirror.get_entries().find(make_node_key(kRemovedPrefix, entry.first));
-    if (removal == mirror.get_entries().end() || entry.second.drained) return false;
-    const Revision start_revision = entry.second.registration_revision;
-    return start_revision > removal->second.create_revision ||
-           (start_revision > std::max(static_cast<Revision>(job.id), accepted_loss_revision) &&
-            !survey.has_segment_lost_elsewhere);
-  });
-}
-
 /// The jobs that have one kind of obstacle, and the nodes that they wait for.
 struct BlockedJobs {
   void add_job(const Job& job, const SegmentSurvey& survey) {
@@ -126,17 +103,23 @@ void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacle
   BlockedJobs moving;
   BlockedJobs unreadable;
   BlockedJobs lost;
+  std::set<NodeId> restarted_nodes;
   for (const Job& job : read_all_jobs(node_.etcd)) {
     const SegmentSurvey survey =
         survey_job(node_, job, SurveyedData::kAll, stop_source_.get_token()).segments;
     if (survey.has_lost_segment) {
-      if (may_draining_node_have_job(view, *node_.membership.get_mirror(), job, survey,
-                                     read_accepted_loss_revision(node_.etcd)))
-        lost.add_job(job, survey);
+      if (survey.has_segment_lost_elsewhere) continue;
+      // Whichever node is removed, the job may need its fragments together with those of unmounted disks.
+      lost.add_job(job, survey);
+      restarted_nodes.insert(survey.restarted_nodes.begin(), survey.restarted_nodes.end());
       continue;
     }
-    if (!survey.is_relocated) moving.add_job(job, survey);
-    if (survey.has_unreachable_segment || survey.has_undetermined_segment) unreadable.add_job(job, survey);
+    const bool is_readable = !survey.has_unreachable_segment && !survey.has_undetermined_segment;
+    // Until the audit has noticed that the data is back, a download after the removal would be refused.
+    const bool awaits_audit =
+        is_readable && get_audit_record(node_.membership).get_readability(job) == Readability::kLost;
+    if (!survey.is_relocated || awaits_audit) moving.add_job(job, survey);
+    if (!is_readable) unreadable.add_job(job, survey);
   }
   if (!moving.names.empty()) {
     obstacles.relocation.insert(
@@ -145,10 +128,10 @@ void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacle
                     join_names(moving.names), describe_nodes(view, moving.awaited_nodes)));
   }
   if (!lost.names.empty()) {
-    obstacles.data_loss.push_back(
-        fmt::format("data of {} is lost, and a removed node has restarted; check that its disk is mounted, "
-                    "delete those jobs, or pass --accept-data-loss",
-                    join_names(lost.names)));
+    obstacles.data_loss.push_back(fmt::format(
+        "data of {} is lost, and may be on {}; each has restarted, so check that its disk is mounted, "
+        "delete those jobs, or pass --accept-data-loss",
+        join_names(lost.names), describe_nodes(view, restarted_nodes)));
   }
   if (!unreadable.names.empty()) {
     obstacles.data_loss.push_back(
@@ -159,12 +142,10 @@ void NodeDrainer::add_job_obstacles(const ClusterView& view, Obstacles& obstacle
 }
 
 void NodeDrainer::mark_drained(const ClusterView& view, NodeId node_id) const {
-  const Transaction transaction{
-      {view.coordinator->get_fence()},
-      {make_put(make_node_key(kRemovedPrefix, node_id), kDrainedValue),
-       make_put(make_node_key(kDrainedPrefix, node_id),
-                view.nodes.at(node_id).data_loss_accepted ? kDataLossAcceptedValue : ""),
-       make_delete(make_node_key(kDrainObstaclePrefix, node_id))}};
+  const Transaction transaction{{view.coordinator->get_fence()},
+                                {make_put(make_node_key(kRemovedPrefix, node_id), kDrainedValue),
+                                 make_put(make_node_key(kDrainedPrefix, node_id), ""),
+                                 make_delete(make_node_key(kDrainObstaclePrefix, node_id))}};
   if (node_.etcd.commit_transaction(transaction).succeeded)
     spdlog::info("event=node_drained node={}", node_id);
 }

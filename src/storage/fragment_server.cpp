@@ -100,6 +100,7 @@ Bytes FragmentServer::probe_fragments(ByteSpan request) {
   for (const FragmentId& fragment : Bytes(request).reinterpret_as<FragmentId>()) {
     FragmentPresence answer = disk_.probe_fragment(fragment);
     answer.presence = std::min(answer.presence, best_presence);
+    answer.has_restarted = fragment.job_id < restart_job_id_limit_;
     reply.write_value(answer);
   }
   return reply.take_bytes();

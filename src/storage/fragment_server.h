@@ -22,6 +22,9 @@ class FragmentServer {
   /// Runs FragmentDisk::retain_groups in the background.
   void retain_groups(LiveGroups live_groups);
 
+  /// See StorageService::set_restart_job_id_limit.
+  void set_restart_job_id_limit(std::uint64_t limit) { restart_job_id_limit_ = limit; }
+
   /// The arrival time of the last write, which indicates a running job.
   Clock::time_point get_last_write_time() const { return last_write_time_; }
 
@@ -46,6 +49,7 @@ class FragmentServer {
   FragmentDisk& disk_;
   DiskProbe& disk_probe_;
   std::atomic<Clock::time_point> last_write_time_{};
+  std::atomic<std::uint64_t> restart_job_id_limit_ = UINT64_MAX;
   std::mutex mutex_;  ///< Guards the next three members.
   std::list<QueuedWrite> queued_writes_;
   std::uint64_t queued_bytes_ = 0;   ///< Includes the batch that is being written.

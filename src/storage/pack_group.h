@@ -22,6 +22,8 @@ struct FragmentPresence {
   Presence presence = Presence::kAbsent;
   std::uint8_t newer_version = 0;       ///< Of kInNewerPack.
   std::uint8_t unreadable_seconds = 0;  ///< Of a pack of kInUnreadablePack, up to the maximum of the type.
+  /// The holder has restarted since the job's creation, so it may have the fragment on an unmounted disk.
+  bool has_restarted = false;
 };
 
 /// Sums over the groups of a disk.

@@ -26,6 +26,9 @@ struct Replica {
 
   bool has_presence(Presence minimum) const { return answer && answer->presence >= minimum; }
   bool is_present() const { return has_presence(Presence::kUnverified); }
+  bool may_be_unmounted() const {
+    return answer && answer->presence == Presence::kAbsent && answer->has_restarted;
+  }
 };
 
 struct SegmentState {
@@ -145,9 +148,11 @@ class SegmentProbe {
     survey.is_redundant = false;
     if (!state.is_enough(may_exist)) {
       survey.has_lost_segment = true;
-      survey.has_segment_lost_elsewhere |= !state.is_enough([&](const Replica& replica) {
-        return may_exist(replica) || (replica.answer && is_removed(replica.node));
-      });
+      survey.has_segment_lost_elsewhere |= !state.is_enough(
+          [&](const Replica& replica) { return may_exist(replica) || replica.may_be_unmounted(); });
+      for (const Replica& replica : state.replicas) {
+        if (replica.may_be_unmounted()) survey.restarted_nodes.insert(replica.node);
+      }
       return;
     }
     const bool depends_on_silent_node = state.is_enough([&](const Replica& replica) {

@@ -95,6 +95,7 @@ SegmentSurvey& SegmentSurvey::operator+=(const SegmentSurvey& other) {
   is_redundant &= other.is_redundant;
   is_relocated &= other.is_relocated;
   awaited_nodes.insert(other.awaited_nodes.begin(), other.awaited_nodes.end());
+  restarted_nodes.insert(other.restarted_nodes.begin(), other.restarted_nodes.end());
   if (pack_problem.empty()) pack_problem = other.pack_problem;
   return *this;
 }
@@ -146,6 +147,10 @@ void StorageService::retain_groups(LiveGroups live_groups) {
 }
 
 void StorageService::set_job_reserve(std::uint64_t bytes) { state_->job_reserve_bytes = bytes; }
+
+void StorageService::set_restart_job_id_limit(std::uint64_t limit) {
+  state_->server.set_restart_job_id_limit(limit);
+}
 
 void StorageService::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {
   state_->repairer.set_unreadable_jobs(std::move(job_ids));

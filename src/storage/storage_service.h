@@ -118,8 +118,10 @@ enum class Readability : std::uint8_t {
 /// What the holders of some segments have answered.
 struct SegmentSurvey {
   bool has_lost_segment = false;
-  /// A segment would be lost even if the draining nodes still had the fragments of their slots.
+  /// A segment would be lost even if every holder that has restarted since the job's creation had its
+  /// fragments on an unmounted disk.
   bool has_segment_lost_elsewhere = false;
+  std::set<NodeId> restarted_nodes;  ///< Those of them that lack a fragment of a lost segment.
   bool has_unreachable_segment = false;
   /// The readability of a segment depends on a healthy node that has not replied.
   bool has_undetermined_segment = false;
@@ -186,6 +188,10 @@ class StorageService {
 
   /// Repair leaves this much free for the accepted jobs, instead of taking over fragments or adding parity.
   void set_job_reserve(std::uint64_t bytes);
+
+  /// Only jobs with a lower ID existed before this node's restart; 0 at its first start. Until this call, all
+  /// jobs count as older. See SegmentSurvey::has_segment_lost_elsewhere.
+  void set_restart_job_id_limit(std::uint64_t limit);
 
   /// Names the jobs that need a segment which is not readable. Storage cannot find them itself: the remains
   /// of an interrupted write look like a lost segment, and a segment may have no fragment left.

@@ -65,7 +65,7 @@ def test_removal_waits_for_a_node_that_is_down_with_the_only_copy(start_cluster,
     fragment_directory = cluster.directory / "node-0/data/fragments"
     hidden_directory = fragment_directory.rename(cluster.directory / "hidden")
     cluster.start_nodes()
-    wait_for_obstacle(cluster, 0, "job finished, job uploaded is lost, and a removed node has restarted")
+    wait_for_obstacle(cluster, 0, "job finished, job uploaded is lost, and may be on node 0")
     hidden_directory.replace(fragment_directory)
     remove_node(cluster, 0)
     cluster.run("submit", "uploaded", "--wait")
@@ -83,10 +83,33 @@ def test_removal_waits_for_a_node_that_restarted_without_its_disk(start_cluster,
     cluster.start_nodes()
     cluster.run("cluster", "add", "--directory", cluster.directory)
     wait_until(lambda: cluster.run_json("status", "finished")["data_status"] == "lost")
-    wait_for_obstacle(cluster, 1, "job finished is lost, and a removed node has restarted")
+    wait_for_obstacle(cluster, 1, "job finished is lost, and may be on node 1;")
     hidden_directory.replace(fragment_directory)
     remove_node(cluster, 1)
     download_result(cluster, "finished", tmp_path)
+
+
+def test_each_unmounted_node_waits_until_its_own_loss_is_accepted(start_cluster, small_input):
+    cluster = start_cluster(5)
+    cluster.run("upload", "uploaded", small_input)  # No single node has enough fragments to restore it.
+    wait_until(lambda: get_status(cluster)["fully_redundant"])
+    cluster.stop_nodes()
+    fragment_directories = [cluster.directory / f"node-{node_id}/data/fragments" for node_id in range(5)]
+    for node_id, directory in enumerate(fragment_directories):
+        directory.rename(cluster.directory / f"hidden-{node_id}")
+    cluster.start_nodes()
+    wait_for_obstacle(cluster, 4, "job uploaded is lost, and may be on node 0, node 1")
+    remove_node(cluster, 4, "--accept-data-loss")
+    wait_for_obstacle(cluster, 3, "job uploaded is lost, and may be on node 0, node 1")
+
+    # Only two disks return, and the job needs both.
+    cluster.stop_nodes()
+    for node_id in (2, 3):
+        (cluster.directory / f"hidden-{node_id}").replace(fragment_directories[node_id])
+    cluster.node_count = 4
+    cluster.start_nodes()
+    remove_node(cluster, 3)
+    cluster.run("submit", "uploaded", "--wait")
 
 
 def test_unfinished_part_holds_up_a_removal_and_is_not_finished_once_lost(start_cluster):
