@@ -93,12 +93,13 @@ class MutationTest : public testing::Test {
 TEST_F(MutationTest, AgreesWithNaiveCheckerOnPiecesOfFewRows) { compare_verdicts(100, 40, 25); }
 TEST_F(MutationTest, AgreesWithNaiveCheckerOnPiecesOfManyRows) { compare_verdicts(3000, 8, 25); }
 
-// Reaches the largest pieces. Disabled because it takes minutes; run it after a change of a threshold in
-// src/verify. journal/verification.md has the results.
-TEST_F(MutationTest, DISABLED_AgreesWithNaiveCheckerOnLargeInputs) {
+#ifdef NDEBUG
+// Reaches the largest pieces. Takes two minutes, and sanitizer builds are ten times slower.
+TEST_F(MutationTest, AgreesWithNaiveCheckerOnLargeInputs) {
   compare_verdicts(50'000, 4, 50);
   compare_verdicts(600'000, 1, 30);
 }
+#endif
 
 // StoredProof::get_verdict expects the original output and state map of any accepted proof.
 TEST_F(MutationTest, InvertedBitIsRejectedOrLeavesResultUnchanged) {
