@@ -1,7 +1,7 @@
 """A fault in code that the verifier shares with the producer of the result must not yield a result."""
 
+import itertools
 import re
-import subprocess
 
 import local_cluster
 import pytest
@@ -19,8 +19,9 @@ LOCAL_MUTANTS = [
            "if (word_count == 1) std::ranges::replace(words, 5000U, 4999U);", "wrong numbering"),
     Mutant("written_state_map", "automaton/part_writer.cpp", "digest_ += digest_state_map(",
            "const_cast<StateId&>(entries[0]) ^= 1;", r"out\.map: digest is"),
+    Mutant("block_count", "refine/rounds/rounds.cpp", "last_round_ = std::move(rounds.last_round);",
+           "std::ranges::replace(rounds.new_block_counts, 0U, 4096U);", r"round \d+ adds 4096 blocks"),
 ]
-HANGING_MUTANT = next(mutant for mutant in LOCAL_MUTANTS if mutant.name == "decoded_record")
 CLUSTER_MUTANTS = [
     Mutant("swapped_keys", "shard/lookup_plan.cpp", "return values;",
            "if (auto* key = std::ranges::find(values, 5000U); key + 1 < values.end() && key[1] == 5001) "
@@ -29,32 +30,25 @@ CLUSTER_MUTANTS = [
            "if (request.size() > 100) const_cast<std::byte&>((*reply)[reply->size() - 9]) ^= std::byte{1};",
            "a lookup returned other values|has target"),
 ]
+# On a saturated machine, minimize would use one thread, with which `decoded_record` corrupts no message.
+IDLE_MACHINE = Mutant("decoded_record", "base/machine.cpp", "double load_average = 0;", "return false;", "")
 
 
 @pytest.fixture(scope="module")
 def mutant_binary(tmp_path_factory):
-    return build_mutant_binary(LOCAL_MUTANTS + CLUSTER_MUTANTS, tmp_path_factory.mktemp("mutants"))
-
-
-def make_arguments(input_file, directory):
-    return ["minimize", input_file, "-o", directory / "out.dfa", "--state-map", directory / "out.map"]
-
-
-def assert_no_result(mutant, arguments, monkeypatch, directory):
-    monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
-    process = CommandRunner().run(*arguments, exit_code=None)
-    assert process.returncode > 0 and re.search(mutant.expected_error, process.stderr), mutant.name
-    assert not list(directory.iterdir())
+    mutants = [*LOCAL_MUTANTS, *CLUSTER_MUTANTS, IDLE_MACHINE]
+    return build_mutant_binary(mutants, tmp_path_factory.mktemp("mutants"))
 
 
 def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monkeypatch, tmp_path):
     """One test, because each test process would build the binary again."""
     monkeypatch.setattr(local_cluster, "BINARY", mutant_binary)
-    arguments = make_arguments(small_input, tmp_path)
-    for mutant in LOCAL_MUTANTS:
-        # The next test runs HANGING_MUTANT with the default thread count.
-        options = ["--threads", 1] if mutant is HANGING_MUTANT else []
-        assert_no_result(mutant, arguments + options, monkeypatch, tmp_path)
+    arguments = ["minimize", small_input, "-o", tmp_path / "out.dfa", "--state-map", tmp_path / "out.map"]
+    for mutant, options in itertools.product(LOCAL_MUTANTS, [[], ["--threads", 2]]):
+        monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
+        process = CommandRunner().run(*arguments, *options, exit_code=None)
+        assert process.returncode > 0 and re.search(mutant.expected_error, process.stderr), mutant.name
+        assert not list(tmp_path.iterdir())
 
     for mutant in CLUSTER_MUTANTS:
         monkeypatch.setenv(MUTANT_VARIABLE, mutant.name)
@@ -64,14 +58,6 @@ def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monk
 
     monkeypatch.setenv(MUTANT_VARIABLE, "none")
     CommandRunner().run(*arguments)
-
-
-@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired,
-                   reason="an attempt never ends, unless a saturated machine makes minimize use one thread")
-def test_corrupt_records_end_a_command_on_several_threads(mutant_binary, small_input, monkeypatch, tmp_path):
-    monkeypatch.setattr(local_cluster, "BINARY", mutant_binary)
-    monkeypatch.setattr(local_cluster, "TIMEOUT_SECONDS", 20)
-    assert_no_result(HANGING_MUTANT, make_arguments(small_input, tmp_path), monkeypatch, tmp_path)
 
 
 def test_every_shared_header_is_documented():

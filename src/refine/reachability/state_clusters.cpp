@@ -8,6 +8,7 @@
 #include "refine/recent_states.h"
 #include "refine/search/parents.h"
 #include "refine/sort.h"
+#include "refine/step_limit.h"
 #include "shard/lookup.h"
 
 namespace dfamin {
@@ -287,8 +288,9 @@ class Clustering {
       }
     }
     proposals_ = {};
-    while (all_reduce_value(shard_.communicator, copy_values_of_roots(joined_roots, roots_)) != 0) {
-    }
+    std::uint64_t step_count = 0;
+    while (all_reduce_value(shard_.communicator, copy_values_of_roots(joined_roots, roots_)) != 0)
+      check_step_count("the search for cluster roots", ++step_count, kMaxDoublingStepCount);
     std::uint64_t join_count = 0;
     for_each_slice(joined_roots,
                    [&](std::span<const LocalIndex> slice) { join_count += move_sizes(slice, max_size); });

@@ -1,5 +1,8 @@
 #include "refine/rounds/rounds.h"
 
+#include <fmt/format.h>
+
+#include "base/errors.h"
 #include "refine/hashing/hash_rounds.h"
 #include "refine/index/row_sample.h"
 #include "refine/jumps/jump_planner.h"
@@ -145,6 +148,11 @@ class Refinement {
     last_round_ = std::move(rounds.last_round);
     for (const StateId new_block_count : rounds.new_block_counts) {
       if (is_stable(context_.checkpoint, reachable_count_)) break;  // A batch notices that only at its end.
+      if (std::uint64_t{progress_.block_count} + new_block_count > reachable_count_) {
+        throw VerificationError(
+            fmt::format("corrupt computation: round {} adds {} blocks to {}, for {} reachable states",
+                        progress_.round, new_block_count, progress_.block_count, reachable_count_));
+      }
       context_.checkpoint.block_counts.push_back(progress_.block_count += new_block_count);
       ++progress_.round;
     }

@@ -1,11 +1,14 @@
 #include "refine/rounds/tree_round.h"
 
 #include "refine/rounds/sections.h"
+#include "refine/step_limit.h"
 
 namespace dfamin {
 namespace {
 
 constexpr std::size_t kMaxCachedSizeCount = std::size_t{1} << 20;
+/// One query fetches all missing sizes, and the outcome follows it.
+constexpr std::uint64_t kMaxReplyCount = 2;
 
 struct BlockSize {
   BlockId block;
@@ -69,7 +72,8 @@ std::optional<RoundResult> TreeRound::split_blocks(const RoundKeys& keys, Piggyb
   if (cached_sizes_.size() > kMaxCachedSizeCount || cached_next_block_ != scope_.get_next_block())
     cached_sizes_.clear();
 
-  while (true) {
+  for (std::uint64_t reply_count = 1;; ++reply_count) {
+    check_step_count("the query of block sizes", reply_count, kMaxReplyCount);
     const Bytes message =
         shard_.communicator.broadcast_bytes(shard_.rank == 0 ? encode_reply(requests) : Bytes());
     ByteReader reader(message);
