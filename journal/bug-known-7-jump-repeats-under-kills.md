@@ -16,7 +16,9 @@ input gets its tree without them.
 
 **Cost.** Version 7 of the checkpoint, which still reads version 6. A save of the depths has 12 bytes a state in place of 4.
 
-**Remains.** Listing the edges and one pointer jumping save nothing within themselves. On that busy core each takes 1.1 to 1.5 s, and listing the
-edges over 2 s on a loaded machine, so kills after 2 s still stopped the job there. The whole jump had needed 8 s without a fault.
-`ReachabilityTest.ExactDepthsCommitWithinEachStage` is an expected failure for this. The schedule `frequent41000` passed unchanged in one run, at a
-load average of about 150 on 32 cores.
+**Second fix.** Listing the edges and a pointer jumping saved nothing within themselves. Each took 1.1 to 1.5 s on that busy core, and more on a loaded
+machine. The edges of a chunk are now listed on first use. An interrupted jump saves its links between steps, at 12 bytes a state, or 24 for a path
+hash, and one more exchange a step. The tests are `Jumps.ContinueEachPointerJumpingFromSavedLinks` and `ReachabilityTest.ExactDepthsCommitWithinEachStage`.
+
+**Remains.** At a load average above 100 on 32 cores, the script no longer found six epochs without a commit, but the rounds had not ended after its
+180 s and 14 kills. Building a spanning tree or the solver's shortcuts saves nothing, and a resumed solver expands all states again.

@@ -9,7 +9,7 @@ namespace {
 
 /// Raise it with any change to the fields or to the meaning of what they name. A job that has a checkpoint of
 /// an unreadable version recomputes from its input.
-constexpr FormatVersion kCheckpointFormat{"checkpoint", 7, 6};
+constexpr FormatVersion kCheckpointFormat{"checkpoint", 8, 6};
 
 /// Calls `visit` on every field but the jumps, in the stored order.
 void visit_fields(auto& checkpoint, std::uint32_t version, auto visit) {
@@ -36,6 +36,8 @@ void visit_fields(auto& checkpoint, std::uint32_t version, auto visit) {
   auto& jump = jump_progress.finished_jump;
   visit_each(jump_progress.search_states, jump_progress.depth_schedule, jump_progress.equation,
              jump_progress.equation_direction, jump.round, jump.rule, jump.symbol, jump.records);
+  if (version == 7) return;
+  visit_each(jump_progress.links, jump_progress.link_kind);
 }
 
 void visit_jumps(auto& jumps, auto visit) {

@@ -32,6 +32,9 @@ struct DepthSchedule {
       0;  ///< When it next carries the depths down its tree. 0 until it has a tree.
 };
 
+/// The pointer jumpings that save their progress.
+enum class LinkKind : std::uint32_t { kNone, kExactDepths, kEstimatedDepths, kPathHashes };
+
 /// What the jumps have computed beyond their certificates. It saves time, and changes no block number.
 struct JumpProgress {
   Dataset depths;  ///< For each state, an upper bound on its distance from the start. May be empty.
@@ -44,6 +47,8 @@ struct JumpProgress {
   std::uint32_t equation_direction = 0;  ///< Its Direction.
   JumpCertificate
       finished_jump;  ///< The jump of this round, if only the round itself remains. Otherwise of round 0.
+  Dataset links;      ///< The link of each state in an unfinished pointer jumping of `link_kind`.
+  LinkKind link_kind = LinkKind::kNone;
 };
 
 /// When the next round batch may start. A function of the input alone.

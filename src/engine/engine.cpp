@@ -38,7 +38,8 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
   shared.jump_progress = {.has_exact_depths = checkpoint.jump_progress.has_exact_depths,
                           .depth_schedule = checkpoint.jump_progress.depth_schedule,
                           .equation_direction = checkpoint.jump_progress.equation_direction,
-                          .finished_jump = checkpoint.jump_progress.finished_jump};
+                          .finished_jump = checkpoint.jump_progress.finished_jump,
+                          .link_kind = checkpoint.jump_progress.link_kind};
   shared.jump_progress.finished_jump.records.clear();
   for (JumpCertificate& jump : shared.quotient.jumps) jump.records.clear();
   shared.quotient.traces = {checkpoint.quotient.traces.seed, checkpoint.quotient.traces.pass_count};

@@ -255,6 +255,41 @@ TEST(Jumps, CommitEachStageAfterACrash) {
   EXPECT_EQ(stages, (std::set<std::string>{"search", "tree", "exact", "equation", "values", "finished"}));
 }
 
+// Each epoch ends with its first commit, so the jumps end only if each saved step is a step forward.
+TEST(Jumps, ContinueEachPointerJumpingFromSavedLinks) {
+  Automaton chains = allocate_rows(0, 30);
+  append_chains(200, chains);
+  RandomEngine random(1);
+  const std::map<LinkKind, Automaton> inputs{
+      {LinkKind::kEstimatedDepths, chains},
+      {LinkKind::kExactDepths, shuffle_states(chains, random)},
+      {LinkKind::kPathHashes,
+       shuffle_states(
+           make_generator({.family = "fibonacci", .state_count = 6765, .symbol_count = 1, .reduction = 1})
+               ->generate_automaton(),
+           random)}};
+  for (const auto& [kind, input] : inputs) {
+    SCOPED_TRACE(testing::Message() << "link kind " << static_cast<int>(kind));
+    SimulatedJob undisturbed(input, 1, 1);
+    undisturbed.run_epoch(kEagerOptions);
+    const Checkpoint& expected = undisturbed.get_checkpoint();
+    std::uint64_t resumed_count = 0;
+    for (std::uint64_t seed = 0; seed < 8; ++seed) {
+      SimulatedJob job(input, kRankCount, seed);
+      job.schedule_commit_crashes(expected.quotient.jumps.at(0).round);
+      for (std::uint64_t crash_count = 0; !job.run_epoch(kEagerOptions, /*operation_limit=*/UINT64_MAX);) {
+        ASSERT_LT(++crash_count, 1000);
+        resumed_count += job.get_checkpoint().jump_progress.link_kind == kind;
+        if (seed >= 2) job.change_membership();
+      }
+      EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
+      EXPECT_EQ(job.get_checkpoint().digest, expected.digest);
+      EXPECT_TRUE(job.get_checkpoint().jump_progress.links.empty());
+    }
+    EXPECT_GT(resumed_count, 0);
+  }
+}
+
 // A jump is due after 1,024 rounds at the latest, and the checks are a quarter of the rounds apart.
 TEST(Jumps, BoundTheRoundsWithDefaultOptions) {
   for (const char* family : {"mixed", "literal", "counter"}) {

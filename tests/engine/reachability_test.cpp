@@ -234,7 +234,6 @@ struct CommitGapSink final : ProgressSink {
   std::uint64_t max_gap = 0;
 };
 
-// An expected failure: pointer jumping saves no progress.
 TEST(ReachabilityTest, ExactDepthsCommitWithinEachStage) {
   Automaton input{{kDepth, 1, 0}, {1, Buffer<Label>(kDepth, 0)}};
   for (StateId state = 0; state < kDepth; ++state) input.rows.targets.push_back((state + 1) % kDepth);
@@ -252,7 +251,7 @@ TEST(ReachabilityTest, ExactDepthsCommitWithinEachStage) {
     compute_exact_depths({shard, {}, rows, checkpoint, sink}, /*is_resumed=*/true, /*spare_bytes=*/0);
     if (shard.rank == 0) max_gap = sink.max_gap;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_gap, 10), "max_gap");
+  EXPECT_LE(max_gap, 10);
 }
 
 // With 64 ranks, few levels are passed within a rank. A search by levels takes over 1,500 operations.

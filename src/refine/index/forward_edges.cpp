@@ -20,33 +20,39 @@ void for_each_row(const RefineContext& context, std::span<const Chunk> chunks, S
 }
 
 ForwardEdges::ForwardEdges(const RefineContext& context, std::uint64_t max_memory_bytes)
-    : chunk_bits_(context.shard.chunk_bits),
+    : context_(context),
+      chunk_bits_(context.shard.chunk_bits),
       symbol_count_(context.shard.shape.symbol_count),
-      rows_(context.shard.local_state_count) {
-  PackedRows packed;
-  ScratchWriter writer(context.shard.memory.scratch_space, "targets");
-  for (const Chunk& chunk : context.shard.chunks) {
-    add_chunk(context.input, chunk, packed);
-    if (chunks_.back().symbols.empty()) inline_single_targets(chunk);
-    const auto count_bytes = [&patches = chunks_.back()] {
-      return std::span(patches.copied_targets).size_bytes() + std::span(patches.symbols).size_bytes() +
-             std::span(patches.symbol_sets).size_bytes();
-    };
-    if (count_bytes() != 0 && memory_bytes_ + count_bytes() > max_memory_bytes) spill_last_chunk(writer);
-    memory_bytes_ += count_bytes();
-  }
+      chunks_(context.shard.chunks.size()),
+      rows_(context.shard.local_state_count),
+      is_listed_(chunks_.size()),
+      writer_(context.shard.memory.scratch_space, "targets"),
+      max_memory_bytes_(max_memory_bytes) {}
+
+void ForwardEdges::list_chunk(std::size_t chunk_index) {
+  const Chunk& chunk = context_.shard.chunks[chunk_index];
+  ChunkPatches& patches = chunks_[chunk_index];
+  add_chunk(context_.input, chunk, packed_);
+  if (patches.symbols.empty()) inline_single_targets(chunk);
+  const auto count_bytes = [&] {
+    return std::span(patches.copied_targets).size_bytes() + std::span(patches.symbols).size_bytes() +
+           std::span(patches.symbol_sets).size_bytes();
+  };
+  if (count_bytes() != 0 && memory_bytes_ + count_bytes() > max_memory_bytes_) spill_patches(patches);
+  memory_bytes_ += count_bytes();
+  is_listed_.set_bit(chunk_index);
+  if (++listed_count_ == chunks_.size()) packed_ = {};
 }
 
-/// Does nothing if `writer` refuses the patches.
-void ForwardEdges::spill_last_chunk(ScratchWriter& writer) {
-  ChunkPatches& patches = chunks_.back();
+/// Does nothing if `writer_` refuses the patches.
+void ForwardEdges::spill_patches(ChunkPatches& patches) {
   Bytes bytes(std::as_bytes(std::span(patches.symbol_sets)));
   const std::size_t targets_offset = bytes.size();
   bytes.append(std::as_bytes(
       std::span(patches.targets, std::max(patches.copied_targets.size(), patches.symbols.size()))));
   const std::size_t symbols_offset = bytes.size();
   bytes.append(std::as_bytes(std::span(patches.symbols)));
-  std::optional<ScratchRecord> record = writer.append_record(bytes);
+  std::optional<ScratchRecord> record = writer_.append_record(bytes);
   if (!record) return;
   spilled_chunks_.push_back({*std::move(record), targets_offset, symbols_offset});
   patches = {.spilled = &spilled_chunks_.back()};
@@ -76,8 +82,8 @@ std::span<const StateId> ForwardEdges::read_spilled_targets(const SpilledPatches
 void ForwardEdges::add_chunk(InputRows& input, const Chunk& chunk, PackedRows& packed) {
   const ByteSpan piece = input.get_first_piece(chunk);
   const StateId* stored_targets = piece.empty() ? nullptr : find_stored_targets(piece, symbol_count_, packed);
-  chunks_.push_back({packed.get_row_count() == chunk.state_count ? stored_targets : nullptr});
-  if (chunks_.back().targets != nullptr && !add_rows(chunk, packed)) return;
+  if (packed.get_row_count() == chunk.state_count) get_patches(chunk.first_index).targets = stored_targets;
+  if (get_patches(chunk.first_index).targets != nullptr && !add_rows(chunk, packed)) return;
   bool is_one_piece = false;
   input.for_each_piece(chunk, [&](StateId, const PackedRows& rows) {
     is_one_piece = rows.get_row_count() == chunk.state_count;
@@ -101,7 +107,7 @@ bool ForwardEdges::add_rows(const Chunk& chunk, const PackedRows& packed) {
 }
 
 void ForwardEdges::copy_patches(const Chunk& chunk, const PackedRows& packed) {
-  ChunkPatches& patches = chunks_.back();
+  ChunkPatches& patches = get_patches(chunk.first_index);
   if (patches.targets == nullptr) {
     patches.copied_targets = packed.patch_targets;
     patches.targets = patches.copied_targets.data();
@@ -120,7 +126,7 @@ void ForwardEdges::copy_patches(const Chunk& chunk, const PackedRows& packed) {
 /// take none, so they are copied only if most rows have a reference.
 bool ForwardEdges::inherits_few_targets(const Chunk& chunk) const {
   constexpr StateId kSampleSize = 4;
-  const ChunkPatches& patches = chunks_.back();
+  const ChunkPatches& patches = chunks_[chunk.first_index >> chunk_bits_];
   std::size_t target_count = 0;
   StateId reference_count = 0;
   for (StateId sample = 1; sample <= kSampleSize; ++sample) {
@@ -134,9 +140,9 @@ bool ForwardEdges::inherits_few_targets(const Chunk& chunk) const {
          (!patches.copied_targets.empty() || 2 * reference_count > kSampleSize);
 }
 
-/// Gives a row of the last chunk its inherited patches in place of its reference.
+/// Gives a row of the chunk that is being listed its inherited patches in place of its reference.
 void ForwardEdges::flatten_row(LocalIndex index) {
-  ChunkPatches& patches = chunks_.back();
+  ChunkPatches& patches = get_patches(index);
   if (patches.copied_targets.empty())
     patches.copied_targets.append({patches.targets, patches.symbols.size()});
   const PatchList list = collect_patches(index, [](LocalIndex) { return false; });
@@ -148,7 +154,7 @@ void ForwardEdges::flatten_row(LocalIndex index) {
 }
 
 void ForwardEdges::flatten_all_rows(const Chunk& chunk) {
-  ChunkPatches& patches = chunks_.back();
+  ChunkPatches& patches = get_patches(chunk.first_index);
   const std::size_t old_count = patches.symbols.size();
   for (StateId row = 0; row < chunk.state_count; ++row) flatten_row(chunk.first_index.add_offset(row));
   for (Row& row : std::span(rows_).subspan(chunk.first_index, chunk.state_count))
@@ -162,7 +168,7 @@ void ForwardEdges::flatten_all_rows(const Chunk& chunk) {
 void ForwardEdges::flatten_long_chains(const Chunk& chunk) {
   constexpr std::uint32_t kCostPerRow = 2;
   const std::uint32_t max_cost = 3 * symbol_count_ + 8;
-  ChunkPatches& patches = chunks_.back();
+  ChunkPatches& patches = get_patches(chunk.first_index);
   const std::size_t old_count = patches.symbols.size();
   Buffer<std::uint32_t> costs(chunk.state_count, 0);
   for (StateId offset = chunk.state_count; offset-- > 0;) {
@@ -182,7 +188,7 @@ void ForwardEdges::flatten_long_chains(const Chunk& chunk) {
 /// Makes a step along a path cost one cache miss.
 void ForwardEdges::inline_single_targets(const Chunk& chunk) {
   for (Row& row : std::span(rows_).subspan(chunk.first_index, chunk.state_count)) {
-    if (row.patch_count == 1) row = {chunks_.back().targets[row.first_patch], 0, 0};
+    if (row.patch_count == 1) row = {get_patches(chunk.first_index).targets[row.first_patch], 0, 0};
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "refine/bitmap.h"
 #include "refine/context.h"
 #include "shard/lookup.h"
 
@@ -29,6 +30,12 @@ class ForwardEdges {
   /// Refers to the stored targets of `context.input` where it can, and keeps up to `max_memory_bytes` of
   /// other patches in memory.
   ForwardEdges(const RefineContext& context, std::uint64_t max_memory_bytes);
+
+  /// Lists the edges of the chunk of a state, unless they are listed. Must precede all other calls for it.
+  void list_edges(LocalIndex index) {
+    if (!is_listed_.test_bit(index >> chunk_bits_)) [[unlikely]]
+      list_chunk(index >> chunk_bits_);
+  }
 
   /// Of the patches.
   std::uint64_t get_memory_bytes() const { return memory_bytes_; }
@@ -120,7 +127,9 @@ class ForwardEdges {
   const Value* read_spilled_values(const SpilledPatches& patches, std::size_t offset, std::size_t first,
                                    std::size_t count) const;
   std::span<const StateId> read_spilled_targets(const SpilledPatches& patches, Row row) const;
-  void spill_last_chunk(ScratchWriter& writer);
+  ChunkPatches& get_patches(LocalIndex index) { return chunks_[index >> chunk_bits_]; }
+  void list_chunk(std::size_t chunk_index);
+  void spill_patches(ChunkPatches& patches);
   PatchList collect_patches(LocalIndex index, StateFilter is_covered) const;
   void add_chunk(InputRows& input, const Chunk& chunk, PackedRows& packed);
   /// Returns whether some row has a reference.
@@ -132,10 +141,16 @@ class ForwardEdges {
   void inline_single_targets(const Chunk& chunk);
   void flatten_long_chains(const Chunk& chunk);
 
+  const RefineContext& context_;
   unsigned chunk_bits_;
   std::uint32_t symbol_count_;
   std::vector<ChunkPatches> chunks_;
   IndexedBuffer<LocalIndex, Row> rows_;
+  Bitmap is_listed_;  ///< By chunk.
+  ScratchWriter writer_;
+  std::uint64_t max_memory_bytes_;
+  PackedRows packed_;  ///< Reused by add_chunk, until all chunks are listed.
+  std::size_t listed_count_ = 0;
   std::uint64_t memory_bytes_ = 0;
   std::deque<SpilledPatches> spilled_chunks_;
   mutable std::vector<ScratchWindow> windows_;  ///< A direct-mapped cache of pages for each type of value.

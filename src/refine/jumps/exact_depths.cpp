@@ -98,7 +98,6 @@ class ExactDepths {
     save_column<std::uint32_t>(context_, forest_.depths, progress_.depths);
   }
 
-  /// Listing the edges takes as long as any other stage, so it waits for the first stage that needs them.
   DepthSearch& start_search() {
     if (!search_)
       search_.emplace(context_, DepthGoal::kShortest, forest_.depths, is_resumed_, spare_bytes_, &frontier_);
@@ -106,7 +105,8 @@ class ExactDepths {
   }
 
   Buffer<StateId> build_search_tree(Buffer<std::uint32_t> keys) {
-    return build_spanning_tree(context_, start_search().get_edges(), std::move(keys));
+    start_search().list_all_edges();
+    return build_spanning_tree(context_, search_->get_edges(), std::move(keys));
   }
 
   void copy_frontier() {
@@ -136,9 +136,13 @@ class ExactDepths {
       if (is_resumed_) save_progress();
     }
     if (schedule.next_tree_step != 0 && schedule.step_count >= schedule.next_tree_step) {
+      const bool has_unsaved_steps = has_improvers_;
       update_parents();
+      // Saved links must have been made from the saved parents and depths.
+      if (is_resumed_ && has_unsaved_steps) save_progress();
       carry_depths(context_, forest_.parents, forest_.depths,
-                   std::bind_front(&ExactDepths::lower_depth, this));
+                   std::bind_front(&ExactDepths::lower_depth, this),
+                   SavedLinks(context_, LinkKind::kExactDepths, is_resumed_));
       schedule.next_tree_step = schedule.step_count + std::max(min_interval_, schedule.step_count / 4);
       if (is_resumed_) save_progress();
     }
@@ -191,10 +195,13 @@ class ExactDepths {
     copy_frontier();
     search_.reset();
     const Buffer<StateId> parents = build_frontier_tree();
-    carry_depths(context_, parents, forest_.depths, [&](LocalIndex index, std::uint32_t depth) {
-      lower_depth(index, depth);
-      forest_.parents[index] = parents[index];
-    });
+    carry_depths(
+        context_, parents, forest_.depths,
+        [&](LocalIndex index, std::uint32_t depth) {
+          lower_depth(index, depth);
+          forest_.parents[index] = parents[index];
+        },
+        SavedLinks(context_, LinkKind::kExactDepths, /*is_resumed=*/false));
   }
 
   const RefineContext& context_;

@@ -41,9 +41,8 @@ struct HashLink {
   std::uint64_t sum;
 };
 
-}  // namespace
-
-JumpColumns compute_path_hashes(const JumpScope& scope, Buffer<StateId> block_sizes, std::uint32_t symbol) {
+Buffer<HashLink> make_links(const JumpScope& scope, std::span<const StateId> block_sizes,
+                            std::uint32_t symbol) {
   Buffer<HashLink> links(block_sizes.size());
   for (LocalIndex index{}; index < links.size(); ++index)
     links[index] = {kNoState, 0, scope.partition.get_member(index).block};
@@ -52,7 +51,16 @@ JumpColumns compute_path_hashes(const JumpScope& scope, Buffer<StateId> block_si
       [&](LocalIndex index, std::span<const StateId> row) {
         links[index] = {row[symbol], kPathHashMultiplier, links[index].sum};
       });
-  follow_paths(scope.context, links);
+  return links;
+}
+
+}  // namespace
+
+JumpColumns compute_path_hashes(const JumpScope& scope, Buffer<StateId> block_sizes, std::uint32_t symbol) {
+  SavedLinks saved_links(scope.context, LinkKind::kPathHashes, scope.is_resumed);
+  const Buffer<HashLink> links = saved_links.resume_links<HashLink>(
+      [&] { return make_links(scope, block_sizes, symbol); },
+      [&](Buffer<HashLink>& unfinished) { follow_paths(scope.context, unfinished, &saved_links); });
 
   JumpColumns columns{.parameters = std::move(block_sizes), .values = Buffer<std::uint64_t>(links.size())};
   scope.for_each_member(scope.shard.chunks, [&](LocalIndex index, const Member& member) {

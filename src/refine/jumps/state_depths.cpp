@@ -49,6 +49,12 @@ struct DepthLink {
   std::uint32_t depth;
 };
 
+/// Collective. Whether the jump has saved its equation, so that only the solver can advance it.
+bool has_later_stage(const JumpScope& scope) {
+  return is_true_on_any_rank(scope.shard.communicator,
+                             !scope.context.checkpoint.jump_progress.equation.empty());
+}
+
 }  // namespace
 
 bool has_ascending_tree(const RefineContext& context) {
@@ -58,10 +64,16 @@ bool has_ascending_tree(const RefineContext& context) {
 
 void carry_depths(const RefineContext& context, std::span<const StateId> parents,
                   std::span<const std::uint32_t> depths,
-                  absl::FunctionRef<void(LocalIndex, std::uint32_t depth)> lower_depth) {
-  Buffer<DepthLink> links(parents.size());
-  for (LocalIndex index{}; index < links.size(); ++index) links[index] = {parents[index], 1, depths[index]};
-  follow_acyclic_paths(context, links);
+                  absl::FunctionRef<void(LocalIndex, std::uint32_t depth)> lower_depth,
+                  SavedLinks saved_links) {
+  const auto make_links = [&] {
+    Buffer<DepthLink> links(parents.size());
+    for (LocalIndex index{}; index < links.size(); ++index) links[index] = {parents[index], 1, depths[index]};
+    return links;
+  };
+  const Buffer<DepthLink> links = saved_links.resume_links<DepthLink>(
+      make_links,
+      [&](Buffer<DepthLink>& unfinished) { follow_acyclic_paths(context, unfinished, &saved_links); });
   for (LocalIndex index{}; index < links.size(); ++index) {
     if (links[index].depth < depths[index]) lower_depth(index, links[index].depth);
   }
@@ -76,8 +88,10 @@ std::optional<StateDepths> estimate_depths(const JumpScope& scope, std::uint32_t
     if (scope.subscriptions.get_in_degree(index) >= root_in_degree) result.parents[index] = kNoState;
     result.depths[index] = result.parents[index] == kNoState ? 0 : kUnvisitedDepth;
   }
-  carry_depths(scope.context, result.parents, result.depths,
-               [&](LocalIndex index, std::uint32_t depth) { result.depths[index] = depth; });
+  carry_depths(
+      scope.context, result.parents, result.depths,
+      [&](LocalIndex index, std::uint32_t depth) { result.depths[index] = depth; },
+      SavedLinks(scope.context, LinkKind::kEstimatedDepths, scope.is_resumed && !has_later_stage(scope)));
   if (!is_breadth_first(scope.context, result.depths)) return std::nullopt;
   return result;
 }

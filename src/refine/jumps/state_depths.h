@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "refine/jumps/jump_scope.h"
+#include "refine/search/saved_links.h"
 
 namespace dfamin {
 
@@ -21,7 +22,8 @@ bool has_ascending_tree(const RefineContext& context);
 /// each state whose depth that lowers.
 void carry_depths(const RefineContext& context, std::span<const StateId> parents,
                   std::span<const std::uint32_t> depths,
-                  absl::FunctionRef<void(LocalIndex, std::uint32_t depth)> lower_depth);
+                  absl::FunctionRef<void(LocalIndex, std::uint32_t depth)> lower_depth,
+                  SavedLinks saved_links);
 
 /// Collective. Returns the depths in the forest of lowest predecessors, which cost a fraction of the exact
 /// ones, if a sample shows that the states are numbered breadth-first. An error can only make a jump less

@@ -47,7 +47,7 @@ DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span
       shard_(context.shard),
       goal_(goal),
       edges_(context, spare_bytes),
-      spare_bytes_(spare_bytes - std::min(spare_bytes, edges_.get_memory_bytes())),
+      spare_bytes_(spare_bytes),
       depths_(depths),
       is_visited_(depths.size()),
       unvisited_count_(shard_.shape.state_count),
@@ -61,6 +61,8 @@ DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span
       batch_offer_count_(context.options.batch_record_count),
       outbox_(shard_.rank_count),
       save_timer_(context, is_resumed) {
+  if (!is_exact_) list_all_edges();
+  spare_bytes_ -= std::min(spare_bytes_, edges_.get_memory_bytes());
   if (!is_exact_ && uses_known_states(context, spare_bytes_)) {
     known_states_.emplace(shard_.shape.state_count);
     batch_offer_count_ = std::min(batch_offer_count_, get_sharing_threshold(shard_));
@@ -74,6 +76,10 @@ DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span
     ++visited_count_;
     if (frontier == nullptr || frontier->test_bit(index)) queue_state(index);
   }
+}
+
+void DepthSearch::list_all_edges() {
+  for (const Chunk& chunk : shard_.chunks) edges_.list_edges(chunk.first_index);
 }
 
 bool DepthSearch::run_steps(std::uint64_t step_count, Shortcut* shortcut) {
@@ -157,6 +163,9 @@ void DepthSearch::expand_group(std::span<const LocalIndex> group) {
     return is_visited(reference) && (!is_exact_ || depths_[reference] <= depth);
   };
   for (const LocalIndex index : group) __builtin_prefetch(&depths_[index]);
+  if (is_exact_) {
+    for (const LocalIndex index : group) edges_.list_edges(index);
+  }
   edges_.prefetch_group(group, is_covered);
   for (const LocalIndex index : group) {
     is_queued_.clear_bit(index);

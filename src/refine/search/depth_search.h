@@ -74,9 +74,13 @@ class DepthSearch {
   /// Whether the next exchange has a whole batch of offers.
   bool is_outbox_full() const { return offer_count_ >= context_.options.batch_record_count; }
 
-  /// Returns what this search has left of the `spare_bytes` of its constructor.
+  /// Returns what this search has left of the `spare_bytes` of its constructor. Not for DepthGoal::kShortest.
   std::uint64_t get_spare_bytes() const { return spare_bytes_; }
 
+  /// A search with DepthGoal::kShortest lists the edges of a chunk only when it expands a state of it, so
+  /// that a resumed one soon has progress to save. This lists the others.
+  void list_all_edges();
+  /// With DepthGoal::kShortest, requires list_all_edges.
   const ForwardEdges& get_edges() const { return edges_; }
   bool is_visited(LocalIndex index) const { return is_visited_.test_bit(index); }
   bool is_expanded(LocalIndex index) const { return is_visited(index) && !is_queued_.test_bit(index); }

@@ -7,6 +7,8 @@
 
 #include "refine/bitmap.h"
 #include "refine/search/batches.h"
+#include "refine/search/saved_links.h"
+#include "refine/step_limit.h"
 
 namespace dfamin {
 
@@ -53,23 +55,31 @@ void follow_local_paths(const Shard& shard, Buffer<Link>& links) {
 }
 
 /// Collective. Extends the link of each state by that of its next state, while `continues(state, next)`.
+/// Stops at `end_step`. See check_step_count for `max_step_count`.
 template <PathLink Link, typename Continues>
 void extend_links(const RefineContext& context, Buffer<Link>& links, Continues continues,
-                  std::uint32_t max_step_count = kNoState) {
+                  SavedLinks* saved_links, std::uint64_t max_step_count = kMaxDoublingStepCount,
+                  std::uint64_t end_step = UINT64_MAX) {
   Worklist worklist(context);
-  for (std::uint32_t step = 0;; ++step) {
+  for (std::uint64_t step = 0;; ++step) {
+    bool has_states = false;
     worklist.keep_states([&](LocalIndex index) {
       Link& link = links[index];
       const StateId state = context.shard.get_state(index);
       if (link.next == state) link.close_cycle();
-      return link.next != kNoState && continues(state, link.next);
+      const bool is_kept = link.next != kNoState && continues(state, link.next);
+      has_states |= is_kept;
+      return is_kept;
     });
-    if (step == max_step_count) return;
+    if (step == end_step) return;
     // The test costs half as much as a step, so it is made only before every third one.
     if (step % 3 == 2 && worklist.count_states() == 0) return;
+    if (saved_links != nullptr && !saved_links->begin_step(has_states)) return;
+    check_step_count("pointer jumping", step + 1, max_step_count);
     worklist.look_up_targets<Link>(
         links, [&](LocalIndex index) -> StateId { return links[index].next; },
         [&](LocalIndex index, const Link& suffix) { links[index].append_path(suffix); });
+    if (saved_links != nullptr) saved_links->save_if_due(links);
   }
 }
 
@@ -77,24 +87,30 @@ void extend_links(const RefineContext& context, Buffer<Link>& links, Continues c
 /// is no cycle, or that `append_path` ends a path that has passed around one. Takes about log2(length) + 3
 /// steps, in which only a pseudo-random sample of the states goes far.
 template <PathLink Link>
-void follow_acyclic_paths(const RefineContext& context, Buffer<Link>& links) {
+void follow_acyclic_paths(const RefineContext& context, Buffer<Link>& links,
+                          SavedLinks* saved_links = nullptr) {
   constexpr std::uint64_t kSampleSpacing = 8;
   follow_local_paths(context.shard, links);
   const auto continues = [](StateId state, StateId next) {
     return mix_bits(state) % kSampleSpacing == 0 || mix_bits(next) % kSampleSpacing != 0;
   };
-  extend_links(context, links, continues);
+  extend_links(context, links, continues, saved_links);
   extend_links(
-      context, links, [](StateId, StateId) { return true; }, /*max_step_count=*/1);
+      context, links, [](StateId, StateId) { return true; }, /*saved_links=*/nullptr, kMaxDoublingStepCount,
+      /*end_step=*/1);
 }
 
 /// Collective. Like follow_acyclic_paths, for any graph and in twice the steps.
 template <PathLink Link>
-void follow_paths(const RefineContext& context, Buffer<Link>& links) {
+void follow_paths(const RefineContext& context, Buffer<Link>& links, SavedLinks* saved_links = nullptr) {
   follow_local_paths(context.shard, links);
-  // The state of highest pseudo-random priority on a cycle closes it, and no other does.
-  extend_links(context, links, [](StateId state, StateId next) { return mix_bits(next) < mix_bits(state); });
-  extend_links(context, links, [](StateId, StateId) { return true; });
+  // The state of highest pseudo-random priority on a cycle closes it, and no other does. A link that passes
+  // stopped ones gains only one state in a step.
+  extend_links(
+      context, links, [](StateId state, StateId next) { return mix_bits(next) < mix_bits(state); },
+      saved_links, kMaxDoublingStepCount + 2 * std::uint64_t{context.shard.shape.state_count});
+  extend_links(
+      context, links, [](StateId, StateId) { return true; }, saved_links);
 }
 
 }  // namespace dfamin
