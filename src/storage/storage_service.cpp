@@ -163,6 +163,8 @@ void StorageService::request_repair(NodeId node) {
 
 std::string StorageService::get_disk_error() const { return state_->disk_probe.get_error(); }
 
+bool StorageService::is_disk_stalled() const { return state_->disk_probe.is_stalled(); }
+
 StorageStatus StorageService::get_status() const {
   StorageStatus status{.used_bytes = state_->disk.get_used_bytes(),
                        .free_bytes = state_->disk.get_free_bytes(),

@@ -203,6 +203,8 @@ class StorageService {
   StorageStatus get_status() const;
   /// StorageStatus::disk_error. Does no I/O.
   std::string get_disk_error() const;
+  /// See DiskProbe::is_stalled. Does no I/O.
+  bool is_disk_stalled() const;
 
  private:
   struct State;
