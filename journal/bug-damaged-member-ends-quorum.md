@@ -1,7 +1,10 @@
-# A damaged etcd member stops although the quorum needs it
+# A damaged etcd member stopped although the quorum needed it
 
-Open, without a test. Found by a tester, which is a model. With two of five voters down, the cluster stalled, and the status omitted the damage. Nothing was lost.
+Found by a tester, which is a model. With two of five voters down, the cluster stalled, and the status omitted the damage. Nothing was lost.
 
-**Cause.** `stop_member_if_damaged` does not ask whether the others have a quorum.
+**Cause.** The node did not ask whether the others had a quorum.
 
-**Fix.** None has been tried. Three faults exceed the tolerance, but the status should name all of them.
+**Fix.** The member runs until they have one. Its Raft log is intact, and two other members confirm each answer. It hands over the leadership,
+because a leader can send its database as a snapshot. The status names it, and `cluster recover` refuses it.
+
+**Test.** `test_damaged_member_votes_while_the_quorum_needs_it`.

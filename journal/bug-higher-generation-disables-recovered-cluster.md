@@ -10,3 +10,5 @@ it adopts them even if they are lower, or the abandoned survivor would never fin
 **Cost.** None, because the procedure deletes the etcd data of all nodes but the survivor.
 
 **Test.** `test_recoveries_from_two_survivors_share_no_revision`.
+
+The [time of the last use](bug-abandoned-recovery-overrides-majority.md) has since replaced this rule.

@@ -31,5 +31,4 @@ connected adopts the later list, and can then confirm no read; so the check also
 A tester of this fix showed that one later node disabled a cluster that was deliberately restored, because its list of voters alone counted as a quorum.
 Those voters must now answer.
 
-That tester also saw the restored member's etcd panic when the later quorum returned, in 8 of 8 runs. Only three nodes were then disabled as intended; the others
-rejoined without a report, or answered 503. That is open, without a test.
+That tester also showed that the loss [could be silent](bug-restored-member-panics-before-it-yields.md).

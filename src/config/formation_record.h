@@ -11,6 +11,8 @@ struct VoterList {
   std::int64_t revision = 0;
   std::vector<NodeAddress> addresses;
   std::size_t current_count = 0;  ///< 0 if unknown.
+  /// The Unix time in milliseconds of the latest job submission or recovery in the history of these voters.
+  std::int64_t last_use_time = 0;
 };
 
 bool has_formation_record(const NodeConfig& config);

@@ -11,7 +11,7 @@ namespace dfamin {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, id, host, api_port, peer_port, etcd_client_port,
                                    etcd_peer_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VoterList, revision, addresses, current_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VoterList, revision, addresses, current_count, last_use_time)
 
 /// Markers have the name of their cluster, so that those of an earlier cluster on the machine mean nothing.
 struct NodeFiles {
@@ -29,7 +29,9 @@ struct NodeFiles {
         unnamed_joined_marker(config.runtime_directory / "joined"),
         oom_kill_marker(config.runtime_directory / "computing"),
         recovery_marker(config.runtime_directory / ("recover-" + config.cluster_name)),
-        etcd_recovery_marker(etcd_directory / "recover") {}
+        etcd_recovery_marker(etcd_directory / "recover"),
+        superseded_marker(etcd_directory / "superseded"),
+        damage_marker(etcd_directory / "damaged") {}
 
   std::filesystem::path state;  ///< See VoterDiscovery.
   std::filesystem::path etcd_directory;
@@ -45,6 +47,9 @@ struct NodeFiles {
   std::filesystem::path recovery_marker;           ///< The operator has made this node the only voter.
   /// Must exist too, so that the request applies neither to a restored directory nor, from a backup, again.
   std::filesystem::path etcd_recovery_marker;
+  /// The cluster continues with another history, so the member counts as empty, except for a recovery.
+  std::filesystem::path superseded_marker;
+  std::filesystem::path damage_marker;  ///< The member's database has failed its latest check.
 };
 
 /// Creates `directory` and its parents. A newly created `directory` is durable and has mode 0700.

@@ -45,11 +45,17 @@ void add_regression_problem(json& problems, const json& nodes, const std::vector
   add_node_problem(
       problems, nodes, "Disabled by lost writes",
       fmt::format("Node {} says that {}. Jobs may be missing. To accept that, stop each of these nodes, "
-                  "delete cluster/state.json in its data directory, and start it again. If they are a "
-                  "majority that went on after a `cluster recover`, keep their jobs instead: see "
+                  "delete cluster/state.json in its data directory, and start it again. That deletes the "
+                  "data of the missing jobs. To keep them instead, see "
                   "\"Abandoning a recovery\" in docs/operations.md.",
                   report->node_id, report->regression),
       match_reports(reports, has_regression));
+}
+
+void add_damage_problem(json& problems, const json& nodes, const std::vector<VoterReport>& reports) {
+  add_node_problem(problems, nodes, "Voters with a damaged etcd database",
+                   "They replace it once the other voters are a quorum without them.",
+                   match_reports(reports, &VoterReport::is_damaged));
 }
 
 void add_version_problems(json& problems, const json& nodes, const std::string& cluster_version) {
@@ -107,6 +113,7 @@ json list_quorum_problems(const json& nodes, const std::vector<VoterReport>& rep
       "jobs are stalled.",
       voter_count > 0 ? fmt::format(" (at least {} of {})", voter_count / 2 + 1, voter_count) : "")});
   add_regression_problem(problems, nodes, reports);
+  add_damage_problem(problems, nodes, reports);
   const std::string last_remedy = "follow \"When voters are gone for good\" in docs/operations.md.";
   add_node_problem(
       problems, nodes, "Silent voters",
@@ -150,6 +157,7 @@ json list_node_problems(const json& nodes, const std::vector<VoterReport>& repor
                         const std::string& cluster_version) {
   json problems = json::array();
   add_regression_problem(problems, nodes, reports);
+  add_damage_problem(problems, nodes, reports);
   add_version_problems(problems, nodes, cluster_version);
   add_node_problem(problems, nodes, "Voters without a vote",
                    "Their etcd members are outside the quorum. Check their logs, disks and etcd ports, or "

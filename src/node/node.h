@@ -34,6 +34,7 @@ class Node {
   StorageService storage_;
   Subscription view_subscription_;
   JobMirror mirror_;
+  Subscription job_subscription_;
   const NodeContext context_;
   Worker worker_;
   Scheduler scheduler_;

@@ -296,27 +296,6 @@ def test_recoveries_from_two_survivors_share_no_revision(tmp_path):
         cluster.start_all()
 
 
-def test_abandoning_a_recovery_keeps_the_jobs_of_the_majority(tmp_path, small_input):
-    with MachineCluster(tmp_path, 3) as cluster:
-        cluster.start_all()
-        cluster.stop_processes(range(3))
-        survivor = cluster.get_machine(0)
-        cluster.run("cluster", "recover", "--config", survivor / "node.toml", "--accept-data-loss")
-        cluster.start_processes([0])
-        cluster.run_operator("wait", "--min-nodes", 1)
-        cluster.stop_processes([0])
-        cluster.start_processes([1, 2])
-        _, digest = complete_job(cluster, "job", small_input)
-        cluster.start_processes([0])
-        cluster.wait_for_problem("Abandoning a recovery")
-        cluster.stop_processes(range(3))
-        shutil.rmtree(survivor / "data/etcd")
-        for node_id in range(3):
-            (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
-        cluster.start_all()
-        assert_downloads(cluster, "job", digest)
-
-
 def test_new_members_agree_with_a_survivor_that_was_killed_after_a_write(tmp_path, small_input):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()

@@ -7,7 +7,7 @@ import socket
 
 import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
-from local_cluster import BINARY, wait_until
+from local_cluster import BINARY, run_program, wait_until
 from machine_cluster import MachineCluster, edit_state_file
 from test_cluster_history import assert_downloads, assert_waits, complete_job, replace_directory
 
@@ -38,13 +38,19 @@ def restore_nodes(cluster):
         replace_directory(cluster.root / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
 
 
-def test_restore_cancels_an_unfinished_recovery(tmp_path, small_input):
+@pytest.mark.parametrize("keeps_other_files", [False, True])
+def test_restore_cancels_an_unfinished_recovery(tmp_path, small_input, keeps_other_files):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
         _, digest = complete_job(cluster, "job", small_input)
         back_up_nodes(cluster)
+        cluster.start_all()
+        cluster.stop_processes(range(3))
         request_recovery(cluster, 0)
-        restore_nodes(cluster)
+        if keeps_other_files:  # Like `rsync --archive`.
+            run_program("cp", "--archive", "-T", tmp_path / "backup-0", cluster.get_machine(0) / "data")
+        else:
+            restore_nodes(cluster)
         cluster.start_processes([0])
         assert_waits(cluster, 0, "may hold newer writes")
         cluster.start_all()
@@ -93,6 +99,30 @@ def test_joining_node_is_refused_as_the_survivor(tmp_path):
         log_file, = cluster.get_machine(1).glob("data/etcd/member/wal/*.wal")
         log_file.write_bytes(log_file.read_bytes().partition(b'"isPromote":true')[0])
         assert "still joining" in request_recovery(cluster, 1, exit_code=2).stderr
+        (cluster.get_machine(1) / "data/etcd/members.json").unlink()
+        assert "still joining" in request_recovery(cluster, 1, exit_code=2).stderr
+        (cluster.get_machine(0) / "data/etcd/members.json").unlink()
+        request_recovery(cluster, 0)
+
+
+def test_member_with_its_own_uncommitted_removal_is_refused_as_the_survivor(tmp_path):
+    with MachineCluster(tmp_path, 2) as cluster:
+        def append_own_removal():
+            """Returns the leader in a list, unless it has stepped down before the request."""
+            cluster.start_all()
+            status = wait_until(lambda: cluster.call_etcd(0, "maintenance/status", {}))
+            leader = int(status.get("leader") != status["header"]["member_id"])
+            cluster.stop_processes([1 - leader])
+            cluster.call_etcd(leader, "cluster/member/remove", {"ID": status.get("leader", "0")}, timeout=2)
+            log_file, = cluster.get_machine(leader).glob("data/etcd/member/wal/*.wal")
+            # The type of a ConfChange, and the first bytes of its member ID as a varint.
+            change = b"\x10\x01\x18" + bytes(int(status.get("leader", 0)) >> shift & 0x7f | 0x80
+                                             for shift in range(0, 35, 7))
+            return [leader] * (change in log_file.read_bytes())
+
+        leader, = wait_until(append_own_removal)
+        cluster.stop_processes([leader])
+        assert "was leaving" in request_recovery(cluster, leader, exit_code=2).stderr
 
 
 def test_added_node_finds_a_survivor_that_is_being_removed(tmp_path):
@@ -143,6 +173,18 @@ def test_reinstalled_node_with_an_old_disk_waits_for_the_added_nodes(tmp_path):
         cluster.start_processes([0])
         assert_waits(cluster, 0, "may hold newer writes")
         cluster.start_all()
+
+
+def test_restore_does_not_wait_for_an_added_node_that_never_started(tmp_path):
+    with MachineCluster(tmp_path, 2) as cluster:
+        cluster.start_all()
+        cluster.run_operator("add", cluster.get_host(2), *cluster.options)
+        back_up_nodes(cluster)
+        shutil.copytree(cluster.directory / "node-0", cluster.get_machine(0), dirs_exist_ok=True)
+        restore_nodes(cluster)
+        cluster.start_processes(range(2))
+        assert_waits(cluster, 0, "the unreachable voters 2 may")
+        cluster.run_operator("wait", "--min-nodes", 2)
 
 
 def test_missing_vote_is_in_the_status_and_the_metrics(tmp_path):

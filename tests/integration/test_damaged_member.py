@@ -2,10 +2,12 @@
 
 import re
 import signal
+import struct
 
 import pytest
 from local_cluster import wait_until
 from machine_cluster import MachineCluster, edit_state_file
+from test_combined_procedures import request_recovery
 
 RECORD = b"\x0a\x10mirrored/job/job"
 
@@ -28,18 +30,23 @@ DAMAGES = {
 }
 
 
+def store_damaged_upload(cluster, input_file, damage):
+    """Uploads a job, stops all nodes, and damages the database of node 0."""
+    cluster.start_all()
+    cluster.run("upload", "job", input_file)
+    cluster.call_etcd(0, "kv/range", {"key": "eA=="})  # Waits until the member has the upload.
+    cluster.stop_processes(cluster.processes, signal.SIGTERM)
+    database = cluster.get_machine(0) / "data/etcd/member/snap/db"
+    content = database.read_bytes()
+    assert DAMAGES[damage](content) != content
+    with open(database, "r+b") as file:
+        file.write(DAMAGES[damage](content))
+
+
 @pytest.mark.parametrize("damage", DAMAGES)
 def test_damaged_member_changes_no_answer(tmp_path, small_input, damage):
     with MachineCluster(tmp_path, 3) as cluster:
-        cluster.start_all()
-        cluster.run("upload", "job", small_input)
-        cluster.call_etcd(0, "kv/range", {"key": "eA=="})  # Waits until the member has the upload.
-        cluster.stop_processes(range(3), signal.SIGTERM)
-        database = cluster.get_machine(0) / "data/etcd/member/snap/db"
-        content = database.read_bytes()
-        assert DAMAGES[damage](content) != content
-        with open(database, "r+b") as file:
-            file.write(DAMAGES[damage](content))
+        store_damaged_upload(cluster, small_input, damage)
 
         # No third member can decide between these two.
         cluster.start_processes([0, 1])
@@ -106,3 +113,47 @@ def test_flipped_version_of_a_state_file_does_not_stop_its_node(tmp_path):
         if exit_code is not None:
             del cluster.processes[0]
         assert exit_code is None
+
+
+def test_damaged_member_votes_while_the_quorum_needs_it(tmp_path, small_input):
+    with MachineCluster(tmp_path, 5) as cluster:
+        store_damaged_upload(cluster, small_input, "missing_job")
+        cluster.start_processes(range(3))
+        cluster.wait_for_problem("damaged etcd database: node 0 (")
+        cluster.run("submit", "job", "--wait")
+        cluster.stop_processes([0])
+        assert "is damaged" in request_recovery(cluster, 0, exit_code=2).stderr
+        cluster.start_processes([0, 3])
+        wait_until(lambda: "its database is damaged" in cluster.read_log(0))
+
+
+def add_free_pages(database, size):
+    """Raises the page count in both meta pages of a bbolt file. Their checksum is FNV-1a."""
+    with open(database, "r+b") as file:
+        page_size, = struct.unpack_from("<I", file.read(28), 24)
+        for offset in (16, page_size + 16):
+            file.seek(offset)
+            meta = bytearray(file.read(56))
+            struct.pack_into("<Q", meta, 40, size // page_size)
+            checksum = 0xcbf29ce484222325
+            for byte in meta:
+                checksum = (checksum ^ byte) * 0x100000001b3 % (1 << 64)
+            file.seek(offset)
+            file.write(meta + struct.pack("<Q", checksum))
+        file.truncate(size)
+
+
+def test_damage_check_precedes_compaction_and_defragmentation(tmp_path, small_input):
+    def is_damage_found_first(root):
+        root.mkdir()
+        with MachineCluster(root, 3) as cluster:
+            store_damaged_upload(cluster, small_input, "missing_job")
+            add_free_pages(cluster.get_machine(0) / "data/etcd/member/snap/db", 1 << 30)
+            cluster.start_processes([1, 2])
+            cluster.run_operator("wait", "--min-nodes", 2)
+            cluster.start_processes([0])
+            event = wait_until(lambda: re.search("is damaged|defragmenting etcd", cluster.read_log(0)))
+            return event[0] == "is damaged"
+
+    # A check that times out is repeated only after the maintenance. In the wrong order, no attempt passes.
+    assert any(is_damage_found_first(tmp_path / str(attempt)) for attempt in range(4))

@@ -119,7 +119,9 @@ class Membership::Impl {
     if (etcd_.get_gateway().lacks_witness()) etcd_.get_key(kCoordinatorKey);
     const auto now = Clock::now();
     if (views_.get_value()->revision == 0) rejoin_deadline_ = now + kRejoinTimeout;
+    const LeaseId previous_lease = registration_.get_lease();
     if (supervisor_.is_ready() || now > rejoin_deadline_) registration_.renew_or_register();
+    if (registration_.get_lease() != previous_lease) save_task_.request_run();
   }
 
   ClusterState get_cluster_state() const {
@@ -133,7 +135,10 @@ class Membership::Impl {
   }
 
   void save_state() {
-    if (registration_.is_connected()) discovery_.save_state();
+    // A node that joins another generation gets its member before its lease.
+    const Revision revision = views_.get_value()->revision;
+    if (registration_.is_connected() || (revision != 0 && !discovery_.is_generation_saved(revision)))
+      discovery_.save_state();
     if (!has_removal_marker_ && views_.get_value()->is_drained(config_.address.id)) {
       write_file_atomically(NodeFiles(config_).removal_marker, "");
       has_removal_marker_ = true;
@@ -178,6 +183,7 @@ class Membership::Impl {
       transport_};
 
   // Each duty has its own thread, so that a slow disk or peer never delays a lease renewal or an election.
+  PeriodicTask save_task_ = start_task("saving the state file", kSaveInterval, [this] { save_state(); });
   PeriodicTask lease_task_ = start_task("lease", kLeaseCheckInterval, [this] { keep_registered(); });
   PeriodicTask election_task_ = start_task("election", kElectionCheckInterval, [this] {
     upgrade_cluster(context_);
@@ -185,7 +191,8 @@ class Membership::Impl {
   });
   PeriodicTask voter_task_ =
       start_task("voter management", kVoterCheckInterval, [this] { voter_manager_.manage_voters(); });
-  PeriodicTask save_task_ = start_task("saving the state file", kSaveInterval, [this] { save_state(); });
+  PeriodicTask history_task_ =
+      start_task("choosing the history", kVoterCheckInterval, [this] { discovery_.choose_history(); });
   PeriodicTask discovery_task_ =
       start_task("voter discovery", kDiscoveryInterval, [this] { spread_voter_list(); });
   const Subscription view_subscription_ = snapshots_.subscribe(std::bind_front(&Impl::update_view, this));
@@ -202,6 +209,11 @@ std::shared_ptr<const ClusterView> Membership::get_view() const { return impl_->
 bool Membership::is_connected() const { return impl_->registration_.is_connected(); }
 
 VoterList Membership::get_latest_voters() const { return impl_->discovery_.get_latest_voters(); }
+
+void Membership::record_job_submission(Revision revision, double unix_time) {
+  if (impl_->discovery_.record_use(revision, static_cast<std::int64_t>(1000 * unix_time)))
+    impl_->save_task_.request_run();
+}
 
 bool Membership::is_drained() const {
   return impl_->has_removal_marker_ || get_view()->is_drained(impl_->config_.address.id);

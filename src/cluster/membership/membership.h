@@ -44,6 +44,9 @@ class Membership {
   /// Known without a quorum. The revision is 0 if this node knows only its seeds.
   VoterList get_latest_voters() const;
 
+  /// Records that a job at `revision` was submitted at `unix_time`. See VoterDiscovery::choose_history.
+  void record_job_submission(Revision revision, double unix_time);
+
   /// Both have the contract of Observable::subscribe. The view is updated before the mirror's subscribers
   /// run.
   [[nodiscard]] Subscription subscribe_to_view(Observable<ClusterView>::Callback callback);

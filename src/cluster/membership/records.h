@@ -22,7 +22,7 @@ inline constexpr const char* kVersionKey = "mirrored/cluster/v1/pending/version"
 inline constexpr const char* kDataLossAcceptedValue = "data-loss-accepted";
 inline constexpr const char* kDrainedValue = "drained";
 
-inline constexpr const char* kDrainedPrefix = "cluster/v1/drained/";  // Empty, or kDataLossAcceptedValue.
+inline constexpr const char* kDrainedPrefix = "cluster/v1/drained/";  // Empty.
 /// The text that says why a removed node is not drained yet.
 inline constexpr const char* kDrainObstaclePrefix = "cluster/v1/drain-obstacle/";
 

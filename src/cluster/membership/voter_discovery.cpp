@@ -1,5 +1,6 @@
 #include "cluster/membership/voter_discovery.h"
 
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -33,6 +34,35 @@ bool is_quorum(std::size_t node_count, const VoterList& voters) {
   return node_count > 1 && 2 * node_count > voters.addresses.size();
 }
 
+/// Returns whether `other` has the same generation as `voters`, and a later use.
+bool merge_use_time(VoterList& voters, const VoterList& other) {
+  if (get_generation(other.revision) != get_generation(voters.revision) ||
+      other.last_use_time <= voters.last_use_time)
+    return false;
+  voters.last_use_time = other.last_use_time;
+  return true;
+}
+
+struct HistoryState {
+  bool has_quorum = false;  ///< A majority of the voters answer and have their data. They need not serve yet.
+  std::int64_t last_use_time = 0;
+};
+
+HistoryState fetch_history_state(Transport& transport, VoterList voters) {
+  if (voters.revision <= 0) return {};
+  std::size_t member_count = 0;
+  bool has_leader = false;
+  for (const VoterReport& report : fetch_voter_reports(transport, voters.addresses)) {
+    if (report.disk == DiskState::kEmpty || report.recorded_voters.revision <= 0 ||
+        get_generation(report.recorded_voters.revision) != get_generation(voters.revision))
+      continue;
+    ++member_count;
+    has_leader |= report.has_leader;
+    merge_use_time(voters, report.recorded_voters);
+  }
+  return {has_leader || 2 * member_count > voters.current_count, voters.last_use_time};
+}
+
 }  // namespace
 
 VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
@@ -41,6 +71,7 @@ VoterDiscovery::VoterDiscovery(const NodeConfig& config, Transport& transport)
       saved_state_(load_state()),
       etcd_({.credentials = config.credentials, .high_water_mark = saved_state_.high_water_mark}) {
   for (const NodeAddress& seed : config.seeds) transport.set_peer_address(seed.id, seed.get_peer_address());
+  etcd_.get_gateway().set_required_key(saved_state_.registration_key);
   adopt_voters(saved_state_.voters);
   serve_calls<VoterList>(transport, kExchangeVotersMethod, [this](VoterList voters) {
     observe_peer_voters(std::move(voters));
@@ -75,7 +106,8 @@ void VoterDiscovery::observe_connection(bool is_connected, const ClusterView& vi
   if (!is_connected || revision <= view.voters_revision) return;
   const ClusterView current_view = fetch_view(etcd_);
   std::unique_lock lock(mutex_);
-  if (voters_.revision == revision && revision > current_view.revision) voters_.revision = -1;
+  if (voters_.revision == revision && revision > current_view.revision)
+    voters_ = {.revision = -1, .addresses = voters_.addresses};
   lock.unlock();
   observe_view(current_view);
 }
@@ -85,7 +117,9 @@ void VoterDiscovery::disable_if_superseded(const ClusterView& view) {
   std::unique_lock lock(mutex_);
   const VoterList voters = newest_peer_voters_;
   lock.unlock();
-  if (view.revision == 0 || !is_quorum(list_unknown_voters(voters, view).size(), voters)) return;
+  if (view.revision == 0 || !is_quorum(list_unknown_voters(voters, view).size(), voters) ||
+      (!etcd_.get_gateway().get_regression().empty() && !has_member_data()))
+    return;
   // A disconnected node may have adopted the later voters, which confirm no reply of its own member.
   EtcdClient member({.endpoints = {config_.address.get_etcd_client_url()},
                      .credentials = config_.credentials,
@@ -94,31 +128,72 @@ void VoterDiscovery::disable_if_superseded(const ClusterView& view) {
   try {
     current_view = fetch_view(is_connected_ ? etcd_ : member);
   } catch (const UnavailableError& error) {
-    return spdlog::debug("the view may merely be outdated: {}", error.what());
+    if (etcd_.get_gateway().get_regression().empty())
+      return spdlog::debug("the view may merely be outdated: {}", error.what());
+    current_view = view;  // The member panics when the later leader appends to its log.
   }
   if (get_generation(voters.revision) != get_generation(current_view.revision) ||
       !is_quorum(fetch_voter_reports(transport_, list_unknown_voters(voters, current_view)).size(), voters))
     return;
-  revoke_seal(NodeFiles(config_));  // So the next process passes the start gate.
-  etcd_.get_gateway().record_regression(
+  abandon_history(
       "this node was rolled back to before a `cluster add`, and the later voters are a quorum without it");
 }
 
+/// Stops the member and disables the node. Nothing is erased until the operator accepts the loss.
+void VoterDiscovery::abandon_history(const std::string& evidence) {
+  if (has_member_data()) write_file_atomically(NodeFiles(config_).superseded_marker, "");
+  etcd_.get_gateway().record_regression(evidence);
+}
+
+bool VoterDiscovery::has_member_data() const {
+  const NodeFiles files(config_);
+  return std::filesystem::exists(files.etcd_directory / "member") &&
+         !std::filesystem::exists(files.superseded_marker);
+}
+
 void VoterDiscovery::observe_peer_voters(VoterList voters) {
-  const std::int64_t generation = get_generation(get_voters().revision);
-  const bool is_other_generation = get_generation(voters.revision) != generation;
-  // Two recoveries from different survivors have no order. The operator has kept the etcd data of the valid
-  // one.
-  if (is_other_generation && generation != 0 && std::filesystem::exists(NodeFiles(config_).members)) return;
-  if (const std::lock_guard lock(mutex_);
-      !is_other_generation && voters.revision > newest_peer_voters_.revision)
-    newest_peer_voters_ = voters;
-  if (is_connected_ && !(is_other_generation && generation == 0)) return;
-  if (is_other_generation && get_generation(voters.revision) != 0) {
-    const std::lock_guard lock(mutex_);
-    voters_.revision = 0;
+  record_use(voters.revision, voters.last_use_time);
+  std::unique_lock lock(mutex_);
+  const std::int64_t generation = get_generation(voters.revision);
+  const bool is_other_generation = generation != get_generation(voters_.revision);
+  if (voters.revision <= 0) return;
+  VoterList& newest = is_other_generation ? other_histories_[generation] : newest_peer_voters_;
+  if (voters.revision > newest.revision) newest = voters;
+  lock.unlock();
+  if (!is_connected_ && !is_other_generation) adopt_voters(std::move(voters));
+}
+
+void VoterDiscovery::choose_history() {
+  std::unique_lock lock(mutex_);
+  std::map<std::int64_t, VoterList> histories = std::exchange(other_histories_, {});
+  lock.unlock();
+  if (histories.empty() || is_recovery_requested(NodeFiles(config_))) return;
+  for (auto& [generation, voters] : histories) {
+    const VoterList own_voters = get_voters();
+    if (generation == get_generation(own_voters.revision)) continue;
+    const HistoryState other = fetch_history_state(transport_, voters);
+    if (!other.has_quorum) continue;
+    const HistoryState own = fetch_history_state(transport_, own_voters);
+    const bool is_participant = is_connected_ || has_member_data();
+    if ((is_participant || own.has_quorum) &&
+        std::pair(own.last_use_time, own_voters.revision) > std::pair(other.last_use_time, voters.revision))
+      continue;
+    // A recovered member makes those of generation 0 exit, and a node without a state file has that too.
+    const Revision seen_revision = etcd_.get_gateway().get_high_water_mark().revision;
+    if (is_participant && get_generation(own_voters.revision) != 0 &&
+        (seen_revision == 0 || get_generation(seen_revision) != generation))
+      abandon_history("this node belongs to a `cluster recover` that the other voters have gone on without");
+    voters.last_use_time = other.last_use_time;
+    lock.lock();
+    voters_ = {.revision = voters.revision - 1, .addresses = voters.addresses};  // Generations have no order.
+    lock.unlock();
+    adopt_voters(std::move(voters));
   }
-  adopt_voters(std::move(voters));
+}
+
+bool VoterDiscovery::record_use(Revision revision, std::int64_t use_time) {
+  const std::lock_guard lock(mutex_);
+  return merge_use_time(voters_, {.revision = revision, .last_use_time = use_time});
 }
 
 void VoterDiscovery::exchange_voters(const std::vector<NodeId>& peers) {
@@ -134,6 +209,7 @@ VoterList VoterDiscovery::get_latest_voters() const {
 }
 
 void VoterDiscovery::replace_voters(VoterList voters) {
+  voters.last_use_time = std::max(absl::ToUnixMillis(absl::Now()), get_voters().last_use_time + 1);
   adopt_voters(std::move(voters));
   save_state();
 }
@@ -141,7 +217,7 @@ void VoterDiscovery::replace_voters(VoterList voters) {
 void VoterDiscovery::save_state() {
   const std::lock_guard lock(save_mutex_);
   State state{config_.cluster_name, config_.address.id, get_voters(),
-              etcd_.get_gateway().get_high_water_mark()};
+              etcd_.get_gateway().get_high_water_mark(), etcd_.get_gateway().get_required_key()};
   if (state.voters.revision != recorded_revision_) {
     record_formation(config_, state.voters);
     recorded_revision_ = state.voters.revision;
@@ -149,18 +225,31 @@ void VoterDiscovery::save_state() {
     recorded_voters_ = state.voters;
   }
   if (state.voters.revision == saved_state_.voters.revision &&
-      state.high_water_mark == saved_state_.high_water_mark)
+      state.voters.last_use_time == saved_state_.voters.last_use_time &&
+      state.high_water_mark == saved_state_.high_water_mark &&
+      state.registration_key == saved_state_.registration_key)
     return;
-  write_state_file(NodeFiles(config_).state, state);
+  nlohmann::json record = state;
+  record["registration_key"] = state.registration_key;
+  write_state_file(NodeFiles(config_).state, std::move(record));
   saved_state_ = std::move(state);
 }
 
+bool VoterDiscovery::is_generation_saved(Revision revision) {
+  const std::scoped_lock lock(save_mutex_, mutex_);
+  return get_generation(saved_state_.high_water_mark.revision) == get_generation(revision) &&
+         get_generation(recorded_voters_.revision) == get_generation(revision);
+}
+
 VoterDiscovery::State VoterDiscovery::load_state() const {
-  const auto stored = read_state_record<State>(NodeFiles(config_).state);
+  const std::filesystem::path file = NodeFiles(config_).state;
+  auto stored = read_state_record<State>(file);
   if (!stored)
     return {.voters = {.addresses = config_.initial_voters.empty() ? config_.seeds
                                                                    : config_.get_initial_voter_addresses()}};
-  const auto& [cluster_name, node_id, voters, high_water_mark] = *stored;
+  auto& [cluster_name, node_id, voters, high_water_mark, registration_key] = *stored;
+  // The only optional field: releases up to 0.3.0 do not write it.
+  registration_key = read_state_file(file).value_or(nlohmann::json::object()).value("registration_key", "");
   if (cluster_name != config_.cluster_name || node_id != config_.address.id) {
     throw InvalidInputError(fmt::format(
         "{} belongs to node {} of cluster {}, but this is node {} of cluster {}",
@@ -177,6 +266,8 @@ VoterList VoterDiscovery::get_voters() const {
 void VoterDiscovery::adopt_voters(VoterList voters, const std::set<NodeId>& departing_voters) {
   const std::lock_guard lock(mutex_);
   if (voters.revision <= voters_.revision) return;
+  merge_use_time(voters, voters_);
+  if (voters.revision > 0) merge_use_time(voters, recorded_voters_);
   voters_ = std::move(voters);
   // Each node has its own order, so the clients of a failed member spread over the others.
   std::ranges::shuffle(voters_.addresses, std::mt19937(config_.address.id));
@@ -188,6 +279,7 @@ void VoterDiscovery::adopt_voters(VoterList voters, const std::set<NodeId>& depa
     endpoints.insert(voter.id == config_.address.id ? endpoints.begin() : endpoints.end(),
                      voter.get_etcd_client_url());
   }
+  etcd_.get_gateway().set_generation(get_generation(voters_.revision));
   etcd_.get_gateway().set_voter_count(voters_.current_count);
   etcd_.get_gateway().set_endpoints(std::move(staying_endpoints), departing_endpoints);
 }

@@ -24,13 +24,21 @@ class VoterDiscovery {
 
   void observe_view(const ClusterView& view);
 
-  /// A connected node adopts a peer's list only after the first recovery, and drops a list that etcd never
-  /// had, as after a restore of the cluster. Call it regularly. Throws UnavailableError.
+  /// See Membership::record_job_submission. Returns whether the state has changed.
+  bool record_use(Revision revision, std::int64_t use_time);
+
+  /// A connected node adopts no peer's list, and drops a list that etcd never had, as after a restore of the
+  /// cluster. Call it regularly. Throws UnavailableError.
   void observe_connection(bool is_connected, const ClusterView& view);
 
   /// Afterwards both nodes have the newer of their voter lists. Waits briefly; an unreachable peer is no
   /// error.
   void exchange_voters(const std::vector<NodeId>& peers);
+
+  /// Decides between this node's history and those of other generations that peers have named. Of the
+  /// histories whose voters could serve, the one with the latest use continues. Call it regularly. Throws
+  /// UnavailableError.
+  void choose_history();
 
   /// Those of the formation record, if the data directory and the peers have none as recent.
   VoterList get_latest_voters() const;
@@ -40,16 +48,21 @@ class VoterDiscovery {
 
   /// Writes the state file and the formation record if their content has changed.
   void save_state();
+  /// Whether both files are of the generation of `revision`.
+  bool is_generation_saved(Revision revision);
 
   struct State {
     std::string cluster_name;
     NodeId node_id = 0;
     VoterList voters;
     HighWaterMark high_water_mark;
+    std::string registration_key;  ///< See EtcdGateway::set_required_key.
   };
 
  private:
   void disable_if_superseded(const ClusterView& view);
+  [[noreturn]] void abandon_history(const std::string& evidence);
+  bool has_member_data() const;
   void observe_peer_voters(VoterList voters);
   State load_state() const;
   VoterList get_voters() const;
@@ -65,7 +78,8 @@ class VoterDiscovery {
   mutable std::mutex mutex_;  // Guards the members below.
   VoterList recorded_voters_ = read_recorded_voters(config_);
   VoterList voters_{.revision = -1};
-  VoterList newest_peer_voters_;  // Adopted or not.
+  VoterList newest_peer_voters_;                       // Adopted or not.
+  std::map<std::int64_t, VoterList> other_histories_;  // By generation; since the last choose_history.
 };
 
 }  // namespace dfamin

@@ -49,7 +49,10 @@ std::vector<VoterReport> survey_voters(Transport& transport, const NodeConfig& c
 
 void confirm_restored_voters(Transport& transport, const std::map<NodeId, NodeConfig>& nodes,
                              const std::vector<VoterReport>& voters) {
-  if (std::ranges::none_of(voters, &VoterReport::are_voters_restored)) return;
+  const auto may_predate_growth = [](const VoterReport& voter) {
+    return voter.are_voters_restored || (voter.disk == DiskState::kReplaced && !voter.added_seeds.empty());
+  };
+  if (std::ranges::none_of(voters, may_predate_growth)) return;
   std::vector<NodeAddress> addresses;
   addresses.reserve(nodes.size());
   for (const auto& [node_id, node] : nodes) addresses.push_back(node.address);

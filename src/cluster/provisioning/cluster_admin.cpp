@@ -8,6 +8,7 @@
 #include "base/process.h"
 #include "cluster/membership/records.h"
 #include "config/node_files.h"
+#include "etcd/supervisor/disk_seal.h"
 #include "etcd/supervisor/local_member.h"
 
 namespace dfamin {
@@ -170,7 +171,8 @@ void request_recovery(const NodeConfig& config) {
   const NodeFiles files(config);
   if (find_lock_holder(files.lock))
     throw InvalidInputError(fmt::format("node {} is running; stop it first", config.address.id));
-  if (read_raft_log(files.etcd_directory).position.index == 0) {
+  const RaftLogSummary log = read_raft_log(files.etcd_directory);
+  if (log.position.index == 0) {
     throw InvalidInputError(
         fmt::format("{} holds no etcd log; choose a node that was a voter", files.etcd_directory.string()));
   }
@@ -178,12 +180,22 @@ void request_recovery(const NodeConfig& config) {
     throw InvalidInputError(
         fmt::format("node {} was still joining etcd; choose a node that was a voter", config.address.id));
   }
+  if (log.removal_index != 0) {
+    throw InvalidInputError(
+        fmt::format("node {} was leaving etcd; choose a node that stayed a voter", config.address.id));
+  }
+  if (std::filesystem::exists(files.damage_marker)) {
+    throw InvalidInputError(fmt::format(
+        "the etcd database of node {} is damaged; choose another voter or, if none is left, delete {}",
+        config.address.id, files.damage_marker.string()));
+  }
   create_private_directory(config.runtime_directory);
-  write_file_atomically(files.etcd_recovery_marker, "");
-  write_file_atomically(files.recovery_marker, "");
+  record_recovery_request(files);
+  if (std::filesystem::remove(files.superseded_marker)) sync_directory(files.etcd_directory);
   // The accepted loss includes the writes that this node has seen on other members.
   if (std::optional<nlohmann::json> state = read_state_file(files.state)) {
     (*state)["high_water_mark"]["revision"] = 0;
+    state->erase("registration_key");
     write_state_file(files.state, *state);
   }
 }

@@ -104,7 +104,8 @@ MemberReply EtcdGateway::call_member(const std::string& method, const json& requ
     std::optional<json> reply = response.status == 200 ? parse_reply(response.body) : std::nullopt;
     if (reply && is_translated && !translate_reply(endpoint, *reply)) {
       reply.reset();
-      response.body = "the member does not return its record of recoveries";
+      response.body =
+          "the member does not show the history that this node has seen, as if there were no quorum";
     }
     if (reply && accept_header(endpoint, *reply, mark, options.revision_check)) {
       confirm_endpoint(endpoint);
@@ -218,6 +219,16 @@ void EtcdGateway::raise_high_water_mark(Revision revision) {
   if (has_high_water_mark_) high_water_mark_.revision = std::max(high_water_mark_.revision, revision);
 }
 
+void EtcdGateway::set_required_key(std::string key) {
+  const std::lock_guard lock(mutex_);
+  required_key_ = std::move(key);
+}
+
+std::string EtcdGateway::get_required_key() const {
+  const std::lock_guard lock(mutex_);
+  return required_key_;
+}
+
 std::string EtcdGateway::get_regression() const {
   const std::lock_guard lock(mutex_);
   return regression_;
@@ -313,7 +324,7 @@ RecoveryHistory EtcdGateway::get_recovery_history() const {
 }
 
 /// A recovery starts a Raft term, so one read of the history for each member and term suffices. Returns false
-/// if that read fails, or the member is left from before a recovery.
+/// if that read fails, or the member has another history.
 bool EtcdGateway::translate_reply(const std::string& endpoint, json& reply) try {
   const std::uint64_t member_id = get_integer(reply.at("header"), "member_id");
   const std::uint64_t term = get_integer(reply.at("header"), "raft_term");
@@ -324,9 +335,7 @@ bool EtcdGateway::translate_reply(const std::string& endpoint, json& reply) try 
     if (!record) return false;
     const RecoveryHistory history(
         record->contains("kvs") ? std::optional(decode_entry(record->at("kvs").at(0))) : std::nullopt);
-    if (const Revision revision = get_high_water_mark().revision; history.is_discarded(revision))
-      record_regression(
-          fmt::format("a recovery has discarded revision {}, which this node has seen", revision));
+    if (!accept_history(endpoint, history)) return false;
     lock.lock();
     if (history.get_recovery_count() < recovery_history_.get_recovery_count()) return false;
     recovery_history_ = history;
@@ -348,7 +357,8 @@ bool EtcdGateway::accept_header(const std::string& endpoint, const json& reply, 
   if (cluster_id == 0) return check == RevisionCheck::kNone;
   const bool is_other_cluster = mark.cluster_id != 0 && mark.cluster_id != cluster_id;
   if (is_other_cluster || (check == RevisionCheck::kWritesLost && revision < mark.revision)) {
-    if (!is_regression_confirmed(endpoint, mark)) return false;
+    const auto has_writes = [&](const std::string& witness) { return has_reached_mark(witness, mark); };
+    if (!is_regression_confirmed(endpoint, has_writes)) return false;
     record_regression(fmt::format(
         "it reports cluster {:x} at revision {}, but this node has seen cluster {:x} at revision {}",
         cluster_id, revision, mark.cluster_id, mark.revision));
@@ -358,16 +368,45 @@ bool EtcdGateway::accept_header(const std::string& endpoint, const json& reply, 
   return check == RevisionCheck::kNone || revision >= mark.revision;
 }
 
-/// The member at `endpoint` has not reached `mark`. It is merely damaged if another member has.
-bool EtcdGateway::is_regression_confirmed(const std::string& endpoint, HighWaterMark mark) {
+/// Returns whether the member's history has the writes of this client.
+bool EtcdGateway::accept_history(const std::string& endpoint, const RecoveryHistory& history) {
+  const bool is_expected_generation = history.get_current_generation() == generation_;
+  if (const Revision revision = get_high_water_mark().revision; history.is_discarded(revision)) {
+    if (!is_expected_generation) return false;
+    record_regression(
+        fmt::format("a recovery has discarded revision {}, which this node has seen", revision));
+  }
+  const std::optional<bool> has_key = has_required_key(endpoint);
+  if (has_key == false && is_expected_generation &&
+      is_regression_confirmed(endpoint, std::bind_front(&EtcdGateway::has_required_key, this)))
+    record_regression("it lacks the last registration of this node, and all that the node has seen since");
+  return has_key.value_or(false);
+}
+
+std::optional<bool> EtcdGateway::has_required_key(const std::string& endpoint) {
+  const std::string key = get_required_key();
+  if (key.empty()) return true;
+  const std::string end_key = key.substr(0, key.rfind('/') + 1) + '~';
+  const std::optional<json> reply =
+      query_member(endpoint, "kv/range", encode_range(make_get_range(key, end_key, 1)));
+  return reply ? std::optional(reply->contains("kvs")) : std::nullopt;
+}
+
+std::optional<bool> EtcdGateway::has_reached_mark(const std::string& endpoint, HighWaterMark mark) {
+  std::optional<json> reply = query_member(endpoint, "kv/txn", encode_barrier());
+  if (!reply || !translate_reply(endpoint, *reply)) return std::nullopt;
+  return get_integer(reply->at("header"), "cluster_id") == mark.cluster_id &&
+         get_revision(*reply) >= mark.revision;
+}
+
+/// The member at `endpoint` lacks writes. It is merely damaged if `has_writes` is true for another member.
+bool EtcdGateway::is_regression_confirmed(
+    const std::string& endpoint, const std::function<std::optional<bool>(const std::string&)>& has_writes) {
   bool has_witness = false;
   for (const std::string& witness : list_witnesses(endpoint)) {
-    std::optional<json> reply = query_member(witness, "kv/txn", encode_barrier());
-    if (!reply || !translate_reply(witness, *reply)) continue;
-    if (get_integer(reply->at("header"), "cluster_id") == mark.cluster_id &&
-        get_revision(*reply) >= mark.revision)
-      return false;
-    has_witness = true;
+    const std::optional<bool> answer = has_writes(witness);
+    if (answer.value_or(false)) return false;
+    has_witness |= answer.has_value();
   }
   return has_witness || has_few_voters(endpoint);
 }

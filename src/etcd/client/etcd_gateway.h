@@ -68,6 +68,12 @@ class EtcdGateway {
                      const std::vector<std::string>& departing_endpoints = {});
   /// From three voters on, no member's own claim that there are fewer spares it a confirmation.
   void set_voter_count(std::size_t voter_count) { voter_count_ = voter_count; }
+  /// That of the endpoints. A member of another generation that lacks writes is skipped, and proves no loss.
+  void set_generation(std::int64_t generation) { generation_ = generation; }
+  /// A member must have `key`, or a greater one with the same prefix up to the last slash. Unlike the
+  /// high-water mark, this detects a history that has forked and then reached a higher revision.
+  void set_required_key(std::string key);
+  std::string get_required_key() const;
   /// The current member is first.
   std::vector<std::string> get_endpoints() const;
   /// Moves to the next member if `endpoint` is the current one.
@@ -100,7 +106,12 @@ class EtcdGateway {
   bool translate_reply(const std::string& endpoint, nlohmann::json& reply);
   bool accept_header(const std::string& endpoint, const nlohmann::json& reply, HighWaterMark mark,
                      RevisionCheck check);
-  bool is_regression_confirmed(const std::string& endpoint, HighWaterMark mark);
+  // These two return nothing if the member does not answer.
+  std::optional<bool> has_required_key(const std::string& endpoint);
+  std::optional<bool> has_reached_mark(const std::string& endpoint, HighWaterMark mark);
+  bool is_regression_confirmed(const std::string& endpoint,
+                               const std::function<std::optional<bool>(const std::string&)>& has_writes);
+  bool accept_history(const std::string& endpoint, const RecoveryHistory& history);
 
   const TransportCredentials credentials_;
   const std::chrono::milliseconds timeout_;
@@ -108,6 +119,7 @@ class EtcdGateway {
   std::atomic<bool> is_aborted_ = false;
   std::atomic<bool> lacks_witness_ = false;
   std::atomic<std::size_t> voter_count_ = 0;
+  std::atomic<std::int64_t> generation_ = 0;
 
   mutable std::mutex mutex_;            // Guards the members below.
   std::vector<std::string> endpoints_;  // The first is the current one.
@@ -118,6 +130,7 @@ class EtcdGateway {
   std::list<PooledConnection> idle_connections_;          // The most recently used is first.
   Clock::duration mean_latency_{};  // A moving average over the answered requests that need no disk write.
   HighWaterMark high_water_mark_;
+  std::string required_key_;
   std::string regression_;  // Once set, every call fails with this message.
 };
 

@@ -23,6 +23,9 @@ class RecoveryHistory {
   explicit RecoveryHistory(const std::optional<KeyValue>& record = std::nullopt);
 
   std::size_t get_recovery_count() const { return start_revisions_.size(); }
+  std::int64_t get_current_generation() const {
+    return start_revisions_.empty() ? 0 : get_generation(start_revisions_.back());
+  }
   bool is_discarded(Revision revision) const;
 
   /// Replaces the revisions in `request` by etcd's own numbers.

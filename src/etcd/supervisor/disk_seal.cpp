@@ -93,6 +93,23 @@ void record_log_end(const NodeFiles& files) {
   write_state_file(files.seal_identity, *recorded);
 }
 
+void record_recovery_request(const NodeFiles& files) {
+  write_file_atomically(files.etcd_recovery_marker, "");
+  const File log_file(find_newest_log_file(files.etcd_directory), O_RDWR);
+  std::filesystem::last_write_time(log_file.get_path(),
+                                   std::filesystem::last_write_time(files.etcd_recovery_marker));
+  log_file.sync_to_disk();
+  write_file_atomically(files.recovery_marker, "");
+}
+
+bool is_recovery_requested(const NodeFiles& files) {
+  if (!std::filesystem::exists(files.recovery_marker) || !std::filesystem::exists(files.etcd_recovery_marker))
+    return false;
+  const std::filesystem::path log_file = find_newest_log_file(files.etcd_directory);
+  return !is_backdated(log_file) || std::filesystem::last_write_time(log_file) >=
+                                        std::filesystem::last_write_time(files.etcd_recovery_marker);
+}
+
 void revoke_seal(const NodeFiles& files) {
   if (std::filesystem::remove(files.seal_identity)) sync_directory(files.seal_identity.parent_path());
 }

@@ -28,6 +28,11 @@ void renew_seal(const NodeFiles& files, std::uint64_t min_index);
 /// Requires that the member has stopped, and starts again only after inspect_seal.
 void record_log_end(const NodeFiles& files);
 
+/// Records the operator's request for a recovery from the present log of the stopped member.
+void record_recovery_request(const NodeFiles& files);
+/// False once the log has been restored, even by a tool that keeps the other files of its directory.
+bool is_recovery_requested(const NodeFiles& files);
+
 /// Makes every existing copy of the etcd directory, and the original, count as replaced.
 void revoke_seal(const NodeFiles& files);
 

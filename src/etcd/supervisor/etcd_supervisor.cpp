@@ -43,6 +43,12 @@ bool may_predate_growth(const MemberAction& action, const MemberObservation& obs
          std::ranges::count(observation.peers, DiskState::kIntact, &VoterReport::disk) == 0;
 }
 
+/// Whether the earlier voters may have gone on. They would exit when the recovered member answers them.
+bool may_be_abandoned_recovery(const MemberAction& action, const MemberObservation& observation) {
+  return action.kind == MemberAction::kRestart && !observation.cluster.is_known &&
+         get_generation(observation.self.recorded_voters.revision) != 0;
+}
+
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(const SupervisorContext& context, Transport& transport)
@@ -55,6 +61,7 @@ EtcdSupervisor::EtcdSupervisor(const SupervisorContext& context, Transport& tran
       transport_(transport),
       member_(context.config, context.incarnation, transport,
               std::bind_front(&EtcdSupervisor::complete_report, this)),
+      discovery_deadline_(Clock::now() + kDiscoveryDuration),
       task_("etcd supervisor", kStartPollInterval, [this] {
         const std::lock_guard lock(mutex_);
         if (Clock::now() < next_check_time_) return;
@@ -84,6 +91,7 @@ void EtcdSupervisor::complete_report(VoterReport& report) const {
   report.is_yielding = Clock::now() < yield_deadline_.load();
   report.is_connected = context_.get_cluster_state().is_connected;
   report.is_vote_overdue = Clock::now() > vote_time_.load() + kVoteTimeout;
+  report.is_damaged = is_damaged_;
   report.regression = context_.etcd.get_gateway().get_regression();
 }
 
@@ -148,6 +156,7 @@ void EtcdSupervisor::supervise_member() {
     next_check_time_ = Clock::now() + std::min(exit_count_++, 20U) * kCheckInterval;
     return;
   }
+  if (std::filesystem::exists(files_.superseded_marker)) member_.discard_member();
   if (handle_requests()) return;
   const VoterReport self = member_.get_report();
   if (self.has_leader || !self.is_connected || !context_.get_cluster_state().is_desired_voter)
@@ -166,12 +175,10 @@ void EtcdSupervisor::supervise_member() {
 }
 
 MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
-  MemberObservation observation{
-      .self = self,
-      .exit_count = exit_count_,
-      .is_damaged = is_damaged_,
-      .is_recovery_requested = std::filesystem::exists(files_.recovery_marker) &&
-                               std::filesystem::exists(files_.etcd_recovery_marker)};
+  MemberObservation observation{.self = self,
+                                .exit_count = exit_count_,
+                                .is_damaged = is_damaged_,
+                                .is_recovery_requested = is_recovery_requested(files_)};
   if (self.disk == DiskState::kEmpty) {
     if (may_bootstrap_ && std::ranges::count(context_.config.initial_voters, self.node_id) > 0) {
       observation.bootstrap_members = context_.config.initial_voters;
@@ -197,8 +204,9 @@ MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
 
 void EtcdSupervisor::start_member(const MemberObservation& observation) {
   const MemberAction action = choose_member_action(observation);
-  if (Clock::now() < start_time_ + kDiscoveryDuration && !is_local_cluster(context_.config) &&
-      may_predate_growth(action, observation))
+  if (Clock::now() < discovery_deadline_ &&
+      (may_be_abandoned_recovery(action, observation) ||
+       (!is_local_cluster(context_.config) && may_predate_growth(action, observation))))
     return log_wait_reason("it first listens for nodes that know later voters");
   const auto& [kind, reason, token] = action;
   if (kind == MemberAction::kStayOut || kind == MemberAction::kBootstrap ||
@@ -241,7 +249,7 @@ void EtcdSupervisor::finish_recovery() {
   std::filesystem::remove(files_.recovery_marker);
   sync_directory(context_.config.runtime_directory);
   std::filesystem::remove(files_.etcd_recovery_marker);
-  next_check_time_ = Clock::now();
+  discovery_deadline_ = next_check_time_ = Clock::now();
 }
 
 void EtcdSupervisor::join_cluster() {
@@ -313,13 +321,14 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
     const auto former_leader = std::ranges::find(self.members, former_leader_id, &KnownMember::member_id);
     if (former_leader_id != 0 && former_leader != self.members.end()) expire_if_unreachable(*former_leader);
   }
-  stop_member_if_damaged();  // First, because repeating a compaction throws.
-  if (!is_damaged_) maintain_database(local_etcd_, status);
+  scrub_database();  // First, because repeating a compaction throws.
+  if (is_damaged_) return stop_damaged_member(member_.get_report());
+  maintain_database(local_etcd_, status);
   wait_reason_.clear();
 }
 
-void EtcdSupervisor::stop_member_if_damaged() {
-  if (Clock::now() < next_scrub_time_) return;
+void EtcdSupervisor::scrub_database() {
+  if (is_damaged_ || Clock::now() < next_scrub_time_) return;
   next_scrub_time_ = Clock::now() + std::min(++scrub_attempt_count_ * kScrubRetryInterval, kScrubInterval);
   // The other keys can number in the hundreds of thousands, and the loss of one deletes no result.
   is_damaged_ = has_deviating_revision(context_.etcd, context_.config.address.get_etcd_client_url()) ||
@@ -327,9 +336,22 @@ void EtcdSupervisor::stop_member_if_damaged() {
                 is_database_damaged(local_etcd_, context_.etcd, kScrubbedPrefix);
   scrub_attempt_count_ = 0;
   next_scrub_time_ = Clock::now() + kScrubInterval;
-  if (!is_damaged_) return;
-  spdlog::error("the database of this node's etcd member is damaged; replacing the member");
-  member_.stop_process();
+  if (is_damaged_) {
+    spdlog::error("the database of this node's etcd member is damaged; replacing the member");
+    write_file_atomically(files_.damage_marker, "");
+  } else {
+    std::filesystem::remove(files_.damage_marker);
+  }
+}
+
+/// Its Raft log is intact, so it votes while the quorum needs it. As the leader, it could send its database.
+void EtcdSupervisor::stop_damaged_member(const VoterReport& self) {
+  std::vector<VoterReport> voters = member_.collect_peer_reports(self.members);
+  std::erase_if(voters, [](const VoterReport& peer) { return !peer.has_leader || peer.is_damaged; });
+  if (2 * std::ssize(voters) > std::ranges::count(self.members, false, &KnownMember::is_learner))
+    return member_.stop_process();
+  if (status_.leader_id == status_.member_id && !voters.empty())
+    transfer_leadership(local_etcd_, voters.front().log.member_id);
 }
 
 /// The node renews its lease through other members, so nobody else would notice the missing vote. The next

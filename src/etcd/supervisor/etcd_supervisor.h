@@ -45,7 +45,8 @@ class EtcdSupervisor {
   std::uint64_t confirm_member_id();
   void monitor_member(const VoterReport& self);
   void stop_member_if_hung();
-  void stop_member_if_damaged();
+  void scrub_database();
+  void stop_damaged_member(const VoterReport& self);
   void record_member_list(const std::vector<EtcdMember>& etcd_members);
   void log_wait_reason(const std::string& reason);
   void expire_if_unreachable(const KnownMember& former_leader);
@@ -56,16 +57,16 @@ class EtcdSupervisor {
   Transport& transport_;
   MemberRequests requests_{transport_};
   std::atomic<bool> is_ready_ = false;
+  std::atomic<bool> is_damaged_ = false;
   std::atomic<Clock::time_point> vote_time_ = Clock::now();  // When the member last had or needed no vote.
   std::atomic<Clock::time_point> yield_deadline_{};          // Zero unless the member has yielded.
 
   std::mutex mutex_;  // Guards the members below, against the destructor.
   LocalMember member_;
-  const Clock::time_point start_time_ = Clock::now();
+  Clock::time_point discovery_deadline_;
   Clock::time_point next_check_time_;
   Clock::time_point next_scrub_time_;
   int scrub_attempt_count_ = 0;
-  bool is_damaged_ = false;
   bool may_bootstrap_ = true;
   bool is_recovering_ = false;
   bool is_joining_ = false;

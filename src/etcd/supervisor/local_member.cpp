@@ -51,9 +51,13 @@ std::vector<KnownMember> get_initial_members(const NodeConfig& config) {
 bool is_stored_member_learner(const NodeFiles& files) {
   const RaftLogSummary log = read_raft_log(files.etcd_directory);
   const auto stored = read_state_record<MembersFile>(files.members);
-  return stored && !log.has_promotion && std::ranges::any_of(stored->members, [&](const KnownMember& member) {
-           return member.member_id == log.member_id && member.is_learner;
-         });
+  if (log.has_promotion) return false;
+  // The first log file has all the entries that the member has received.
+  if (!stored)
+    return find_newest_log_file(files.etcd_directory).stem() == "0000000000000000-0000000000000000";
+  return std::ranges::any_of(stored->members, [&](const KnownMember& member) {
+    return member.member_id == log.member_id && member.is_learner;
+  });
 }
 
 LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Transport& transport,
@@ -66,6 +70,10 @@ LocalMember::LocalMember(const NodeConfig& config, std::uint64_t incarnation, Tr
       report_{.node_id = config.address.id,
               .incarnation = incarnation,
               .log = read_raft_log(files_.etcd_directory)} {
+  // A start of the member would make a request valid again that a restore has cancelled.
+  if (!is_recovery_requested(files_) && std::filesystem::remove(files_.recovery_marker))
+    sync_directory(config.runtime_directory);
+  if (std::filesystem::exists(files_.superseded_marker)) report_.log = {};
   if (report_.log.position.index == 0) {
     revoke_seal(files_);
   } else {
@@ -175,10 +183,16 @@ bool LocalMember::reap_process() {
   return true;
 }
 
-void LocalMember::erase_directory() {
+void LocalMember::discard_member() {
+  kill_process();  // A leader would first try to hand over.
+  stop_process();
   revoke_seal(files_);
   update_report(
       [](VoterReport& report) { report = {.node_id = report.node_id, .incarnation = report.incarnation}; });
+}
+
+void LocalMember::erase_directory() {
+  discard_member();
   std::filesystem::remove_all(files_.etcd_directory);
 }
 
@@ -189,7 +203,10 @@ void LocalMember::mark_intact() {
 }
 
 void LocalMember::confirm_voters() {
-  update_report([](VoterReport& report) { report.are_voters_restored = false; });
+  update_report([](VoterReport& report) {
+    report.are_voters_restored = false;
+    report.added_seeds.clear();
+  });
 }
 
 void LocalMember::mark_rebooted() {

@@ -43,6 +43,8 @@ class LocalMember {
   /// Returns true once, after the process has exited by itself.
   bool reap_process();
 
+  /// Stops the process and reports an empty directory, but keeps the files.
+  void discard_member();
   /// Requires that the process is stopped.
   void erase_directory();
   /// Declares that the member has caught up with a quorum.

@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 constexpr int kLengthBits = 56;
 constexpr std::uint64_t kConfigurationEntry = 1;
 constexpr std::uint64_t kAddVoterChange = 0;
+constexpr std::uint64_t kRemoveMemberChange = 1;
 constexpr std::uint64_t kRecoveryTermIncrement = 1 << 20;
 
 enum RecordType : std::uint8_t { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
@@ -88,9 +89,11 @@ bool apply_record(protozero::data_view encoded, std::uint32_t& checksum, RaftLog
   if (checksum != record.integers[2]) return false;
 
   const auto [fields, data] = parse_message(record.bytes);
+  if (type == kEntry && fields[3] <= summary.removal_index) summary.removal_index = 0;
   if (type == kEntry && fields[1] == kConfigurationEntry) {
     const auto change = parse_message(data).integers;
     summary.has_promotion |= change[2] == kAddVoterChange && change[3] == summary.member_id;
+    if (change[2] == kRemoveMemberChange && change[3] == summary.member_id) summary.removal_index = fields[3];
   }
   if (type == kMetadata) summary.member_id = fields[1];
   // An entry replaces all earlier ones from its index on.

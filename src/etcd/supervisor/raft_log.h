@@ -20,7 +20,8 @@ struct LogPosition {
 struct RaftLogSummary {
   std::uint64_t member_id = 0;  ///< 0 if there is no readable log.
   LogPosition position;
-  bool has_promotion = false;  ///< An entry of the newest file makes this member a voter.
+  bool has_promotion = false;       ///< An entry of the newest file makes this member a voter.
+  std::uint64_t removal_index = 0;  ///< Of an entry of that file that removes this member, or 0.
 };
 
 /// Ignores a torn or damaged record and the rest of its file. etcd may be running.

@@ -52,6 +52,7 @@ struct VoterReport {
   bool is_yielding = false;          ///< See list_voters_to_stop.
   bool is_connected = false;         ///< The node holds its lease.
   bool is_vote_overdue = false;      ///< The node reaches a quorum, but its member has long been outside it.
+  bool is_damaged = false;           ///< The member's database differs from those of the others.
   std::string regression;            ///< See EtcdGateway::get_regression.
 };
 

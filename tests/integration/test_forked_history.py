@@ -1,0 +1,118 @@
+"""When two histories of a cluster meet, one continues, and the other keeps its data for the operator."""
+
+import json
+import shutil
+import signal
+import time
+
+import pytest
+from local_cluster import wait_until
+from machine_cluster import MachineCluster
+from test_cluster_history import accept_lost_writes, assert_downloads, complete_job, replace_directory
+from test_combined_procedures import request_recovery
+
+
+def read_state(cluster, node_id):
+    return json.loads((cluster.get_machine(node_id) / "data/cluster/state.json").read_text())
+
+
+def list_packs(cluster, node_id):
+    return set(cluster.get_machine(node_id).rglob("*.pack"))
+
+
+def recover_from(cluster, node_id):
+    cluster.stop_processes(cluster.processes)
+    request_recovery(cluster, node_id)
+    cluster.start_processes([node_id])
+    cluster.run_operator("wait", "--min-nodes", 1)
+
+
+def abandon_recovery(cluster, input_file):
+    """Nodes 1 and 2 go on without the recovered node 0. Returns the digest of their job."""
+    recover_from(cluster, 0)
+    wait_until(lambda: cluster.read_saved_revision(0))
+    cluster.stop_processes([0])
+    cluster.start_processes([1, 2])
+    return complete_job(cluster, "job", input_file)[1]
+
+
+def keep_history_of(cluster, survivor):
+    """The steps of "Abandoning a recovery" that keep the jobs of disabled nodes."""
+    cluster.stop_processes(cluster.processes)
+    request_recovery(cluster, survivor)
+    for node_id in set(range(cluster.node_count)) - {survivor}:
+        shutil.rmtree(cluster.get_machine(node_id) / "data/etcd")
+        (cluster.get_machine(node_id) / "data/cluster/state.json").unlink()
+    cluster.start_all()
+
+
+@pytest.mark.parametrize("variant", ["running", "rebooted", "recovered_before", "emptied_survivor"])
+def test_abandoned_recovery_yields_to_the_majority(tmp_path, small_input, variant):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        if variant == "recovered_before":
+            keep_history_of(cluster, 1)
+        digest = abandon_recovery(cluster, small_input)
+        if variant == "emptied_survivor":
+            shutil.rmtree(cluster.get_machine(0) / "data/etcd")
+        if variant == "rebooted":
+            cluster.stop_processes([1, 2], signal.SIGTERM)
+            for node_id in (1, 2):
+                cluster.simulate_reboot(node_id)
+        cluster.start_processes({0, 1, 2} - set(cluster.processes))
+        wait_until(lambda: any("lost writes" in cluster.read_log(node_id) for node_id in range(3)))
+        assert "lost writes" in cluster.read_log(0)
+        assert_downloads(cluster, "job", digest)
+        assert variant == "emptied_survivor" or list(cluster.get_machine(0).glob("data/etcd/member/wal/*"))
+        accept_lost_writes(cluster, 0, 1)
+        cluster.start_all()
+        assert_downloads(cluster, "job", digest)
+        for node_id in (1, 2):
+            state = read_state(cluster, node_id)
+            assert state["voters"]["revision"] >> 35 == state["high_water_mark"]["revision"] >> 35
+            assert "lost writes" not in cluster.read_log(node_id)
+
+
+def test_recovery_outranks_an_unused_majority_whose_jobs_the_operator_can_keep(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.stop_processes([0])
+        job_id, digest = complete_job(cluster, "job", small_input)
+        wait_until(lambda: min(cluster.read_saved_revision(node_id) for node_id in (1, 2)) > job_id)
+        recover_from(cluster, 0)
+        cluster.start_processes([1, 2])
+        wait_until(lambda: all("lost writes" in cluster.read_log(node_id) for node_id in (1, 2)))
+        assert "lost writes" not in cluster.read_log(0)
+        cluster.wait_for_problem("Abandoning a recovery")
+        keep_history_of(cluster, 1)
+        assert_downloads(cluster, "job", digest)
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_job_of_a_node_from_before_the_growth_is_not_lost_silently(tmp_path, small_input, is_running):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        cluster.stop_processes([0], signal.SIGTERM)
+        shutil.copytree(cluster.get_machine(0), tmp_path / "backup",
+                        ignore=shutil.ignore_patterns("formed-*"))
+        cluster.start_all()
+        cluster.grow_to(3)
+        for _ in range(100):  # More writes than the other history will have.
+            cluster.call_etcd(1, "kv/put", {"key": "eA=="})
+        cluster.stop_processes(range(3))
+        replace_directory(tmp_path / "backup", cluster.get_machine(0))
+        cluster.start_processes([0])
+        job_id, _ = complete_job(cluster, "job", small_input)
+        wait_until(lambda: cluster.read_saved_revision(0) > job_id and len(list_packs(cluster, 0)) == 1)
+        result_packs = list_packs(cluster, 0)
+        if not is_running:
+            cluster.stop_processes([0])
+            cluster.simulate_reboot(0)
+        cluster.start_processes([1, 2])
+        wait_until(lambda: cluster.get_job_code("job", 1) == 404)
+        cluster.start_processes({0} - set(cluster.processes))
+        wait_until(lambda: "lost writes" in cluster.read_log(0) or cluster.get_job_code("job", 0) == 404)
+        time.sleep(3)  # Three intervals of the garbage collection.
+        assert result_packs <= list_packs(cluster, 0)
+        accept_lost_writes(cluster, 0, 1)
+        cluster.start_all()

@@ -1,0 +1,85 @@
+"""The README's known issues of membership and upgrades."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import time
+
+import pytest
+from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
+from local_cluster import BINARY, run_program, wait_until
+from machine_cluster import MachineCluster
+from test_combined_procedures import add_node, request_recovery
+
+
+def mark_known_issue(reason):
+    """Only pytest.fail counts, so that a failed set-up is not taken for the issue."""
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+@mark_known_issue("the marker does not name its cluster")
+def test_new_cluster_forms_beside_the_marker_of_an_earlier_release(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        (cluster.directory / "node-0/run").mkdir()
+        (cluster.directory / "node-0/run/joined").touch()
+        cluster.start_processes([0])
+        event = wait_until(lambda: re.search("registered at|in an existing cluster", cluster.read_log(0)))
+        if event[0] != "registered at":
+            pytest.fail("the node waits for an existing cluster")
+
+
+@mark_known_issue("a starting etcd member asks every other member in turn")
+def test_silent_voter_does_not_delay_a_join(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.run_operator("add", cluster.get_host(3), *cluster.options)
+        os.killpg(cluster.processes[0].pid, signal.SIGSTOP)
+        cluster.start_processes([3])
+        wait_until(lambda: "joining etcd as a learner" in cluster.read_log(3))
+        time.sleep(8)
+        if not (cluster.get_machine(3) / "data/etcd/member/wal").exists():
+            pytest.fail("the learner has no log after 8 s")
+
+
+@mark_known_issue("0.3.0 saves a revision without its generation")
+def test_node_that_was_on_standby_after_a_recovery_reports_no_lost_writes(tmp_path):
+    old_binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        cluster.stop_processes([0])
+        request_recovery(cluster, 0)
+        cluster.start_all()
+        cluster.node_binary = old_binary
+        add_node(cluster, 1)
+        wait_until(lambda: cluster.read_saved_revision(1))
+        cluster.stop_processes([1], signal.SIGTERM)
+        cluster.node_binary = BINARY
+        cluster.start_processes([1])
+        wait_until(lambda: "lost writes" in cluster.read_log(1) or cluster.get_job_code("job", 1) == 404)
+        if "lost writes" in cluster.read_log(1):
+            pytest.fail("the upgraded node reports lost writes")
+
+
+@mark_known_issue("the nodes of 0.1.0 and those of later releases do not see each other")
+def test_job_beside_a_coordinator_of_the_first_release_runs_or_has_a_reason(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.node_binary = find_release_binary("0.1.0") or pytest.skip(MISSING_BINARY_MESSAGE)
+        shutil.rmtree(cluster.directory)
+        run_program(cluster.node_binary, "cluster", "init", "--hosts", tmp_path / "hosts.txt",
+                    "--directory", cluster.directory, *cluster.options)
+        cluster.start_processes(range(3))
+        wait_until(lambda: all(cluster.get_job_code("job", node_id) == 404 for node_id in range(3)))
+        coordinator, = wait_until(
+            lambda: {json.loads(cluster.send_request("GET", "/v1/cluster").body).get("coordinator")} - {None})
+        cluster.node_binary = BINARY
+        upgraded_nodes = sorted({0, 1, 2} - {coordinator})
+        cluster.stop_processes(upgraded_nodes)
+        cluster.start_processes(upgraded_nodes)
+        cluster.write_client_config(cluster.config_file, cluster.get_address(upgraded_nodes[0]))
+        cluster.run("submit", "job", small_input)
+        time.sleep(8)
+        status = cluster.run_json("status", "job")
+        if status["state"] == "queued" and not status.get("reason"):
+            pytest.fail("the only job is still queued after 8 s")
