@@ -4,6 +4,6 @@ Found by a tester, which is a model. Reading it exited with 0.
 
 **Cause.** A reader compared the companions of two siblings only for names, and only if the other sibling was absent and its table newer.
 
-**Fix.** If a file has changed since its companion, and a sibling is absent or has its content, differing companions are an error. The cost is a false error after `touch` or a copy in such a directory. Another tester showed that `mv`, `cp` and `chmod` of the companion defeat the check. That is open, with an expected failure; it needs a hash of the content in each companion.
+**Fix.** If a file has changed since its companion, and a sibling is absent or has its content, differing companions are an error. The cost is a false error after `touch` or a copy in such a directory. Another tester showed that `mv`, `cp` and `chmod` of the companion defeat the check. The [sibling record](sibling-record.md) has replaced it.
 
-**Test.** `test_result_that_was_decompressed_onto_another_is_refused`.
+**Test.** `test_result_that_was_decompressed_onto_another_keeps_its_companions`.

@@ -9,4 +9,4 @@
 - **Test:** `test_writing_a_sibling_keeps_the_names_of_both` in `test_output_groups.py`.
 - **Cost:** Making or using such a copy reads the sibling once more.
 - **Other options:** A plain copy would go stale when the next `gzip -f` overwrites the sibling, so the copy has a hash of the
-  sibling's content.
+  sibling's content. The [sibling record](sibling-record.md) has since replaced that hash and the empty tables.

@@ -1,7 +1,9 @@
-# A compressed result takes the names of a later, decompressed one
+# A gzipped result took the names of one that was decompressed beside it
 
-Open, without a test. Found by a tester, which is a model. The steps are `-o a.dfa; gzip a.dfa; -o a.dfa.zst; zstd -d --rm a.dfa.zst`. Release 0.3.0 does the same.
+Found by a tester, which is a model, after `-o a.dfa; gzip a.dfa; -o a.dfa.zst; zstd -d --rm a.dfa.zst`. Reading exited with 0.
 
-**Cause.** The table of `a.dfa.gz` keeps the name `a.dfa.syms`, which the decompressed file then owns.
+**Cause.** Each table was then at a path that suggested the other owner.
 
-**Fix.** None has been tried. `release_orphans` could copy an orphan to the file that uses it.
+**Fix.** The [sibling record](sibling-record.md) finds the table by content.
+
+**Test.** `test_random_writes_compressions_and_removals`.

@@ -174,7 +174,8 @@ const fs::path& AtomicFile::stage_file() {
   file_.sync_to_disk();
   if (file_.get_path() != temporary_path_) {
     const std::string source = get_descriptor_path(file_);
-    if (linkat(AT_FDCWD, source.c_str(), AT_FDCWD, temporary_path_.c_str(), AT_SYMLINK_FOLLOW) != 0) {
+    if (linkat(AT_FDCWD, source.c_str(), AT_FDCWD, temporary_path_.c_str(), AT_SYMLINK_FOLLOW) != 0 &&
+        errno != EEXIST) {  // An earlier call has staged the file.
       throw_file_error("create", temporary_path_);
     }
   }

@@ -6,7 +6,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
-#include <functional>
+#include <fstream>
 
 #include "base/serialization.h"
 #include "base/symbolic_links.h"
@@ -16,13 +16,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Serializes the processes that replace one main file. The lock file exists only while it is held.
+/// Serializes the processes that use one `lock_key`. The lock file exists only while it is held.
 class GroupLock {
  public:
-  explicit GroupLock(const fs::path& main_path) {
-    const std::string name = main_path.filename();
-    path_ =
-        main_path.parent_path() / fmt::format(".dfamin-{:016x}.lock", XXH3_64bits(name.data(), name.size()));
+  explicit GroupLock(const fs::path& key) {
+    const std::string name = key.filename();
+    path_ = key.parent_path() / fmt::format(".dfamin-{:016x}.lock", XXH3_64bits(name.data(), name.size()));
     while (!acquire_lock(file_.emplace(path_, O_CREAT | O_RDWR | O_NOFOLLOW))) {
     }
   }
@@ -66,6 +65,35 @@ void install_content(const fs::path& content, const fs::path& path) {
   }
 }
 
+/// Returns zeros for an absent file.
+struct stat read_status(const fs::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0 && errno != ENOENT) throw_file_error("stat", path);
+  return status;
+}
+
+/// A rename keeps the result, and a write or a replacement changes it.
+std::string format_identity(const struct stat& status) {
+  return fmt::format("{}:{}:{}.{:09}", status.st_ino, status.st_size, status.st_mtim.tv_sec,
+                     status.st_mtim.tv_nsec);
+}
+
+/// The first line is for the user. The others give repair_file_group the content for each main file.
+std::string format_placeholder(const Replacement& replacement, const struct stat& old_main,
+                               const struct stat& new_main) {
+  const auto describe_repair = [](const fs::path& content) {
+    return content.empty() ? "remove this file"
+                           : fmt::format("rename {} to this file", content.filename().string());
+  };
+  return fmt::format(
+      "{}. Write the output again, or repair it: if `ls -i OUTPUT` prints {}, {}; otherwise {}.\n{} {}\n{} "
+      "{}\n",
+      kPlaceholderPrefix, new_main.st_ino, describe_repair(replacement.new_content),
+      describe_repair(replacement.old_content), format_identity(new_main),
+      replacement.new_content.filename().string(), format_identity(old_main),
+      replacement.old_content.filename().string());
+}
+
 class GroupCommit {
  public:
   ~GroupCommit() {
@@ -77,7 +105,8 @@ class GroupCommit {
     }
   }
 
-  void prepare_companion(const CompanionFile& companion, ino_t new_main_inode) {
+  void prepare_companion(const CompanionFile& companion, const struct stat& old_main,
+                         const struct stat& new_main) {
     if (!companion.file && !has_directory_entry(companion.path)) return;
     Replacement& replacement = add_replacement(companion.path, companion.file.get());
     if (companion.file) {  // Under this name it outlasts its AtomicFile, in case the placeholder remains.
@@ -92,14 +121,7 @@ class GroupCommit {
         File(replacement.old_content, O_RDONLY).sync_to_disk();
       }
     }
-    const auto describe_repair = [](const fs::path& content) {
-      return content.empty() ? "remove this file"
-                             : fmt::format("rename {} to this file", content.filename().string());
-    };
-    const std::string message = fmt::format(
-        "{}. Write the output again, or repair it: if `ls -i OUTPUT` prints {}, {}; otherwise {}.\n",
-        kPlaceholderPrefix, new_main_inode, describe_repair(replacement.new_content),
-        describe_repair(replacement.old_content));
+    const std::string message = format_placeholder(replacement, old_main, new_main);
     replacement.placeholder =
         std::make_unique<AtomicFile>(companion.path, kDefaultFileMode, LinkPolicy::kReplace);
     replacement.placeholder->append_bytes(view_as_bytes(message));
@@ -173,24 +195,53 @@ void commit_file_group(FileGroup group) {
   std::unique_ptr<AtomicFile> streamed_file;
   std::optional<GroupLock> lock;
   fs::path main_content;
-  struct stat main_status {};
+  struct stat old_main {};
+  struct stat new_main {};
   for (std::unique_ptr<AtomicFile>& file : group.derived_files) {
     if (file->get_path() == kStandardStreamPath) streamed_file.swap(file);
     if (file) file->sync_to_disk();  // A kill during the long syncs leaves no named temporary file.
   }
   if (group.main_file->get_path() != kStandardStreamPath) {
     main_content = group.main_file->stage_file();
-    if (stat(main_content.c_str(), &main_status) != 0) throw_file_error("stat", main_content);
-    lock.emplace(group.main_file->get_path());
+    new_main = read_status(main_content);
+    lock.emplace(group.lock_key);
+    old_main = read_status(group.main_file->get_path());
+    if (group.add_companions) group.add_companions(group);
   }
   GroupCommit commit;
   for (const CompanionFile& companion : group.companions)
-    commit.prepare_companion(companion, main_status.st_ino);
+    commit.prepare_companion(companion, old_main, new_main);
   for (const std::unique_ptr<AtomicFile>& file : group.derived_files) {
     if (file) commit.prepare_derived_file(*file);
   }
   commit.replace_files(*group.main_file, main_content);
   if (streamed_file) streamed_file->commit_file();
+}
+
+bool is_placeholder(const fs::path& path) {
+  if (std::error_code ignored; !fs::is_regular_file(fs::symlink_status(path, ignored))) return false;
+  std::string prefix(kPlaceholderPrefix.size(), '\0');
+  std::ifstream(path).read(prefix.data(), std::ssize(prefix));
+  return prefix == kPlaceholderPrefix;
+}
+
+void repair_file_group(const fs::path& main_path, const fs::path& lock_key,
+                       std::span<const std::string> companion_paths) {
+  if (std::ranges::none_of(companion_paths, is_placeholder)) return;
+  const GroupLock lock(lock_key);
+  const std::string prefix = format_identity(read_status(main_path)) + ' ';
+  for (const std::string& path : companion_paths) {
+    if (!is_placeholder(path)) continue;
+    const fs::path directory = fs::path(path).parent_path();
+    std::ifstream placeholder(path);
+    for (std::string line; std::getline(placeholder, line);) {
+      if (!line.starts_with(prefix)) continue;
+      const std::string name = fs::path(line.substr(prefix.size())).filename();
+      if (!name.empty() && !(name.starts_with(".dfamin-") && has_directory_entry(directory / name))) continue;
+      install_content(name.empty() ? fs::path() : directory / name, path);
+      sync_directory(directory);
+    }
+  }
 }
 
 }  // namespace dfamin

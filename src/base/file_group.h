@@ -1,6 +1,7 @@
 // Replaces a file and the files that belong to it as one unit (docs/formats.md).
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -21,6 +22,9 @@ struct FileGroup {
   std::unique_ptr<AtomicFile> main_file;
   std::vector<CompanionFile> companions;
   DerivedFiles derived_files;
+  std::filesystem::path lock_key;  ///< Groups with the same path here are committed one at a time.
+  /// Adds the companions that depend on other files. Runs under the lock, and not for standard output.
+  std::function<void(FileGroup&)> add_companions;
 };
 
 /// The start of a *placeholder*, which stands in for a companion while the main file is replaced.
@@ -33,5 +37,12 @@ std::unique_ptr<AtomicFile> make_atomic_file(const std::filesystem::path& path, 
 /// belongs to the main file or is a placeholder, and each derived file belongs to it or is absent. After an
 /// exception all files are old or all are new, unless the file system refuses that too.
 void commit_file_group(FileGroup group);
+
+bool is_placeholder(const std::filesystem::path& path);
+
+/// Replaces each placeholder among `companion_paths` by the content that belongs to `main_path`. Leaves it if
+/// that content is gone, or if `main_path` is neither the old nor the new file of the interrupted commit.
+void repair_file_group(const std::filesystem::path& main_path, const std::filesystem::path& lock_key,
+                       std::span<const std::string> companion_paths);
 
 }  // namespace dfamin

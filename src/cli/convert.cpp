@@ -6,6 +6,7 @@
 #include "automaton/row_codec.h"
 #include "cli/local_commands.h"
 #include "interchange/automaton_writer.h"
+#include "interchange/companion_tables.h"
 #include "interchange/output_path.h"
 
 namespace dfamin {
@@ -16,6 +17,7 @@ struct ConvertOptions : InputOptions {
 };
 
 void run_convert(const ConvertOptions& options) {
+  repair_companions(options.output);  // It may be the input.
   const Input input = open_automaton(options.inputs, options.text);
   const Shape shape = input.parts[0].shape;
   TextOptions text = make_output_options(input, options.text);

@@ -16,6 +16,7 @@
 #include "cli/shared_options.h"
 #include "engine/local_engine.h"
 #include "interchange/att.h"
+#include "interchange/companion_tables.h"
 
 namespace dfamin {
 namespace {
@@ -75,6 +76,7 @@ unsigned choose_thread_count(const Shape& shape, unsigned max_thread_count) {
 
 void run_minimize(const MinimizeOptions& options) {
   PhaseTimer timer;
+  repair_companions(options.paths.output);  // It may be the input.
   const Input input = open_automaton(options.inputs, options.text);
   const TextOptions text = make_output_options(input, options.text);
   validate_output_paths(options.paths, text, input.files);

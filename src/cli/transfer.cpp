@@ -189,8 +189,13 @@ TextOptions apply_job_symbols(ApiClient& client, const JobResult& result, TextOp
   } else if (symbols.hash.empty()
                  ? text.is_protected(table_path) && is_job_symbol_table(table_path)
                  : has_original_names && hash_symbol_names(text.symbol_names) != symbols.hash) {
-    throw InvalidInputError(fmt::format("job {} has {} symbol names; download it without --symbol-table",
-                                        result.name, symbols.hash.empty() ? "no" : "other"));
+    // A table cannot tell the literal names of foma from escapes, but the job can.
+    SymbolNames names = decode_job_symbols(symbols, text.dialect);
+    if (hash_symbol_names(names) != hash_symbol_names(text.symbol_names)) {
+      throw InvalidInputError(fmt::format("job {} has {} symbol names; download it without --symbol-table",
+                                          result.name, symbols.hash.empty() ? "no" : "other"));
+    }
+    text.symbol_names = std::move(names);
   }
   return text;
 }

@@ -39,8 +39,9 @@ class AttReader {
   AttReader(const std::string& path, const TextOptions& options)
       : path_(path), file_(path), options_(options), symbol_names_(options.symbol_names) {}
 
-  AttAcceptor read_acceptor() {
+  AttAcceptor read_acceptor(const SymbolNames& companion_names) {
     scan_file();
+    if (!has_table()) adopt_names(companion_names);
     if (line_count_ == 0) spdlog::warn("{}: file is empty, which is the empty language", path_);
     start_state_ = select_start_state();
     has_numerals_ = std::ranges::all_of(tokens_, is_numeral, &Token::text);
@@ -57,7 +58,21 @@ class AttReader {
   }
 
  private:
-  bool has_table() const { return !options_.symbol_names.empty() || !options_.symbol_aliases.empty(); }
+  bool has_table() const { return !symbol_names_.empty() || !options_.symbol_aliases.empty(); }
+
+  /// Takes `names` as the table, in the spelling of the file, if they are its tokens apart from gaps.
+  void adopt_names(SymbolNames names) {
+    if (names == make_numeral_names(names.size())) return;
+    std::multimap<std::string, std::string> spellings;
+    for (const Token& token : tokens_)
+      spellings.emplace(decode_symbol_name(token.text, options_.dialect), token.text);
+    for (std::string& name : names) {
+      const auto spelling = spellings.extract(decode_symbol_name(name, options_.dialect));
+      if (spelling.empty() && !name.starts_with(kUnusedNamePrefix)) return;
+      if (!spelling.empty()) name = spelling.mapped();
+    }
+    if (spellings.empty()) symbol_names_ = std::move(names);
+  }
 
   void scan_file() {
     AttParser parser(file_, options_);
@@ -359,8 +374,9 @@ class AttReader {
 
 }  // namespace
 
-AttAcceptor read_att(const std::string& path, const TextOptions& options) {
-  return AttReader(path, options).read_acceptor();
+AttAcceptor read_att(const std::string& path, const TextOptions& options,
+                     const SymbolNames& companion_names) {
+  return AttReader(path, options).read_acceptor(companion_names);
 }
 
 }  // namespace dfamin

@@ -11,6 +11,7 @@
 #include "interchange/csv.h"
 #include "interchange/dot_writer.h"
 #include "interchange/output_path.h"
+#include "interchange/sibling_record.h"
 #include "interchange/symbol_table.h"
 
 namespace dfamin {
@@ -27,6 +28,7 @@ AutomatonWriter::AutomatonWriter(const std::string& path, const Shape& shape, St
       collected_{shape, {.symbol_count = shape.symbol_count}},
       windows_(shape, range, thread_count, std::bind_front(&AutomatonWriter::add_rows, this), formula) {
   validate_name_count(options_.symbol_names, shape);
+  if (!format_ || is_edge_list(format_)) validate_table_names(path, options_.symbol_names, options_.dialect);
   if (!format_) {
     if (!part_file || part_file->get_path() != resolved_paths_.back())
       part_file =
@@ -72,11 +74,15 @@ std::uint64_t AutomatonWriter::commit_file(std::optional<std::uint64_t> expected
   const std::uint64_t digest =
       part_writer_ ? part_writer_->finish_file(expected_digest) : digest_collected_rows(expected_digest);
   FileGroup group{.main_file = part_writer_ ? part_writer_->take_file() : nullptr,
-                  .derived_files = std::move(derived_files)};
+                  .derived_files = std::move(derived_files),
+                  .lock_key = get_plain_path(resolved_paths_.back())};
   const SymbolNames names = part_writer_ ? options_.symbol_names : write_text(group);
-  if (format_ != TextFormat::kDot && path_ != kStandardStreamPath)
-    std::ranges::move(prepare_symbol_tables(resolved_paths_, names, options_),
-                      std::back_inserter(group.companions));
+  if (format_ != TextFormat::kDot) {
+    group.add_companions = [&](FileGroup& locked_group) {
+      prepare_symbol_tables(locked_group, resolved_paths_, names, options_);
+    };
+  }
+  repair_companions(path_);
   commit_file_group(std::move(group));
   return digest;
 }

@@ -4,10 +4,9 @@
 
 #include <set>
 
-#include "automaton/file_extension.h"
-#include "automaton/part.h"
 #include "base/serialization.h"
 #include "base/symbolic_links.h"
+#include "interchange/companion_search.h"
 #include "interchange/content_hash.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/line_reader.h"
@@ -17,226 +16,199 @@ namespace dfamin {
 namespace {
 
 using Paths = std::vector<std::string>;
+using enum CompanionKind;
 
-/// The first entry of a table that was copied for a sibling. It keeps the copy from naming the symbols of a
-/// file that is later compressed onto that sibling. Every reader of tables skips it as a label.
-constexpr std::string_view kOwnerEntryPrefix = "<label:owner=";
+/// The new file for each path. Null removes the path.
+using Replacements = std::map<std::string, std::unique_ptr<AtomicFile>>;
 
-std::string format_owner_entry(const std::string& automaton_path) {
-  return fmt::format("{}{:016x}>\t{}\n", kOwnerEntryPrefix, hash_content(automaton_path),
-                     std::numeric_limits<std::int32_t>::max());
+std::unique_ptr<AtomicFile> make_companion_file(const std::string& path, std::string_view content) {
+  auto file = std::make_unique<AtomicFile>(path, kDefaultFileMode, LinkPolicy::kReplace);
+  file->append_bytes(view_as_bytes(content));
+  return file;
 }
 
-std::string read_table_prefix(const std::string& table_path) {
-  return PartStream(InputFile(table_path)).take_text(kPlaceholderPrefix.size() + kOwnerEntryPrefix.size());
-}
-
-/// Beside rules.zst, which has none, rules.syms may be the table of a user or of a job.
-bool has_format_extension(const std::string& path) {
-  return find_part_format(path) || find_text_format(path);
-}
-
-/// Returns the paths that the own table of `path` can have. `gzip a.dfa*` gives a.dfa.gz and a.dfa.syms.gz.
-Paths list_table_paths(const std::string& path) {
-  const std::string table_path = get_symbol_table_path(path);
-  const std::size_t plain_size = path.size() - parse_file_extension(path).compression.size();
-  if (plain_size == path.size()) return {table_path};
-  return {table_path, table_path + ".zst", table_path + ".gz",
-          get_symbol_table_path(path.substr(0, plain_size)) + path.substr(plain_size)};
-}
-
-/// Returns the existing tables of `owner`, except for copies that were made for other content than `path`
-/// has.
-Paths list_usable_tables(const std::string& owner, const std::string& path) {
-  Paths tables = list_table_paths(owner);
-  std::erase_if(tables, [&](const std::string& table) {
-    if (!has_directory_entry(table)) return true;
-    const std::string prefix = read_table_prefix(table);
-    return prefix.starts_with(kOwnerEntryPrefix) && !prefix.starts_with(format_owner_entry(path));
-  });
-  return tables;
-}
-
-/// Whether the automaton of `orphan` may have been compressed or decompressed onto `path`: `orphan` is a copy
-/// for this content or newer than `own_table`, and `path` has changed since.
-bool may_supersede(const std::string& orphan, const std::string& own_table, const std::string& path) {
-  const std::uint64_t time = InputFile(orphan).version.modification_nanoseconds;
-  const bool is_copy = read_table_prefix(orphan).starts_with(kOwnerEntryPrefix);
-  // Writing `path` gave this table to a sibling without names.
-  if (is_copy && read_symbol_table(orphan, AttDialect::kPortable).symbol_names.empty()) return false;
-  return has_format_extension(path) &&
-         (is_copy || InputFile(own_table).version.modification_nanoseconds <= time) &&
-         time <= InputFile(path).version.change_nanoseconds;
-}
-
-/// As find_symbol_tables, without following a link.
-Paths find_adjacent_tables(const std::string& path) {
-  Paths tables = list_usable_tables(path, path);
-  Paths orphans;
-  Paths siblings;
-  for (const std::string& sibling : list_sibling_paths(path)) {
-    if (!has_directory_entry(sibling)) {
-      std::ranges::move(list_usable_tables(sibling, path), std::back_inserter(orphans));
-    } else if (sibling != path) {
-      siblings.push_back(sibling);
+/// An invalid record blocks no output, but leaves the companions of its siblings ambiguous.
+SiblingRecord read_old_record(const std::string& path) try {
+  return read_sibling_record(path);
+} catch (const InvalidInputError&) {
+  SiblingRecord record;
+  for (const CompanionKind kind : {kSymbolTable, kLabelFile}) {
+    for (const std::string& companion : list_candidate_paths(path, kind)) {
+      if (has_directory_entry(companion))
+        record.push_back({kind, path, kAbsentHash, hash_companion(companion, kind)});
     }
   }
-  if (orphans.empty()) return tables;
-  std::erase_if(siblings,
-                [](const std::string& sibling) { return !list_usable_tables(sibling, sibling).empty(); });
-  if (!tables.empty()) {
-    for (const std::string& orphan : orphans) {
-      if (siblings.empty() && may_supersede(orphan, tables[0], path)) tables.push_back(orphan);
-    }
-    return tables;
+  return record;
+}
+
+/// Plans the changes beside one name of an output: its file, or a link to it.
+class CompanionUpdate {
+ public:
+  CompanionUpdate(const std::string& path, const TextOptions& options, Replacements& replacements)
+      : path_(path),
+        options_(options),
+        replacements_(replacements),
+        search_(read_old_record(path)),
+        siblings_(list_sibling_paths(path)) {
+    std::erase_if(siblings_, [&](const std::string& sibling) {
+      return sibling == path || !std::filesystem::is_regular_file(sibling);
+    });
   }
-  for (const std::string& sibling : siblings) {
-    if (!read_table_prefix(orphans[0]).starts_with(kOwnerEntryPrefix) && !has_equal_content(path, sibling)) {
-      throw InvalidInputError(fmt::format("{} may belong to {} or to {}; rename it to {} or {}", orphans[0],
-                                          path, sibling, get_symbol_table_path(path),
-                                          get_symbol_table_path(sibling)));
+
+  /// Removes the own tables, except for an input that already has `names`, and the unused orphans.
+  void release_tables(const SymbolNames& names) {
+    const Paths own_paths = list_companion_paths(path_, kSymbolTable);
+    for (const std::string& table : own_paths) {
+      if (is_replaceable(table)) {
+        replacements_.try_emplace(table);
+      } else if (!has_symbol_names(table, names, options_.dialect)) {
+        reject_replacement(table);
+      }
     }
-  }
-  return orphans;
-}
-
-/// Returns the siblings of `path` that take their names from `table`.
-Paths list_table_users(const std::string& table, const std::string& path) {
-  Paths siblings = list_sibling_paths(path);
-  std::erase_if(siblings, [&](const std::string& sibling) {
-    return sibling == path || !std::filesystem::is_regular_file(sibling) ||
-           std::ranges::count(find_adjacent_tables(sibling), table) == 0;
-  });
-  return siblings;
-}
-
-void copy_table_for_sibling(const std::string& table, const std::string& sibling) {
-  if (read_table_prefix(table).starts_with(kPlaceholderPrefix)) return;
-  std::string content = format_owner_entry(sibling);
-  for (LineReader reader{InputFile(table)}; reader.read_line();)
-    content += fmt::format("{}\n", reader.get_line());
-  write_file_atomically(get_symbol_table_path(sibling), content);
-}
-
-bool is_replaceable(const std::string& table, const TextOptions& options) {
-  return !options.is_protected(table) && !is_job_symbol_table(table);
-}
-
-/// Adds the own tables of the output `path` to `removals`, except for an input that already has `names`.
-void release_own_tables(const std::string& path, const SymbolNames& names, const TextOptions& options,
-                        std::set<std::string>& removals) {
-  for (const std::string& table : list_table_paths(path)) {
-    if (is_replaceable(table, options)) {
-      removals.insert(table);
-    } else if (!has_symbol_names(table, names, options.dialect)) {
-      throw InvalidInputError(fmt::format("{}: an output would replace this {}", table,
-                                          options.is_protected(table) ? "input" : "table of a job"));
-    }
-    if (!has_directory_entry(table)) continue;
-    for (const std::string& sibling : list_table_users(table, path)) copy_table_for_sibling(table, sibling);
-  }
-}
-
-/// Adds the stale orphans beside the output `path` to `removals`. Returns whether an orphan remains.
-bool release_orphans(const std::string& path, const TextOptions& options, std::set<std::string>& removals) {
-  bool has_orphan = false;
-  for (const std::string& sibling : list_sibling_paths(path)) {
-    if (sibling == path || has_directory_entry(sibling)) continue;
-    for (const std::string& table : list_table_paths(sibling)) {
-      if (!has_directory_entry(table)) continue;
-      if (has_format_extension(path) && is_replaceable(table, options) &&
-          list_table_users(table, path).empty()) {
-        removals.insert(table);
-      } else {
-        has_orphan = true;
+    const std::map<std::string, Paths> tables = add_sibling_entries(kSymbolTable);
+    std::set<std::string> used_tables;
+    for (const auto& [sibling, paths] : tables) used_tables.insert(paths.begin(), paths.end());
+    if (std::ranges::any_of(own_paths, [&](const std::string& table) { return used_tables.contains(table); }))
+      copy_tables(tables);
+    if (std::ranges::count(record_, kUnknownHash, &SiblingEntry::companion_hash) > 0) return;
+    for (const std::string& sibling : list_sibling_paths(path_)) {
+      if (has_directory_entry(sibling)) continue;
+      for (const std::string& orphan : list_own_companions(sibling, kSymbolTable)) {
+        if (!used_tables.contains(orphan) && is_replaceable(orphan) && !may_be_unrelated(orphan, path_))
+          replacements_.try_emplace(orphan);
       }
     }
   }
-  return has_orphan;
-}
 
-/// Keeps the output `path` and `sibling` from taking each other's names once one of them is deleted. Returns
-/// whether the output needs a table for that.
-bool separate_siblings(const std::string& path, const std::string& sibling, const SymbolNames& names,
-                       const TextOptions& options) try {
-  if (sibling == path || !has_format_extension(path) || !std::filesystem::is_regular_file(sibling))
-    return false;
-  if (!find_adjacent_tables(sibling).empty()) return true;
-  const std::string table = get_symbol_table_path(sibling);
-  if (!is_replaceable(table, options)) return false;
-  const Paths old_tables = std::filesystem::is_regular_file(path) ? list_usable_tables(path, path) : Paths{};
-  if (!old_tables.empty() && has_equal_content(path, sibling)) {
-    copy_table_for_sibling(old_tables[0], sibling);
-  } else if (!names.empty()) {
-    write_file_atomically(table, format_owner_entry(sibling) + format_symbol_table({}, options.dialect));
+  /// Writes the record if the companions of the siblings differ, and otherwise removes it.
+  void replace_record(AtomicFile& main_file, AtomicFile* label_file) {
+    const auto table = replacements_.find(get_symbol_table_path(path_));
+    complete_entries(kSymbolTable, main_file, table == replacements_.end() ? nullptr : table->second.get());
+    if (label_file != nullptr) {
+      add_sibling_entries(kLabelFile);
+      const bool is_adjacent = label_file->get_path() == list_companion_paths(path_, kLabelFile)[0];
+      complete_entries(kLabelFile, main_file, is_adjacent ? label_file : nullptr);
+    }
+    const Paths record_paths = list_record_paths(path_);
+    for (const std::string& record_path : record_paths) replacements_.try_emplace(record_path);
+    if (!record_.empty())
+      replacements_[record_paths[0]] = make_companion_file(record_paths[0], format_sibling_record(record_));
   }
-  return false;
-} catch (const InvalidInputError&) {
-  return false;  // An unreadable sibling takes no names.
-}
+
+ private:
+  bool is_replaceable(const std::string& table) const {
+    return !options_.is_protected(table) && !is_job_symbol_table(table);
+  }
+
+  [[noreturn]] void reject_replacement(const std::string& table) const {
+    throw InvalidInputError(fmt::format("{}: an output would replace this {}", table,
+                                        options_.is_protected(table) ? "input" : "table of a job"));
+  }
+
+  /// Adds entries without `content_hash`. Returns the companions of each sibling that has some.
+  std::map<std::string, Paths> add_sibling_entries(CompanionKind kind) {
+    std::map<std::string, Paths> companions;
+    for (const std::string& sibling : siblings_) {
+      std::set<std::uint64_t> hashes;
+      try {
+        const Paths paths = search_.find_companions(sibling, kind);
+        for (const std::string& path : paths) hashes.insert(hash_companion(path, kind));
+        if (paths.empty()) hashes = {kAbsentHash};
+        if (!paths.empty() && !hashes.contains(kUnknownHash)) companions[sibling] = paths;
+      } catch (const InvalidInputError&) {
+        hashes = {kUnknownHash};
+      }
+      record_.push_back({kind, sibling, kAbsentHash, hashes.size() == 1 ? *hashes.begin() : kUnknownHash});
+    }
+    return companions;
+  }
+
+  /// Gives each sibling its table under its own name.
+  void copy_tables(const std::map<std::string, Paths>& tables) const {
+    std::map<std::string, std::string> copies;  // One sibling may use the table at the path of another.
+    for (const auto& [sibling, sources] : tables) {
+      const Paths own_paths = list_companion_paths(sibling, kSymbolTable);
+      if (std::ranges::count(own_paths, sources[0]) > 0) continue;
+      if (!is_replaceable(own_paths[0])) reject_replacement(own_paths[0]);
+      for (LineReader reader{InputFile(sources[0])}; reader.read_line();)
+        copies[own_paths[0]] += fmt::format("{}\n", reader.get_line());
+    }
+    for (const auto& [path, content] : copies) make_companion_file(path, content)->commit_file();
+  }
+
+  /// Adds the entries of the output and of unused companions, or drops those of `kind` if all agree.
+  void complete_entries(CompanionKind kind, AtomicFile& main_file, AtomicFile* companion_file) {
+    std::set<std::uint64_t> hashes;
+    for (const SiblingEntry& entry : record_) {
+      if (entry.kind == kind) hashes.insert(entry.companion_hash);
+    }
+    for (const std::string& sibling : list_sibling_paths(path_)) {
+      for (const std::string& companion : sibling == path_ ? Paths{} : list_own_companions(sibling, kind)) {
+        if (replacements_.contains(companion)) continue;
+        const std::uint64_t hash = hash_companion(companion, kind);
+        if (hashes.insert(hash).second) record_.push_back({kind, path_, kAbsentHash, hash});
+      }
+    }
+    if (hashes.empty()) return;
+    std::uint64_t old_hash = kAbsentHash;
+    std::uint64_t new_hash = kAbsentHash;
+    for (const std::string& companion : list_own_companions(path_, kind)) {
+      old_hash = hash_companion(companion, kind);
+      if (kind == kSymbolTable && !replacements_.contains(companion)) new_hash = old_hash;
+    }
+    if (companion_file != nullptr) new_hash = hash_companion(companion_file->stage_file(), kind);
+    if (hashes == std::set{new_hash}) {
+      std::erase_if(record_, [&](const SiblingEntry& entry) { return entry.kind == kind; });
+      return;
+    }
+    const std::uint64_t content_hash = hash_content(main_file.stage_file());
+    Paths owners{path_};
+    for (SiblingEntry& entry : record_) {
+      if (entry.kind != kind || entry.path == path_) continue;
+      entry.content_hash = search_.hash_sibling(entry.path);
+      // If only the companion changes, nothing would show that a copy of the old output is made anew.
+      if (entry.content_hash == content_hash && entry.companion_hash == old_hash && old_hash != new_hash &&
+          search_.hash_sibling(path_) == content_hash)
+        owners.push_back(entry.path);
+    }
+    for (const std::string& owner : owners) record_.push_back({kind, owner, content_hash, new_hash});
+  }
+
+  const std::string path_;
+  const TextOptions& options_;
+  Replacements& replacements_;
+  CompanionSearch search_;
+  Paths siblings_;  ///< Those that exist.
+  SiblingRecord record_;
+};
 
 }  // namespace
 
-Paths list_sibling_paths(const std::string& path) {
-  const std::string plain_path = path.substr(0, path.size() - parse_file_extension(path).compression.size());
-  Paths paths{path};
-  for (const char* extension : {"", ".zst", ".gz"}) {
-    if (plain_path + extension != path) paths.push_back(plain_path + extension);
-  }
-  return paths;
-}
-
-bool may_come_from_sibling(const std::string& path, const std::string& own_companion,
-                           const std::string& sibling) {
-  // An output's companions are renamed after it.
-  return sibling != path && has_format_extension(path) &&
-         InputFile(own_companion).version.change_nanoseconds < InputFile(path).version.change_nanoseconds &&
-         (!has_directory_entry(sibling) || has_equal_content(path, sibling));
-}
-
-Paths list_candidate_tables(const std::string& automaton_path) {
-  Paths tables;
-  for (const std::string& sibling : list_sibling_paths(automaton_path))
-    std::ranges::move(list_table_paths(sibling), std::back_inserter(tables));
-  return tables;
-}
-
-Paths find_symbol_tables(const std::string& automaton_path) {
-  if (automaton_path == kStandardStreamPath) return {};
-  const std::vector<std::filesystem::path> paths = follow_links(automaton_path);
-  Paths tables;
-  for (const std::filesystem::path& path : paths) {
-    std::ranges::move(find_adjacent_tables(path), std::back_inserter(tables));
-    const Paths own_tables = list_usable_tables(path, path);
-    for (const std::string& sibling : own_tables.empty() ? Paths{} : list_sibling_paths(path)) {
-      for (const std::string& table : list_usable_tables(sibling, path)) {
-        if (!has_equal_content(table, own_tables[0]) && may_come_from_sibling(path, own_tables[0], sibling))
-          tables.push_back(table);
-      }
-    }
-  }
-  return tables;
-}
-
-std::vector<CompanionFile> prepare_symbol_tables(std::span<const std::filesystem::path> output_paths,
-                                                 const SymbolNames& names, const TextOptions& options) {
-  std::set<std::string> removals;
-  bool needs_table = !names.empty();
+void prepare_symbol_tables(FileGroup& group, std::span<const std::filesystem::path> output_paths,
+                           const SymbolNames& names, const TextOptions& options) {
+  AtomicFile* label_file = group.companions.empty() ? nullptr : group.companions.back().file.get();
+  Replacements replacements;
   for (const std::filesystem::path& path : output_paths) {
-    release_own_tables(path, names, options, removals);
-    // A table without names keeps a reader from taking those of an orphan.
-    needs_table |= release_orphans(path, options, removals);
-    for (const std::string& sibling : list_sibling_paths(path))
-      needs_table |= separate_siblings(path, sibling, names, options);
+    CompanionUpdate update(path, options, replacements);
+    update.release_tables(names);
+    const std::string table = get_symbol_table_path(path);
+    if (path == output_paths.back() && !names.empty() && replacements.contains(table))
+      replacements[table] = make_companion_file(table, format_symbol_table(names, options.dialect));
+    update.replace_record(*group.main_file, label_file);
   }
-  std::vector<CompanionFile> companions;
-  for (const std::string& table : removals) {
-    CompanionFile& companion = companions.emplace_back(CompanionFile{table});
-    if (!needs_table || table != get_symbol_table_path(output_paths.back())) continue;
-    companion.file = std::make_unique<AtomicFile>(table, kDefaultFileMode, LinkPolicy::kReplace);
-    companion.file->append_bytes(view_as_bytes(format_symbol_table(names, options.dialect)));
+  for (auto& [path, file] : replacements) group.companions.push_back({path, std::move(file)});
+}
+
+void repair_companions(const std::string& output_path) {
+  const std::vector<std::filesystem::path> output_paths = follow_output_links(output_path);
+  if (output_paths.back() == kStandardStreamPath) return;
+  Paths companions;
+  for (const std::filesystem::path& path : output_paths) {
+    for (const Paths& paths : {list_companion_paths(path, kLabelFile), list_record_paths(path),
+                               list_candidate_paths(path, kSymbolTable)})
+      companions.insert(companions.end(), paths.begin(), paths.end());
   }
-  return companions;
+  repair_file_group(output_paths.back(), get_plain_path(output_paths.back()), companions);
 }
 
 }  // namespace dfamin

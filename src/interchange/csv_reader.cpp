@@ -2,7 +2,7 @@
 
 #include "automaton/table_memory.h"
 #include "base/symbolic_links.h"
-#include "interchange/companion_tables.h"
+#include "interchange/companion_search.h"
 #include "interchange/content_hash.h"
 #include "interchange/csv.h"
 #include "interchange/csv_parser.h"
@@ -116,23 +116,19 @@ std::vector<std::string> find_label_files(std::span<const std::string> paths) {
   std::vector<std::string> label_paths;
   for (const std::string& path : paths) {
     if (path == kStandardStreamPath) continue;
+    const auto has_label_file = [](const std::string& name) {
+      return has_directory_entry(get_label_path(name));
+    };
+    if (std::ranges::none_of(follow_links(path), has_label_file)) continue;
     const std::size_t index = label_paths.size();
-    for (const std::filesystem::path& name : follow_links(path)) {
-      const std::string label_path = get_label_path(name);
-      if (!has_directory_entry(label_path)) continue;
+    for (const std::string& label_path : find_companions(path, CompanionKind::kLabelFile)) {
       if (!is_label_file(label_path))
         throw InvalidInputError(
             fmt::format("{}: labels are missing, expected the header state,label", label_path));
       if (label_paths.size() == index) label_paths.push_back(label_path);
-      for (const std::string& sibling : list_sibling_paths(name)) {
-        const std::string other_path = get_label_path(sibling);
-        if (!has_directory_entry(other_path) ||
-            (sibling != name && !may_come_from_sibling(name, label_path, sibling)) ||
-            has_equal_content(label_paths[index], other_path))
-          continue;
-        throw InvalidInputError(fmt::format("{}: its label files {} and {} differ; remove the outdated one",
-                                            path, label_paths[index], other_path));
-      }
+      if (has_equal_content(label_paths[index], label_path)) continue;
+      throw InvalidInputError(fmt::format("{}: its label files {} and {} differ; remove the outdated one",
+                                          path, label_paths[index], label_path));
     }
   }
   return label_paths;

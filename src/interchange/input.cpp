@@ -3,9 +3,12 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
+#include "base/file_group.h"
 #include "base/symbolic_links.h"
 #include "interchange/att.h"
-#include "interchange/companion_tables.h"
+#include "interchange/companion_search.h"
 #include "interchange/csv.h"
 #include "interchange/input_files.h"
 #include "interchange/symbol_table.h"
@@ -14,7 +17,8 @@ namespace dfamin {
 namespace {
 
 void warn_of_unused_tables(const std::string& path) {
-  for (const std::string& table_path : list_candidate_tables(follow_links(path).back())) {
+  for (const std::string& table_path :
+       list_candidate_paths(follow_links(path).back(), CompanionKind::kSymbolTable)) {
     if (!has_directory_entry(table_path)) continue;
     spdlog::warn(
         "{0}: {1} is not used, because it belongs to another file; for its names, add --symbol-table {1}",
@@ -26,7 +30,7 @@ void warn_of_unused_tables(const std::string& path) {
 void read_companion_names(Input& input, AttDialect dialect) {
   std::string first_table_path;
   for (const std::string& path : input.files) {
-    const std::vector<std::string> table_paths = find_symbol_tables(path);
+    const std::vector<std::string> table_paths = find_companions(path, CompanionKind::kSymbolTable);
     if (table_paths.empty() && path != kStandardStreamPath) warn_of_unused_tables(path);
     for (const std::string& table_path : table_paths) {
       TextOptions table = read_symbol_table(table_path, dialect);
@@ -44,14 +48,35 @@ void read_companion_names(Input& input, AttDialect dialect) {
   }
 }
 
-/// Only its table has the names of AT&T text with numbers.
-void protect_unread_tables(Input& input, AttDialect dialect) try {
-  for (const std::string& table_path : find_symbol_tables(input.files[0])) {
-    const SymbolNames names = read_symbol_table(table_path, dialect).symbol_names;
-    if (names != make_numeral_names(names.size())) input.protected_files.emplace_back(table_path);
-  }
+/// AT&T text is valid without a table, so only an interrupted writer makes an unusable one an error.
+SymbolNames read_att_table(const std::string& path, AttDialect dialect) try {
+  std::set<SymbolNames> tables;
+  for (const std::string& table_path : find_companions(path, CompanionKind::kSymbolTable))
+    tables.insert(read_symbol_table(table_path, dialect).symbol_names);
+  if (tables.size() > 1) throw InvalidInputError("its symbol tables differ");
+  return tables.empty() ? SymbolNames{} : *tables.begin();
 } catch (const InvalidInputError& error) {
-  spdlog::debug("an invalid table may be replaced: {}", error.what());
+  if (is_placeholder(get_symbol_table_path(follow_links(path).back()))) throw;
+  spdlog::warn("{} is read without a symbol table: {}", path, error.what());
+  return {};
+}
+
+/// Only its table has the names of AT&T text with numbers.
+void protect_unread_tables(Input& input, AttDialect dialect) {
+  std::vector<std::string> table_paths{get_symbol_table_path(follow_links(input.files[0]).back())};
+  try {
+    table_paths = find_companions(input.files[0], CompanionKind::kSymbolTable);
+  } catch (const InvalidInputError& error) {
+    spdlog::debug("only the own table is protected: {}", error.what());
+  }
+  for (const std::string& table_path : table_paths) {
+    try {
+      const SymbolNames names = read_symbol_table(table_path, dialect).symbol_names;
+      if (names != make_numeral_names(names.size())) input.protected_files.emplace_back(table_path);
+    } catch (const InvalidInputError& error) {
+      spdlog::debug("an invalid table may be replaced: {}", error.what());
+    }
+  }
 }
 
 Part make_memory_part(const std::string& path, Automaton automaton) {
@@ -78,7 +103,9 @@ Input open_input(std::span<const std::string> paths, const TextOptions& options)
   Input input{
       .symbol_names = options.symbol_names, .files = files, .protected_files = options.protected_files};
   if (format == InputFormat::kAtt) {
-    AttAcceptor acceptor = read_att(files[0], options);
+    AttAcceptor acceptor =
+        read_att(files[0], options,
+                 options.symbol_names.empty() ? read_att_table(files[0], options.dialect) : SymbolNames{});
     input.parts = {make_memory_part(files[0], std::move(acceptor.automaton))};
     input.symbol_names = std::move(acceptor.symbol_names);
     input.file_state_count = acceptor.file_state_count;

@@ -9,7 +9,7 @@
 #include "automaton/file_extension.h"
 #include "automaton/part.h"
 #include "automaton/part_stream.h"
-#include "interchange/companion_tables.h"
+#include "interchange/companion_search.h"
 #include "interchange/csv_parser.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/text_format.h"
@@ -82,16 +82,16 @@ bool is_hidden(const fs::path& path) { return path.filename().string().starts_wi
 
 /// Whether `path` has the name of a file or directory that is known to hold none of the input.
 bool is_marker(const fs::path& path) {
-  static constexpr std::array kPatterns = {// Hadoop and Spark.
-                                           "_SUCCESS", "_started_*", "_committed_*", ".*.crc",
-                                           // File managers, editors and version control.
-                                           ".DS_Store", "._*", "Thumbs.db", "desktop.ini", ".#*", "~$*",
-                                           ".~lock.*#", ".*.swp", ".ipynb_checkpoints", ".git*",
-                                           // Temporary files of this program.
-                                           ".dfamin-*.tmp", ".dfamin-*.lock",
-                                           // Notes and checksums.
-                                           "README", "README.md", "README.txt", "MD5SUMS", "SHA*SUMS",
-                                           "*.md5", "*.sha256"};
+  static constexpr std::array kPatterns = {
+      // Hadoop and Spark.
+      "_SUCCESS", "_started_*", "_committed_*", ".*.crc",
+      // File managers, editors and version control.
+      ".DS_Store", "._*", "Thumbs.db", "desktop.ini", ".#*", "~$*", ".~lock.*#", ".*.swp",
+      ".ipynb_checkpoints", ".git*",
+      // Files of this program.
+      ".dfamin-*.tmp", ".dfamin-*.lock", "*.dfamin-siblings", "*.dfamin-siblings.*",
+      // Notes and checksums.
+      "README", "README.md", "README.txt", "MD5SUMS", "SHA*SUMS", "*.md5", "*.sha256"};
   return std::ranges::any_of(
       kPatterns, [&](const char* pattern) { return fnmatch(pattern, path.filename().c_str(), 0) == 0; });
 }
@@ -117,7 +117,8 @@ void erase_symbol_tables(std::vector<std::string>& paths) {
   for (const std::string& path : paths) {
     if (path.ends_with(".syms") && is_job_symbol_table(path))
       table_paths.insert({path, get_marker_path(path)});
-    std::ranges::move(list_candidate_tables(path), std::inserter(table_paths, table_paths.end()));
+    std::ranges::move(list_candidate_paths(path, CompanionKind::kSymbolTable),
+                      std::inserter(table_paths, table_paths.end()));
   }
   std::erase_if(paths, [&](const std::string& path) { return table_paths.contains(path); });
 }

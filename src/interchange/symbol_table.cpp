@@ -72,6 +72,16 @@ void validate_spellings(const std::string& path, const SymbolNames& names, AttDi
   }
 }
 
+void validate_table_names(const std::string& path, const SymbolNames& names, AttDialect dialect) {
+  for (const std::string& name : names) {
+    if (dialect != AttDialect::kFoma || decode_symbol_name(name, dialect) == name) continue;
+    throw InvalidInputError(
+        fmt::format("{}: symbol {} is literal in foma, but an escape in a symbol table; write AT&T text, or "
+                    "use --att-dialect hfst if it is an escape",
+                    path, quote_text(name)));
+  }
+}
+
 std::string format_label_name(Label label) { return fmt::format("{}{}>", kLabelNamePrefix, label); }
 
 std::optional<Label> parse_label_name(std::string_view name) {

@@ -32,6 +32,9 @@ std::string encode_symbol_name(std::string_view name, AttDialect dialect);
 /// Throws InvalidInputError if `dialect` has no spelling for one of `names`.
 void validate_spellings(const std::string& path, const SymbolNames& names, AttDialect dialect);
 
+/// Throws InvalidInputError if a symbol table would be read back with other names than `names`.
+void validate_table_names(const std::string& path, const SymbolNames& names, AttDialect dialect);
+
 /// The symbol of the arc that gives its source a label.
 inline constexpr std::string_view kLabelNamePrefix = "<label:";
 std::string format_label_name(Label label);

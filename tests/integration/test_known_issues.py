@@ -7,7 +7,6 @@ import pytest
 from local_cluster import wait_until
 from small_automata import write_table, write_text
 from test_nightly_runs import list_job_names, run_nightly, start_nightly, wait_for_first_run
-from test_output_groups import trace_command
 from test_recovery import SCRATCH_RETENTION, start_deep_job
 from test_upgrade import restore_cluster
 
@@ -57,15 +56,6 @@ def test_job_that_the_first_release_queued_gets_its_input_digest(tmp_path):
         require_promise(status.get("input_digest") is not None, status)
 
 
-def test_killed_command_that_works_in_place_can_be_repeated(dfamin, tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    dfamin.run("generate", "random", "--states", 100, "-o", "rules.csv")
-    arguments = ["minimize", "rules.csv", "-o", "rules.csv"]
-    assert trace_command(arguments, "-e", "inject=rename:signal=KILL:when=3")[0] == -signal.SIGKILL
-    process = dfamin.run(*arguments, exit_code=None)
-    require_promise(process.returncode == 0, process.stderr)
-
-
 def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, tmp_path):
     for name in "ab":
         text = f"0\t1\t{name}\t{name}\n1\n"
@@ -76,13 +66,13 @@ def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, t
     assert process.stdout == text
 
 
-def test_round_trip_through_att_text_keeps_the_order_of_numerals(dfamin, tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    write_table(tmp_path / "input.dfa", [(0, 0, 1), (1, 1, 1)])
-    write_text(tmp_path / "input.dfa.syms", "2 1\n1 2\n")
-    dfamin.run("convert", "input.dfa", "-o", "text.att")
-    digests = {dfamin.run_json("info", name)["digest"] for name in ("input.dfa", "text.att")}
-    require_promise(len(digests) == 1, digests)
+def test_result_that_is_decompressed_onto_equal_rows_does_not_take_their_names(dfamin, tmp_path):
+    for name, output in [("a", "out.dfa"), ("b", "out.dfa.zst")]:
+        text = f"0\t1\t{name}\t{name}\n1\n"
+        dfamin.run("minimize", write_text(tmp_path / "rules.att", text), "-o", tmp_path / output)
+    subprocess.check_call(["zstd", "-qdf", tmp_path / "out.dfa.zst"])
+    process = dfamin.run("convert", tmp_path / "out.dfa", "-o", "-", exit_code=None)
+    require_promise(process.returncode == 2 or process.stdout == text, process.stdout)
 
 
 def test_nightly_clean_up_keeps_the_job_of_a_run_that_it_cannot_see(start_cluster, tmp_path):

@@ -100,21 +100,27 @@ def test_fault_in_any_call_leaves_no_mixture(dfamin, extension, old_input, new_i
 
 
 @pytest.mark.parametrize("fault", ["error=EIO:when={}+", "signal=KILL:when={}"])
-def test_input_that_is_replaced_in_place_can_be_repaired(dfamin, fault):
-    arguments = ["minimize", "results/out.csv", "-o", "results/out.csv"]
-    repair_count = 0
+@pytest.mark.parametrize("command", ["minimize", "convert"])
+@pytest.mark.parametrize("path", ["results/out.csv", "results/out.att"])
+def test_interrupted_command_that_works_in_place_can_be_repeated(dfamin, path, command, fault):
+    arguments = [command, path, "-o", path]
     for ordinal in itertools.count(1):
-        dfamin.run("generate", "random", "--states", 100, "--reduction", 2, "-o", "results/out.csv")
-        expected = dfamin.run_json("minimize", "results/out.csv", "-o", "expected.dfa")["digest"]
+        dfamin.run("generate", "random", "--states", 100, "--reduction", 2, "-o", path)
+        expected = dfamin.run_json(command, path, "-o", "expected.dfa")["digest"]
         if trace_command(arguments, "-e", f"inject=rename:{fault.format(ordinal)}")[0] == 0:
             break
-        message = dfamin.run(*arguments, exit_code=None).stderr
-        if repair := re.search(r"prints (\d+), rename (\S+) .* rename (\S+)", message):
-            is_new = Path("results/out.csv").stat().st_ino == int(repair[1])
-            Path("results", repair[2 if is_new else 3]).rename("results/out.labels.csv")
-            repair_count += 1
         assert dfamin.run_json(*arguments)["digest"] == expected
-    assert repair_count == 2
+    assert ordinal == 4
+
+
+def test_placeholder_of_a_replaced_file_is_repaired_only_by_the_user(dfamin):
+    arguments = ["minimize", "out.csv", "-o", "out.csv"]
+    dfamin.run("convert", "ab.att", "-o", "out.csv")
+    assert trace_command(arguments, "-e", "inject=rename:signal=KILL:when=2")[0] < 0
+    Path(shutil.copy("out.csv", "copy.csv")).rename("out.csv")
+    message = dfamin.run(*arguments, exit_code=2).stderr
+    Path(re.findall(r"otherwise rename (\S+)", message)[0]).rename("out.labels.csv")
+    assert read_as_att(dfamin, "out.csv") == AB
 
 
 @pytest.mark.parametrize("new_input", ["xy", "numbers"])
@@ -203,13 +209,13 @@ def test_overwritten_sibling_does_not_keep_its_names(dfamin, first_command, seco
     for text, command in [(AB, first_command), (AB.replace("b", "c"), second_command)]:
         dfamin.run("minimize", write_text(Path("new.att"), text), "-o", "out.dfa")
         subprocess.check_call(command.split())
-    assert "remove the outdated table" in dfamin.run("info", name, exit_code=2).stderr
+    assert "remove the outdated" in dfamin.run("info", name, exit_code=2).stderr
 
 
 def test_table_of_two_possible_owners_is_refused(dfamin):
     dfamin.run("minimize", "numbers.att", "-o", "out.dfa.zst")
     dfamin.run("minimize", "ab.att", "-o", "out.dfa")
-    Path("out.dfa.zst.syms").unlink()  # Releases up to 0.3.0 wrote no empty table.
+    Path("out.dfa.dfamin-siblings").unlink()  # Releases up to 0.3.0 wrote none.
     compress_in_place("out.dfa")
     assert "may belong to" in dfamin.run("info", "out.dfa.zst", exit_code=2).stderr
 

@@ -1,6 +1,5 @@
 """A result never takes or replaces the companion of another file."""
 
-import time
 from pathlib import Path
 
 import pytest
@@ -14,18 +13,6 @@ def enter_directory(tmp_path, monkeypatch):
     write_text(Path("ab.att"), "0 1 a\n1 2 b\n2\n")
     write_text(Path("xy.att"), "0 1 y\n1 2 x\n1\n2\n")
     write_text(Path("numbers.att"), "0 1 2\n1 2 1\n2\n")
-
-
-@pytest.mark.parametrize("option", ["--rm", "--keep"])
-@pytest.mark.parametrize("order", [1, -1], ids=["newer", "older"])
-@pytest.mark.parametrize(("extension", "companion"), [("dfa", "symbol names"), ("csv", "label files")])
-def test_result_that_was_decompressed_onto_another_is_refused(dfamin, extension, companion, order, option):
-    for source, output in [("ab.att", f"out.{extension}"), ("xy.att", f"out.{extension}.zst")][::order]:
-        dfamin.run("minimize", source, "-o", output)
-    dfamin.run("info", f"out.{extension}")
-    time.sleep(0.02)  # The resolution of file times.
-    run_program("zstd", "-qdf", option, f"out.{extension}.zst")
-    assert companion in dfamin.run("convert", f"out.{extension}", "-o", "read.att", exit_code=2).stderr
 
 
 @pytest.mark.parametrize("order", [1, -1], ids=["newer", "older"])
@@ -51,19 +38,11 @@ def test_named_copy_outlasts_its_unnamed_source(dfamin):
     dfamin.run("minimize", "numbers.att", "-o", "out.dfa")
     table = write_text(Path("names"), "a 1\nb 2\n")
     dfamin.run("convert", "out.dfa", "--symbol-table", table, "-o", "out.dfa.zst")
-    Path("out.dfa").unlink()
+    Path("out.dfa").unlink()  # `zstd -f --rm out.dfa` would leave the same content, which has no names.
+    assert "out.dfa.dfamin-siblings" in dfamin.run("info", "out.dfa.zst", exit_code=2).stderr
+    Path("out.dfa.dfamin-siblings").unlink()
     dfamin.run("convert", "out.dfa.zst", "-o", "read.att")
     assert "a" in Path("read.att").read_text()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only change times show the replacement")
-def test_result_that_was_decompressed_onto_another_is_refused_after_chmod(dfamin):
-    dfamin.run("minimize", "ab.att", "-o", "out.dfa")
-    dfamin.run("minimize", "xy.att", "-o", "out.dfa.zst")
-    run_program("zstd", "-qdf", "out.dfa.zst")
-    Path("out.dfa.syms").chmod(0o644)
-    if dfamin.run("convert", "out.dfa", "-o", "read.att", exit_code=None).returncode == 0:
-        pytest.fail("the rows were read with the names of the other result")
 
 
 def test_unreadable_sibling_blocks_no_output(dfamin):

@@ -191,10 +191,11 @@ def test_names_follow_a_file_that_is_compressed_in_place(dfamin, tmp_path):
     text, plain, compressed = "0\t1\tx\tx\n1\t0\ty\ty\n1\n", tmp_path / "out.dfa", tmp_path / "out.dfa.gz"
     dfamin.run("minimize", write_text(tmp_path / "input.att", text), "-o", plain)
     compressed.write_bytes(gzip.compress(plain.read_bytes()))
-    assert "out.dfa.syms is not used" in dfamin.run("info", compressed).stderr
+    assert dfamin.run("convert", compressed, "-o", "-").stdout == text
     plain.unlink()
     assert dfamin.run("convert", compressed, "-o", "-").stdout == text
     dfamin.run("convert", write_table(tmp_path / "input.dfa", ROWS), "-o", tmp_path / "out.dfa.zst")
+    assert "out.dfa.syms is not used" in dfamin.run("info", tmp_path / "out.dfa.zst").stderr
     assert dfamin.run("convert", tmp_path / "out.dfa.zst", "--att-dialect", "foma", "-o", "-").stdout == ATT
 
 
