@@ -44,6 +44,7 @@ void require_expected_input(const nlohmann::json& status, std::optional<std::uin
   if (!expected_digest) return;
   if (status.at("submitted_at").is_null()) return;
   if (status.at("input_digest").is_null()) {
+    if (status.at("finished_at").is_null()) return;  // Its workers hash the input first.
     if (status.at("digest") == format_digest(*expected_digest)) return;
     throw InvalidInputError(
         fmt::format("job {} has no input_digest to compare with {}, because release 0.1.0 sealed it; give "

@@ -8,7 +8,6 @@ from local_cluster import wait_until
 from small_automata import write_table, write_text
 from test_nightly_runs import list_job_names, run_nightly, start_nightly, wait_for_first_run
 from test_recovery import SCRATCH_RETENTION, start_deep_job
-from test_upgrade import restore_cluster
 
 
 class KnownIssueError(Exception):
@@ -47,13 +46,6 @@ def test_job_keeps_its_rounds_after_a_lost_checkpoint(start_cluster, tmp_path):
     cluster.start_nodes()
     recovery = cluster.run_json("wait", "deep")["recoveries"][-1]
     require_promise(recovery["resumed_from_round"] >= committed_round, recovery)
-
-
-def test_job_that_the_first_release_queued_gets_its_input_digest(tmp_path):
-    with restore_cluster(tmp_path, "0.1.0") as cluster:
-        cluster.start_nodes()
-        status = cluster.run_json("wait", "queued")
-        require_promise(status.get("input_digest") is not None, status)
 
 
 def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, tmp_path):

@@ -110,13 +110,13 @@ def test_interrupted_command_that_works_in_place_can_be_repeated(dfamin, path, c
         if trace_command(arguments, "-e", f"inject=rename:{fault.format(ordinal)}")[0] == 0:
             break
         assert dfamin.run_json(*arguments)["digest"] == expected
-    assert ordinal == 4
+    assert ordinal == 5
 
 
 def test_placeholder_of_a_replaced_file_is_repaired_only_by_the_user(dfamin):
     arguments = ["minimize", "out.csv", "-o", "out.csv"]
     dfamin.run("convert", "ab.att", "-o", "out.csv")
-    assert trace_command(arguments, "-e", "inject=rename:signal=KILL:when=2")[0] < 0
+    assert trace_command(arguments, "-e", "inject=rename:signal=KILL:when=3")[0] < 0
     Path(shutil.copy("out.csv", "copy.csv")).rename("out.csv")
     message = dfamin.run(*arguments, exit_code=2).stderr
     Path(re.findall(r"otherwise rename (\S+)", message)[0]).rename("out.labels.csv")

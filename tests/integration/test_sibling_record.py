@@ -105,14 +105,15 @@ def test_edits_count_unless_the_owner_is_ambiguous(dfamin, sibling):
     dfamin.run("convert", "ab.att", "-o", "out.csv")
     dfamin.run("convert", f"{sibling}.att", "-o", "out.csv.zst")
     assert Path("out.csv.dfamin-siblings").exists() == (sibling != "ab")
-    run_shell("sed -i s/^b/c/ out.csv.syms && sed -i s/^0,0/0,1/ out.labels.csv")
-    expected = TEXTS["ac"].replace("a\n", "a\n0\n")
-    assert read_as_att(dfamin, "out.csv") == expected
+    run_shell("sed -i.old s/^b/c/ out.csv.syms && sed -i.old s/^0,0/0,1/ out.labels.csv")
+    assert read_as_att(dfamin, "out.csv") == TEXTS["ac"].replace("a\n", "a\n0\n")
+    for name in ["out.csv.syms", "out.labels.csv"]:
+        Path(f"{name}.old").rename(name)
     run_shell("sed -i s/^0,0,1/0,0,2/ out.csv")
     if sibling != "ab":
         assert "out.csv.dfamin-siblings" in dfamin.run("info", "out.csv", exit_code=2).stderr
         Path("out.csv.dfamin-siblings").unlink()
-    assert read_as_att(dfamin, "out.csv") == expected.replace("0\t1", "0\t2")
+    assert read_as_att(dfamin, "out.csv") == TEXTS["ab"].replace("0\t1", "0\t2")
     assert read_as_att(dfamin, "out.csv.zst") == TEXTS[sibling]
 
 

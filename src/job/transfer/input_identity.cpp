@@ -15,26 +15,36 @@ namespace {
 
 constexpr unsigned kHashThreadCount = 4;
 
-PartRecord hash_stored_part(SegmentStore& store, const RowHashKey& key, PartRecord part) {
-  std::uint64_t checksum = 0;
-  for (const DatasetSegment& segment : read_part_segments(store, {&part, 1})) {
-    const SegmentRange range{segment.segment, 0, segment.segment.size};
-    const ValidSegment valid =
-        validate_input_segment(store.read_ranges({&range, 1})[0].bytes, part.range.shape, key);
-    checksum += valid.summary.checksum;
-    part.digest += valid.digest;
-    part.hash += valid.hash;
-  }
-  if (checksum != part.checksum) {
-    throw CorruptDataError(
-        fmt::format("part at state {}: stored rows have checksum {:016x}, expected {:016x}",
-                    part.range.first_state, checksum, part.checksum));
-  }
-  part.is_hashed = true;
-  return part;
+}  // namespace
+
+RowSums& RowSums::operator+=(const RowSums& other) {
+  checksum += other.checksum;
+  digest += other.digest;
+  hash += other.hash;
+  return *this;
 }
 
-}  // namespace
+RowSums hash_stored_segment(SegmentStore& store, const SegmentRef& segment, const Shape& shape,
+                            const RowHashKey& key, DigestFormula formula) {
+  const SegmentRange range{segment, 0, segment.size};
+  const ValidSegment valid =
+      validate_input_segment(store.read_ranges({&range, 1})[0].bytes, shape, key, formula);
+  return {valid.summary.checksum, valid.digest, valid.hash};
+}
+
+void save_part_hash(EtcdClient& etcd, const Job& job, const RowSums& sums, PartRecord& part) {
+  if (sums.checksum != part.checksum) {
+    throw CorruptDataError(
+        fmt::format("part at state {}: stored rows have checksum {:016x}, expected {:016x}",
+                    part.range.first_state, sums.checksum, part.checksum));
+  }
+  part.is_hashed = true;
+  part.digest = sums.digest;
+  part.hash = sums.hash;
+  const JobKeys keys(job.name);
+  etcd.commit_transaction({{keys.compare_exists(job.id)},
+                           {make_put(keys.get_part_key(part.range.get_end_state()), encode_record(part))}});
+}
 
 RowHashKey load_hash_key(EtcdClient& etcd, const std::string& name, JobId job_id) {
   const JobKeys keys(name);
@@ -58,19 +68,20 @@ void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRe
                     "compared with it; download its result, use another name or delete the job",
                     job.name));
   }
-  const JobKeys keys(job.name);
   const RowHashKey key = load_hash_key(node.etcd, job.name, job.id);
   const auto store = node.storage.open_store(job.id);
-  OrderedPipeline<std::monostate, const PartRecord*> pipeline(kHashThreadCount, [&](const PartRecord* part) {
-    node.etcd.commit_transaction(
-        {{keys.compare_exists(job.id)},
-         {make_put(keys.get_part_key(part->range.get_end_state()), encode_record(*part))}});
+  using HashedPart = std::pair<PartRecord*, RowSums>;
+  OrderedPipeline<std::monostate, HashedPart> pipeline(kHashThreadCount, [&](const HashedPart& result) {
+    save_part_hash(node.etcd, job, result.second, *result.first);
   });
   for (PartRecord& part : parts) {
     if (part.is_hashed) continue;
     pipeline.submit_task([&](std::monostate& /*scratch*/) {
-      part = hash_stored_part(*store, key, part);
-      return &part;
+      RowSums sums;
+      for (const DatasetSegment& segment : read_part_segments(*store, {&part, 1}))
+        sums +=
+            hash_stored_segment(*store, segment.segment, part.range.shape, key, job.record.digest_formula);
+      return HashedPart(&part, sums);
     });
   }
   pipeline.drain_results();

@@ -9,6 +9,20 @@ namespace dfamin {
 /// Returns the key of the job, which the first call creates. Throws JobNotFoundError.
 RowHashKey load_hash_key(EtcdClient& etcd, const std::string& name, JobId job_id);
 
+struct RowSums {
+  std::uint64_t checksum = 0;
+  std::uint64_t digest = 0;
+  RowHash hash;
+
+  RowSums& operator+=(const RowSums& other);
+};
+
+RowSums hash_stored_segment(SegmentStore& store, const SegmentRef& segment, const Shape& shape,
+                            const RowHashKey& key, DigestFormula formula);
+
+/// Sets `hash` and `digest` of `part` to `sums`, also in etcd. Throws CorruptDataError for another checksum.
+void save_part_hash(EtcdClient& etcd, const Job& job, const RowSums& sums, PartRecord& part);
+
 /// Computes the missing `hash` and `digest` of `parts` from their stored rows, and saves them to etcd. Throws
 /// InvalidInputError if one is missing and `job` has ended, which deletes those rows.
 void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRecord> parts);

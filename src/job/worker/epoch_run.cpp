@@ -12,6 +12,7 @@
 #include "engine/resources.h"
 #include "job/records/manifests.h"
 #include "job/scheduler/planning.h"
+#include "job/worker/input_hashing.h"
 
 namespace dfamin {
 namespace {
@@ -207,6 +208,7 @@ void EpochRun::run_rank(Rank local_index) {
   if (job_.record.plan.batch_bytes != 0) limit_batch_memory(job_.record.plan.batch_bytes, options);
   try {
     const JobThreadScope memory_scope;
+    hash_input_parts(node_, job_, *store_, communicator);
     Checkpoint result =
         run_engine(shard, std::move(*checkpoint), options, sink, *attempt_.caches[local_index]);
     Buffer<WorkerUsage> usages;
