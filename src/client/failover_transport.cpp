@@ -51,6 +51,7 @@ Bytes FailoverTransport::send_request(const ApiRequest& request) {
   std::optional<Clock::time_point> first_failure_time;
   std::size_t hard_failure_count = 0;
   std::set<std::size_t> tried_nodes;
+  std::set<std::size_t> unauthorized_nodes;  // Since a node last accepted the token.
   std::string cause;
   bool is_cause_from_node = false;
   for (std::size_t failure_count = 1; !stop_source_.stop_requested(); ++failure_count) {
@@ -63,13 +64,21 @@ Bytes FailoverTransport::send_request(const ApiRequest& request) {
       return send_to_node(node, request);
     } catch (const std::runtime_error& error) {
       const unsigned status = get_http_status(error);
-      if (status < http_status::kInternalServerError && status != http_status::kTooManyRequests) throw;
+      const bool is_unauthorized = status == http_status::kUnauthorized;
+      if (status < http_status::kInternalServerError && status != http_status::kTooManyRequests &&
+          !is_unauthorized)
+        throw;
       if (stop_source_.stop_requested()) break;
       // What a node says, such as that etcd has no quorum, explains more than a refused connection.
       const bool is_from_node = dynamic_cast<const HttpError*>(&error) != nullptr;
       if (is_from_node || !is_cause_from_node)
         cause = fmt::format("{}: {}", config_.endpoints[node], error.what());
       is_cause_from_node |= is_from_node;
+      if (is_from_node && !is_unauthorized) unauthorized_nodes.clear();
+      if (is_unauthorized) unauthorized_nodes.insert(node);
+      // A minority may have been down while the token was replaced.
+      if (unauthorized_nodes.size() >= std::min(config_.endpoints.size() / 2 + 1, kImmediateAttemptCount))
+        throw HttpError(status, cause);
       const bool is_hard = status == http_status::kInternalServerError ||
                            dynamic_cast<const UntrustedNodeError*>(&error) != nullptr;
       hard_failure_count = is_hard ? hard_failure_count + 1 : 0;

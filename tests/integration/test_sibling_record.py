@@ -130,7 +130,8 @@ def test_concurrent_writers_of_siblings_keep_both_results(dfamin):
     with ThreadPoolExecutor() as executor:
         for names in [("ab", "xy"), ("xy", "numbers"), ("numbers", "ab")] * 10:
             outputs = dict(zip(["out.csv", "out.csv.zst"], names))
-            list(executor.map(lambda path: dfamin.run("convert", f"{outputs[path]}.att", "-o", path), outputs))
+            list(executor.map(lambda path: dfamin.run("convert", f"{outputs[path]}.att", "-o", path),
+                              outputs))
             assert [read_as_att(dfamin, path) for path in outputs] == [TEXTS[name] for name in names]
 
 
@@ -139,7 +140,8 @@ def test_killed_writer_keeps_the_names_of_a_sibling(dfamin, sibling):
     dfamin.run("convert", f"{sibling}.att", "-o", "results/out.dfa")
     run_shell("gzip results/out.dfa && cp -r results old")
     arguments = ["convert", "xy.att", "-o", "results/out.dfa", "--threads", "1"]
-    calls = [call for call in list_output_calls(trace_command(arguments)[1]) if call[0] in ("rename", "fsync")]
+    lines = trace_command(arguments)[1]
+    calls = [call for call in list_output_calls(lines) if call[0] in ("rename", "fsync")]
     assert len(calls) > 5
     for name, ordinal in calls:
         shutil.rmtree("results")
