@@ -1,6 +1,9 @@
 #include "engine/resources.h"
 
 #include <algorithm>
+#include <bit>
+
+#include "automaton/row_order.h"
 
 namespace dfamin {
 namespace {
@@ -20,8 +23,8 @@ constexpr std::uint64_t kStoragePerState = 32;
 constexpr std::uint64_t kLastingSaveStoragePerState = 12;
 /// The other saves of a jump, and the outdated ones until their deletion. They are gone before the output.
 constexpr std::uint64_t kTransientSaveStoragePerState = 32;
-/// The permutation, and the input and the output in the internal numbering.
-constexpr std::uint64_t kRenumberingStoragePerState = 64;
+/// The two permutations and the internal state map.
+constexpr std::uint64_t kRenumberingStoragePerState = 12;
 
 /// The search for reachable states and depths cannot use scratch files. It holds a target for every patch.
 /// For rows with few patches, it may also hold their symbols and build a forest.
@@ -34,6 +37,23 @@ std::uint64_t estimate_search_memory(std::uint64_t state_count, std::uint64_t pa
                   kForestMemoryPerPatch * std::min(patch_count, kMaxForestPatchesPerState * state_count));
 }
 
+/// `row_bytes` is the size of one stored copy of the rows. A renumbering stores two more than the output.
+std::uint64_t estimate_storage(std::uint64_t state_count, std::uint64_t row_bytes, bool is_renumbered) {
+  return std::max(row_bytes, kTransientSaveStoragePerState * state_count) +
+         (kStoragePerState + kLastingSaveStoragePerState) * state_count +
+         (is_renumbered ? 2 * row_bytes + kRenumberingStoragePerState * state_count : 0);
+}
+
+/// The job may renumber any large input, and targets that compress in one numbering may not do so in another.
+std::uint64_t estimate_max_storage(const InputStatistics& input) {
+  constexpr std::uint64_t kRowMarginDivisor = 8;
+  const StateId state_count = input.shape.state_count;
+  const std::uint64_t row_bytes =
+      std::max(input.input_bytes, input.patch_count * std::bit_width(state_count) / 8);
+  return estimate_storage(state_count, row_bytes + row_bytes / kRowMarginDivisor,
+                          input.is_permuted || state_count >= kMinSortedStateCount);
+}
+
 }  // namespace
 
 ResourceEstimate estimate_resources(const InputStatistics& input) {
@@ -44,15 +64,14 @@ ResourceEstimate estimate_resources(const InputStatistics& input) {
   // The figures for a patch include about three runs for two patches.
   const std::uint64_t extra_run_count = input.run_count - std::min(input.run_count, patch_count * 3 / 2);
   const std::uint64_t extra_run_bytes = kScratchPerRun * extra_run_count;
+  const std::uint64_t storage_bytes = estimate_storage(state_count, input.input_bytes, input.is_permuted);
   return {.memory_bytes = std::max(search_bytes, round_bytes),
-          .storage_bytes = std::max(input.input_bytes, kTransientSaveStoragePerState * state_count) +
-                           (kStoragePerState + kLastingSaveStoragePerState +
-                            (input.is_permuted ? kRenumberingStoragePerState : 0)) *
-                               state_count,
+          .storage_bytes = storage_bytes,
           .in_memory_bytes =
               input.input_bytes +
               std::max(search_bytes, round_bytes + kIndexMemoryPerPatch * patch_count + extra_run_bytes),
-          .scratch_bytes = input.input_bytes + kScratchPerPatch * patch_count + extra_run_bytes};
+          .scratch_bytes = input.input_bytes + kScratchPerPatch * patch_count + extra_run_bytes,
+          .extra_storage_bytes = estimate_max_storage(input) - storage_bytes};
 }
 
 void limit_batch_memory(std::uint64_t batch_bytes, RefineOptions& options) {

@@ -12,6 +12,8 @@ struct ResourceEstimate {
   std::uint64_t storage_bytes = 0;    ///< In addition to the input.
   std::uint64_t in_memory_bytes = 0;  ///< The memory with which it needs no scratch files.
   std::uint64_t scratch_bytes = 0;    ///< The most that those files take.
+  /// What an unforeseen renumbering, or a result that compresses poorly, adds to `storage_bytes`.
+  std::uint64_t extra_storage_bytes = 0;
 };
 
 /// What the segments of an input reveal. With the defaults, an estimate is a lower bound for `shape`.

@@ -86,6 +86,25 @@ TEST(AdmissionTest, AdmitsFiveMillionIncompressibleRowsOnEachMachineOf8GiB) {
   }
 }
 
+// Each of three nodes stores a whole copy of every segment.
+TEST(AdmissionTest, RequiresDiskForTheInternalInputAndOutputOfAnyLargeInput) {
+  constexpr StateId kStateCount = 1 << 22;
+  constexpr std::uint64_t kInputBytes = std::uint64_t{200} * kStateCount;
+  for (const bool is_permuted : {false, true}) {
+    const ResourceEstimate estimate =
+        estimate_resources({{kStateCount, 128}, kInputBytes / 3, kInputBytes, is_permuted});
+    EXPECT_THROW(require_capacity(estimate, make_view(3), std::vector(3, 3 * kInputBytes)), JobRefusedError);
+    EXPECT_NO_THROW(require_capacity(estimate, make_view(3), std::vector(3, 4 * kInputBytes)));
+  }
+}
+
+TEST(AdmissionTest, RequiresDiskForAResultWhoseTargetsDoNotCompress) {
+  constexpr std::uint64_t kPatchCount = 40'000'000;
+  const ResourceEstimate estimate = estimate_resources({{160'000, 512}, kPatchCount, kPatchCount / 10});
+  EXPECT_THROW(require_capacity(estimate, make_view(3), std::vector(3, 2 * kPatchCount)), JobRefusedError);
+  EXPECT_NO_THROW(require_capacity(estimate, make_view(3), std::vector(3, 3 * kPatchCount)));
+}
+
 TEST(AdmissionTest, CountsScratchFilesOnlyForAJobThatNeedsThem) {
   const ResourceEstimate estimate{
       .memory_bytes = kGibibyte, .in_memory_bytes = 10 * kGibibyte, .scratch_bytes = 9 * kGibibyte};

@@ -48,7 +48,12 @@ std::size_t count_surviving_nodes(std::size_t node_count) {
 
 std::uint64_t DiskDemand::get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const {
   usable_count = std::min(usable_count, count_surviving_nodes(node_count));
-  return get_fragment_bytes_per_node(stored_bytes, node_count, usable_count) + scratch_bytes / usable_count;
+  const auto get_share_bytes = [&](std::uint64_t segment_bytes, std::size_t writer_count) {
+    return get_fragment_bytes_per_node(segment_bytes, node_count, writer_count) +
+           scratch_bytes / writer_count;
+  };
+  return std::max(get_share_bytes(stored_bytes, usable_count),
+                  get_share_bytes(stored_bytes + extra_stored_bytes, node_count));
 }
 
 bool DiskDemand::fits_disks(std::size_t node_count, std::span<const std::uint64_t> free_bytes) const {

@@ -18,6 +18,8 @@ std::size_t count_surviving_nodes(std::size_t node_count);
 struct DiskDemand {
   std::uint64_t stored_bytes = 0;   ///< Of segments.
   std::uint64_t scratch_bytes = 0;  ///< Of scratch files.
+  /// Of segments that few jobs write. They may use the space that is set aside for an outage.
+  std::uint64_t extra_stored_bytes = 0;
 
   /// Assumes the largest tolerated outage, unless `usable_count` is lower still.
   std::uint64_t get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const;
