@@ -148,7 +148,7 @@ delete_old_jobs() {
 }
 
 # A run shows that it is alive by a variable in the environment of its processes.
-cluster_id=$(grep -v '^token' "${DFAMIN_CONFIG:?}" | cksum)
+cluster_id=$(sed 's/\\[rn]//g' "${DFAMIN_CONFIG:?}" | tr -d '[:space:]' | grep -o 'BEGINCERTIFICATE-*[^-]*' | cksum)
 job=${4:-}
 if [ "${NIGHTLY_RUN:-}" != "$cluster_id/$job" ]; then
   NIGHTLY_RUN_NUMBER=$(allocate_run_number 8>>"$run_log") # Before any request, which an outage can delay.

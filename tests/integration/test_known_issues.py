@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 from local_cluster import wait_until
-from small_automata import write_table, write_text
-from test_nightly_runs import list_job_names, run_nightly, start_nightly, wait_for_first_run
+from small_automata import write_text
+from test_nightly_runs import is_job_of_paused_run_kept
 from test_recovery import SCRATCH_RETENTION, start_deep_job
 
 
@@ -68,15 +68,6 @@ def test_result_that_is_decompressed_onto_equal_rows_does_not_take_their_names(d
 
 
 def test_nightly_clean_up_keeps_the_job_of_a_run_that_it_cannot_see(start_cluster, tmp_path):
-    cluster, path = start_cluster(1), write_table(tmp_path / "input.dfa", [(0, 0)])
-    digest, name = cluster.run_json("info", path)["digest"], "nightly-2020-01-01"
-    # Runs find each other by the text of their configuration, so this one is as invisible as a remote one.
-    with open(cluster.environment["DFAMIN_CONFIG"]) as file:
-        config_path = write_text(tmp_path / "remote.toml", file.read() + "\n# remote\n")
-    with start_nightly(cluster, "--uploaded", digest, tmp_path / "remote.dfa", name,
-                       DFAMIN_CONFIG=str(config_path)) as remote_run:
-        wait_for_first_run(tmp_path / "remote.dfa")
-        remote_run.send_signal(signal.SIGSTOP)
-        cluster.run("submit", name, path, "--wait")
-        assert run_nightly(cluster, path, digest, tmp_path / "out.dfa", NIGHTLY_KEPT_JOB_COUNT="1") == 0
-        require_promise(name in list_job_names(cluster), f"{name} was deleted before its download")
+    other_machine = ("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc")
+    require_promise(is_job_of_paused_run_kept(start_cluster(1), tmp_path, other_machine),
+                    "the job was deleted before its download")

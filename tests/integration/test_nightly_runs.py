@@ -21,9 +21,9 @@ def digests(dfamin, tmp_path, monkeypatch):
 
 
 @contextmanager
-def start_nightly(cluster, *arguments, **variables):
+def start_nightly(cluster, *arguments, prefix=(), **variables):
     environment = {**cluster.environment, "PATH": f"{BINARY.parent}:{os.environ['PATH']}", **variables}
-    with subprocess.Popen([PROJECT_DIRECTORY / "examples/nightly.sh", *arguments], env=environment,
+    with subprocess.Popen([*prefix, PROJECT_DIRECTORY / "examples/nightly.sh", *arguments], env=environment,
                           start_new_session=True) as process:
         try:
             yield process
@@ -147,6 +147,24 @@ def test_clean_up_keeps_unfinished_jobs_and_those_of_live_runs(start_cluster, di
     cluster.run("submit", uploading, "--wait")
     assert run_nightly(cluster, *arguments, NIGHTLY_KEPT_JOB_COUNT="1") == 0
     assert list_job_names(cluster) == [uploading, own]
+
+
+def is_job_of_paused_run_kept(cluster, directory, clean_up_prefix=()):
+    path, config_path = write_table(directory / "input.dfa", [(0, 0)]), directory / "copy.toml"
+    digest, name = cluster.run_json("info", path)["digest"], "nightly-2020-01-01"
+    cluster.write_client_config(config_path, cluster.get_address())
+    with start_nightly(cluster, "--uploaded", digest, directory / "paused.dfa", name,
+                       DFAMIN_CONFIG=str(config_path)) as paused_run:
+        wait_for_first_run(directory / "paused.dfa")
+        paused_run.send_signal(signal.SIGSTOP)
+        cluster.run("submit", name, path, "--wait")
+        assert run_nightly(cluster, path, digest, directory / "out.dfa", prefix=clean_up_prefix,
+                           NIGHTLY_KEPT_JOB_COUNT="1") == 0
+        return name in list_job_names(cluster)
+
+
+def test_clean_up_sees_a_run_with_another_copy_of_the_configuration(start_cluster, tmp_path):
+    assert is_job_of_paused_run_kept(start_cluster(1), tmp_path)
 
 
 def test_delete_spares_a_job_with_another_id(cluster, job_name, digests):
