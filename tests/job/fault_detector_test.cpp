@@ -120,6 +120,25 @@ TEST_F(FaultDetectorTest, WorkerThatDoesNotStartIsExcluded) {
   EXPECT_THAT(simulate_epoch(31, stay_outside, wait_for_target), is_target_fault(FaultKind::kTransientError));
 }
 
+void wait_for_disk(WorkerReport& report) {
+  report.has_joined = false;
+  report.has_stalled_disk = true;
+}
+
+TEST_F(FaultDetectorTest, StalledDiskExcludesOnlyAWorkerThatItBlocks) {
+  const auto compute_without_disk = [](WorkerReport& report) {
+    compute_normally(report);
+    report.has_stalled_disk = true;
+  };
+  EXPECT_FALSE(simulate_epoch(30, compute_without_disk, compute_normally));
+  delay_target_by_one_operation();
+  EXPECT_THAT(simulate_epoch(13, wait_for_disk, wait_for_target), is_target_fault(FaultKind::kStalledDisk));
+}
+
+TEST_F(FaultDetectorTest, StallOfAllDisksExcludesNoWorker) {
+  EXPECT_FALSE(simulate_epoch(25, wait_for_disk, wait_for_disk));
+}
+
 TEST_F(FaultDetectorTest, NoWorkerIsExcludedIfAllAreStuck) {
   const auto do_nothing = [](WorkerReport& /*report*/) {};
   EXPECT_THAT(simulate_epoch(61, do_nothing, do_nothing), Optional(Field(&Fault::suspects, ElementsAre())));

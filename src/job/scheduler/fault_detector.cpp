@@ -20,6 +20,7 @@ constexpr double kDeadlockTimeoutSeconds = 40;
 constexpr double kStartTimeoutSeconds = 30;
 /// Exceeds the timeouts of storage and etcd, whose errors say more.
 constexpr double kInactivityTimeoutSeconds = 60;
+constexpr double kStalledDiskTimeoutSeconds = 12;
 /// More than a waiting rank uses in that time, and less than one that reads pages from a slow disk.
 constexpr double kMinActiveCpuSeconds = 0.05;
 /// One reset connection does not prove that the process has ended.
@@ -155,7 +156,8 @@ std::optional<Fault> FaultDetector::detect_fault(double elapsed_seconds, const C
   if (auto fault = detect_deadlock()) return fault;
   if (auto fault = detect_stuck_workers(view)) return fault;
   if (auto fault = detect_flapping(elapsed_seconds)) return fault;
-  return detect_slowness(elapsed_seconds);
+  if (auto fault = detect_slowness(elapsed_seconds)) return fault;
+  return detect_stalled_disks(view);  // Last, because the caller may ignore it.
 }
 
 bool FaultDetector::are_all_computing() const {
@@ -231,6 +233,17 @@ std::optional<Fault> FaultDetector::detect_silence(const ClusterView& view) cons
   return detect_member_fault(FaultKind::kCutOff, "did not receive the epoch from etcd", has_missed_epoch);
 }
 
+// A node that gives up its lease (see DiskMonitor) still answers polls.
+std::optional<Fault> FaultDetector::detect_stalled_disks(const ClusterView& view) const {
+  std::optional<Fault> fault = detect_member_fault(
+      FaultKind::kStalledDisk, "made no progress on a failed or hung disk",
+      [&](NodeId node_id, const Member& member) {
+        const bool is_blocked = member.report_time - member.activity_time > kStalledDiskTimeoutSeconds;
+        return member.report.has_stalled_disk && (is_blocked || !view.is_healthy(node_id));
+      });
+  return fault && 2 * fault->suspects.size() <= view.get_healthy_node_ids().size() ? fault : std::nullopt;
+}
+
 std::optional<Fault> FaultDetector::detect_partition() const {
   const std::size_t silent_count = std::ranges::count_if(
       members_, [&](const auto& entry) { return get_silence(entry.second) > kPartitionSeconds; });
@@ -296,7 +309,8 @@ std::optional<Fault> FaultDetector::detect_deadlock() const {
   return Fault{FaultKind::kTransientError, {}, "all nodes were waiting for each other"};
 }
 
-// Covers any cause that no other rule knows, such as a hung disk. The error stalls the job if it recurs.
+// Covers any cause that no other rule knows, such as hung disks on most nodes. The error stalls the
+// job if it recurs.
 std::optional<Fault> FaultDetector::detect_stuck_workers(const ClusterView& view) const {
   std::optional<Fault> fault = detect_member_fault(
       FaultKind::kTransientError, "answered but made no progress, as with a hung disk",

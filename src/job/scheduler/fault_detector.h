@@ -16,6 +16,7 @@ enum class FaultKind : std::uint8_t {
   kPartitioned,  ///< Many nodes, but a minority, fell silent together.
   kCutOff,       ///< The node lacks a link to another participant or to etcd.
   kSlow,         ///< The node is slow or flaps. The epoch could finish, but much later.
+  kStalledDisk,  ///< The node's disk blocks it. That disk may be merely slow.
   // See ErrorKind.
   kTransientError,
   kInternalError,
@@ -94,6 +95,7 @@ class FaultDetector {
   std::optional<Fault> detect_member_fault(FaultKind kind, std::string_view symptom,
                                            const std::function<bool(NodeId, const Member&)>& is_faulty) const;
   std::optional<Fault> detect_silence(const ClusterView& view) const;
+  std::optional<Fault> detect_stalled_disks(const ClusterView& view) const;
   std::optional<Fault> detect_partition() const;
   std::optional<Fault> detect_error() const;
   std::optional<Fault> detect_broken_link() const;

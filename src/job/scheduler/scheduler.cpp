@@ -75,11 +75,19 @@ void Scheduler::supervise_epoch(const Job& job, const JobSnapshot& snapshot, con
           select_preempting_job(snapshot, term_.retries, job, now - term_.epoch_start_time,
                                 term_.first_commit_seconds, view, select_eligible_nodes(view), now))
     return preempt_job(job, *urgent_job);
-  if (std::optional<Fault> fault = term_.monitor->check_participants(view))
+  if (std::optional<Fault> fault = term_.monitor->check_participants(view);
+      fault && (fault->kind != FaultKind::kStalledDisk || can_run_without(job, fault->suspects, view)))
     return handle_fault(job, std::move(*fault), view);
   if (term_.monitor->are_all_computing()) quorum_watch_.forget_loss();
   check_first_commit(job);
   review_stalled_jobs(snapshot, view);
+}
+
+bool Scheduler::can_run_without(const Job& job, std::span<const NodeId> excluded_nodes,
+                                const ClusterView& view) const {
+  std::set<NodeId> node_ids = select_eligible_nodes(view);
+  for (const NodeId node_id : excluded_nodes) node_ids.erase(node_id);
+  return plan_epoch(job.record, view, node_ids).has_value();
 }
 
 void Scheduler::check_progress() {
@@ -148,7 +156,7 @@ void Scheduler::handle_fault(const Job& mirrored_job, Fault fault, const Cluster
   spdlog::warn("event=fault_detected job={} epoch={} excluded_nodes=[{}] cause=\"{}\"", job->name,
                job->revision, fmt::join(excluded, ","), fault.cause);
   // The job may need the memory of the slow nodes.
-  if (fault.kind == FaultKind::kSlow && !plan_epoch(job->record, view, select_eligible_nodes(view))) return;
+  if (fault.kind == FaultKind::kSlow && !can_run_without(*job, excluded, view)) return;
 
   RetryState& retry = term_.retries[job->id];
   FaultResponse response = respond_to_fault(*job, retry, fault, view, get_clock_seconds(), get_unix_time());

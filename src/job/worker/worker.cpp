@@ -68,9 +68,10 @@ bool Worker::is_participant(const Job& job) const {
 
 WorkerReport Worker::make_report(const ReportRequest& request) const {
   WorkerReport report{.incarnation = node_.membership.get_incarnation(),
-                      .mirror_revision = node_.mirror.get_snapshot()->revision};
+                      .mirror_revision = node_.mirror.get_snapshot()->revision,
+                      .has_stalled_disk = node_.storage.is_disk_stalled()};
   if (request.epoch == 0) {
-    report.declines_work = node_.storage.get_status().is_disk_full ||
+    report.declines_work = report.has_stalled_disk || node_.storage.get_status().is_disk_full ||
                            Clock::now() < decline_deadline_.load() ||
                            Clock::now() > follow_time_.load() + kBlockedTimeout;
     report.stalled_peers = node_.transport.list_stalled_peers();

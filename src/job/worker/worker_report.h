@@ -61,8 +61,9 @@ struct OomKill {
 struct WorkerReport {
   std::uint64_t incarnation = 0;
   Revision mirror_revision = 0;
+  bool has_stalled_disk = false;  ///< See DiskProbe::is_stalled.
   // The next three fields are set only for a probe.
-  bool declines_work = false;  ///< Its disk is full, its worker is blocked, or it reaches few nodes.
+  bool declines_work = false;  ///< Its disk is full or stalled, it is blocked, or it reaches few nodes.
   std::set<NodeId> stalled_peers;
   std::optional<OomKill> oom_kill;  ///< Of the previous process of this node.
   bool has_joined = false;  ///< The node runs the requested epoch. Otherwise the fields below are unset.
