@@ -8,3 +8,5 @@ The developers had recorded it, and a tester reproduced it; all are models. A no
 last in the queue. The count comes from the job's record, because the kill may end the coordinator too.
 
 **Test.** `FaultResponseTest.JobThatKeepsLosingWorkersWithoutACommitStalls`.
+
+**Cost.** Repeated losses of workers without a commit now pause a job for up to a minute, whatever their cause, and let later jobs pass it.

@@ -1,6 +1,6 @@
 # The early jump ran out of memory on 40 machines
 
-Recorded before this round, by a model.
+Recorded in release 0.3.0, by a model.
 
 **Symptom.** One node ran out of memory in the depths of the early jump of 2 billion states (full-size-runs.md).
 

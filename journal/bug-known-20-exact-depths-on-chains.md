@@ -1,6 +1,6 @@
 # The exact depths could take an exchange a level on chains with a common end
 
-Recorded before this round, by a model (reachability.md).
+Recorded in release 0.3.0, by a model (reachability.md).
 
 **Symptom.** Two of 16 seeds took about 2,400 operations. The test had been changed to bound their mean, and three others no longer bounded the
 depths.

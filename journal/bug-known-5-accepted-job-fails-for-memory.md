@@ -1,6 +1,6 @@
 # The depths of a jump exhausted the memory
 
-Known before this round, and reproduced by a tester, which is a model.
+Known in release 0.3.0, and reproduced by a tester, which is a model.
 
 **Symptom.** `mixed --states 5000000 --depth 3000 --numbering sharded` failed at its jump, on the memory that `estimate` reports.
 
