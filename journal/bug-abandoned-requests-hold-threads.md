@@ -6,4 +6,6 @@ Found by the developers, which are models. Each abandoned write to a full disk t
 
 **Fix.** It checks again before the handler starts, and twice a second while it runs. A closed connection aborts the request's storage operations.
 
+**Cost.** Two checks of the connection a second for each running request.
+
 **Test.** `test_requests_whose_clients_have_left_delay_no_other`.

@@ -6,4 +6,6 @@ Found by a tester, which is a model, in the fix of bug-clients-idle-connections-
 
 **Fix.** It drops both when it gets more memory than that on which they did not suffice.
 
+**Cost.** If the added memory does not suffice either, the job needs further epochs to regain those remedies.
+
 **Test.** `FaultResponseTest.JobThatFitsNoPlanGoesLastAndIsTriedAgainWithinAMinuteOrOnMoreMemory`.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. `event=data_directory_replaced` was in the 
 
 **Fix.** The disk monitor gives the log a bounded time before it exits. It cannot wait for good, because the log may be blocked.
 
+**Cost.** With a blocked log, the exit comes that much later.
+
 **Test.** The test of a replaced data directory in `test_disk_faults.py` asserts the line.

@@ -7,4 +7,6 @@ Found by a tester, which is a model. The job could never be completed.
 **Fix.** docs/formats.md states it. The client checks its runs of adjacent parts and the stored count before it reads a row, and then counts
 each part as it begins, since only compression shows which parts merge. The limit itself stays.
 
+**Cost.** None known.
+
 **Test.** `test_too_many_parts_are_refused_before_any_is_sent`.

@@ -9,4 +9,6 @@ in place.
 only narrow that window. Neither was built. The installation recipe no longer uses `chown`, and the cluster resumes when all
 voters run.
 
+**Cost.** None, since there is no fix.
+
 **Test.** `test_changed_permissions_after_a_crash_are_no_restore`, which is expected to fail.

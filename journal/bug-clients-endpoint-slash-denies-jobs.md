@@ -6,4 +6,6 @@ Found by a tester, which is a model. It reported `existed: false`.
 
 **Fix.** Trailing slashes are removed, and any other path is refused.
 
+**Cost.** None known.
+
 **Test.** `test_endpoint_with_a_path_denies_no_job`.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. `wait` still ran 120 s after a majority had
 
 **Fix.** A request tries every node before it repeats one.
 
+**Cost.** A node that failed once is retried only after all others, silent ones included.
+
 **Test.** `NodeSelectorTest.TriesEveryNodeAlthoughEachAttemptOutlastsThePenalty`.

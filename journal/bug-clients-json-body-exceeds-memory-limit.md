@@ -10,4 +10,6 @@ token. The last is needed because the parser keeps copies of all text since the 
 size, and one that exceeds the whole share of transfers gets 429 unless the process has that much unused. The list of states of a
 piece may not exceed its row count.
 
+**Cost.** The doubled reservation admits fewer large JSON requests at once.
+
 **Test.** `test_malformed_bodies_stay_within_the_memory_limit`.

@@ -5,3 +5,5 @@ Open, without a test. Found by a tester, which is a model. On four loaded cores,
 **Cause.** Probably the renewals: each takes several confirmed etcd transactions, every 2 s. This was not profiled.
 
 **Fix.** Each request read the records of all uploads, and now reads a few. One run then took 45 s, so that was not the main cause.
+
+**Cost.** None known.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. In the second of two equal outages, a job h
 
 **Fix.** It also writes if the state that users see is not `stalled`.
 
+**Cost.** One more etcd write for each repeated stall.
+
 **Test.** `FaultResponseTest.RequeuedJobIsStalledAgainWhenTheSameShortageReturns`, and `test_jobs_that_lack_memory_are_stalled_in_each_outage`.

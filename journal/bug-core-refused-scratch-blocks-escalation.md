@@ -8,4 +8,6 @@ scratch files left free the fragments of the whole job divided by the workers, a
 **Fix.** The error has its own kind, which excludes the node and backs off as before, and also asks for more memory. The reserve is the node's
 share among all healthy nodes.
 
+**Cost.** Such a job can use more nodes than `--workers` asks for.
+
 **Tests.** `FaultResponseTest.ShortageAfterARefusedScratchFileBringsMoreNodes`, `AdmissionTest.ScratchFilesLeaveFreeOnlyTheirNodesShareOfTheFragments`.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. `download` exited with 2 although each part
 
 **Fix.** An ended upload records the states that it compared. Those that ended after a record's last renewal add up.
 
+**Cost.** etcd also stores the compared ranges.
+
 **Test.** `test_separate_uploads_of_all_parts_confirm_a_mistyped_one`.

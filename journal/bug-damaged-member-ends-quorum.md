@@ -7,4 +7,6 @@ Found by a tester, which is a model. With two of five voters down, the cluster s
 **Fix.** The member runs until they have one. Its Raft log is intact, and two other members confirm each answer. It hands over the leadership,
 because a leader can send its database as a snapshot. The status names it, and `cluster recover` refuses it.
 
+**Cost.** A member with a damaged database votes until the others have a quorum.
+
 **Test.** `test_damaged_member_votes_while_the_quorum_needs_it`.

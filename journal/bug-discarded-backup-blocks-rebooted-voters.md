@@ -6,4 +6,6 @@ Found by a tester, which is a model. `cluster resume` ended the wait.
 
 **Fix.** A recovery raises the term by 2^20.
 
+**Cost.** None known.
+
 **Test.** `test_recovery_outranks_the_earlier_voter_list_and_raft_terms`.

@@ -16,6 +16,8 @@ the same checkpoint.
 No row can be skipped either: a position advances only after the exchange that follows its range, which fails on all ranks if a check
 failed on one, and the coverage totals still compare the count of checked rows with the expected one.
 
+**Cost.** A new version of the saved progress, and so one repeated verification after an upgrade.
+
 **Tests.** `expect_verdict_after_sparse_saves` drives the save timer from a seed, and resumes from every save on another rank count, twice in a row.
 The old tests saved at every range end, which is why they missed it. `ProgressTest.CountsEachRowOnceIfSomeRangeEndsAreNotSaved`,
 `TraceTest.CountsEachTraceOnceIfSomeRangeEndsAreNotSaved`, and the three tests of wrong results across an interruption use it.

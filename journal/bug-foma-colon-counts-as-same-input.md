@@ -6,4 +6,6 @@ Found by a tester, which is a model. The second `submit` exited with 0, and got 
 
 **Fix.** It decodes them only for the other dialects.
 
+**Cost.** None known.
+
 **Test.** `test_escape_in_foma_text_is_another_name`.

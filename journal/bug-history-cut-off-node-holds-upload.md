@@ -6,4 +6,6 @@ Found by a tester, which is a model. The client waited for up to 89 s, although 
 
 **Fix.** `RequestStores` aborts the stores of all requests when the node loses its quorum, so the client gets 503.
 
+**Cost.** A brief loss of the quorum also aborts the transfers in flight, which clients repeat.
+
 **Test.** `test_request_ends_when_it_cannot_succeed`.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. Eight jobs had the positions 1, 1, 1, 1, 1,
 
 **Fix.** Ties go by job ID, and the queue is read in one transaction.
 
+**Cost.** The position takes a read of the queue from etcd.
+
 **Test.** `test_concurrent_submissions_have_distinct_queue_positions`.

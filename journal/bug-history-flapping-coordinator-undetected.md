@@ -6,4 +6,6 @@ Found by a tester, which is a model. Paused for 2 s of every 2.6 s, it still com
 
 **Fix.** The pauses that a node reports itself count as outages too, each with at most 5 s, so that a single one excludes nobody.
 
+**Cost.** None known.
+
 **Test.** `FaultDetectorTest.PausesOfTheCoordinatorCountAsFlapping`.

@@ -7,4 +7,6 @@ Found by a tester, which is a model. The new job completed, but `download` exite
 **Fix.** The node records the refusal, conditional on the ID of the job that it compared. The client reports other failures with the ID that
 it learned first.
 
+**Cost.** None known.
+
 **Test.** `test_first_request_of_an_upload_marks_only_its_own_job`; `test_node_records_a_refusal_without_a_report`.

@@ -15,4 +15,6 @@ every write. Each added node would re-encode all data.
 This shows that no fix exists with bounded groups of voters and holders. It does not exclude another design with groups of N, which was
 not built.
 
+**Cost.** None, since there is no fix.
+
 **Test.** `test_eleven_nodes_outlast_the_loss_of_five_voters`, which is expected to fail.

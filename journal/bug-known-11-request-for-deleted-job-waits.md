@@ -6,4 +6,6 @@ Found by a tester, which is a model. The write was in flight when the holders de
 
 **Fix.** `RequestStores` aborts the store of a request when its job ends or is deleted.
 
+**Cost.** None known.
+
 **Test.** `test_request_ends_when_it_cannot_succeed`.

@@ -8,4 +8,6 @@ in memory and scratch files, the restoration assigns positions by the ranks of i
 **Not fixed.** No code was tried. Each of the three needs its own saved state, and the buckets would be one more stored copy of the input, which the disk
 estimate lacks. Skipping the sort after a fault would make the block numbers depend on faults.
 
+**Cost.** None, since there is no fix.
+
 **Test.** `RenumberingTest.CommitsWithinEachLongStep` is an expected failure for each of the five steps.

@@ -13,3 +13,5 @@ Found by a model that listed the promises. Each case had one page state a rule, 
 | empty standard input and empty AT&T files; `run/` | Unchanged: these are different cases, and `run/` holds no job data. |
 
 No test checks prose.
+
+**Cost.** None known.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. Both commands exited with 0.
 
 **Fix.** An edge list there is an error.
 
+**Cost.** None known.
+
 **Test.** `test_labels_do_not_replace_an_edge_list`.

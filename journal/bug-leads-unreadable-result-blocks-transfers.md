@@ -7,4 +7,6 @@ Found by a tester, which is a model. 40 abandoned downloads occupied a node for 
 **Fix.** A result that the audit found unreachable gets 503 at once. Until then, the requests that waited for a failed read share its
 failure.
 
+**Cost.** After its nodes return, the result is refused until the audit changes.
+
 **Test.** `test_unreachable_result_is_refused_without_a_read`.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. Its etcd port was taken. The status only sa
 
 **Fix.** Both cover the desired voters.
 
+**Cost.** None known.
+
 **Test.** `test_missing_vote_is_in_the_status_and_the_metrics`.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. Reading it exited with 0, and gave the rows
 
 **Fix.** The [sibling record](sibling-record.md) finds the companions by content.
 
+**Cost.** That of the record: one more file, and one more read of each sibling, where their companions differ.
+
 **Test.** `test_result_that_was_decompressed_onto_another_keeps_its_companions`.

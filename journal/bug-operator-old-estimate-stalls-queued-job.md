@@ -6,4 +6,6 @@ Found by a tester, which is a model. The job waited for 347 MB on nodes with 322
 
 **Fix.** When such a record is read, its estimate becomes the memory without scratch files, and its least memory that of its shape.
 
+**Cost.** None known.
+
 **Test.** `AdmissionTest.JobWithTheEstimateOfAReleaseWithoutScratchFilesHasAPlan`.

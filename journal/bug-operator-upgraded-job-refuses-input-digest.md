@@ -1,9 +1,13 @@
-# A job that 0.1.0 accepted refuses its own input digest
+# A job that 0.1.0 accepted refused its own input digest
 
-Open. Found by a tester, which is a model. After the upgrade, `wait` and `download` exit with 2 for the right `--expect-input-digest`.
+Found by a tester, which is a model. After the upgrade, `wait` and `download` exited with 2 for the right `--expect-input-digest`.
 
-**Cause.** 0.1.0 stored no digest of the input. Only a repeated `submit` or `upload` computes it, and completion frees the input.
+**Cause.** 0.1.0 stored no digest of the input. Only a repeated `submit` or `upload` computed it, and completion frees the input. That
+computation also used the current digest formula instead of the job's.
 
-**Fix.** None has been tried. The parts could be hashed before the job's first epoch.
+**Fix.** The ranks share the unhashed segments at the start of an epoch, and `wait` defers its comparison until then. Hashing on one node was
+rejected, because it cannot be aborted and would hold up a large job.
 
-**Test.** `test_known_issues.py::test_job_that_the_first_release_queued_gets_its_input_digest`, an expected failure.
+**Cost.** Such a job reads its input once more, and a fault during that read repeats it. This was tested only on small inputs.
+
+**Test.** `test_job_of_the_first_release_accepts_its_input_and_its_digest`.

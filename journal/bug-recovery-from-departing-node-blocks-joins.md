@@ -6,4 +6,6 @@ Found by a tester, which is a model. The added node stayed `never-started`.
 
 **Fix.** A node is a seed while it votes.
 
+**Cost.** None known.
+
 **Test.** `test_added_node_finds_a_survivor_that_is_being_removed`.

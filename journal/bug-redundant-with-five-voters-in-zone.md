@@ -13,4 +13,6 @@ operator that the data has been made safe during a long outage. After such a los
 The flag is still false while a vote moves. That ends by itself, and a rolling restart relies on it: without it, the flag
 [was true too early](promise-audit-0.2.0.md).
 
+**Cost.** None known.
+
 **Test.** `VoterConcentrationTest`.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. The status showed it as healthy. A restore 
 
 **Fix.** It names the node, which deletes it when etcd shows it as a member.
 
+**Cost.** None known.
+
 **Test.** `test_removed_machine_serves_again`.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. `submit` kept exiting with 2.
 
 **Fix.** It compares the hashes of the states.
 
+**Cost.** None known.
+
 **Test.** `test_interleaved_parts_are_confirmed_only_by_their_own_repetition`.

@@ -7,4 +7,6 @@ first would also have taken every retry.
 
 **Fix.** Once no stalled job has had an epoch for 50 s, the overtaken job whose pause ended first runs next, whatever state it shows.
 
+**Cost.** Other jobs wait for those retries.
+
 **Test.** `QueueTest.OvertakenJobsAreRetriedInTurn`.

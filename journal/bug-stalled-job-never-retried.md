@@ -6,4 +6,6 @@ Found by a tester, which is a model. A job that lacked memory got no retry in 13
 
 **Fix.** It regains its position once no stalled job has had an epoch for 50 s. Stalled jobs still cannot take turns for ever.
 
+**Cost.** Other jobs wait for those retries.
+
 **Test.** `QueueTest.RunsJobsInOrderOfSubmissionAndFailingOnesLast`.

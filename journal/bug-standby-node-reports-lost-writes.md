@@ -5,3 +5,5 @@ Open, without a test. Found by a tester, which is a model. The false alarm comes
 **Cause.** By the code, 0.3.0 saves a revision without its generation.
 
 **Fix.** None has been tried.
+
+**Cost.** None, since there is no fix.

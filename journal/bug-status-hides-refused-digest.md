@@ -6,4 +6,6 @@ Found by a tester, which is a model. After `submit` with a wrong `--expect-input
 
 **Fix.** The node records the refusal until a `submit` has the right digest. It blocks nothing.
 
+**Cost.** An etcd write for the refusal, and one to clear it.
+
 **Test.** `test_sealed_job_shows_a_wrong_digest_until_the_right_one_is_submitted`.

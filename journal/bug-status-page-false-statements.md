@@ -12,3 +12,5 @@ A tester, which is a model, saw these in a browser. Each test is in `job_status_
 | Cancelling turned a wait in the queue into `outage`. | Only a new epoch recorded that wait. | A cancellation does too. | `WaitAfterAPreemptionStaysQueuedWhenTheJobIsCancelled` |
 | The page of a paused node looked live for 19 s. | It waited for the request's timeout. | It turns gray after 3 s without an answer. | `test_status_page.py` |
 | The redundancy alert took two hours, not one. | Both its expression and its `for` waited an hour. | Only `for` does. | `test_alerts.py` |
+
+**Cost.** The history has more entries.

@@ -6,4 +6,6 @@ Found by a tester, which is a model. It printed the advice to delete the job, an
 
 **Fix.** `data_status: lost` ends the wait, with exit code 1.
 
+**Cost.** None known.
+
 **Test.** `test_lost_input_is_neither_accepted_nor_awaited_nor_resumed`.

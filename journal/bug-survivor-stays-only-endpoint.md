@@ -6,4 +6,6 @@ Found by a tester, which is a model. It happened after three of six recoveries, 
 
 **Fix.** The coordinator rewrites a record of an earlier generation.
 
+**Cost.** One more etcd write after a recovery.
+
 **Test.** `test_recovery_outranks_the_earlier_voter_list_and_raft_terms`.

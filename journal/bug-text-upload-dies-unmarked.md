@@ -7,4 +7,6 @@ and standard input is most of the command's time.
 the cluster first was rejected, because an outage would hide an invalid input. A late request of a failed upload could also undo its
 repetition, so an announcement is fenced by the revision of the last confirmation.
 
+**Cost.** Each upload sends announcements, and [hundreds of them slow each other](bug-concurrent-announcements-slow-uploads.md).
+
 **Tests.** `test_upload_that_dies_before_it_knows_its_states_is_unconfirmed`, and the two tests after it.

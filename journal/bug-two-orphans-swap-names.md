@@ -6,4 +6,6 @@ Found by a tester, which is a model, after `-o a.dfa; gzip a.dfa; -o a.dfa.zst; 
 
 **Fix.** The [sibling record](sibling-record.md) finds the table by content.
 
+**Cost.** That of the record: one more file, and one more read of each sibling, where their companions differ.
+
 **Test.** `test_random_writes_compressions_and_removals`.

@@ -7,4 +7,6 @@ Found by a tester, which is a model. This was a regression of storing the names 
 
 **Fix.** For such a job the client compares them, and `download` keeps that table and points to it.
 
+**Cost.** None known.
+
 **Test.** `test_job_of_an_earlier_client_keeps_the_names_in_its_local_table`.

@@ -7,4 +7,6 @@ Found by a tester, which is a model, in the fix of bug-clients-idle-connections-
 **Fix.** Long polls wait on at most half of the sessions. Further ones are answered at once, and `wait` then pauses for a second, during which its
 session can be evicted.
 
+**Cost.** A `wait` beyond that limit sees a change up to a second later.
+
 **Test.** `test_long_polls_leave_sessions_for_other_clients`.
