@@ -412,6 +412,7 @@ components:
             first_state: *uint32
             end_state: *uint32
             revision: {type: integer, description: Increases every 2 s while all such uploads still run.}
+            may_have_other_names: {type: boolean, description: "If so, no digest overrides it. False in the list of jobs."}
         digest_formula: *digest_formula
         records_symbol_names: {type: boolean, description: False if a client before 0.4.0 created the job.}
         data_status:

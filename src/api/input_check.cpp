@@ -22,12 +22,15 @@ void reject_ambiguous_job(std::string_view name, std::string_view refused_input,
                   refused_input));
 }
 
-void reject_unconfirmed_upload(std::string_view name, std::uint32_t first_state, std::uint32_t end_state) {
+void reject_unconfirmed_upload(std::string_view name, std::uint32_t first_state, std::uint32_t end_state,
+                               bool may_have_other_names) {
   throw JobConflictError(
       fmt::format("job {} has an unconfirmed upload of states {} to {}, which was never compared with its "
                   "input, so that input may be stale; repeat that upload or upload the whole input, "
-                  "use another name or delete the job, or confirm its input with --expect-input-digest",
-                  name, first_state, end_state - 1));
+                  "use another name or delete the job{}",
+                  name, first_state, end_state - 1,
+                  may_have_other_names ? ", because no digest covers its symbol names"
+                                       : ", or confirm its input with --expect-input-digest"));
 }
 
 std::string_view explain_digest_formula(DigestFormula formula, std::uint32_t symbol_count) {

@@ -20,7 +20,7 @@ std::string describe_different_input(std::string_view name, std::string_view dif
 
 /// Throws JobConflictError.
 [[noreturn]] void reject_unconfirmed_upload(std::string_view name, std::uint32_t first_state,
-                                            std::uint32_t end_state);
+                                            std::uint32_t end_state, bool may_have_other_names);
 
 /// Returns a remark for the error about an unexpected digest, if the job's formula may be the cause.
 std::string_view explain_digest_formula(DigestFormula formula, std::uint32_t symbol_count);

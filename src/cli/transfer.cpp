@@ -162,8 +162,8 @@ void run_submit(const TransferOptions& options) {
     }
     return client.submit_job(options.job_name, submission);
   });
-  if (!wait_options.is_input_compared && !options.expected_input_digest)
-    status = wait_for_confirmed_input(client, status, std::nullopt);
+  if (!wait_options.is_input_compared)
+    status = wait_for_confirmed_input(client, status, options.expected_input_digest);
   display.finish_line();
   if (options.should_wait) {
     wait_for_job(wait_options, status.at("job_id"), kMaxTimeoutSeconds);

@@ -70,15 +70,15 @@ void poll_status(const ClientOptions& options, JobId job_id, Clock::time_point d
   json next_status = client.get_status(options.job_name);
   if (job_id == 0) job_id = next_status.at("job_id");
   UnconfirmedUploadWatch watch;
-  const bool ignores_uploads = options.expected_input_digest || options.is_input_compared;
   while (next_status.at("job_id") == job_id) {
     require_expected_input(next_status, options.expected_input_digest);
     show_events(display, std::exchange(status, next_status), next_status);
     display.show_progress(format_field(status, status.at("state") == "running" ? "phase" : "state"),
                           estimate_fraction(status), describe_progress(status));
     const auto remaining = std::chrono::ceil<milliseconds>(deadline - Clock::now());
-    const bool awaits_upload =
-        !ignores_uploads && watch.has_running_upload(status) && status.at("state") == "complete";
+    const bool awaits_upload = !options.is_input_compared &&
+                               watch.has_running_upload(status, options.expected_input_digest.has_value()) &&
+                               status.at("state") == "complete";
     if (awaits_upload && remaining.count() <= 0) reject_unconfirmed_upload(status);
     if ((is_wait_over(status) && !awaits_upload) || remaining.count() <= 0) return;
     const auto poll_time = Clock::now();

@@ -16,12 +16,12 @@ constexpr std::chrono::milliseconds kPollInterval{500};
 void reject_unconfirmed_upload(const nlohmann::json& status) {
   const nlohmann::json& upload = status.at("unconfirmed_upload");
   reject_unconfirmed_upload(status.at("name").get<std::string>(), upload.at("first_state"),
-                            upload.at("end_state"));
+                            upload.at("end_state"), upload.at("may_have_other_names"));
 }
 
-bool UnconfirmedUploadWatch::has_running_upload(const nlohmann::json& status) {
+bool UnconfirmedUploadWatch::has_running_upload(const nlohmann::json& status, bool has_expected_digest) {
   const nlohmann::json upload = status.value("unconfirmed_upload", nlohmann::json());
-  if (upload.is_null()) return false;
+  if (upload.is_null() || (has_expected_digest && upload.at("may_have_other_names") == false)) return false;
   const auto now = Clock::now();
   // During an outage, the upload cannot renew its record.
   silence_ += std::min<Clock::duration>(now - std::exchange(last_status_time_, now), kUploadRenewalInterval);
@@ -37,7 +37,7 @@ nlohmann::json wait_for_confirmed_input(ApiClient& client, nlohmann::json status
   const JobId job_id = status.at("job_id");
   for (UnconfirmedUploadWatch watch; status.at("job_id") == job_id; status = client.get_status(name)) {
     require_expected_input(status, expected_digest);
-    if (expected_digest || !watch.has_running_upload(status)) return status;
+    if (!watch.has_running_upload(status, expected_digest.has_value())) return status;
     std::this_thread::sleep_for(kPollInterval);
   }
   throw JobNotFoundError(fmt::format("job {} was deleted", name));

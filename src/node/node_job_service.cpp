@@ -188,7 +188,9 @@ class NodeJobService : public JobService {
     if (job.get_state() != JobState::kQueued) return report_job(job, *node_.mirror.get_snapshot());
     const JobSnapshot queue = read_queue();
     const Job* current = queue.find_job(job.name);
-    return report_job(current != nullptr && current->id == job.id ? *current : job, queue);
+    Job reported = current != nullptr && current->id == job.id ? *current : job;
+    reported.has_unconfirmed_names = job.has_unconfirmed_names;
+    return report_job(std::move(reported), queue);
   }
 
   /// For a queued job, `snapshot` must come from read_queue.

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import TIMEOUT_SECONDS, wait_until
+from small_automata import write_text
 from test_transfer import encode_table, write_parts
 from xxhash import xxh3_64_intdigest
 
@@ -163,8 +164,7 @@ def test_new_part_from_another_source_supersedes_no_upload(cluster, job_name, pa
     first, second, invalid = parts
     cluster.run("upload", job_name, first)
     if content is None:
-        with cluster.start_process("upload", job_name, "-", stdin=subprocess.PIPE):
-            wait_until(lambda: cluster.run_json("status", job_name)["unconfirmed_upload"])
+        kill_piped_upload(cluster, job_name)
     else:
         invalid.write_bytes(content)
         cluster.run("upload", job_name, first, invalid, exit_code=2)
@@ -172,6 +172,42 @@ def test_new_part_from_another_source_supersedes_no_upload(cluster, job_name, pa
     cluster.run("upload", job_name, second)
     assert cluster.run_json("status", job_name)["unconfirmed_upload"]
     cluster.run("submit", job_name, first, second)
+
+
+def kill_piped_upload(cluster, job_name):
+    with cluster.start_process("upload", job_name, "-", stdin=subprocess.PIPE):
+        wait_until(lambda: cluster.run_json("status", job_name)["unconfirmed_upload"])
+
+
+@pytest.mark.parametrize("first_command", ["upload", "submit"])
+def test_digest_does_not_confirm_the_names_of_a_dead_upload(cluster, job_name, tmp_path, monkeypatch,
+                                                            first_command):
+    monkeypatch.chdir(tmp_path)
+    path = write_text(tmp_path / "rule.att", "0\t1\ta\n1\t0\tb\n0\n")
+    digest_option = cluster.make_digest_option(path)
+    cluster.run(first_command, job_name, path)
+    kill_piped_upload(cluster, job_name)
+    commands = [[command, job_name, *digest_option] for command in ("submit", "wait", "download")]
+    commands[2] += ["-o", "output.att"]
+    with ThreadPoolExecutor(len(commands)) as pool:
+        for process in pool.map(lambda command: cluster.run(*command, exit_code=2), commands):
+            assert "no digest covers its symbol names" in process.stderr
+    cluster.run("upload", job_name, path)
+    for command in commands:
+        cluster.run(*command)
+
+
+def test_new_part_with_the_same_names_lets_a_digest_confirm(cluster, job_name, parts, tmp_path, monkeypatch):
+    for index, path in enumerate(parts[:2]):
+        write_text(path.with_name(f"{path.name}.syms"), "<eps>\t0\na\t1\n")
+        (tmp_path / f"source-{index}").mkdir()
+    monkeypatch.chdir(tmp_path / "source-0")
+    cluster.run("upload", job_name, parts[0])
+    kill_piped_upload(cluster, job_name)
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"]["may_have_other_names"]
+    monkeypatch.chdir(tmp_path / "source-1")
+    cluster.run("upload", job_name, parts[1])
+    cluster.run("submit", job_name, "--wait", *cluster.make_digest_option(*parts[:2]))
 
 
 def test_equal_path_in_another_directory_confirms_no_upload(cluster, job_name, parts, tmp_path, monkeypatch):

@@ -87,7 +87,8 @@ nlohmann::json describe_unconfirmed_uploads(const Job& job) {
   if (job.unconfirmed_uploads.empty()) return nullptr;
   return {{"first_state", job.unconfirmed_uploads[0].first_state},
           {"end_state", job.unconfirmed_uploads[0].end_state},
-          {"revision", job.unconfirmed_revision}};
+          {"revision", job.unconfirmed_revision},
+          {"may_have_other_names", job.has_unconfirmed_names}};
 }
 
 }  // namespace

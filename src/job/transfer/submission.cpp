@@ -77,10 +77,10 @@ Dataset read_readable_segments(JobStore& store, std::span<const PartRecord> part
 void require_unambiguous_input(const Job& job, const SubmitOptions& options) {
   if (!job.refused_input.empty() && (!options.expected_input_digest || job.is_digest_ambiguous))
     reject_ambiguous_job(job.name, job.refused_input, job.is_digest_ambiguous);
-  if (!job.unconfirmed_uploads.empty() && !options.expected_input_digest &&
+  if (!job.unconfirmed_uploads.empty() && (!options.expected_input_digest || job.has_unconfirmed_names) &&
       !options.allows_unconfirmed_upload)
     reject_unconfirmed_upload(job.name, job.unconfirmed_uploads[0].first_state,
-                              job.unconfirmed_uploads[0].end_state);
+                              job.unconfirmed_uploads[0].end_state, job.has_unconfirmed_names);
 }
 
 JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,

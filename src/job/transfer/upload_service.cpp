@@ -293,8 +293,11 @@ void UploadService::record_parts(Job job, const PartList& parts, const std::stri
     transaction.conditions.push_back(compare_mod_revision(keys.record, job.revision));
     // If it was sealed after the parts were read, the next iteration finds parts that leave no gap.
     if (job.record.state != JobState::kUploading && !selected.parts.empty()) continue;
-    if (check_symbol_names(node_, job, symbol_hash, selected.parts.empty() && is_whole_input(parts)))
+    if (check_symbol_names(node_, job, symbol_hash, selected.parts.empty() && is_whole_input(parts))) {
       add_symbol_assignment(node_.etcd, job, symbol_hash, transaction);
+    } else if (job.has_unconfirmed_names && !symbol_hash.empty()) {
+      transaction.on_success.push_back(make_put(keys.symbol_hash, encode_record({{"hash", symbol_hash}})));
+    }
     if (!selected.parts.empty()) validate_part_count(job.name, selected.stored_count + selected.parts.size());
     assemble_records(job, selected.parts, records);
     for (const FinishedPart* part : selected.parts) {
