@@ -31,3 +31,6 @@ The test is `SlowLinkTest.WritesWaitForTheirTurnWhileTheHoldersHaveNoLeases`.
 
 **What remains.** Transfers fill the queue of such a link, and etcd's messages wait in it, so leases still expire. Preventing that needs a limit on the rate of
 all transfers, which was not tried.
+
+`are_leases_kept_on_slow_links` shows it at 4 Mbit/s with a queue of 5 s, in 5 of 5 runs. One of them took nearly the whole observation, so the expected failure is not strict.
+At 15 Mbit/s and 0.8 s, a lease expired in 4 of 12 runs, on a loaded machine. Longer queues, Reno and a single worker did not make that certain.

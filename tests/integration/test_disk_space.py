@@ -11,7 +11,7 @@ import pytest
 from local_cluster import wait_until
 from machine_cluster import MachineCluster
 from small_automata import HEADER
-from small_disks import fill_disk, mount_small_disks, set_node_option
+from small_disks import RESERVE_MIB, fill_disk, mount_small_disks, set_node_option
 
 MEMORY_MIB = 600
 # The second number in the name of a pack.
@@ -124,3 +124,24 @@ def test_long_search_frees_its_saves_and_checkpoints_and_resumes(start_on_estima
     status = cluster.run_json("status", "job")
     assert (status["state"], status["attempt"]) == ("running", 1)
     assert not [entry for entry in status["recoveries"] if "segment" in entry["cause"]]
+
+
+def test_lost_job_reserves_no_space(start_on_estimated_disks, random_input, tmp_path):
+    cluster, disks = start_on_estimated_disks(5, random_input)
+    cluster.run("generate", "random", "--states", 5000, "-o", tmp_path / "kept.dfa")
+    cluster.run("upload", "kept", tmp_path / "kept.dfa")
+    submit_behind_blocker(cluster, random_input)
+    job_id = cluster.run_json("status", "job")["job_id"]
+
+    def destroy_input():
+        for pack in [pack for disk in disks for pack in disk.glob(f"{job_id}-*.pack")]:
+            pack.unlink(missing_ok=True)
+        return cluster.run_json("status", "job")["data_status"] == "lost"
+
+    wait_until(destroy_input)
+    cluster.run("cancel", "blocker")
+    blocker_id = cluster.run_json("status", "blocker")["job_id"]
+    wait_until(lambda: not any(list(disk.glob(f"{blocker_id}-*.pack")) for disk in disks))
+    for filler in map(fill_disk, disks):  # Leaves enough for the repair of `kept`, but not for `job`.
+        os.truncate(filler, filler.stat().st_size - (RESERVE_MIB << 20))
+    cluster.run_operator("remove", 4)
