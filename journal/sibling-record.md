@@ -18,8 +18,8 @@ Writers of siblings share one lock. Edited rows beside a sibling with other comp
 
 - `gzip -f a.dfa` and `rm a.dfa` then leave the same content in every file, with different right answers. Reading exits with 2,
   until the outdated companion is removed.
-- `zstd -df a.dfa.zst`, which keeps its input, changes no byte at all, so `a.dfa` keeps the companions that it was written with.
-  Refusing it would also refuse both results directly after dfamin wrote them. The one such case that a script repeats,
+- `zstd -df a.dfa.zst`, which keeps its input, changes no byte at all. It does give both files one modification time, and reading then exits with 2.
+  Once that time is lost too, the files are exactly as dfamin wrote them, and are read so. The one such case that a script repeats,
   `-o a.dfa; zstd -f a.dfa`, is refused: the writer sees that the sibling is a copy of the output whose names it changes.
 
 **Tests.** `test_sibling_record.py`.

@@ -107,8 +107,11 @@ SiblingRecord CompanionSearch::find_entries(const std::string& path, CompanionKi
   SiblingRecord entries = record_;
   std::erase_if(entries, [&](const auto& entry) { return entry.kind != kind || entry.content_hash != hash; });
   if (std::ranges::count(entries, path, &SiblingEntry::path) > 0) {
-    std::erase_if(entries,
-                  [&](const auto& entry) { return entry.path != path && hash_sibling(entry.path) == hash; });
+    std::erase_if(entries, [&](const auto& entry) {
+      // gzip and zstd pass on the modification time, which is the only trace of a copy onto equal content.
+      return entry.path != path && hash_sibling(entry.path) == hash &&
+             std::filesystem::last_write_time(entry.path) != std::filesystem::last_write_time(path);
+    });
   }
   return entries;
 }

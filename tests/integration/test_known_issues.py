@@ -58,15 +58,6 @@ def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, t
     assert process.stdout == text
 
 
-def test_result_that_is_decompressed_onto_equal_rows_does_not_take_their_names(dfamin, tmp_path):
-    for name, output in [("a", "out.dfa"), ("b", "out.dfa.zst")]:
-        text = f"0\t1\t{name}\t{name}\n1\n"
-        dfamin.run("minimize", write_text(tmp_path / "rules.att", text), "-o", tmp_path / output)
-    subprocess.check_call(["zstd", "-qdf", tmp_path / "out.dfa.zst"])
-    process = dfamin.run("convert", tmp_path / "out.dfa", "-o", "-", exit_code=None)
-    require_promise(process.returncode == 2 or process.stdout == text, process.stdout)
-
-
 def test_nightly_clean_up_keeps_the_job_of_a_run_that_it_cannot_see(start_cluster, tmp_path):
     other_machine = ("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc")
     require_promise(is_job_of_paused_run_kept(start_cluster(1), tmp_path, other_machine),

@@ -153,3 +153,11 @@ def test_killed_writer_keeps_the_names_of_a_sibling(dfamin, sibling):
         dfamin.run(*arguments)
         assert read_as_att(dfamin, "results/out.dfa.gz") == TEXTS[sibling]
         assert read_as_att(dfamin, "results/out.dfa") == TEXTS["xy"]
+
+
+def test_result_that_is_decompressed_onto_equal_rows_does_not_take_their_names(dfamin, tmp_path):
+    for name, output in [("a", "out.dfa"), ("b", "out.dfa.zst")]:
+        text = f"0\t1\t{name}\t{name}\n1\n"
+        dfamin.run("minimize", write_text(tmp_path / "rules.att", text), "-o", tmp_path / output)
+    subprocess.check_call(["zstd", "-qdf", tmp_path / "out.dfa.zst"])
+    assert "ambiguous" in dfamin.run("convert", tmp_path / "out.dfa", "-o", "-", exit_code=2).stderr
