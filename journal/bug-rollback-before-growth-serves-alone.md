@@ -19,8 +19,11 @@ machines return to snapshots, and all later nodes are down or cut off. The old n
 both. They must serve in the first run, so they serve in the second. A first start and a reinstall from an earlier copy are such a pair
 too. Only a message from an informed party tells them apart.
 
-**Not built.** A client whose client.toml names later nodes is such a party. But it also names nodes that were added and never started,
-so the node would have to contact them, and in the open case they do not answer.
+**A client is such a party.** We first dismissed that, because its endpoints also name nodes that never started. But `cluster add` writes
+the ID to etcd before it writes client.toml, so an etcd without it has lost writes, whether or not the node started. client.toml now has that ID as `added_node`, and
+a node that does not know it refuses the job commands. Clients up to 0.3.0 reject the key. A recovery may lose an addition with the operator's consent, so a
+recovered cluster skips the check. What remains is that case, and a client whose file predates the growth too; for the latter, the argument holds.
+`test_client_that_knows_the_growth_gives_no_job_to_an_earlier_history` tests it.
 
 **Cost.** The first start, and the start after a reboot of all voters, take up to 5 s longer. Nine voters make 72 small calls every 2 s.
 

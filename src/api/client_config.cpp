@@ -18,15 +18,17 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
   }
   config.ca_certificate = reader.read_value<std::string>("ca_certificate");
   config.token = reader.read_value<std::string>("token");
+  config.added_node = reader.read_value<std::uint32_t>("added_node", 0);
   reader.reject_unknown_keys();
   return config;
 }
 
 void save_client_config(const ClientConfig& config, const std::filesystem::path& file) {
-  write_config_file(toml::table{{"endpoints", make_toml_array(config.endpoints)},
-                                {"ca_certificate", config.ca_certificate},
-                                {"token", config.token}},
-                    file);
+  toml::table table{{"endpoints", make_toml_array(config.endpoints)},
+                    {"ca_certificate", config.ca_certificate},
+                    {"token", config.token}};
+  if (config.added_node != 0) table.insert("added_node", config.added_node);
+  write_config_file(table, file);
 }
 
 }  // namespace dfamin

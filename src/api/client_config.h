@@ -1,6 +1,7 @@
 // client.toml.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@ struct ClientConfig {
   std::vector<std::string> endpoints;  ///< API URLs, in the order of node IDs.
   std::string ca_certificate;          ///< PEM text, for CURLOPT_CAINFO_BLOB.
   std::string token;                   ///< Sent as `Authorization: Bearer TOKEN`.
+  std::uint32_t added_node = 0;        ///< The node ID of the latest `cluster add`, or 0.
 };
 
 /// Throws InvalidInputError, also for an unknown key.

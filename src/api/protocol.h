@@ -18,6 +18,9 @@ inline constexpr std::chrono::milliseconds kHeartbeatInterval{500};
 /// Present in the responses of the coordinator.
 inline constexpr const char* kCoordinatorHeader = "Dfamin-Coordinator";
 
+/// ClientConfig::added_node. A node whose etcd has never had that ID answers 503 on the routes of jobs.
+inline constexpr const char* kAddedNodeHeader = "Dfamin-Added-Node";
+
 namespace http_status {
 inline constexpr unsigned kOk = 200;
 inline constexpr unsigned kBadRequest = 400;

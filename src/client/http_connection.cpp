@@ -91,6 +91,7 @@ void set_option(CURL* handle, CURLoption option, Value value) {
 HttpConnection::HttpConnection(const ClientConfig& config, std::string endpoint)
     : endpoint_(std::move(endpoint)),
       authorization_header_("Authorization: Bearer " + config.token),
+      added_node_header_(fmt::format("{}: {}", kAddedNodeHeader, config.added_node)),
       handle_(get_curl().easy_init(), get_curl().easy_cleanup) {
   CURL* handle = handle_.get();
   std::string authority = config.ca_certificate;
@@ -119,7 +120,7 @@ ApiResponse HttpConnection::send_request(const ApiRequest& request, std::chrono:
   Transfer transfer{silence_timeout, std::move(stop_token)};
   std::array<char, CURL_ERROR_SIZE> error_text{};
   const HeaderList headers = make_header_list(
-      {authorization_header_, fmt::format("{}: 1", kHeartbeatHeader), "Expect:",
+      {authorization_header_, added_node_header_, fmt::format("{}: 1", kHeartbeatHeader), "Expect:",
        request.is_bulk ? "Content-Type: application/octet-stream" : "Content-Type: application/json"});
   set_option(handle, CURLOPT_URL, (endpoint_ + request.target).c_str());
   set_option(handle, CURLOPT_POSTFIELDS, request.body.data());

@@ -50,6 +50,7 @@ class HttpConnection {
  private:
   std::string endpoint_;
   std::string authorization_header_;
+  std::string added_node_header_;
   CurlAddresses addresses_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_;
 };

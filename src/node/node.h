@@ -49,7 +49,8 @@ class Node {
   UploadExpiry upload_expiry_{context_};
   PeriodicTask maintenance_;
   const std::unique_ptr<JobService> job_service_;
-  AccessControl access_{config_.tokens, [this] { return membership_.is_drained(); }};
+  AccessControl access_{config_.tokens, [this] { return membership_.is_drained(); },
+                        [this](NodeId node_id) { membership_.require_added_node(node_id); }};
   PeriodicTask token_reload_;
   ApiServer api_server_;
 };

@@ -1,6 +1,7 @@
 #include "server/access_control.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "api/protocol.h"
@@ -29,6 +30,15 @@ void AccessControl::set_tokens(AccessTokens tokens) {
 
 void AccessControl::authorize_request(const RequestHeader& header) {
   if (is_node_removed_()) throw UnavailableError(kRemovedNodeMessage);
+  check_token(header);
+  NodeId node_id = 0;
+  if (!header.added_node.empty() && !absl::SimpleAtoi(header.added_node, &node_id))
+    throw HttpError(http_status::kBadRequest,
+                    fmt::format("the header {} must be a node ID", kAddedNodeHeader));
+  if (node_id != 0 && header.target.starts_with("/v1/jobs")) require_node_(node_id);
+}
+
+void AccessControl::check_token(const RequestHeader& header) {
   const std::lock_guard lock(mutex_);
   const bool may_write = has_token(header, tokens_.client);
   if (!may_write && !has_token(header, tokens_.read_only)) {

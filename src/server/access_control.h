@@ -12,10 +12,14 @@ namespace dfamin {
 class AccessControl {
  public:
   /// While `is_node_removed` returns true, every request fails with UnavailableError: the tokens of a removed
-  /// node miss each rotation.
+  /// node miss each rotation. `require_node` gets the ID of kAddedNodeHeader, and throws to refuse the
+  /// request.
   explicit AccessControl(
-      AccessTokens tokens, std::function<bool()> is_node_removed = [] { return false; })
-      : is_node_removed_(std::move(is_node_removed)), tokens_(std::move(tokens)) {}
+      AccessTokens tokens, std::function<bool()> is_node_removed = [] { return false; },
+      std::function<void(NodeId)> require_node = [](NodeId) {})
+      : is_node_removed_(std::move(is_node_removed)),
+        require_node_(std::move(require_node)),
+        tokens_(std::move(tokens)) {}
 
   /// Applies to the next request of every connection.
   void set_tokens(AccessTokens tokens);
@@ -26,10 +30,12 @@ class AccessControl {
   void authorize_request(const RequestHeader& header);
 
  private:
+  void check_token(const RequestHeader& header);
   /// Requires that `mutex_` is held.
   void log_refusal(const RequestHeader& header, std::string_view reason);
 
   const std::function<bool()> is_node_removed_;
+  const std::function<void(NodeId)> require_node_;
   std::mutex mutex_;  ///< Guards the members below.
   AccessTokens tokens_;
   Clock::time_point next_log_time_{};

@@ -149,9 +149,9 @@ class Connection {
 
   RequestHandler admit_request(const HeaderParser& parser) {
     const auto& request = parser.get();
-    RequestHandler handler =
-        context_.router({request.method_string(), request.target(), request[http::field::authorization],
-                         stream_.next_layer().remote_endpoint().address().to_string()});
+    RequestHandler handler = context_.router(
+        {request.method_string(), request.target(), request[http::field::authorization],
+         stream_.next_layer().remote_endpoint().address().to_string(), request[kAddedNodeHeader]});
     if (request.count(http::field::transfer_encoding) > 0) {
       throw HttpError(http_status::kLengthRequired, "a request body requires Content-Length");
     }

@@ -26,6 +26,7 @@ struct RequestHeader {
   std::string target;  ///< The path and the query.
   std::string authorization;
   std::string client_address;  ///< Numeric, without the port.
+  std::string added_node;      ///< The value of kAddedNodeHeader.
 };
 
 struct HttpResponse {

@@ -89,5 +89,20 @@ TEST_F(EtcdGatewayTest, WriteFailsOverFromAnOverloadedMember) {
       gateway.call_method("any", nlohmann::json::object(), {.is_idempotent = false, .attempt_timeout = 60s}));
 }
 
+TEST_F(EtcdGatewayTest, TwoVotersDoNotWaitForASilentWitnessOnEachCall) {
+  const FakeMember member(get_config(0).credentials, 0s, 200, R"({"members":[{},{},{"isLearner":true}]})");
+  EtcdGateway gateway = make_gateway(member);
+  gateway.set_endpoints({member.get_url(), "silent-voter", "learner"});
+  const MemberReply reply = gateway.call_member("any", nlohmann::json::object(), {.attempt_timeout = 60s});
+  int witness_call_count = 0;
+  for (int index = 0; index < 5; ++index) {
+    gateway.confirm_reply(reply, 1, [&](const CallOptions&) -> bool {
+      ++witness_call_count;
+      throw UnavailableError("timeout");
+    });
+  }
+  EXPECT_EQ(witness_call_count, 1);
+}
+
 }  // namespace
 }  // namespace dfamin

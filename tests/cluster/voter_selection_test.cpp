@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace dfamin {
 namespace {
 
@@ -63,6 +65,31 @@ TEST(VoterSelectionTest, ReplacementsSurviveAnyAdjacentThirdOnceTheLostNodesRetu
         for (const NodeId voter : update_voters(candidates)) ASSERT_TRUE(candidates[voter].is_available);
         for (VoterCandidate& candidate : lost) candidate.is_available = true;
         expect_quorum_without_any_adjacent_third(update_voters(candidates), node_count);
+      }
+    }
+  }
+}
+
+TEST(VoterSelectionTest, ReplacementsSurviveAnyAdjacentThirdWithInterleavedZones) {
+  std::mt19937 generator(1);
+  for (const NodeId node_count : {12, 15, 18, 24, 36, 60, 120, 396}) {
+    for (NodeId layout_index = 0; layout_index < 20; ++layout_index) {
+      SCOPED_TRACE(layout_index);
+      const NodeId rack_size = layout_index == 0 && node_count % 6 == 0 ? node_count / 6 : 1;
+      std::vector<NodeId> zones(node_count);
+      for (NodeId node_id = 0; node_id < node_count; ++node_id) zones[node_id] = node_id / rack_size % 3;
+      if (layout_index > 1) std::ranges::shuffle(zones, generator);
+      std::vector<VoterCandidate> candidates = make_candidates(node_count, 1);
+      for (VoterCandidate& candidate : candidates) candidate.zone = std::to_string(zones[candidate.node_id]);
+      for (const NodeId restarted_id : update_voters(candidates)) {
+        VoterCandidate& restarted = candidates[restarted_id];
+        restarted.is_available = false;
+        ASSERT_FALSE(update_voters(candidates).contains(restarted.node_id));
+        restarted.is_available = true;
+        const std::set<NodeId> voters = update_voters(candidates);
+        ASSERT_NO_FATAL_FAILURE(expect_quorum_without_any_adjacent_third(voters, node_count));
+        for (const NodeId zone : {0, 1})
+          ASSERT_EQ(std::ranges::count_if(voters, [&](NodeId voter) { return zones[voter] == zone; }), 3);
       }
     }
   }

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from local_cluster import run_program, wait_until
+from local_cluster import PROJECT_DIRECTORY, run_program, wait_until
 from machine_cluster import MachineCluster, edit_state_file
 
 # The last argument is node.toml. Permissions would not bind root.
@@ -207,19 +207,26 @@ def test_changed_permissions_are_no_restore(tmp_path, is_running):
         cluster.run_operator("wait", "--min-nodes", 2)
 
 
+def run_documented_command(cluster, node_id, step):
+    """Runs the command that follows `step` in operations.md on a machine, and returns its exit code."""
+    command, = re.findall(f"{step}[^`]*`(.*?)`", (PROJECT_DIRECTORY / "docs/operations.md").read_text())
+    return subprocess.run(["sh", "-c", command], cwd=cluster.get_machine(node_id)).returncode
+
+
 def test_documented_backup_restores_the_cluster(tmp_path, small_input):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
         _, digest = complete_job(cluster, "job", small_input)
         cluster.stop_processes(range(3), signal.SIGTERM)
         for node_id in range(3):
-            replace_directory(cluster.get_machine(node_id) / "data", tmp_path / f"backup-{node_id}")
+            assert run_documented_command(cluster, node_id, "copy the data directory") == 0
+        assert run_documented_command(cluster, 0, "copy the data directory") != 0  # The backup exists.
         cluster.start_all()
         cluster.run("delete", "job")
         complete_job(cluster, "later", small_input)
         cluster.stop_processes(range(3), signal.SIGTERM)
         for node_id in range(3):
-            replace_directory(tmp_path / f"backup-{node_id}", cluster.get_machine(node_id) / "data")
+            assert run_documented_command(cluster, node_id, "replace the data directory") == 0
         cluster.start_all()
         assert [job["name"] for job in cluster.run_json("jobs")] == ["job"]
         assert_downloads(cluster, "job", digest)

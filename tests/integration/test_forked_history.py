@@ -64,9 +64,10 @@ def test_abandoned_recovery_yields_to_the_majority(tmp_path, small_input, varian
         assert "lost writes" in cluster.read_log(0)
         assert_downloads(cluster, "job", digest)
         assert variant == "emptied_survivor" or list(cluster.get_machine(0).glob("data/etcd/member/wal/*"))
-        accept_lost_writes(cluster, 0, 1)
-        cluster.start_all()
-        assert_downloads(cluster, "job", digest)
+        if variant == "running":
+            accept_lost_writes(cluster, 0, 1)
+            cluster.start_all()
+            assert_downloads(cluster, "job", digest)
         for node_id in (1, 2):
             state = read_state(cluster, node_id)
             assert state["voters"]["revision"] >> 35 == state["high_water_mark"]["revision"] >> 35
@@ -95,12 +96,14 @@ def test_job_of_a_node_from_before_the_growth_is_not_lost_silently(tmp_path, sma
         cluster.stop_processes([0], signal.SIGTERM)
         shutil.copytree(cluster.get_machine(0), tmp_path / "backup",
                         ignore=shutil.ignore_patterns("formed-*"))
+        old_client_config = cluster.config_file.read_text()
         cluster.start_all()
         cluster.grow_to(3)
         for _ in range(100):  # More writes than the other history will have.
             cluster.call_etcd(1, "kv/put", {"key": "eA=="})
         cluster.stop_processes(range(3))
         replace_directory(tmp_path / "backup", cluster.get_machine(0))
+        cluster.config_file.write_text(old_client_config)
         cluster.start_processes([0])
         job_id, _ = complete_job(cluster, "job", small_input)
         wait_until(lambda: cluster.read_saved_revision(0) > job_id and len(list_packs(cluster, 0)) == 1)
@@ -116,3 +119,21 @@ def test_job_of_a_node_from_before_the_growth_is_not_lost_silently(tmp_path, sma
         assert result_packs <= list_packs(cluster, 0)
         accept_lost_writes(cluster, 0, 1)
         cluster.start_all()
+
+
+def test_client_that_knows_the_growth_gives_no_job_to_an_earlier_history(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        shutil.copytree(cluster.directory / "node-0", tmp_path / "image")
+        cluster.start_all()
+        cluster.grow_to(3)
+        cluster.run_operator("add", cluster.get_host(3), *cluster.options)
+        cluster.run_operator("remove", 3)  # It has never started.
+        _, digest = complete_job(cluster, "job", small_input)
+        cluster.stop_processes(range(3))
+        replace_directory(tmp_path / "image", cluster.get_machine(0))
+        cluster.start_processes([0])
+        cluster.run_operator("wait", "--min-nodes", 1)
+        for command in (("submit", "later", small_input), ("status", "job")):
+            assert "does not know node 3" in cluster.run(*command, "--retry-timeout", 3, exit_code=1).stderr
+        cluster.start_processes([1, 2])
+        assert_downloads(cluster, "job", digest)

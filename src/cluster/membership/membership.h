@@ -44,6 +44,9 @@ class Membership {
   /// Known without a quorum. The revision is 0 if this node knows only its seeds.
   VoterList get_latest_voters() const;
 
+  /// Throws UnavailableError if the view lacks the `cluster add` of `node_id`. Does not block.
+  void require_added_node(NodeId node_id);
+
   /// Records that a job at `revision` was submitted at `unix_time`. See VoterDiscovery::choose_history.
   void record_job_submission(Revision revision, double unix_time);
 

@@ -34,14 +34,55 @@ std::vector<VoterCandidate> select_greedily(std::vector<VoterCandidate> candidat
   return voters;
 }
 
-bool tolerates_adjacent_third(const std::vector<VoterCandidate>& voters, std::size_t position_count) {
-  return std::ranges::all_of(voters, [&](const VoterCandidate& first) {
-    const auto is_in_third = [&](const VoterCandidate& voter) {
-      return voter.position >= first.position &&
-             3 * std::size_t{voter.position - first.position} < position_count;
-    };
-    return 2 * std::ranges::count_if(voters, is_in_third) < std::ssize(voters);
-  });
+/// Over all runs of half the voters, the positions that each lacks to exceed an adjacent third. It is 0 if
+/// the quorum survives the loss of any such third.
+std::size_t compute_concentration(const std::vector<VoterCandidate>& voters, std::size_t position_count) {
+  std::vector<std::size_t> positions(voters.size());
+  std::ranges::transform(voters, positions.begin(), &VoterCandidate::position);
+  std::ranges::sort(positions);
+  const std::size_t third_size = (position_count + 2) / 3;
+  const std::size_t tolerated_count = (voters.size() - 1) / 2;
+  std::size_t concentration = 0;
+  for (std::size_t index = tolerated_count; index < positions.size(); ++index)
+    concentration += third_size - std::min(third_size, positions[index] - positions[index - tolerated_count]);
+  return concentration;
+}
+
+/// Whether `candidate` can replace `voter` without a worse spread over zones or hosts.
+bool can_replace(const std::vector<VoterCandidate>& voters, const VoterCandidate& voter,
+                 const VoterCandidate& candidate) {
+  const auto keeps_spread = [&](std::string VoterCandidate::*domain) {
+    return candidate.*domain == voter.*domain || std::ranges::count(voters, candidate.*domain, domain) <
+                                                     std::ranges::count(voters, voter.*domain, domain);
+  };
+  return candidate.is_available &&
+         std::ranges::count(voters, candidate.node_id, &VoterCandidate::node_id) == 0 &&
+         keeps_spread(&VoterCandidate::zone) && keeps_spread(&VoterCandidate::host);
+}
+
+/// Makes the best single replacement until none lowers the concentration. With interleaved zones, the last
+/// greedy choices can be forced into occupied intervals.
+std::vector<VoterCandidate> reduce_concentration(std::vector<VoterCandidate> voters,
+                                                 const std::vector<VoterCandidate>& candidates,
+                                                 std::size_t position_count) {
+  std::size_t min_concentration = compute_concentration(voters, position_count);
+  for (bool has_improved = true; has_improved && min_concentration > 0;) {
+    has_improved = false;
+    const std::vector<VoterCandidate> previous = voters;
+    for (std::size_t index = 0; index < previous.size(); ++index) {
+      std::vector<VoterCandidate> changed = previous;
+      for (const VoterCandidate& candidate : candidates) {
+        if (!can_replace(previous, previous[index], candidate)) continue;
+        changed[index] = candidate;
+        const std::size_t concentration = compute_concentration(changed, position_count);
+        if (concentration >= min_concentration) continue;
+        min_concentration = concentration;
+        voters = changed;
+        has_improved = true;
+      }
+    }
+  }
+  return voters;
 }
 
 }  // namespace
@@ -50,9 +91,11 @@ std::set<NodeId> select_voters(const std::vector<VoterCandidate>& candidates) {
   if (candidates.empty()) return {};
   const std::size_t position_count = std::ranges::max(candidates, {}, &VoterCandidate::position).position + 1;
   std::vector<VoterCandidate> voters = select_greedily(candidates, position_count, /*keep_incumbents=*/true);
-  if (!tolerates_adjacent_third(voters, position_count)) {
-    auto spread_voters = select_greedily(candidates, position_count, /*keep_incumbents=*/false);
-    if (tolerates_adjacent_third(spread_voters, position_count)) voters = std::move(spread_voters);
+  for (const bool keep_incumbents : {true, false}) {
+    if (compute_concentration(voters, position_count) == 0) break;
+    auto spread_voters = reduce_concentration(select_greedily(candidates, position_count, keep_incumbents),
+                                              candidates, position_count);
+    if (compute_concentration(spread_voters, position_count) == 0) voters = std::move(spread_voters);
   }
   std::set<NodeId> node_ids;
   for (const VoterCandidate& voter : voters) node_ids.insert(voter.node_id);

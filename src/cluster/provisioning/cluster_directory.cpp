@@ -4,6 +4,7 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include "cluster/membership/voter_selection.h"
@@ -194,7 +195,7 @@ NodeAddress ClusterDirectory::create_node(
   config.address = ports.assign_address(node_id, host);
   claim_address(config.address);
   write_node(config, settings);
-  write_client_config();
+  write_client_config(node_id);
   return config.address;
 }
 
@@ -230,11 +231,17 @@ void ClusterDirectory::write_node(NodeConfig config, const NodeSettings& setting
   save_node_config(config, get_node_config_file(config.address.id));
 }
 
-void ClusterDirectory::write_client_config() const {
+void ClusterDirectory::write_client_config(NodeId added_node) const {
   ClientConfig client{.ca_certificate = read_file(get_operator_credentials().ca_file)};
   for (const auto& [node_id, node] : load_nodes()) {
     client.endpoints.push_back(node.address.get_api_url());
     client.token = node.tokens.client.front();
+  }
+  client.added_node = added_node;
+  try {
+    if (added_node == 0) client.added_node = load_client_config(get_client_config_file()).added_node;
+  } catch (const InvalidInputError& error) {
+    spdlog::debug("no earlier added_node is kept: {}", error.what());
   }
   save_client_config(client, get_client_config_file());
 }

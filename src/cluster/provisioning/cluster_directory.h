@@ -56,7 +56,8 @@ class ClusterDirectory {
   /// it forms no second one.
   void record_formation() const;
 
-  void write_client_config() const;
+  /// With an `added_node` of 0, the file keeps its value.
+  void write_client_config(NodeId added_node = 0) const;
 
   /// Renames node-I to removed-node-I.
   void retire_node(NodeId node_id) const;

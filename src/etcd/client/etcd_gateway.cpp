@@ -21,6 +21,7 @@ constexpr int kLatencySampleCount = 10;
 constexpr Clock::duration kMaxLatencySample = 500ms;
 constexpr std::size_t kMinVoterCountForConfirmation = 3;
 constexpr auto kWitnessTimeout = 700ms;
+constexpr auto kWitnessRetryInterval = 10s;
 constexpr auto kQueryTimeout = 1500ms;
 /// Status 429 of a member that lags in applying its log, and so proposes no request.
 constexpr std::string_view kOverloadMessage = "etcdserver: too many requests";
@@ -156,6 +157,8 @@ void EtcdGateway::stream_method(const std::string& method, const json& request,
 void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
                                 const std::function<bool(const CallOptions&)>& is_confirmed_by) {
   if (get_endpoints().size() < kMinVoterCountForConfirmation) return raise_high_water_mark(revision);
+  if (Clock::now() < witness_retry_time_.load() && has_few_voters(reply.endpoint))
+    return raise_high_water_mark(revision);
   const auto deadline = Clock::now() + timeout_;
   auto timeout = kWitnessTimeout + 2 * std::chrono::ceil<std::chrono::milliseconds>(reply.latency);
   std::string cause;
@@ -174,8 +177,11 @@ void EtcdGateway::confirm_reply(const MemberReply& reply, Revision revision,
         is_contradicted = true;
       } catch (const UnavailableError& error) {
         // The endpoints include nodes that have yet to join.
-        if (std::exchange(cause, error.what()).empty() && !is_contradicted && has_few_voters(reply.endpoint))
+        if (std::exchange(cause, error.what()).empty() && !is_contradicted &&
+            has_few_voters(reply.endpoint)) {
+          witness_retry_time_ = Clock::now() + kWitnessRetryInterval;
           return raise_high_water_mark(revision);
+        }
       }
       if (Clock::now() >= deadline) break;
     }

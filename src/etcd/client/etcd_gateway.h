@@ -120,6 +120,8 @@ class EtcdGateway {
   std::atomic<bool> lacks_witness_ = false;
   std::atomic<std::size_t> voter_count_ = 0;
   std::atomic<std::int64_t> generation_ = 0;
+  std::atomic<Clock::time_point>
+      witness_retry_time_{};  // Until then, fewer than three voters use no witness.
 
   mutable std::mutex mutex_;            // Guards the members below.
   std::vector<std::string> endpoints_;  // The first is the current one.
