@@ -10,6 +10,9 @@ The rule for a later quorum needed a read from the member that had panicked.
 no other history has that key or a later one. The node checks each member for it, once in each Raft term, before it uses a reply. So it can
 neither collect garbage nor erase its member on the word of another history. The rule for a later quorum falls back on the last view, and now stops the member.
 
+That was not enough: the test hung in 2 of 10 runs. Both histories also had one Raft term, so the later leader appended to the forked log, and where etcd did not panic,
+the member had the keys of both. So a member that restarts beside no intact one first raises its term by a random step of 64 to 4,095.
+
 **Rejected.** A key for each process needs no clock, but grows for ever, because a restored state file may name any of them.
 
 **Cost.** One key for each node, and one more read for each member and term. A node whose clock was rolled back with its disk has only the high-water mark.

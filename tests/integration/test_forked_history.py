@@ -89,8 +89,8 @@ def test_recovery_outranks_an_unused_majority_whose_jobs_the_operator_can_keep(t
         assert_downloads(cluster, "job", digest)
 
 
-@pytest.mark.parametrize("is_running", [True, False])
-def test_job_of_a_node_from_before_the_growth_is_not_lost_silently(tmp_path, small_input, is_running):
+@pytest.mark.parametrize("state", ["running", "paused", "rebooted"])
+def test_job_of_a_node_from_before_the_growth_is_not_lost_silently(tmp_path, small_input, state):
     with MachineCluster(tmp_path, 1) as cluster:
         cluster.start_all()
         cluster.stop_processes([0], signal.SIGTERM)
@@ -108,15 +108,20 @@ def test_job_of_a_node_from_before_the_growth_is_not_lost_silently(tmp_path, sma
         job_id, _ = complete_job(cluster, "job", small_input)
         wait_until(lambda: cluster.read_saved_revision(0) > job_id and len(list_packs(cluster, 0)) == 1)
         result_packs = list_packs(cluster, 0)
-        if not is_running:
+        node_process = cluster.processes[0]
+        if state == "paused":  # Its member meets the later leader before the node can stop it.
+            node_process.send_signal(signal.SIGSTOP)
+        if state == "rebooted":
             cluster.stop_processes([0])
             cluster.simulate_reboot(0)
         cluster.start_processes([1, 2])
         wait_until(lambda: cluster.get_job_code("job", 1) == 404)
+        node_process.send_signal(signal.SIGCONT)
         cluster.start_processes({0} - set(cluster.processes))
         wait_until(lambda: "lost writes" in cluster.read_log(0) or cluster.get_job_code("job", 0) == 404)
         time.sleep(3)  # Three intervals of the garbage collection.
         assert result_packs <= list_packs(cluster, 0)
+        assert "member unknown" not in cluster.read_log(0)  # etcd's panic on a log of both histories.
         accept_lost_writes(cluster, 0, 1)
         cluster.start_all()
 

@@ -130,7 +130,7 @@ void VoterDiscovery::disable_if_superseded(const ClusterView& view) {
   } catch (const UnavailableError& error) {
     if (etcd_.get_gateway().get_regression().empty())
       return spdlog::debug("the view may merely be outdated: {}", error.what());
-    current_view = view;  // The member panics when the later leader appends to its log.
+    current_view = view;  // A member that follows the later leader answers no read.
   }
   if (get_generation(voters.revision) != get_generation(current_view.revision) ||
       !is_quorum(fetch_voter_reports(transport_, list_unknown_voters(voters, current_view)).size(), voters))

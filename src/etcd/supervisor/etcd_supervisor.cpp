@@ -218,6 +218,8 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
     case MemberAction::kWait:
       return log_wait_reason(reason);
     case MemberAction::kRestart:
+      if (may_predate_growth(action, observation) && !std::exchange(has_raised_term_, true))
+        raise_raft_term(files_.etcd_directory);
       return member_.restart_process();
     case MemberAction::kRestartAlone:
       spdlog::warn("restarting etcd with this node as the only voter, as the operator requested");

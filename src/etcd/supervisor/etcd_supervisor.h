@@ -68,6 +68,7 @@ class EtcdSupervisor {
   Clock::time_point next_scrub_time_;
   int scrub_attempt_count_ = 0;
   bool may_bootstrap_ = true;
+  bool has_raised_term_ = false;
   bool is_recovering_ = false;
   bool is_joining_ = false;
   unsigned exit_count_ = 0;

@@ -3,6 +3,7 @@
 // value.
 #include "etcd/supervisor/raft_log.h"
 
+#include <absl/random/random.h>
 #include <isa-l/crc.h>
 
 #include <array>
@@ -24,6 +25,8 @@ constexpr std::uint64_t kConfigurationEntry = 1;
 constexpr std::uint64_t kAddVoterChange = 0;
 constexpr std::uint64_t kRemoveMemberChange = 1;
 constexpr std::uint64_t kRecoveryTermIncrement = 1 << 20;
+constexpr std::uint64_t kMinTermIncrement = 64;
+constexpr std::uint64_t kMaxTermIncrement = 4096;
 
 enum RecordType : std::uint8_t { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 
@@ -116,6 +119,35 @@ std::set<fs::path, std::greater<>> list_log_files(const fs::path& etcd_directory
   return files;
 }
 
+struct LogEnd {
+  std::uint64_t offset = 0;  ///< After the last valid record.
+  std::uint32_t checksum = 0;
+  Message state;
+};
+
+LogEnd find_log_end(const File& file) {
+  const std::uint64_t file_size = file.get_size();
+  std::ifstream stream(file.get_path(), std::ios::binary);
+  RaftLogSummary summary;
+  LogEnd end;
+  std::uint32_t checksum = 0;
+  while (const std::optional<std::string> encoded = read_frame(stream, file_size)) {
+    if (!apply_record(*encoded, checksum, summary)) break;
+    // Only its integers are used, which outlive `encoded`.
+    if (const Message record = parse_message(*encoded); record.integers[1] == kState)
+      end.state = parse_message(record.bytes);
+    end.checksum = checksum;
+    end.offset = stream.tellg();
+  }
+  return end;
+}
+
+void append_state(const File& file, const LogEnd& end) {
+  const std::string frame = encode_state_frame(end.state, end.checksum);
+  file.write_at(end.offset, std::as_bytes(std::span(frame)));
+  file.sync_to_disk();
+}
+
 }  // namespace
 
 RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
@@ -138,27 +170,25 @@ RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
 void commit_raft_log(const fs::path& etcd_directory) {
   const LogPosition position = read_raft_log(etcd_directory).position;
   const File file(find_newest_log_file(etcd_directory), O_RDWR);
-  const std::uint64_t file_size = file.get_size();
-  std::ifstream stream(file.get_path(), std::ios::binary);
-  RaftLogSummary summary;
-  Message state;
-  std::uint32_t checksum = 0;
-  std::uint64_t end_offset = 0;
-  while (const std::optional<std::string> encoded = read_frame(stream, file_size)) {
-    std::uint32_t next_checksum = checksum;
-    if (!apply_record(*encoded, next_checksum, summary)) break;
-    if (const Message record = parse_message(*encoded); record.integers[1] == kState)
-      state = parse_message(record.bytes);
-    checksum = next_checksum;
-    end_offset = stream.tellg();
-  }
-  if (end_offset == 0) return;
-  state.integers[1] = std::max(state.integers[1], position.term) + kRecoveryTermIncrement;
-  state.integers[3] = position.index;
-  const std::string frame = encode_state_frame(state, checksum);
-  fs::resize_file(file.get_path(), end_offset);  // Drops a torn record.
-  file.write_at(end_offset, std::as_bytes(std::span(frame)));
-  file.sync_to_disk();
+  LogEnd end = find_log_end(file);
+  if (end.offset == 0) return;
+  end.state.integers[1] = std::max(end.state.integers[1], position.term) + kRecoveryTermIncrement;
+  end.state.integers[3] = position.index;
+  fs::resize_file(file.get_path(), end.offset);  // Drops a torn record.
+  append_state(file, end);
+}
+
+void raise_raft_term(const fs::path& etcd_directory) {
+  const File file(find_newest_log_file(etcd_directory), O_RDWR);
+  LogEnd end = find_log_end(file);
+  std::array<std::byte, 4096> tail{};
+  std::ifstream(file.get_path(), std::ios::binary)
+      .seekg(static_cast<std::streamoff>(end.offset))
+      .read(reinterpret_cast<char*>(tail.data()), tail.size());
+  // Only etcd can tell a torn record from damage.
+  if (end.state.integers[1] == 0 || tail != decltype(tail){}) return;
+  end.state.integers[1] += absl::Uniform(absl::BitGen(), kMinTermIncrement, kMaxTermIncrement);
+  append_state(file, end);
 }
 
 fs::path find_newest_log_file(const fs::path& etcd_directory) {

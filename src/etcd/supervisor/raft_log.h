@@ -32,6 +32,11 @@ RaftLogSummary read_raft_log(const std::filesystem::path& etcd_directory);
 /// Also raises the term, so that no discarded log has a greater LogPosition than the recovered ones.
 void commit_raft_log(const std::filesystem::path& etcd_directory);
 
+/// Raises the term of a stopped member by a random step, unless its log ends in a torn record. If the log was
+/// rolled back, a leader of the later history then cannot take the new entries for its own, and append to
+/// them.
+void raise_raft_term(const std::filesystem::path& etcd_directory);
+
 /// The file that etcd appends to, or an empty path.
 std::filesystem::path find_newest_log_file(const std::filesystem::path& etcd_directory);
 
