@@ -7,7 +7,8 @@ of the procedure, and completed a job. When node 0 returned, they were disabled,
 that they were removed. A second tester showed that the majority saved the survivor's list of voters, and so had no quorum after the documented steps.
 
 **Fix.**
-- Each history has the time of its last use: a submitted job or its recovery. A node that hears of another generation asks the voters of both. It
+- Each history has the time of its last use: a submitted job or its `cluster recover`. (We first took the survivor's next start, which can follow the majority's jobs.)
+  A node that hears of another generation asks the voters of both. It
   yields only if a majority of the other's voters answer with their data, and their use is later or its own history is gone.
 - A recovered member that yields is marked as superseded. It keeps its files, but counts as empty, so the usual remedy makes it rejoin.
   `cluster recover` on a disabled voter reverses the decision.

@@ -27,11 +27,15 @@ def recover_from(cluster, node_id):
     cluster.run_operator("wait", "--min-nodes", 1)
 
 
-def abandon_recovery(cluster, input_file):
+def abandon_recovery(cluster, input_file, has_started):
     """Nodes 1 and 2 go on without the recovered node 0. Returns the digest of their job."""
-    recover_from(cluster, 0)
-    wait_until(lambda: cluster.read_saved_revision(0))
-    cluster.stop_processes([0])
+    if has_started:
+        recover_from(cluster, 0)
+        wait_until(lambda: cluster.read_saved_revision(0))
+        cluster.stop_processes([0])
+    else:
+        cluster.stop_processes(range(3))
+        request_recovery(cluster, 0)
     cluster.start_processes([1, 2])
     return complete_job(cluster, "job", input_file)[1]
 
@@ -46,13 +50,14 @@ def keep_history_of(cluster, survivor):
     cluster.start_all()
 
 
-@pytest.mark.parametrize("variant", ["running", "rebooted", "recovered_before", "emptied_survivor"])
+@pytest.mark.parametrize("variant",
+                         ["running", "unstarted", "rebooted", "recovered_before", "emptied_survivor"])
 def test_abandoned_recovery_yields_to_the_majority(tmp_path, small_input, variant):
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
         if variant == "recovered_before":
             keep_history_of(cluster, 1)
-        digest = abandon_recovery(cluster, small_input)
+        digest = abandon_recovery(cluster, small_input, variant != "unstarted")
         if variant == "emptied_survivor":
             shutil.rmtree(cluster.get_machine(0) / "data/etcd")
         if variant == "rebooted":

@@ -1,6 +1,5 @@
 #include "cluster/membership/voter_discovery.h"
 
-#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -178,10 +177,12 @@ void VoterDiscovery::choose_history() {
     if ((is_participant || own.has_quorum) &&
         std::pair(own.last_use_time, own_voters.revision) > std::pair(other.last_use_time, voters.revision))
       continue;
-    // A recovered member makes those of generation 0 exit, and a node without a state file has that too.
-    const Revision seen_revision = etcd_.get_gateway().get_high_water_mark().revision;
-    if (is_participant && get_generation(own_voters.revision) != 0 &&
-        (seen_revision == 0 || get_generation(seen_revision) != generation))
+    const bool is_list_outdated =
+        voters.revision > own_voters.revision &&
+        get_generation(etcd_.get_gateway().get_high_water_mark().revision) == generation;
+    // Members of generation 0 need no marker, because a recovered one makes them exit. A valid member whose
+    // node has lost its state file also seems to have that generation.
+    if (is_participant && !is_list_outdated && get_generation(own_voters.revision) != 0)
       abandon_history("this node belongs to a `cluster recover` that the other voters have gone on without");
     voters.last_use_time = other.last_use_time;
     lock.lock();
@@ -209,7 +210,6 @@ VoterList VoterDiscovery::get_latest_voters() const {
 }
 
 void VoterDiscovery::replace_voters(VoterList voters) {
-  voters.last_use_time = std::max(absl::ToUnixMillis(absl::Now()), get_voters().last_use_time + 1);
   adopt_voters(std::move(voters));
   save_state();
 }

@@ -1,5 +1,6 @@
 #include "etcd/supervisor/disk_seal.h"
 
+#include <absl/time/clock.h>
 #include <sys/stat.h>
 
 #include "base/machine.h"
@@ -99,7 +100,15 @@ void record_recovery_request(const NodeFiles& files) {
   std::filesystem::last_write_time(log_file.get_path(),
                                    std::filesystem::last_write_time(files.etcd_recovery_marker));
   log_file.sync_to_disk();
-  write_file_atomically(files.recovery_marker, "");
+  const nlohmann::json state = read_state_file(files.state).value_or(nlohmann::json::object());
+  const std::int64_t known_time = state.value("voters", VoterList{}).last_use_time;
+  write_state_file(files.recovery_marker,
+                   VoterList{.last_use_time = std::max(absl::ToUnixMillis(absl::Now()), known_time + 1)});
+}
+
+std::int64_t read_recovery_request_time(const NodeFiles& files) {
+  const std::optional<VoterList> request = read_state_record<VoterList>(files.recovery_marker);
+  return request ? request->last_use_time : absl::ToUnixMillis(absl::Now());
 }
 
 bool is_recovery_requested(const NodeFiles& files) {

@@ -32,6 +32,8 @@ void record_log_end(const NodeFiles& files);
 void record_recovery_request(const NodeFiles& files);
 /// False once the log has been restored, even by a tool that keeps the other files of its directory.
 bool is_recovery_requested(const NodeFiles& files);
+/// As a VoterList::last_use_time. The other voters may have gone on between the request and the next start.
+std::int64_t read_recovery_request_time(const NodeFiles& files);
 
 /// Makes every existing copy of the etcd directory, and the original, count as replaced.
 void revoke_seal(const NodeFiles& files);

@@ -236,14 +236,15 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
   }
 }
 
-/// The next check restarts the member on its usual ports.
+/// A later check restarts the member on its usual ports.
 void EtcdSupervisor::finish_recovery() {
   EtcdClient member({.endpoints = {get_recovery_address(context_.config.address).get_etcd_client_url()},
                      .credentials = context_.config.credentials,
                      .has_high_water_mark = false});
   context_.prepare_recovery(member);
-  context_.replace_voters(
-      {record_recovery(member, context_.get_latest_voters().revision), {context_.config.address}});
+  context_.replace_voters({.revision = record_recovery(member, context_.get_latest_voters().revision),
+                           .addresses = {context_.config.address},
+                           .last_use_time = read_recovery_request_time(files_)});
   const std::uint64_t member_id = fetch_member_status(member).member_id;
   member_.stop_process();
   member_.record_members({{context_.config.address, member_id}});
@@ -251,7 +252,8 @@ void EtcdSupervisor::finish_recovery() {
   std::filesystem::remove(files_.recovery_marker);
   sync_directory(context_.config.runtime_directory);
   std::filesystem::remove(files_.etcd_recovery_marker);
-  discovery_deadline_ = next_check_time_ = Clock::now();
+  next_check_time_ = Clock::now();
+  discovery_deadline_ = next_check_time_ + kDiscoveryDuration;
 }
 
 void EtcdSupervisor::join_cluster() {
