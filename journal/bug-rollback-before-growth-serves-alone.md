@@ -21,7 +21,7 @@ too. Only a message from an informed party tells them apart.
 
 **A client is such a party.** We first dismissed that, because its endpoints also name nodes that never started. But `cluster add` writes
 the ID to etcd before it writes client.toml, so an etcd without it has lost writes, whether or not the node started. client.toml now has that ID as `added_node`, and
-a node that does not know it refuses the job commands. Clients up to 0.3.0 reject the key. A recovery may lose an addition with the operator's consent, so a
+a node that does not know it refuses the job commands. It is a comment: a tester showed that a key broke the clients up to 0.3.0. A recovery may lose an addition with the operator's consent, so a
 recovered cluster skips the check. What remains is that case, and a client whose file predates the growth too; for the latter, the argument holds.
 `test_client_that_knows_the_growth_gives_no_job_to_an_earlier_history` tests it.
 

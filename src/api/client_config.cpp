@@ -1,8 +1,19 @@
 #include "api/client_config.h"
 
+#include <absl/strings/numbers.h>
+
+#include <sstream>
+
 #include "api/config_file.h"
+#include "base/file.h"
 
 namespace dfamin {
+namespace {
+
+/// A comment, because clients up to 0.3.0 reject an unknown key.
+constexpr std::string_view kAddedNodePrefix = "# added_node =";
+
+}  // namespace
 
 ClientConfig load_client_config(const std::filesystem::path& file) {
   TomlReader reader = parse_config_file(file);
@@ -18,17 +29,22 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
   }
   config.ca_certificate = reader.read_value<std::string>("ca_certificate");
   config.token = reader.read_value<std::string>("token");
-  config.added_node = reader.read_value<std::uint32_t>("added_node", 0);
+  std::istringstream lines(read_file(file));
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(kAddedNodePrefix) &&
+        !absl::SimpleAtoi(line.substr(kAddedNodePrefix.size()), &config.added_node))
+      reader.reject_key("added_node", "is not a node ID");
+  }
   reader.reject_unknown_keys();
   return config;
 }
 
 void save_client_config(const ClientConfig& config, const std::filesystem::path& file) {
-  toml::table table{{"endpoints", make_toml_array(config.endpoints)},
-                    {"ca_certificate", config.ca_certificate},
-                    {"token", config.token}};
-  if (config.added_node != 0) table.insert("added_node", config.added_node);
-  write_config_file(table, file);
+  write_config_file(
+      toml::table{{"endpoints", make_toml_array(config.endpoints)},
+                  {"ca_certificate", config.ca_certificate},
+                  {"token", config.token}},
+      file, config.added_node == 0 ? "" : fmt::format("{} {}\n", kAddedNodePrefix, config.added_node));
 }
 
 }  // namespace dfamin

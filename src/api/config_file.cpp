@@ -28,10 +28,10 @@ TomlReader parse_config_file(const fs::path& file) {
   }
 }
 
-void write_config_file(toml::table table, const fs::path& file) {
+void write_config_file(toml::table table, const fs::path& file, std::string_view comment_lines) {
   table.insert("version", kConfigVersion);
   std::ostringstream text;
-  text << table << '\n';
+  text << table << '\n' << comment_lines;
   write_file_atomically(file, text.str(), kPrivateFileMode);
 }
 

@@ -93,7 +93,8 @@ class TomlReader {
 TomlReader parse_config_file(const std::filesystem::path& file);
 
 /// Adds the format version, and writes `file` atomically with mode 0600.
-void write_config_file(toml::table table, const std::filesystem::path& file);
+void write_config_file(toml::table table, const std::filesystem::path& file,
+                       std::string_view comment_lines = {});
 
 template <typename T>
 toml::array make_toml_array(const std::vector<T>& values) {

@@ -138,6 +138,8 @@ def test_client_that_knows_the_growth_gives_no_job_to_an_earlier_history(tmp_pat
         cluster.grow_to(3)
         cluster.run_operator("add", cluster.get_host(3), *cluster.options)
         cluster.run_operator("remove", 3)  # It has never started.
+        # Earlier clients reject any other key.
+        assert set(cluster.load_config()) == {"version", "endpoints", "ca_certificate", "token"}
         _, digest = complete_job(cluster, "job", small_input)
         cluster.stop_processes(range(3))
         replace_directory(tmp_path / "image", cluster.get_machine(0))
