@@ -187,6 +187,13 @@ json list_node_problems(const json& nodes, const std::vector<VoterReport>& repor
   return problems;
 }
 
+void add_unknown_voter_problem(json& problems, const std::vector<NodeAddress>& unknown_voters,
+                               const std::vector<VoterReport>& reports) {
+  json nodes = json::array();
+  for (const NodeAddress& voter : unknown_voters) nodes.push_back({{"id", voter.id}, {"host", voter.host}});
+  add_regression_problem(problems, nodes, reports);
+}
+
 json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit, json& problems) {
   json jobs = json::array();
   std::map<std::string, std::vector<std::string>> names_by_reason;

@@ -19,4 +19,8 @@ nlohmann::json list_node_problems(const nlohmann::json& nodes, const std::vector
 nlohmann::json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit,
                                     nlohmann::json& problems);
 
+/// Names the `unknown_voters` whose `reports` show lost writes.
+void add_unknown_voter_problem(nlohmann::json& problems, const std::vector<NodeAddress>& unknown_voters,
+                               const std::vector<VoterReport>& reports);
+
 }  // namespace dfamin

@@ -10,6 +10,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr std::chrono::milliseconds kDownNodeTimeout{500};
+
 /// Without a quorum the leases in the view are out of date, and only a reply shows that a node runs.
 std::string_view get_node_state(const NodeInfo& node, bool is_connected, bool has_replied) {
   if (node.removed) return "removed";
@@ -76,7 +78,6 @@ void add_unregistered_nodes(const NodeConfig& config, ClusterView& view) {
 /// may run without a lease.
 std::vector<VoterReport> fetch_reports(const NodeContext& context, const ClusterView& view,
                                        const std::map<NodeId, NodeStatus>& statuses) {
-  constexpr std::chrono::milliseconds kDownNodeTimeout{500};
   std::chrono::milliseconds timeout = kReportTimeout;
   std::vector<NodeAddress> addresses;
   for (const auto& [node_id, node] : view.nodes) {
@@ -127,6 +128,9 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   const std::vector<VoterReport> reports = fetch_reports(context, view, statuses);
   json problems =
       is_connected ? list_node_problems(nodes, reports, view.version) : list_quorum_problems(nodes, reports);
+  if (const auto voters = context.membership.list_unknown_voters(); is_connected && !voters.empty())
+    add_unknown_voter_problem(problems, voters,
+                              fetch_voter_reports(context.transport, voters, kDownNodeTimeout));
   json unreadable_jobs =
       is_connected ? list_unreadable_jobs(*context.mirror.get_snapshot(), audit, problems) : json();
   if (is_connected)

@@ -149,3 +149,20 @@ def test_client_that_knows_the_growth_gives_no_job_to_an_earlier_history(tmp_pat
             assert "does not know node 3" in cluster.run(*command, "--retry-timeout", 3, exit_code=1).stderr
         cluster.start_processes([1, 2])
         assert_downloads(cluster, "job", digest)
+
+
+def test_node_from_before_the_growth_reports_the_disabled_later_voter(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        shutil.copytree(cluster.directory / "node-0", tmp_path / "image")
+        cluster.write_client_config(tmp_path / "client.toml", cluster.get_address(0))
+        cluster.start_all()
+        cluster.grow_to(2)
+        wait_until(lambda: cluster.read_saved_revision(1)
+                   and len(read_state(cluster, 1)["voters"]["addresses"]) == 2)
+        cluster.stop_processes(range(2))
+        replace_directory(tmp_path / "image", cluster.get_machine(0))
+        cluster.start_processes([0])
+        cluster.run_operator("wait", "--min-nodes", 1)
+        time.sleep(3)  # An interval of the voter discovery, after which the node adopts no other list.
+        cluster.start_processes([1])
+        cluster.wait_for_problem("lost writes: node 1 (", "--config", tmp_path / "client.toml")

@@ -210,6 +210,10 @@ bool Membership::is_connected() const { return impl_->registration_.is_connected
 
 VoterList Membership::get_latest_voters() const { return impl_->discovery_.get_latest_voters(); }
 
+std::vector<NodeAddress> Membership::list_unknown_voters() const {
+  return impl_->discovery_.list_unknown_peer_voters(*get_view());
+}
+
 void Membership::require_added_node(NodeId node_id) {
   const auto view = get_view();
   // A recovery may have discarded the addition, with the operator's consent.
@@ -222,8 +226,8 @@ void Membership::require_added_node(NodeId node_id) {
   if (!is_connected() || view->revision == 0)
     throw UnavailableError("this node has no connection to a quorum of the voters");
   throw UnavailableError(fmt::format(
-      "this node does not know node {} of `cluster add`, as after a rollback: start the later nodes or, if "
-      "they are discarded with their jobs, delete added_node in client.toml",
+      "this node does not know node {} of `cluster add`, as after a rollback: start the later nodes and see "
+      "`dfamin cluster status` or, if they are discarded with their jobs, delete added_node in client.toml",
       node_id));
 }
 

@@ -43,6 +43,8 @@ class Membership {
 
   /// Known without a quorum. The revision is 0 if this node knows only its seeds.
   VoterList get_latest_voters() const;
+  /// The voters that a peer has named and the view has never had, as after a rollback.
+  std::vector<NodeAddress> list_unknown_voters() const;
 
   /// Throws UnavailableError if the view lacks the `cluster add` of `node_id`. Does not block.
   void require_added_node(NodeId node_id);

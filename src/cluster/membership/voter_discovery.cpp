@@ -209,6 +209,11 @@ VoterList VoterDiscovery::get_latest_voters() const {
   return std::ranges::max(voters_, recorded_voters_, {}, &VoterList::revision);
 }
 
+std::vector<NodeAddress> VoterDiscovery::list_unknown_peer_voters(const ClusterView& view) const {
+  const std::lock_guard lock(mutex_);
+  return list_unknown_voters(newest_peer_voters_, view);
+}
+
 void VoterDiscovery::replace_voters(VoterList voters) {
   adopt_voters(std::move(voters));
   save_state();

@@ -43,6 +43,9 @@ class VoterDiscovery {
   /// Those of the formation record, if the data directory and the peers have none as recent.
   VoterList get_latest_voters() const;
 
+  /// The voters in the newest list of a peer that `view` has never had.
+  std::vector<NodeAddress> list_unknown_peer_voters(const ClusterView& view) const;
+
   /// Adopts and saves the voters of a recovery.
   void replace_voters(VoterList voters);
 
