@@ -9,4 +9,4 @@ last in the queue. The count comes from the job's record, because the kill may e
 
 **Test.** `FaultResponseTest.JobThatKeepsLosingWorkersWithoutACommitStalls`.
 
-**Cost.** Repeated losses of workers without a commit now pause a job for up to a minute, whatever their cause, and let later jobs pass it.
+**Cost.** Repeated losses of workers without a commit now pause a job for 1 s, or up to a minute if one node is lost each time, and let later jobs pass it.

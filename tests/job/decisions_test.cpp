@@ -283,6 +283,16 @@ TEST_F(FaultResponseTest, JobThatKeepsLosingWorkersWithoutACommitStalls) {
   EXPECT_EQ(inject_fault(FaultKind::kLost), 0);
 }
 
+TEST_F(FaultResponseTest, OnlyRepeatedLossesOfOneNodeLengthenThePause) {
+  for (int index = 0; index < 20; ++index)
+    job_.record.add_recovery({.cause = fmt::format("node {} stopped", 100 + index), .time = kUnixTime});
+  EXPECT_EQ(inject_fault(FaultKind::kLost), 1);
+  const std::string cause = job_.record.interruption;
+  ASSERT_TRUE(start_epoch());
+  for (int index = 0; index < 20; ++index) job_.record.add_recovery({.cause = cause, .time = kUnixTime});
+  EXPECT_EQ(inject_fault(FaultKind::kLost), 60);
+}
+
 TEST_F(FaultResponseTest, PreemptionsDoNotCountAsLostWorkers) {
   const std::string cause = requeue_job(job_.record, "urgent").interruption;
   for (int index = 0; index < 20; ++index) job_.record.add_recovery({.cause = cause, .time = kUnixTime});

@@ -91,15 +91,18 @@ double get_requeued_seconds(const Job& job, double unix_time) {
 }
 
 /// The record has them, because a job that kills its workers may kill the coordinator too.
-int count_recoveries_since_commit(const Job& job) {
+int count_recoveries_since_commit(const Job& job, std::string_view cause_prefix = {}) {
   const std::vector<Recovery>& recoveries = job.record.recoveries;
   const auto precedes_commit = [&](const Recovery& recovery) {
     return recovery.time <= job.progress.committed_at ||
            recovery.resumed_from_round != job.progress.get_resume_checkpoint().round;
   };
-  return std::count_if(
-      recoveries.rbegin(), std::find_if(recoveries.rbegin(), recoveries.rend(), precedes_commit),
-      [](const Recovery& recovery) { return !recovery.cause.starts_with(kPreemptionCausePrefix); });
+  return std::count_if(recoveries.rbegin(),
+                       std::find_if(recoveries.rbegin(), recoveries.rend(), precedes_commit),
+                       [&](const Recovery& recovery) {
+                         return recovery.cause.starts_with(cause_prefix) &&
+                                !recovery.cause.starts_with(kPreemptionCausePrefix);
+                       });
 }
 
 }  // namespace
@@ -211,13 +214,15 @@ FaultResponse respond_to_fault(const Job& job, RetryState retry, const Fault& fa
     }
   } else if (const int count = count_recoveries_since_commit(job);
              fault.kind == FaultKind::kLost && count >= kMaxRecoveriesWithoutCommit) {
+    // Only the same loss again and again justifies a long pause, which would outlast unrelated faults.
+    const int doubling_count =
+        std::max(0, count_recoveries_since_commit(job, fault.cause) - kMaxRecoveriesWithoutCommit);
     response.retry.error_count = std::max(retry.error_count, kMinStalledErrorCount);
     pause_job(response,
               fmt::format("{}, after {} recoveries without a commit: check what stops the job's workers, "
                           "such as an out-of-memory killer",
                           fault.cause, count),
-              fault.cause, std::min(std::ldexp(1.0, count - kMaxRecoveriesWithoutCommit), kMaxRetrySeconds),
-              now, unix_time);
+              fault.cause, std::min(std::ldexp(1.0, doubling_count), kMaxRetrySeconds), now, unix_time);
   } else if (fault.kind == FaultKind::kLostSegment && retry.lost_segment_count >= kMaxLostSegmentCount) {
     response.record.stall_job(fault.cause, fault.cause);
     response.retry = {};
