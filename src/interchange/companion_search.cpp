@@ -124,11 +124,13 @@ Paths CompanionSearch::find_by_content(const std::string& path, CompanionKind ki
 
   const bool is_moved = std::ranges::any_of(entries, [&](const auto& entry) { return entry.path != path; });
   std::map<std::uint64_t, Paths> companions{{kAbsentHash, {}}};
+  bool has_edited_companion = false;  // The edit may be older or newer than a move.
   for (const std::string& candidate : candidates) {
     const std::uint64_t hash = hash_companion(candidate, kind);
     const bool is_edited =
         hash == kUnknownHash || std::ranges::count(record_, hash, &SiblingEntry::companion_hash) == 0;
-    if (is_edited && !is_moved && std::ranges::count(own_companions, candidate) > 0) return {candidate};
+    has_edited_companion |= is_edited && std::ranges::count(own_companions, candidate) > 0;
+    if (has_edited_companion && !is_moved) return {candidate};
     companions.try_emplace(hash, Paths{candidate});
   }
   std::set<std::uint64_t> hashes;
@@ -136,7 +138,8 @@ Paths CompanionSearch::find_by_content(const std::string& path, CompanionKind ki
     if (entry.companion_hash == kUnknownHash || companions.contains(entry.companion_hash))
       hashes.insert(entry.companion_hash);
   }
-  if (hashes.size() == 1 && !hashes.contains(kUnknownHash)) return companions[*hashes.begin()];
+  if (!has_edited_companion && hashes.size() == 1 && !hashes.contains(kUnknownHash))
+    return companions[*hashes.begin()];
   throw InvalidInputError(fmt::format(
       "{}: its {} are ambiguous, because files that differ only in compression have replaced each other or "
       "were edited; keep the right ones in {}, and remove the outdated ones and {}",

@@ -161,3 +161,13 @@ def test_result_that_is_decompressed_onto_equal_rows_does_not_take_their_names(d
         dfamin.run("minimize", write_text(tmp_path / "rules.att", text), "-o", tmp_path / output)
     subprocess.check_call(["zstd", "-qdf", tmp_path / "out.dfa.zst"])
     assert "ambiguous" in dfamin.run("convert", tmp_path / "out.dfa", "-o", "-", exit_code=2).stderr
+
+
+@pytest.mark.parametrize("name, command", [("xy", "zstd -qdf out.dfa.zst"), ("ac", "rm out.dfa.zst")])
+def test_edited_table_is_never_passed_over_for_that_of_a_sibling(dfamin, name, command):
+    dfamin.run("convert", f"{name}.att", "-o", "out.dfa")
+    dfamin.run("convert", "ab.att", "-o", "out.dfa.zst")
+    run_shell(f"{command}; sed s/^b/d/ out.dfa.zst.syms > out.dfa.syms")
+    assert "ambiguous" in dfamin.run("convert", "out.dfa", "-o", "-", exit_code=2).stderr
+    run_shell("rm -f out.dfa.*siblings out.dfa.zst*")
+    assert read_as_att(dfamin, "out.dfa") == TEXTS["ab"].replace("b", "d")
