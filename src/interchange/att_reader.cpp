@@ -66,11 +66,16 @@ class AttReader {
     std::multimap<std::string, std::string> spellings;
     for (const Token& token : tokens_)
       spellings.emplace(decode_symbol_name(token.text, options_.dialect), token.text);
+    std::vector<std::pair<std::size_t, std::string>> sort_keys;
     for (std::string& name : names) {
       const auto spelling = spellings.extract(decode_symbol_name(name, options_.dialect));
       if (spelling.empty() && !name.starts_with(kUnusedNamePrefix)) return;
-      if (!spelling.empty()) name = spelling.mapped();
+      if (spelling.empty()) continue;
+      name = spelling.mapped();
+      sort_keys.emplace_back(spelling.key().size(), spelling.key());
     }
+    // Such a table would only add its gaps to the alphabet.
+    if (std::ranges::is_sorted(sort_keys) && !std::ranges::all_of(tokens_, is_numeral, &Token::text)) return;
     if (spellings.empty()) symbol_names_ = std::move(names);
   }
 
@@ -191,17 +196,17 @@ class AttReader {
 
   /// As resolve_numbers. Names without a table are numbered by length and then by bytes.
   std::uint32_t resolve_names() {
-    if (!has_table()) {
-      std::map<std::pair<std::size_t, std::string>, std::string> spellings;
-      for (const Token& token : tokens_) {
-        const std::string name = decode_symbol_name(token.text, options_.dialect);
-        const auto [entry, is_new] = spellings.try_emplace({name.size(), name}, token.text);
-        if (!is_new && options_.dialect == AttDialect::kFoma) {
-          reject_line(path_, token.line_number,
-                      fmt::format("symbols {} and {} differ in foma, but not in a symbol table; rename one",
-                                  quote_text(entry->second), quote_text(token.text)));
-        }
+    std::map<std::pair<std::size_t, std::string>, std::string> spellings;
+    for (const Token& token : tokens_) {
+      const std::string name = decode_symbol_name(token.text, options_.dialect);
+      const auto [entry, is_new] = spellings.try_emplace({name.size(), name}, token.text);
+      if (!is_new && options_.dialect == AttDialect::kFoma) {
+        reject_line(path_, token.line_number,
+                    fmt::format("symbols {} and {} differ in foma, but not in a symbol table; rename one",
+                                quote_text(entry->second), quote_text(token.text)));
       }
+    }
+    if (!has_table()) {
       for (const auto& [key, spelling] : spellings) symbol_names_.push_back(spelling);
     }
     std::map<std::string, std::uint32_t> symbols;
@@ -214,6 +219,9 @@ class AttReader {
           alias == options_.symbol_aliases.end() ? token.text : alias->second, options_.dialect));
       if (entry == symbols.end()) reject_unknown_name(token);
       token.symbol = entry->second;
+      // An escape of the table is literal if the file of foma has it too.
+      if (options_.dialect == AttDialect::kFoma && alias == options_.symbol_aliases.end())
+        symbol_names_[token.symbol] = token.text;
     }
     if (symbol_names_.size() > kMaxSymbolCount) remove_unused_names();
     return std::max<std::size_t>(symbol_names_.size(), 1);

@@ -28,7 +28,8 @@ def test_round_trip_through_att_text_keeps_the_symbol_numbers(dfamin, names, dia
         assert Path(f"last.{extension}").read_bytes() == Path(f"first.{extension}").read_bytes()
 
 
-@pytest.mark.parametrize("table", ["b 1\n", "c 1\nb 2\na 3\n", "x 1\ny 2\n", "invalid\n"])
+@pytest.mark.parametrize("table", ["b 1\n", "c 1\nb 2\na 3\n", "x 1\ny 2\n", "invalid\n",
+                                   "a 97\nb 98\n"])
 def test_table_with_other_symbols_is_not_used(dfamin, table):
     path = write_text(Path("rules.att"), "0 1 a\n1 2 b\n2\n")
     expected = dfamin.run_json("info", path)
@@ -49,3 +50,12 @@ def test_foma_job_with_a_literal_escape_accepts_its_own_table(cluster, job_name,
     arguments = ["download", job_name, "-o", "-", "--att-dialect", "foma", "--symbol-table"]
     assert cluster.run(*arguments, f"{job_name}.syms").stdout == text
     cluster.run(*arguments, write_text(Path("other.syms"), "a 1\n"), exit_code=2)
+
+
+def test_symbol_table_keeps_the_literal_escape_of_a_foma_file(dfamin, tmp_path):
+    text = "0\t1\t@_SPACE_@\t@_SPACE_@\n1\n"
+    path, table = write_text(tmp_path / "rule.att", text), write_text(tmp_path / "t.syms", "@_SPACE_@\t1\n")
+    arguments = ["minimize", path, "--att-dialect", "foma", "--symbol-table", table, "-o", "-"]
+    assert dfamin.run(*arguments).stdout == text
+    write_text(path, text + "1\t0\t \t \n")
+    assert "differ in foma" in dfamin.run(*arguments, exit_code=2).stderr

@@ -58,6 +58,16 @@ def test_result_that_is_compressed_onto_an_older_one_has_its_own_names(dfamin, t
     assert process.stdout == text
 
 
+def test_named_copy_outlasts_its_unnamed_source(dfamin, tmp_path):
+    source, copy = tmp_path / "out.dfa", tmp_path / "out.dfa.zst"
+    dfamin.run("minimize", write_text(tmp_path / "numbers.att", "0 1 1\n1 2 2\n2\n"), "-o", source)
+    dfamin.run("convert", source, "--symbol-table", write_text(tmp_path / "names", "a 1\nb 2\n"), "-o", copy)
+    source.unlink()
+    process = dfamin.run("convert", copy, "-o", "-", exit_code=None)
+    require_promise(process.returncode == 0, process.stderr)
+    assert "a" in process.stdout
+
+
 def test_nightly_clean_up_keeps_the_job_of_a_run_that_it_cannot_see(start_cluster, tmp_path):
     other_machine = ("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc")
     require_promise(is_job_of_paused_run_kept(start_cluster(1), tmp_path, other_machine),

@@ -34,7 +34,7 @@ def test_repeated_command_keeps_the_names_of_a_compressed_copy(dfamin, deleted, 
     dfamin.run("verify", "--input", "ab.att", "--output", "read.att")
 
 
-def test_named_copy_outlasts_its_unnamed_source(dfamin):
+def test_named_copy_of_a_removed_source_is_read_without_the_record(dfamin):
     dfamin.run("minimize", "numbers.att", "-o", "out.dfa")
     table = write_text(Path("names"), "a 1\nb 2\n")
     dfamin.run("convert", "out.dfa", "--symbol-table", table, "-o", "out.dfa.zst")
