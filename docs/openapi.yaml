@@ -323,10 +323,10 @@ components:
           description: Unless `upload_id` is 0, a job with finished parts records or renews this `unconfirmed_upload`.
           type: object
           additionalProperties: false
-          required: [upload_id, first_state, end_state, range_hash, path_hash, has_new_states, source_hash]
+          required: [upload_id, first_state, end_state, range_hash, path_hash, has_new_states, source_hash, has_symbol_names]
           properties:
             {upload_id: *uint64, first_state: *uint32, end_state: *uint32, range_hash: *uint64, path_hash: *uint64,
-             has_new_states: {type: boolean}, source_hash: *uint64}
+             has_new_states: {type: boolean}, source_hash: *uint64, has_symbol_names: {type: boolean}}
         revision: {type: integer, description: Of an earlier response.}
     PartCheckResult:
       type: object

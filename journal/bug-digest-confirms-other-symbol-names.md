@@ -6,7 +6,8 @@ Found by a tester, which is a model. A name was reused for `(ac)*` after `(ab)*`
 
 **Fix.** It overrides none in a job with names, unless a new part has come with those names since. That exception keeps a retry from another machine working.
 Announcing the names would not suffice, because the upload can die while it parses them.
+A second tester showed the same with a job without names, so an upload also announces whether its paths or options suggest names. Standard input cannot, and such a result merely lacks them.
 
 **Cost.** After a dead upload to a job with names, the upload must be repeated even if the digest is known.
 
-**Tests.** `test_digest_does_not_confirm_the_names_of_a_dead_upload`, `test_new_part_with_the_same_names_lets_a_digest_confirm`.
+**Tests.** `test_digest_does_not_confirm_that_a_failed_upload_had_no_names`, `test_digest_does_not_confirm_the_names_of_a_dead_upload`, `test_new_part_with_the_same_names_lets_a_digest_confirm`.

@@ -55,6 +55,7 @@ struct UploadScope {
   std::uint64_t path_hash = 0;    ///< Of the command's inputs, which then identify it.
   bool has_new_states = false;    ///< The job lacks some of them.
   std::uint64_t source_hash = 0;  ///< Of the command's host name and working directory.
+  bool has_symbol_names = false;  ///< Judging by the command's paths and options.
 
   bool operator==(const UploadScope&) const = default;
 };
@@ -143,7 +144,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRange, shape, first_state, row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, digest, hash, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadScope, upload_id, first_state, end_state, range_hash, path_hash,
-                                   has_new_states, source_hash)
+                                   has_new_states, source_hash, has_symbol_names)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts, scope, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
                                    conflict, revision, is_outdated, has_unknown_symbols)

@@ -8,6 +8,7 @@
 #include "automaton/digest.h"
 #include "base/clock.h"
 #include "base/file.h"
+#include "base/symbolic_links.h"
 #include "base/units.h"
 #include "cli/client_commands.h"
 #include "cli/local_commands.h"
@@ -16,6 +17,7 @@
 #include "client/job_symbols.h"
 #include "client/unconfirmed_upload_watch.h"
 #include "client/upload.h"
+#include "interchange/companion_search.h"
 #include "interchange/input_files.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/symbol_table.h"
@@ -78,11 +80,27 @@ bool has_several_files(std::span<const std::string> inputs) try {
   return true;
 }
 
+/// Reads no file, because the upload can die during that.
+bool may_have_symbol_names(const std::filesystem::path& path) try {
+  if (std::filesystem::is_directory(path)) {
+    return std::ranges::any_of(std::filesystem::recursive_directory_iterator(path), [](const auto& entry) {
+      return find_text_format(entry.path()) == TextFormat::kAtt ||
+             get_plain_path(entry.path()).ends_with(".syms");
+    });
+  }
+  return find_text_format(path) == TextFormat::kAtt ||
+         std::ranges::any_of(list_candidate_paths(path, CompanionKind::kSymbolTable), has_directory_entry);
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 /// With `must_cover_all_states`, a gap between the inputs and the job's other parts is found before any row
 /// is read. Sets `job_id` as soon as it is known.
 UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
                             bool must_cover_all_states, JobId& job_id) {
-  UploadAnnouncement announcement(client, options.job_name, options.inputs);
+  UploadAnnouncement announcement(
+      client, options.job_name, options.inputs,
+      !options.text.symbol_names.empty() || std::ranges::any_of(options.inputs, may_have_symbol_names));
   Input input;
   try {
     input = open_input(options.inputs, options.text);

@@ -30,12 +30,14 @@ std::uint64_t generate_upload_id() { return generate_row_hash_key()[0] | 1; }
 std::uint64_t hash_upload_source() { return hash_path("."); }
 
 UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
-                                       std::span<const std::string> input_paths)
+                                       std::span<const std::string> input_paths, bool has_symbol_names)
     : client_(client),
       name_(std::move(name)),
       upload_id_(generate_upload_id()),
-      request_{
-          .scope = {.upload_id = upload_id_, .end_state = kNoState, .source_hash = hash_upload_source()}} {
+      request_{.scope = {.upload_id = upload_id_,
+                         .end_state = kNoState,
+                         .source_hash = hash_upload_source(),
+                         .has_symbol_names = has_symbol_names}} {
   // Standard input may be another part each time.
   for (const std::string& path : input_paths)
     request_.scope.path_hash += path == kStandardStreamPath ? upload_id_ : hash_path(path);
@@ -66,6 +68,7 @@ void UploadAnnouncement::announce_states(JobId job_id, std::span<const PartRange
     const std::lock_guard lock(mutex_);
     scope.path_hash = request_.scope.path_hash;
     scope.source_hash = request_.scope.source_hash;
+    scope.has_symbol_names = request_.scope.has_symbol_names;
     request_.scope = scope;
   }
   start_renewal(job_id);

@@ -17,7 +17,8 @@ std::uint64_t hash_upload_source();
 class UploadAnnouncement {
  public:
   /// Does not block, so that an invalid input is reported even during an outage.
-  UploadAnnouncement(ApiClient& client, std::string name, std::span<const std::string> input_paths);
+  UploadAnnouncement(ApiClient& client, std::string name, std::span<const std::string> input_paths,
+                     bool has_symbol_names);
   ~UploadAnnouncement();
 
   /// Returns 0 if the name was free.

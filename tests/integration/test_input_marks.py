@@ -15,7 +15,7 @@ SHAPE = {"state_count": 2, "symbol_count": 1, "start_state": 0}
 WHOLE_PART = {"shape": SHAPE, "first_state": 0, "row_count": 2}
 SCOPE_CHECK = {"parts": [], "revision": 2**62,
                "scope": {"upload_id": 7, "first_state": 0, "end_state": 2, "range_hash": 1, "path_hash": 1,
-                         "has_new_states": False, "source_hash": 0}}
+                         "has_new_states": False, "source_hash": 0, "has_symbol_names": False}}
 
 
 def post_json(cluster, job_name, target, body, status=200):
@@ -195,6 +195,15 @@ def test_digest_does_not_confirm_the_names_of_a_dead_upload(cluster, job_name, t
     cluster.run("upload", job_name, path)
     for command in commands:
         cluster.run(*command)
+
+
+def test_digest_does_not_confirm_that_a_failed_upload_had_no_names(cluster, job_name, parts):
+    cluster.run("submit", job_name, *parts[:2], "--wait")
+    write_text(parts[2].with_name(f"{parts[2].name}.syms"), "<eps>\t0\na\t1\n")
+    cluster.run("upload", job_name, parts[0], parts[2], exit_code=2)
+    process = cluster.run("wait", job_name, "--timeout", 0, *cluster.make_digest_option(*parts[:2]),
+                          exit_code=2)
+    assert "no digest covers its symbol names" in process.stderr
 
 
 def test_new_part_with_the_same_names_lets_a_digest_confirm(cluster, job_name, parts, tmp_path, monkeypatch):

@@ -285,7 +285,7 @@ TEST_F(FaultResponseTest, JobThatKeepsLosingWorkersWithoutACommitStalls) {
 
 TEST_F(FaultResponseTest, OnlyRepeatedLossesOfOneNodeLengthenThePause) {
   for (int index = 0; index < 20; ++index)
-    job_.record.add_recovery({.cause = fmt::format("node {} stopped", 100 + index), .time = kUnixTime});
+    job_.record.add_recovery({.cause = std::to_string(index) + " stopped", .time = kUnixTime});
   EXPECT_EQ(inject_fault(FaultKind::kLost), 1);
   const std::string cause = job_.record.interruption;
   ASSERT_TRUE(start_epoch());
