@@ -13,6 +13,7 @@ Those timeouts stopped jobs for 31 to 58 s, above the harness's limit of 30 s. A
 new work, and is excluded after 12 s of inactivity, or once it gives up its lease. Shortening the disk's timeout instead would have cost a busy disk its vote.
 
 **Cost.** A disk that blocks its worker for 12 s causes a recovery, unless the job needs that node or most disks are stalled.
+A tester showed that nodes with full disks counted as substitutes, which repeated the recovery. Nodes that declined the last plan no longer count (`NodeThatDeclinesWorkIsNoSubstitute`).
 
 A rank that loops for ever uses processor time, and is not told from a long step.
 

@@ -299,6 +299,14 @@ TEST_F(FaultResponseTest, PreemptionsDoNotCountAsLostWorkers) {
   EXPECT_EQ(inject_fault(FaultKind::kLost), 0);
 }
 
+TEST(CandidateSelectionTest, NodeThatDeclinesWorkIsNoSubstitute) {
+  const JobRecord job = make_job(1, JobState::kRunning).record;
+  const std::vector<NodeId> suspects{0};
+  EXPECT_TRUE(can_run_without(job, make_view(2), {0, 1}, {{1, WorkerReport{}}}, suspects));
+  EXPECT_FALSE(
+      can_run_without(job, make_view(2), {0, 1}, {{1, WorkerReport{.declines_work = true}}}, suspects));
+}
+
 TEST(QueueTest, UrgentJobThatRanOutOfMemoryIsRetriedBesideALongJob) {
   const Job running_job = make_job(1, JobState::kRunning);
   Job job = make_job(2, JobState::kStalled);

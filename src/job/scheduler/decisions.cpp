@@ -281,6 +281,15 @@ std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view
   return plan_epoch(job, view, eligible_nodes) ? eligible_nodes : reachable_nodes;
 }
 
+bool can_run_without(const JobRecord& job, const ClusterView& view, std::set<NodeId> eligible_nodes,
+                     const Probes& probes, std::span<const NodeId> suspects) {
+  for (const NodeId node_id : suspects) eligible_nodes.erase(node_id);
+  for (const auto& [node_id, report] : probes) {
+    if (report && report->declines_work) eligible_nodes.erase(node_id);
+  }
+  return plan_epoch(job, view, eligible_nodes).has_value();
+}
+
 std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, const ClusterView& view,
                                         const std::set<NodeId>& eligible_nodes) {
   std::set<NodeId> node_ids(job.record.excluded_nodes.begin(), job.record.excluded_nodes.end());

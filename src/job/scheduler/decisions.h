@@ -84,6 +84,10 @@ std::optional<FaultResponse> respond_to_oom_kill(const Job& job, RetryState retr
 std::set<NodeId> select_candidates(const JobRecord& job, const ClusterView& view,
                                    std::set<NodeId> eligible_nodes, const Probes& probes);
 
+/// Whether the job fits the `eligible_nodes` that are no `suspects`, and have not declined work.
+bool can_run_without(const JobRecord& job, const ClusterView& view, std::set<NodeId> eligible_nodes,
+                     const Probes& probes, std::span<const NodeId> suspects);
+
 /// Returns the nodes that are neither eligible nor in `plan`, although they are healthy or computed `job`
 /// before.
 std::vector<NodeId> list_excluded_nodes(const Job& job, const EpochPlan& plan, const ClusterView& view,

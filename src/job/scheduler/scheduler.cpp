@@ -76,18 +76,13 @@ void Scheduler::supervise_epoch(const Job& job, const JobSnapshot& snapshot, con
                                 term_.first_commit_seconds, view, select_eligible_nodes(view), now))
     return preempt_job(job, *urgent_job);
   if (std::optional<Fault> fault = term_.monitor->check_participants(view);
-      fault && (fault->kind != FaultKind::kStalledDisk || can_run_without(job, fault->suspects, view)))
+      fault &&
+      (fault->kind != FaultKind::kStalledDisk ||
+       can_run_without(job.record, view, select_eligible_nodes(view), term_.probes, fault->suspects)))
     return handle_fault(job, std::move(*fault), view);
   if (term_.monitor->are_all_computing()) quorum_watch_.forget_loss();
   check_first_commit(job);
   review_stalled_jobs(snapshot, view);
-}
-
-bool Scheduler::can_run_without(const Job& job, std::span<const NodeId> excluded_nodes,
-                                const ClusterView& view) const {
-  std::set<NodeId> node_ids = select_eligible_nodes(view);
-  for (const NodeId node_id : excluded_nodes) node_ids.erase(node_id);
-  return plan_epoch(job.record, view, node_ids).has_value();
 }
 
 void Scheduler::check_progress() {
@@ -156,7 +151,9 @@ void Scheduler::handle_fault(const Job& mirrored_job, Fault fault, const Cluster
   spdlog::warn("event=fault_detected job={} epoch={} excluded_nodes=[{}] cause=\"{}\"", job->name,
                job->revision, fmt::join(excluded, ","), fault.cause);
   // The job may need the memory of the slow nodes.
-  if (fault.kind == FaultKind::kSlow && !can_run_without(*job, excluded, view)) return;
+  if (fault.kind == FaultKind::kSlow &&
+      !can_run_without(job->record, view, select_eligible_nodes(view), term_.probes, excluded))
+    return;
 
   RetryState& retry = term_.retries[job->id];
   FaultResponse response = respond_to_fault(*job, retry, fault, view, get_clock_seconds(), get_unix_time());
@@ -199,7 +196,8 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
     term_.exclusions.clear_exclusions(get_clock_seconds());
   }
   expire_shortages(job.record, term_.retries[job.id], *node_.membership.get_view(), get_clock_seconds());
-  Probes probes;
+  Probes& probes = term_.probes;
+  probes.clear();
   const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job, probes);
   const auto view = node_.membership.get_view();
   RetryState& retry = term_.retries[job.id];

@@ -24,6 +24,7 @@ class Scheduler {
     Revision required_mirror_revision = 0;
     ExclusionList exclusions;
     RetryStates retries;
+    Probes probes;  ///< Of the latest plan.
     std::unique_ptr<EpochMonitor> monitor;
     double epoch_start_time = 0;              ///< Of `monitor`.
     double retry_time = get_clock_seconds();  ///< When a stalled job last had an epoch.
@@ -45,7 +46,6 @@ class Scheduler {
   void check_first_commit(const Job& mirrored_job);
   void preempt_job(Job job, const Job& urgent_job);
   void review_stalled_jobs(const JobSnapshot& snapshot, const ClusterView& view);
-  bool can_run_without(const Job& job, std::span<const NodeId> excluded_nodes, const ClusterView& view) const;
   void handle_fault(const Job& mirrored_job, Fault fault, const ClusterView& view);
   /// Writes the record of `job`, and drops its checkpoint unless it has just committed another.
   void discard_checkpoint(Job job);
