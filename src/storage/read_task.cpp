@@ -75,6 +75,7 @@ class ReadTask {
   struct Holder {
     NodeId node = 0;
     HolderHealth health = HolderHealth::kGood;
+    bool has_failed_call = false;
     std::deque<Fetch> queue;
     std::list<Call> calls;  ///< Oldest first.
   };
@@ -209,6 +210,7 @@ class ReadTask {
     context_.bytes_in_flight -= call.size;
     if (reply.result.error) {
       last_error_ = reply.result.error;
+      holder.has_failed_call = true;
       context_.history.mark_slow(holder.node);
       update_health();
     } else if (holder.node != node_ && (!call.is_overdue || !call.fetches.front().read->is_complete())) {
@@ -244,11 +246,15 @@ class ReadTask {
     context_.reconstruction_bytes -= fetch.read->reconstruction_bytes;
   }
 
-  /// A call outlasts its timeout only while its connection transfers other frames.
+  /// A call outlasts its timeout only while its connection transfers other frames. A hedge to a working
+  /// holder can start late, whereas a retry must not prolong the read.
   bool is_queued_on_link() const {
-    return std::ranges::any_of(holders_, [&](const auto& holder) {
-      return !holder.second.calls.empty() && holder.second.calls.front().start_time <
-                                                 progress_time_ + context_.options.operation_timeout / 10;
+    return std::ranges::any_of(holders_, [&](const auto& entry) {
+      const Holder& holder = entry.second;
+      const bool is_working = !holder.has_failed_call && view_->healthy_nodes.contains(holder.node);
+      return !holder.calls.empty() &&
+             holder.calls.front().start_time <
+                 progress_time_ + context_.options.operation_timeout / (is_working ? 1 : 10);
     });
   }
 
