@@ -69,10 +69,9 @@ def test_abandoned_recovery_yields_to_the_majority(tmp_path, small_input, varian
         assert "lost writes" in cluster.read_log(0)
         assert_downloads(cluster, "job", digest)
         assert variant == "emptied_survivor" or list(cluster.get_machine(0).glob("data/etcd/member/wal/*"))
-        if variant == "running":
-            accept_lost_writes(cluster, 0, 1)
-            cluster.start_all()
-            assert_downloads(cluster, "job", digest)
+        accept_lost_writes(cluster, 0, 1)
+        cluster.start_all()
+        assert_downloads(cluster, "job", digest)
         for node_id in (1, 2):
             state = read_state(cluster, node_id)
             assert state["voters"]["revision"] >> 35 == state["high_water_mark"]["revision"] >> 35
