@@ -72,3 +72,20 @@ def test_nightly_clean_up_keeps_the_job_of_a_run_that_it_cannot_see(start_cluste
     other_machine = ("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc")
     require_promise(is_job_of_paused_run_kept(start_cluster(1), tmp_path, other_machine),
                     "the job was deleted before its download")
+
+
+def test_one_node_needs_no_more_disk_than_each_of_three_copies(dfamin, small_input):
+    single, replicated = (
+        dfamin.run_json("estimate", small_input, "--nodes", count, "--memory-mib", 4096) for count in (1, 3))
+    require_promise(single["disk_bytes_per_node"] < 2 * replicated["disk_bytes_per_node"], single)
+
+
+def test_status_names_a_node_that_missed_a_token_rotation(start_cluster):
+    cluster = start_cluster(3)
+    token = cluster.load_config()["token"]
+    cluster.stop_nodes()
+    for path in map(cluster.directory.joinpath, ("client.toml", "node-0/node.toml", "node-1/node.toml")):
+        path.write_text(path.read_text().replace(token, token[::-1]))
+    cluster.run("cluster", "up", "--directory", cluster.directory, "--nodes", 3, exit_code=None)
+    output = wait_until(lambda: cluster.run("cluster", "status", exit_code=None).stdout)
+    require_promise("token" in output, output)
