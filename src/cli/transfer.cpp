@@ -88,8 +88,10 @@ bool may_have_symbol_names(const std::filesystem::path& path) try {
              get_plain_path(entry.path()).ends_with(".syms");
     });
   }
-  return find_text_format(path) == TextFormat::kAtt ||
-         std::ranges::any_of(list_candidate_paths(path, CompanionKind::kSymbolTable), has_directory_entry);
+  return std::ranges::any_of(follow_links(path), [](const std::filesystem::path& name) {
+    return find_text_format(name) == TextFormat::kAtt ||
+           std::ranges::any_of(list_candidate_paths(name, CompanionKind::kSymbolTable), has_directory_entry);
+  });
 } catch (const std::runtime_error&) {
   return false;
 }

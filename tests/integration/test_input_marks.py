@@ -197,10 +197,21 @@ def test_digest_does_not_confirm_the_names_of_a_dead_upload(cluster, job_name, t
         cluster.run(*command)
 
 
-def test_digest_does_not_confirm_that_a_failed_upload_had_no_names(cluster, job_name, parts):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="standard input announces no names")
+def test_dead_upload_of_standard_input_may_have_had_names(cluster, job_name, parts):
+    cluster.run("submit", job_name, *parts[:2], "--wait")
+    kill_piped_upload(cluster, job_name)
+    if not cluster.run_json("status", job_name)["unconfirmed_upload"]["may_have_other_names"]:
+        pytest.fail("a digest would confirm a result without the upload's names")
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_digest_does_not_confirm_that_a_failed_upload_had_no_names(cluster, job_name, parts, is_linked):
     cluster.run("submit", job_name, *parts[:2], "--wait")
     write_text(parts[2].with_name(f"{parts[2].name}.syms"), "<eps>\t0\na\t1\n")
-    cluster.run("upload", job_name, parts[0], parts[2], exit_code=2)
+    link = parts[2].with_name("link.dfa")
+    link.symlink_to(parts[2])
+    cluster.run("upload", job_name, parts[0], link if is_linked else parts[2], exit_code=2)
     process = cluster.run("wait", job_name, "--timeout", 0, *cluster.make_digest_option(*parts[:2]),
                           exit_code=2)
     assert "no digest covers its symbol names" in process.stderr
