@@ -6,7 +6,9 @@ Found by a tester, which is a model. A name was reused for `(ac)*` after `(ab)*`
 
 **Fix.** It overrides none in a job with names, unless a new part has come with those names since. That exception keeps a retry from another machine working.
 Announcing the names would not suffice, because the upload can die while it parses them.
-A second tester showed the same with a job without names, so an upload also announces whether its paths or options suggest names. Standard input cannot, and such a result merely lacks them.
+A second tester showed the same with a job without names, so an upload also announces whether its paths or options suggest names.
+
+**Open.** Standard input announces no names, and a status reads only eight dead uploads. Such a result has the right rows, but no names.
 
 **Cost.** After a dead upload to a job with names, the upload must be repeated even if the digest is known.
 

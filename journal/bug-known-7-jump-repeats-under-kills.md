@@ -1,6 +1,6 @@
 # Repeated kills stopped a job in `jump: depths`
 
-Known before this round, and reproduced by a tester, which is a model.
+Known in release 0.3.0, and reproduced by a tester, which is a model.
 
 **Symptom.** With three nodes on one busy core, and a kill after each 2 s of the jump, nothing was committed in six epochs.
 
@@ -21,4 +21,4 @@ machine. The edges of a chunk are now listed on first use. An interrupted jump s
 hash, and one more exchange a step. The tests are `Jumps.ContinueEachPointerJumpingFromSavedLinks` and `ReachabilityTest.ExactDepthsCommitWithinEachStage`.
 
 **Remains.** At a load average above 100 on 32 cores, the script no longer found six epochs without a commit, but the rounds had not ended after its
-180 s and 14 kills. Building a spanning tree or the solver's shortcuts saves nothing, and a resumed solver expands all states again.
+180 s and 14 kills. Later runs, one on a nearly idle machine, showed the bug again, and `frequent41000` failed. Building a spanning tree or the solver's shortcuts saves nothing, and a resumed solver expands all states again.

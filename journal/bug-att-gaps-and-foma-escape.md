@@ -1,0 +1,7 @@
+# AT&T text loses gaps, and verify decodes a literal escape
+
+Open, without a test. Found by a tester, which is a model. Release 0.3.0 does the same.
+
+**Cause.** A sorted table is [not used](bug-att-table-widens-alphabet.md), so its gaps are dropped. `verify` takes a literal `@_SPACE_@` of foma for a space.
+
+**Fix.** None has been tried. Keeping the gaps needs a mark on the tables that dfamin writes.
