@@ -38,6 +38,20 @@ TEST_F(VoterAvailabilityTest, VotersThatFailTogetherAreLostTogether) {
   EXPECT_THAT(list_unavailable_nodes(21s), ElementsAre(0, 1));
 }
 
+TEST_F(VoterAvailabilityTest, LostNodeWithoutAMemberDoesNotKeepARemovedVoter) {
+  view_.desired_voters = {0, 1, 2, 4, 5};
+  view_.nodes[0].alive = false;
+  view_.nodes[3].removed = true;
+  members_.clear();
+  for (NodeId node_id = 1; node_id <= 5; ++node_id) members_.push_back({node_id, false, true});
+  const auto plan_removal = [&](Clock::duration time) {
+    return plan_member_removal(
+        members_, select_voters(availability_.list_candidates(view_, members_, Clock::time_point(time))));
+  };
+  EXPECT_EQ(plan_removal(0s), std::nullopt);
+  EXPECT_EQ(plan_removal(21s), 2U);
+}
+
 TEST_F(VoterAvailabilityTest, ShortOutagesDoNotAccumulate) {
   for (auto time = 0s; time < 100s; time += 5s) {
     view_.nodes[0].alive = time % 20s == 0s;

@@ -38,11 +38,15 @@ std::vector<VoterCandidate> VoterAvailability::list_candidates(const ClusterView
   const std::set<NodeId> lost_nodes = find_lost_nodes(down_nodes, now);
   exclude_late_joiners(joining_nodes, get_join_timeout(view), now);
 
+  const bool has_removed_voter =
+      std::ranges::any_of(voters, [&](NodeId node_id) { return view.nodes.at(node_id).removed; });
   std::vector<VoterCandidate> candidates;
   NodeId removed_count = 0;
   for (const auto& [node_id, node] : view.nodes) {
     removed_count += node.removed ? 1 : 0;
     if (node.removed || !(node.alive || incumbents.contains(node_id))) continue;
+    // A removed voter stays until all desired voters have joined, which a lost node never does.
+    if (has_removed_voter && lost_nodes.contains(node_id) && !voters.contains(node_id)) continue;
     const bool is_available = !lost_nodes.contains(node_id) &&
                               (voters.contains(node_id) || !exclusion_deadlines_.contains(node_id));
     candidates.push_back({node_id, node.address.host, node.zone, incumbents.contains(node_id), is_available,
