@@ -114,16 +114,17 @@ def test_long_search_frees_its_saves_and_checkpoints_and_resumes(start_on_estima
         latest_number = max(wait_until(list_save_numbers))
         wait_until(lambda: min(list_save_numbers(), default=0) > latest_number)
 
-    wait_until(list_save_numbers)
-    checkpoint_packs = wait_until(lambda: list(disks[0].glob(f"{job_id}-{CHECKPOINT}-*.pack")))
+    checkpoint_packs = wait_until(
+        lambda: list_save_numbers() and list(disks[0].glob(f"{job_id}-{CHECKPOINT}-*.pack")))
     cluster.stop_processes(range(3))
-    cluster.start_all()
-    for _ in range(3):
+    cluster.start_processes(range(3))
+    for _ in range(4):  # The first replaces the saves from before the restart.
         wait_for_replacement_of_saves()
     wait_until(lambda: not all(path.exists() for path in checkpoint_packs))
     status = cluster.run_json("status", "job")
     assert (status["state"], status["attempt"]) == ("running", 1)
     assert not [entry for entry in status["recoveries"] if "segment" in entry["cause"]]
+    cluster.start_all()
 
 
 def test_lost_job_reserves_no_space(start_on_estimated_disks, random_input, tmp_path):
