@@ -191,7 +191,7 @@ std::unique_ptr<AtomicFile> make_atomic_file(const fs::path& path, std::string_v
 }
 
 void commit_file_group(FileGroup group) {
-  // Standard output cannot be restored, so it receives a derived file only after all others are replaced.
+  // Standard output cannot be restored, so it receives a derived file as late as their order allows.
   std::unique_ptr<AtomicFile> streamed_file;
   std::optional<GroupLock> lock;
   fs::path main_content;
@@ -214,6 +214,7 @@ void commit_file_group(FileGroup group) {
   for (const std::unique_ptr<AtomicFile>& file : group.derived_files) {
     if (file) commit.prepare_derived_file(*file);
   }
+  if (streamed_file && group.derived_files.back()) std::exchange(streamed_file, nullptr)->commit_file();
   commit.replace_files(*group.main_file, main_content);
   if (streamed_file) streamed_file->commit_file();
 }

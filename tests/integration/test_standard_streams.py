@@ -49,6 +49,16 @@ def test_transfers_outlast_a_failing_standard_error(cluster, job_name, tmp_path)
     assert (tmp_path / "out.dfa").read_bytes() == (tmp_path / "input.dfa").read_bytes()
 
 
+@pytest.mark.parametrize("fault", ["closed_pipe", "full_disk"])
+def test_no_report_precedes_a_state_map_on_standard_output(cluster, job_name, tmp_path, fault):
+    cluster.run("submit", job_name, "input.dfa", "--wait")
+    output = write_text(tmp_path / "out.dfa", "earlier")
+    command = [BINARY, "download", job_name, "-o", output, "--state-map", "-", "--report", "report.json"]
+    with open_failing_stream(fault) as stream:
+        assert subprocess.call(command, env=cluster.environment, stdout=stream, timeout=TIMEOUT_SECONDS) == 1
+    assert output.read_bytes() == b"earlier" and not (tmp_path / "report.json").exists()
+
+
 def test_no_file_gets_the_number_of_a_closed_stream(dfamin):
     with dfamin.start_process("info", "-", stdin=subprocess.PIPE,
                               preexec_fn=lambda: os.closerange(1, 3)) as process:
