@@ -191,16 +191,19 @@ std::unique_ptr<AtomicFile> make_atomic_file(const fs::path& path, std::string_v
 }
 
 void commit_file_group(FileGroup group) {
-  // Standard output cannot be restored, so it receives a derived file as late as their order allows.
-  std::unique_ptr<AtomicFile> streamed_file;
+  const auto& [state_map, report] = group.derived_files;
+  const auto is_streamed = [](const auto& file) { return file && file->get_path() == kStandardStreamPath; };
+  std::vector<AtomicFile*> derived_files;
   std::optional<GroupLock> lock;
   fs::path main_content;
   struct stat old_main {};
   struct stat new_main {};
-  for (std::unique_ptr<AtomicFile>& file : group.derived_files) {
-    if (file->get_path() == kStandardStreamPath) streamed_file.swap(file);
-    if (file) file->sync_to_disk();  // A kill during the long syncs leaves no named temporary file.
+  for (AtomicFile* file : {state_map.get(), report.get()}) {
+    if (file == nullptr || is_streamed(file)) continue;
+    file->sync_to_disk();  // A kill during the long syncs leaves no named temporary file.
+    derived_files.push_back(file);
   }
+  if (is_streamed(state_map)) state_map->commit_file();  // If its reader fails, no file has changed.
   if (group.main_file->get_path() != kStandardStreamPath) {
     main_content = group.main_file->stage_file();
     new_main = read_status(main_content);
@@ -211,12 +214,9 @@ void commit_file_group(FileGroup group) {
   GroupCommit commit;
   for (const CompanionFile& companion : group.companions)
     commit.prepare_companion(companion, old_main, new_main);
-  for (const std::unique_ptr<AtomicFile>& file : group.derived_files) {
-    if (file) commit.prepare_derived_file(*file);
-  }
-  if (streamed_file && group.derived_files.back()) std::exchange(streamed_file, nullptr)->commit_file();
+  for (AtomicFile* file : derived_files) commit.prepare_derived_file(*file);
   commit.replace_files(*group.main_file, main_content);
-  if (streamed_file) streamed_file->commit_file();
+  if (is_streamed(report)) report->commit_file();
 }
 
 bool is_placeholder(const fs::path& path) {

@@ -15,8 +15,11 @@ struct CompanionFile {
   std::unique_ptr<AtomicFile> file;  ///< Null removes `path`.
 };
 
-/// Files that describe the main file, and may be absent: a state map or a report. They appear in order.
-using DerivedFiles = std::vector<std::unique_ptr<AtomicFile>>;
+/// Files that describe the main file. Each may be null.
+struct DerivedFiles {
+  std::unique_ptr<AtomicFile> state_map;
+  std::unique_ptr<AtomicFile> report;  ///< Appears last.
+};
 
 struct FileGroup {
   std::unique_ptr<AtomicFile> main_file;

@@ -38,7 +38,7 @@ void ResultWriter::commit_files(const Checkpoint& verified) {
   DerivedFiles derived_files;
   if (files.state_map) {
     files.state_map->validate_entries(verified.state_map_digest);
-    derived_files.push_back(files.state_map->take_file());
+    derived_files.state_map = files.state_map->take_file();
   }
   files.automaton->commit_file(verified.digest, std::move(derived_files));
 }

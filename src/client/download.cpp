@@ -133,10 +133,10 @@ void download_result(ApiClient& client, const JobResult& result, const DownloadO
   range_digest -= part_writer.get_skipped_digest();
   const bool is_whole = range.row_count == result.shape.state_count;
   DerivedFiles derived_files;
-  if (map_writer) derived_files.push_back(map_writer->take_file());
+  if (map_writer) derived_files.state_map = map_writer->take_file();
   if (!options.report_path.empty())
-    derived_files.push_back(
-        make_atomic_file(options.report_path, describe_download(result, options).dump(2) + "\n"));
+    derived_files.report =
+        make_atomic_file(options.report_path, describe_download(result, options).dump(2) + "\n");
   part_writer.commit_file(is_whole ? result.digest : range_digest, std::move(derived_files));
 }
 
