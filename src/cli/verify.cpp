@@ -56,20 +56,23 @@ Input open_output(const VerifyOptions& options, const Input& input) {
   const bool has_names = !input.symbol_names.empty();
   const SymbolNames names =
       has_names ? input.symbol_names : make_numeral_names(input.parts[0].shape.symbol_count);
+  Input output;
   if (find_input_files(options.outputs).format == InputFormat::kAtt) {
     try {
-      return open_automaton(options.outputs, {options.text.dialect, names, options.text.symbol_aliases,
-                                              /*lossy_table_path=*/"", /*may_renumber_states=*/true});
+      output = open_automaton(options.outputs, {options.text.dialect, names, options.text.symbol_aliases,
+                                                /*lossy_table_path=*/"", /*may_renumber_states=*/true});
     } catch (const UnknownSymbolError& error) {
       report_fault({has_names || !is_numeral(error.symbol) ? "symbol_names" : "symbol_count",
                     fmt::format("output has the symbol {}, which the input lacks{}", quote_text(error.symbol),
                                 has_names ? "" : "; the input has only symbol numbers")},
                    input, options.is_json);
     }
+  } else {
+    output = open_automaton(options.outputs, {options.text.dialect});
   }
-  Input output = open_automaton(options.outputs, {options.text.dialect});
+  // For foma, the readers have decoded the tables, and the remaining escapes are literal.
   const auto decode_name = [&](const std::string& name) {
-    return decode_symbol_name(name, options.text.dialect);
+    return options.text.dialect == AttDialect::kFoma ? name : decode_symbol_name(name, options.text.dialect);
   };
   const auto [expected, actual] =
       std::ranges::mismatch(names, output.symbol_names, {}, decode_name, decode_name);

@@ -25,9 +25,9 @@ class UnknownSymbolError : public InvalidInputError {
 };
 
 /// Reads the file twice, and keeps only the table in memory. Throws InvalidInputError. If `options` has no
-/// table, `companion_names` number the symbols, provided that they are exactly those of the file.
+/// table, `companion_table` numbers the symbols, provided that it has exactly those of the file.
 AttAcceptor read_att(const std::string& path, const TextOptions& options,
-                     const SymbolNames& companion_names = {});
+                     const TextOptions& companion_table = {});
 
 /// Writes the transitions that do not lead to the dead state, and returns the names for the symbol table. The
 /// start state comes first. Unless the dialect starts_on_first_line, it exchanges its number with state 0.

@@ -39,9 +39,9 @@ class AttReader {
   AttReader(const std::string& path, const TextOptions& options)
       : path_(path), file_(path), options_(options), symbol_names_(options.symbol_names) {}
 
-  AttAcceptor read_acceptor(const SymbolNames& companion_names) {
+  AttAcceptor read_acceptor(const TextOptions& companion_table) {
     scan_file();
-    if (!has_table()) adopt_names(companion_names);
+    if (!has_table()) adopt_names(companion_table.symbol_names, companion_table.has_unnamed_gaps);
     if (line_count_ == 0) spdlog::warn("{}: file is empty, which is the empty language", path_);
     start_state_ = select_start_state();
     has_numerals_ = std::ranges::all_of(tokens_, is_numeral, &Token::text);
@@ -61,7 +61,7 @@ class AttReader {
   bool has_table() const { return !symbol_names_.empty() || !options_.symbol_aliases.empty(); }
 
   /// Takes `names` as the table, in the spelling of the file, if they are its tokens apart from gaps.
-  void adopt_names(SymbolNames names) {
+  void adopt_names(SymbolNames names, bool has_unnamed_gaps) {
     if (names == make_numeral_names(names.size())) return;
     std::multimap<std::string, std::string> spellings;
     for (const Token& token : tokens_)
@@ -74,8 +74,12 @@ class AttReader {
       name = spelling.mapped();
       sort_keys.emplace_back(spelling.key().size(), spelling.key());
     }
-    // Such a table would only add its gaps to the alphabet.
-    if (std::ranges::is_sorted(sort_keys) && !std::ranges::all_of(tokens_, is_numeral, &Token::text)) return;
+    // A sorted table adds only its gaps to the alphabet. Those of character codes, for example, are
+    // unintended.
+    const bool has_named_gaps = sort_keys.size() < names.size() && !has_unnamed_gaps;
+    if (std::ranges::is_sorted(sort_keys) && !has_named_gaps &&
+        !std::ranges::all_of(tokens_, is_numeral, &Token::text))
+      return;
     if (spellings.empty()) symbol_names_ = std::move(names);
   }
 
@@ -383,8 +387,8 @@ class AttReader {
 }  // namespace
 
 AttAcceptor read_att(const std::string& path, const TextOptions& options,
-                     const SymbolNames& companion_names) {
-  return AttReader(path, options).read_acceptor(companion_names);
+                     const TextOptions& companion_table) {
+  return AttReader(path, options).read_acceptor(companion_table);
 }
 
 }  // namespace dfamin

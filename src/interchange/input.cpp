@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "base/file_group.h"
 #include "base/symbolic_links.h"
 #include "interchange/att.h"
@@ -49,12 +47,14 @@ void read_companion_names(Input& input, AttDialect dialect) {
 }
 
 /// AT&T text is valid without a table, so only an interrupted writer makes an unusable one an error.
-SymbolNames read_att_table(const std::string& path, AttDialect dialect) try {
-  std::set<SymbolNames> tables;
-  for (const std::string& table_path : find_companions(path, CompanionKind::kSymbolTable))
-    tables.insert(read_symbol_table(table_path, dialect).symbol_names);
-  if (tables.size() > 1) throw InvalidInputError("its symbol tables differ");
-  return tables.empty() ? SymbolNames{} : *tables.begin();
+TextOptions read_att_table(const std::string& path, AttDialect dialect) try {
+  std::vector<TextOptions> tables;
+  for (const std::string& table_path : find_companions(path, CompanionKind::kSymbolTable)) {
+    tables.push_back(read_symbol_table(table_path, dialect));
+    if (tables.back().symbol_names != tables[0].symbol_names)
+      throw InvalidInputError("its symbol tables differ");
+  }
+  return tables.empty() ? TextOptions{} : tables[0];
 } catch (const InvalidInputError& error) {
   if (is_placeholder(get_symbol_table_path(follow_links(path).back()))) throw;
   spdlog::warn("{} is read without a symbol table: {}", path, error.what());
@@ -105,7 +105,7 @@ Input open_input(std::span<const std::string> paths, const TextOptions& options)
   if (format == InputFormat::kAtt) {
     AttAcceptor acceptor =
         read_att(files[0], options,
-                 options.symbol_names.empty() ? read_att_table(files[0], options.dialect) : SymbolNames{});
+                 options.symbol_names.empty() ? read_att_table(files[0], options.dialect) : TextOptions{});
     input.parts = {make_memory_part(files[0], std::move(acceptor.automaton))};
     input.symbol_names = std::move(acceptor.symbol_names);
     input.file_state_count = acceptor.file_state_count;

@@ -122,6 +122,7 @@ TextOptions read_symbol_table(const std::string& path, AttDialect dialect) {
       std::string unused_name = fmt::format("{}{}>", kUnusedNamePrefix, options.symbol_names.size() + 1);
       while (seen_names.contains(unused_name)) unused_name += '_';
       options.symbol_names.push_back(unused_name);
+      options.has_unnamed_gaps = true;
     }
     options.symbol_names.push_back(std::move(name));
   }

@@ -57,6 +57,8 @@ struct TextOptions {
   bool has_att_input = false;
   /// Symbol tables and label files that were read without being an INPUT. No output replaces or removes them.
   std::vector<InputFile> protected_files;
+  /// The file of `symbol_names` skips a number. A table that this program writes has a name for each gap.
+  bool has_unnamed_gaps = false;
 
   bool is_protected(const std::filesystem::path& path) const;
 };

@@ -14,6 +14,7 @@ def enter_directory(tmp_path, monkeypatch):
 @pytest.mark.parametrize("dialect", [None, "openfst", "openfst-acceptor", "foma", "hfst"])
 @pytest.mark.parametrize("names", [
     ["2", "1"], ["7", "5"], ["1", "0"], ["tcp", "udp", "icmp", "arp"], ["b", None, "a"], ["z", "@_SPACE_@"],
+    ["a", None, "b"],
 ])
 def test_round_trip_through_att_text_keeps_the_symbol_numbers(dfamin, names, dialect):
     options = ["--att-dialect", dialect] if dialect else []
@@ -59,3 +60,25 @@ def test_symbol_table_keeps_the_literal_escape_of_a_foma_file(dfamin, tmp_path):
     assert dfamin.run(*arguments).stdout == text
     write_text(path, text + "1\t0\t \t \n")
     assert "differ in foma" in dfamin.run(*arguments, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("character, escape", [(" ", "@_SPACE_@"), ("a b", "a@_SPACE_@b")])
+def test_verify_tells_a_literal_escape_of_foma_from_its_character(dfamin, character, escape):
+    options = ["--att-dialect", "foma"]
+    for path, name in [("character.att", character), ("escape.att", escape)]:
+        write_text(Path(path), f"0\t1\t{name}\t{name}\n1\n")
+    dfamin.run("minimize", "character.att", "-o", "character.dfa", *options)
+    for source in ["character.att", "character.dfa", "escape.att"]:
+        for result in ["character.att", "character.dfa", "escape.att"]:
+            is_equal = Path(source).stem == Path(result).stem
+            process = dfamin.run("verify", "--input", source, "--output", result, *options,
+                                 exit_code=0 if is_equal else 1)
+            assert ("symbol_names" in process.stdout) != is_equal
+
+
+def test_round_trip_through_att_text_keeps_the_gaps_of_a_sorted_table(dfamin):
+    path, table = write_text(Path("rule.att"), "0 1 a\n1 2 b\n2\n"), write_text(Path("names"), "a 1\nb 3\n")
+    dfamin.run("convert", path, "--symbol-table", table, "-o", "first.dfa")
+    dfamin.run("convert", "first.dfa", "-o", "text.att")
+    dfamin.run("convert", "text.att", "-o", "last.dfa")
+    assert Path("last.dfa").read_bytes() == Path("first.dfa").read_bytes()

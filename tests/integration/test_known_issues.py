@@ -89,12 +89,3 @@ def test_status_names_a_node_that_missed_a_token_rotation(start_cluster):
     cluster.run("cluster", "up", "--directory", cluster.directory, "--nodes", 3, exit_code=None)
     output = wait_until(lambda: cluster.run("cluster", "status", exit_code=None).stdout)
     require_promise("token" in output, output)
-
-
-def test_round_trip_through_att_text_keeps_the_gaps_of_a_sorted_table(dfamin, tmp_path):
-    path, table = write_text(tmp_path / "rule.att", "0 1 a\n1 2 b\n2\n"), tmp_path / "names"
-    first, text = tmp_path / "first.dfa", tmp_path / "text.att"
-    dfamin.run("convert", path, "--symbol-table", write_text(table, "a 1\nb 3\n"), "-o", first)
-    dfamin.run("convert", first, "-o", text)
-    dfamin.run("convert", text, "-o", tmp_path / "last.dfa")
-    require_promise((tmp_path / "last.dfa").read_bytes() == first.read_bytes(), "the symbols were renumbered")
