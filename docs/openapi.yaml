@@ -164,7 +164,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/JobId"}
         - {name: upload_id, in: query, description: Ends this upload of `check_parts`., schema: *uint64}
-        - {name: source_hash, in: query, description: New parts correct only unconfirmed uploads with this value., schema: *uint64}
+        - {name: path_hash, in: query, description: Repeats the unconfirmed uploads with this value and no `range_hash`., schema: *uint64}
         - name: digest
           in: query
           description: The sum of the rows' terms of the digest.
@@ -323,10 +323,10 @@ components:
           description: Unless `upload_id` is 0, a job with finished parts records or renews this `unconfirmed_upload`.
           type: object
           additionalProperties: false
-          required: [upload_id, first_state, end_state, range_hash, path_hash, has_new_states, source_hash, has_symbol_names]
+          required: [upload_id, first_state, end_state, range_hash, path_hash, has_symbol_names, may_be_att_text]
           properties:
             {upload_id: *uint64, first_state: *uint32, end_state: *uint32, range_hash: *uint64, path_hash: *uint64,
-             has_new_states: {type: boolean}, source_hash: *uint64, has_symbol_names: {type: boolean}}
+             has_symbol_names: {type: boolean}, may_be_att_text: {type: boolean}}
         revision: {type: integer, description: Of an earlier response.}
     PartCheckResult:
       type: object

@@ -8,8 +8,14 @@ Found by a tester, which is a model. A name was reused for `(ac)*` after `(ab)*`
 Announcing the names would not suffice, because the upload can die while it parses them.
 A second tester showed the same with a job without names, so an upload also announces whether its paths or options suggest names.
 
-**Open.** Standard input announces no names, and a status reads only eight dead uploads. Such a result has the right rows, but no names.
+That left three cases, the last of which a third tester found:
 
-**Cost.** After a dead upload to a job with names, the upload must be repeated even if the digest is known.
+- Standard input announced no names. It now counts as AT&T text until it has been read, or until the job gets a new part: AT&T text is a whole input.
+  Without that exception, one killed pipe among 400 would have needed all parts again, even with the digest.
+- A status read only eight dead uploads. It now reads all, if there is one. Taking more than eight for names would have blocked the digest after a power loss of the uploaders.
+- Links in a directory were not followed. A path that cannot be examined now also counts as having names, and the guess is replaced by the fact once the inputs are open.
 
-**Tests.** `test_digest_does_not_confirm_that_a_failed_upload_had_no_names`, `test_digest_does_not_confirm_the_names_of_a_dead_upload`, `test_new_part_with_the_same_names_lets_a_digest_confirm`.
+**Cost.** After a dead upload to a job with names, or a dead pipe to a job with all its parts, the upload must be repeated even if the digest is known.
+
+**Tests.** `test_digest_does_not_confirm_that_a_failed_upload_had_no_names`, `test_digest_does_not_confirm_the_names_of_a_dead_upload`, `test_new_part_with_the_same_names_lets_a_digest_confirm`,
+`test_dead_upload_of_standard_input_may_have_had_names`, `test_digest_confirms_the_input_unless_any_of_many_dead_uploads_had_names`, `test_directory_of_links_announces_the_names_of_their_targets`.

@@ -12,6 +12,9 @@
 
 namespace dfamin {
 
+/// Is in the message of each refusal that shows no difference in the header, the rows or the symbol names.
+inline constexpr std::string_view kOtherDivisionRemark = "the parts are divided differently";
+
 std::string describe_different_input(std::string_view name, std::string_view difference);
 
 /// Throws JobConflictError. `refused_input` and `is_digest_ambiguous` are as in the status.

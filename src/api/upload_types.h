@@ -53,9 +53,8 @@ struct UploadScope {
   StateId end_state = 0;
   std::uint64_t range_hash = 0;   ///< Equal for equal sets of states. 0 while the command does not know them.
   std::uint64_t path_hash = 0;    ///< Of the command's inputs, which then identify it.
-  bool has_new_states = false;    ///< The job lacks some of them.
-  std::uint64_t source_hash = 0;  ///< Of the command's host name and working directory.
-  bool has_symbol_names = false;  ///< Judging by the command's paths and options.
+  bool has_symbol_names = false;  ///< Until the inputs are open, judging by the command's paths and options.
+  bool may_be_att_text = false;   ///< The command has yet to read its standard input.
 
   bool operator==(const UploadScope&) const = default;
 };
@@ -99,7 +98,7 @@ struct FinishOptions {
   std::uint64_t upload_id = 0;          ///< Of the client's UploadScope, or 0.
   std::optional<std::uint64_t> digest;  ///< digest_rows of all the parts.
   std::string symbol_hash;              ///< Of the JobSymbols of the parts.
-  std::uint64_t source_hash = 0;        ///< As in UploadScope.
+  std::uint64_t path_hash = 0;          ///< As in UploadScope.
 };
 
 struct UploadSession {
@@ -144,7 +143,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRange, shape, first_state, row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, digest, hash, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadScope, upload_id, first_state, end_state, range_hash, path_hash,
-                                   has_new_states, source_hash, has_symbol_names)
+                                   has_symbol_names, may_be_att_text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts, scope, revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
                                    conflict, revision, is_outdated, has_unknown_symbols)

@@ -17,6 +17,7 @@
 #include "client/job_symbols.h"
 #include "client/unconfirmed_upload_watch.h"
 #include "client/upload.h"
+#include "client/upload_check.h"
 #include "interchange/companion_search.h"
 #include "interchange/input_files.h"
 #include "interchange/job_symbol_table.h"
@@ -83,17 +84,21 @@ bool has_several_files(std::span<const std::string> inputs) try {
 /// Reads no file, because the upload can die during that.
 bool may_have_symbol_names(const std::filesystem::path& path) try {
   if (std::filesystem::is_directory(path)) {
-    return std::ranges::any_of(std::filesystem::recursive_directory_iterator(path), [](const auto& entry) {
-      return find_text_format(entry.path()) == TextFormat::kAtt ||
-             get_plain_path(entry.path()).ends_with(".syms");
-    });
+    return std::ranges::any_of(
+        std::filesystem::recursive_directory_iterator(
+            path, std::filesystem::directory_options::follow_directory_symlink),
+        [](const auto& entry) {
+          return find_text_format(entry.path()) == TextFormat::kAtt ||
+                 get_plain_path(entry.path()).ends_with(".syms") ||
+                 (entry.is_symlink() && !entry.is_directory() && may_have_symbol_names(entry.path()));
+        });
   }
   return std::ranges::any_of(follow_links(path), [](const std::filesystem::path& name) {
     return find_text_format(name) == TextFormat::kAtt ||
            std::ranges::any_of(list_candidate_paths(name, CompanionKind::kSymbolTable), has_directory_entry);
   });
 } catch (const std::runtime_error&) {
-  return false;
+  return true;
 }
 
 /// With `must_cover_all_states`, a gap between the inputs and the job's other parts is found before any row
@@ -106,10 +111,18 @@ UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const T
   Input input;
   try {
     input = open_input(options.inputs, options.text);
-    if (must_cover_all_states) validate_joint_coverage(client, options.job_name, input.parts);
   } catch (const InvalidInputError&) {
     job_id = announcement.try_get_job_id();
     if (job_id != 0 && !has_several_files(options.inputs)) announcement.withdraw_upload();
+    throw;
+  }
+  announcement.set_has_symbol_names(!input.symbol_names.empty());
+  try {
+    if (must_cover_all_states) validate_joint_coverage(client, options.job_name, input.parts);
+  } catch (const InvalidInputError&) {
+    job_id = announcement.try_get_job_id();
+    // The upload stays unconfirmed exactly if the job has some of its states.
+    if (job_id != 0) UploadCheck(client, options.job_name, announcement, input.parts).check_job(job_id);
     throw;
   }
   std::uint64_t state_count = 0;

@@ -68,8 +68,8 @@ JobSymbols ApiClient::get_symbols(const std::string& name, JobId job_id) {
 
 void ApiClient::finish_parts(const std::string& name, const FinishOptions& options,
                              const std::vector<FinishedPart>& parts) {
-  std::string target = make_job_target(name, "/parts?job_id={}&upload_id={}&source_hash={}", options.job_id,
-                                       options.upload_id, options.source_hash);
+  std::string target = make_job_target(name, "/parts?job_id={}&upload_id={}&path_hash={}", options.job_id,
+                                       options.upload_id, options.path_hash);
   if (options.digest) target += "&digest=" + format_digest(*options.digest);
   if (!options.symbol_hash.empty()) target += "&symbol_hash=" + options.symbol_hash;
   request_json(*transport_, {"POST", target, view_as_bytes(json(parts).dump())});

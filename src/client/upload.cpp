@@ -60,7 +60,7 @@ class Uploader {
     requests_.drain_results();
     if (parts_.empty()) return summary_;
     const FinishOptions finish{summary_.job_id, check_.get_upload_id(), summary_.digest_share,
-                               options_.symbols.hash, hash_upload_source()};
+                               options_.symbols.hash, check_.get_path_hash()};
     const Shape& shape = parts_[0].range.shape;
     if (parts_[0].range.first_state == 0) summary_.digest_share += digest_shape(shape);
     const auto check_digest = [&] {
@@ -191,6 +191,18 @@ class Uploader {
   RequestPipeline<StoredSegment> requests_;
 };
 
+/// Runs `compare`. If the job refuses the input, its `refused_input` replaces the unconfirmed upload, unless
+/// the input may have the job's digest and other symbol names.
+void withdraw_if_refused(UploadAnnouncement& announcement, const UploadCheck& check,
+                         const JobSymbols& symbols, const std::function<void()>& compare) try {
+  compare();
+} catch (const JobConflictError& error) {
+  if (std::string_view(error.what()).find(kOtherDivisionRemark) == std::string_view::npos ||
+      symbols.hash == check.get_result().symbol_hash)
+    announcement.withdraw_upload();
+  throw;
+}
+
 }  // namespace
 
 bool covers_all_states(std::span<const Part> parts) {
@@ -229,7 +241,7 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, UploadAnn
   UploadCheck check(client, name, announcement, parts);
   if (const JobId job_id = announcement.wait_for_job_id(); job_id != 0) {
     options.observe_job_id(job_id);
-    check.check_job(job_id);
+    withdraw_if_refused(announcement, check, options.symbols, [&] { check.check_job(job_id); });
     const PartCheckResult& job = check.get_result();
     if (job.has_unknown_symbols && (job.is_sealed || job.part_count > 0)) options.check_unknown_symbols();
   }
@@ -244,8 +256,10 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, UploadAnn
       for (const Part& part : parts) uploader.upload_part(part, options.thread_count);
       return uploader.finish_upload(covers_all_states(parts));
     } catch (const JobConflictError&) {
-      // Another client may have finished some members of a group, with the same rows.
-      if (!uploader.has_begun() || !check.check_job(check.get_result().job_id)) throw;
+      withdraw_if_refused(announcement, check, options.symbols, [&] {
+        // Another client may have finished some members of a group, with the same rows.
+        if (!uploader.has_begun() || !check.check_job(check.get_result().job_id)) throw;
+      });
     } catch (const InvalidInputError&) {
       if (!uploader.has_begun() && parts.size() == 1) announcement.withdraw_upload();
       throw;

@@ -27,8 +27,6 @@ std::uint64_t generate_upload_id() { return generate_row_hash_key()[0] | 1; }
 
 }  // namespace
 
-std::uint64_t hash_upload_source() { return hash_path("."); }
-
 UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
                                        std::span<const std::string> input_paths, bool has_symbol_names)
     : client_(client),
@@ -36,11 +34,12 @@ UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
       upload_id_(generate_upload_id()),
       request_{.scope = {.upload_id = upload_id_,
                          .end_state = kNoState,
-                         .source_hash = hash_upload_source(),
-                         .has_symbol_names = has_symbol_names}} {
+                         .has_symbol_names = has_symbol_names,
+                         .may_be_att_text = std::ranges::count(input_paths, kStandardStreamPath) > 0}} {
   // Standard input may be another part each time.
   for (const std::string& path : input_paths)
-    request_.scope.path_hash += path == kStandardStreamPath ? upload_id_ : hash_path(path);
+    path_hash_ += path == kStandardStreamPath ? upload_id_ : hash_path(path);
+  request_.scope.path_hash = path_hash_;
   job_id_ = std::async(std::launch::async, [this] {
     const PartCheckResult job = client_.check_parts(name_, 0, {});
     request_.revision = job.revision;
@@ -61,13 +60,17 @@ JobId UploadAnnouncement::try_get_job_id() const try {
   return 0;
 }
 
-void UploadAnnouncement::announce_states(JobId job_id, std::span<const PartRange> runs, bool has_new_states) {
+void UploadAnnouncement::set_has_symbol_names(bool has_symbol_names) {
+  const std::lock_guard lock(mutex_);
+  request_.scope.has_symbol_names = has_symbol_names;
+  request_.scope.may_be_att_text = false;
+}
+
+void UploadAnnouncement::announce_states(JobId job_id, std::span<const PartRange> runs) {
   UploadScope scope = make_upload_scope(upload_id_, runs);
-  scope.has_new_states = has_new_states;
+  scope.path_hash = path_hash_;
   {
     const std::lock_guard lock(mutex_);
-    scope.path_hash = request_.scope.path_hash;
-    scope.source_hash = request_.scope.source_hash;
     scope.has_symbol_names = request_.scope.has_symbol_names;
     request_.scope = scope;
   }
@@ -76,7 +79,7 @@ void UploadAnnouncement::announce_states(JobId job_id, std::span<const PartRange
 
 void UploadAnnouncement::withdraw_upload() try {
   const JobId job_id = try_get_job_id();
-  if (job_id == 0 || get_upload_id() == 0) return;
+  if (job_id == 0 || !renewal_.joinable()) return;
   renewal_ = {};
   request_.scope.upload_id = generate_upload_id();
   client_.finish_parts(name_, {job_id, std::exchange(upload_id_, request_.scope.upload_id)}, {});

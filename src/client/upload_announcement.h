@@ -9,9 +9,6 @@ namespace dfamin {
 
 inline constexpr std::chrono::seconds kUploadRenewalInterval{2};
 
-/// Returns the `source_hash` of this process. See UploadScope.
-std::uint64_t hash_upload_source();
-
 /// Makes a job with finished parts record an upload as unconfirmed, from before the inputs are opened, and
 /// renews that record while it exists. If an exception destroys it, it aborts `client`.
 class UploadAnnouncement {
@@ -25,11 +22,13 @@ class UploadAnnouncement {
   JobId wait_for_job_id() const { return job_id_.get(); }
   /// As wait_for_job_id, but also returns 0 after an error or a few seconds.
   JobId try_get_job_id() const;
-  /// Returns 0 unless the upload is announced. Requires wait_for_job_id.
-  std::uint64_t get_upload_id() const { return renewal_.joinable() ? upload_id_ : 0; }
+  std::uint64_t get_upload_id() const { return upload_id_; }
+  std::uint64_t get_path_hash() const { return path_hash_; }
 
+  /// Replaces the constructor's guess, once the inputs are open.
+  void set_has_symbol_names(bool has_symbol_names);
   /// Announces the states `runs` to the job `job_id`. Requires wait_for_job_id.
-  void announce_states(JobId job_id, std::span<const PartRange> runs, bool has_new_states);
+  void announce_states(JobId job_id, std::span<const PartRange> runs);
   /// For an upload that has no rows to compare. A failure leaves the record.
   void withdraw_upload();
 
@@ -40,7 +39,8 @@ class UploadAnnouncement {
   ApiClient& client_;
   const std::string name_;
   std::uint64_t upload_id_;  ///< A job never records the ID of an ended upload again.
-  std::mutex mutex_;         ///< Guards `request_`.
+  std::uint64_t path_hash_ = 0;
+  std::mutex mutex_;  ///< Guards `request_`.
   PartCheck request_;
   std::jthread renewal_;
   std::shared_future<JobId> job_id_;  ///< Last, because its task uses the other members.

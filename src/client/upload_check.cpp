@@ -42,10 +42,7 @@ void UploadCheck::announce_upload() {
   for (const Part& part : parts_) append_to_runs(runs, get_part_range(part));
   if (runs.empty() || (!result_.is_sealed && stored_first_states_.empty()))
     return announcement_.withdraw_upload();
-  const auto is_new = [&](const Part& part) {
-    return part.range.row_count > 0 && !is_stored(get_part_range(part));
-  };
-  announcement_.announce_states(result_.job_id, runs, std::ranges::any_of(parts_, is_new));
+  announcement_.announce_states(result_.job_id, runs);
 }
 
 }  // namespace dfamin

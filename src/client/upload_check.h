@@ -23,6 +23,7 @@ class UploadCheck {
   /// Of the last check, without `is_stored`.
   const PartCheckResult& get_result() const { return result_; }
   std::uint64_t get_upload_id() const { return announcement_.get_upload_id(); }
+  std::uint64_t get_path_hash() const { return announcement_.get_path_hash(); }
   bool is_stored(const PartRange& part) const {
     return result_.is_sealed || std::ranges::binary_search(stored_first_states_, part.first_state);
   }

@@ -185,12 +185,14 @@ class NodeJobService : public JobService {
   }
 
   nlohmann::json report_current_job(const Job& job) const {
-    if (job.get_state() != JobState::kQueued) return report_job(job, *node_.mirror.get_snapshot());
+    const auto add_names = [&](Job reported) {
+      reported.has_unconfirmed_names = may_have_unconfirmed_names(node_.etcd, reported);
+      return reported;
+    };
+    if (job.get_state() != JobState::kQueued) return report_job(add_names(job), *node_.mirror.get_snapshot());
     const JobSnapshot queue = read_queue();
     const Job* current = queue.find_job(job.name);
-    Job reported = current != nullptr && current->id == job.id ? *current : job;
-    reported.has_unconfirmed_names = job.has_unconfirmed_names;
-    return report_job(std::move(reported), queue);
+    return report_job(add_names(current != nullptr && current->id == job.id ? *current : job), queue);
   }
 
   /// For a queued job, `snapshot` must come from read_queue.

@@ -136,7 +136,7 @@ HttpResponse finish_parts(JobService& service, RouteRequest& request) {
   const FinishOptions options{parse_parameter<JobId>(request, "job_id"),
                               parse_parameter<std::uint64_t>(request, "upload_id", 0),
                               parse_digest_parameter(request, "digest"), request.query["symbol_hash"],
-                              parse_parameter<std::uint64_t>(request, "source_hash", 0)};
+                              parse_parameter<std::uint64_t>(request, "path_hash", 0)};
   service.finish_parts(request.job_name, options, parse_part_list(std::move(request.body)));
   return make_json_response(json::object());
 }

@@ -92,7 +92,7 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
     call("store_segment", status=400, body=b"not a segment", checksum=0, first_state=0,
          row_count=part["row_count"], **part["shape"], **job)
     scope = dict.fromkeys(["upload_id", "first_state", "end_state", "range_hash", "path_hash"], 0)
-    scope |= {"has_new_states": False, "source_hash": 0, "has_symbol_names": False}
+    scope |= {"has_symbol_names": False, "may_be_att_text": False}
     checked = call("check_parts", body={"parts": [part], "scope": scope, "revision": 0}, **job)
     assert checked["is_stored"] == [True]
     call("store_symbols", body=b"bmFtZXM=", hash="0" * 64, **job)

@@ -13,9 +13,9 @@ from xxhash import xxh3_64_intdigest
 
 SHAPE = {"state_count": 2, "symbol_count": 1, "start_state": 0}
 WHOLE_PART = {"shape": SHAPE, "first_state": 0, "row_count": 2}
-SCOPE_CHECK = {"parts": [], "revision": 2**62,
+SCOPE_CHECK = {"parts": [], "revision": 2**63 - 1,
                "scope": {"upload_id": 7, "first_state": 0, "end_state": 2, "range_hash": 1, "path_hash": 1,
-                         "has_new_states": False, "source_hash": 0, "has_symbol_names": False}}
+                         "has_symbol_names": False, "may_be_att_text": False}}
 
 
 def post_json(cluster, job_name, target, body, status=200):
@@ -125,14 +125,37 @@ def test_command_that_is_killed_before_the_seal_is_unconfirmed(cluster, job_name
 
 
 @pytest.mark.parametrize("content", [b"", encode_table([2], first_state=1)], ids=["header", "rows"])
-def test_corrected_part_supersedes_the_upload_that_left_its_gap(cluster, job_name, parts, content):
+def test_corrected_part_does_not_confirm_the_stored_part_of_its_command(cluster, job_name, parts, content):
     first, second, invalid = parts
     invalid.write_bytes(content)
     cluster.run("upload", job_name, first)
     cluster.run("upload", job_name, first, invalid, exit_code=2)
-    assert cluster.run_json("status", job_name)["unconfirmed_upload"]
     cluster.run("upload", job_name, second)
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"]
+    cluster.run("upload", job_name, first)
     cluster.run("submit", job_name)
+
+
+@pytest.mark.parametrize("content", [b"", encode_table([3], first_state=2, state_count=3)],
+                         ids=["header", "rows"])
+def test_command_with_a_corrected_file_confirms_itself(cluster, job_name, tmp_path, content):
+    contents = [encode_table([0], first_state=state, state_count=3) for state in range(3)]
+    first, second, third = write_parts(tmp_path, [*contents[:2], content])
+    cluster.run("upload", job_name, first)
+    cluster.run("upload", job_name, second, third, exit_code=2)
+    third.write_bytes(contents[2])
+    cluster.run("upload", job_name, second, third)
+    cluster.run("submit", job_name)
+
+
+@pytest.mark.parametrize("indices, is_unconfirmed", [([0], True), ([1, 2], False)], ids=["stored", "new"])
+def test_submit_with_a_gap_is_unconfirmed_if_it_has_stored_states(cluster, job_name, tmp_path, indices,
+                                                                  is_unconfirmed):
+    paths = write_parts(tmp_path, [encode_table([0], first_state=state, state_count=4) for state in range(4)])
+    cluster.run("upload", job_name, paths[0])
+    cluster.run("submit", job_name, *(paths[index] for index in indices), exit_code=2)
+    cluster.run("upload", job_name, *paths[1:])
+    assert bool(cluster.run_json("status", job_name)["unconfirmed_upload"]) == is_unconfirmed
 
 
 def test_interleaved_parts_are_confirmed_only_by_their_own_repetition(cluster, job_name, tmp_path):
@@ -147,14 +170,15 @@ def test_interleaved_parts_are_confirmed_only_by_their_own_repetition(cluster, j
     cluster.run("submit", job_name)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the new part may be its repetition")
 def test_upload_that_never_knew_its_states_outlasts_a_new_part(cluster, job_name, parts):
     cluster.run("upload", job_name, parts[0])
-    with cluster.start_process("upload", job_name, "-", stdin=subprocess.PIPE):
-        wait_until(lambda: cluster.run_json("status", job_name)["unconfirmed_upload"])
-    cluster.run("upload", job_name, parts[1])
-    if not cluster.run_json("status", job_name)["unconfirmed_upload"]:
-        pytest.fail("the killed upload may have had other rows for the first part")
+    kill_piped_upload(cluster, job_name)
+    with parts[1].open() as file, cluster.start_process("upload", job_name, "-", stdin=file) as upload:
+        assert upload.wait(TIMEOUT_SECONDS) == 0
+    assert cluster.send_request("POST", f"/v1/jobs/{job_name}/submit").status == 409
+    cluster.run("submit", job_name, *cluster.make_digest_option(*parts[:2]))
+    cluster.run("upload", job_name, parts[0])
+    cluster.run("wait", job_name)
 
 
 @pytest.mark.parametrize("content", [None, b"", encode_table([2], first_state=1)],
@@ -197,12 +221,40 @@ def test_digest_does_not_confirm_the_names_of_a_dead_upload(cluster, job_name, t
         cluster.run(*command)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="standard input announces no names")
 def test_dead_upload_of_standard_input_may_have_had_names(cluster, job_name, parts):
     cluster.run("submit", job_name, *parts[:2], "--wait")
     kill_piped_upload(cluster, job_name)
-    if not cluster.run_json("status", job_name)["unconfirmed_upload"]["may_have_other_names"]:
-        pytest.fail("a digest would confirm a result without the upload's names")
+    process = cluster.run("wait", job_name, "--timeout", 0, *cluster.make_digest_option(*parts[:2]),
+                          exit_code=2)
+    assert "no digest covers its symbol names" in process.stderr
+
+
+def test_digest_confirms_the_input_unless_any_of_many_dead_uploads_had_names(cluster, job_name, parts):
+    job_id = cluster.run_json("submit", job_name, *parts[:2], "--wait")["job_id"]
+    digest_option = cluster.make_digest_option(*parts[:2])
+
+    def announce_upload(upload_id, **fields):
+        scope = {**SCOPE_CHECK["scope"], "upload_id": upload_id, **fields}
+        post_json(cluster, job_name, f"checks?job_id={job_id}", {**SCOPE_CHECK, "scope": scope})
+
+    for upload_id in range(1, 20):
+        announce_upload(upload_id)
+    cluster.run("wait", job_name, *digest_option)
+    announce_upload(20, has_symbol_names=True)
+    cluster.run("wait", job_name, "--timeout", 0, *digest_option, exit_code=2)
+    target = f"/v1/jobs/{job_name}/submit?expect_input_digest={digest_option[1]}"
+    assert cluster.send_request("POST", target).status == 409
+
+
+def test_directory_of_links_announces_the_names_of_their_targets(cluster, job_name, parts, tmp_path):
+    cluster.run("submit", job_name, *parts[:2], "--wait")
+    parts[2].write_bytes(b"")
+    write_text(parts[2].with_name(f"{parts[2].name}.syms"), "<eps>\t0\na\t1\n")
+    (tmp_path / "links").mkdir()
+    for path in (parts[0], parts[2]):
+        (tmp_path / "links" / path.name).symlink_to(path)
+    cluster.run("upload", job_name, tmp_path / "links", exit_code=2)
+    assert cluster.run_json("status", job_name)["unconfirmed_upload"]["may_have_other_names"]
 
 
 @pytest.mark.parametrize("is_linked", [False, True])
@@ -325,3 +377,20 @@ def test_digest_does_not_override_the_refusal_of_an_input_with_that_digest(clust
         post_json(cluster, job_name, f"parts?job_id={job_id}&digest={sent_digest:016x}", [part], status=409)
     for command in ("submit", "wait"):
         cluster.run(command, job_name, *cluster.make_digest_option(*parts[:2]), exit_code=2)
+
+
+@pytest.mark.parametrize("command", ["upload", "submit"], ids=["uploading", "sealed"])
+@pytest.mark.parametrize("difference, name, is_confirmed", [
+    ("header", "b", True), ("rows", "b", True), ("division", "a", True), ("division", "b", False)])
+def test_digest_overrides_a_refused_upload_with_names(cluster, job_name, tmp_path, monkeypatch, command,
+                                                      difference, name, is_confirmed):
+    monkeypatch.chdir(tmp_path)
+    contents = {"header": encode_table([0], state_count=3), "rows": encode_table([1, 1]),
+                "division": encode_table([0])}
+    own, other = write_parts(tmp_path, [encode_table([0, 0]), contents[difference]])
+    for path, symbol in [(own, "a"), (other, name)]:
+        write_text(path.with_name(f"{path.name}.syms"), f"{symbol} 1\n")
+    cluster.run(command, job_name, own)
+    assert "different input" in cluster.run("upload", job_name, other, exit_code=2).stderr
+    target = f"/v1/jobs/{job_name}/submit?expect_input_digest={cluster.make_digest_option(own)[1]}"
+    assert cluster.send_request("POST", target).status == (200 if is_confirmed else 409)

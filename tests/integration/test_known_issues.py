@@ -8,6 +8,7 @@ from local_cluster import wait_until
 from small_automata import write_text
 from test_nightly_runs import is_job_of_paused_run_kept
 from test_recovery import SCRATCH_RETENTION, start_deep_job
+from test_transfer import encode_table, write_parts
 
 
 class KnownIssueError(Exception):
@@ -66,6 +67,15 @@ def test_named_copy_outlasts_its_unnamed_source(dfamin, tmp_path):
     process = dfamin.run("convert", copy, "-o", "-", exit_code=None)
     require_promise(process.returncode == 0, process.stderr)
     assert "a" in process.stdout
+
+
+def test_invalid_replacement_of_a_stored_part_is_not_forgotten(cluster, job_name, tmp_path):
+    old_first, new_first, new_second = write_parts(
+        tmp_path, [encode_table([0]), encode_table([1])[:-1], encode_table([0], first_state=1)])
+    cluster.run("upload", job_name, old_first)
+    cluster.run("upload", job_name, new_first, exit_code=2)
+    process = cluster.run("submit", job_name, new_second, exit_code=None)
+    require_promise(process.returncode == 2, "the old first part was accepted with the new second one")
 
 
 def test_nightly_clean_up_keeps_the_job_of_a_run_that_it_cannot_see(start_cluster, tmp_path):

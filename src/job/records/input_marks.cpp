@@ -128,7 +128,7 @@ void read_unconfirmed_uploads(EtcdClient& etcd, Job& job, std::optional<std::uin
                 });
 }
 
-void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
+void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id, std::uint64_t path_hash,
                      std::span<const PartRange> equal_runs) {
   const JobKeys keys(job.name);
   std::vector<Operation> operations;
@@ -139,8 +139,7 @@ void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
   };
   const auto own = std::ranges::find(job.unconfirmed_uploads, upload_id, &UploadScope::upload_id);
   const auto is_repeated = [&](const UploadScope& scope) {
-    return scope.range_hash == 0 && scope.upload_id != 0 && !equal_runs.empty() &&
-           own != job.unconfirmed_uploads.end() && own->path_hash == scope.path_hash;
+    return scope.range_hash == 0 && !equal_runs.empty() && path_hash != 0 && path_hash == scope.path_hash;
   };
   bool has_partial_match = false;
   for (const UploadScope& scope : job.unconfirmed_uploads) {
@@ -164,17 +163,23 @@ void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
   if (has_partial_match && upload_id != 0) combine_confirmations(etcd, job);
 }
 
-void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::uint64_t source_hash,
-                                std::span<const PartRange> new_runs) {
+bool may_have_unconfirmed_names(EtcdClient& etcd, const Job& job) {
+  if (job.unconfirmed_uploads.empty()) return false;
   const JobKeys keys(job.name);
-  Transaction removal{{compare_mod_revision(keys.record, job.revision)}};
-  for (const UploadScope& scope : job.unconfirmed_uploads) {
-    if (scope.source_hash != source_hash) continue;
-    const bool may_leave_gap = scope.has_new_states || scope.range_hash == 0;
-    if (may_leave_gap && overlaps_scope(new_runs, scope) && removal.on_success.size() < kMaxUnconfirmedCount)
-      removal.on_success.push_back(make_delete(get_unconfirmed_key(keys, scope)));
-  }
-  if (!removal.on_success.empty()) etcd.commit_transaction(removal);
+  const TransactionResult stored =
+      etcd.commit_transaction({.on_success = {make_get_prefix(keys.unconfirmed_prefix),
+                                              make_get(keys.symbol_hash), make_get(keys.latest_part)}});
+  const std::span<const KeyValue> symbol_hash = stored.entries[1];
+  const std::span<const KeyValue> latest_part = stored.entries[2];
+  return std::ranges::any_of(stored.entries[0], [&](const KeyValue& mark) {
+    // A new part with the job's names rewrites their hash.
+    if (!symbol_hash.empty()) return mark.create_revision > symbol_hash[0].mod_revision;
+    const UploadScope scope = decode_record(mark.value);
+    // AT&T text is a whole input, so a later part is not of the same one.
+    return scope.has_symbol_names ||
+           (scope.may_be_att_text &&
+            (latest_part.empty() || mark.mod_revision > latest_part[0].mod_revision));
+  });
 }
 
 }  // namespace dfamin

@@ -21,13 +21,12 @@ bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scop
 void read_unconfirmed_uploads(EtcdClient& etcd, Job& job, std::optional<std::uint64_t> upload_id);
 
 /// Ends the upload `upload_id`, and removes the unconfirmed uploads that it repeats, or that `equal_runs` and
-/// the other uploads which have ended since cover.
-void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id,
+/// the other uploads which have ended since cover. `equal_runs` were compared or added.
+void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id, std::uint64_t path_hash,
                      std::span<const PartRange> equal_runs);
 
-/// Removes the unconfirmed uploads that may have left the gaps `new_runs` in an uploading job, if they have
-/// the `source_hash` of those runs. Only then can the runs be their correction.
-void discard_superseded_uploads(EtcdClient& etcd, const Job& job, std::uint64_t source_hash,
-                                std::span<const PartRange> new_runs);
+/// Returns whether any unconfirmed upload may have other symbol names than `job`. No digest covers names, so
+/// none overrides that upload.
+bool may_have_unconfirmed_names(EtcdClient& etcd, const Job& job);
 
 }  // namespace dfamin

@@ -240,9 +240,7 @@ struct Job {
   Revision upload_revision = 0;  ///< Of the latest refusal, `data_status`, or activity of an uploading job.
   int data_status = 0;           ///< See record_data_status.
   std::string symbol_hash;       ///< Of its JobSymbols. Only find_job reads it.
-  /// The job or an unconfirmed upload has symbol names, and no part has come with the job's since. No digest
-  /// covers names, so none overrides that upload. Only find_job sets it.
-  bool has_unconfirmed_names = false;
+  bool has_unconfirmed_names = false;  ///< For a status. See may_have_unconfirmed_names.
 };
 
 /// Shortens text that goes into a record.

@@ -82,6 +82,7 @@ JobKeys::JobKeys(const std::string& name)
       upload_error(kRefusalPrefix + name + "/upload"),
       unconfirmed_prefix(kRefusalPrefix + name + "/unconfirmed/"),
       ended_upload_prefix("job/ended-upload/" + name + "/"),
+      latest_part(ended_upload_prefix + "latest-part"),
       symbol_hash("scrubbed/job/symbols/" + name),
       symbol_content_prefix("job/symbols/" + name + "/"),
       part_prefix("job/part/" + name + "/"),
@@ -117,13 +118,7 @@ std::optional<Job> find_job(EtcdClient& etcd, const std::string& name) {
   attach_refusals(job, result.entries[2]);
   attach_refusals(job, result.entries[5]);
   attach_activity(job, result.entries[3]);
-  job.has_unconfirmed_names = std::ranges::any_of(job.unconfirmed_uploads, &UploadScope::has_symbol_names);
-  for (const KeyValue& entry : result.entries[4]) {
-    job.symbol_hash = decode_record(entry.value).at("hash");
-    job.has_unconfirmed_names = std::ranges::any_of(result.entries[2], [&](const KeyValue& mark) {
-      return mark.key.starts_with(keys.unconfirmed_prefix) && mark.create_revision > entry.mod_revision;
-    });
-  }
+  for (const KeyValue& entry : result.entries[4]) job.symbol_hash = decode_record(entry.value).at("hash");
   job.read_revision = result.revision;
   return job;
 }

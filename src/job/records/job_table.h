@@ -49,6 +49,7 @@ struct JobKeys {
   std::string upload_error;
   std::string unconfirmed_prefix;
   std::string ended_upload_prefix;  ///< The uploads that a delayed request must not make unconfirmed again.
+  std::string latest_part;          ///< Is rewritten with each new part.
   std::string symbol_hash;
   std::string symbol_content_prefix;  ///< By hash.
   std::string part_prefix;

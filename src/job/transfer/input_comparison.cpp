@@ -25,6 +25,10 @@ std::string find_contradiction(const PartRange& stored, const PartRange& part) t
   return error.what();
 }
 
+std::string describe_overlap(const PartRange& stored, const PartRange& part) {
+  return fmt::format("{}: {}", kOtherDivisionRemark, find_contradiction(stored, part));
+}
+
 void require_equal_header(const NodeContext& node, const Job& job, const std::optional<PartRange>& stored,
                           const PartRange& part) {
   if (stored && stored->shape != part.shape) refuse_input(node, job, find_contradiction(*stored, part));
@@ -91,7 +95,7 @@ class PartComparison {
 
  private:
   [[noreturn]] void reject_overlap(const FinishedPart& part, const PartRecord& record) const {
-    const std::string overlap = find_contradiction(record.range, part.range);
+    const std::string overlap = describe_overlap(record.range, part.range);
     if (part.members.size() > 1) throw JobConflictError(describe_different_input(job_.name, overlap));
     refuse_input(node_, job_, overlap);
   }
@@ -129,7 +133,7 @@ PartCheckResult check_part_headers(const NodeContext& node, const Job& job, cons
         const PartRecord* record =
             part.row_count > 0 ? stored.records[result.is_stored.size()].get() : nullptr;
         if (record != nullptr && !has_member(*record, part))
-          refuse_input(node, job, find_contradiction(record->range, part));
+          refuse_input(node, job, describe_overlap(record->range, part));
         result.is_stored.push_back(record != nullptr);
       }
     }

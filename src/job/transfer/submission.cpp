@@ -74,13 +74,14 @@ Dataset read_readable_segments(JobStore& store, std::span<const PartRecord> part
   return segments;
 }
 
-void require_unambiguous_input(const Job& job, const SubmitOptions& options) {
+void require_unambiguous_input(EtcdClient& etcd, const Job& job, const SubmitOptions& options) {
   if (!job.refused_input.empty() && (!options.expected_input_digest || job.is_digest_ambiguous))
     reject_ambiguous_job(job.name, job.refused_input, job.is_digest_ambiguous);
-  if (!job.unconfirmed_uploads.empty() && (!options.expected_input_digest || job.has_unconfirmed_names) &&
-      !options.allows_unconfirmed_upload)
+  if (job.unconfirmed_uploads.empty() || options.allows_unconfirmed_upload) return;
+  const bool may_have_other_names = may_have_unconfirmed_names(etcd, job);
+  if (!options.expected_input_digest || may_have_other_names)
     reject_unconfirmed_upload(job.name, job.unconfirmed_uploads[0].first_state,
-                              job.unconfirmed_uploads[0].end_state, job.has_unconfirmed_names);
+                              job.unconfirmed_uploads[0].end_state, may_have_other_names);
 }
 
 JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
@@ -118,7 +119,7 @@ Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& store
              const SubmitOptions& options) {
   const JobKeys keys(name);
   Job job = read_job(node.etcd, name, options.job_id);
-  require_unambiguous_input(job, options);
+  require_unambiguous_input(node.etcd, job, options);
   while (job.record.state == JobState::kUploading) {
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
     const std::uint64_t input_digest = compute_input_digest(node, job, parts, options);

@@ -237,12 +237,11 @@ void UploadService::finish_parts(const std::string& name, const FinishOptions& o
       pending.empty())
     record_parts(job, {}, options.symbol_hash);
   read_unconfirmed_uploads(node_.etcd, job, sorted.empty() ? std::optional(options.upload_id) : std::nullopt);
-  discard_superseded_uploads(node_.etcd, job, options.source_hash, list_runs(pending));
   for (auto first = pending.begin(); first != pending.end();) {
     const auto end = std::ranges::next(first, kPartsPerTransaction, pending.end());
     record_parts(job, PartList(std::exchange(first, end), end), options.symbol_hash);
   }
-  confirm_uploads(node_.etcd, job, options.upload_id, list_runs(sorted));
+  confirm_uploads(node_.etcd, job, options.upload_id, options.path_hash, list_runs(sorted));
 }
 
 RowHashKey UploadService::get_hash_key(const std::string& name, JobId job_id) {
@@ -295,11 +294,13 @@ void UploadService::record_parts(Job job, const PartList& parts, const std::stri
     if (job.record.state != JobState::kUploading && !selected.parts.empty()) continue;
     if (check_symbol_names(node_, job, symbol_hash, selected.parts.empty() && is_whole_input(parts))) {
       add_symbol_assignment(node_.etcd, job, symbol_hash, transaction);
-    } else if (job.has_unconfirmed_names && !symbol_hash.empty()) {
+    } else if (!job.unconfirmed_uploads.empty() && !symbol_hash.empty()) {
       transaction.on_success.push_back(make_put(keys.symbol_hash, encode_record({{"hash", symbol_hash}})));
     }
     if (!selected.parts.empty()) validate_part_count(job.name, selected.stored_count + selected.parts.size());
     assemble_records(job, selected.parts, records);
+    if (!selected.parts.empty())
+      transaction.on_success.push_back(make_put(keys.latest_part, encode_record({})));
     for (const FinishedPart* part : selected.parts) {
       transaction.on_success.push_back(make_put(keys.get_part_key(part->range.get_end_state()),
                                                 encode_record(records.at(part->range.first_state))));
