@@ -21,8 +21,8 @@ too. Only a message from an informed party tells them apart.
 
 **A client is such a party.** We first dismissed that, because its endpoints also name nodes that never started. But `cluster add` writes
 the ID to etcd before it writes client.toml, so an etcd without it has lost writes, whether or not the node started. client.toml now has that ID as `added_node`, and
-a node that does not know it refuses the job commands. It is a comment: a tester showed that a key broke the clients up to 0.3.0. A recovery may lose an addition with the operator's consent, so a
-recovered cluster skips the check. What remains is that case, and a client whose file predates the growth too; for the latter, the argument holds.
+a node that does not know it refuses the job commands. It is a comment: a tester showed that a key broke the clients up to 0.3.0. [Recovered clusters and the operator's
+commands](bug-rollback-guard-bypassed.md) check it too. What remains is a client whose file predates the growth too; for that, the argument holds.
 `test_client_that_knows_the_growth_gives_no_job_to_an_earlier_history` tests it.
 
 **Cost.** The first start, and the start after a reboot of all voters, take up to 5 s longer. Nine voters make 72 small calls every 2 s.

@@ -150,6 +150,40 @@ def test_client_that_knows_the_growth_gives_no_job_to_an_earlier_history(tmp_pat
         assert_downloads(cluster, "job", digest)
 
 
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_lost_addition_blocks_jobs_until_the_operator_accepts_the_loss(tmp_path, small_input, is_recovered):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        if is_recovered:
+            recover_from(cluster, 0)
+        cluster.stop_processes([0], signal.SIGTERM)
+        shutil.copytree(cluster.get_machine(0), tmp_path / "backup",
+                        ignore=shutil.ignore_patterns("formed-*"))
+        cluster.start_all()
+        cluster.run_operator("add", cluster.get_host(1), *cluster.options)
+        cluster.stop_processes([0])
+        replace_directory(tmp_path / "backup", cluster.get_machine(0))
+        cluster.start_processes([0])
+        cluster.run_operator("wait", "--min-nodes", 1)
+        submission = ("submit", "job", small_input, "--retry-timeout", 3)
+        wait_until(lambda: "does not know node 1" in cluster.run(*submission, exit_code=1).stderr)
+        for command in (("add", cluster.get_host(2), *cluster.options), ("remove", 1)):
+            assert "does not know node 1" in cluster.run_operator(*command, exit_code=1).stderr
+        cluster.run_operator("remove", 1, "--accept-data-loss")
+        complete_job(cluster, "job", small_input)
+        cluster.run_operator("add", cluster.get_host(2), *cluster.options)
+
+
+def test_repeated_addition_completes_the_client_configuration(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        old_client_config = cluster.config_file.read_text()
+        for _ in range(2):
+            cluster.config_file.write_text(old_client_config)  # As if the command had been interrupted.
+            cluster.run_operator("add", cluster.get_host(1), *cluster.options)
+            assert "# added_node = 1" in cluster.config_file.read_text()
+
+
 def test_node_from_before_the_growth_reports_the_disabled_later_voter(tmp_path):
     with MachineCluster(tmp_path, 1) as cluster:
         shutil.copytree(cluster.directory / "node-0", tmp_path / "image")

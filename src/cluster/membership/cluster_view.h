@@ -67,6 +67,8 @@ struct ClusterView {
   /// In increasing order.
   std::vector<NodeId> get_healthy_node_ids() const;
   bool is_healthy(NodeId node_id) const;
+  /// Whether the node is registered, pending or removed.
+  bool has_node_id(NodeId node_id) const;
   /// Also true for a node that was removed before it registered.
   bool is_drained(NodeId node_id) const;
   /// Ignores removed nodes.

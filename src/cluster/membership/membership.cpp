@@ -216,19 +216,12 @@ std::vector<NodeAddress> Membership::list_unknown_voters() const {
 
 void Membership::require_added_node(NodeId node_id) {
   const auto view = get_view();
-  // A recovery may have discarded the addition, with the operator's consent.
-  if (view->nodes.contains(node_id) || view->removed_nodes.contains(node_id) ||
-      std::ranges::count(view->pending_nodes, node_id, &NodeAddress::id) > 0 ||
-      get_generation(view->revision) != 0)
-    return;
+  if (view->has_node_id(node_id)) return;
   if (const std::string regression = get_etcd().get_gateway().get_regression(); !regression.empty())
     throw UnavailableError(regression);
   if (!is_connected() || view->revision == 0)
     throw UnavailableError("this node has no connection to a quorum of the voters");
-  throw UnavailableError(fmt::format(
-      "this node does not know node {} of `cluster add`, as after a rollback: start the later nodes and see "
-      "`dfamin cluster status` or, if they are discarded with their jobs, delete added_node in client.toml",
-      node_id));
+  throw UnavailableError(describe_lost_addition(node_id));
 }
 
 void Membership::record_job_submission(Revision revision, double unix_time) {

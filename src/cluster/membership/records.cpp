@@ -1,5 +1,7 @@
 #include "cluster/membership/records.h"
 
+#include <fmt/core.h>
+
 namespace dfamin {
 
 using nlohmann::json;
@@ -16,6 +18,11 @@ std::vector<NodeId> ClusterView::get_healthy_node_ids() const {
 
 bool ClusterView::is_healthy(NodeId node_id) const {
   return nodes.contains(node_id) && nodes.at(node_id).is_healthy();
+}
+
+bool ClusterView::has_node_id(NodeId node_id) const {
+  return nodes.contains(node_id) || removed_nodes.contains(node_id) ||
+         std::ranges::count(pending_nodes, node_id, &NodeAddress::id) > 0;
 }
 
 bool ClusterView::is_drained(NodeId node_id) const {
@@ -78,6 +85,14 @@ void register_absent_voter(EtcdClient& etcd, const NodeAddress& address) {
   const std::string key = make_node_key(kNodePrefix, address.id);
   etcd.commit_transaction(
       {{compare_create_revision(key, 0)}, {make_put(key, json(NodeInfo{address}).dump())}});
+}
+
+std::string describe_lost_addition(NodeId added_node) {
+  return fmt::format(
+      "etcd does not know node {0} of `cluster add`, as after a rollback: start the later nodes and see "
+      "`dfamin cluster status` or, if they are discarded with their jobs, run `dfamin cluster remove {0} "
+      "--accept-data-loss` or delete added_node in client.toml",
+      added_node);
 }
 
 VoterRecord get_voter_record(const ClusterView& view) {

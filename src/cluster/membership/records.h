@@ -56,6 +56,9 @@ ClusterView fetch_view(EtcdClient& etcd);
 /// Gives an initial voter a record unless it has one, so that it is down and gets replaced like any other.
 void register_absent_voter(EtcdClient& etcd, const NodeAddress& address);
 
+/// The error message for a view that lacks `added_node`, which is that of ClientConfig.
+std::string describe_lost_addition(NodeId added_node);
+
 VoterRecord get_voter_record(const ClusterView& view);
 
 /// Returns the registered node or seed whose etcd member has `peer_url`.

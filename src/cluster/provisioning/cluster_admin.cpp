@@ -49,6 +49,12 @@ void claim_node_id(EtcdClient& etcd, const NodeAddress& address) {
   }
 }
 
+/// In a cluster that was rolled back, an addition or a removal would erase the evidence of that.
+void require_added_node(const ClusterView& view, NodeId added_node) {
+  if (added_node != 0 && !view.has_node_id(added_node))
+    throw UnavailableError(describe_lost_addition(added_node));
+}
+
 /// Returns what the removal of `node_id` still waits for, or an empty string.
 std::string advance_removal(EtcdClient& etcd, NodeId node_id, bool accepts_data_loss) try {
   const std::string removed_key = make_node_key(kRemovedPrefix, node_id);
@@ -80,12 +86,14 @@ NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& setting
     const bool is_repeated =
         host.api_port ? node.address.api_port == host.api_port : !view.nodes.contains(node_id);
     if (node.address.host == host.host && node.zone == host.zone && is_repeated) {
-      directory_.write_client_config();  // The earlier command may have been interrupted.
+      // The earlier command may have been interrupted.
+      directory_.write_client_config(view.has_node_id(node_id) ? node_id : 0);
       update_seeds(view);
       return node_id;
     }
     highest_id = std::max(highest_id, node_id);
   }
+  require_added_node(view, directory_.read_added_node());
   if (!view.removed_nodes.empty()) highest_id = std::max(highest_id, *view.removed_nodes.rbegin());
   std::optional<NodeId> claimed_id;  // By a command that was interrupted before it wrote the directory.
   for (const NodeAddress& pending : view.pending_nodes) {
@@ -103,7 +111,7 @@ NodeId ClusterAdmin::add_node(const HostEntry& host, const NodeSettings& setting
 
 void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout, bool accepts_data_loss) {
   const auto deadline = Clock::now() + timeout;
-  begin_removal(node_id);
+  begin_removal(node_id, accepts_data_loss);
   for (std::string logged_obstacle;; std::this_thread::sleep_for(kPollInterval)) {
     const std::string obstacle = advance_removal(etcd_, node_id, accepts_data_loss);
     if (obstacle.empty()) break;
@@ -118,16 +126,17 @@ void ClusterAdmin::remove_node(NodeId node_id, std::chrono::seconds timeout, boo
   update_seeds(fetch_view(etcd_));
 }
 
-void ClusterAdmin::begin_removal(NodeId node_id) {
+void ClusterAdmin::begin_removal(NodeId node_id, bool accepts_data_loss) {
   const File lock = directory_.acquire_lock();
   const std::string prefix = kRemovedPrefix;
   for (const auto deadline = Clock::now() + kBaseTimeout;; std::this_thread::sleep_for(kPollInterval)) {
     const ClusterView view = fetch_view(etcd_);
     if (view.removed_nodes.contains(node_id)) return;
-    if (!view.nodes.contains(node_id) && !directory_.load_nodes().contains(node_id) &&
-        std::ranges::count(view.pending_nodes, node_id, &NodeAddress::id) == 0) {
+    const NodeId added_node = directory_.read_added_node();
+    if (!view.has_node_id(node_id) && !directory_.load_nodes().contains(node_id) &&
+        (added_node == 0 || node_id != added_node))
       throw InvalidInputError(fmt::format("the cluster has no node {}", node_id));
-    }
+    if (!accepts_data_loss) require_added_node(view, added_node);
     if (view.get_healthy_node_ids().size() == (view.is_healthy(node_id) ? 1 : 0))
       throw InvalidInputError(fmt::format("cannot remove node {}: no other node is healthy", node_id));
     // Concurrent commands must not each rely on the node that the other removes.

@@ -231,18 +231,20 @@ void ClusterDirectory::write_node(NodeConfig config, const NodeSettings& setting
   save_node_config(config, get_node_config_file(config.address.id));
 }
 
+NodeId ClusterDirectory::read_added_node() const try {
+  return load_client_config(get_client_config_file()).added_node;
+} catch (const InvalidInputError& error) {
+  spdlog::debug("client.toml has no added_node: {}", error.what());
+  return 0;
+}
+
 void ClusterDirectory::write_client_config(NodeId added_node) const {
   ClientConfig client{.ca_certificate = read_file(get_operator_credentials().ca_file)};
   for (const auto& [node_id, node] : load_nodes()) {
     client.endpoints.push_back(node.address.get_api_url());
     client.token = node.tokens.client.front();
   }
-  client.added_node = added_node;
-  try {
-    if (added_node == 0) client.added_node = load_client_config(get_client_config_file()).added_node;
-  } catch (const InvalidInputError& error) {
-    spdlog::debug("no earlier added_node is kept: {}", error.what());
-  }
+  client.added_node = std::max(added_node, read_added_node());
   save_client_config(client, get_client_config_file());
 }
 

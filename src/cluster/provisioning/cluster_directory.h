@@ -56,7 +56,10 @@ class ClusterDirectory {
   /// it forms no second one.
   void record_formation() const;
 
-  /// With an `added_node` of 0, the file keeps its value.
+  /// The `added_node` of client.toml, or 0 if the file is missing or invalid.
+  NodeId read_added_node() const;
+
+  /// The file keeps its `added_node` if that is higher.
   void write_client_config(NodeId added_node = 0) const;
 
   /// Renames node-I to removed-node-I.
