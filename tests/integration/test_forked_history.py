@@ -68,6 +68,9 @@ def test_abandoned_recovery_yields_to_the_majority(tmp_path, small_input, varian
         wait_until(lambda: any("lost writes" in cluster.read_log(node_id) for node_id in range(3)))
         assert "lost writes" in cluster.read_log(0)
         assert_downloads(cluster, "job", digest)
+        if variant == "unstarted":  # A recovered member makes the others exit. Its wait has a timeout.
+            assert ("it first listens" in cluster.read_log(0).rpartition("as the only voter")[2]
+                    or all("member has exited" not in cluster.read_log(node_id) for node_id in (1, 2)))
         assert variant == "emptied_survivor" or list(cluster.get_machine(0).glob("data/etcd/member/wal/*"))
         accept_lost_writes(cluster, 0, 1)
         cluster.start_all()

@@ -129,9 +129,12 @@ class Membership::Impl {
     const auto is_lost_voter = [&](const auto& entry) {
       return entry.second.voter && !entry.second.alive && !view->desired_voters.contains(entry.first);
     };
-    return {
-        view->revision != 0, registration_.is_connected(), view->desired_voters.contains(config_.address.id),
-        std::ranges::any_of(view->nodes, is_lost_voter), view->removed_nodes.contains(config_.address.id)};
+    return {view->revision != 0,
+            registration_.is_connected(),
+            view->desired_voters.contains(config_.address.id),
+            std::ranges::any_of(view->nodes, is_lost_voter),
+            view->removed_nodes.contains(config_.address.id),
+            get_generation(view->revision)};
   }
 
   void save_state() {

@@ -45,8 +45,10 @@ bool may_predate_growth(const MemberAction& action, const MemberObservation& obs
 
 /// Whether the earlier voters may have gone on. They would exit when the recovered member answers them.
 bool may_be_abandoned_recovery(const MemberAction& action, const MemberObservation& observation) {
-  return action.kind == MemberAction::kRestart && !observation.cluster.is_known &&
-         get_generation(observation.self.recorded_voters.revision) != 0;
+  // During its recovery, the node may have received the membership of the earlier voters.
+  const std::int64_t generation = get_generation(observation.self.recorded_voters.revision);
+  return action.kind == MemberAction::kRestart && generation != 0 &&
+         generation != observation.cluster.generation;
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ struct ClusterState {
   bool is_desired_voter = false;
   bool has_lost_voter = false;  ///< One that is down, and that the coordinator is about to remove.
   bool is_removed = false;      ///< This node is, so it may reach a quorum without being connected.
+  std::int64_t generation = 0;  ///< Of the membership that the node has received, or 0.
 };
 
 struct MemberObservation {
