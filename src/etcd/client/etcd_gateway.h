@@ -62,6 +62,8 @@ class EtcdGateway {
 
   /// Whether no second member answered the latest call of confirm_reply.
   bool lacks_witness() const { return lacks_witness_; }
+  /// Makes lacks_witness true until the next confirmed reply.
+  void record_missing_witness() { lacks_witness_ = true; }
 
   /// Keeps the current member if it is among `endpoints`. Those of `departing_endpoints` are a last resort.
   void set_endpoints(std::vector<std::string> endpoints,

@@ -111,9 +111,11 @@ bool EtcdSupervisor::handle_requests() {
     member_.stop_process();
     member_.record_leader(false);
     member_.mark_rebooted();
+    // This node may now reach only one member. If it renewed its lease, it would delay requests and jobs.
+    context_.etcd.get_gateway().record_missing_witness();
     has_yielded_intact_ = self.disk == DiskState::kIntact;
     yield_deadline_ = Clock::now() + kYieldDuration;
-    spdlog::info("stopped the etcd member, which has no leader, so that a waiting voter can start");
+    spdlog::info("stopped the etcd member, which serves no node, so that a waiting voter can start");
   });
   const auto stop_for_removal = [this] {
     member_.stop_process();
