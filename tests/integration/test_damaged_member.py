@@ -68,6 +68,16 @@ def test_damaged_member_changes_no_answer(tmp_path, small_input, damage):
             assert cluster.read_saved_revision(node_id) < 1 << 20
 
 
+def test_rebooted_voter_starts_beside_two_members_that_differ(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        store_damaged_upload(cluster, small_input, "missing_job")
+        cluster.simulate_reboot(2)
+        cluster.start_processes([0, 1])
+        wait_until(lambda: cluster.call_etcd(0, "kv/put", {"key": "eA=="}))  # Node 2 has the shortest log.
+        cluster.start_processes([2])
+        wait_until(lambda: cluster.get_job_code("job", 1) == 200)
+
+
 def test_damaged_state_files_neither_stop_a_node_nor_spread(tmp_path):
     with MachineCluster(tmp_path, 3) as cluster:
         paths = [cluster.get_machine(node_id) / "data/cluster/state.json" for node_id in range(3)]

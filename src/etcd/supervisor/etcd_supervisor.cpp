@@ -107,7 +107,8 @@ bool EtcdSupervisor::handle_requests() {
   });
   requests_.handle_request(MemberRequest::kConfirmVoters, [this] { member_.confirm_voters(); });
   requests_.handle_request(MemberRequest::kYield, [&] {
-    if (!self.is_running || is_recovering_ || status_.leader_id != 0) return;
+    // Two members that differ can elect a leader, but their nodes get no lease until a third one starts.
+    if (!self.is_running || is_recovering_ || self.has_leader) return;
     member_.stop_process();
     member_.record_leader(false);
     member_.mark_rebooted();
