@@ -7,8 +7,9 @@
 # It exits with 124 after NIGHTLY_TIMEOUT_SECONDS, by default six hours, and leaves the job running.
 # It exits with 1 instead of replacing the result of a run that began later. OUTPUT.runs and OUTPUT.lock have their order.
 # Of the ended jobs whose names start with nightly-YYYY-MM-DD, it keeps the last NIGHTLY_KEPT_JOB_COUNT, by default 7,
-# for the status page and its estimate of the time left. It also keeps those that ended after its own, and those for which
-# this user runs the script on this machine. A JOB with another name is deleted after its download.
+# for the status page and its estimate of the time left. A JOB with another name is deleted after its download.
+# It also keeps those that ended after its own, and those of other runs on any machine. A run shows that it needs its job
+# by a job nightly-hold-*, which it uploads again every minute. If the run is killed, that expires like any idle upload.
 set -eu
 
 if [ $# -ne 4 ] && { [ $# -ne 3 ] || [ "$1" = --uploaded ]; }; then
@@ -106,7 +107,7 @@ register_run() {
   esac
   case $last_event in
     begin*) run_number=${last_event##* } ;;
-    *) run_number=$NIGHTLY_RUN_NUMBER ;;
+    *) run_number=$new_run_number ;;
   esac
   echo "begin $job $digest $run_number" >>"$run_log"
 }
@@ -131,6 +132,37 @@ delete_job() {
   run_until_deadline delete "$1" --job-id "$2" >/dev/null
 }
 
+compute_checksum() {
+  printf %s "$1" | cksum | cut -d ' ' -f 1
+}
+
+# Usage: get_hold_prefix NAME
+get_hold_prefix() {
+  echo "nightly-hold-$(compute_checksum "$1")-"
+}
+
+renew_hold() {
+  echo 0 | run_with_timeout dfamin upload "$hold" - --retry-timeout 0 >/dev/null 2>&1
+}
+
+release_hold() {
+  [ -n "$renewal_pid" ] || return 0
+  kill "$renewal_pid" 2>/dev/null || true
+  renewal_pid=
+  dfamin delete "$hold" >/dev/null || true
+}
+
+# Keeps other runs from deleting the job until this one exits. A run that resumes it has the same hold.
+hold_job() {
+  hold=$(get_hold_prefix "$job")$(compute_checksum "$(uname -n):$resolved_output")
+  # An upload to full disks fails, but creates the hold. The run can then still download and clean up.
+  renew_hold || run_until_deadline status "$hold" >/dev/null 2>&1 ||
+    echo 0 | run_until_deadline upload "$hold" - >/dev/null
+  while sleep 60 && kill -0 $$ && [ "$(date +%s)" -lt "$deadline" ]; do renew_hold || true; done >/dev/null 2>&1 &
+  renewal_pid=$!
+  trap release_hold EXIT
+}
+
 delete_old_jobs() {
   jobs=$(run_until_deadline jobs --json)
   for name in $(read_fields name "$jobs" | grep -E "$dated_name"); do
@@ -143,23 +175,21 @@ delete_old_jobs() {
   done | LC_ALL=C sort -k 1,1 -k 2,2g | head -n "-$kept_job_count" |
     LC_ALL=C awk -v own_end="$(read_fields finished_at "$report")" 'NF == 4 && $2 < own_end + 0 { print $3, $4 }' |
     while read -r name job_id; do
-      grep -qszFx "NIGHTLY_RUN=$cluster_id/$name" /proc/[0-9]*/environ || delete_job "$name" "$job_id"
+      jobs=$(run_until_deadline jobs --json)
+      read_fields name "$jobs" | grep -q "^$(get_hold_prefix "$name")" || delete_job "$name" "$job_id"
     done
 }
 
-# A run shows that it is alive by a variable in the environment of its processes.
-cluster_id=$(sed 's/\\[rn]//g' "${DFAMIN_CONFIG:?}" | tr -d '[:space:]' | grep -o 'BEGINCERTIFICATE-*[^-]*' | cksum)
+: "${DFAMIN_CONFIG:?}"
 job=${4:-}
-if [ "${NIGHTLY_RUN:-}" != "$cluster_id/$job" ]; then
-  NIGHTLY_RUN_NUMBER=$(allocate_run_number 8>>"$run_log") # Before any request, which an outage can delay.
-  job=${job:-$(select_job)}
-  export NIGHTLY_RUN="$cluster_id/$job" NIGHTLY_RUN_NUMBER NIGHTLY_TIMEOUT_SECONDS=$((deadline - $(date +%s)))
-  exec sh "$0" "$input" "$digest" "$output" "$job"
-fi
+renewal_pid=
+new_run_number=$(allocate_run_number 8>>"$run_log") # Before any request, which an outage can delay.
+job=${job:-$(select_job)}
+if echo "$job" | grep -Eq "$dated_name"; then hold_job; fi
 register_run
 # A new run whose input is refused has nothing to resume.
 end_refused_run() {
-  [ "$1" -ne 2 ] || [ "$run_number" -ne "$NIGHTLY_RUN_NUMBER" ] || echo "end $job $digest" >>"$run_log"
+  [ "$1" -ne 2 ] || [ "$run_number" -ne "$new_run_number" ] || echo "end $job $digest" >>"$run_log"
   exit "$1"
 }
 

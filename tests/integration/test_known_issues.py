@@ -6,7 +6,6 @@ import subprocess
 import pytest
 from local_cluster import wait_until
 from small_automata import write_text
-from test_nightly_runs import is_job_of_paused_run_kept
 from test_recovery import SCRATCH_RETENTION, start_deep_job
 from test_transfer import encode_table, write_parts
 
@@ -76,12 +75,6 @@ def test_invalid_replacement_of_a_stored_part_is_not_forgotten(cluster, job_name
     cluster.run("upload", job_name, new_first, exit_code=2)
     process = cluster.run("submit", job_name, new_second, exit_code=None)
     require_promise(process.returncode == 2, "the old first part was accepted with the new second one")
-
-
-def test_nightly_clean_up_keeps_the_job_of_a_run_that_it_cannot_see(start_cluster, tmp_path):
-    other_machine = ("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc")
-    require_promise(is_job_of_paused_run_kept(start_cluster(1), tmp_path, other_machine),
-                    "the job was deleted before its download")
 
 
 def test_one_node_needs_no_more_disk_than_each_of_three_copies(dfamin, small_input):

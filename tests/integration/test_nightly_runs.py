@@ -141,7 +141,8 @@ def test_clean_up_keeps_unfinished_jobs_and_those_of_live_runs(start_cluster, di
         paused_run.send_signal(signal.SIGSTOP)
         cluster.run("submit", alive, "0.dfa", "--wait")
         assert run_nightly(cluster, *arguments, NIGHTLY_KEPT_JOB_COUNT="1") == 0
-        assert list_job_names(cluster) == [uploading, alive, own]
+        *names, hold = list_job_names(cluster)
+        assert names == [uploading, alive, own] and hold.startswith("nightly-hold-")
         paused_run.send_signal(signal.SIGCONT)
         assert paused_run.wait(TIMEOUT_SECONDS) == 0
     cluster.run("submit", uploading, "--wait")
@@ -165,6 +166,22 @@ def is_job_of_paused_run_kept(cluster, directory, clean_up_prefix=()):
 
 def test_clean_up_sees_a_run_with_another_copy_of_the_configuration(start_cluster, tmp_path):
     assert is_job_of_paused_run_kept(start_cluster(1), tmp_path)
+
+
+def test_clean_up_keeps_the_job_of_a_run_on_another_machine(start_cluster, tmp_path):
+    other_machine = ("unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc")
+    assert is_job_of_paused_run_kept(start_cluster(1), tmp_path, other_machine)
+
+
+def test_live_run_renews_its_hold(start_cluster, digests, tmp_path):
+    cluster = start_cluster(1)
+    write_text(tmp_path / "bin/sleep", "#!/bin/sh\nexec /bin/sleep 0.2\n").chmod(0o755)
+    with start_nightly(cluster, "--uploaded", digests[0], "out.dfa", "nightly-2020-01-01",
+                       PATH=f"{tmp_path}/bin:{BINARY.parent}:{os.environ['PATH']}"):
+        wait_for_first_run("out.dfa")
+        [hold] = list_job_names(cluster)
+        cluster.run("delete", hold)
+        wait_until(lambda: list_job_names(cluster) == [hold])
 
 
 def test_delete_spares_a_job_with_another_id(cluster, job_name, digests):
