@@ -124,7 +124,6 @@ publish_result() {
   sync "$resolved_output.lock"
   run_until_deadline download "$job" --expect-input-digest "$digest" -o "$output" --report "$output.json" >/dev/null
   report=$(tr -d ' \n' <"$output.json")
-  echo "end $job $digest" >>"$run_log"
 }
 
 # Usage: delete_job NAME JOB_ID
@@ -200,8 +199,12 @@ else
   run_until_deadline submit "$job" "$input" --expect-input-digest "$digest" --wait || end_refused_run $?
 fi
 publish_result 9>>"$resolved_output.lock"
-if ! echo "$job" | grep -Eq "$dated_name"; then
-  delete_job "$job" "$(read_fields job_id "$report")"
-  echo "delete $job $digest" >>"$run_log"
-fi
 delete_old_jobs
+# "end" follows the last request, because the repetition of an interrupted run must keep its number.
+if echo "$job" | grep -Eq "$dated_name"; then
+  release_hold
+  echo "end $job $digest" >>"$run_log"
+else
+  delete_job "$job" "$(read_fields job_id "$report")"
+  printf '%s\n' "end $job $digest" "delete $job $digest" >>"$run_log"
+fi

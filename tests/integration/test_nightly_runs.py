@@ -93,6 +93,20 @@ def test_order_of_runs_does_not_depend_on_their_first_request(cluster, job_name,
     assert read_table(Path("out.dfa"))[0] == [(1, 0)]
 
 
+@pytest.mark.parametrize("name, failing_command", [("nightly-2020-01-01", "jobs"), ("undated", "delete")])
+def test_run_that_failed_in_its_clean_up_keeps_its_order(start_cluster, digests, tmp_path, name,
+                                                         failing_command):
+    cluster = start_cluster(1)
+    proxy = f'#!/bin/sh\n[ "$1" != {failing_command} ] || exit 124\nexec "{BINARY}" "$@"\n'
+    write_text(tmp_path / "bin/dfamin", proxy).chmod(0o755)
+    arguments = ["0.dfa", digests[0], "out.dfa", name]
+    assert run_nightly(cluster, *arguments, PATH=f"{tmp_path}/bin:{os.environ['PATH']}") == 124
+    assert read_table(Path("out.dfa"))[0] == [(0, 0)]
+    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", "corrected") == 0
+    assert run_nightly(cluster, *arguments) == 1
+    assert read_table(Path("out.dfa"))[0] == [(1, 0)]
+
+
 def test_result_has_the_symbol_names_of_the_input(cluster, job_name, digests):
     path = write_text(Path("input.att"), "0\t1\t97\t97\n1\t2\t8364\t8364\n2\n")
     assert run_nightly(cluster, path, cluster.run_json("info", path)["digest"], "out.att", job_name) == 0
