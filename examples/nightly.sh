@@ -144,9 +144,23 @@ renew_hold() {
   echo 0 | run_with_timeout dfamin upload "$hold" - --retry-timeout 0 >/dev/null 2>&1
 }
 
+renew_hold_periodically() {
+  sleep_pid=
+  trap '[ -z "$sleep_pid" ] || kill "$sleep_pid"; exit' TERM
+  while [ "$(date +%s)" -lt "$deadline" ]; do
+    sleep 60 &
+    sleep_pid=$!
+    wait "$sleep_pid"
+    sleep_pid=
+    kill -0 $$ || return
+    renew_hold || true
+  done
+}
+
 release_hold() {
   [ -n "$renewal_pid" ] || return 0
   kill "$renewal_pid" 2>/dev/null || true
+  wait "$renewal_pid" 2>/dev/null || true # A renewal after the deletion would create the hold again.
   renewal_pid=
   dfamin delete "$hold" >/dev/null || true
 }
@@ -157,7 +171,7 @@ hold_job() {
   # An upload to full disks fails, but creates the hold. The run can then still download and clean up.
   renew_hold || run_until_deadline status "$hold" >/dev/null 2>&1 ||
     echo 0 | run_until_deadline upload "$hold" - >/dev/null
-  while sleep 60 && kill -0 $$ && [ "$(date +%s)" -lt "$deadline" ]; do renew_hold || true; done >/dev/null 2>&1 &
+  renew_hold_periodically >/dev/null 2>&1 &
   renewal_pid=$!
   trap release_hold EXIT
 }
