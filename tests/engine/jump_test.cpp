@@ -198,7 +198,7 @@ TEST(Jumps, GiveTheDeeperSourceTheGreaterTag) {
   }
 }
 
-TEST(Jumps, ContinueFromSavedDepths) {
+TEST(Jumps, ContinueFromSavedDepthsAndValues) {
   const Automaton input = make_generator({.family = "mixed",
                                           .state_count = 12'000,
                                           .symbol_count = 8,
@@ -208,17 +208,20 @@ TEST(Jumps, ContinueFromSavedDepths) {
   SimulatedJob undisturbed(input, 1, 1);
   undisturbed.run_epoch(kEagerOptions);
   std::uint64_t partial_depth_count = 0;
+  std::uint64_t value_count = 0;
   for (std::uint64_t seed = 0; seed < 4; ++seed) {
     SimulatedJob job(input, kRankCount, seed);
     for (std::uint64_t limit = 40; !job.run_epoch(kEagerOptions, limit); limit += 4) {
       const JumpProgress& progress = job.get_checkpoint().jump_progress;
       partial_depth_count += !progress.depths.empty() && progress.has_exact_depths == 0;
+      value_count += !progress.values.empty();
       if (!progress.depths.empty()) job.change_membership();
     }
     EXPECT_EQ(job.get_checkpoint().progress.numbering_digest,
               undisturbed.get_checkpoint().progress.numbering_digest);
   }
   EXPECT_GT(partial_depth_count, 0);
+  EXPECT_GT(value_count, 0);
 }
 
 std::string get_stage_name(const JumpProgress& progress) {

@@ -50,13 +50,27 @@ def test_small_nodes_stay_within_their_limit_and_number_blocks_alike(start_small
             assert read_process_bytes(cluster.get_process_id(node_id), "VmHWM") <= limit_mib * MEBIBYTE
 
 
-def test_smaller_node_gets_a_smaller_share(start_small_cluster, tmp_path):
-    cluster = start_small_cluster(3, 144)
-    restart_with_limit(cluster, [2], 100)
+@pytest.mark.parametrize(("state_count", "large_limit_mib", "small_limit_mib"),
+                         [(2_000_000, 208, 128), (1_000_000, 144, 100)])
+def test_smaller_node_gets_a_smaller_share(start_small_cluster, dfamin, tmp_path, state_count,
+                                           large_limit_mib, small_limit_mib):
+    cluster = start_small_cluster(3, large_limit_mib)
+    restart_with_limit(cluster, [2], small_limit_mib)
     path = tmp_path / "input.dfa"
-    expected = cluster.run_json("generate", "ids", "--states", 1_000_000, "-o", path)
+    expected = cluster.run_json("generate", "ids", "--states", state_count, "-o", path)
+    assert get_least_limit_mib(dfamin, path, 3) > small_limit_mib  # Equal shares do not fit.
     status = cluster.run_json("submit", "unequal", path, "--wait")
     assert status["minimal_state_count"] == expected["minimal_state_count"]
+    assert sorted(status["workers"]) == [0, 1, 2]
+
+
+def test_accepted_job_with_wide_rows_completes_on_the_least_supported_limit(start_small_cluster, tmp_path):
+    cluster = start_small_cluster(1, 128)
+    path = write_wide_tree(tmp_path / "wide.dfa", 17_000, 4096)
+    expected = cluster.run_json("minimize", path, "-o", tmp_path / "minimal.dfa", "--threads", 2)
+    status = cluster.run_json("submit", "wide", path, "--wait")
+    assert (status["digest"], status["attempt"]) == (expected["digest"], 1)
+    assert read_process_bytes(cluster.get_process_id(0), "VmHWM") <= 128 * MEBIBYTE
 
 
 def test_job_that_cannot_fit_stalls_with_the_figures_and_the_queue_moves_on(start_small_cluster, tmp_path):
