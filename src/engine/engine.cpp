@@ -76,6 +76,7 @@ VerifiedResult minimize_input(const Shard& shard, Checkpoint& checkpoint, Refine
   VerificationTask task{checkpoint.input, checkpoint.input_checksum, checkpoint.quotient, saved_progress,
                         save_progress};
   task.begin_save = [&] { sink.begin_save(); };
+  task.is_resumed = !loads_input;
   task.batch_bytes = options.verification_batch_bytes;
   if (loads_input) task.take_loaded_input = [&] { return std::exchange(cache, {}).input.take_pieces(); };
   return verify_quotient(Shard(shard, certificate_store, shard.placement), task);

@@ -111,6 +111,8 @@ void Progress::record_saved_keys(StateId end_state, Uint128 signature_balance) {
 }
 
 bool Progress::is_save_due(double interval_fraction) const {
+  constexpr double kResumedIntervalFraction = 0.1;
+  if (task_.is_resumed) interval_fraction *= kResumedIntervalFraction;
   return task_.save_progress && unsaved_time_ >= interval_fraction * task_.progress_interval;
 }
 

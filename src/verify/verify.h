@@ -11,6 +11,9 @@
 
 namespace dfamin {
 
+/// The storage, per input state, that estimate_resources leaves at least for the output rows and the keys.
+inline constexpr std::uint64_t kOutputAndKeyBytesPerState = 32;
+
 struct VerifiedPiece {
   PieceLocation location;
   std::uint64_t digest = 0;  ///< digest_rows or digest_state_map of what the checks read.
@@ -49,6 +52,10 @@ struct VerificationTask {
   std::function<std::chrono::steady_clock::time_point()> get_time = std::chrono::steady_clock::now;
   /// Precedes each collective write with Retention::kSave, on every rank.
   std::function<void()> begin_save = [] {};
+  /// A fault has interrupted an earlier run, and the next may come as soon. The run then has shorter ranges
+  /// and a shorter `progress_interval`, and saves the keys of the signatures within
+  /// kOutputAndKeyBytesPerState.
+  bool is_resumed = false;
 };
 
 struct VerifiedResult {

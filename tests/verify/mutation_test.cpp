@@ -41,6 +41,7 @@ class MutationTest : public testing::Test {
     std::vector<Bytes> saves;
     RunOptions options = draw_options();
     if (draw_below(4) == 0) options.save_progress = [&](Bytes save) { saves.push_back(std::move(save)); };
+    options.is_resumed = options.rank_count % 2 == 0;
     std::string verdict = stored.get_verdict(options);
     if (saves.empty()) return verdict;
     options = draw_options();

@@ -1,5 +1,7 @@
 #include "verify/progress.h"
 
+#include <set>
+
 #include "tests/verify/stored_proof.h"
 
 namespace dfamin {
@@ -7,11 +9,44 @@ namespace {
 
 constexpr StateId kBaseCount = 12;
 
+/// Returns the offset of the position of `check` in the saved progress of `stored`.
+std::size_t get_position_offset(const StoredProof& stored, std::uint32_t check) {
+  constexpr std::size_t kKeyOffset = 32;
+  return kKeyOffset + verify::MultisetHasher::get_key_size(stored.input.shape.symbol_count) +
+         check * sizeof(StateId);
+}
+
 /// Edits the saved progress of `stored`, so that it skips `check`.
 void mark_check_complete(const StoredProof& stored, std::uint32_t check, Bytes& save) {
-  constexpr std::size_t kKeyOffset = 32;
-  const std::size_t key_size = verify::MultisetHasher::get_key_size(stored.input.shape.symbol_count);
-  std::memcpy(&save[kKeyOffset + key_size + check * sizeof(StateId)], &kNoState, sizeof(StateId));
+  std::memcpy(&save[get_position_offset(stored, check)], &kNoState, sizeof(StateId));
+}
+
+/// A cycle of `length` distinct states, each of which precedes `spacing` - 1 unreachable ones.
+Automaton make_cycle(StateId length, StateId spacing = 1) {
+  std::vector<std::vector<StateId>> rows;
+  for (StateId state = 0; state < length * spacing; ++state)
+    rows.push_back({state == 0 ? 1U : 0U, (state + spacing) % (length * spacing)});
+  return make_automaton(rows);
+}
+
+/// Keeps only the first save of each resumed run. Returns the positions of the signature check in those.
+std::set<StateId> list_resumed_positions(StoredProof& stored) {
+  const std::size_t offset = get_position_offset(stored, verify::get_signature_check(stored.quotient));
+  std::set<StateId> positions;
+  Bytes saved_progress;
+  for (Rank run = 0; run < 100; ++run) {
+    std::vector<Bytes> saves;
+    EXPECT_EQ(stored.get_verdict({.rank_count = 1 + run % 3,
+                                  .saved_progress = saved_progress,
+                                  .save_progress = [&](Bytes save) { saves.push_back(std::move(save)); },
+                                  .is_resumed = true}),
+              kAccepted);
+    if (saves.empty()) return positions;
+    saved_progress = saves[0];
+    positions.insert(ByteReader(ByteSpan(saved_progress).subspan(offset)).read_value<StateId>());
+  }
+  ADD_FAILURE() << "the saves do not advance";
+  return positions;
 }
 
 /// Two copies of an automaton with enough symbols that the signature sweep saves its progress.
@@ -55,13 +90,10 @@ TEST(ProgressTest, ResumesWithAnotherRankCount) {
 
 TEST(ProgressTest, ResumesSweepOfSeveralChecks) {
   constexpr StateId kStateCount = 2 * kBaseCount;
-  std::vector<std::vector<StateId>> cycle;
-  for (StateId state = 0; state < kStateCount; ++state)
-    cycle.push_back({state == 0 ? 1U : 0U, (state + 1) % kStateCount});
   // Enough for the records of the jump, but not for all rows.
   constexpr std::size_t kBatchBytes = kStateCount * sizeof(JumpRecord) + 1;
   // The keys of the cycle are not saved, so only the position of its jump advances.
-  for (const Automaton& input : {make_doubled_automaton(), make_automaton(cycle)}) {
+  for (const Automaton& input : {make_doubled_automaton(), make_cycle(kStateCount)}) {
     StoredProof stored(build_proof(input, {{1, JumpRule::kDistance}}), /*is_remote=*/true);
     std::vector<Bytes> saves;
     const auto record_save = [&](Bytes save) { saves.push_back(std::move(save)); };
@@ -72,6 +104,26 @@ TEST(ProgressTest, ResumesSweepOfSeveralChecks) {
       EXPECT_EQ(stored.get_verdict({3, 0, save}), kAccepted);
     }
   }
+}
+
+// The rows have too few patches for an undisturbed run to save keys, and fit in one of its ranges.
+TEST(ProgressTest, ResumedRunSavesWithinTheSignatureSweep) {
+  constexpr StateId kLength = 96;
+  for (const bool is_remote : {false, true}) {
+    StoredProof stored(build_proof(make_cycle(kLength, 8), {{1, JumpRule::kDistance}}), is_remote);
+    const std::set<StateId> positions = list_resumed_positions(stored);
+    ASSERT_GE(positions.size(), 4);
+    EXPECT_GE(*positions.rbegin(), kLength * 3 / 4);
+  }
+}
+
+// A cycle has two keys a state, which leave no storage for the output rows.
+TEST(ProgressTest, ResumedRunSavesKeysOnlyWithinTheEstimatedStorage) {
+  constexpr StateId kLength = 512;
+  StoredProof stored(build_proof(make_cycle(kLength)));
+  const std::set<StateId> positions = list_resumed_positions(stored);
+  ASSERT_GE(positions.size(), 2);
+  EXPECT_LT(*positions.rbegin(), kLength * 3 / 4);
 }
 
 TEST(ProgressTest, CountsEachRowOnceIfSomeRangeEndsAreNotSaved) {

@@ -107,6 +107,7 @@ std::string StoredProof::get_verdict(const RunOptions& options) {
                           options.save_progress,
                           std::chrono::milliseconds(0),
                           options.batch_bytes};
+    task.is_resumed = options.is_resumed;
     if (options.save_seed) {
       task.progress_interval = std::chrono::seconds(1);
       task.get_time = [random = std::mt19937(*options.save_seed),

@@ -25,6 +25,7 @@ struct RunOptions {
   std::function<void(std::vector<LoadedPiece>&)> edit_loaded_input;
   /// If set, a save is due only at the range ends that this seed selects.
   std::optional<std::uint32_t> save_seed;
+  bool is_resumed = false;
 };
 
 /// A Proof in a SegmentStore. The input has two pieces per chunk.

@@ -34,6 +34,15 @@ struct Signature {
   }
 };
 
+/// Returns how many keys a run saves whatever that costs, or 0 except on rank 0, which has the datasets.
+std::uint64_t get_unconditional_key_count(const Context& context) {
+  if (!context.task.is_resumed || context.shard.rank != 0) return 0;
+  std::uint64_t spare_bytes = kOutputAndKeyBytesPerState * context.shard.shape.state_count;
+  for (const DatasetSegment& entry : context.task.quotient.output.rows)
+    spare_bytes -= std::min<std::uint64_t>(spare_bytes, entry.segment.size);
+  return spare_bytes / sizeof(DistinctKeys::Key);
+}
+
 /// Adds each signature of a batch to Totals::signature_balance and to `keys`.
 class SignatureCheck final : public OutputCheck {
  public:
@@ -47,7 +56,8 @@ class SignatureCheck final : public OutputCheck {
         keys_(keys.emplace(context.shard, progress_.key_segments, splits.get_subblock_count())),
         ancestry_(context, splits.get_lineage()),
         hasher_(progress_.get_seed(), context.shard.shape.symbol_count),
-        max_stolen_key_count_(plan_memory(context.shard, context.task.get_batch_bytes()).stolen_key_count) {
+        max_stolen_key_count_(plan_memory(context.shard, context.task.get_batch_bytes()).stolen_key_count),
+        unconditional_key_count_(get_unconditional_key_count(context)) {
     progress_.totals.subblock_count = splits.get_subblock_count();
     progress_.totals.key_count = keys_.get_key_count();
   }
@@ -89,13 +99,15 @@ class SignatureCheck final : public OutputCheck {
   }
 
   /// Storing a key sends about as many bytes as fetching the ancestors of two or three patch targets. Keys
-  /// are saved only where that adds little to the work that it protects.
+  /// are saved only where that adds little to the work that it protects, or after a fault.
   bool prepare_save(const Totals& totals, StateId end_state) override {
     constexpr std::size_t kMinPatchesPerSavedKey = 16;
     const std::vector<Summary> counts = exchange_summaries(
         communicator_, {static_cast<std::uint32_t>(unsaved_patch_count_ / kMinPatchesPerSavedKey),
                         static_cast<std::uint32_t>(keys_.get_unsaved_count())});
-    if (sum_summaries(counts, 0) < sum_summaries(counts, 1)) return false;
+    if (sum_summaries(counts, 0) < sum_summaries(counts, 1) &&
+        !is_true_on_any_rank(communicator_, totals.key_count < unconditional_key_count_))
+      return false;
     keys_.save_keys();
     progress_.record_saved_keys(end_state, totals.signature_balance);
     unsaved_patch_count_ = 0;
@@ -153,6 +165,7 @@ class SignatureCheck final : public OutputCheck {
   Ancestry ancestry_;
   TargetHasher hasher_;
   std::size_t max_stolen_key_count_;
+  std::uint64_t unconditional_key_count_;
   std::size_t stolen_key_count_ = 0;
   SubblockList subblocks_;
   std::size_t unsaved_patch_count_ = 0;

@@ -7,6 +7,8 @@ namespace {
 
 /// The stored rows that a rank checks in a few seconds.
 constexpr std::size_t kMaxRangeBytes = 160 << 20;
+/// A range of a resumed run has about this fraction of a rank's tasks at most.
+constexpr std::size_t kResumedRangeDivisor = 8;
 
 /// Checks the row count, and that all targets are below `shape.state_count`.
 void decode_checked_rows(const PieceLocation& piece, ByteSpan encoded, const Shape& shape, PackedRows& rows) {
@@ -80,12 +82,16 @@ class SweepRunner {
  private:
   StateId propose_range_end() const {
     if (!context_.task.save_progress) return kNoState;
+    const std::size_t max_task_count =
+        context_.task.is_resumed ? sweep_.tasks.size() / kResumedRangeDivisor + 1 : SIZE_MAX;
     std::size_t bytes = 0;
+    std::size_t task_count = 0;
     for (const PieceTask& task : std::span(sweep_.tasks).subspan(next_task_)) {
+      const bool is_full =
+          bytes >= std::min(kMaxRangeBytes, context_.task.get_batch_bytes()) || task_count >= max_task_count;
       // Extra tasks can share their first state, and a range must not be empty.
-      if (bytes >= std::min(kMaxRangeBytes, context_.task.get_batch_bytes()) &&
-          task.first_state != sweep_.tasks[next_task_].first_state)
-        return task.first_state;
+      if (is_full && task.first_state != sweep_.tasks[next_task_].first_state) return task.first_state;
+      ++task_count;
       for (const TaskPiece& piece : task.pieces) bytes += piece.location.range.size;
     }
     return kNoState;
