@@ -82,6 +82,7 @@ struct Checkpoint {
   JumpProgress jump_progress;
   BatchSchedule batch_schedule;
   Quotient quotient;                     ///< Filled in as the phases finish.
+  std::uint32_t has_final_traces = 0;    ///< Not 0 if no pass of hash rounds follows those of `quotient`.
   std::uint32_t output_chunk_count = 0;  ///< The input chunks whose output rows are in `quotient`.
   Bytes verification_progress;
   std::uint64_t digest = 0;  ///< Of the verified output, in Phase::kDone.

@@ -33,6 +33,7 @@ void share_checkpoint(const Shard& shard, Checkpoint& checkpoint) {
       .next_jump_check_round = checkpoint.next_jump_check_round,
       .batch_schedule = checkpoint.batch_schedule,
       .quotient = {.output = {checkpoint.quotient.output.shape}, .jumps = checkpoint.quotient.jumps},
+      .has_final_traces = checkpoint.has_final_traces,
       .output_chunk_count = checkpoint.output_chunk_count,
       .verification_progress = checkpoint.verification_progress};
   shared.jump_progress = {.has_exact_depths = checkpoint.jump_progress.has_exact_depths,

@@ -72,11 +72,16 @@ class HashRounds {
     } else {
       restore_passes();
     }
+    if (context_.checkpoint.has_final_traces != 0) {
+      extend_hashes();
+      return std::move(hashes_);
+    }
     while (evaluate_pass()) {
       run_rounds_until(kCommitDelay);
       commit_pass(/*may_start_round=*/true);
       finish_pass();
     }
+    context_.checkpoint.has_final_traces = 1;
     commit_pass(/*may_start_round=*/false);
     return std::move(hashes_);
   }
