@@ -31,6 +31,8 @@ class SimulatedJob final : private ProgressSink {
   /// Rank 0 crashes after each commit of this round, unless the rounds are over.
   void schedule_commit_crashes(std::uint32_t round) { crash_round_ = round; }
 
+  void disable_checkpoint_timer() { has_checkpoint_timer_ = false; }
+
   /// Loses, restarts or brings back a random shard. The others keep their caches.
   void change_membership();
 
@@ -49,7 +51,7 @@ class SimulatedJob final : private ProgressSink {
 
  private:
   void report_progress(const Progress& progress) override;
-  bool poll_checkpoint_timer() override { return random_() % 3 == 0; }
+  bool poll_checkpoint_timer() override { return has_checkpoint_timer_ && random_() % 3 == 0; }
   void commit_checkpoint(const Checkpoint& checkpoint) override;
 
   Shape shape_;
@@ -63,6 +65,7 @@ class SimulatedJob final : private ProgressSink {
   std::uint32_t scratch_error_count_ = 0;
   std::vector<MemoryShare> shard_shares_;
   std::optional<std::uint32_t> crash_round_;
+  bool has_checkpoint_timer_ = true;
   bool has_shared_memory_ = false;
   std::uint64_t operation_count_ = 0;
 };

@@ -127,7 +127,16 @@ void RoundLog::receive_piggyback(Piggyback piggyback) {
 void RoundLog::finish_rounds(std::uint64_t update_count) {
   has_rounds_ = true;
   update_count_ += update_count;
-  if (is_cut_requested_ && !cut_) start_cut();
+  if ((is_cut_requested_ || is_early_cut_due()) && !cut_) start_cut();
+}
+
+/// The fault that follows a recovery may come before the timer is due twice. Equal on all ranks.
+bool RoundLog::is_early_cut_due() const {
+  constexpr std::uint32_t kEarlyRoundCount = 256;
+  constexpr std::uint32_t kRoundsPerEarlyCut = 32;
+  const std::uint32_t round = context_.checkpoint.progress.round;
+  return first_round_ != 0 && round - first_round_ <= kEarlyRoundCount &&
+         round - last_cut_round_ >= kRoundsPerEarlyCut;
 }
 
 void RoundLog::flush_rounds() {
@@ -171,6 +180,7 @@ void RoundLog::start_cut() {
       cut.index = start_write(encode_records(cut.checkpoint.log));
   }
   ++cut_count_;
+  last_cut_round_ = context_.checkpoint.progress.round;
   update_count_ = 0;
   has_rounds_ = false;
   is_cut_requested_ = false;

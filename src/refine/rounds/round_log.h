@@ -72,6 +72,7 @@ class RoundLog {
   void store_updates(std::span<const MemberUpdate> updates);
   void encode_updates();
   std::future<SegmentRef> start_write(Bytes content) const;
+  bool is_early_cut_due() const;
   void start_cut();
   Rank choose_group_size() const;
   std::vector<Bytes> regroup_sections();
@@ -81,6 +82,8 @@ class RoundLog {
   void commit_cut(std::span<const Bytes> reports);
 
   const RefineContext& context_;
+  std::uint32_t first_round_ = context_.checkpoint.progress.round;  ///< Not 0 only in a resumed epoch.
+  std::uint32_t last_cut_round_ = first_round_;
   std::optional<Cut> cut_;
   std::uint64_t cut_count_ = 0;
   std::uint64_t segment_count_ = 0;
