@@ -37,7 +37,8 @@ void visit_fields(auto& checkpoint, std::uint32_t version, auto visit) {
   visit_each(jump_progress.search_states, jump_progress.depth_schedule, jump_progress.equation,
              jump_progress.equation_direction, jump.round, jump.rule, jump.symbol, jump.records);
   if (version == 7) return;
-  visit_each(jump_progress.links, jump_progress.link_kind, checkpoint.has_final_traces);
+  visit_each(jump_progress.links, jump_progress.link_kind, jump_progress.value_states,
+             checkpoint.has_final_traces);
 }
 
 void visit_jumps(auto& jumps, auto visit) {

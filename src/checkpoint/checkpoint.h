@@ -49,6 +49,7 @@ struct JumpProgress {
       finished_jump;  ///< The jump of this round, if only the round itself remains. Otherwise of round 0.
   Dataset links;      ///< The link of each state in an unfinished pointer jumping of `link_kind`.
   LinkKind link_kind = LinkKind::kNone;
+  Dataset value_states;  ///< The ExpansionState of each state at `values`. If empty, all await an expansion.
 };
 
 /// When the next round batch may start. A function of the input alone.

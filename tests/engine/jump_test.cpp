@@ -1,5 +1,6 @@
 // What jumps achieve on inputs that need thousands of plain rounds. property_test.cpp has the differential
 // tests.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -198,13 +199,17 @@ TEST(Jumps, GiveTheDeeperSourceTheGreaterTag) {
   }
 }
 
+Automaton make_scattered_chains(StateId state_count) {
+  return make_generator({.family = "mixed",
+                         .state_count = state_count,
+                         .symbol_count = 8,
+                         .depth = 1000,
+                         .numbering = StateNumbering::kHashed})
+      ->generate_automaton();
+}
+
 TEST(Jumps, ContinueFromSavedDepthsAndValues) {
-  const Automaton input = make_generator({.family = "mixed",
-                                          .state_count = 12'000,
-                                          .symbol_count = 8,
-                                          .depth = 1000,
-                                          .numbering = StateNumbering::kHashed})
-                              ->generate_automaton();
+  const Automaton input = make_scattered_chains(12'000);
   SimulatedJob undisturbed(input, 1, 1);
   undisturbed.run_epoch(kEagerOptions);
   std::uint64_t partial_depth_count = 0;
@@ -233,12 +238,7 @@ std::string get_stage_name(const JumpProgress& progress) {
 }
 
 TEST(Jumps, CommitEachStageAfterACrash) {
-  const Automaton input = make_generator({.family = "mixed",
-                                          .state_count = 12'000,
-                                          .symbol_count = 8,
-                                          .depth = 1000,
-                                          .numbering = StateNumbering::kHashed})
-                              ->generate_automaton();
+  const Automaton input = make_scattered_chains(12'000);
   SimulatedJob undisturbed(input, 1, 1);
   undisturbed.run_epoch(kEagerOptions);
   const Checkpoint& expected = undisturbed.get_checkpoint();
@@ -291,6 +291,52 @@ TEST(Jumps, ContinueEachPointerJumpingFromSavedLinks) {
     }
     EXPECT_GT(resumed_count, 0);
   }
+}
+
+// Each epoch ends with its first commit, after a few steps that each send few offers.
+TEST(Jumps, ResumedSolverRepeatsNoExpansion) {
+  const Automaton input = make_scattered_chains(6000);
+  SimulatedJob undisturbed(input, 1, 1);
+  undisturbed.run_epoch(kEagerOptions);
+  const Checkpoint& expected = undisturbed.get_checkpoint();
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SimulatedJob job(input, kRankCount, seed);
+    job.schedule_commit_crashes(expected.quotient.jumps.at(0).round);
+    RefineOptions options = kEagerOptions;
+    std::uint64_t solver_epoch_count = 0;
+    while (!job.run_epoch(options, /*operation_limit=*/UINT64_MAX)) {
+      const JumpProgress& progress = job.get_checkpoint().jump_progress;
+      options.batch_record_count = progress.equation.empty() ? kEagerOptions.batch_record_count : 64;
+      ASSERT_LT(solver_epoch_count += !progress.values.empty(), 200);
+      if (seed >= 2) job.change_membership();
+    }
+    EXPECT_GT(solver_epoch_count, 0);
+    EXPECT_EQ(job.get_checkpoint().progress.numbering_digest, expected.progress.numbering_digest);
+  }
+}
+
+// An expected failure: a step expands a fraction of the states, but its save rewrites the depths of all. So
+// an epoch commits nothing unless it lasts for a whole read and a whole write of them.
+TEST(Jumps, ResumedSearchSavesOnlyTheChangedDepths) {
+  const Automaton input = make_scattered_chains(60'000);
+  SimulatedJob undisturbed(input, 1, 1);
+  undisturbed.run_epoch(kEagerOptions);
+  SimulatedJob job(input, 2, 0);
+  job.schedule_commit_crashes(undisturbed.get_checkpoint().quotient.jumps.at(0).round);
+  const JumpProgress& progress = job.get_checkpoint().jump_progress;
+  const auto run_until_step = [&](std::uint64_t step_count) {
+    while (progress.depth_schedule.step_count < step_count)
+      ASSERT_FALSE(job.run_epoch(kEagerOptions, /*operation_limit=*/UINT64_MAX));
+  };
+  ASSERT_NO_FATAL_FAILURE(run_until_step(2));
+  const Dataset earlier_depths = progress.depths;
+  ASSERT_NO_FATAL_FAILURE(run_until_step(progress.depth_schedule.step_count + 1));
+  ASSERT_FALSE(earlier_depths.empty());
+  ASSERT_EQ(progress.has_exact_depths, 0);
+  const auto kept_segment_count = std::ranges::count_if(progress.depths, [&](const DatasetSegment& entry) {
+    return std::ranges::count(earlier_depths, entry.segment, &DatasetSegment::segment) != 0;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(kept_segment_count, 0), "kept_segment_count");
 }
 
 // A jump is due after 1,024 rounds at the latest, and the checks are a quarter of the rounds apart.

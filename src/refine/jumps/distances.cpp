@@ -23,7 +23,10 @@ class DistanceSolver {
         forest_(forest),
         direction_(direction),
         parameters_(parameters),
-        relaxation_(scope.context, std::move(values), scope.is_resumed) {
+        relaxation_(scope.context, std::move(values),
+                    load_saved_column<ExpansionState>(scope.shard, progress_.value_states)
+                        .value_or(Buffer<ExpansionState>()),
+                    scope.is_resumed) {
     if (direction == Direction::kTowardStart && scope.shard.rank_count > 1)
       shortcuts_.emplace(scope.context, forest.parents, forest.depths, parameters);
     min_values_.reserve(scope.shard.chunks.size() << scope.shard.chunk_bits);
@@ -38,20 +41,27 @@ class DistanceSolver {
 
   /// Collective.
   Buffer<std::uint64_t> solve_values() && {
-    Dataset& saved_values = scope_.context.checkpoint.jump_progress.values;
     std::optional<Buffer<StateId>> target_parents;
     while (relaxation_.run_step(std::bind_front(&DistanceSolver::expand_states, this),
                                 std::bind_front(&DistanceSolver::receive_offers, this))) {
-      if (relaxation_.is_save_due()) save_column(scope_.context, relaxation_.get_values(), saved_values);
+      if (relaxation_.is_save_due()) save_progress();
       if (direction_ == Direction::kTowardStart || !relaxation_.is_forest_due()) continue;
       if (!target_parents) target_parents = select_target_parents();
       relaxation_.follow_forest(*target_parents);
     }
-    saved_values.clear();
+    progress_.values.clear();
+    progress_.value_states.clear();
     return relaxation_.take_values();
   }
 
  private:
+  /// Collective.
+  void save_progress() {
+    progress_.value_states =
+        write_saved_column<ExpansionState>(scope_.context, relaxation_.list_expansion_states());
+    save_column(scope_.context, relaxation_.get_values(), progress_.values);
+  }
+
   /// Returns the parents of the states that accept any value and have a transition to their parent.
   Buffer<StateId> select_target_parents() const {
     Buffer<StateId> parents(parameters_.size(), kNoState);
@@ -136,6 +146,7 @@ class DistanceSolver {
   }
 
   const JumpScope& scope_;
+  JumpProgress& progress_ = scope_.context.checkpoint.jump_progress;
   const StateDepths& forest_;
   Direction direction_;
   std::span<const std::uint32_t> parameters_;

@@ -33,7 +33,8 @@ struct ValueLink {
 
 }  // namespace
 
-Relaxation::Relaxation(const RefineContext& context, Buffer<std::uint64_t> values, bool is_resumed)
+Relaxation::Relaxation(const RefineContext& context, Buffer<std::uint64_t> values,
+                       std::span<const ExpansionState> states, bool is_resumed)
     : context_(context),
       values_(std::move(values)),
       is_expanded_(values_.size()),
@@ -41,12 +42,25 @@ Relaxation::Relaxation(const RefineContext& context, Buffer<std::uint64_t> value
       is_deferred_(values_.size()),
       outbox_(context.shard.rank_count),
       save_timer_(context, is_resumed),
+      max_expansion_count_(get_max_expansion_count(values_.size(), is_resumed)),
       repetition_budget_(static_cast<std::int64_t>(kInitialRepetitionsPerState * values_.size())),
       min_forest_interval_(context.options.jump_mode == JumpMode::kForced ? 1 : kMinForestInterval),
       forest_step_(min_forest_interval_) {
   for (LocalIndex index{}; index < values_.size(); ++index) {
-    if (values_[index] != 0) queue_state(index);
+    if (values_[index] == 0) continue;
+    const ExpansionState state = states.empty() ? ExpansionState::kQueued : states[index];
+    if (state == ExpansionState::kQueued) queue_state(index);
+    if (state == ExpansionState::kDeferred) is_deferred_.set_bit(index);
   }
+}
+
+Buffer<ExpansionState> Relaxation::list_expansion_states() const {
+  Buffer<ExpansionState> states(values_.size(), ExpansionState::kDone);
+  for (LocalIndex index{}; index < states.size(); ++index) {
+    if (is_deferring_ && is_deferred_.test_bit(index)) states[index] = ExpansionState::kDeferred;
+    if (is_queued_.test_bit(index)) states[index] = ExpansionState::kQueued;
+  }
+  return states;
 }
 
 bool Relaxation::run_step(absl::FunctionRef<void(std::span<const LocalIndex>)> expand,
@@ -56,10 +70,14 @@ bool Relaxation::run_step(absl::FunctionRef<void(std::span<const LocalIndex>)> e
   ++step_count_;
   repetition_budget_ += kRepetitionsPerStep;
   offer_count_ = 0;
-  while (!queue_.empty() && offer_count_ < context_.options.batch_record_count) {
+  std::size_t expansion_count = 0;
+  while (!queue_.empty() && offer_count_ < context_.options.batch_record_count &&
+         expansion_count < max_expansion_count_) {
     const std::uint32_t length = get_high(queue_.back());
     if (repetition_budget_ <= 0 && length != first_length) break;
-    expand(take_group());
+    const std::span<const LocalIndex> group = take_group();
+    expansion_count += group.size();
+    expand(group);
     if (queue_.empty() || get_high(queue_.back()) != length) merge_raised_states();
   }
 

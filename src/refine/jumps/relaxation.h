@@ -18,6 +18,9 @@ struct Offer {
   std::uint32_t tag;
 };
 
+/// Whether the value of a state has yet to be offered to its predecessors.
+enum class ExpansionState : std::uint8_t { kDone, kQueued, kDeferred };
+
 /// Raises the value of each state to the greatest that any path brings it. A value is pack_pair(length, tag),
 /// and loses 1 of its length along an edge, so this is a label-correcting search for shortest paths. In a
 /// step, each rank searches its own states by descending length, and one exchange delivers the offers to the
@@ -27,8 +30,13 @@ struct Offer {
 /// real path, by hints that depend on the topology or on timing, and may continue from saved values.
 class Relaxation {
  public:
-  /// `values` has the initial ones by LocalIndex. See SaveTimer for `is_resumed`.
-  Relaxation(const RefineContext& context, Buffer<std::uint64_t> values, bool is_resumed);
+  /// `values` has the initial ones by LocalIndex. `states` is their list_expansion_states, or empty to expand
+  /// all. See SaveTimer for `is_resumed`.
+  Relaxation(const RefineContext& context, Buffer<std::uint64_t> values,
+             std::span<const ExpansionState> states, bool is_resumed);
+
+  /// Between steps, when no offer is in flight. The result is valid on any placement.
+  Buffer<ExpansionState> list_expansion_states() const;
 
   std::span<const std::uint64_t> get_values() const { return values_; }
   Buffer<std::uint64_t> take_values() { return std::move(values_); }
@@ -94,6 +102,7 @@ class Relaxation {
   Bitmap is_deferred_;
   Outbox<Offer> outbox_;
   SaveTimer save_timer_;
+  std::size_t max_expansion_count_;  ///< Of a step.
   std::size_t offer_count_ = 0;
   std::int64_t repetition_budget_;
   std::uint64_t step_count_ = 0;

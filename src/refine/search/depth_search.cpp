@@ -13,11 +13,6 @@ constexpr std::size_t kRepetitionsPerStep = 256;
 /// A frontier with more than this fraction of the states is sorted, to read their rows sequentially.
 constexpr std::size_t kMaxSortedGap = 64;
 
-/// A search saves only between steps, so a step of one that was interrupted expands at most this fraction of
-/// the states.
-constexpr std::size_t kResumedStepDivisor = 16;
-constexpr std::size_t kMinResumedStepSize = 1024;
-
 enum Counter { kVisitedCount, kOfferCount, kHasWork, kIsSaveDue };
 
 /// The bitmap, and the messages and the result of KnownStates::insert_visited_states.
@@ -55,8 +50,7 @@ DepthSearch::DepthSearch(const RefineContext& context, DepthGoal goal, std::span
       repetition_budget_(context.options.jump_mode == JumpMode::kForced
                              ? depths.size() / 4
                              : kRepetitionsPerState * depths.size()),
-      max_expansion_count_(is_resumed ? std::max(depths.size() / kResumedStepDivisor, kMinResumedStepSize)
-                                      : SIZE_MAX),
+      max_expansion_count_(get_max_expansion_count(depths.size(), is_resumed)),
       cache_(1),
       batch_offer_count_(context.options.batch_record_count),
       outbox_(shard_.rank_count),

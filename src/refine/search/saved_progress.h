@@ -6,6 +6,14 @@
 
 namespace dfamin {
 
+/// A search saves only between steps, so a step of one that was interrupted expands only a fraction of the
+/// `state_count` states of its rank.
+inline std::size_t get_max_expansion_count(std::size_t state_count, bool is_resumed) {
+  constexpr std::size_t kResumedStepDivisor = 16;
+  constexpr std::size_t kMinResumedStepSize = 1024;
+  return is_resumed ? std::max(state_count / kResumedStepDivisor, kMinResumedStepSize) : SIZE_MAX;
+}
+
 /// Decides when to save. An undisturbed search does so seldom. One that was interrupted before does so at
 /// once, because the next fault may come as soon, and then at intervals that grow with its undisturbed time.
 class SaveTimer {
