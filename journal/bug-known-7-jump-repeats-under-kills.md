@@ -20,5 +20,18 @@ input gets its tree without them.
 machine. The edges of a chunk are now listed on first use. An interrupted jump saves its links between steps, at 12 bytes a state, or 24 for a path
 hash, and one more exchange a step. The tests are `Jumps.ContinueEachPointerJumpingFromSavedLinks` and `ReachabilityTest.ExactDepthsCommitWithinEachStage`.
 
-**Remains.** At a load average above 100 on 32 cores, the script no longer found six epochs without a commit, but the rounds had not ended after its
-180 s and 14 kills. Later runs, one on a nearly idle machine, showed the bug again, and `frequent41000` failed. Building a spanning tree or the solver's shortcuts saves nothing, and a resumed solver expands all states again.
+**Third fix.** A model traced the script and `frequent41000`, which both still failed. The schedule stood still in the
+[verification](bug-verification-repeats-under-kills.md), not in the jump. Three other kinds of work were repeated:
+
+| repeated | fix | test | cost |
+| --- | --- | --- | --- |
+| A resumed solver expanded all states again, from the top. With short epochs it never reached new ones. | It saves which states await an expansion, and its steps are bounded like those of the search. | `Jumps.ResumedSolverRepeatsNoExpansion`: 13 to 21 epochs, and over 400 before | 1 byte a state in each save |
+| Five epochs in a row evaluated the last pass of hash rounds again, for about 1 s each. | The checkpoint says that the traces are final. | `ResumedRounds.DoNotEvaluateTheFinalPassAgain` | a field of version 8 |
+| An epoch with 0.7 s of rounds committed only its first three. | The first 256 rounds of a resumed epoch are cut after every 32. | `ResumedRounds.CommitBeforeTheTimerIsDue` | up to eight more cuts a recovery |
+
+A shorter timer was not chosen for the last, because it would also multiply the saves of a jump.
+
+**Remains.** The script gives a rank about 0.25 s of processor time in the jump of each epoch, for 4.2 million states. Reading the saved depths and starting the search
+took about 0.1 s, a step 0.045 s, and a save 0.05 s. So an epoch commits one or two of at least 16 steps, and the rounds do not end within the script's 180 s.
+The two epochs with one worker committed nothing. Only saves and reads of parts of the state would lower that floor, which is a redesign, and was not tried.
+`Jumps.ResumedSearchSavesOnlyTheChangedDepths` is the expected failure. Building a spanning tree or the solver's shortcuts saves nothing either.
