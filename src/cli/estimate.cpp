@@ -27,12 +27,14 @@ void run_estimate(const EstimateOptions& options) {
       statistics.is_permuted |= segment.summary.permuted_piece_count > 0;
       statistics.patch_count += segment.summary.patch_count;
       statistics.run_count += estimate_run_count(segment.content, shape);
+      statistics.extra_patch_count += estimate_extra_patch_count(segment.content, shape);
       statistics.input_bytes += segment.content.size();
     });
   }
   if (row_count == 0) throw InvalidInputError("the parts have 0 rows, expected a sample of at least 1");
   const double factor = shape.state_count / static_cast<double>(row_count);
-  for (std::uint64_t* count : {&statistics.patch_count, &statistics.input_bytes, &statistics.run_count})
+  for (std::uint64_t* count : {&statistics.patch_count, &statistics.input_bytes, &statistics.run_count,
+                               &statistics.extra_patch_count})
     *count = static_cast<std::uint64_t>(static_cast<double>(*count) * factor);
   const ClusterSizing sizing = size_cluster(statistics, options.node_count, options.memory_mib << 20);
   const auto encode_count = [](std::optional<std::size_t> count) {

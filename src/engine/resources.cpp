@@ -44,19 +44,23 @@ std::uint64_t estimate_storage(std::uint64_t state_count, std::uint64_t row_byte
          (is_renumbered ? 2 * row_bytes + kRenumberingStoragePerState * state_count : 0);
 }
 
-/// The job may renumber any large input, and targets that compress in one numbering may not do so in another.
-std::uint64_t estimate_max_storage(const InputStatistics& input) {
+/// Targets that compress in one numbering may not do so in another.
+std::uint64_t estimate_max_row_bytes(const InputStatistics& input) {
   constexpr std::uint64_t kRowMarginDivisor = 8;
-  const StateId state_count = input.shape.state_count;
   const std::uint64_t row_bytes =
-      std::max(input.input_bytes, input.patch_count * std::bit_width(state_count) / 8);
-  return estimate_storage(state_count, row_bytes + row_bytes / kRowMarginDivisor,
+      std::max(input.input_bytes, input.patch_count * std::bit_width(input.shape.state_count) / 8);
+  return row_bytes + row_bytes / kRowMarginDivisor;
+}
+
+/// The job may renumber any large input.
+std::uint64_t estimate_max_storage(const InputStatistics& input) {
+  const StateId state_count = input.shape.state_count;
+  return estimate_storage(state_count, estimate_max_row_bytes(input),
                           input.is_permuted || state_count >= kMinSortedStateCount);
 }
 
-}  // namespace
-
-ResourceEstimate estimate_resources(const InputStatistics& input) {
+/// Assumes that the job's rows have the patches of `input`.
+ResourceEstimate estimate_for_patches(const InputStatistics& input) {
   const std::uint64_t state_count = input.shape.state_count;
   const std::uint64_t patch_count = input.patch_count;
   const std::uint64_t search_bytes = estimate_search_memory(state_count, patch_count);
@@ -72,6 +76,25 @@ ResourceEstimate estimate_resources(const InputStatistics& input) {
               std::max(search_bytes, round_bytes + kIndexMemoryPerPatch * patch_count + extra_run_bytes),
           .scratch_bytes = input.input_bytes + kScratchPerPatch * patch_count + extra_run_bytes,
           .extra_storage_bytes = estimate_max_storage(input) - storage_bytes};
+}
+
+}  // namespace
+
+ResourceEstimate estimate_resources(const InputStatistics& input) {
+  ResourceEstimate estimate = estimate_for_patches(input);
+  if (input.extra_patch_count == 0) return estimate;
+  // The job decides from another sample than the uploader, so it may keep the numbering of a permuted input.
+  InputStatistics copy = input;
+  copy.patch_count += input.extra_patch_count;
+  copy.input_bytes = estimate_max_row_bytes(copy);
+  copy.is_permuted = false;
+  const ResourceEstimate ordered = estimate_for_patches(copy);
+  estimate.extra_storage_bytes =
+      std::max(estimate_max_storage(input), copy.input_bytes + ordered.storage_bytes) -
+      estimate.storage_bytes;
+  estimate.ordered_in_memory_bytes = ordered.in_memory_bytes;
+  estimate.ordered_scratch_bytes = ordered.scratch_bytes;
+  return estimate;
 }
 
 void limit_batch_memory(std::uint64_t batch_bytes, RefineOptions& options) {

@@ -12,8 +12,12 @@ struct ResourceEstimate {
   std::uint64_t storage_bytes = 0;    ///< In addition to the input.
   std::uint64_t in_memory_bytes = 0;  ///< The memory with which it needs no scratch files.
   std::uint64_t scratch_bytes = 0;    ///< The most that those files take.
-  /// What an unforeseen renumbering, or a result that compresses poorly, adds to `storage_bytes`.
+  /// What an unforeseen renumbering or ordered copy, or a result that compresses poorly, adds to
+  /// `storage_bytes`.
   std::uint64_t extra_storage_bytes = 0;
+  // `in_memory_bytes` and `scratch_bytes` if the job runs on an ordered copy of a permuted input.
+  std::uint64_t ordered_in_memory_bytes = 0;
+  std::uint64_t ordered_scratch_bytes = 0;
 };
 
 /// What the segments of an input reveal. With the defaults, an estimate is a lower bound for `shape`.
@@ -21,8 +25,9 @@ struct InputStatistics {
   Shape shape;
   std::uint64_t patch_count = 0;  ///< The total over its PackedRows.
   std::uint64_t input_bytes = 0;  ///< The size of its segments.
-  bool is_permuted = false;       ///< An uploader has sorted rows, so the job renumbers the states.
+  bool is_permuted = false;       ///< An uploader has sorted rows, so the job probably renumbers the states.
   std::uint64_t run_count = 0;    ///< See estimate_run_count.
+  std::uint64_t extra_patch_count = 0;  ///< See estimate_extra_patch_count.
 };
 
 /// Is fitted to measured peaks: see journal/memory-limit.md.

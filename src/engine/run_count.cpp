@@ -29,13 +29,27 @@ std::uint64_t count_entries(const PackedRows& packed) {
   return sets.size() <= kMaxSetCountPerPiece ? run_count : symbol_count;
 }
 
-}  // namespace
+/// Without a reference, a row has a patch for each distinct target of each symbol mask.
+std::uint64_t count_patches_without_references(const PackedRows& packed) {
+  DenseRows rows;
+  unpack_rows(packed, rows);
+  std::uint64_t patch_count = 0;
+  for (auto row = rows.targets.begin(); row != rows.targets.end(); row += rows.symbol_count) {
+    for (std::uint32_t symbol = 0; symbol < rows.symbol_count; symbol += kSymbolsPerMask) {
+      const auto first = row + symbol;
+      const auto last = row + std::min(symbol + kSymbolsPerMask, rows.symbol_count);
+      std::sort(first, last);
+      patch_count += std::unique(first, last) - first;
+    }
+  }
+  return patch_count;
+}
 
-std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape) {
+/// Estimates the sum of `count_in_piece` over the pieces of `segment` from a sample of them.
+std::uint64_t estimate_piece_sum(ByteSpan segment, const auto& count_in_piece) {
   constexpr std::size_t kPiecesPerSample = 16;
   const std::vector<Piece> pieces = parse_segment({.bytes = segment});
-  RowSetCodec codec(shape);
-  std::uint64_t run_count = 0;
+  std::uint64_t sum = 0;
   for (std::size_t first = 0; first < pieces.size(); first += kPiecesPerSample) {
     const auto group = std::span(pieces).subspan(first, std::min(kPiecesPerSample, pieces.size() - first));
     std::uint64_t row_count = 0;
@@ -43,9 +57,27 @@ std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape) {
     // The piece of a random row, because a short piece has more runs for each row.
     const std::uint64_t position = group[0].first_state + mix_bits(group[0].first_state) % row_count;
     const Piece& sample = *std::prev(std::ranges::upper_bound(group, position, {}, &Piece::first_state));
-    run_count += count_entries(codec.decode_piece(sample).rows) * row_count / sample.row_count;
+    sum += count_in_piece(sample) * row_count / sample.row_count;
   }
-  return run_count;
+  return sum;
+}
+
+}  // namespace
+
+std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape) {
+  RowSetCodec codec(shape);
+  return estimate_piece_sum(
+      segment, [&](const Piece& piece) { return count_entries(codec.decode_piece(piece).rows); });
+}
+
+std::uint64_t estimate_extra_patch_count(ByteSpan segment, const Shape& shape) {
+  RowSetCodec codec(shape);
+  return estimate_piece_sum(segment, [&](const Piece& piece) -> std::uint64_t {
+    if (!is_permuted_piece(piece.encoded.bytes)) return 0;
+    const PackedRows& packed = codec.decode_piece(piece).rows;
+    const std::uint64_t patch_count = packed.patch_targets.size();
+    return std::max(count_patches_without_references(packed), patch_count) - patch_count;
+  });
 }
 
 }  // namespace dfamin

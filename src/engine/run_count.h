@@ -9,4 +9,8 @@ namespace dfamin {
 /// a sample of its pieces. A patch that sets many symbols can cause one for each.
 std::uint64_t estimate_run_count(ByteSpan segment, const Shape& shape);
 
+/// Returns about the most patches that the permuted rows of a valid input `segment` gain in an ordered copy,
+/// where a row may have no similar neighbor.
+std::uint64_t estimate_extra_patch_count(ByteSpan segment, const Shape& shape);
+
 }  // namespace dfamin

@@ -51,13 +51,12 @@ void SegmentCollector::update_job_reserve() {
       std::exchange(reserve_revision_, snapshot->revision) == snapshot->revision)
     return;
   const AuditRecord audit = find_audit_record(*node_.membership.get_mirror());
-  const JobRecord* largest = nullptr;
+  std::vector<const JobRecord*> jobs;
   for (const auto& [name, job] : snapshot->jobs) {
-    if (job->record.has_ended() || audit.get_readability(*job) == Readability::kLost) continue;
-    if (largest == nullptr || job->record.specification.storage_bytes > largest->specification.storage_bytes)
-      largest = &job->record;
+    if (!job->record.has_ended() && audit.get_readability(*job) != Readability::kLost)
+      jobs.push_back(&job->record);
   }
-  node_.storage.set_job_reserve(largest == nullptr ? 0 : estimate_new_fragment_bytes(*largest, *view));
+  node_.storage.set_job_reserve(estimate_job_reserve(jobs, *view));
 }
 
 void SegmentCollector::collect_all_jobs() {

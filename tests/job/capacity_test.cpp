@@ -55,6 +55,15 @@ TEST(AdmissionTest, ScratchFilesLeaveFreeOnlyTheirNodesShareOfTheFragments) {
   EXPECT_EQ(estimate_new_fragment_bytes(record, make_view(10)), kGibibyte / 4);
 }
 
+TEST(AdmissionTest, RepairLeavesFreeTheExtraStorageOfAnyAcceptedJob) {
+  const JobRecord large{.specification = {.storage_bytes = 2 * kGibibyte}};
+  const JobRecord renumbered{
+      .specification = {.storage_bytes = kGibibyte, .extra_storage_bytes = 3 * kGibibyte}};
+  EXPECT_EQ(estimate_job_reserve({}, make_view(10)), 0);
+  EXPECT_EQ(estimate_job_reserve(std::array{&large}, make_view(10)), kGibibyte / 2);
+  EXPECT_EQ(estimate_job_reserve(std::array{&large, &renumbered}, make_view(10)), kGibibyte);
+}
+
 TEST(AdmissionTest, JobWithTheEstimateOfAReleaseWithoutScratchFilesHasAPlan) {
   constexpr StateId kStateCount = 50'000'000;
   const JobRecord stored{.specification = {.shape = {kStateCount, 64}, .memory_bytes = 400ULL * kStateCount}};
@@ -103,6 +112,15 @@ TEST(AdmissionTest, RequiresDiskForAResultWhoseTargetsDoNotCompress) {
   const ResourceEstimate estimate = estimate_resources({{160'000, 512}, kPatchCount, kPatchCount / 10});
   EXPECT_THROW(require_capacity(estimate, make_view(3), std::vector(3, 2 * kPatchCount)), JobRefusedError);
   EXPECT_NO_THROW(require_capacity(estimate, make_view(3), std::vector(3, 3 * kPatchCount)));
+}
+
+TEST(AdmissionTest, RequiresDiskForTheScratchFilesOfAnOrderedCopy) {
+  constexpr std::uint64_t kStateCount = 30'000'000;
+  InputStatistics input{{kStateCount, 64}, 3 * kStateCount, 12 * kStateCount, /*is_permuted=*/true};
+  EXPECT_NO_THROW(admit_job(estimate_resources(input), make_view(1), 8 * kGibibyte));
+  input.extra_patch_count = 20 * kStateCount;
+  EXPECT_THROW(admit_job(estimate_resources(input), make_view(1), 16 * kGibibyte), JobRefusedError);
+  EXPECT_NO_THROW(admit_job(estimate_resources(input), make_view(1), 24 * kGibibyte));
 }
 
 TEST(AdmissionTest, CountsScratchFilesOnlyForAJobThatNeedsThem) {

@@ -20,13 +20,15 @@ struct PartRecord {
   std::uint64_t digest = 0;  ///< digest_rows of the stored rows.
   RowHash hash;
   std::vector<PartMember> members;
-  std::uint64_t run_count = 0;  ///< See estimate_run_count. 0 before release 0.4.0.
+  std::uint64_t run_count = 0;          ///< See estimate_run_count. 0 before release 0.4.0.
+  std::uint64_t extra_patch_count = 0;  ///< See estimate_extra_patch_count. Likewise.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_state, end_state, piece_count,
                                                 permuted_piece_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
-                                                is_hashed, digest, hash, members, run_count)
+                                                is_hashed, digest, hash, members, run_count,
+                                                extra_patch_count)
 
 /// In ascending order, and without their `members`.
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name);

@@ -103,7 +103,8 @@ DiskDemand get_required_disk(const ResourceEstimate& estimate, const ClusterView
       std::min(get_admissible_memory(view, node_ids),
                get_usable_memory(view, node_ids) * count_surviving_nodes(node_ids.size()) / node_ids.size());
   return {estimate.storage_bytes, surviving_bytes < estimate.in_memory_bytes ? estimate.scratch_bytes : 0,
-          estimate.extra_storage_bytes};
+          estimate.extra_storage_bytes,
+          surviving_bytes < estimate.ordered_in_memory_bytes ? estimate.ordered_scratch_bytes : 0};
 }
 
 std::vector<NodeId> list_member_ids(const ClusterView& view) {

@@ -38,7 +38,8 @@ std::uint64_t get_fragment_bytes_per_node(std::uint64_t stored_bytes, std::size_
   const auto expand_bytes = [&](double expansion) {
     return static_cast<std::uint64_t>(expansion * static_cast<double>(stored_bytes));
   };
-  return std::max(expand_bytes(kMinExpansion) / node_count,
+  // No node stores more than a whole copy.
+  return std::max(std::min(expand_bytes(kMinExpansion) / node_count, stored_bytes),
                   expand_bytes(compute_expansion(node_count, usable_count)) / usable_count);
 }
 
@@ -48,12 +49,13 @@ std::size_t count_surviving_nodes(std::size_t node_count) {
 
 std::uint64_t DiskDemand::get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const {
   usable_count = std::min(usable_count, count_surviving_nodes(node_count));
-  const auto get_share_bytes = [&](std::uint64_t segment_bytes, std::size_t writer_count) {
-    return get_fragment_bytes_per_node(segment_bytes, node_count, writer_count) +
-           scratch_bytes / writer_count;
+  const auto get_share_bytes = [&](std::uint64_t segment_bytes, std::uint64_t file_bytes,
+                                   std::size_t writer_count) {
+    return get_fragment_bytes_per_node(segment_bytes, node_count, writer_count) + file_bytes / writer_count;
   };
-  return std::max(get_share_bytes(stored_bytes, usable_count),
-                  get_share_bytes(stored_bytes + extra_stored_bytes, node_count));
+  return std::max(get_share_bytes(stored_bytes, scratch_bytes, usable_count),
+                  get_share_bytes(stored_bytes + extra_stored_bytes,
+                                  std::max(scratch_bytes, max_scratch_bytes), node_count));
 }
 
 bool DiskDemand::fits_disks(std::size_t node_count, std::span<const std::uint64_t> free_bytes) const {

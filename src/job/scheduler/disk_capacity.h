@@ -20,6 +20,8 @@ struct DiskDemand {
   std::uint64_t scratch_bytes = 0;  ///< Of scratch files.
   /// Of segments that few jobs write. They may use the space that is set aside for an outage.
   std::uint64_t extra_stored_bytes = 0;
+  /// The scratch files of such a job, if they exceed `scratch_bytes`.
+  std::uint64_t max_scratch_bytes = 0;
 
   /// Assumes the largest tolerated outage, unless `usable_count` is lower still.
   std::uint64_t get_bytes_per_node(std::size_t node_count, std::size_t usable_count) const;

@@ -150,6 +150,21 @@ std::uint64_t estimate_new_fragment_bytes(const JobRecord& record, const Cluster
                                      std::max(list_member_ids(view).size(), usable_count), usable_count);
 }
 
+std::uint64_t estimate_job_reserve(std::span<const JobRecord* const> jobs, const ClusterView& view) {
+  if (jobs.empty()) return 0;
+  const JobRecord* largest = jobs[0];
+  std::uint64_t max_bytes = 0;
+  for (const JobRecord* record : jobs) {
+    const JobSpecification& job = record->specification;
+    if (job.storage_bytes > largest->specification.storage_bytes) largest = record;
+    max_bytes = std::max(max_bytes, job.storage_bytes + job.extra_storage_bytes);
+  }
+  // As in DiskDemand, the extra segments share their space with the slack for an outage.
+  const std::size_t node_count = list_member_ids(view).size();
+  return std::max(estimate_new_fragment_bytes(*largest, view),
+                  get_fragment_bytes_per_node(max_bytes, node_count, node_count));
+}
+
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {
   if (job.requested_worker_count > 0) return job.requested_worker_count;
   const std::uint64_t single_node_load = job.get_transition_count() / threads_per_node;

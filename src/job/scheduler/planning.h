@@ -27,6 +27,10 @@ std::uint64_t get_memory_budget(const JobRecord& record, std::uint64_t memory_li
 /// Returns the disk space on each participant that the logs and the result of a running job may take.
 std::uint64_t estimate_new_fragment_bytes(const JobRecord& record, const ClusterView& view);
 
+/// Returns the disk space on each node that repair leaves free for the largest of the accepted `jobs`.
+/// Requires a healthy node.
+std::uint64_t estimate_job_reserve(std::span<const JobRecord* const> jobs, const ClusterView& view);
+
 /// Returns the number of nodes that the job would use in a large enough cluster with unlimited memory.
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node);
 

@@ -58,6 +58,7 @@ PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
     stored.segments.push_back(segment.extent);
     stored.patch_count += segment.patch_count;
     stored.run_count += segment.run_count;
+    stored.extra_patch_count += segment.extra_patch_count;
     stored.checksum += segment.checksum;
     stored.digest += segment.digest;
     stored.hash += segment.hash;

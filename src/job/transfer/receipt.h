@@ -14,9 +14,10 @@ struct StoredSegment {
   std::uint64_t checksum = 0;
   std::uint64_t digest = 0;
   RowHash hash;
-  RowHash state_hash;           ///< See ValidSegment.
-  RowHash position_hash;        ///< Likewise.
-  std::uint64_t run_count = 0;  ///< See estimate_run_count.
+  RowHash state_hash;                   ///< See ValidSegment.
+  RowHash position_hash;                ///< Likewise.
+  std::uint64_t run_count = 0;          ///< See estimate_run_count.
+  std::uint64_t extra_patch_count = 0;  ///< See estimate_extra_patch_count.
 };
 
 SegmentReceipt issue_receipt(const StoredSegment& segment, JobId job_id, const Shape& shape);

@@ -101,6 +101,7 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
   for (const PartRecord& part : parts) {
     statistics.patch_count += part.patch_count;
     statistics.run_count += part.run_count;
+    statistics.extra_patch_count += part.extra_patch_count;
   }
 
   const ResourceEstimate estimate = estimate_resources(statistics);
@@ -109,6 +110,7 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
   specification.memory_bytes = estimate.memory_bytes;
   specification.in_memory_bytes = estimate.in_memory_bytes;
   specification.storage_bytes = estimate.storage_bytes;
+  specification.extra_storage_bytes = estimate.extra_storage_bytes;
   specification.initial_checkpoint = write_input_manifest(*store, input);
   return specification;
 }

@@ -200,6 +200,7 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
   SegmentReceipt receipt{summary.range.first_state, summary.range.get_end_state(), valid.digest, valid.hash};
   if (job.record.state != JobState::kUploading) return receipt;
   const std::uint64_t run_count = estimate_run_count(segment, part.shape);
+  const std::uint64_t extra_patch_count = estimate_extra_patch_count(segment, part.shape);
   SegmentRef stored;
   try {
     stored =
@@ -218,7 +219,8 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
        valid.hash,
        valid.state_hash,
        valid.position_hash,
-       run_count},
+       run_count,
+       extra_patch_count},
       job.id, part.shape);
   receipt_log_.add_receipt(name, job.id, part, receipt);
   return receipt;
