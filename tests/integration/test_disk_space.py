@@ -4,6 +4,7 @@ import array
 import os
 import random
 import signal
+import struct
 import time
 from contextlib import ExitStack
 
@@ -12,6 +13,7 @@ from local_cluster import wait_until
 from machine_cluster import MachineCluster
 from small_automata import HEADER
 from small_disks import RESERVE_MIB, fill_disk, mount_small_disks, set_node_option
+from test_recovery import wait_for_status
 
 MEMORY_MIB = 600
 # The second number in the name of a pack.
@@ -62,6 +64,21 @@ def write_shuffled_layers(path, layer_count, width=3):
     return path
 
 
+def write_scattered_groups(path, state_count=1 << 22, symbol_count=24, group_size=1 << 18,
+                           family_count=1 << 13):
+    """Each group of states has its own families of similar rows, so only the uploader's sample finds them."""
+    generator, row_head = random.Random(1), struct.Struct("<3I")
+    with path.open("wb") as file:
+        file.write(HEADER.pack(b"DFATABLE", 1, symbol_count, state_count, 0, 0, state_count))
+        for first_state in range(0, state_count, group_size):
+            families = [array.array("I", generator.choices(range(state_count), k=symbol_count - 2)).tobytes()
+                        for _ in range(family_count)]
+            file.writelines(
+                row_head.pack(state, 2 * state % state_count, (2 * state + 1) % state_count) + targets
+                for state, targets in enumerate(generator.choices(families, k=group_size), first_state))
+    return path
+
+
 def submit_behind_blocker(cluster, input_file):
     """Leaves the accepted `job` in the queue until `blocker`, which has very many rounds, is cancelled."""
     blocker_input = cluster.root / "blocker.dfa"
@@ -78,6 +95,52 @@ def test_job_completes_without_a_minority(start_on_estimated_disks, random_input
     cluster.stop_processes([3, 4])
     status = cluster.run_json("submit", "job", "--workers", 5, "--wait")
     assert (status["digest"], status["attempt"]) == (expected_digest, 1)
+
+
+def test_ordered_copy_of_a_sorted_input_fits(start_on_estimated_disks, tmp_path):
+    input_file = write_scattered_groups(tmp_path / "groups.dfa")
+    cluster, disks = start_on_estimated_disks(3, input_file)
+    for node_id, disk in enumerate(disks):
+        (disk / "scratch").mkdir()
+        (cluster.get_machine(node_id) / "data/scratch").symlink_to(disk / "scratch")
+    cluster.run("submit", "job", input_file, "--workers", 3)
+    input_file.unlink()
+    status = wait_for_status(cluster, "job", lambda status: status["state"] not in ("queued", "running"))
+    assert status["state"] == "complete", status["reason"]
+
+
+def test_one_node_needs_no_more_disk_than_each_of_three_copies(
+        start_on_estimated_disks, random_input, expected_digest):
+    cluster, _ = start_on_estimated_disks(1, random_input)
+    single, replicated = (cluster.run_json("estimate", random_input, "--nodes", count, "--memory-mib", 4096)
+                          for count in (1, 3))
+    assert single["disk_bytes_per_node"] <= replicated["disk_bytes_per_node"]
+    assert cluster.run_json("submit", "job", random_input, "--wait")["digest"] == expected_digest
+
+
+def test_node_whose_disk_was_full_replaces_a_slow_worker(tmp_path):
+    cluster, input_file = MachineCluster(tmp_path, 3), tmp_path / "input.dfa"
+    set_node_option(cluster, "memory_limit_mib", 160)  # The job needs two nodes.
+    cluster.run("generate", "fibonacci", "--states", 900_000, "--symbols", 1, "--reduction", 1,
+                "-o", input_file)
+    with mount_small_disks(cluster, 200 << 20) as disks, cluster:
+        cluster.start_all()
+        cluster.run("upload", "job", input_file)
+        substitute = cluster.get_status()["coordinator"]
+        filler = fill_disk(disks[substitute])
+        wait_until(lambda: any(node.get("disk_full") for node in cluster.get_status().get("nodes", [])))
+        cluster.run("submit", "job", "--jumps", "off")
+        workers = wait_for_status(cluster, "job", lambda status: status["committed_round"] > 0)["workers"]
+        assert len(workers) == 2 and substitute not in workers
+        filler.unlink()
+
+        def throttle_worker():
+            for signal_number, seconds in ((signal.SIGSTOP, 0.3), (signal.SIGCONT, 0.02)) * 6:
+                cluster.processes[workers[0]].send_signal(signal_number)
+                time.sleep(seconds)
+            return substitute in cluster.run_json("status", "job")["workers"]
+
+        wait_until(throttle_worker)
 
 
 def test_failed_writes_are_freed(start_on_estimated_disks, random_input, expected_digest, tmp_path):

@@ -91,6 +91,23 @@ def test_killed_coordinators_are_replaced_within_their_leases(start_cluster, dee
         cluster.start_nodes()
 
 
+def test_coordinator_that_resigns_leaves_the_running_epoch(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    restart_with_setting(cluster, "failure_timeout_seconds", 3600)
+    path = tmp_path / "deep.dfa"
+    cluster.run("generate", "fibonacci", "--states", 1_000_000, "--symbols", 1, "--reduction", 1, "-o", path)
+    cluster.run("submit", "deep", path, "--workers", 3, "--jumps", "off")
+    coordinator = cluster.run_json("cluster", "status")["coordinator"]
+    peers = sorted({0, 1, 2} - {coordinator})
+    wait_for_status(cluster, "deep", lambda status: status["workers"])
+    log = cluster.directory / f"node-{coordinator}/node.log"
+    with cluster.pause_node(peers[0]), cluster.pause_node(peers[1]):  # Their etcd members keep running.
+        wait_until(lambda: "event=coordinator_resigned" in log.read_text())
+        status = json.loads(cluster.send_request("GET", "/v1/jobs/deep", node_id=coordinator).body)
+    assert sorted(status["workers"]) == peers
+    assert "most nodes did not answer the coordinator" in status["recoveries"][-1]["cause"]
+
+
 def test_job_resumes_after_all_nodes_are_killed(start_cluster, deep_input, expected_result):
     cluster = start_cluster(3)
     status = start_deep_job(cluster, deep_input)

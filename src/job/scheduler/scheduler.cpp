@@ -17,6 +17,7 @@ constexpr std::chrono::minutes kResignationDuration{1};
 constexpr double kMemoryRetrySeconds = 1;
 constexpr double kCommitCheckIntervalSeconds = 20;
 constexpr double kLostInputRetrySeconds = 1;
+constexpr double kProbeIntervalSeconds = 5;
 constexpr int kMaxUndecidedCheckCount = 60;
 
 }  // namespace
@@ -76,9 +77,7 @@ void Scheduler::supervise_epoch(const Job& job, const JobSnapshot& snapshot, con
                                 term_.first_commit_seconds, view, select_eligible_nodes(view), now))
     return preempt_job(job, *urgent_job);
   if (std::optional<Fault> fault = term_.monitor->check_participants(view);
-      fault &&
-      (fault->kind != FaultKind::kStalledDisk ||
-       can_run_without(job.record, view, select_eligible_nodes(view), term_.probes, fault->suspects)))
+      fault && (fault->kind != FaultKind::kStalledDisk || has_substitutes(job.record, view, fault->suspects)))
     return handle_fault(job, std::move(*fault), view);
   if (term_.monitor->are_all_computing()) quorum_watch_.forget_loss();
   check_first_commit(job);
@@ -94,6 +93,22 @@ void Scheduler::resign_coordinator(std::string_view cause) {
   spdlog::warn("event=coordinator_resigned cause=\"{}\"", cause);
   worker_.decline_work(kResignationDuration);
   node_.membership.resign_coordinator(kResignationDuration);
+}
+
+void Scheduler::leave_epoch(Job job) try {
+  const NodeId own_id = node_.config.address.id;
+  if (!job.record.has_epoch() || std::ranges::count(job.record.plan.get_node_ids(), own_id) == 0) return;
+  const auto view = node_.membership.get_view();
+  std::vector<NodeId> node_ids = view->get_healthy_node_ids();
+  std::erase(node_ids, own_id);
+  const std::set<NodeId> candidates(node_ids.begin(), node_ids.end());
+  const std::optional<EpochPlan> plan = plan_epoch(job.record, *view, candidates);
+  if (!plan) return;
+  job.record.excluded_nodes = list_excluded_nodes(job, *plan, *view, candidates);
+  const std::string cause = fmt::format("most nodes did not answer the coordinator, node {}", own_id);
+  write_record(job, [&] { return begin_epoch(job, *plan, term_.retries[job.id], cause, get_unix_time()); });
+} catch (const UnavailableError& error) {
+  spdlog::debug("the resigning coordinator stays in the epoch: {}", error.what());
 }
 
 bool Scheduler::update_term(const ClusterView& view) {
@@ -151,9 +166,7 @@ void Scheduler::handle_fault(const Job& mirrored_job, Fault fault, const Cluster
   spdlog::warn("event=fault_detected job={} epoch={} excluded_nodes=[{}] cause=\"{}\"", job->name,
                job->revision, fmt::join(excluded, ","), fault.cause);
   // The job may need the memory of the slow nodes.
-  if (fault.kind == FaultKind::kSlow &&
-      !can_run_without(job->record, view, select_eligible_nodes(view), term_.probes, excluded))
-    return;
+  if (fault.kind == FaultKind::kSlow && !has_substitutes(job->record, view, excluded)) return;
 
   RetryState& retry = term_.retries[job->id];
   FaultResponse response = respond_to_fault(*job, retry, fault, view, get_clock_seconds(), get_unix_time());
@@ -162,6 +175,23 @@ void Scheduler::handle_fault(const Job& mirrored_job, Fault fault, const Cluster
   if (response.discards_checkpoint) return discard_checkpoint(*job);
   if (job->record.has_epoch()) return start_epoch(*job, truncate_message(fault.cause));
   write_record(*job, [&] { return job->record; });
+}
+
+bool Scheduler::has_substitutes(const JobRecord& job, const ClusterView& view,
+                                std::span<const NodeId> suspects) {
+  const std::set<NodeId> eligible_nodes = select_eligible_nodes(view);
+  if (can_run_without(job, view, eligible_nodes, term_.probes, suspects)) return true;
+  if (get_clock_seconds() < term_.next_probe_time ||
+      !can_run_without(job, view, eligible_nodes, {}, suspects))
+    return false;
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, report] : term_.probes) {
+    if (report && report->declines_work && std::ranges::count(suspects, node_id) == 0)
+      node_ids.push_back(node_id);
+  }
+  for (const auto& [node_id, report] : probe_nodes(node_, node_ids).reports) term_.probes[node_id] = report;
+  term_.next_probe_time = get_clock_seconds() + kProbeIntervalSeconds;
+  return can_run_without(job, view, eligible_nodes, term_.probes, suspects);
 }
 
 void Scheduler::discard_checkpoint(Job job) {
@@ -201,8 +231,10 @@ void Scheduler::start_epoch(Job job, const std::string& interruption) {
   const std::optional<EpochPlan> plan = plan_on_reachable_nodes(job, probes);
   const auto view = node_.membership.get_view();
   RetryState& retry = term_.retries[job.id];
-  if (term_.exclusions.is_majority_unreachable(*view, get_clock_seconds()))
+  if (term_.exclusions.is_majority_unreachable(*view, get_clock_seconds())) {
+    leave_epoch(job);
     return resign_coordinator("most nodes do not answer");
+  }
   if (plan) {
     if (const auto response = respond_to_oom_kill(job, retry, probes, get_plan_memory(*plan, *view),
                                                   get_clock_seconds(), get_unix_time())) {

@@ -24,7 +24,8 @@ class Scheduler {
     Revision required_mirror_revision = 0;
     ExclusionList exclusions;
     RetryStates retries;
-    Probes probes;  ///< Of the latest plan.
+    Probes probes;  ///< Of the latest plan. See has_substitutes.
+    double next_probe_time = 0;
     std::unique_ptr<EpochMonitor> monitor;
     double epoch_start_time = 0;              ///< Of `monitor`.
     double retry_time = get_clock_seconds();  ///< When a stalled job last had an epoch.
@@ -41,12 +42,17 @@ class Scheduler {
   /// Resigns if schedule_jobs has been blocked or failing for a minute, whatever the cause.
   void check_progress();
   void resign_coordinator(std::string_view cause);
+  /// Replaces an epoch in which this node computes by one on the other healthy nodes, if the job fits them.
+  /// The next coordinator would otherwise have to detect the broken links again.
+  void leave_epoch(Job job);
   /// Returns whether this node is the coordinator and reaches etcd.
   bool update_term(const ClusterView& view);
   void check_first_commit(const Job& mirrored_job);
   void preempt_job(Job job, const Job& urgent_job);
   void review_stalled_jobs(const JobSnapshot& snapshot, const ClusterView& view);
   void handle_fault(const Job& mirrored_job, Fault fault, const ClusterView& view);
+  /// Like can_run_without. If the answer depends on the nodes that have declined work, probes them again.
+  bool has_substitutes(const JobRecord& job, const ClusterView& view, std::span<const NodeId> suspects);
   /// Writes the record of `job`, and drops its checkpoint unless it has just committed another.
   void discard_checkpoint(Job job);
   /// Returns the excluded nodes.
