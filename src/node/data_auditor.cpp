@@ -10,6 +10,8 @@ constexpr auto kMinPollInterval = 2000ms;
 constexpr auto kPollIntervalPerNode = 25ms;
 /// The pause before the next survey of the degraded jobs, as a multiple of the duration of the last.
 constexpr int kRetryPauseFactor = 4;
+/// A survey that waits for a silent node is long, and that node can return without changing the fault digest.
+constexpr Clock::duration kMaxRetryPause = 15s;
 constexpr auto kRepairRequestInterval = 15s;
 /// Bounds the delay of a verdict while faults keep changing the results.
 constexpr int kMaxUnconfirmedPassCount = 4;
@@ -94,7 +96,9 @@ AuditRecord DataAuditor::survey_jobs(const JobSnapshot& snapshot, const AuditRec
     if (start_time >= next_repair_request_time_) request_repairs(survey.segments);
     add_survey(*job, survey, previous, record);
   }
-  if (is_retry_due) next_retry_time_ = Clock::now() + kRetryPauseFactor * (Clock::now() - start_time);
+  if (is_retry_due)
+    next_retry_time_ =
+        Clock::now() + std::min(kRetryPauseFactor * (Clock::now() - start_time), kMaxRetryPause);
   if (start_time >= next_repair_request_time_)
     next_repair_request_time_ = Clock::now() + kRepairRequestInterval;
   return record;

@@ -2,10 +2,13 @@
 
 import re
 import shutil
+import signal
 import time
 from contextlib import ExitStack
 
 from local_cluster import wait_until
+from machine_cluster import MachineCluster
+from small_disks import set_node_option
 from test_durability import get_cluster_status, wait_for_redundancy
 from test_node_removal import remove_node
 
@@ -39,3 +42,23 @@ def test_jobs_are_reported_together_if_a_node_returns_during_the_audit(start_clu
 
     # No node has restarted since the uploads, so no unmounted disk can hold them.
     remove_node(cluster, 2)
+
+
+def test_audit_that_waited_for_a_paused_node_is_soon_repeated(tmp_path):
+    pass_seconds = 30  # The survey of each job waits at least 3 s for the paused node.
+    with MachineCluster(tmp_path, 3) as cluster:
+        set_node_option(cluster, "failure_timeout_seconds", 3600)
+        cluster.start_all()
+        cluster.run("generate", "random", "--states", 20, "-o", tmp_path / "input.dfa")
+        for index in range(16):
+            cluster.run("upload", f"job-{index}", tmp_path / "input.dfa")
+        wait_for_redundancy(cluster)
+        paused_node_id, restarted_node_id = {0, 1, 2} - {get_cluster_status(cluster)["coordinator"]}
+        cluster.processes[paused_node_id].send_signal(signal.SIGSTOP)
+        cluster.stop_processes([restarted_node_id])
+        cluster.start_processes([restarted_node_id])  # Starts the audit.
+        time.sleep(pass_seconds)
+        cluster.processes[paused_node_id].send_signal(signal.SIGCONT)
+        resume_time = time.monotonic()
+        wait_for_redundancy(cluster)
+        assert time.monotonic() - resume_time < 2.5 * pass_seconds
