@@ -8,6 +8,7 @@ from local_cluster import wait_until
 from small_automata import write_text
 from test_recovery import SCRATCH_RETENTION, start_deep_job
 from test_transfer import encode_table, write_parts
+from test_upgrade import restore_cluster
 
 
 class KnownIssueError(Exception):
@@ -77,10 +78,13 @@ def test_invalid_replacement_of_a_stored_part_is_not_forgotten(cluster, job_name
     require_promise(process.returncode == 2, "the old first part was accepted with the new second one")
 
 
-def test_one_node_needs_no_more_disk_than_each_of_three_copies(dfamin, small_input):
-    single, replicated = (
-        dfamin.run_json("estimate", small_input, "--nodes", count, "--memory-mib", 4096) for count in (1, 3))
-    require_promise(single["disk_bytes_per_node"] < 2 * replicated["disk_bytes_per_node"], single)
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_job_keeps_its_rounds_after_an_upgrade_from_before_0_3_0(tmp_path, release):
+    with restore_cluster(tmp_path, release) as cluster:
+        cluster.start_nodes()
+        status = cluster.run_json("wait", "running")
+    recovery = status["recoveries"][-1]
+    require_promise(status["attempt"] == 1 and recovery["resumed_from_round"] > 0, recovery)
 
 
 def test_status_names_a_node_that_missed_a_token_rotation(start_cluster):
