@@ -1,5 +1,7 @@
 """A short set of fault schedules. docs/testing.md shows how to run longer campaigns."""
 
+import itertools
+
 import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
 
@@ -11,6 +13,8 @@ from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, spli
 SEEDS = ("unequal1", "checkpoint3", "frequent2", "zone1", "tenth1", "adjacent1", "spill6", "renumber4",
          "relay5", "steal2", "batch2", "phase1", "hash1", "burst1", "long6", "disk1", "memory1", "1", "11")
 UPGRADE_SEED = "upgrade1"
+# Most named schedules mainly wait. They alternate with the seeds, so that fewer large jobs run at once.
+SCHEDULE_NAMES = [name for pair in itertools.zip_longest(SEEDS, NAMED_SCHEDULES) for name in pair if name]
 EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1, "tolerated_reboot_overlap": 1}
 # Without these, the schedule has missed its purpose.
 REQUIRED_COVERAGE = {
@@ -42,7 +46,7 @@ def campaign(tmp_path_factory):
     return Campaign(tmp_path_factory.mktemp("campaign"))
 
 
-@pytest.mark.parametrize("name", [*SEEDS, *NAMED_SCHEDULES])
+@pytest.mark.parametrize("name", SCHEDULE_NAMES)
 def test_schedule_violates_no_guarantee(campaign, name):
     outcome = campaign.run_schedule(name)
     known_rules, known_bug = KNOWN_VIOLATIONS.get(name, (set(), ""))
