@@ -182,6 +182,17 @@ class CompanionUpdate {
   SiblingRecord record_;
 };
 
+/// Returns the paths at which a writer of `names`, or of a sibling, may put a placeholder.
+Paths list_group_paths(const std::vector<std::filesystem::path>& names) {
+  Paths companions;
+  for (const std::filesystem::path& path : names) {
+    for (const Paths& paths : {list_companion_paths(path, kLabelFile), list_record_paths(path),
+                               list_candidate_paths(path, kSymbolTable)})
+      companions.insert(companions.end(), paths.begin(), paths.end());
+  }
+  return companions;
+}
+
 }  // namespace
 
 void prepare_symbol_tables(FileGroup& group, std::span<const std::filesystem::path> output_paths,
@@ -202,13 +213,11 @@ void prepare_symbol_tables(FileGroup& group, std::span<const std::filesystem::pa
 void repair_companions(const std::string& output_path) {
   const std::vector<std::filesystem::path> output_paths = follow_output_links(output_path);
   if (output_paths.back() == kStandardStreamPath) return;
-  Paths companions;
-  for (const std::filesystem::path& path : output_paths) {
-    for (const Paths& paths : {list_companion_paths(path, kLabelFile), list_record_paths(path),
-                               list_candidate_paths(path, kSymbolTable)})
-      companions.insert(companions.end(), paths.begin(), paths.end());
-  }
-  repair_file_group(output_paths.back(), get_plain_path(output_paths.back()), companions);
+  repair_file_group(output_paths.back(), get_plain_path(output_paths.back()), list_group_paths(output_paths));
+}
+
+bool has_placeholder(const std::string& path) {
+  return std::ranges::any_of(list_group_paths(follow_links(path)), is_placeholder);
 }
 
 }  // namespace dfamin

@@ -15,4 +15,7 @@ void prepare_symbol_tables(FileGroup& group, std::span<const std::filesystem::pa
 /// Restores the companions that an interrupted writer of `output_path` has left as placeholders.
 void repair_companions(const std::string& output_path);
 
+/// Whether an interrupted writer of `path`, or of a sibling, has left a placeholder.
+bool has_placeholder(const std::string& path);
+
 }  // namespace dfamin

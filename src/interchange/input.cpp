@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include "base/file_group.h"
 #include "base/symbolic_links.h"
 #include "interchange/att.h"
 #include "interchange/companion_search.h"
+#include "interchange/companion_tables.h"
 #include "interchange/csv.h"
 #include "interchange/input_files.h"
 #include "interchange/symbol_table.h"
@@ -56,7 +56,7 @@ TextOptions read_att_table(const std::string& path, AttDialect dialect) try {
   }
   return tables.empty() ? TextOptions{} : tables[0];
 } catch (const InvalidInputError& error) {
-  if (is_placeholder(get_symbol_table_path(follow_links(path).back()))) throw;
+  if (has_placeholder(path)) throw;
   spdlog::warn("{} is read without a symbol table: {}", path, error.what());
   return {};
 }

@@ -155,6 +155,23 @@ def test_killed_writer_keeps_the_names_of_a_sibling(dfamin, sibling):
         assert read_as_att(dfamin, "results/out.dfa") == TEXTS["xy"]
 
 
+def test_killed_writer_keeps_the_symbol_numbers_of_a_sibling_in_att_text(dfamin):
+    table = write_text(Path("order.syms"), "<eps> 0\nb 1\na 2\n")
+    dfamin.run("convert", "ab.att", "--symbol-table", table, "-o", "results/out.att.zst")
+    expected_digest = dfamin.run_json("info", "results/out.att.zst")["digest"]
+    shutil.copytree("results", "old")
+    arguments = ["convert", "xy.att", "-o", "results/out.att", "--threads", "1"]
+    calls = list_output_calls(trace_command(arguments)[1])
+    ordinals = [ordinal for name, ordinal in calls if name == "rename"]
+    assert len(ordinals) > 2
+    for ordinal in ordinals:
+        shutil.rmtree("results")
+        shutil.copytree("old", "results")
+        assert trace_command(arguments, "-e", f"inject=rename:signal=KILL:when={ordinal}")[0] < 0
+        process = dfamin.run("info", "results/out.att.zst", exit_code=None)
+        assert process.returncode == 2 or expected_digest in process.stdout
+
+
 def test_result_that_is_decompressed_onto_equal_rows_does_not_take_their_names(dfamin, tmp_path):
     for name, output in [("a", "out.dfa"), ("b", "out.dfa.zst")]:
         text = f"0\t1\t{name}\t{name}\n1\n"
