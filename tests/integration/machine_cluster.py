@@ -66,15 +66,18 @@ class MachineCluster(LocalCluster):
         path = self.get_machine(node_id) / "data/cluster/state.json"
         return int(json.loads(path.read_text())["high_water_mark"]["revision"]) if path.exists() else 0
 
-    def call_etcd(self, node_id: int, method: str, request: dict[str, str],
-                  timeout: float = TIMEOUT_SECONDS) -> Any:
-        """Returns the reply of the node's member, or False if the call fails."""
+    def open_etcd_connection(self, node_id: int,
+                             timeout: float = TIMEOUT_SECONDS) -> http.client.HTTPSConnection:
         context = ssl.create_default_context(cafile=self.directory / "authority/ca.pem")
         context.load_cert_chain(self.directory / "authority/operator.pem",
                                 self.directory / "authority/operator.key")
+        return http.client.HTTPSConnection(self.get_host(node_id), 7402, context=context, timeout=timeout)
+
+    def call_etcd(self, node_id: int, method: str, request: dict[str, str],
+                  timeout: float = TIMEOUT_SECONDS) -> Any:
+        """Returns the reply of the node's member, or False if the call fails."""
         try:
-            with closing(http.client.HTTPSConnection(self.get_host(node_id), 7402, context=context,
-                                                     timeout=timeout)) as connection:
+            with closing(self.open_etcd_connection(node_id, timeout)) as connection:
                 connection.request("POST", f"/v3/{method}", json.dumps(request))
                 response = connection.getresponse()
                 return response.status == http.HTTPStatus.OK and json.load(response)

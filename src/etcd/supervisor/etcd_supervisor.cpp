@@ -7,6 +7,7 @@
 #include "etcd/client/etcd_gateway.h"
 #include "etcd/client/mirror_snapshot.h"
 #include "etcd/supervisor/disk_seal.h"
+#include "etcd/supervisor/leader_check.h"
 
 namespace dfamin {
 namespace {
@@ -34,6 +35,10 @@ constexpr auto kDiscoveryDuration = 5s;
 /// `cluster up` gives all nodes one host 127.X.Y.1 and one directory, so they are rolled back together.
 bool is_local_cluster(const NodeConfig& config) {
   return config.address.host.starts_with("127.") && config.address.host.ends_with(".1");
+}
+
+bool is_gated(const VoterReport& report) {
+  return report.disk == DiskState::kRebooted || report.disk == DiskState::kReplaced;
 }
 
 /// Whether `action` would be the same if all known voters had been rolled back to before a `cluster add`.
@@ -175,8 +180,46 @@ void EtcdSupervisor::supervise_member() {
   unanswered_count_.reset();
   start_wait_time_ = Clock::now();
   status_ = {};
-  const MemberObservation observation = observe_member(self);
+  MemberObservation observation = observe_member(self);
+  if (self.disk != DiskState::kEmpty && !observation.is_recovery_requested) {
+    // The report of an intact member may date from the start of its last process.
+    const RaftLogSummary log =
+        self.disk == DiskState::kIntact ? read_raft_log(files_.etcd_directory) : self.log;
+    require_undamaged_leader(observation, log.position.index + kMaxReplayedEntryCount);
+  }
+  if (is_gated(self) && Clock::now() < witness_deadline_) prepare_witness_start(observation);
   if (!resolve_missing_leader(observation)) start_member(observation);
+}
+
+/// Throws UnavailableError if the leader could send a damaged database. See check_leader_database for
+/// `min_index`.
+void EtcdSupervisor::require_undamaged_leader(const MemberObservation& observation, std::uint64_t min_index) {
+  const VoterReport& self = observation.self;
+  const std::vector<KnownMember> members = list_possible_members(self, observation.peers);
+  const LeaderCheck check = check_leader_database(
+      context_.config.credentials, members,
+      is_gated(self) ? observation.peers : member_.collect_peer_reports(members), min_index);
+  if (check.contradiction_count == 1 && min_index == 0 && is_gated(self) && !is_damaged_) {
+    witness_deadline_ = Clock::now() + (2 + yield_request_count_) * kElectionTimeout;
+    throw UnavailableError("two etcd databases differ, so it keeps its own, which can decide between them");
+  }
+  if (check.is_confirmed) contradiction_expiry_time_ = {};
+  if (check.contradiction_count > 0) contradiction_expiry_time_ = Clock::now() + kScrubInterval;
+  if (Clock::now() < contradiction_expiry_time_)
+    throw UnavailableError(
+        "the database of etcd's leader, which it would copy, differs from that of a voter");
+}
+
+/// A directory that may be out of date starts only through the gate. So the voters count as having no quorum,
+/// until one of them has yielded.
+void EtcdSupervisor::prepare_witness_start(MemberObservation& observation) {
+  std::vector<NodeId> node_ids;
+  observation.cluster.is_connected = false;
+  for (VoterReport& peer : observation.peers) {
+    peer.is_connected = false;
+    node_ids.push_back(peer.node_id);
+  }
+  send_member_request(transport_, node_ids, MemberRequest::kExpectYield);
 }
 
 MemberObservation EtcdSupervisor::observe_member(const VoterReport& self) {
@@ -231,9 +274,11 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
       is_recovering_ = true;
       return member_.start_recovery();
     case MemberAction::kLeave:
+      require_undamaged_leader(observation, 0);
       leave_cluster();
       return spdlog::info("removed this node's etcd member: {}", reason);
     case MemberAction::kJoin:
+      require_undamaged_leader(observation, 0);
       return join_cluster();
     case MemberAction::kBootstrap:
       if (!token.empty()) return member_.start_as_bootstrap_member(token, {});
@@ -306,7 +351,8 @@ void EtcdSupervisor::monitor_member(const VoterReport& self) {
   gate_wait_start_time_.reset();
   // A member that cannot campaign, such as a learner, never forgets its last leader.
   member_.record_leader(status.leader_id != 0 && !status.is_learner &&
-                        context_.get_cluster_state().is_connected);
+                        context_.get_cluster_state().is_connected &&
+                        !requests_.handle_request(MemberRequest::kExpectYield, [] {}));
   // A learner that has its log can vote, although it may serve no client for another 7 s.
   if (status.leader_id != 0) is_joining_ = status.is_learner;
   if (const RaftLogSummary log = member_.get_report().log; is_joining_ && log.position.index > 0) {

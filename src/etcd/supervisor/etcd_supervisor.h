@@ -38,6 +38,8 @@ class EtcdSupervisor {
   bool handle_requests();
   bool resolve_missing_leader(const MemberObservation& observation);
   MemberObservation observe_member(const VoterReport& self);
+  void require_undamaged_leader(const MemberObservation& observation, std::uint64_t min_index);
+  void prepare_witness_start(MemberObservation& observation);
   void start_member(const MemberObservation& observation);
   void finish_recovery();
   void join_cluster();
@@ -78,6 +80,8 @@ class EtcdSupervisor {
   std::uint64_t leader_id_ = 0;
   MemberStatus status_;  // Of the latest check; empty if that was not answered.
   std::optional<Clock::time_point> gate_wait_start_time_;
+  Clock::time_point witness_deadline_;  // Until then, the member tries to start instead of rejoining.
+  Clock::time_point contradiction_expiry_time_;  // Until then, a leader check without answers fails too.
   int yield_request_count_ = 0;
   bool has_yielded_intact_ = false;
   std::string wait_reason_;

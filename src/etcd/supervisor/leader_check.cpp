@@ -1,0 +1,106 @@
+#include "etcd/supervisor/leader_check.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/client/etcd_admin.h"
+#include "etcd/client/etcd_gateway.h"
+#include "etcd/client/mirror_snapshot.h"
+
+namespace dfamin {
+namespace {
+
+constexpr std::chrono::seconds kCallTimeout{5};
+/// A member that has had no leader since its start answers no call.
+constexpr std::chrono::seconds kLeaderlessTimeout{1};
+
+enum class Comparison : std::uint8_t { kNoAnswer, kEqual, kDifferent, kLeaderDamaged, kFollowerDamaged };
+
+NodeId get_node_id(const KnownMember& member) { return member.address.id; }
+
+/// Returns a status without a leader if `member` does not answer.
+MemberStatus poll_member_status(EtcdClient& member, const VoterReport& report) try {
+  return fetch_member_status(member, report.has_leader ? kCallTimeout : kLeaderlessTimeout);
+} catch (const UnavailableError& error) {
+  spdlog::debug("{}", error.what());
+  return {};
+}
+
+/// Returns nothing if a record fails its checksum.
+std::optional<std::vector<KeyValue>> read_records(EtcdClient& member, const char* prefix,
+                                                  Revision revision) try {
+  nlohmann::json request = encode_prefix(prefix);
+  request["revision"] = std::to_string(revision);
+  nlohmann::json reply =
+      member.get_gateway().call_method("kv/range", request, {.attempt_timeout = kCallTimeout});
+  return decode_range(reply).entries;
+} catch (const DamagedMemberError&) {
+  return std::nullopt;
+}
+
+Comparison compare_databases(EtcdClient& leader, EtcdClient& follower) try {
+  const Revision lower_bound = follower.commit_transaction({}).revision;
+  const Revision revision = leader.commit_transaction({}).revision;
+  if (revision < lower_bound || revision > follower.commit_transaction({}).revision)
+    return Comparison::kDifferent;
+  for (const char* prefix : {kMirroredPrefix, kScrubbedPrefix}) {
+    const auto follower_records = read_records(follower, prefix, revision);
+    if (!follower_records) return Comparison::kFollowerDamaged;
+    const auto leader_records = read_records(leader, prefix, revision);
+    if (!leader_records) return Comparison::kLeaderDamaged;
+    if (leader_records != follower_records) return Comparison::kDifferent;
+  }
+  return Comparison::kEqual;
+} catch (const UnavailableError& error) {
+  spdlog::debug("{}", error.what());
+  return Comparison::kNoAnswer;
+}
+
+}  // namespace
+
+LeaderCheck check_leader_database(const TransportCredentials& credentials,
+                                  const std::vector<KnownMember>& members, std::vector<VoterReport> peers,
+                                  std::uint64_t min_index) {
+  const auto make_client = [&](const VoterReport& peer) {
+    const auto member = std::ranges::find(members, peer.node_id, get_node_id);
+    return EtcdClient({.endpoints = {member->address.get_etcd_client_url()},
+                       .credentials = credentials,
+                       .has_high_water_mark = false});
+  };
+  std::erase_if(peers, [&](const VoterReport& peer) {
+    return !peer.is_running || std::ranges::count(members, peer.node_id, get_node_id) == 0;
+  });
+  const auto may_reach_index = [&](const VoterReport& peer) {
+    return peer.has_leader || peer.log.position.index >= min_index;
+  };
+  if (peers.size() < 2 || std::ranges::none_of(peers, may_reach_index)) return {};
+  std::ranges::sort(peers, std::greater(), &VoterReport::has_leader);
+
+  EtcdClient first_member = make_client(peers.front());
+  const MemberStatus status = poll_member_status(first_member, peers.front());
+  const auto leader_report =
+      std::ranges::find(peers, status.leader_id, [](const VoterReport& peer) { return peer.log.member_id; });
+  if (status.leader_id == 0 || status.raft_index < min_index || leader_report == peers.end()) return {};
+  EtcdClient leader = make_client(*leader_report);
+  if (poll_member_status(leader, *leader_report).leader_id == 0) return {};
+
+  LeaderCheck check;
+  for (const VoterReport& peer : peers) {
+    if (peer.node_id == leader_report->node_id) continue;
+    EtcdClient follower = make_client(peer);
+    // Skips a member that is cut off, or has the history from before a recovery.
+    if (poll_member_status(follower, peer).leader_id != status.leader_id) continue;
+    const Comparison comparison = compare_databases(leader, follower);
+    // Only one database is assumed to be damaged.
+    if (comparison == Comparison::kEqual || comparison == Comparison::kFollowerDamaged)
+      return {.is_confirmed = true};
+    if (comparison == Comparison::kLeaderDamaged) {
+      transfer_leadership(leader, peer.log.member_id);
+      throw UnavailableError(fmt::format("the etcd database of node {}, the leader, has a wrong checksum",
+                                         leader_report->node_id));
+    }
+    if (comparison == Comparison::kDifferent) ++check.contradiction_count;
+  }
+  return check;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,110 @@
+"""etcd's leader sends its database to a member that joins or lags. A damaged one must not be copied."""
+
+import base64
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from local_cluster import wait_until
+from machine_cluster import MachineCluster
+from test_cluster_history import assert_downloads, complete_job
+from test_damaged_member import DAMAGES
+from test_known_membership_issues import mark_known_issue
+
+SNAPSHOT_ENTRY_COUNT = 100  # After its first snapshot, a leader sends its database to each new member.
+KEPT_ENTRY_COUNT = 5000  # For a lagging member.
+CONNECTION_COUNT = 20
+
+
+def append_log_entries(cluster, node_id, entry_count):
+    def write_keys(_):
+        with closing(cluster.open_etcd_connection(node_id)) as connection:
+            written_count = 0
+            while written_count * CONNECTION_COUNT < entry_count:
+                connection.request("POST", "/v3/kv/put", '{"key": "eA=="}')
+                written_count += b'"revision"' in connection.getresponse().read()
+
+    with ThreadPoolExecutor(CONNECTION_COUNT) as executor:
+        list(executor.map(write_keys, range(CONNECTION_COUNT)))
+
+
+def find_leader(cluster):
+    """Returns a list with the node ID of the leader, or an empty one."""
+    statuses = {node_id: cluster.call_etcd(node_id, "maintenance/status", {})
+                for node_id in cluster.processes}
+    return [node_id for node_id, status in statuses.items()
+            if status and status.get("leader") == status["header"]["member_id"]]
+
+
+def read_job_record(cluster, node_id):
+    """Returns the entries of the node's own member, or False if that does not answer."""
+    reply = cluster.call_etcd(node_id, "kv/range", {"key": base64.b64encode(b"mirrored/job/job").decode()}, 5)
+    return reply and [(entry["key"], entry["create_revision"]) for entry in reply["kvs"]]
+
+
+def start_with_job(cluster, input_file):
+    """Returns the digest and the record of a complete job."""
+    etcd_binary = cluster.root / "etcd-with-snapshots"
+    etcd_binary.write_text(f'#!/bin/sh\nexec etcd "$@" --snapshot-count={SNAPSHOT_ENTRY_COUNT}\n')
+    etcd_binary.chmod(0o700)
+    for config_file in cluster.directory.glob("node-*/node.toml"):
+        config_file.write_text(config_file.read_text().replace("'etcd'", f"'{etcd_binary}'"))
+    cluster.start_all()
+    _, digest = complete_job(cluster, "job", input_file)
+    return digest, wait_until(lambda: read_job_record(cluster, cluster.node_count - 1))
+
+
+def damage_leader(cluster, damage, entry_count=0):
+    """First stops node 2, and appends at least `entry_count` log entries. Returns the leader's node ID."""
+    cluster.stop_processes({2} & set(cluster.processes), signal.SIGTERM)
+    append_log_entries(cluster, 0, entry_count + 2 * SNAPSHOT_ENTRY_COUNT)
+    leader, *_ = wait_until(lambda: find_leader(cluster))
+    record = wait_until(lambda: read_job_record(cluster, leader))
+
+    def damage_database():
+        os.killpg(cluster.processes[leader].pid, signal.SIGSTOP)
+        with open(cluster.get_machine(leader) / "data/etcd/member/snap/db", "r+b") as file:
+            content = DAMAGES[damage](file.read())
+            file.seek(0)
+            file.write(content)
+        os.killpg(cluster.processes[leader].pid, signal.SIGCONT)
+        return wait_until(lambda: read_job_record(cluster, leader)) != record
+
+    wait_until(damage_database)  # A running transaction of etcd can rewrite the record.
+    return leader
+
+
+@pytest.mark.parametrize("damage", ["job_id", "missing_job"])
+def test_rebooted_voter_does_not_copy_a_damaged_leader(tmp_path, small_input, damage):
+    with MachineCluster(tmp_path, 3) as cluster:
+        digest, record = start_with_job(cluster, small_input)
+        damage_leader(cluster, damage)
+        cluster.simulate_reboot(2)
+        cluster.start_processes([2])
+        assert wait_until(lambda: read_job_record(cluster, 2)) == record
+        assert_downloads(cluster, "job", digest)
+
+
+@pytest.mark.parametrize("is_new", [True, False], ids=["new", "lagging"])
+def test_voter_that_needs_a_copy_waits_while_two_databases_differ(tmp_path, small_input, is_new):
+    with MachineCluster(tmp_path, 2 if is_new else 3) as cluster:
+        _, record = start_with_job(cluster, small_input)
+        if is_new:
+            cluster.run_operator("add", cluster.get_host(2), *cluster.options)
+        damage_leader(cluster, "job_id", 0 if is_new else KEPT_ENTRY_COUNT)
+        cluster.start_processes([2])
+        wait_until(lambda: "which it would copy" in cluster.read_log(2) or read_job_record(cluster, 2))
+        assert read_job_record(cluster, 2) in (False, record)
+
+
+@mark_known_issue("no second database shows the damage, and the quorum needs the lagging voter")
+def test_lagging_voter_does_not_copy_the_only_running_voter_if_that_is_damaged(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        _, record = start_with_job(cluster, small_input)
+        leader = damage_leader(cluster, "job_id", KEPT_ENTRY_COUNT)
+        cluster.stop_processes([1 - leader])
+        cluster.start_processes([2])
+        if wait_until(lambda: read_job_record(cluster, 2)) != record:
+            pytest.fail("two members have the damaged record")
