@@ -31,8 +31,6 @@ REQUIRED_COVERAGE = {
 }
 # Open bugs that show in some runs of a schedule: the rules that each violates, and its description.
 KNOWN_VIOLATIONS = {
-    "coordinator_without_relay": ({"stall"}, "a resigned coordinator stays in the running epoch"),
-    "reboot_beside_broken_link": ({"stall"}, "the rebooted voter waits for a member without a leader"),
     "frequent2": ({"stall", "minority_progress"}, "on busy cores, recoveries fill the time between kills"),
     "unequal1": ({"stall", "minority_progress"},
                  "on busy cores, the thousands of exchanges of a deep job take minutes"),
