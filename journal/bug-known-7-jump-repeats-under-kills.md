@@ -32,6 +32,6 @@ hash, and one more exchange a step. The tests are `Jumps.ContinueEachPointerJump
 A shorter timer was not chosen for the last, because it would also multiply the saves of a jump.
 
 **Remains.** The script gives a rank about 0.25 s of processor time in the jump of each epoch, for 4.2 million states. Reading the saved depths and starting the search
-took about 0.1 s, a step 0.045 s, and a save 0.05 s. So an epoch commits one or two of at least 16 steps, and the rounds do not end within the script's 180 s.
+took about 0.1 s, a step 0.045 s, and a save 0.05 s. So an epoch commits one or two of at least 16 steps. Before and after this fix, the script found no six epochs without a commit, and the rounds had not ended after its 180 s and 17 or 18 kills.
 The two epochs with one worker committed nothing. Only saves and reads of parts of the state would lower that floor, which is a redesign, and was not tried.
 `Jumps.ResumedSearchSavesOnlyTheChangedDepths` is the expected failure. Building a spanning tree or the solver's shortcuts saves nothing either.

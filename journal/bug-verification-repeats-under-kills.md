@@ -18,3 +18,8 @@ fit the 32 bytes a state that the disk estimate has for the saves of a jump, whi
 
 **Remains.** Keys beyond that storage are not saved. Each resumed run rebuilds its arrays, which took 0.3 to 0.4 s of processor time a rank. With five nodes and
 the harness on two cores, that filled most of the time between two kills, and the schedule still failed.
+
+| `frequent41000`, one run each | before | with this and the [third fix of the jump](bug-known-7-jump-repeats-under-kills.md) |
+| --- | --- | --- |
+| three cores of a loaded machine | failed; builds and tests shared the cores at first | passed, after about 165 of its 180 s |
+| two cores | failed | failed, with a version that lacked the early cuts and the solver's saves |
