@@ -16,6 +16,8 @@ from test_known_membership_issues import mark_known_issue
 SNAPSHOT_ENTRY_COUNT = 100  # After its first snapshot, a leader sends its database to each new member.
 KEPT_ENTRY_COUNT = 5000  # For a lagging member.
 CONNECTION_COUNT = 20
+JOB_KEY = b"mirrored/job/job"
+SYMBOLS_PREFIX = b"job/symbols/job/"
 
 
 def append_log_entries(cluster, node_id, entry_count):
@@ -38,9 +40,10 @@ def find_leader(cluster):
             if status and status.get("leader") == status["header"]["member_id"]]
 
 
-def read_job_record(cluster, node_id):
-    """Returns the entries of the node's own member, or False if that does not answer."""
-    reply = cluster.call_etcd(node_id, "kv/range", {"key": base64.b64encode(b"mirrored/job/job").decode()}, 5)
+def read_job_record(cluster, node_id, key=JOB_KEY):
+    """Returns the entries of the node's own member that start with `key`, or False if it does not answer."""
+    request = {"key": base64.b64encode(key).decode(), "range_end": base64.b64encode(key + b"~").decode()}
+    reply = cluster.call_etcd(node_id, "kv/range", request, 5)
     return reply and [(entry["key"], entry["create_revision"]) for entry in reply["kvs"]]
 
 
@@ -56,21 +59,21 @@ def start_with_job(cluster, input_file):
     return digest, wait_until(lambda: read_job_record(cluster, cluster.node_count - 1))
 
 
-def damage_leader(cluster, damage, entry_count=0):
+def damage_leader(cluster, damage, entry_count=0, key=JOB_KEY):
     """First stops node 2, and appends at least `entry_count` log entries. Returns the leader's node ID."""
     cluster.stop_processes({2} & set(cluster.processes), signal.SIGTERM)
     append_log_entries(cluster, 0, entry_count + 2 * SNAPSHOT_ENTRY_COUNT)
     leader, *_ = wait_until(lambda: find_leader(cluster))
-    record = wait_until(lambda: read_job_record(cluster, leader))
+    record = wait_until(lambda: read_job_record(cluster, leader, key))
 
     def damage_database():
         os.killpg(cluster.processes[leader].pid, signal.SIGSTOP)
         with open(cluster.get_machine(leader) / "data/etcd/member/snap/db", "r+b") as file:
-            content = DAMAGES[damage](file.read())
+            content = damage(file.read())
             file.seek(0)
             file.write(content)
         os.killpg(cluster.processes[leader].pid, signal.SIGCONT)
-        return wait_until(lambda: read_job_record(cluster, leader)) != record
+        return wait_until(lambda: read_job_record(cluster, leader, key)) != record
 
     wait_until(damage_database)  # A running transaction of etcd can rewrite the record.
     return leader
@@ -80,7 +83,7 @@ def damage_leader(cluster, damage, entry_count=0):
 def test_rebooted_voter_does_not_copy_a_damaged_leader(tmp_path, small_input, damage):
     with MachineCluster(tmp_path, 3) as cluster:
         digest, record = start_with_job(cluster, small_input)
-        damage_leader(cluster, damage)
+        damage_leader(cluster, DAMAGES[damage])
         cluster.simulate_reboot(2)
         cluster.start_processes([2])
         assert wait_until(lambda: read_job_record(cluster, 2)) == record
@@ -93,17 +96,32 @@ def test_voter_that_needs_a_copy_waits_while_two_databases_differ(tmp_path, smal
         _, record = start_with_job(cluster, small_input)
         if is_new:
             cluster.run_operator("add", cluster.get_host(2), *cluster.options)
-        damage_leader(cluster, "job_id", 0 if is_new else KEPT_ENTRY_COUNT)
+        damage_leader(cluster, DAMAGES["job_id"], 0 if is_new else KEPT_ENTRY_COUNT)
         cluster.start_processes([2])
         wait_until(lambda: "which it would copy" in cluster.read_log(2) or read_job_record(cluster, 2))
         assert read_job_record(cluster, 2) in (False, record)
+
+
+def test_rebooted_voter_does_not_copy_damaged_symbol_names(tmp_path):
+    input_file = tmp_path / "input.att"
+    input_file.write_text("0\t1\talpha\talpha\n1\t2\tbeta\tbeta\n2\n")
+    with MachineCluster(tmp_path, 3) as cluster:
+        start_with_job(cluster, input_file)
+        for index in range(10):  # Their names precede those of the job, and fill a page of the check.
+            complete_job(cluster, f"earlier-{index}", input_file)
+        record = wait_until(lambda: read_job_record(cluster, 2, SYMBOLS_PREFIX))
+        damage_leader(cluster, lambda content: content.replace(SYMBOLS_PREFIX, b"job/symbols/joc/"),
+                      key=SYMBOLS_PREFIX)
+        cluster.simulate_reboot(2)
+        cluster.start_processes([2])
+        assert wait_until(lambda: read_job_record(cluster, 2, SYMBOLS_PREFIX)) == record
 
 
 @mark_known_issue("no second database shows the damage, and the quorum needs the lagging voter")
 def test_lagging_voter_does_not_copy_the_only_running_voter_if_that_is_damaged(tmp_path, small_input):
     with MachineCluster(tmp_path, 3) as cluster:
         _, record = start_with_job(cluster, small_input)
-        leader = damage_leader(cluster, "job_id", KEPT_ENTRY_COUNT)
+        leader = damage_leader(cluster, DAMAGES["job_id"], KEPT_ENTRY_COUNT)
         cluster.stop_processes([1 - leader])
         cluster.start_processes([2])
         if wait_until(lambda: read_job_record(cluster, 2)) != record:

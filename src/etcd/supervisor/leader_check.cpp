@@ -12,6 +12,9 @@ namespace {
 constexpr std::chrono::seconds kCallTimeout{5};
 /// A member that has had no leader since its start answers no call.
 constexpr std::chrono::seconds kLeaderlessTimeout{1};
+/// The symbol names of jobs. They are part of a result, but too large for the periodic scrub.
+constexpr const char* kSymbolsPrefix = "job/symbols/";
+constexpr std::size_t kSymbolRecordsPerPage = 8;
 
 enum class Comparison : std::uint8_t { kNoAnswer, kEqual, kDifferent, kLeaderDamaged, kFollowerDamaged };
 
@@ -26,9 +29,8 @@ MemberStatus poll_member_status(EtcdClient& member, const VoterReport& report) t
 }
 
 /// Returns nothing if a record fails its checksum.
-std::optional<std::vector<KeyValue>> read_records(EtcdClient& member, const char* prefix,
+std::optional<std::vector<KeyValue>> read_records(EtcdClient& member, nlohmann::json request,
                                                   Revision revision) try {
-  nlohmann::json request = encode_prefix(prefix);
   request["revision"] = std::to_string(revision);
   nlohmann::json reply =
       member.get_gateway().call_method("kv/range", request, {.attempt_timeout = kCallTimeout});
@@ -37,19 +39,35 @@ std::optional<std::vector<KeyValue>> read_records(EtcdClient& member, const char
   return std::nullopt;
 }
 
+/// Returns nothing, which is less than any count, if a record fails its checksum.
+std::optional<std::size_t> count_symbol_records(EtcdClient& member, Revision revision) {
+  nlohmann::json request = encode_prefix(kSymbolsPrefix);
+  request["limit"] = std::to_string(kSymbolRecordsPerPage);
+  for (std::size_t record_count = 0;;) {
+    const auto records = read_records(member, request, revision);
+    if (!records) return std::nullopt;
+    record_count += records->size();
+    if (records->size() < kSymbolRecordsPerPage) return record_count;
+    request.update(encode_key(records->back().key + '\0'));
+  }
+}
+
 Comparison compare_databases(EtcdClient& leader, EtcdClient& follower) try {
   const Revision lower_bound = follower.commit_transaction({}).revision;
   const Revision revision = leader.commit_transaction({}).revision;
   if (revision < lower_bound || revision > follower.commit_transaction({}).revision)
     return Comparison::kDifferent;
   for (const char* prefix : {kMirroredPrefix, kScrubbedPrefix}) {
-    const auto follower_records = read_records(follower, prefix, revision);
+    const auto follower_records = read_records(follower, encode_prefix(prefix), revision);
     if (!follower_records) return Comparison::kFollowerDamaged;
-    const auto leader_records = read_records(leader, prefix, revision);
+    const auto leader_records = read_records(leader, encode_prefix(prefix), revision);
     if (!leader_records) return Comparison::kLeaderDamaged;
     if (leader_records != follower_records) return Comparison::kDifferent;
   }
-  return Comparison::kEqual;
+  // No scrub would end a wait for these. A damaged one fails its checksum, or has left the prefix.
+  return count_symbol_records(leader, revision) < count_symbol_records(follower, revision)
+             ? Comparison::kLeaderDamaged
+             : Comparison::kEqual;
 } catch (const UnavailableError& error) {
   spdlog::debug("{}", error.what());
   return Comparison::kNoAnswer;
@@ -95,7 +113,7 @@ LeaderCheck check_leader_database(const TransportCredentials& credentials,
       return {.is_confirmed = true};
     if (comparison == Comparison::kLeaderDamaged) {
       transfer_leadership(leader, peer.log.member_id);
-      throw UnavailableError(fmt::format("the etcd database of node {}, the leader, has a wrong checksum",
+      throw UnavailableError(fmt::format("the etcd database of node {}, the leader, has a damaged record",
                                          leader_report->node_id));
     }
     if (comparison == Comparison::kDifferent) ++check.contradiction_count;
