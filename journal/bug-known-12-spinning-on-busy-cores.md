@@ -33,3 +33,5 @@ is best here, but makes small collectives five times slower on free cores.
 
 **Still open.** With few enough processors, the schedule misses its limit whatever the nodes do. The lease that a healthy voter once lost on slow
 disks was not reproduced.
+A later attempt delayed each `fdatasync` of six members, and paused the leader and one more node for 12 s. A running node lost its lease in 1 of 6
+trials at 100 ms, and in none of 6 at 250 ms, on busy cores. That is too rare for a strict test, and the cause is still unknown.
