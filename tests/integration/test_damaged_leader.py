@@ -44,7 +44,7 @@ def read_job_record(cluster, node_id, key=JOB_KEY):
     """Returns the entries of the node's own member that start with `key`, or False if it does not answer."""
     request = {"key": base64.b64encode(key).decode(), "range_end": base64.b64encode(key + b"~").decode()}
     reply = cluster.call_etcd(node_id, "kv/range", request, 5)
-    return reply and [(entry["key"], entry["create_revision"]) for entry in reply["kvs"]]
+    return reply and {"kvs": [(entry["key"], entry["create_revision"]) for entry in reply.get("kvs", [])]}
 
 
 def start_with_job(cluster, input_file):
@@ -102,7 +102,8 @@ def test_voter_that_needs_a_copy_waits_while_two_databases_differ(tmp_path, smal
         assert read_job_record(cluster, 2) in (False, record)
 
 
-def test_rebooted_voter_does_not_copy_damaged_symbol_names(tmp_path):
+def test_rebooted_voter_does_not_copy_damaged_symbol_names(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # `submit` writes a symbol table there.
     input_file = tmp_path / "input.att"
     input_file.write_text("0\t1\talpha\talpha\n1\t2\tbeta\tbeta\n2\n")
     with MachineCluster(tmp_path, 3) as cluster:
