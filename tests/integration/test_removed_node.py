@@ -57,3 +57,12 @@ def test_upgrade_names_the_node_that_it_waits_for_and_ignores_a_removed_one(tmp_
         cluster.start_processes([2])
         cluster.run_operator("wait", "--min-nodes", 3)
         assert cluster.processes[3].poll() is None
+
+
+def test_removal_of_a_voter_names_the_down_voter_that_it_waits_for(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        cluster.stop_processes([1])
+        cluster.wait_for_problem("Down: node 1")
+        error = cluster.run_operator("remove", 2, "--timeout", 1, exit_code=1).stderr
+        assert f"still an etcd voter; the voter on node 1 ({cluster.get_host(1)}) is down" in error

@@ -55,6 +55,16 @@ void require_added_node(const ClusterView& view, NodeId added_node) {
     throw UnavailableError(describe_lost_addition(added_node));
 }
 
+/// Names the other voters that are down, because the quorum may need `node_id` until they return.
+std::string describe_remaining_vote(const ClusterView& view, NodeId node_id) {
+  std::string text = "it is still an etcd voter";
+  for (const auto& [other_id, node] : view.nodes) {
+    if (other_id != node_id && node.voter && !node.has_lease())
+      text += fmt::format("; the voter on node {} ({}) is down", other_id, node.address.host);
+  }
+  return text;
+}
+
 /// Returns what the removal of `node_id` still waits for, or an empty string.
 std::string advance_removal(EtcdClient& etcd, NodeId node_id, bool accepts_data_loss) try {
   const std::string removed_key = make_node_key(kRemovedPrefix, node_id);
@@ -66,7 +76,7 @@ std::string advance_removal(EtcdClient& etcd, NodeId node_id, bool accepts_data_
   if (!etcd.get_key(make_node_key(kNodePrefix, node_id))) return {};
   const std::optional<KeyValue> voters = etcd.get_key(kVotersKey);
   if (!voters || nlohmann::json::parse(voters->value).get<VoterRecord>().current.contains(node_id))
-    return "it is still an etcd voter";
+    return describe_remaining_vote(fetch_view(etcd), node_id);
   if (etcd.get_key(make_node_key(kDrainedPrefix, node_id))) return {};
   const std::optional<KeyValue> obstacle = etcd.get_key(make_node_key(kDrainObstaclePrefix, node_id));
   return obstacle ? obstacle->value : "its data is moving to other nodes";
