@@ -194,6 +194,19 @@ void add_unknown_voter_problem(json& problems, const std::vector<NodeAddress>& u
   add_regression_problem(problems, nodes, reports);
 }
 
+void add_token_problem(json& problems, const json& nodes, const std::map<NodeId, NodeStatus>& statuses,
+                       NodeId local_id) {
+  if (!statuses.contains(local_id)) return;
+  add_node_problem(problems, nodes, fmt::format("Other tokens than on node {}", local_id),
+                   "Some nodes may accept a revoked token. Give every node.toml the same client_token and "
+                   "read_only_token.",
+                   [&](const json& node) {
+                     const auto status = statuses.find(node.at("id").get<NodeId>());
+                     return status != statuses.end() &&
+                            status->second.token_digest != statuses.at(local_id).token_digest;
+                   });
+}
+
 json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit, json& problems) {
   json jobs = json::array();
   std::map<std::string, std::vector<std::string>> names_by_reason;

@@ -15,6 +15,10 @@ nlohmann::json list_quorum_problems(const nlohmann::json& nodes, const std::vect
 nlohmann::json list_node_problems(const nlohmann::json& nodes, const std::vector<VoterReport>& reports,
                                   const std::string& cluster_version);
 
+/// Names the nodes whose `statuses` show other tokens than that of `local_id`, if that has one.
+void add_token_problem(nlohmann::json& problems, const nlohmann::json& nodes,
+                       const std::map<NodeId, NodeStatus>& statuses, NodeId local_id);
+
 /// Also adds one of `problems` for each distinct explanation.
 nlohmann::json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit,
                                     nlohmann::json& problems);

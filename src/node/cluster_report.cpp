@@ -65,15 +65,6 @@ ClusterView make_disconnected_view(ClusterView view, const NodeConfig& config, c
   return view;
 }
 
-void add_unregistered_nodes(const NodeConfig& config, ClusterView& view) {
-  std::vector<NodeAddress> addresses = view.pending_nodes;
-  for (NodeId node_id = 0; node_id < config.initial_hosts.size(); ++node_id)
-    addresses.push_back({node_id, config.initial_hosts[node_id]});
-  for (const NodeAddress& address : addresses) {
-    if (!view.removed_nodes.contains(address.id)) view.nodes.try_emplace(address.id, NodeInfo{address});
-  }
-}
-
 /// Of this node, the current and desired voters that have replied with one of `statuses`, and the nodes that
 /// may run without a lease.
 std::vector<VoterReport> fetch_reports(const NodeContext& context, const ClusterView& view,
@@ -99,6 +90,15 @@ bool has_quorum(EtcdClient& etcd) try {
 }
 
 }  // namespace
+
+void add_unregistered_nodes(const NodeConfig& config, ClusterView& view) {
+  std::vector<NodeAddress> addresses = view.pending_nodes;
+  for (NodeId node_id = 0; node_id < config.initial_hosts.size(); ++node_id)
+    addresses.push_back({node_id, config.initial_hosts[node_id]});
+  for (const NodeAddress& address : addresses) {
+    if (!view.removed_nodes.contains(address.id)) view.nodes.try_emplace(address.id, NodeInfo{address});
+  }
+}
 
 json describe_cluster(const NodeContext& context, StatusPoller& poller) {
   bool is_connected = context.membership.is_connected();
@@ -137,6 +137,7 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
     std::copy(redundancy_problems.begin(), redundancy_problems.end(), std::back_inserter(problems));
   if (const auto problem = find_voter_concentration(view); problem && is_connected)
     problems.push_back(*problem);
+  if (is_connected) add_token_problem(problems, nodes, statuses, context.config.address.id);
   return {{"connected", is_connected},
           {"version", view.version},
           {"coordinator", view.coordinator ? json(view.coordinator->node_id) : json()},

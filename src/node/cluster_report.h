@@ -5,6 +5,9 @@
 
 namespace dfamin {
 
+/// Adds the nodes of the hosts file and of `cluster add` that have neither registered nor been removed.
+void add_unregistered_nodes(const NodeConfig& config, ClusterView& view);
+
 /// JobService::get_cluster_status has the contract.
 nlohmann::json describe_cluster(const NodeContext& context, StatusPoller& poller);
 

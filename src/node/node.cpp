@@ -39,7 +39,11 @@ Node::Node(NodeConfig config)
       maintenance_("maintenance", 2s, [this] { run_coordinator_maintenance(); }),
       job_service_(create_job_service(context_, status_poller_)),
       token_reload_("reloading the tokens", 1s,
-                    [this] { access_.set_tokens(load_access_tokens(config_.file)); }),
+                    [this] {
+                      const AccessTokens tokens = load_access_tokens(config_.file);
+                      access_.set_tokens(tokens);
+                      status_poller_.set_tokens(tokens);
+                    }),
       api_server_({config_.listen_host, config_.address.api_port,
                    read_file(config_.credentials.certificate_file), read_file(config_.credentials.key_file)},
                   access_, *job_service_) {

@@ -6,6 +6,7 @@
 #include "etcd/client/etcd_admin.h"
 #include "job/records/job_table.h"
 #include "node/audit_record.h"
+#include "node/cluster_report.h"
 
 namespace dfamin {
 namespace {
@@ -76,13 +77,14 @@ std::vector<MetricSample> collect_cluster_metrics(const NodeContext& node) {
   const auto is_unreadable = [&](const auto& job) {
     return audit.get_readability(*job.second) != Readability::kReadable;
   };
-  const auto view = node.membership.get_view();
+  ClusterView view = *node.membership.get_view();
+  add_unregistered_nodes(node.config, view);
   const auto is_down = [](const auto& entry) { return !entry.second.alive && !entry.second.removed; };
   std::vector<MetricSample> samples = {
       make_sample("healthy_nodes", "Nodes of the cluster that can get work.",
-                  view->get_healthy_node_ids().size()),
+                  view.get_healthy_node_ids().size()),
       make_sample("down_nodes", "Nodes of the cluster that are down and not removed.",
-                  std::ranges::count_if(view->nodes, is_down)),
+                  std::ranges::count_if(view.nodes, is_down)),
       make_sample("unreadable_jobs", "Jobs whose input or result is unreachable or lost.",
                   std::ranges::count_if(snapshot->jobs, is_unreadable))};
   add_job_counts(node.etcd, *snapshot, samples);

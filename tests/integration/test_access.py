@@ -1,5 +1,6 @@
 """Read-only tokens, the rotation of tokens, and what a node logs about its clients."""
 
+import json
 import re
 import subprocess
 
@@ -15,8 +16,8 @@ def read_log(cluster):
     return (cluster.directory / "node-0/node.log").read_text()
 
 
-def set_client_tokens(cluster, value):
-    for config_file in cluster.directory.glob("node-*/node.toml"):
+def set_client_tokens(cluster, value, pattern="node-*"):
+    for config_file in cluster.directory.glob(f"{pattern}/node.toml"):
         new_file = config_file.with_suffix(".new")
         text = config_file.read_text()
         new_file.write_text(re.sub(r"(?m)^client_token = .*", f"client_token = {value!r}", text))
@@ -59,6 +60,25 @@ def test_rotation_fails_no_running_client(start_cluster, small_input):
     set_client_tokens(cluster, new_token)
     wait_for_status(old_token, 401)
     cluster.run("status", "nightly")
+
+
+def test_status_names_a_node_that_missed_a_token_rotation(start_cluster):
+    def list_token_problems():
+        reply = cluster.send_request("GET", "/v1/cluster", headers={"Authorization": f"Bearer {tokens[0]}"})
+        status = json.loads(reply.body)
+        assert "token_digest" not in reply.body.decode()
+        if status["connected"] and all(node["state"] == "healthy" for node in status["nodes"]):
+            return [problem.split(". ")[0] for problem in status["problems"] if "token" in problem]
+        return None
+
+    cluster = start_cluster(3)
+    tokens = ["new-token-of-sixteen-characters", "another-token-of-sixteen-characters"]
+    set_client_tokens(cluster, tokens, "node-[01]")
+    wait_until(lambda: send_with_token(cluster, tokens[0]) == 200)
+    expected_problem = f"Other tokens than on node 0: node 2 ({cluster.get_address(2)[0]})"
+    wait_until(lambda: list_token_problems() == [expected_problem])
+    set_client_tokens(cluster, tokens[::-1], "node-2")
+    wait_until(lambda: list_token_problems() == [])
 
 
 def test_log_has_the_client_of_each_change_and_of_refused_tokens(start_cluster, small_input):

@@ -74,12 +74,19 @@ def test_status_lists_nodes_that_never_started_until_they_are_removed(create_clu
         return [(node["id"], node["host"], node["healthy"], node.get("version"))
                 for node in nodes if node["state"] == "never-started"]
 
+    def count_down_nodes():
+        text = cluster.send_request("GET", "/metrics", node_id=1).body.decode()
+        return sum(float(line.split()[1]) for line in text.splitlines()
+                   if line.startswith("dfamin_down_nodes "))
+
     cluster = create_cluster(10)  # Node 9 is no initial voter.
     cluster.start_processes(range(1, 9))
     cluster.run_bootstrap()
     cluster.run("cluster", "wait", "--min-nodes", 8)
     assert list_absent_nodes() == [(0, cluster.host, False, None), (9, cluster.host, False, None)]
+    wait_until(lambda: count_down_nodes() == 2)
     cluster.run("cluster", "remove", "--directory", cluster.directory, 9)
+    wait_until(lambda: count_down_nodes() == 1)
     wait_until(lambda: list_absent_nodes() == [(0, cluster.host, False, None)])
 
 

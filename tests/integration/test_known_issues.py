@@ -85,14 +85,3 @@ def test_job_keeps_its_rounds_after_an_upgrade_from_before_0_3_0(tmp_path, relea
         status = cluster.run_json("wait", "running")
     recovery = status["recoveries"][-1]
     require_promise(status["attempt"] == 1 and recovery["resumed_from_round"] > 0, recovery)
-
-
-def test_status_names_a_node_that_missed_a_token_rotation(start_cluster):
-    cluster = start_cluster(3)
-    token = cluster.load_config()["token"]
-    cluster.stop_nodes()
-    for path in map(cluster.directory.joinpath, ("client.toml", "node-0/node.toml", "node-1/node.toml")):
-        path.write_text(path.read_text().replace(token, token[::-1]))
-    cluster.run("cluster", "up", "--directory", cluster.directory, "--nodes", 3, exit_code=None)
-    output = wait_until(lambda: cluster.run("cluster", "status", exit_code=None).stdout)
-    require_promise("token" in output, output)

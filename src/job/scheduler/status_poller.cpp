@@ -1,7 +1,12 @@
 #include "job/scheduler/status_poller.h"
 
+#include <fmt/format.h>
+
+#include <cstring>
+#include <set>
 #include <thread>
 
+#include "automaton/sha256.h"
 #include "base/machine.h"
 #include "job/worker/worker_report.h"
 
@@ -15,10 +20,21 @@ constexpr auto kStatusTimeout = 1s;
 constexpr auto kCacheTimePerNode = 10ms;
 constexpr auto kPollPausePerNode = 1ms;
 
+/// Ignores the order of the tokens in each list.
+std::uint64_t compute_token_digest(const AccessTokens& tokens) {
+  const std::set<std::string> client(tokens.client.begin(), tokens.client.end());
+  const std::set<std::string> read_only(tokens.read_only.begin(), tokens.read_only.end());
+  const std::string text = fmt::format("{}\n\n{}", fmt::join(client, "\n"), fmt::join(read_only, "\n"));
+  std::uint64_t digest = 0;
+  std::memcpy(&digest, compute_sha256(std::as_bytes(std::span(text))).data(), sizeof digest);
+  return digest;
+}
+
 }  // namespace
 
 StatusPoller::StatusPoller(const NodeContext& node)
     : node_(node), sampling_task_("sampling the load", kSampleInterval, [this] { sample_process(); }) {
+  set_tokens(node_.config.tokens);
   serve_calls(node_.transport, kNodeStatusMethod, [this] { return get_local_status(); });
 }
 
@@ -26,8 +42,11 @@ StatusPoller::~StatusPoller() { node_.transport.unregister_handler(kNodeStatusMe
 
 NodeStatus StatusPoller::get_local_status() const {
   const StorageStatus storage = node_.storage.get_status();
-  return {storage, storage.free_bytes / node_.config.nodes_per_host, resident_bytes_, cpu_load_};
+  return {storage, storage.free_bytes / node_.config.nodes_per_host, resident_bytes_, cpu_load_,
+          token_digest_};
 }
+
+void StatusPoller::set_tokens(const AccessTokens& tokens) { token_digest_ = compute_token_digest(tokens); }
 
 std::map<NodeId, NodeStatus> StatusPoller::fetch_statuses(const ClusterView& view) {
   const std::lock_guard lock(mutex_);

@@ -15,7 +15,8 @@ struct NodeStatus {
   StorageStatus storage;
   std::uint64_t free_disk_share_bytes = 0;  ///< `storage.free_bytes` divided by the nodes of its host.
   std::uint64_t resident_bytes = 0;
-  double cpu_load = 0;  ///< Cores that the process used in the last seconds.
+  double cpu_load = 0;             ///< Cores that the process used in the last seconds.
+  std::uint64_t token_digest = 0;  ///< Equal on nodes that accept the same tokens. Not for clients.
 };
 
 /// Serves the status of this node to its peers, and asks for theirs. Thread-safe.
@@ -25,6 +26,8 @@ class StatusPoller {
   ~StatusPoller();
 
   NodeStatus get_local_status() const;
+  /// Sets the `token_digest` of the local status.
+  void set_tokens(const AccessTokens& tokens);
 
   /// Of the healthy nodes that answer within a second. Cached for 10 ms per node, which bounds the calls per
   /// second.
@@ -46,6 +49,7 @@ class StatusPoller {
 
   std::atomic<std::uint64_t> resident_bytes_ = 0;
   std::atomic<double> cpu_load_ = 0;
+  std::atomic<std::uint64_t> token_digest_ = 0;
   Clock::time_point sample_time_;  // Only `sampling_task_` uses this member and the next.
   std::clock_t sample_cpu_time_ = std::clock();
   PeriodicTask sampling_task_;
