@@ -9,6 +9,9 @@ namespace dfamin::storage {
 
 /// The fragments on one node: a directory with the packs of each segment group. A fault of a pack costs only
 /// its fragments. Methods that read throw only for a lack of descriptors or memory. Thread-safe.
+///
+/// All fragments of a segment with `data_count` 1 have the same payload, so any stored one stands for the
+/// others in read_range, probe_fragment and lacks_fragment.
 class FragmentDisk {
  public:
   FragmentDisk(std::filesystem::path directory, std::uint64_t reserved_bytes);

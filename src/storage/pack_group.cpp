@@ -124,8 +124,9 @@ void PackGroup::append_records(std::span<const Bytes> records) {
   }
 }
 
-bool PackGroup::read_range(const FragmentRange& range, Bytes& output) {
+bool PackGroup::read_range(FragmentRange range, Bytes& output) {
   auto lock = lock_index();
+  range.fragment = find_readable_copy(range.fragment).value_or(range.fragment);
   const auto entry = index_.find(range.fragment);
   if (entry == index_.end()) return false;
   const Location location = entry->second;
@@ -156,8 +157,9 @@ bool PackGroup::read_range(const FragmentRange& range, Bytes& output) {
   return is_intact;
 }
 
-FragmentPresence PackGroup::probe_fragment(const FragmentId& fragment) {
+FragmentPresence PackGroup::probe_fragment(FragmentId fragment) {
   const auto lock = lock_index();
+  fragment = find_readable_copy(fragment).value_or(fragment);
   if (index_.contains(fragment)) refresh_pack(index_.at(fragment).pack_number);
   if (const auto entry = index_.find(fragment); entry != index_.end()) {
     if (const auto time = packs_.at(entry->second.pack_number).failure_time)
@@ -174,8 +176,7 @@ FragmentPresence PackGroup::probe_fragment(const FragmentId& fragment) {
 
 bool PackGroup::has_fragment(const FragmentId& fragment) {
   const auto lock = lock_index();
-  const auto entry = index_.find(fragment);
-  return entry != index_.end() && !packs_.at(entry->second.pack_number).failure_time;
+  return find_readable_copy(fragment).has_value();
 }
 
 std::vector<FragmentId> PackGroup::list_fragments() {
@@ -207,6 +208,19 @@ std::unique_lock<std::mutex> PackGroup::lock_index() {
   for (; !unscanned_packs_.empty(); unscanned_packs_.erase(unscanned_packs_.begin()))
     refresh_pack(*unscanned_packs_.begin());
   return lock;
+}
+
+std::optional<FragmentId> PackGroup::find_readable_copy(const FragmentId& fragment) const {
+  const auto is_readable = [&](const auto& entry) {
+    return !packs_.at(entry->second.pack_number).failure_time;
+  };
+  if (const auto entry = index_.find(fragment); entry != index_.end() && is_readable(entry)) return fragment;
+  if (get_locator(fragment.segment).data_count != 1) return std::nullopt;
+  for (auto entry = index_.lower_bound({fragment.job_id, fragment.segment});
+       entry != index_.end() && entry->first.segment == fragment.segment; ++entry) {
+    if (is_readable(entry)) return entry->first;
+  }
+  return std::nullopt;
 }
 
 void PackGroup::refresh_pack(std::uint32_t number) try {

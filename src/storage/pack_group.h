@@ -56,8 +56,8 @@ class PackGroup {
 
   // See FragmentDisk.
   void append_records(std::span<const Bytes> records);
-  bool read_range(const FragmentRange& range, Bytes& output);
-  FragmentPresence probe_fragment(const FragmentId& fragment);
+  bool read_range(FragmentRange range, Bytes& output);
+  FragmentPresence probe_fragment(FragmentId fragment);
   bool has_fragment(const FragmentId& fragment);
   std::vector<FragmentId> list_fragments();
   std::optional<FragmentId> find_unverified_fragment();
@@ -86,6 +86,8 @@ class PackGroup {
   std::unique_lock<std::mutex> lock_index();
 
   // These require that `mutex_` is held. They throw only for a shortage of resources.
+  /// Returns `fragment`, or else a fragment with the same payload, if it is in a readable pack.
+  std::optional<FragmentId> find_readable_copy(const FragmentId& fragment) const;
   void refresh_pack(std::uint32_t number);
   /// Makes `content` the only records of the pack in the index.
   void replace_records(std::uint32_t number, const PackContent& content);

@@ -1,4 +1,5 @@
 // The index of a FragmentDisk follows its files.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -232,6 +233,36 @@ TEST_F(PackDamageTest, TruncationDuringAnAppendIsFound) {
     disk->refresh_index();
     EXPECT_TRUE(disk->lacks_fragment(make_fragment(0, job_id)));
   }
+}
+
+TEST_F(PackDamageTest, FlippedVersionOfTheOnlyRecordKeepsItsPack) {
+  fs::resize_file(pack_path, record_size);
+  File(pack_path, O_WRONLY).write_at(0, view_as_bytes("DFAFRAG3"));
+  reopen_disk();
+  disk->retain_groups({.job_id_limit = kTestJobId + 1});
+  // A known issue, so the expectation must fail.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fs::is_empty(directory)), "is_empty");
+}
+
+TEST_F(PackDamageTest, OneCopyStandsForAllFragmentsOnlyOfAReplicatedSegment) {
+  FragmentId other_copy = make_fragment(1);
+  other_copy.index = 2;
+  Bytes output;
+  EXPECT_TRUE(disk->read_range({other_copy, 0, kSize}, output) && output == payload);
+  EXPECT_EQ(disk->probe_fragment(other_copy).presence, Presence::kStored);
+  EXPECT_FALSE(disk->lacks_fragment(other_copy));
+
+  corrupt_byte(pack_path, 2 * record_size - 1);
+  EXPECT_FALSE(disk->read_range({other_copy, 0, kSize}, output));
+  EXPECT_EQ(disk->probe_fragment(other_copy).presence, Presence::kAbsent);
+  EXPECT_TRUE(disk->lacks_fragment(other_copy));
+
+  const Locator locator{.segment_id = 9, .data_count = 2, .fragment_count = 5};
+  FragmentId coded{kTestJobId, {std::bit_cast<decltype(SegmentRef::locator)>(locator), 2 * kSize}, 0};
+  append_fragment(coded);
+  coded.index = 1;
+  EXPECT_FALSE(disk->read_range({coded, 0, kSize}, output));
+  EXPECT_TRUE(disk->lacks_fragment(coded));
 }
 
 TEST_F(PackDamageTest, PackIsNewerOnlyIfNoRecordHasAKnownVersion) {

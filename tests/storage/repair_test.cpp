@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/storage/stored_segments.h"
 #include "tests/support/wait_until.h"
 
@@ -37,6 +39,24 @@ class RepairTest : public testing::Test {
     wait_for_redundancy();
     const fs::path pack = cluster->get_directory(1) / "7-0-0.pack";
     corrupt_byte(pack, fs::file_size(pack) - 1);
+  }
+
+  /// Stops `nodes` until the others have taken over, and starts them again. Returns the largest factor by
+  /// which the `used_bytes` of a node have grown.
+  double measure_growth_by_outage(const std::set<NodeId>& nodes) {
+    std::vector<double> used_bytes(node_count);
+    for (NodeId node = 0; node < node_count; ++node) used_bytes[node] = get_status(node).used_bytes;
+    for (const bool is_healthy : {false, true}) {
+      for (const NodeId node : nodes) {
+        is_healthy ? cluster->start_node(node) : cluster->stop_node(node);
+        cluster->set_healthy(node, is_healthy);
+      }
+      wait_for_redundancy();
+    }
+    double factor = 0;
+    for (NodeId node = 0; node < node_count; ++node)
+      factor = std::max(factor, get_status(node).used_bytes / used_bytes[node]);
+    return factor;
   }
 
   StorageStatus get_status(NodeId node) { return cluster->get_service(node).get_status(); }
@@ -152,6 +172,21 @@ TEST_F(RepairTest, RebuildsFragmentsOfNodesThatStayUnhealthy) {
   wait_for_redundancy();
   // Seven slots on five nodes: the two lowest IDs in the zones with the fewest slots hold two each.
   expect_readable_from({2, 1});
+}
+
+TEST_F(RepairTest, LongOutageAddsNoSecondCopyOfReplicatedSegments) {
+  options.replacement_delay = 100ms;
+  start_cluster(3);
+  EXPECT_LT(measure_growth_by_outage({2}), 1.5);
+  expect_readable_from({2});
+}
+
+TEST_F(RepairTest, LongOutageLeavesFragmentsOfCodedSegmentsOnFormerHolders) {
+  options.replacement_delay = 100ms;
+  start_cluster(5);
+  const double growth_factor = measure_growth_by_outage({3, 4});
+  // A known issue, so the expectation must fail.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth_factor, 1.1), "growth_factor");
 }
 
 TEST_F(RepairTest, MovesEverySegmentWhenAllNodesAreReplaced) {
