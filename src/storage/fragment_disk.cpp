@@ -5,6 +5,7 @@
 #include <sys/statvfs.h>
 
 #include "base/file.h"
+#include "storage/protocol.h"
 
 namespace dfamin::storage {
 
@@ -38,8 +39,8 @@ void FragmentDisk::append_records(const SegmentGroup& key, std::span<const Bytes
   }
   if (const std::string error = get_directory_error(); !error.empty()) throw UnavailableError(error);
   if (const std::uint64_t free_bytes = get_free_bytes(); free_bytes < size) {
-    throw UnavailableError(fmt::format("disk is full: {} bytes are free beyond the reserve of {}, {} needed",
-                                       free_bytes, reserved_bytes_, size));
+    throw UnavailableError(fmt::format("{}: {} bytes are free beyond the reserve of {}, {} needed",
+                                       kDiskFullMessage, free_bytes, reserved_bytes_, size));
   }
   find_or_create_group(key)->append_records(records);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <string_view>
 
 #include "base/clock.h"
 #include "net/transport.h"
@@ -17,6 +18,9 @@ enum class WriteRefusal : std::uint8_t {
   kQueueFull,     ///< The disk makes progress, so the record may be sent again.
   kGroupDeleted,  ///< Final.
 };
+
+/// Part of the error of a kWriteFragment that does not fit.
+inline constexpr std::string_view kDiskFullMessage = "disk is full";
 
 /// Request: one fragment record. Reply: empty once the record is durable, or a WriteRefusal.
 inline constexpr MethodId kWriteFragment = 100;

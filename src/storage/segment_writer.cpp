@@ -23,20 +23,20 @@ constexpr Clock::duration kFailureBackoff = 2s;
 constexpr Clock::duration kDeferralInterval = 100ms;
 constexpr Clock::duration kMaxBacklogWait = 100ms;
 
-enum class FragmentState {
-  kUnsent,
-  kPending,
-  kDeferred,  ///< The holder's queue was full.
-  kDurable,
-  kFailed,
-};
-
 std::uint64_t draw_first_segment_id() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
 }  // namespace
+
+enum class SegmentWriter::FragmentState {
+  kUnsent,
+  kPending,
+  kDeferred,  ///< The holder's queue was full.
+  kDurable,
+  kFailed,
+};
 
 struct SegmentWriter::Attempt {
   WritePlan plan;
@@ -257,6 +257,16 @@ void SegmentWriter::add_later_holders(const Stripe& stripe) {
   }
 }
 
+bool SegmentWriter::needs_full_holder(const WritePlan& plan, std::span<const FragmentState> states) {
+  if (get_locator(plan.segment).retention != Retention::kInput) return false;
+  std::size_t full_count = 0;
+  for (std::size_t index = 0; index < plan.holders.size(); ++index) {
+    const bool is_durable = !states.empty() && states[index] == FragmentState::kDurable;
+    if (holders_[plan.holders[index]].is_full && !is_durable) ++full_count;
+  }
+  return full_count > 0 && plan.holders.size() - full_count < plan.quorum;
+}
+
 WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& view) {
   const Clock::time_point now = Clock::now();
   const auto is_usable = [&](NodeId node) {
@@ -264,18 +274,29 @@ WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& v
     return view.healthy_nodes.contains(node) && write.attempts.size() < kMaxAttemptCount &&
            !holder.is_stalled && !is_backlogged(holder) && now >= holder.backoff_deadline;
   };
-  return plan_write(*view.placement, {write.segment_id, write.content->size(), write.group.retention,
-                                      view.cluster_size, is_usable, write.session->epoch_number});
+  const auto plan_on_nodes = [&](std::function<bool(NodeId)> predicate) {
+    return plan_write(*view.placement,
+                      {write.segment_id, write.content->size(), write.group.retention, view.cluster_size,
+                       std::move(predicate), write.session->epoch_number});
+  };
+  WritePlan plan = plan_on_nodes(is_usable);
+  if (!needs_full_holder(plan)) return plan;
+  // A plan that can do without the full holders would never find out that they have space again.
+  WritePlan reduced_plan =
+      plan_on_nodes([&](NodeId node) { return is_usable(node) && !holders_[node].is_full; });
+  return needs_full_holder(reduced_plan) ? reduced_plan : plan;
 }
 
 void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lock) {
   Attempt& attempt = write->attempts.back();
   const WritePlan& plan = attempt.plan;
   const unsigned fragment_count = plan.is_feasible() ? plan.usable_count : plan.holders.size();
+  const bool awaits_disk_space = !plan.is_feasible() && needs_full_holder(plan, attempt.states);
   std::vector<unsigned> indexes;
   for (unsigned index = 0; index < fragment_count; ++index) {
     FragmentState& state = attempt.states[index];
     if (state == FragmentState::kPending || state == FragmentState::kDurable) continue;
+    if (awaits_disk_space && !holders_[plan.holders[index]].is_full) continue;
     state = is_backlogged(holders_[plan.holders[index]]) ? FragmentState::kDeferred : FragmentState::kPending;
     if (state == FragmentState::kPending) indexes.push_back(index);
   }
@@ -318,6 +339,7 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
   }
   attempt.call_times.erase(index);
   holder.is_stalled = false;
+  holder.is_full = result.error && result.error->find(kDiskFullMessage) != std::string::npos;
   if (attempt.is_acknowledged) --straggler_count_;
   if (!result.error && !result.reply.empty())
     return handle_refusal(write, attempt, index, static_cast<WriteRefusal>(result.reply[0]));

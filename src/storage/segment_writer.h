@@ -39,6 +39,7 @@ class SegmentWriter {
   bool has_outdated_writes(std::uint32_t version) const;
 
  private:
+  enum class FragmentState;
   struct Attempt;
   struct Write;
 
@@ -46,6 +47,7 @@ class SegmentWriter {
     std::uint64_t backlog_bytes = 0;       ///< Pending fragments of ended writes.
     Clock::time_point backlog_time{};      ///< When `backlog_bytes` last grew.
     bool is_stalled = false;               ///< It delayed a write, and has not replied since.
+    bool is_full = false;                  ///< Its last call has failed for lack of disk space.
     Clock::time_point backoff_deadline{};  ///< After a failure, it is avoided until this time.
   };
 
@@ -63,6 +65,9 @@ class SegmentWriter {
   bool has_recent_backlog() const;
   /// Counts the holders of the slots of `stripe` that a write does not fill as lagging.
   void add_later_holders(const Stripe& stripe);
+  /// Whether `plan` is of an input, and needs a full holder for its quorum. The fragments of a failed write
+  /// of an input stay until the job is deleted, so only the full holders are then sent theirs.
+  bool needs_full_holder(const WritePlan& plan, std::span<const FragmentState> states = {});
   WritePlan plan_attempt(const Write& write, const PlacementView& view);
   void send_fragments(const std::shared_ptr<Write>& write, Lock& lock);
   void handle_reply(const std::shared_ptr<Write>& write, Attempt& attempt, unsigned index,
