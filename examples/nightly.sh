@@ -9,7 +9,7 @@
 # Of the ended jobs whose names start with nightly-YYYY-MM-DD, it keeps the last NIGHTLY_KEPT_JOB_COUNT, by default 7,
 # for the status page and its estimate of the time left. A JOB with another name is deleted after its download.
 # It also keeps those that ended after its own, and those of other runs on any machine. A run shows that it needs its job
-# by a job nightly-hold-*, which it uploads again every minute. If the run is killed, that expires like any idle upload.
+# by a job nightly-hold-*, which it uploads again every minute. If the run fails, that expires like any idle upload.
 set -eu
 
 if [ $# -ne 4 ] && { [ $# -ne 3 ] || [ "$1" = --uploaded ]; }; then
@@ -157,15 +157,14 @@ renew_hold_periodically() {
   done
 }
 
-release_hold() {
+stop_renewal() {
   [ -n "$renewal_pid" ] || return 0
   kill "$renewal_pid" 2>/dev/null || true
-  wait "$renewal_pid" 2>/dev/null || true # A renewal after the deletion would create the hold again.
+  wait "$renewal_pid" 2>/dev/null || true
   renewal_pid=
-  dfamin delete "$hold" >/dev/null || true
 }
 
-# Keeps other runs from deleting the job until this one exits. A run that resumes it has the same hold.
+# Keeps other runs from deleting the job. Equal commands share the hold, so only a success deletes it.
 hold_job() {
   hold=$(get_hold_prefix "$job")$(compute_checksum "$(uname -n):$resolved_output")
   # An upload to full disks fails, but creates the hold. The run can then still download and clean up.
@@ -173,7 +172,7 @@ hold_job() {
     echo 0 | run_until_deadline upload "$hold" - >/dev/null
   renew_hold_periodically >/dev/null 2>&1 &
   renewal_pid=$!
-  trap release_hold EXIT
+  trap stop_renewal EXIT
 }
 
 delete_old_jobs() {
@@ -216,7 +215,8 @@ publish_result 9>>"$resolved_output.lock"
 delete_old_jobs
 # "end" follows the last request, because the repetition of an interrupted run must keep its number.
 if echo "$job" | grep -Eq "$dated_name"; then
-  release_hold
+  stop_renewal # A renewal after the deletion would create the hold again.
+  dfamin delete "$hold" >/dev/null || true
   echo "end $job $digest" >>"$run_log"
 else
   delete_job "$job" "$(read_fields job_id "$report")"

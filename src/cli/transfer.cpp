@@ -76,7 +76,8 @@ void require_saved_names(const SymbolNames& names, const std::string& job_name, 
 /// If so, an invalid file may hide a valid one with other rows.
 bool has_several_files(std::span<const std::string> inputs) try {
   if (inputs.size() > 1) return true;
-  return std::filesystem::is_directory(inputs[0]) && find_input_files(inputs).paths.size() > 1;
+  return std::filesystem::is_directory(inputs[0]) && !list_directory_inputs(inputs[0]).empty() &&
+         find_input_files(inputs).paths.size() > 1;
 } catch (const std::runtime_error&) {
   return true;
 }

@@ -9,6 +9,7 @@
 #include "api/part_ranges.h"
 #include "base/file.h"
 #include "base/periodic_task.h"
+#include "interchange/input_files.h"
 
 namespace dfamin {
 namespace {
@@ -21,6 +22,18 @@ std::uint64_t hash_path(const std::string& path) {
   const std::string text =
       fmt::format("{}:{}", host_name.data(), std::filesystem::absolute(path, ignored).string());
   return XXH3_64bits(text.data(), text.size());
+}
+
+/// Returns nothing for a stream, which may be another part each time. A directory counts as its entries.
+std::optional<std::uint64_t> hash_input(const std::string& path) try {
+  namespace fs = std::filesystem;
+  if (path == kStandardStreamPath || fs::is_other(path)) return std::nullopt;
+  if (!fs::is_directory(path)) return hash_path(path);
+  std::uint64_t hash = 0;
+  for (const std::string& entry : list_directory_inputs(path)) hash += hash_path(entry);
+  return hash;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
 std::uint64_t generate_upload_id() { return generate_row_hash_key()[0] | 1; }
@@ -36,9 +49,7 @@ UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
                          .end_state = kNoState,
                          .has_symbol_names = has_symbol_names,
                          .may_be_att_text = std::ranges::count(input_paths, kStandardStreamPath) > 0}} {
-  // Standard input may be another part each time.
-  for (const std::string& path : input_paths)
-    path_hash_ += path == kStandardStreamPath ? upload_id_ : hash_path(path);
+  for (const std::string& path : input_paths) path_hash_ += hash_input(path).value_or(upload_id_);
   request_.scope.path_hash = path_hash_;
   job_id_ = std::async(std::launch::async, [this] {
     const PartCheckResult job = client_.check_parts(name_, 0, {});

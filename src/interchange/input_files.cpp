@@ -124,19 +124,7 @@ void erase_symbol_tables(std::vector<std::string>& paths) {
 }
 
 std::vector<std::string> list_data_files(const std::string& directory) {
-  std::vector<std::string> paths;
-  try {
-    for (fs::recursive_directory_iterator entry(directory, fs::directory_options::follow_directory_symlink),
-         end;
-         entry != end; ++entry) {
-      if (entry->is_directory() && !is_hidden(entry->path())) continue;
-      entry.disable_recursion_pending();
-      if (!is_marker(entry->path())) paths.push_back(entry->path());
-    }
-  } catch (const fs::filesystem_error& error) {
-    throw InvalidInputError(fmt::format("cannot list {}: {}", directory, error.code().message()));
-  }
-  std::ranges::sort(paths);
+  std::vector<std::string> paths = list_directory_inputs(directory);
   erase_symbol_tables(paths);
   // Beside parts, a hidden entry is taken to be a part that is being written. Unlike a missing edge file, a
   // missing part is always detected, as a gap.
@@ -152,6 +140,23 @@ std::vector<std::string> list_data_files(const std::string& directory) {
 }
 
 }  // namespace
+
+std::vector<std::string> list_directory_inputs(const std::string& directory) {
+  std::vector<std::string> paths;
+  try {
+    for (fs::recursive_directory_iterator entry(directory, fs::directory_options::follow_directory_symlink),
+         end;
+         entry != end; ++entry) {
+      if (entry->is_directory() && !is_hidden(entry->path())) continue;
+      entry.disable_recursion_pending();
+      if (!is_marker(entry->path())) paths.push_back(entry->path());
+    }
+  } catch (const fs::filesystem_error& error) {
+    throw InvalidInputError(fmt::format("cannot list {}: {}", directory, error.code().message()));
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
 
 InputFiles find_input_files(std::span<const std::string> paths) {
   InputFiles files;

@@ -14,6 +14,9 @@ struct InputFiles {
   std::vector<std::string> paths;  ///< Not empty.
 };
 
+/// Returns the sorted paths below `directory`, except for markers. Reads no file.
+std::vector<std::string> list_directory_inputs(const std::string& directory);
+
 /// Replaces each directory of `paths` by all files below it, except for markers such as _SUCCESS. Throws
 /// unless they are data files of one format.
 InputFiles find_input_files(std::span<const std::string> paths);

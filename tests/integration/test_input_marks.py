@@ -51,6 +51,29 @@ def test_upload_that_fails_before_its_comparison_blocks_the_result(cluster, job_
         cluster.run(*command)
 
 
+def test_other_files_in_the_same_directory_do_not_confirm_a_failed_upload(cluster, job_name, parts, tmp_path):
+    stale, second, _ = parts
+    cluster.run("upload", job_name, stale)
+    staging = tmp_path / "staging"
+    staging.mkdir()
+    (staging / "0.dfa").write_bytes(encode_table([1]))
+    (staging / "1.dfa").write_bytes(b"")
+    cluster.run("upload", job_name, staging, exit_code=2)
+    (staging / "0.dfa").unlink()
+    second.rename(staging / "1.dfa")
+    assert "unconfirmed upload" in cluster.run("submit", job_name, staging, exit_code=2).stderr
+
+
+def test_upload_of_a_directory_that_is_still_empty_can_be_repeated(cluster, job_name, parts, tmp_path):
+    first, second, _ = parts
+    cluster.run("upload", job_name, first)
+    staging = tmp_path / "staging"
+    staging.mkdir()
+    cluster.run("upload", job_name, staging, exit_code=2)
+    second.rename(staging / "1.dfa")
+    assert cluster.run_json("submit", job_name, staging, "--wait")["state"] == "complete"
+
+
 def test_upload_that_dies_before_it_knows_its_states_is_unconfirmed(cluster, job_name, parts):
     def get_unconfirmed_upload():
         return cluster.run_json("status", job_name)["unconfirmed_upload"]

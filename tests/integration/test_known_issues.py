@@ -4,7 +4,8 @@ import signal
 import subprocess
 
 import pytest
-from local_cluster import wait_until
+from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
+from local_cluster import TIMEOUT_SECONDS, wait_until
 from small_automata import write_text
 from test_recovery import SCRATCH_RETENTION, start_deep_job
 from test_transfer import encode_table, write_parts
@@ -76,6 +77,17 @@ def test_invalid_replacement_of_a_stored_part_is_not_forgotten(cluster, job_name
     cluster.run("upload", job_name, new_first, exit_code=2)
     process = cluster.run("submit", job_name, new_second, exit_code=None)
     require_promise(process.returncode == 2, "the old first part was accepted with the new second one")
+
+
+@pytest.mark.skipif(not find_release_binary("0.3.0"), reason=MISSING_BINARY_MESSAGE)
+@pytest.mark.parametrize("text", ["0 1 a\n1 2 b\n2\n", "0 1 b\n1 2 a\n2\n"], ids=["equal", "other_rows"])
+def test_digest_confirms_a_named_job_that_refused_an_old_client(cluster, job_name, tmp_path, text):
+    path = write_text(tmp_path / "input.att", "0 1 a\n1 2 b\n2\n")
+    cluster.run("submit", job_name, path, "--wait")
+    subprocess.run([find_release_binary("0.3.0"), "upload", job_name, write_text(tmp_path / "old.att", text)],
+                   env=cluster.environment, cwd=tmp_path, timeout=TIMEOUT_SECONDS)
+    process = cluster.run("wait", job_name, *cluster.make_digest_option(path), exit_code=None)
+    require_promise(process.returncode == 0, process.stderr)
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])

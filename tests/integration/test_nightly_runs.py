@@ -187,6 +187,15 @@ def test_clean_up_keeps_the_job_of_a_run_on_another_machine(start_cluster, tmp_p
     assert is_job_of_paused_run_kept(start_cluster(1), tmp_path, other_machine)
 
 
+def test_failed_run_leaves_the_hold_that_an_equal_command_may_share(start_cluster, digests):
+    cluster = start_cluster(1)
+    name = "nightly-2020-01-01"
+    Path("out.dfa.json").mkdir()  # Fails the download.
+    assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa", name) == 2
+    assert run_nightly(cluster, "1.dfa", digests[1], "other.dfa", NIGHTLY_KEPT_JOB_COUNT="1") == 0
+    assert name in list_job_names(cluster)
+
+
 def test_live_run_renews_its_hold(start_cluster, digests, tmp_path):
     cluster = start_cluster(1)
     write_text(tmp_path / "bin/sleep", "#!/bin/sh\nexec /bin/sleep 0.2\n").chmod(0o755)
