@@ -47,9 +47,8 @@ SegmentCollector::~SegmentCollector() { stop_source_.request_stop(); }
 void SegmentCollector::update_job_reserve() {
   const auto snapshot = node_.mirror.get_snapshot();
   const auto view = node_.membership.get_view();
-  if (!view->is_healthy(node_.config.address.id) ||
-      std::exchange(reserve_revision_, snapshot->revision) == snapshot->revision)
-    return;
+  const std::pair inputs(snapshot->revision, view->get_healthy_node_ids().size());
+  if (!view->is_healthy(node_.config.address.id) || std::exchange(reserve_inputs_, inputs) == inputs) return;
   const AuditRecord audit = find_audit_record(*node_.membership.get_mirror());
   std::vector<const JobRecord*> jobs;
   for (const auto& [name, job] : snapshot->jobs) {

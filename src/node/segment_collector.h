@@ -36,7 +36,8 @@ class SegmentCollector {
   std::stop_source stop_source_;
 
   // Only `task_` uses this group.
-  Revision reserve_revision_ = 0;
+  std::pair<Revision, std::size_t>
+      reserve_inputs_;  ///< Of the last job reserve, with the healthy node count.
   std::map<JobId, Schedule> schedules_;
 
   PeriodicTask task_;

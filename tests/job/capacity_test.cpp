@@ -64,6 +64,15 @@ TEST(AdmissionTest, RepairLeavesFreeTheExtraStorageOfAnyAcceptedJob) {
   EXPECT_EQ(estimate_job_reserve(std::array{&large, &renumbered}, make_view(10)), kGibibyte);
 }
 
+TEST(AdmissionTest, RepairLeavesFreeTheScratchFilesOfAnAcceptedJob) {
+  const JobRecord stored{.specification = {.storage_bytes = kGibibyte, .scratch_bytes = 6 * kGibibyte}};
+  const Job job = decode_job({.key = JobKeys("job").record, .value = encode_record(stored)});
+  ClusterView view = make_view(3);
+  EXPECT_EQ(estimate_job_reserve(std::array{&job.record}, view), 3 * kGibibyte);
+  view.nodes[2].alive = false;
+  EXPECT_EQ(estimate_job_reserve(std::array{&job.record}, view), 4 * kGibibyte);
+}
+
 TEST(AdmissionTest, JobWithTheEstimateOfAReleaseWithoutScratchFilesHasAPlan) {
   constexpr StateId kStateCount = 50'000'000;
   const JobRecord stored{.specification = {.shape = {kStateCount, 64}, .memory_bytes = 400ULL * kStateCount}};

@@ -79,6 +79,7 @@ struct JobSpecification {
   std::uint64_t in_memory_bytes = 0;      ///< Likewise.
   std::uint64_t storage_bytes = 0;        ///< Likewise.
   std::uint64_t extra_storage_bytes = 0;  ///< Likewise. 0 before release 0.4.0.
+  std::uint64_t scratch_bytes = 0;        ///< See DiskDemand. 0 before release 0.4.0.
   std::uint32_t requested_worker_count = 0;
   JumpMode jump_mode = JumpMode::kAutomatic;
   std::int32_t priority = 0;
@@ -264,7 +265,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_from_round, phase, cause, t
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial_checkpoint, input_checksum,
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
                                                 in_memory_bytes, storage_bytes, extra_storage_bytes,
-                                                requested_worker_count, jump_mode, priority, queue_position)
+                                                scratch_bytes, requested_worker_count, jump_mode, priority,
+                                                queue_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, digest_formula,
                                                 records_symbol_names, specification, attempt, rejection_count,
                                                 plan, memory, retry_at, is_requeued, interruption, recoveries,

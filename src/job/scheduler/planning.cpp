@@ -154,15 +154,18 @@ std::uint64_t estimate_job_reserve(std::span<const JobRecord* const> jobs, const
   if (jobs.empty()) return 0;
   const JobRecord* largest = jobs[0];
   std::uint64_t max_bytes = 0;
+  std::uint64_t max_scratch_bytes = 0;
   for (const JobRecord* record : jobs) {
     const JobSpecification& job = record->specification;
     if (job.storage_bytes > largest->specification.storage_bytes) largest = record;
     max_bytes = std::max(max_bytes, job.storage_bytes + job.extra_storage_bytes);
+    max_scratch_bytes = std::max(max_scratch_bytes, job.scratch_bytes);
   }
   // As in DiskDemand, the extra segments share their space with the slack for an outage.
   const std::size_t node_count = list_member_ids(view).size();
-  return std::max(estimate_new_fragment_bytes(*largest, view),
-                  get_fragment_bytes_per_node(max_bytes, node_count, node_count));
+  return std::max(
+      estimate_new_fragment_bytes(*largest, view) + max_scratch_bytes / view.get_healthy_node_ids().size(),
+      get_fragment_bytes_per_node(max_bytes, node_count, node_count) + max_scratch_bytes / node_count);
 }
 
 std::size_t get_preferred_worker_count(const JobSpecification& job, unsigned threads_per_node) {
