@@ -105,7 +105,9 @@ def test_ordered_copy_of_a_sorted_input_fits(start_on_estimated_disks, tmp_path)
         (cluster.get_machine(node_id) / "data/scratch").symlink_to(disk / "scratch")
     cluster.run("submit", "job", input_file, "--workers", 3)
     input_file.unlink()
-    status = wait_for_status(cluster, "job", lambda status: status["state"] not in ("queued", "running"))
+    status = wait_for_status(
+        cluster, "job", lambda status: status["state"] in ("complete", "failed")
+        or (status["state"] == "stalled" and "disk" in status["reason"]))
     assert status["state"] == "complete", status["reason"]
 
 

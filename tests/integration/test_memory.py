@@ -61,7 +61,8 @@ def test_smaller_node_gets_a_smaller_share(start_small_cluster, dfamin, tmp_path
     assert get_least_limit_mib(dfamin, path, 3) > small_limit_mib  # Equal shares do not fit.
     status = cluster.run_json("submit", "unequal", path, "--wait")
     assert status["minimal_state_count"] == expected["minimal_state_count"]
-    assert sorted(status["workers"]) == [0, 1, 2] or status["recoveries"]  # A slow worker may be excluded.
+    has_slow_worker = any("slower than the others" in entry["cause"] for entry in status["recoveries"])
+    assert sorted(status["workers"]) == [0, 1, 2] or has_slow_worker
 
 
 def test_accepted_job_with_wide_rows_completes_on_the_least_supported_limit(start_small_cluster, tmp_path):
