@@ -5,7 +5,7 @@ next check. Within 10 s, all nodes had deleted the job's packs, and the only und
 
 **Cause.** The rebooted voter erased its directory and joined again. etcd's leader sends such a member its database file, so two equal copies confirmed each other.
 
-**Fix.** Before a node erases its member, joins, or restarts a member that lags by over 2,500 entries, it compares the records of the leader with those of another voter.
+**Fix.** Before a node erases its member, joins, or restarts a member that [may need a copy](bug-damaged-follower-blocks-returning-voter.md), it compares the records of the leader with those of another voter.
 
 | result | what the node does |
 | --- | --- |
@@ -25,4 +25,4 @@ etcd offers no way to refuse or inspect a snapshot.
 **Cost.** A silent voter delays each join and each restart of a member by 1.5 s. A cluster of two with a damaged follower no longer grows by itself,
 unless a checksum shows the damage. In the tester's script, requests failed for about 25 s.
 
-**Test.** `tests/integration/test_damaged_leader.py`. Its last test is the open case, and is expected to fail.
+**Test.** `tests/integration/test_damaged_leader.py`. The test of the open case is expected to fail.

@@ -56,6 +56,10 @@ void add_damage_problem(json& problems, const json& nodes, const std::vector<Vot
   add_node_problem(problems, nodes, "Voters with a damaged etcd database",
                    "They replace it once the other voters are a quorum without them.",
                    match_reports(reports, &VoterReport::is_damaged));
+  add_node_problem(problems, nodes, "Voters that wait because the etcd databases of other voters differ",
+                   "They could copy a damaged one. Start all other voters. If that does not end the wait, "
+                   "see \"etcd\" in docs/operations.md.",
+                   match_reports(reports, &VoterReport::is_copy_refused));
 }
 
 void add_version_problems(json& problems, const json& nodes, const std::string& cluster_version) {
@@ -168,8 +172,9 @@ json list_node_problems(const json& nodes, const std::vector<VoterReport>& repor
   add_node_problem(problems, nodes, "Down",
                    "Restart them, or run `dfamin cluster remove` for those that cannot return. A node is "
                    "also down while its disk fails.",
-                   [is_disabled = match_reports(reports, has_regression)](const json& node) {
-                     return node.at("state") == "down" && !is_disabled(node);
+                   [is_disabled = match_reports(reports, has_regression),
+                    is_waiting = match_reports(reports, &VoterReport::is_copy_refused)](const json& node) {
+                     return node.at("state") == "down" && !is_disabled(node) && !is_waiting(node);
                    });
   add_node_problem(problems, nodes, fmt::format("Memory limit under {} MiB", kMinMemoryLimitBytes >> 20),
                    "They can exceed it. Raise memory_limit_mib in their node.toml, and restart them.",

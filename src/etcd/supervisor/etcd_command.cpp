@@ -78,7 +78,7 @@ std::vector<std::string> make_etcd_command(const EtcdProgram& program, const Nod
       // The check refuses a learner while any voter is down. plan_member_removal protects the quorum instead.
       "--strict-reconfig-check=false",
       "--auto-compaction-retention=5m",
-      "--snapshot-count=10000",
+      fmt::format("--snapshot-count={}", kEtcdSnapshotEntryCount),
       "--max-wals=2",
       fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
       fmt::format("--max-txn-ops={}", 2 * kMaxTransactionOperations),

@@ -6,6 +6,9 @@
 
 namespace dfamin {
 
+/// The log entries between two snapshots of a member.
+inline constexpr std::uint64_t kEtcdSnapshotEntryCount = 10000;
+
 struct EtcdProgram {
   std::filesystem::path path;
   unsigned minor_version = 0;  ///< The major version is 3.

@@ -99,6 +99,7 @@ void EtcdSupervisor::complete_report(VoterReport& report) const {
   report.is_connected = context_.get_cluster_state().is_connected;
   report.is_vote_overdue = Clock::now() > vote_time_.load() + kVoteTimeout;
   report.is_damaged = is_damaged_;
+  report.is_copy_refused = !report.is_running && Clock::now() < contradiction_expiry_time_.load();
   report.regression = context_.etcd.get_gateway().get_regression();
 }
 
@@ -185,27 +186,28 @@ void EtcdSupervisor::supervise_member() {
     // The report of an intact member may date from the start of its last process.
     const RaftLogSummary log =
         self.disk == DiskState::kIntact ? read_raft_log(files_.etcd_directory) : self.log;
-    require_undamaged_leader(observation, log.position.index + kMaxReplayedEntryCount);
+    require_undamaged_leader(observation, log.position);
   }
   if (is_gated(self) && Clock::now() < witness_deadline_) prepare_witness_start(observation);
   if (!resolve_missing_leader(observation)) start_member(observation);
 }
 
 /// Throws UnavailableError if the leader could send a damaged database. See check_leader_database for
-/// `min_index`.
-void EtcdSupervisor::require_undamaged_leader(const MemberObservation& observation, std::uint64_t min_index) {
+/// `position`.
+void EtcdSupervisor::require_undamaged_leader(const MemberObservation& observation,
+                                              std::optional<LogPosition> position) {
   const VoterReport& self = observation.self;
   const std::vector<KnownMember> members = list_possible_members(self, observation.peers);
   const LeaderCheck check = check_leader_database(
       context_.config.credentials, members,
-      is_gated(self) ? observation.peers : member_.collect_peer_reports(members), min_index);
-  if (check.contradiction_count == 1 && min_index == 0 && is_gated(self) && !is_damaged_) {
+      is_gated(self) ? observation.peers : member_.collect_peer_reports(members), position);
+  if (check.contradiction_count == 1 && !position && is_gated(self) && !is_damaged_) {
     witness_deadline_ = Clock::now() + (2 + yield_request_count_) * kElectionTimeout;
     throw UnavailableError("two etcd databases differ, so it keeps its own, which can decide between them");
   }
-  if (check.is_confirmed) contradiction_expiry_time_ = {};
+  if (check.is_confirmed) contradiction_expiry_time_ = Clock::time_point();
   if (check.contradiction_count > 0) contradiction_expiry_time_ = Clock::now() + kScrubInterval;
-  if (Clock::now() < contradiction_expiry_time_)
+  if (Clock::now() < contradiction_expiry_time_.load())
     throw UnavailableError(
         "the database of etcd's leader, which it would copy, differs from that of a voter");
 }
@@ -274,11 +276,11 @@ void EtcdSupervisor::start_member(const MemberObservation& observation) {
       is_recovering_ = true;
       return member_.start_recovery();
     case MemberAction::kLeave:
-      require_undamaged_leader(observation, 0);
+      require_undamaged_leader(observation, std::nullopt);
       leave_cluster();
       return spdlog::info("removed this node's etcd member: {}", reason);
     case MemberAction::kJoin:
-      require_undamaged_leader(observation, 0);
+      require_undamaged_leader(observation, std::nullopt);
       return join_cluster();
     case MemberAction::kBootstrap:
       if (!token.empty()) return member_.start_as_bootstrap_member(token, {});

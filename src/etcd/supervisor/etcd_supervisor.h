@@ -38,7 +38,7 @@ class EtcdSupervisor {
   bool handle_requests();
   bool resolve_missing_leader(const MemberObservation& observation);
   MemberObservation observe_member(const VoterReport& self);
-  void require_undamaged_leader(const MemberObservation& observation, std::uint64_t min_index);
+  void require_undamaged_leader(const MemberObservation& observation, std::optional<LogPosition> position);
   void prepare_witness_start(MemberObservation& observation);
   void start_member(const MemberObservation& observation);
   void finish_recovery();
@@ -62,6 +62,8 @@ class EtcdSupervisor {
   std::atomic<bool> is_damaged_ = false;
   std::atomic<Clock::time_point> vote_time_ = Clock::now();  // When the member last had or needed no vote.
   std::atomic<Clock::time_point> yield_deadline_{};          // Zero unless the member has yielded.
+  // Until then, a leader check without answers fails too.
+  std::atomic<Clock::time_point> contradiction_expiry_time_{};
 
   std::mutex mutex_;  // Guards the members below, against the destructor.
   LocalMember member_;
@@ -81,7 +83,6 @@ class EtcdSupervisor {
   MemberStatus status_;  // Of the latest check; empty if that was not answered.
   std::optional<Clock::time_point> gate_wait_start_time_;
   Clock::time_point witness_deadline_;  // Until then, the member tries to start instead of rejoining.
-  Clock::time_point contradiction_expiry_time_;  // Until then, a leader check without answers fails too.
   int yield_request_count_ = 0;
   bool has_yielded_intact_ = false;
   std::string wait_reason_;

@@ -5,6 +5,7 @@
 #include "etcd/client/etcd_admin.h"
 #include "etcd/client/etcd_gateway.h"
 #include "etcd/client/mirror_snapshot.h"
+#include "etcd/supervisor/etcd_command.h"
 
 namespace dfamin {
 namespace {
@@ -15,6 +16,8 @@ constexpr std::chrono::seconds kLeaderlessTimeout{1};
 /// The symbol names of jobs. They are part of a result, but too large for the periodic scrub.
 constexpr const char* kSymbolsPrefix = "job/symbols/";
 constexpr std::size_t kSymbolRecordsPerPage = 8;
+/// Half of the 5,000 log entries that etcd keeps before a snapshot. The rest is for the time after the check.
+constexpr std::uint64_t kMaxReplayedEntryCount = 2500;
 
 enum class Comparison : std::uint8_t { kNoAnswer, kEqual, kDifferent, kLeaderDamaged, kFollowerDamaged };
 
@@ -75,9 +78,17 @@ Comparison compare_databases(EtcdClient& leader, EtcdClient& follower) try {
 
 }  // namespace
 
+std::uint64_t get_min_copy_index(const VoterReport& peer, LogPosition position) {
+  if (position < peer.start_snapshot) return 0;
+  const std::uint64_t lag_limit = position.index + kMaxReplayedEntryCount;
+  if (position < peer.snapshot) return lag_limit;
+  // etcd drops log entries only when it takes a snapshot.
+  return std::max(lag_limit, peer.snapshot.index + kEtcdSnapshotEntryCount - kMaxReplayedEntryCount);
+}
+
 LeaderCheck check_leader_database(const TransportCredentials& credentials,
                                   const std::vector<KnownMember>& members, std::vector<VoterReport> peers,
-                                  std::uint64_t min_index) {
+                                  std::optional<LogPosition> position) {
   const auto make_client = [&](const VoterReport& peer) {
     const auto member = std::ranges::find(members, peer.node_id, get_node_id);
     return EtcdClient({.endpoints = {member->address.get_etcd_client_url()},
@@ -87,6 +98,10 @@ LeaderCheck check_leader_database(const TransportCredentials& credentials,
   std::erase_if(peers, [&](const VoterReport& peer) {
     return !peer.is_running || std::ranges::count(members, peer.node_id, get_node_id) == 0;
   });
+  std::uint64_t min_index = std::numeric_limits<std::uint64_t>::max();
+  // Any of them can be the leader by the time that the member has started.
+  for (const VoterReport& peer : peers)
+    min_index = std::min(min_index, position ? get_min_copy_index(peer, *position) : 0);
   const auto may_reach_index = [&](const VoterReport& peer) {
     return peer.has_leader || peer.log.position.index >= min_index;
   };

@@ -6,8 +6,9 @@
 
 namespace dfamin {
 
-/// Half of the 5,000 log entries that etcd keeps for a lagging member.
-inline constexpr std::uint64_t kMaxReplayedEntryCount = 2500;
+/// Returns the length of the Raft log from which the member of `peer`, as the leader, may send its database
+/// to a member whose log ends at `position`.
+std::uint64_t get_min_copy_index(const VoterReport& peer, LogPosition position);
 
 /// Has its default values unless the leader and another voter answer.
 struct LeaderCheck {
@@ -15,10 +16,11 @@ struct LeaderCheck {
   std::size_t contradiction_count = 0;  ///< Of voters whose database differs from that of the leader.
 };
 
-/// `peers` are the reports of `members`. Compares nothing while the Raft log is shorter than `min_index`. A
-/// leader whose records fail their checksums is made to hand over, and UnavailableError is thrown.
+/// `peers` are the reports of `members`. Compares nothing if the leader would replay its log to a member
+/// whose log ends at `position`, which is empty for a join. A leader whose records fail their checksums is
+/// made to hand over, and UnavailableError is thrown.
 LeaderCheck check_leader_database(const TransportCredentials& credentials,
                                   const std::vector<KnownMember>& members, std::vector<VoterReport> peers,
-                                  std::uint64_t min_index);
+                                  std::optional<LogPosition> position);
 
 }  // namespace dfamin

@@ -108,6 +108,7 @@ VoterReport LocalMember::get_report() const {
   VoterReport report = report_;
   lock.unlock();
   report.is_bootstrap_requested = is_bootstrap_requested_;
+  if (report.is_running) report.snapshot = find_snapshot_position(files_.etcd_directory);
   complete_report_(report);
   report.has_joined = report.recorded_voters.revision > 0 || has_formation_record(config_) ||
                       std::filesystem::exists(files_.state);
@@ -240,12 +241,16 @@ void LocalMember::create_directory() {
 void LocalMember::start_process(std::vector<std::string> extra_arguments, bool is_recovery) {
   std::vector<std::string> arguments = make_etcd_command(program_, config_, is_recovery);
   std::ranges::move(extra_arguments, std::back_inserter(arguments));
+  const LogPosition start_snapshot = find_snapshot_position(files_.etcd_directory);
   const std::lock_guard lock(process_mutex_);
   // ETCD_* variables of the operator's shell must not reach etcd. More Go threads would only spin.
   process_.emplace(arguments,
                    std::vector<std::string>{fmt::format(
                        "GOMAXPROCS={}", std::min(kMaxEtcdThreadCount, get_available_core_count()))});
-  update_report([](VoterReport& report) { report.is_running = true; });
+  update_report([&](VoterReport& report) {
+    report.is_running = true;
+    report.start_snapshot = start_snapshot;
+  });
 }
 
 void LocalMember::update_report(const std::function<void(VoterReport&)>& change) {

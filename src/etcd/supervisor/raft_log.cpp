@@ -4,6 +4,8 @@
 #include "etcd/supervisor/raft_log.h"
 
 #include <absl/random/random.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <isa-l/crc.h>
 
 #include <array>
@@ -165,6 +167,20 @@ RaftLogSummary read_raft_log(const fs::path& etcd_directory) {
     if (summary.position.index != 0) break;
   }
   return summary;
+}
+
+LogPosition find_snapshot_position(const fs::path& etcd_directory) {
+  LogPosition newest;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(etcd_directory / "member/snap", error)) {
+    // The name is TERM-INDEX.snap.
+    const std::pair<std::string, std::string> fields = absl::StrSplit(entry.path().stem().string(), '-');
+    LogPosition position;
+    if (entry.path().extension() == ".snap" && absl::SimpleHexAtoi(fields.first, &position.term) &&
+        absl::SimpleHexAtoi(fields.second, &position.index))
+      newest = std::max(newest, position);
+  }
+  return newest;
 }
 
 void commit_raft_log(const fs::path& etcd_directory) {

@@ -27,6 +27,9 @@ struct RaftLogSummary {
 /// Ignores a torn or damaged record and the rest of its file. etcd may be running.
 RaftLogSummary read_raft_log(const std::filesystem::path& etcd_directory);
 
+/// Returns the last entry of the newest snapshot, or zeros if there is none. etcd may be running.
+LogPosition find_snapshot_position(const std::filesystem::path& etcd_directory);
+
 /// Marks all entries of a stopped member as committed. `--force-new-cluster` drops those after the recorded
 /// commit index, which a crash leaves behind the database; new members would then replay another history.
 /// Also raises the term, so that no discarded log has a greater LogPosition than the recovered ones.

@@ -54,6 +54,9 @@ struct VoterReport {
   bool is_vote_overdue = false;      ///< The node reaches a quorum, but its member has long been outside it.
   bool is_damaged = false;           ///< The member's database differs from those of the others.
   std::string regression;            ///< See EtcdGateway::get_regression.
+  LogPosition snapshot;              ///< The newest one of the running member.
+  LogPosition start_snapshot;        ///< The newest one at the member's start. It loads no earlier entry.
+  bool is_copy_refused = false;      ///< The member stays stopped, because it could copy a damaged database.
 };
 
 /// Returns why `self`, whose disk is kReplaced or kRebooted, must not start yet, or nothing if it may.
