@@ -10,6 +10,7 @@ from local_cluster import wait_until
 from machine_cluster import MachineCluster
 from test_cluster_history import accept_lost_writes, assert_downloads, complete_job, replace_directory
 from test_combined_procedures import request_recovery
+from test_known_membership_issues import mark_known_issue
 
 
 def read_state(cluster, node_id):
@@ -202,3 +203,51 @@ def test_node_from_before_the_growth_reports_the_disabled_later_voter(tmp_path):
         time.sleep(3)  # An interval of the voter discovery, after which the node adopts no other list.
         cluster.start_processes([1])
         cluster.wait_for_problem("lost writes: node 1 (", "--config", tmp_path / "client.toml")
+
+
+def roll_back_first_nodes(cluster, input_file):
+    """Adds a majority, stops all nodes, and starts the first from their images. Returns the later node IDs."""
+    first_ids = range(cluster.node_count)
+    for node_id in first_ids:
+        shutil.copytree(cluster.directory / f"node-{node_id}", cluster.root / f"image-{node_id}")
+    cluster.start_all()
+    cluster.grow_to(2 * len(first_ids) + 1)
+    later_ids = range(len(first_ids), cluster.node_count)
+    job_id, _ = complete_job(cluster, "job", input_file)
+    wait_until(lambda: min(cluster.read_saved_revision(node_id) for node_id in later_ids) > job_id)
+    cluster.stop_processes(range(cluster.node_count))
+    for node_id in first_ids:
+        replace_directory(cluster.root / f"image-{node_id}", cluster.get_machine(node_id))
+    cluster.start_processes(first_ids)
+    cluster.run_operator("wait", "--min-nodes", len(first_ids))
+    return later_ids
+
+
+def has_job_or_lost_writes(cluster, node_id):
+    return "lost writes" in cluster.read_log(node_id) or cluster.get_job_code("job", node_id) == 200
+
+
+def test_nodes_from_before_the_growth_disable_no_majority_whose_members_start_slowly(tmp_path, small_input):
+    with MachineCluster(tmp_path, 2) as cluster:
+        later_ids = roll_back_first_nodes(cluster, small_input)
+        etcd_binary = tmp_path / "delayed-etcd"
+        etcd_binary.write_text('#!/bin/sh\n[ "$1" = --version ] || sleep 1\nexec etcd "$@"\n')
+        etcd_binary.chmod(0o700)
+        for node_id in later_ids:
+            config_file = cluster.get_machine(node_id) / "node.toml"
+            config_file.write_text(config_file.read_text().replace("'etcd'", f"'{etcd_binary}'"))
+        cluster.start_processes(later_ids)
+        wait_until(lambda: all(has_job_or_lost_writes(cluster, node_id) for node_id in later_ids))
+        assert all("lost writes" not in cluster.read_log(node_id) for node_id in later_ids)
+
+
+@mark_known_issue("a majority that starts late cannot be told from one that was discarded")
+def test_nodes_from_before_the_growth_disable_no_voter_that_starts_before_its_majority(tmp_path, small_input):
+    with MachineCluster(tmp_path, 2) as cluster:
+        roll_back_first_nodes(cluster, small_input)
+        cluster.start_processes([2])
+        wait_until(lambda: "lost writes" in cluster.read_log(2))
+        cluster.start_processes([3, 4])
+        wait_until(lambda: has_job_or_lost_writes(cluster, 3))
+        if cluster.get_job_code("job", 2) != 200:
+            pytest.fail("node 2 stays disabled, although its member has every write")

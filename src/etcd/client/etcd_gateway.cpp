@@ -23,6 +23,7 @@ constexpr std::size_t kMinVoterCountForConfirmation = 3;
 constexpr auto kWitnessTimeout = 700ms;
 constexpr auto kWitnessRetryInterval = 10s;
 constexpr auto kQueryTimeout = 1500ms;
+constexpr auto kQuorumStartTimeout = 20s;
 /// Status 429 of a member that lags in applying its log, and so proposes no request.
 constexpr std::string_view kOverloadMessage = "etcdserver: too many requests";
 
@@ -409,11 +410,17 @@ std::optional<bool> EtcdGateway::has_reached_mark(const std::string& endpoint, H
 bool EtcdGateway::is_regression_confirmed(
     const std::string& endpoint, const std::function<std::optional<bool>(const std::string&)>& has_writes) {
   bool has_witness = false;
+  std::size_t silent_count = 0;
   for (const std::string& witness : list_witnesses(endpoint)) {
     const std::optional<bool> answer = has_writes(witness);
     if (answer.value_or(false)) return false;
     has_witness |= answer.has_value();
+    if (!answer) ++silent_count;
   }
+  // A quorum that has the writes may be starting together with this node.
+  if (voter_count_ > 0 && 2 * silent_count > voter_count_ &&
+      Clock::now() < creation_time_ + kQuorumStartTimeout)
+    return false;
   return has_witness || has_few_voters(endpoint);
 }
 

@@ -118,6 +118,7 @@ class EtcdGateway {
   const TransportCredentials credentials_;
   const std::chrono::milliseconds timeout_;
   const bool has_high_water_mark_;
+  const Clock::time_point creation_time_ = Clock::now();
   std::atomic<bool> is_aborted_ = false;
   std::atomic<bool> lacks_witness_ = false;
   std::atomic<std::size_t> voter_count_ = 0;
