@@ -15,6 +15,6 @@ accepted a job from a current client.toml, and lost it when the later voters ret
 **Rejected.** Storing the generation of the addition, and skipping the check only in later generations. It needs a second comment and header,
 and generations of two survivors have no order. The survivor of an abandoned recovery would still skip the check for the majority's additions.
 
-**Cost.** If the survivor of a recovery missed the latest addition, the job commands fail until that node has started or is removed. The error names the command.
+**Cost.** If the survivor of a recovery missed the latest addition, the job commands fail until that node has [started](bug-reinstalled-node-defeats-rollback-guard.md) or is removed. The error names the command.
 
 **Test.** `test_lost_addition_blocks_jobs_until_the_operator_accepts_the_loss` and `test_repeated_addition_completes_the_client_configuration`.

@@ -1,6 +1,7 @@
 """When two histories of a cluster meet, one continues, and the other keeps its data for the operator."""
 
 import json
+import re
 import shutil
 import signal
 import time
@@ -206,7 +207,7 @@ def test_node_from_before_the_growth_reports_the_disabled_later_voter(tmp_path):
 
 
 def roll_back_first_nodes(cluster, input_file):
-    """Adds a majority, stops all nodes, and starts the first from their images. Returns the later node IDs."""
+    """Adds a majority, stops all nodes, and starts the first from their images. Returns the later IDs."""
     first_ids = range(cluster.node_count)
     for node_id in first_ids:
         shutil.copytree(cluster.directory / f"node-{node_id}", cluster.root / f"image-{node_id}")
@@ -251,3 +252,15 @@ def test_nodes_from_before_the_growth_disable_no_voter_that_starts_before_its_ma
         wait_until(lambda: has_job_or_lost_writes(cluster, 3))
         if cluster.get_job_code("job", 2) != 200:
             pytest.fail("node 2 stays disabled, although its member has every write")
+
+
+def test_reinstalled_later_node_does_not_make_an_earlier_history_accept_jobs(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        roll_back_first_nodes(cluster, small_input)
+        shutil.rmtree(cluster.get_machine(2))
+        (tmp_path / "node-2.log").unlink()
+        cluster.start_processes([2])
+        wait_until(lambda: re.search("registered at|does not register", cluster.read_log(2)))
+        cluster.run("submit", "later", small_input, "--retry-timeout", 3, exit_code=1)
+        cluster.run_operator("remove", 1, "--accept-data-loss")
+        complete_job(cluster, "later", small_input)

@@ -170,7 +170,7 @@ class Membership::Impl {
   EtcdClient& etcd_ = discovery_.get_etcd();
   Observable<MirrorSnapshot> snapshots_;
   Observable<ClusterView> views_;
-  Registration registration_{config_, etcd_, views_};
+  Registration registration_{config_, etcd_, views_, transport_};
   const MembershipContext context_{config_, etcd_, views_, registration_};
   Election election_{context_};
   VoterManager voter_manager_{context_, transport_};

@@ -7,7 +7,9 @@
 #include "base/clock.h"
 #include "cluster/membership/records.h"
 #include "config/formation_record.h"
+#include "config/node_files.h"
 #include "etcd/client/etcd_gateway.h"
+#include "etcd/supervisor/local_member.h"
 
 namespace dfamin {
 namespace {
@@ -27,10 +29,12 @@ std::string make_registration_key(NodeId node_id, const std::string& previous_ke
 
 }  // namespace
 
-Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const Observable<ClusterView>& views)
+Registration::Registration(const NodeConfig& config, EtcdClient& etcd, const Observable<ClusterView>& views,
+                           Transport& transport)
     : config_(config),
       etcd_(etcd),
       views_(views),
+      transport_(transport),
       node_{config.address,
             config.zone,
             config.thread_count,
@@ -58,7 +62,7 @@ void Registration::renew_or_register() {
     lease_deadline_.store({});
   }
   if (lease_ == 0) {
-    if (!is_turn_to_register(*view)) return;
+    if (!is_turn_to_register(*view) || may_hide_rollback(*view)) return;
     register_node();
   }
   lease_deadline_ = Clock::now() + config_.failure_timeout;
@@ -79,6 +83,35 @@ bool Registration::is_turn_to_register(const ClusterView& view) {
   if (now < *turn_time_) return false;
   turn_time_.reset();
   return true;
+}
+
+/// An etcd that lacks the ID of an added node has lost writes, and refuses jobs until that node registers. So
+/// an empty node waits while other nodes that etcd lacks may hold the later history.
+bool Registration::may_hide_rollback(const ClusterView& view) {
+  const auto is_lost_addition = [&](const NodeAddress& node) {
+    return node.id >= config_.initial_hosts.size() && !view.has_node_id(node.id);
+  };
+  if (config_.initial_hosts.empty() || !is_lost_addition(node_.address) ||
+      !find_newest_log_file(NodeFiles(config_).etcd_directory).empty())
+    return false;
+  std::vector<NodeAddress> seeds;
+  std::vector<NodeId> node_ids;
+  for (const NodeAddress& seed : config_.seeds) {
+    if (seed.id == node_.address.id || !is_lost_addition(seed)) continue;
+    seeds.push_back(seed);
+    node_ids.push_back(seed.id);
+  }
+  for (const VoterReport& report : fetch_voter_reports(transport_, seeds)) {
+    if (report.disk == DiskState::kEmpty) std::erase(node_ids, report.node_id);
+  }
+  if (std::exchange(logged_node_ids_, node_ids) != node_ids && !node_ids.empty()) {
+    spdlog::warn(
+        "node {} does not register: as after a rollback, etcd knows neither it nor the nodes {}, which may "
+        "hold "
+        "later jobs; start them, or discard each with `dfamin cluster remove ID --accept-data-loss`",
+        node_.address.id, fmt::join(node_ids, ", "));
+  }
+  return !node_ids.empty();
 }
 
 void Registration::register_node() {

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/observable.h"
 #include "cluster/membership/cluster_view.h"
+#include "net/transport.h"
 
 namespace dfamin {
 
@@ -12,7 +13,8 @@ namespace dfamin {
 /// methods are thread-safe.
 class Registration {
  public:
-  Registration(const NodeConfig& config, EtcdClient& etcd, const Observable<ClusterView>& views);
+  Registration(const NodeConfig& config, EtcdClient& etcd, const Observable<ClusterView>& views,
+               Transport& transport);
 
   std::uint64_t get_incarnation() const { return node_.incarnation; }
   /// 0 while the node is not registered.
@@ -30,12 +32,15 @@ class Registration {
 
  private:
   bool is_turn_to_register(const ClusterView& view);
+  bool may_hide_rollback(const ClusterView& view);
   void register_node();
 
   const NodeConfig& config_;
   EtcdClient& etcd_;
   const Observable<ClusterView>& views_;
+  Transport& transport_;
   const NodeInfo node_;
+  std::vector<NodeId> logged_node_ids_;  // Those for which the registration last waited.
   std::optional<Clock::time_point> turn_time_;
   Revision registration_revision_ = 0;
   std::atomic<bool> is_withdrawn_ = false;
