@@ -34,7 +34,8 @@ class MachineCluster(LocalCluster):
         self.node_binary = BINARY
         self.options = ("--threads", "1", "--memory-mib", "512", *options)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        self._subnet = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+        # The process ID separates the clusters of concurrent test processes.
+        self._subnet = f"127.{os.getpid() % 254 + 1}.{random.randint(0, 255)}"
         self.create_directory()
 
     def __enter__(self) -> "MachineCluster":

@@ -107,8 +107,7 @@ bool Registration::may_hide_rollback(const ClusterView& view) {
   if (std::exchange(logged_node_ids_, node_ids) != node_ids && !node_ids.empty()) {
     spdlog::warn(
         "node {} does not register: as after a rollback, etcd knows neither it nor the nodes {}, which may "
-        "hold "
-        "later jobs; start them, or discard each with `dfamin cluster remove ID --accept-data-loss`",
+        "hold later jobs; start them, or discard each with `dfamin cluster remove ID --accept-data-loss`",
         node_.address.id, fmt::join(node_ids, ", "));
   }
   return !node_ids.empty();
