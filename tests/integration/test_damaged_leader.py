@@ -33,10 +33,10 @@ def append_log_entries(cluster, node_id, entry_count):
         list(executor.map(write_keys, range(CONNECTION_COUNT)))
 
 
-def find_leader(cluster):
+def find_leader(cluster, node_ids=None):
     """Returns a list with the node ID of the leader, or an empty one."""
     statuses = {node_id: cluster.call_etcd(node_id, "maintenance/status", {})
-                for node_id in cluster.processes}
+                for node_id in node_ids or cluster.processes}
     return [node_id for node_id, status in statuses.items()
             if status and status.get("leader") == status["header"]["member_id"]]
 
@@ -175,3 +175,22 @@ def test_voter_that_needs_a_copy_returns_beside_a_damaged_follower(tmp_path, sma
             assert "node 2" in cluster.wait_for_problem("etcd databases of other voters differ")
             pytest.fail("the member stays stopped")
         assert returned_record == record
+
+
+@mark_known_issue("a running member accepts the leader's database without a check")
+def test_paused_voter_does_not_copy_a_damaged_leader(tmp_path, small_input):
+    with MachineCluster(tmp_path, 3) as cluster:
+        _, record = start_with_job(cluster, small_input)
+        os.killpg(cluster.processes[2].pid, signal.SIGSTOP)
+        append_log_entries(cluster, 0, KEPT_ENTRY_COUNT + 1500)  # Its sockets can buffer 512 messages.
+        damage_member(cluster, 0, DAMAGES["job_id"])
+        member_id = wait_until(lambda: cluster.call_etcd(0, "maintenance/status", {}))["header"]["member_id"]
+
+        def transfer_leadership():
+            cluster.call_etcd(1, "maintenance/transfer-leadership", {"targetID": member_id}, 5)
+            return find_leader(cluster, [0])
+
+        wait_until(transfer_leadership)
+        os.killpg(cluster.processes[2].pid, signal.SIGCONT)
+        if wait_until(lambda: read_job_record(cluster, 2)) != record:
+            pytest.fail("two members have the damaged record")
