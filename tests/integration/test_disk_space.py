@@ -179,10 +179,18 @@ def test_long_search_frees_its_saves_and_checkpoints_and_resumes(start_on_estima
         latest_number = max(wait_until(list_save_numbers))
         wait_until(lambda: min(list_save_numbers(), default=0) > latest_number)
 
+    def restart_on_all_workers():
+        # A node that registers late is no worker, and two workers end the search before its fifth save.
+        recovery_count = cluster.run_json("status", "job")["recovery_count"]
+        cluster.stop_processes(range(3))
+        cluster.start_processes(range(3))
+        status = wait_for_status(
+            cluster, "job", lambda status: status["recovery_count"] > recovery_count and status["workers"])
+        return len(status["workers"]) == 3
+
     checkpoint_packs = wait_until(
         lambda: list_save_numbers() and list(disks[0].glob(f"{job_id}-{CHECKPOINT}-*.pack")))
-    cluster.stop_processes(range(3))
-    cluster.start_processes(range(3))
+    wait_until(restart_on_all_workers)
     for _ in range(4):  # The first replaces the saves from before the restart.
         wait_for_replacement_of_saves()
     wait_until(lambda: not all(path.exists() for path in checkpoint_packs))
