@@ -24,13 +24,13 @@ std::uint64_t hash_path(const std::string& path) {
   return XXH3_64bits(text.data(), text.size());
 }
 
-/// Returns nothing for a stream, which may be another part each time. A directory counts as its entries.
+/// Returns nothing for a stream, which may be another part each time. A directory counts with its entries.
 std::optional<std::uint64_t> hash_input(const std::string& path) try {
   namespace fs = std::filesystem;
   if (path == kStandardStreamPath || fs::is_other(path)) return std::nullopt;
   if (!fs::is_directory(path)) return hash_path(path);
-  std::uint64_t hash = 0;
-  for (const std::string& entry : list_directory_inputs(path)) hash += hash_path(entry);
+  std::uint64_t hash = hash_path(std::filesystem::path(path) / "");
+  for (const std::string& entry : list_apparent_inputs(path)) hash += hash_path(entry);
   return hash;
 } catch (const std::runtime_error&) {
   return std::nullopt;
@@ -54,6 +54,7 @@ UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
   job_id_ = std::async(std::launch::async, [this] {
     const PartCheckResult job = client_.check_parts(name_, 0, {});
     request_.revision = job.revision;
+    is_job_sealed_ = job.is_sealed;
     if (job.is_sealed || job.part_count > 0) start_renewal(job.job_id);
     return job.job_id;
   });

@@ -96,12 +96,15 @@ bool is_marker(const fs::path& path) {
       kPatterns, [&](const char* pattern) { return fnmatch(pattern, path.filename().c_str(), 0) == 0; });
 }
 
+bool has_input_extension(const std::string& path) {
+  return find_part_format(path) || is_edge_list(find_text_format(path)) ||
+         parse_file_extension(path).format == ".att";
+}
+
 /// Throws unless `path`, an entry of an input directory, is a data file by its extension or its content.
 void require_data_file(const std::string& path) {
   if (std::error_code ignored; fs::is_regular_file(path, ignored)) {
-    if (find_part_format(path) || is_edge_list(find_text_format(path)) ||
-        parse_file_extension(path).format == ".att")
-      return;
+    if (has_input_extension(path)) return;
     const std::string prefix = read_prefix(path);
     if (has_part_magic(prefix) || (is_text(prefix) && CsvParser::has_rows(path))) return;
     reject_foreign_format(path, prefix);
@@ -123,6 +126,23 @@ void erase_symbol_tables(std::vector<std::string>& paths) {
   std::erase_if(paths, [&](const std::string& path) { return table_paths.contains(path); });
 }
 
+std::vector<std::string> list_directory_inputs(const std::string& directory) {
+  std::vector<std::string> paths;
+  try {
+    for (fs::recursive_directory_iterator entry(directory, fs::directory_options::follow_directory_symlink),
+         end;
+         entry != end; ++entry) {
+      if (entry->is_directory() && !is_hidden(entry->path())) continue;
+      entry.disable_recursion_pending();
+      if (!is_marker(entry->path())) paths.push_back(entry->path());
+    }
+  } catch (const fs::filesystem_error& error) {
+    throw InvalidInputError(fmt::format("cannot list {}: {}", directory, error.code().message()));
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
 std::vector<std::string> list_data_files(const std::string& directory) {
   std::vector<std::string> paths = list_directory_inputs(directory);
   erase_symbol_tables(paths);
@@ -141,21 +161,16 @@ std::vector<std::string> list_data_files(const std::string& directory) {
 
 }  // namespace
 
-std::vector<std::string> list_directory_inputs(const std::string& directory) {
-  std::vector<std::string> paths;
-  try {
-    for (fs::recursive_directory_iterator entry(directory, fs::directory_options::follow_directory_symlink),
-         end;
-         entry != end; ++entry) {
-      if (entry->is_directory() && !is_hidden(entry->path())) continue;
-      entry.disable_recursion_pending();
-      if (!is_marker(entry->path())) paths.push_back(entry->path());
-    }
-  } catch (const fs::filesystem_error& error) {
-    throw InvalidInputError(fmt::format("cannot list {}: {}", directory, error.code().message()));
-  }
-  std::ranges::sort(paths);
+std::vector<std::string> list_apparent_inputs(const std::string& directory) {
+  std::vector<std::string> paths = list_directory_inputs(directory);
+  std::erase_if(paths, [](const std::string& path) {
+    return is_hidden(path) || !(has_input_extension(path) || parse_file_extension(path).format.empty());
+  });
   return paths;
+}
+
+bool lacks_visible_files(const std::string& directory) {
+  return std::ranges::all_of(list_directory_inputs(directory), is_hidden);
 }
 
 InputFiles find_input_files(std::span<const std::string> paths) {

@@ -14,8 +14,11 @@ struct InputFiles {
   std::vector<std::string> paths;  ///< Not empty.
 };
 
-/// Returns the sorted paths below `directory`, except for markers. Reads no file.
-std::vector<std::string> list_directory_inputs(const std::string& directory);
+/// Returns the visible files below `directory` that have the extension of an input, or none. Reads no file.
+std::vector<std::string> list_apparent_inputs(const std::string& directory);
+
+/// Markers such as _SUCCESS do not count.
+bool lacks_visible_files(const std::string& directory);
 
 /// Replaces each directory of `paths` by all files below it, except for markers such as _SUCCESS. Throws
 /// unless they are data files of one format.

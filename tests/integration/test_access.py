@@ -81,6 +81,16 @@ def test_status_names_a_node_that_missed_a_token_rotation(start_cluster):
     wait_until(lambda: list_token_problems() == [])
 
 
+def test_status_reports_a_node_that_was_down_during_a_token_rotation(start_cluster):
+    cluster = start_cluster(3)
+    token = cluster.load_config()["token"]
+    cluster.stop_nodes()
+    for path in map(cluster.directory.joinpath, ("client.toml", "node-0/node.toml", "node-1/node.toml")):
+        path.write_text(path.read_text().replace(token, token[::-1]))
+    cluster.run("cluster", "up", "--directory", cluster.directory, "--nodes", 3, exit_code=None)
+    wait_until(lambda: "token" in cluster.run("cluster", "status", exit_code=None).stdout)
+
+
 def test_log_has_the_client_of_each_change_and_of_refused_tokens(start_cluster, small_input):
     cluster = start_cluster(1)
     cluster.run("submit", "nightly", small_input)

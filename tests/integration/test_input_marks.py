@@ -64,14 +64,26 @@ def test_other_files_in_the_same_directory_do_not_confirm_a_failed_upload(cluste
     assert "unconfirmed upload" in cluster.run("submit", job_name, staging, exit_code=2).stderr
 
 
-def test_upload_of_a_directory_that_is_still_empty_can_be_repeated(cluster, job_name, parts, tmp_path):
+@pytest.mark.parametrize("first_names", [[], [".1.dfa"], ["1.dfa", "notes.txt"]])
+def test_upload_of_a_corrected_directory_can_be_repeated(cluster, job_name, parts, tmp_path, first_names):
     first, second, _ = parts
     cluster.run("upload", job_name, first)
     staging = tmp_path / "staging"
     staging.mkdir()
+    paths = [write_text(staging / name, "invalid") for name in first_names]
     cluster.run("upload", job_name, staging, exit_code=2)
+    for path in paths:
+        path.unlink()
     second.rename(staging / "1.dfa")
     assert cluster.run_json("submit", job_name, staging, "--wait")["state"] == "complete"
+
+
+def test_failed_upload_of_an_empty_directory_blocks_the_result(cluster, job_name, parts, tmp_path):
+    cluster.run("submit", job_name, *parts[:2], "--wait")
+    (tmp_path / "empty").mkdir()
+    cluster.run("submit", job_name, tmp_path / "empty", exit_code=2)
+    process = cluster.run("download", job_name, "-o", tmp_path / "output.dfa", exit_code=2)
+    assert "unconfirmed upload" in process.stderr
 
 
 def test_upload_that_dies_before_it_knows_its_states_is_unconfirmed(cluster, job_name, parts):
