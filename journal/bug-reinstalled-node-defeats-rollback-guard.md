@@ -14,3 +14,6 @@ reinstalled and started, while the others were down. Node 0 accepted a job, whic
 like the old ones, and must be restarted as its message says. The seeds are as recent as the node's installation, and a later node that they omit is not waited for.
 
 **Test.** `test_reinstalled_later_node_does_not_make_an_earlier_history_accept_jobs`.
+
+**A regression of this fix.** A second tester showed that a later node waited for good for a seed that the lost history had removed: `cluster remove` knew neither its ID nor its directory.
+It now accepts every ID up to `added_node`, because IDs are consecutive. `test_later_node_that_was_removed_can_be_discarded_after_a_rollback` failed before that.

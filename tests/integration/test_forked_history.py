@@ -264,3 +264,32 @@ def test_reinstalled_later_node_does_not_make_an_earlier_history_accept_jobs(tmp
         cluster.run("submit", "later", small_input, "--retry-timeout", 3, exit_code=1)
         cluster.run_operator("remove", 1, "--accept-data-loss")
         complete_job(cluster, "later", small_input)
+
+
+def test_later_node_that_was_removed_can_be_discarded_after_a_rollback(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        roll_back_first_nodes(cluster, small_input)
+        shutil.rmtree(cluster.directory / "node-1")  # As after its removal in the lost history.
+        shutil.rmtree(cluster.get_machine(2) / "data")
+        cluster.start_processes([2])
+        cluster.run_operator("remove", 1, "--accept-data-loss")
+        complete_job(cluster, "later", small_input)
+
+
+@mark_known_issue("it looks like a cluster whose added nodes have never started")
+def test_image_from_before_the_start_of_the_added_nodes_accepts_no_job(tmp_path, small_input):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        for node_id in (1, 2):
+            cluster.run_operator("add", cluster.get_host(node_id), *cluster.options)
+        cluster.stop_processes([0], signal.SIGTERM)
+        # A copy of that marker would show the restore, which an image of the machine does not.
+        shutil.copytree(cluster.get_machine(0), tmp_path / "image", ignore=shutil.ignore_patterns("formed-*"))
+        cluster.node_count = 3
+        cluster.start_all()
+        cluster.stop_processes(range(3))
+        replace_directory(tmp_path / "image", cluster.get_machine(0))
+        cluster.start_processes([0])
+        cluster.run_operator("wait", "--min-nodes", 1)
+        if cluster.run("submit", "later", small_input, exit_code=None).returncode == 0:
+            pytest.fail("node 0 accepts a job that the later voters will discard")

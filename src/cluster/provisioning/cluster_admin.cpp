@@ -144,7 +144,7 @@ void ClusterAdmin::begin_removal(NodeId node_id, bool accepts_data_loss) {
     if (view.removed_nodes.contains(node_id)) return;
     const NodeId added_node = directory_.read_added_node();
     if (!view.has_node_id(node_id) && !directory_.load_nodes().contains(node_id) &&
-        (added_node == 0 || node_id != added_node))
+        (added_node == 0 || node_id > added_node))
       throw InvalidInputError(fmt::format("the cluster has no node {}", node_id));
     if (!accepts_data_loss) require_added_node(view, added_node);
     if (view.get_healthy_node_ids().size() == (view.is_healthy(node_id) ? 1 : 0))
