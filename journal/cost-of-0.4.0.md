@@ -1,18 +1,18 @@
 # What the fixes of 0.4.0 cost a job without faults
 
-No loss of speed exceeds the noise, except perhaps a tenth of a second in the upload of `ids`. The mean bytes that a node sends rose by under 1%.
+The deep input `mixed` takes about 0.55 s, or 15%, longer than in the two undisturbed runs of 0.3.0, mostly in its rounds. Which fix costs that was not measured; an earlier build that
+spun more while it waited had no such loss. The upload of `ids` takes about a tenth of a second longer. The other differences are within the noise, and the mean bytes that a node sends rose by under 2%.
 
-| input | 1054b69 (0.3.0), seconds | de6fb90 | upload of 1054b69 | upload of de6fb90 |
+| input | 1054b69 (0.3.0), seconds | 6c83679 | upload of 1054b69 | upload of 6c83679 |
 | --- | --- | --- | --- | --- |
-| `ids` | 5.13, 5.28, 4.39 | 5.54, 4.69, 4.90 | 0.71, 0.67, 0.64 | 0.82, 0.74, 0.77 |
-| `mixed` | 5.92, 4.08, 4.31 | 4.51, 3.80, 4.18 | 0.64, 0.58, 0.63 | 0.66, 0.58, 0.70 |
-| `sink` | 13.58, 10.93, 11.58 | 11.56, 10.46, 12.12 | 2.21, 2.13, 2.25 | 2.37, 2.07, 2.45 |
+| `ids` | 10.64, 4.91, 4.56 | 5.08, 4.89, 4.75 | 0.91, 0.63, 0.66 | 0.76, 0.73, 0.75 |
+| `mixed` | 5.09, 3.81, 3.84 | 4.37, 4.55, 4.39 | 0.77, 0.58, 0.56 | 0.74, 0.70, 0.67 |
+| `sink` | 12.65, 11.31, 10.29 | 11.37, 11.13, 11.38 | 2.17, 2.15, 2.00 | 2.30, 2.20, 2.18 |
 
-The two commits ran alternately on 32 otherwise idle virtual AMD EPYC cores, and each result was checked:
+The two commits ran alternately on 32 otherwise idle virtual AMD EPYC cores, and each result was checked. The host withheld its processors during the first run of 1054b69.
 
     bench/main_job.py --family FAMILY --states 10000000 --seed 4211 --depth 3000 --repeats 1 --directory /dev/shm
 
 Memory, and clusters of more than these 8 nodes, were not compared. Each bug's file has its costs in disk space and availability.
 
-A repetition with 911d308, which spins less, was inconclusive: the host withheld its processors during four of the six runs. In the two others,
-1054b69 took 4.49, 4.35 and 12.46 s, and 911d308 took 5.20, 4.78 and 12.96 s.
+That earlier build, de6fb90, took 4.51, 3.80 and 4.18 s on `mixed`, against 5.92, 4.08 and 4.31 s for 1054b69 on the same machine.

@@ -73,13 +73,10 @@ void require_saved_names(const SymbolNames& names, const std::string& job_name, 
   }
 }
 
-/// Whether the invalid `inputs` may stand for other rows than the job has. An invalid file may hide a valid
-/// one.
-bool may_hide_other_rows(std::span<const std::string> inputs, bool is_job_sealed) try {
+/// If so, an invalid file may hide a valid one with other rows.
+bool has_several_files(std::span<const std::string> inputs) try {
   if (inputs.size() > 1) return true;
-  if (!std::filesystem::is_directory(inputs[0])) return false;
-  if (!is_job_sealed && lacks_visible_files(inputs[0])) return false;
-  return find_input_files(inputs).paths.size() > 1;
+  return std::filesystem::is_directory(inputs[0]) && find_input_files(inputs).paths.size() > 1;
 } catch (const std::runtime_error&) {
   return true;
 }
@@ -116,8 +113,7 @@ UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const T
     input = open_input(options.inputs, options.text);
   } catch (const InvalidInputError&) {
     job_id = announcement.try_get_job_id();
-    if (job_id != 0 && !may_hide_other_rows(options.inputs, announcement.is_job_sealed()))
-      announcement.withdraw_upload();
+    if (job_id != 0 && !has_several_files(options.inputs)) announcement.withdraw_upload();
     throw;
   }
   announcement.set_has_symbol_names(!input.symbol_names.empty());

@@ -54,7 +54,6 @@ UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
   job_id_ = std::async(std::launch::async, [this] {
     const PartCheckResult job = client_.check_parts(name_, 0, {});
     request_.revision = job.revision;
-    is_job_sealed_ = job.is_sealed;
     if (job.is_sealed || job.part_count > 0) start_renewal(job.job_id);
     return job.job_id;
   });

@@ -22,8 +22,6 @@ class UploadAnnouncement {
   JobId wait_for_job_id() const { return job_id_.get(); }
   /// As wait_for_job_id, but also returns 0 after an error or a few seconds.
   JobId try_get_job_id() const;
-  /// Requires a job ID other than 0 from one of these.
-  bool is_job_sealed() const { return is_job_sealed_; }
   std::uint64_t get_upload_id() const { return upload_id_; }
   std::uint64_t get_path_hash() const { return path_hash_; }
 
@@ -41,7 +39,6 @@ class UploadAnnouncement {
   ApiClient& client_;
   const std::string name_;
   std::uint64_t upload_id_;  ///< A job never records the ID of an ended upload again.
-  bool is_job_sealed_ = false;
   std::uint64_t path_hash_ = 0;
   std::mutex mutex_;  ///< Guards `request_`.
   PartCheck request_;

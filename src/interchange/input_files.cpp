@@ -169,10 +169,6 @@ std::vector<std::string> list_apparent_inputs(const std::string& directory) {
   return paths;
 }
 
-bool lacks_visible_files(const std::string& directory) {
-  return std::ranges::all_of(list_directory_inputs(directory), is_hidden);
-}
-
 InputFiles find_input_files(std::span<const std::string> paths) {
   InputFiles files;
   for (const std::string& path : paths) {

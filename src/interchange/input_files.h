@@ -17,9 +17,6 @@ struct InputFiles {
 /// Returns the visible files below `directory` that have the extension of an input, or none. Reads no file.
 std::vector<std::string> list_apparent_inputs(const std::string& directory);
 
-/// Markers such as _SUCCESS do not count.
-bool lacks_visible_files(const std::string& directory);
-
 /// Replaces each directory of `paths` by all files below it, except for markers such as _SUCCESS. Throws
 /// unless they are data files of one format.
 InputFiles find_input_files(std::span<const std::string> paths);

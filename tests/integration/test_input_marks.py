@@ -64,13 +64,12 @@ def test_other_files_in_the_same_directory_do_not_confirm_a_failed_upload(cluste
     assert "unconfirmed upload" in cluster.run("submit", job_name, staging, exit_code=2).stderr
 
 
-@pytest.mark.parametrize("first_names", [[], [".1.dfa"], ["1.dfa", "notes.txt"]])
-def test_upload_of_a_corrected_directory_can_be_repeated(cluster, job_name, parts, tmp_path, first_names):
+def test_upload_of_a_corrected_directory_can_be_repeated(cluster, job_name, parts, tmp_path):
     first, second, _ = parts
     cluster.run("upload", job_name, first)
     staging = tmp_path / "staging"
     staging.mkdir()
-    paths = [write_text(staging / name, "invalid") for name in first_names]
+    paths = [write_text(staging / name, "invalid") for name in ("1.dfa", ".2.dfa", "notes.txt")]
     cluster.run("upload", job_name, staging, exit_code=2)
     for path in paths:
         path.unlink()
@@ -78,12 +77,12 @@ def test_upload_of_a_corrected_directory_can_be_repeated(cluster, job_name, part
     assert cluster.run_json("submit", job_name, staging, "--wait")["state"] == "complete"
 
 
-def test_failed_upload_of_an_empty_directory_blocks_the_result(cluster, job_name, parts, tmp_path):
-    cluster.run("submit", job_name, *parts[:2], "--wait")
+@pytest.mark.parametrize("command", ["upload", "submit"])
+def test_failed_upload_of_an_empty_directory_blocks_the_result(cluster, job_name, parts, tmp_path, command):
+    cluster.run(command, job_name, *parts[:2])
     (tmp_path / "empty").mkdir()
-    cluster.run("submit", job_name, tmp_path / "empty", exit_code=2)
-    process = cluster.run("download", job_name, "-o", tmp_path / "output.dfa", exit_code=2)
-    assert "unconfirmed upload" in process.stderr
+    cluster.run(command, job_name, tmp_path / "empty", exit_code=2)
+    assert "unconfirmed upload" in cluster.run("submit", job_name, "--wait", exit_code=2).stderr
 
 
 def test_upload_that_dies_before_it_knows_its_states_is_unconfirmed(cluster, job_name, parts):
