@@ -62,6 +62,8 @@ def test_other_files_in_the_same_directory_do_not_confirm_a_failed_upload(cluste
     (staging / "0.dfa").unlink()
     second.rename(staging / "1.dfa")
     assert "unconfirmed upload" in cluster.run("submit", job_name, staging, exit_code=2).stderr
+    wait_until(lambda: cluster.run_json("status", job_name)["state"] in ("uploading", "complete"))
+    cluster.run("download", job_name, "-o", tmp_path / "output.dfa", exit_code=2)
 
 
 def test_upload_of_a_corrected_directory_can_be_repeated(cluster, job_name, parts, tmp_path):
