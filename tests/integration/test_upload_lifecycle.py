@@ -167,7 +167,9 @@ def test_revision_rises_when_a_part_is_finished(cluster, job_name, tmp_path):
 
 def test_concurrent_submissions_have_distinct_queue_positions(start_cluster, small_input, tmp_path):
     cluster = start_cluster(3)
-    cluster.run("generate", "counter", "--states", 1_000_000, "--symbols", 2, "-o", tmp_path / "deep.dfa")
+    # It takes a round for each state, so its job outlasts the test.
+    cluster.run("generate", "fibonacci", "--states", 1_000_000, "--symbols", 1, "--reduction", 1,
+                "-o", tmp_path / "deep.dfa")
     names = [f"job-{index}" for index in range(8)]
     for name in names:
         cluster.run("upload", name, small_input)
@@ -181,6 +183,7 @@ def test_concurrent_submissions_have_distinct_queue_positions(start_cluster, sma
     assert [job["queue_position"] for job in queue] == list(range(1, 9))
     cluster.run("delete", queue[0]["name"])
     last = cluster.run_json("status", queue[-1]["name"])
+    assert cluster.run_json("status", "running")["state"] == "running"
     assert last["queue_position"] == 7 and last["revision"] > queue[-1]["revision"]
 
 
