@@ -90,7 +90,7 @@ class JobService {
 
   /// Returns the first `limit` finished non-empty parts from `first_state` on, or nothing if there is no such
   /// job. With them a client finds a gap before it uploads anything.
-  virtual std::vector<PartRange> list_parts(const std::string& name, StateId first_state,
+  virtual std::vector<PartRange> list_parts(const std::string& name, StateNumber first_state,
                                             std::size_t limit) = 0;
 
   /// Makes the status show `refusal`: as `refused_input` if it is of a different input, and otherwise as the
@@ -121,7 +121,7 @@ class JobService {
   /// Returns adjacent pieces of a complete job's result, from the one that contains `first_state`, until
   /// `end_state` is covered or they have a few MiB. Requires `first_state` < `end_state` <= the item count.
   virtual std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                               StateId first_state, StateId end_state) = 0;
+                                               StateNumber first_state, StateNumber end_state) = 0;
 
   /// Returns {coordinator (or null), nodes [{id, healthy, host, zone, ...}]}. Works without a quorum.
   virtual nlohmann::json get_cluster_status() = 0;

@@ -25,18 +25,18 @@ using JobId = std::uint64_t;
 /// The header of a part.
 struct PartRange {
   Shape shape;
-  StateId first_state = 0;
-  StateId row_count = 0;
+  StateNumber first_state = 0;
+  StateNumber row_count = 0;
 
-  StateId get_end_state() const { return first_state + row_count; }
+  StateNumber get_end_state() const { return first_state + row_count; }
   bool operator==(const PartRange&) const = default;
 };
 
 /// Proves that the rows [`first_state`, `end_state`) are durable. A resuming client skips a segment if it has
 /// a receipt with the same range and `hash`.
 struct SegmentReceipt {
-  StateId first_state = 0;
-  StateId end_state = 0;
+  StateNumber first_state = 0;
+  StateNumber end_state = 0;
   std::uint64_t digest = 0;  ///< digest_rows of these rows.
   RowHash hash;
   std::string token;  ///< Opaque. Valid on every node, for one job and shape. Empty if the job is sealed.
@@ -49,8 +49,8 @@ inline constexpr std::size_t kMaxCheckedPartCount = 128;
 /// Identifies one command that repeats finished parts, and its states.
 struct UploadScope {
   std::uint64_t upload_id = 0;  ///< Random.
-  StateId first_state = 0;
-  StateId end_state = 0;
+  StateNumber first_state = 0;
+  StateNumber end_state = 0;
   std::uint64_t range_hash = 0;   ///< Equal for equal sets of states. 0 while the command does not know them.
   std::uint64_t path_hash = 0;    ///< Of the command's inputs, which then identify it.
   bool has_symbol_names = false;  ///< Until the inputs are open, judging by the command's paths and options.
@@ -114,7 +114,7 @@ struct UploadSession {
 /// Adjacent small parts travel and are recorded as one part. They remain its members, so that each can be
 /// repeated and compared by itself.
 struct PartMember {
-  StateId row_count = 0;
+  StateNumber row_count = 0;
   RowHash hash;
 };
 

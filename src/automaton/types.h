@@ -11,10 +11,14 @@
 namespace dfamin {
 
 using StateId = std::uint32_t;
+/// A state or a count of states outside rows: in shapes, ranges, job records and the API.
+using StateNumber = StateId;
 using Label = std::uint32_t;
 
 inline constexpr StateId kNoState = std::numeric_limits<StateId>::max();
 inline constexpr StateId kMaxStateCount = kNoState - 1;
+/// Greater than every state and every state count.
+inline constexpr StateNumber kStateNumberLimit = kNoState;
 inline constexpr std::uint32_t kMaxSymbolCount = 4096;
 
 /// The header fields that all parts of an automaton share.

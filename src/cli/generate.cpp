@@ -22,13 +22,13 @@ void run_generate(GenerateOptions options) {
   const StateRange range = select_part_range(options.part, options.generator.state_count);
   const std::unique_ptr<Generator> generator = make_generator(options.generator);
   const Shape shape = generator->get_shape();
-  const auto produce_rows = [&](StateId first_state, DenseRows& rows) {
+  const auto produce_rows = [&](StateNumber first_state, DenseRows& rows) {
     generator->generate_rows(first_state, rows.get_row_count(), rows);
   };
 
   AutomatonWriter writer(options.output, shape, range, options.thread_count);
-  for (StateId remaining_count = range.row_count; remaining_count > 0;) {
-    const StateId row_count = std::min(remaining_count, StateId{1} << get_chunk_bits(shape));
+  for (StateNumber remaining_count = range.row_count; remaining_count > 0;) {
+    const StateNumber row_count = std::min(remaining_count, StateNumber{1} << get_chunk_bits(shape));
     writer.add_rows(row_count, produce_rows);
     remaining_count -= row_count;
   }

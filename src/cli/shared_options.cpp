@@ -54,7 +54,7 @@ void add_output_options(CLI::App& command, OutputPaths& paths) {
   command.add_option("--state-map", paths.state_map, "File for the output state of each input state");
 }
 
-void validate_state_map(const OutputPaths& paths, const TextOptions& options, StateId start_state) {
+void validate_state_map(const OutputPaths& paths, const TextOptions& options, StateNumber start_state) {
   const bool is_renumbered = select_output_format(paths.output, options) == TextFormat::kAtt &&
                              !starts_on_first_line(options.dialect) && start_state != 0;
   if (is_renumbered && !paths.state_map.empty()) {

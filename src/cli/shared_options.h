@@ -21,6 +21,6 @@ void add_text_options(CLI::App& command, TextOptions& options);
 void add_output_options(CLI::App& command, OutputPaths& paths);
 
 /// Throws InvalidInputError if the output file might number its states otherwise than the state map.
-void validate_state_map(const OutputPaths& paths, const TextOptions& options, StateId start_state);
+void validate_state_map(const OutputPaths& paths, const TextOptions& options, StateNumber start_state);
 
 }  // namespace dfamin

@@ -42,7 +42,7 @@ struct TransferOptions : ClientOptions {
 TransferObserver make_observer(ProgressDisplay& display, const std::string& stage,
                                std::uint64_t total_count) {
   const auto start_time = Clock::now();
-  return [=, &display, finished_count = std::uint64_t{0}](StateId state_count) mutable {
+  return [=, &display, finished_count = std::uint64_t{0}](StateNumber state_count) mutable {
     finished_count = std::min(finished_count + state_count, total_count);
     const std::chrono::duration<double> elapsed = Clock::now() - start_time;
     display.show_progress(

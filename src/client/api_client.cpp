@@ -79,7 +79,7 @@ std::vector<PartRange> ApiClient::list_parts(const std::string& name) {
   constexpr std::size_t kPageSize = 4096;
   std::vector<PartRange> parts;
   for (;;) {
-    const StateId first_state = parts.empty() ? 0 : parts.back().get_end_state();
+    const StateNumber first_state = parts.empty() ? 0 : parts.back().get_end_state();
     const json page = request_json(
         *transport_,
         {"GET", make_job_target(name, "/parts?first_state={}&limit={}", first_state, kPageSize)});
@@ -129,7 +129,7 @@ void ApiClient::delete_job(const std::string& name, JobId job_id) {
 }
 
 std::vector<ResultPiece> ApiClient::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                                StateId first_state, StateId end_state) {
+                                                StateNumber first_state, StateNumber end_state) {
   const std::string target =
       make_job_target(name, "/{}?job_id={}&first_state={}&end_state={}",
                       dataset == ResultDataset::kRows ? "rows" : "state-map", job_id, first_state, end_state);

@@ -49,7 +49,7 @@ class ApiClient {
   nlohmann::json cancel_job(const std::string& name, JobId job_id);
   void delete_job(const std::string& name, JobId job_id);
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                       StateId first_state, StateId end_state);
+                                       StateNumber first_state, StateNumber end_state);
   nlohmann::json get_cluster_status();
 
   /// Makes the running calls and all later ones throw AbortedError.

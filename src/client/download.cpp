@@ -19,7 +19,7 @@ constexpr std::size_t kWindowBytes = 32 << 20;
 std::vector<ResultPiece> fetch_window(ApiClient& client, const JobResult& result, ResultDataset dataset,
                                       StateRange window) {
   std::vector<ResultPiece> pieces;
-  for (StateId state = window.first_state; state < window.get_end_state();) {
+  for (StateNumber state = window.first_state; state < window.get_end_state();) {
     for (ResultPiece& piece :
          client.read_result(result.name, result.job_id, dataset, state, window.get_end_state())) {
       if (piece.first_state > state || piece.first_state + piece.row_count <= state) {
@@ -35,7 +35,7 @@ std::vector<ResultPiece> fetch_window(ApiClient& client, const JobResult& result
 /// Passes each piece that overlaps `range` to `consume` once, in order.
 void fetch_pieces(ApiClient& client, const JobResult& result, ResultDataset dataset, StateRange range,
                   const std::function<void(const ResultPiece&)>& consume) {
-  StateId next_state = range.first_state;
+  StateNumber next_state = range.first_state;
   RequestPipeline<std::vector<ResultPiece>> requests(
       client, kDownloadConnectionCount, [&](const std::vector<ResultPiece>& pieces) {
         for (const ResultPiece& piece : pieces) {
@@ -46,8 +46,8 @@ void fetch_pieces(ApiClient& client, const JobResult& result, ResultDataset data
         }
       });
   const std::size_t words_per_state = dataset == ResultDataset::kRows ? result.shape.symbol_count + 1 : 1;
-  const StateId window_size = kWindowBytes / (words_per_state * sizeof(StateId));
-  for (StateId state = range.first_state; state < range.get_end_state();) {
+  const StateNumber window_size = kWindowBytes / (words_per_state * sizeof(StateId));
+  for (StateNumber state = range.first_state; state < range.get_end_state();) {
     const StateRange window{state, std::min(window_size, range.get_end_state() - state)};
     requests.submit_task(
         [&, window](std::monostate&) { return fetch_window(client, result, dataset, window); });
@@ -66,8 +66,8 @@ std::uint64_t clip_digest(const ResultPiece& piece, StateRange range, std::uint3
   decode_rows(piece.encoded.bytes, symbol_count, packed);
   unpack_rows(packed, rows);
   std::uint64_t digest = piece.digest;
-  for (StateId row = 0; row < rows.get_row_count(); ++row) {
-    const StateId state = piece.first_state + row;
+  for (StateNumber row = 0; row < rows.get_row_count(); ++row) {
+    const StateNumber state = piece.first_state + row;
     if (state >= range.first_state && state < range.get_end_state()) continue;
     digest -=
         digest_rows(state, {symbol_count, {rows.labels[row]}, Buffer<StateId>(rows.get_row(row))}, formula);

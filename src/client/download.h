@@ -13,7 +13,7 @@ struct JobResult {
   std::string name;
   JobId job_id = 0;
   Shape shape;
-  StateId input_state_count = 0;
+  StateNumber input_state_count = 0;
   std::uint64_t digest = 0;
   DigestFormula digest_formula = DigestFormula::kCurrent;
   nlohmann::json status;

@@ -9,7 +9,7 @@
 namespace dfamin {
 
 /// Receives the number of states that a transfer has finished since the last call.
-using TransferObserver = std::function<void(StateId state_count)>;
+using TransferObserver = std::function<void(StateNumber state_count)>;
 
 /// Runs concurrent requests of `client` and consumes their results in order. If an exception destroys it, it
 /// aborts `client`, so that the error does not wait for the retries of the other requests.

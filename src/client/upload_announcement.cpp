@@ -46,7 +46,7 @@ UploadAnnouncement::UploadAnnouncement(ApiClient& client, std::string name,
       name_(std::move(name)),
       upload_id_(generate_upload_id()),
       request_{.scope = {.upload_id = upload_id_,
-                         .end_state = kNoState,
+                         .end_state = kStateNumberLimit,
                          .has_symbol_names = has_symbol_names,
                          .may_be_att_text = std::ranges::count(input_paths, kStandardStreamPath) > 0}} {
   for (const std::string& path : input_paths) path_hash_ += hash_input(path).value_or(upload_id_);

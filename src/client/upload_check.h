@@ -37,7 +37,7 @@ class UploadCheck {
   UploadAnnouncement& announcement_;
   std::span<const Part> parts_;
   PartCheckResult result_;
-  std::vector<StateId> stored_first_states_;
+  std::vector<StateNumber> stored_first_states_;
 };
 
 }  // namespace dfamin

@@ -67,7 +67,7 @@ class NodeJobService : public JobService {
     uploads_.finish_parts(name, options, parts);
   }
 
-  std::vector<PartRange> list_parts(const std::string& name, StateId first_state,
+  std::vector<PartRange> list_parts(const std::string& name, StateNumber first_state,
                                     std::size_t limit) override {
     require_quorum();
     return read_part_ranges(node_.etcd, name, first_state, limit);
@@ -151,7 +151,7 @@ class NodeJobService : public JobService {
   }
 
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
-                                       StateId first_state, StateId end_state) override {
+                                       StateNumber first_state, StateNumber end_state) override {
     require_quorum();
     // A read of such data would fail only after its timeout, and clients would repeat it.
     reject_unreadable_job(name, job_id, Readability::kUnreachable);

@@ -108,11 +108,11 @@ HttpResponse get_symbols(JobService& service, RouteRequest& request) {
 }
 
 HttpResponse store_segment(JobService& service, RouteRequest& request) {
-  const PartRange part{.shape = {.state_count = parse_parameter<StateId>(request, "state_count"),
+  const PartRange part{.shape = {.state_count = parse_parameter<StateNumber>(request, "state_count"),
                                  .symbol_count = parse_parameter<std::uint32_t>(request, "symbol_count"),
-                                 .start_state = parse_parameter<StateId>(request, "start_state")},
-                       .first_state = parse_parameter<StateId>(request, "first_state"),
-                       .row_count = parse_parameter<StateId>(request, "row_count")};
+                                 .start_state = parse_parameter<StateNumber>(request, "start_state")},
+                       .first_state = parse_parameter<StateNumber>(request, "first_state"),
+                       .row_count = parse_parameter<StateNumber>(request, "row_count")};
   return make_json_response(service.store_segment(request.job_name, parse_parameter<JobId>(request, "job_id"),
                                                   part, parse_parameter<std::uint64_t>(request, "checksum"),
                                                   std::move(request.body)));
@@ -122,7 +122,7 @@ HttpResponse list_parts(JobService& service, RouteRequest& request) {
   const std::size_t limit =
       std::min(parse_parameter<std::size_t>(request, "limit", SIZE_MAX), kMaxPartCount + 1);
   const std::vector<PartRange> parts =
-      service.list_parts(request.job_name, parse_parameter<StateId>(request, "first_state", 0), limit);
+      service.list_parts(request.job_name, parse_parameter<StateNumber>(request, "first_state", 0), limit);
   if (parts.size() > kMaxPartCount)
     throw InvalidInputError(
         fmt::format("the job has over {} parts; list them with first_state and limit", kMaxPartCount));
@@ -173,9 +173,10 @@ HttpResponse delete_job(JobService& service, RouteRequest& request) {
 
 template <ResultDataset kDataset>
 HttpResponse read_result(JobService& service, RouteRequest& request) {
-  const std::vector<ResultPiece> pieces = service.read_result(
-      request.job_name, parse_parameter<JobId>(request, "job_id"), kDataset,
-      parse_parameter<StateId>(request, "first_state"), parse_parameter<StateId>(request, "end_state"));
+  const std::vector<ResultPiece> pieces =
+      service.read_result(request.job_name, parse_parameter<JobId>(request, "job_id"), kDataset,
+                          parse_parameter<StateNumber>(request, "first_state"),
+                          parse_parameter<StateNumber>(request, "end_state"));
   return {.content_type = "application/octet-stream", .body = encode_result_pieces(pieces)};
 }
 

@@ -147,7 +147,7 @@ Markup render_job_details(const json& job) {
 
 /// `parts` are in ascending order.
 Markup render_upload(JobService& service, const json& job) {
-  StateId first_missing_state = 0;
+  StateNumber first_missing_state = 0;
   PartRange last_part;
   std::size_t part_count = 0;
   constexpr std::size_t kPageSize = 4096;

@@ -25,7 +25,7 @@ class MockJobService : public JobService {
               (const std::string&, JobId, const PartRange&, std::uint64_t, Bytes), (override));
   MOCK_METHOD(void, finish_parts, (const std::string&, const FinishOptions&, std::span<const FinishedPart>),
               (override));
-  MOCK_METHOD(std::vector<PartRange>, list_parts, (const std::string&, StateId, std::size_t), (override));
+  MOCK_METHOD(std::vector<PartRange>, list_parts, (const std::string&, StateNumber, std::size_t), (override));
   MOCK_METHOD(void, record_refusal, (const std::string&, JobId, const Refusal&), (override));
   MOCK_METHOD(nlohmann::json, submit_job, (const std::string&, const SubmitOptions&), (override));
   MOCK_METHOD(nlohmann::json, get_status, (const std::string&), (override));
@@ -35,7 +35,7 @@ class MockJobService : public JobService {
   MOCK_METHOD(nlohmann::json, cancel_job, (const std::string&, JobId), (override));
   MOCK_METHOD(void, delete_job, (const std::string&, JobId), (override));
   MOCK_METHOD(std::vector<ResultPiece>, read_result,
-              (const std::string&, JobId, ResultDataset, StateId, StateId), (override));
+              (const std::string&, JobId, ResultDataset, StateNumber, StateNumber), (override));
   MOCK_METHOD(nlohmann::json, get_cluster_status, (), (override));
   MOCK_METHOD(std::vector<MetricSample>, collect_metrics, (), (override));
   MOCK_METHOD(bool, is_coordinator, (), (const, override));

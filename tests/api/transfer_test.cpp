@@ -24,7 +24,7 @@ constexpr JobId kJobId = 7;
 constexpr RowHashKey kHashKey{1, 2};
 constexpr unsigned kThreadCount = 2;
 
-void ignore_progress(StateId /*state_count*/) {}
+void ignore_progress(StateNumber /*state_count*/) {}
 
 SegmentReceipt make_receipt(ByteSpan segment) {
   const auto [summary, digest, hash, min_state, max_state, state_hash, position_hash] =
@@ -60,7 +60,7 @@ class TransferTest : public testing::Test {
       std::ranges::transform(parse_segment({nullptr, segment.content}), std::back_inserter(pieces),
                              attach_digest);
     }
-    ON_CALL(service, read_result).WillByDefault([&](Unused, Unused, Unused, StateId first_state, Unused) {
+    ON_CALL(service, read_result).WillByDefault([&](Unused, Unused, Unused, StateNumber first_state, Unused) {
       return std::vector{*std::ranges::find_if(pieces, [&](const ResultPiece& piece) {
         return piece.first_state + piece.row_count > first_state;
       })};

@@ -81,7 +81,7 @@ TEST_F(CommitterTest, CommitFreesExactlyTheOutdatedSavesAndARejectionFreesAll) {
 
   Committer committer(get_etcd(0), *store, job);
   const auto commit_save = [&](Phase phase, std::size_t index, const std::vector<std::size_t>& kept_indexes) {
-    Checkpoint checkpoint{.progress = {phase}, .block_counts = std::vector<StateId>(4000)};
+    Checkpoint checkpoint{.progress = {phase}, .block_counts = std::vector<StateNumber>(4000)};
     std::iota(checkpoint.block_counts.begin(), checkpoint.block_counts.end(), 0);
     checkpoint.jump_progress.values = {{saves[index]}};
     committer.commit_checkpoint(checkpoint);

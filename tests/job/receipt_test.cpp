@@ -8,7 +8,7 @@ namespace {
 constexpr JobId kJobId = 7;
 constexpr Shape kShape{100, 2};
 
-FinishedPart make_part(StateId second_first_state = 30) {
+FinishedPart make_part(StateNumber second_first_state = 30) {
   return {{kShape, 10, 40},
           /*checksum=*/11,
           {issue_receipt({{{}, second_first_state, 50}, 1, 5}, kJobId, kShape),

@@ -38,7 +38,7 @@ bool overlaps_scope(std::span<const PartRange> runs, const UploadScope& scope) {
 }
 
 /// The first and the end state of each run.
-using StateIntervals = std::vector<std::pair<StateId, StateId>>;
+using StateIntervals = std::vector<std::pair<StateNumber, StateNumber>>;
 
 std::string encode_ended_upload(std::span<const PartRange> equal_runs) {
   StateIntervals intervals;
@@ -55,7 +55,7 @@ void combine_confirmations(EtcdClient& etcd, const Job& job) {
                                      kMaxUnconfirmedCount),
                       make_get_range(keys.ended_upload_prefix, keys.ended_upload_prefix + kEndOfHexDigits,
                                      kMaxCombinedUploadCount)}});
-  std::vector<std::tuple<StateId, StateId, Revision>> confirmations;
+  std::vector<std::tuple<StateNumber, StateNumber, Revision>> confirmations;
   for (const KeyValue& entry : stored.entries[1]) {
     for (const auto& [first_state, end_state] :
          decode_record(entry.value).value("equal_states", StateIntervals{}))
@@ -75,7 +75,7 @@ void combine_confirmations(EtcdClient& etcd, const Job& job) {
 }
 
 /// Returns 0 for an uploading job without a finished part.
-StateId read_state_count(EtcdClient& etcd, const Job& job) {
+StateNumber read_state_count(EtcdClient& etcd, const Job& job) {
   if (job.record.state != JobState::kUploading) return job.record.specification.shape.state_count;
   return read_neighboring_parts(etcd, job.name, {}).first_part.value_or(PartRange{}).shape.state_count;
 }

@@ -128,7 +128,7 @@ struct JobRecord {
   SegmentRef result;                   ///< Holds the ResultManifest of a complete job.
   std::string result_version;          ///< Of the release that verified the result. Empty for 0.1.0.
   Shape minimal_shape;
-  StateId reachable_state_count = 0;  ///< 0 if release 0.1.0 completed the job.
+  StateNumber reachable_state_count = 0;  ///< 0 if release 0.1.0 completed the job.
   std::uint64_t digest = 0;
   double created_at = 0;
   double submitted_at = 0;

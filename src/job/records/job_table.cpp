@@ -94,7 +94,7 @@ std::string JobKeys::get_part_key(std::uint64_t end_state) const {
   return fmt::format("{}{:016x}", part_prefix, end_state);
 }
 
-std::string JobKeys::get_receipt_prefix(StateId part_first_state) const {
+std::string JobKeys::get_receipt_prefix(StateNumber part_first_state) const {
   return fmt::format("{}{:x}/", receipt_prefix, part_first_state);
 }
 

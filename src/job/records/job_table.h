@@ -24,7 +24,7 @@ struct JobKeys {
 
   /// Keys are ordered by `end_state`, so the first key after a state is that of the part that may contain it.
   std::string get_part_key(std::uint64_t end_state) const;
-  std::string get_receipt_prefix(StateId part_first_state) const;
+  std::string get_receipt_prefix(StateNumber part_first_state) const;
   Compare compare_exists(JobId job_id) const {
     return compare_create_revision(record, static_cast<Revision>(job_id));
   }

@@ -79,12 +79,12 @@ void visit_records(EtcdClient& etcd, const std::string& prefix, const RecordVisi
   while (page.is_truncated()) page = visit_page(etcd, page.last_key + '\0', end_key, visit);
 }
 
-void visit_part_records(EtcdClient& etcd, const std::string& name, StateId first_state,
+void visit_part_records(EtcdClient& etcd, const std::string& name, StateNumber first_state,
                         const RecordVisitor& visit) {
   const JobKeys keys(name);
   // etcd visits all keys of a range, whatever the limit, so the window is kept at a few pages.
-  std::uint64_t window_size = kNoState;
-  for (std::uint64_t state = first_state; state < kNoState;) {
+  std::uint64_t window_size = kStateNumberLimit;
+  for (std::uint64_t state = first_state; state < kStateNumberLimit;) {
     const PageResult page =
         visit_page(etcd, keys.get_part_key(state + 1), keys.get_part_key(state + 1 + window_size), visit);
     if (page.is_stopped) return;

@@ -23,7 +23,7 @@ using RecordVisitor = std::function<bool(nlohmann::json& fields)>;
 // Both visit at least the records that exist during the whole call.
 void visit_records(EtcdClient& etcd, const std::string& prefix, const RecordVisitor& visit);
 /// Visits the parts that end after `first_state`.
-void visit_part_records(EtcdClient& etcd, const std::string& name, StateId first_state,
+void visit_part_records(EtcdClient& etcd, const std::string& name, StateNumber first_state,
                         const RecordVisitor& visit);
 
 }  // namespace dfamin

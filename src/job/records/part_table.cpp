@@ -18,7 +18,7 @@ std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& n
   return records;
 }
 
-std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& name, StateId first_state,
+std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& name, StateNumber first_state,
                                         std::size_t limit) {
   std::vector<PartRange> ranges;
   visit_part_records(etcd, name, first_state, [&](const nlohmann::json& fields) {
@@ -69,7 +69,7 @@ std::vector<PartRecord> split_into_members(std::span<const PartRecord> records) 
   std::vector<PartRecord> parts;
   for (const PartRecord& record : records) {
     if (record.members.empty()) parts.push_back(record);
-    StateId state = record.range.first_state;
+    StateNumber state = record.range.first_state;
     for (const auto& [row_count, hash] : record.members) {
       parts.push_back({.range = {record.range.shape, state, row_count}, .is_hashed = true, .hash = hash});
       state += row_count;
@@ -94,7 +94,7 @@ Dataset read_part_segments(SegmentStore& store, std::span<const PartRecord> part
 UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name) {
   const JobKeys keys(name);
   UploadProgress progress;
-  std::vector<std::pair<StateId, StateId>> ranges;
+  std::vector<std::pair<StateNumber, StateNumber>> ranges;
   // Before the parts, because finishing a part deletes its receipts.
   visit_records(etcd, keys.receipt_prefix, [&](const nlohmann::json& batch) {
     progress.shape = batch.at("part").get<PartRange>().shape;
@@ -111,7 +111,7 @@ UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name) {
   });
   // The receipts of repeated uploads overlap.
   std::ranges::sort(ranges);
-  StateId counted_end = 0;
+  StateNumber counted_end = 0;
   for (const auto& [first_state, end_state] : ranges) {
     if (end_state > counted_end) progress.row_count += end_state - std::max(first_state, counted_end);
     counted_end = std::max(counted_end, end_state);

@@ -34,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, pat
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name);
 
 /// Implements JobService::list_parts.
-std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& name, StateId first_state,
+std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& name, StateNumber first_state,
                                         std::size_t limit);
 
 /// `batch` is a record under JobKeys::receipt_prefix.

@@ -67,8 +67,8 @@ PartRecord assemble_part(const FinishedPart& part, JobId job_id) {
   }
   std::ranges::sort(stored.segments, {}, &DatasetSegment::first_state);
 
-  StateId covered_end = part.range.first_state;
-  const auto require_adjacent = [&](StateId state) {
+  StateNumber covered_end = part.range.first_state;
+  const auto require_adjacent = [&](StateNumber state) {
     if (state != covered_end) {
       throw InvalidInputError(
           fmt::format("state {}: the part's segments have a gap or overlap", std::min(state, covered_end)));

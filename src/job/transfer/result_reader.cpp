@@ -21,7 +21,8 @@ class ResultReader::PieceIndex {
  public:
   PieceIndex(SegmentRef manifest, ResultDataset dataset) : manifest_(manifest), dataset_(dataset) {}
 
-  std::vector<VerifiedPiece> locate_pieces(SegmentStore& store, StateId first_state, StateId end_state) {
+  std::vector<VerifiedPiece> locate_pieces(SegmentStore& store, StateNumber first_state,
+                                           StateNumber end_state) {
     const auto arrival_time = Clock::now();
     const std::lock_guard lock(mutex_);
     // Otherwise the requests that waited for a failed read would time out one after another.
@@ -35,7 +36,7 @@ class ResultReader::PieceIndex {
     }
     std::vector<VerifiedPiece> entries;
     std::uint64_t byte_count = 0;
-    for (StateId state = first_state;
+    for (StateNumber state = first_state;
          state < end_state && byte_count < kResponseBytes && entries.size() < kMaxResponsePieces;) {
       const auto piece = pieces_by_end_state_.upper_bound(state);
       if (piece == pieces_by_end_state_.end() || piece->second.location.first_state > state) {
@@ -48,7 +49,7 @@ class ResultReader::PieceIndex {
   }
 
  private:
-  void load_segments(SegmentStore& store, StateId first_state, StateId end_state) {
+  void load_segments(SegmentStore& store, StateNumber first_state, StateNumber end_state) {
     if (!unread_segments_) {
       ResultManifest manifest = read_result_manifest(store, manifest_);
       unread_segments_ =
@@ -71,7 +72,7 @@ class ResultReader::PieceIndex {
   Clock::time_point failure_time_;
   std::string failure_;
   std::optional<Dataset> unread_segments_;
-  absl::btree_map<StateId, VerifiedPiece> pieces_by_end_state_;
+  absl::btree_map<StateNumber, VerifiedPiece> pieces_by_end_state_;
 };
 
 Job ResultReader::read_complete_job(const std::string& name, JobId job_id) {
@@ -90,8 +91,8 @@ Job ResultReader::read_complete_job(const std::string& name, JobId job_id) {
 }
 
 std::vector<ResultPiece> ResultReader::read_result(const std::string& name, JobId job_id,
-                                                   ResultDataset dataset, StateId first_state,
-                                                   StateId end_state) {
+                                                   ResultDataset dataset, StateNumber first_state,
+                                                   StateNumber end_state) {
   const Job job = read_complete_job(name, job_id);
   const Shape& shape =
       dataset == ResultDataset::kRows ? job.record.minimal_shape : job.record.specification.shape;

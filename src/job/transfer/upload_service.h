@@ -22,7 +22,7 @@ class UploadService {
 
  private:
   /// By first state.
-  using RecordMap = std::map<StateId, PartRecord>;
+  using RecordMap = std::map<StateNumber, PartRecord>;
 
   /// Returns the receipts of earlier uploads of `part`, if their segments are readable.
   std::vector<SegmentReceipt> collect_receipts(const Job& job, const PartRange& part,
