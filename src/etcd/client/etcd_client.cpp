@@ -99,6 +99,8 @@ EtcdClient::EtcdClient(EtcdClientOptions options)
     : gateway_(std::make_unique<EtcdGateway>(std::move(options))) {}
 EtcdClient::~EtcdClient() = default;
 
+Generation EtcdClient::get_generation() const { return gateway_->get_generation(); }
+
 std::optional<KeyValue> EtcdClient::get_key(const std::string& key, Consistency consistency) {
   std::vector<KeyValue> entries = consistency == Consistency::kMonotonic
                                       ? read_from_member(*gateway_, encode_key(key)).entries

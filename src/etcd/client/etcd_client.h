@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "config/generation.h"
 #include "net/transport.h"
 
 namespace dfamin {
@@ -185,6 +186,9 @@ class EtcdClient {
   /// PrefixMirror.
   bool watch_prefix(const std::string& prefix, Revision start_revision, const std::stop_token& stop_token,
                     const std::function<bool(std::vector<WatchEvent>)>& callback);
+
+  /// That of the etcd which has answered this client's calls.
+  Generation get_generation() const;
 
   /// For the cluster module: endpoints, the high-water mark and administrative calls.
   EtcdGateway& get_gateway() { return *gateway_; }

@@ -80,6 +80,7 @@ class EtcdGateway {
   std::vector<std::string> get_endpoints() const;
   /// Moves to the next member if `endpoint` is the current one.
   void abandon_endpoint(const std::string& endpoint);
+  Generation get_generation() const { return {get_recovery_history().get_current_generation()}; }
   HighWaterMark get_high_water_mark() const;
   /// Requires that two members have reached `revision`, or that there are fewer than three voters.
   void raise_high_water_mark(Revision revision);

@@ -12,9 +12,6 @@ namespace dfamin {
 /// A JSON array with the first revision after each recovery.
 inline constexpr const char* kRecoveriesKey = "scrubbed/cluster/recoveries";
 
-/// 10 years of 100 writes a second. Revisions stay exact as doubles for at least 63 recoveries.
-inline constexpr Revision kRevisionsPerGeneration = Revision{1} << 35;
-
 inline std::int64_t get_generation(Revision revision) { return revision / kRevisionsPerGeneration; }
 
 class RecoveryHistory {

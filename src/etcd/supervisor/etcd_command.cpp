@@ -14,6 +14,8 @@ namespace {
 constexpr unsigned kMinMinorVersion = 4;
 /// Before it, the JSON gateway limits a reply to 4 MiB.
 constexpr unsigned kMinPatchVersion = 17;
+/// A crash of an earlier 3.5 can leave a member without committed writes (etcd issue 13766).
+constexpr unsigned kMinPatchVersionOf35 = 3;
 
 /// A member's name is its peer URL without the characters that etcd's --initial-cluster syntax reserves.
 std::string get_member_name(std::string peer_url) {
@@ -41,6 +43,12 @@ EtcdProgram find_etcd_program(const std::filesystem::path& etcd_binary) {
     throw InvalidInputError(
         fmt::format("etcd_binary: `{} --version` prints '{}', expected etcd 3.{}.{} or a later 3.x",
                     program.path.string(), first_line, kMinMinorVersion, kMinPatchVersion));
+  }
+  if (program.minor_version == 5 && patch_version < kMinPatchVersionOf35) {
+    throw InvalidInputError(
+        fmt::format("etcd_binary: `{} --version` prints '{}', which can corrupt its database in a crash; "
+                    "install etcd 3.5.{} or later",
+                    program.path.string(), first_line, kMinPatchVersionOf35));
   }
   return program;
 }
