@@ -44,7 +44,8 @@ void print_cluster_table(const json& status) {
   for (const json& node : status.at("nodes")) {
     fmt::print(kRowFormat, node.at("id").dump(), node.value("host", ""), node.value("zone", ""),
                node.value("version", "?"), node.value("state", "?"),
-               fmt::format("{}{}", node.at("voter") ? "voter " : "",
+               fmt::format("{}{}{}", node.value("retired", false) ? "retired " : "",
+                           node.at("voter") ? "voter " : "",
                            node.at("id") == status.at("coordinator") ? "coordinator" : ""));
     unrecoverable_count += node.value("unrecoverable_fragment_count", std::uint64_t{0});
   }

@@ -29,6 +29,7 @@ nlohmann::json describe_node(const NodeInfo& node) {
                    {"standby", node.standby},
                    {"has_lease", node.has_lease()},
                    {"removed", node.removed},
+                   {"retired", node.retired},
                    {"voter", node.voter},
                    {"thread_count", node.thread_count},
                    {"memory_limit_bytes", node.memory_limit_bytes}};

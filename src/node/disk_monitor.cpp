@@ -69,7 +69,7 @@ void DiskMonitor::update_withdrawal() {
 bool DiskMonitor::are_other_nodes_sufficient() const {
   const auto view = node_.membership.get_view();
   const auto member_count =
-      std::ranges::count_if(view->nodes, [](const auto& node) { return !node.second.removed; });
+      std::ranges::count_if(view->nodes, [](const auto& node) { return node.second.is_member(); });
   const auto working_count =
       std::ranges::count_if(poller_.fetch_fresh_statuses(*view),
                             [](const auto& status) { return status.second.storage.disk_error.empty(); });

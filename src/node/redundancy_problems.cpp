@@ -57,7 +57,7 @@ std::optional<std::string> find_voter_concentration(const ClusterView& view) {
   storage::Topology members;
   std::vector<NodeId> voter_ids;
   for (const auto& [node_id, node] : view.nodes) {
-    if (node.removed) continue;
+    if (!node.is_member()) continue;
     members[node_id] = storage::make_failure_domains(node.zone, node.address.host);
     if (node.voter) voter_ids.push_back(node_id);
   }

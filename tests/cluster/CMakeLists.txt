@@ -7,6 +7,7 @@ dfamin_add_test(cluster
     membership_test.cpp
     mirror_test.cpp
     outdated_state_test.cpp
+    retirement_test.cpp
     upgrade_test.cpp
     voter_availability_test.cpp
     voter_selection_test.cpp

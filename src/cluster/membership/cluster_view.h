@@ -36,7 +36,10 @@ struct NodeInfo {
   bool drained = false;
   /// The node is removed, and the operator has accepted the loss of the data that depends on it.
   bool data_loss_accepted = false;
+  /// The node has stayed down, and counts in no majority until it returns. See retirement.h.
+  bool retired = false;
 
+  bool is_member() const { return !removed && !retired; }
   bool has_lease() const { return alive || standby; }
   bool is_healthy() const { return alive && !removed; }
   bool operator==(const NodeInfo&) const = default;
@@ -52,6 +55,14 @@ struct Coordinator {
   bool operator==(const Coordinator&) const = default;
 };
 
+struct RetirementRecord {
+  /// The peak count of live members, rounded down to an odd number. No retirement leaves fewer members.
+  std::size_t min_member_count = 0;
+  std::set<NodeId> retired_nodes;  ///< May include nodes that have just returned.
+
+  bool operator==(const RetirementRecord&) const = default;
+};
+
 /// The membership at one etcd revision.
 struct ClusterView {
   Revision revision = 0;  ///< 0 until the node has reached etcd.
@@ -63,6 +74,7 @@ struct ClusterView {
   std::optional<Coordinator> coordinator;
   std::set<NodeId> desired_voters;  ///< The coordinator's choice; these nodes join etcd.
   Revision voters_revision = 0;     ///< Of the last change to the current or the desired voters.
+  std::optional<RetirementRecord> retirement;
 
   /// In increasing order.
   std::vector<NodeId> get_healthy_node_ids() const;
@@ -71,7 +83,7 @@ struct ClusterView {
   bool has_node_id(NodeId node_id) const;
   /// Also true for a node that was removed before it registered.
   bool is_drained(NodeId node_id) const;
-  /// Ignores removed nodes.
+  /// Ignores removed and retired nodes.
   bool are_all_nodes_alive() const;
   bool is_coordinator(NodeId node_id) const { return coordinator && coordinator->node_id == node_id; }
 };

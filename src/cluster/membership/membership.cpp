@@ -6,6 +6,7 @@
 #include "cluster/membership/election.h"
 #include "cluster/membership/metadata_mirror.h"
 #include "cluster/membership/records.h"
+#include "cluster/membership/retirement.h"
 #include "cluster/membership/upgrade.h"
 #include "cluster/membership/voter_discovery.h"
 #include "cluster/membership/voter_manager.h"
@@ -95,7 +96,7 @@ class Membership::Impl {
     if (is_connected && !view->is_coordinator(config_.address.id)) return;
     std::set<NodeId> candidates;
     for (const auto& [node_id, node] : view->nodes) {
-      if (!node.removed && !(is_connected && node.alive)) candidates.insert(node_id);
+      if (is_connected ? !node.removed && !node.alive : node.is_member()) candidates.insert(node_id);
     }
     for (const NodeAddress& node : view->pending_nodes) {
       transport_.set_peer_address(node.id, node.get_peer_address());
@@ -173,6 +174,7 @@ class Membership::Impl {
   Registration registration_{config_, etcd_, views_, transport_};
   const MembershipContext context_{config_, etcd_, views_, registration_};
   Election election_{context_};
+  RetirementManager retirement_manager_{context_};
   VoterManager voter_manager_{context_, transport_};
   EtcdSupervisor supervisor_{
       {config_, etcd_, registration_.get_incarnation(), get_lease_prefix(config_.program_version),
@@ -194,6 +196,8 @@ class Membership::Impl {
   });
   PeriodicTask voter_task_ =
       start_task("voter management", kVoterCheckInterval, [this] { voter_manager_.manage_voters(); });
+  PeriodicTask retirement_task_ =
+      start_task("retirement", kVoterCheckInterval, [this] { retirement_manager_.retire_lost_members(); });
   PeriodicTask history_task_ =
       start_task("choosing the history", kVoterCheckInterval, [this] { discovery_.choose_history(); });
   PeriodicTask discovery_task_ =

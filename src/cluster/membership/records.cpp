@@ -31,7 +31,7 @@ bool ClusterView::is_drained(NodeId node_id) const {
 
 bool ClusterView::are_all_nodes_alive() const {
   return std::ranges::all_of(nodes,
-                             [](const auto& node) { return node.second.alive || node.second.removed; });
+                             [](const auto& node) { return node.second.alive || !node.second.is_member(); });
 }
 
 ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revision,
@@ -47,6 +47,8 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
     view.desired_voters = voters.desired;
     view.voters_revision = entry->second.mod_revision;
   }
+  if (const auto entry = entries.find(kRetirementKey); entry != entries.end())
+    view.retirement = json::parse(entry->second.value).get<RetirementRecord>();
   if (const auto entry = entries.find(kCoordinatorKey); entry != entries.end()) {
     view.coordinator = Coordinator{json::parse(entry->second.value), entry->second.create_revision};
   }
@@ -69,6 +71,8 @@ ClusterView decode_view(const MirrorSnapshot::Entries& entries, Revision revisio
     node.removed = removal != entries.end();
     node.drained = node.removed && removal->second.value == kDrainedValue;
     node.data_loss_accepted = node.removed && removal->second.value == kDataLossAcceptedValue;
+    node.retired =
+        !has_lease && !node.removed && view.retirement && view.retirement->retired_nodes.contains(node_id);
     node.voter = voters.current.contains(node_id);
   }
   return view;

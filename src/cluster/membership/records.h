@@ -15,6 +15,7 @@ inline constexpr const char* kPendingPrefix = "mirrored/cluster/v1/pending/";  /
 inline constexpr const char* kCoordinatorKey =
     "mirrored/cluster/v1/coordinator";                                   // NodeId; under the node's lease.
 inline constexpr const char* kVotersKey = "mirrored/cluster/v1/voters";  // VoterRecord.
+inline constexpr const char* kRetirementKey = "mirrored/cluster/v1/retirement";  // RetirementRecord.
 /// The cluster's version. It is no pending node, despite its prefix.
 inline constexpr const char* kVersionKey = "mirrored/cluster/v1/pending/version";
 
@@ -36,6 +37,7 @@ struct VoterRecord {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeInfo, address, zone, thread_count, memory_limit_bytes,
                                                 incarnation, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterRecord, current, desired)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RetirementRecord, min_member_count, retired_nodes)
 
 /// Each running node has an empty key under its lease.
 inline std::string get_lease_prefix(const std::string& version) {

@@ -14,7 +14,7 @@ bool is_upgrade_due(const ClusterView& view, const std::string& version) {
   std::size_t upgraded_count = 0;
   for (const auto& [node_id, node] : view.nodes) {
     if (node.alive && !node.drained) return false;
-    if (node.removed) continue;
+    if (!node.is_member()) continue;
     ++node_count;
     if (node.standby && node.version == version) ++upgraded_count;
   }

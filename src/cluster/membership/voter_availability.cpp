@@ -9,13 +9,6 @@ constexpr std::chrono::minutes kExclusionDuration{10};
 /// A starting learner asks each member in turn for its members and its version, with a timeout of 10 s each.
 constexpr std::chrono::seconds kJoinDelayPerSilentMember{20};
 
-/// Afterwards exactly `node_ids` have a start time.
-void update_timers(std::map<NodeId, Clock::time_point>& start_times, const std::set<NodeId>& node_ids,
-                   Clock::time_point now) {
-  std::erase_if(start_times, [&](const auto& entry) { return !node_ids.contains(entry.first); });
-  for (const NodeId node_id : node_ids) start_times.try_emplace(node_id, now);
-}
-
 }  // namespace
 
 std::vector<VoterCandidate> VoterAvailability::list_candidates(const ClusterView& view,
@@ -41,16 +34,16 @@ std::vector<VoterCandidate> VoterAvailability::list_candidates(const ClusterView
   const bool has_removed_voter =
       std::ranges::any_of(voters, [&](NodeId node_id) { return view.nodes.at(node_id).removed; });
   std::vector<VoterCandidate> candidates;
-  NodeId removed_count = 0;
+  NodeId departed_count = 0;
   for (const auto& [node_id, node] : view.nodes) {
-    removed_count += node.removed ? 1 : 0;
-    if (node.removed || !(node.alive || incumbents.contains(node_id))) continue;
+    departed_count += node.is_member() ? 0 : 1;
+    if (!node.is_member() || !(node.alive || incumbents.contains(node_id))) continue;
     // A removed voter stays until all desired voters have joined, which a lost node never does.
     if (has_removed_voter && lost_nodes.contains(node_id) && !voters.contains(node_id)) continue;
     const bool is_available = !lost_nodes.contains(node_id) &&
                               (voters.contains(node_id) || !exclusion_deadlines_.contains(node_id));
     candidates.push_back({node_id, node.address.host, node.zone, incumbents.contains(node_id), is_available,
-                          node_id - removed_count});
+                          node_id - departed_count});
   }
   return candidates;
 }
@@ -65,31 +58,26 @@ Clock::duration VoterAvailability::get_join_timeout(const ClusterView& view) con
 }
 
 void VoterAvailability::stop_timers() {
-  outage_start_times_.clear();
-  join_start_times_.clear();
+  outage_timers_ = {};
+  join_timers_ = {};
 }
 
 /// The leases of nodes that fail together expire seconds apart. They are still replaced together, because a
 /// starting learner waits for each silent member.
 std::set<NodeId> VoterAvailability::find_lost_nodes(const std::set<NodeId>& down_nodes,
                                                     Clock::time_point now) {
-  update_timers(outage_start_times_, down_nodes, now);
-  std::set<NodeId> node_ids;
-  bool is_any_overdue = false;
-  for (const auto& [node_id, start_time] : outage_start_times_) {
-    if (now - start_time > replacement_delay_ / 2) node_ids.insert(node_id);
-    is_any_overdue |= now - start_time > replacement_delay_;
-  }
-  return is_any_overdue ? node_ids : std::set<NodeId>{};
+  outage_timers_.update_timers(down_nodes, now);
+  if (outage_timers_.list_started_before(now - replacement_delay_).empty()) return {};
+  const std::vector<NodeId> node_ids = outage_timers_.list_started_before(now - replacement_delay_ / 2);
+  return {node_ids.begin(), node_ids.end()};
 }
 
 void VoterAvailability::exclude_late_joiners(const std::set<NodeId>& joining_nodes, Clock::duration timeout,
                                              Clock::time_point now) {
-  update_timers(join_start_times_, joining_nodes, now);
+  join_timers_.update_timers(joining_nodes, now);
   std::erase_if(exclusion_deadlines_, [&](const auto& entry) { return now >= entry.second; });
-  for (const auto& [node_id, start_time] : join_start_times_) {
-    if (now - start_time > timeout) exclusion_deadlines_[node_id] = now + kExclusionDuration;
-  }
+  for (const NodeId node_id : join_timers_.list_started_before(now - timeout))
+    exclusion_deadlines_[node_id] = now + kExclusionDuration;
 }
 
 }  // namespace dfamin

@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "cluster/membership/cluster_view.h"
+#include "cluster/membership/outage_timers.h"
 #include "cluster/membership/voter_selection.h"
 
 namespace dfamin {
@@ -29,8 +30,8 @@ class VoterAvailability {
                             Clock::time_point now);
 
   Clock::duration replacement_delay_;
-  std::map<NodeId, Clock::time_point> outage_start_times_;
-  std::map<NodeId, Clock::time_point> join_start_times_;
+  OutageTimers outage_timers_;
+  OutageTimers join_timers_;
   /// Until when each node that failed to join is passed over.
   std::map<NodeId, Clock::time_point> exclusion_deadlines_;
 };

@@ -12,8 +12,6 @@
 namespace dfamin {
 namespace {
 
-/// In failure timeouts. A restarted process is back sooner, and keeps its member.
-constexpr int kReplacementDelay = 5;
 constexpr int kMaxRemovalRequestCount = 8;
 
 /// A learner's etcd starts only if it can resolve the name of every member. Returns the index of a dead voter
@@ -37,9 +35,7 @@ std::optional<std::size_t> find_blocking_voter(const ClusterView& view,
 }  // namespace
 
 VoterManager::VoterManager(const MembershipContext& context, Transport& transport)
-    : context_(context),
-      transport_(transport),
-      replacement_delay_(kReplacementDelay * context.config.failure_timeout) {}
+    : context_(context), transport_(transport), replacement_delay_(get_replacement_delay(context.config)) {}
 
 void VoterManager::manage_voters() {
   const auto view = context_.views.get_value();

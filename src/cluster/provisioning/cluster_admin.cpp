@@ -167,7 +167,7 @@ std::vector<NodeAddress> ClusterAdmin::choose_seeds(const ClusterView& view) con
   std::vector<NodeAddress> others;
   for (const auto& [node_id, config] : directory_.load_nodes()) {
     const NodeInfo node = view.nodes.contains(node_id) ? view.nodes.at(node_id) : NodeInfo{config.address};
-    if (node.voter || !view.removed_nodes.contains(node_id))
+    if (node.voter || !(node.retired || view.removed_nodes.contains(node_id)))
       (node.voter ? seeds : others).push_back(node.address);
   }
   const std::size_t other_count =

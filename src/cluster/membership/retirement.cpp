@@ -1,0 +1,59 @@
+#include "cluster/membership/retirement.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/membership/records.h"
+
+namespace dfamin {
+namespace {
+
+/// An even count tolerates no more failures than the odd one below it.
+std::size_t round_down_to_odd(std::size_t count) { return count == 0 ? 0 : (count - 1) | 1; }
+
+}  // namespace
+
+RetirementRecord plan_retirement(const ClusterView& view, const std::vector<NodeId>& lost_nodes) {
+  RetirementRecord record;
+  std::size_t member_count = 0;
+  std::size_t live_count = 0;
+  for (const auto& [node_id, node] : view.nodes) {
+    if (node.retired) record.retired_nodes.insert(node_id);
+    member_count += node.is_member() ? 1 : 0;
+    live_count += node.is_member() && node.has_lease() ? 1 : 0;
+  }
+  // Only a removal brings the members below the minimum, and so lowers it.
+  record.min_member_count = round_down_to_odd(std::clamp(
+      view.retirement ? view.retirement->min_member_count : member_count, live_count, member_count));
+  for (const NodeId node_id : lost_nodes) {
+    if (member_count == record.min_member_count) break;
+    record.retired_nodes.insert(node_id);
+    --member_count;
+  }
+  return record;
+}
+
+void RetirementManager::retire_lost_members() {
+  const auto view = context_.views.get_value();
+  std::set<NodeId> down_members;
+  for (const auto& [node_id, node] : view->nodes) {
+    if (context_.registration.is_connected() && node.is_member() && !node.has_lease())
+      down_members.insert(node_id);
+  }
+  const Clock::time_point now = Clock::now();
+  outage_timers_.update_timers(down_members, now);
+  if (!view->is_coordinator(context_.config.address.id)) return;
+
+  const RetirementRecord record = plan_retirement(
+      *view, outage_timers_.list_started_before(now - get_replacement_delay(context_.config)));
+  if (record == view->retirement) return;
+  const Transaction update{
+      {view->coordinator->get_fence(),
+       compare_no_write_after(kRetirementKey, std::string(kRetirementKey) + '~', view->revision)},
+      {make_put(kRetirementKey, nlohmann::json(record).dump())}};
+  if (!context_.etcd.commit_transaction(update).succeeded) return;
+  for (const NodeId node_id : record.retired_nodes) {
+    if (!view->nodes.at(node_id).retired) spdlog::info("event=node_retired node={}", node_id);
+  }
+}
+
+}  // namespace dfamin
