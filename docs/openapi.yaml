@@ -519,6 +519,7 @@ components:
               has_lease: {type: boolean, description: "The node is registered, even if it is removed or on standby."}
               standby: {type: boolean, description: The node runs another version than the cluster.}
               removed: {type: boolean}
+              retired: {type: boolean, description: "The node has stayed down, and counts in no majority until it returns."}
               voter: {type: boolean, description: The node runs an etcd member.}
               host: {type: string}
               zone: {type: string}
