@@ -1,17 +1,21 @@
 """Records the data of a cluster of DFAMIN_BINARY in releases/VERSION.tar.xz, for test_upgrade.py.
 
-The cluster is killed while it has a complete, a running, a queued and a partly uploaded job. The archive
-holds no certificate or key, because those expire.
+The cluster is killed while it has a complete, a running, a queued and a partly uploaded job. From release
+0.4.0 on, it also has the jobs of `create_further_jobs`. The archive holds no certificate or key, because
+those expire.
 """
 
 import hashlib
 import json
+import os
+import random
 import signal
 import tempfile
 from pathlib import Path
 
 from earlier_releases import RELEASE_DIRECTORY
 from local_cluster import LocalCluster, run_program, wait_until
+from small_automata import write_table, write_text
 
 NODE_COUNT = 3
 CENTURY_SECONDS = 100 * 365 * 24 * 3600
@@ -21,6 +25,12 @@ INPUTS = {
     "queued": ("ids", "--states", 500, "--reduction", 3),
     "uploading": ("ids", "--states", 500, "--reduction", 2),
 }
+# From release 0.4.0 on, which completes INPUTS["running"] before the other jobs are queued.
+RUNNING_INPUT = ("layered", "--states", 40_000, "--depth", 19_000, "--symbols", 2, "--reduction", 2)
+SMALL_INPUT = ("random", "--states", 400, "--symbols", 4)
+SMALL_PART_COUNT = 4
+FURTHER_STATES = {"named": "complete", "members": "complete", "reused": "complete", "cancelled": "cancelled",
+                  "uploading-members": "uploading", "interrupted": "uploading"}
 
 
 def hash_download(cluster: LocalCluster, name: str) -> str:
@@ -30,21 +40,57 @@ def hash_download(cluster: LocalCluster, name: str) -> str:
     return hashlib.sha256(output.read_bytes() + state_map.read_bytes()).hexdigest()
 
 
+def interrupt_upload(cluster: LocalCluster, path: Path) -> None:
+    """Leaves the job `interrupted` with saved segments of an unfinished part, whose file is `path`."""
+    def upload_invalid_part():
+        cluster.run("upload", "interrupted", invalid_path, "--threads", 1, exit_code=2)
+        return cluster.run_json("status", "interrupted")["uploaded_state_count"]
+
+    # The rows fill several segments, and their period keeps the archive small.
+    period, state_count = 1024, 1 << 17
+    generator = random.Random(1)
+    rows = [(state % 2, *generator.choices(range(state_count), k=32)) for state in range(period)]
+    rows *= state_count // period
+    cluster.run("convert", write_table(Path("valid.dfa"), rows), "-o", path)
+    invalid_path = write_table(Path("invalid.dfa"), [*rows[:-1], (*rows[-1][:-1], state_count)])
+    wait_until(upload_invalid_part)
+
+
+def create_further_jobs(cluster: LocalCluster, directory: Path) -> None:
+    """Creates the ended and uploading jobs of FURTHER_STATES, and the job `deleted`, with their inputs in
+    `directory`. Small adjacent parts of one command are stored as the members of one part."""
+    named_input = write_text(directory / "named.att", "0 1 GET\n0 2 PUT\n1 3 /\n2 3 /\n3\n")
+    parts = [directory / f"members/{index}.dfa" for index in range(SMALL_PART_COUNT)]
+    parts[0].parent.mkdir()
+    for index, path in enumerate(parts):
+        cluster.run("generate", *SMALL_INPUT, "--part", f"{index}/{SMALL_PART_COUNT}", "-o", path)
+    cluster.run("submit", "reused", named_input, "--wait")
+    cluster.run("delete", "reused")
+    for name, inputs in (("named", [named_input]), ("members", parts), ("reused", parts), ("deleted", parts)):
+        cluster.run("submit", name, *inputs, "--wait")
+    cluster.run("upload", "uploading-members", *parts[:-1])
+    interrupt_upload(cluster, directory / "interrupted.dfa.zst")
+
+
 def create_jobs(cluster: LocalCluster, input_directory: Path) -> None:
+    create_further_jobs(cluster, input_directory / "further")
     cluster.run("submit", "complete", input_directory / "complete", "--workers", NODE_COUNT, "--wait")
     (input_directory / "download.sha256").write_text(hash_download(cluster, "complete"))
     cluster.run("upload", "uploading", input_directory / "uploading/0.dfa.zst")
     cluster.run("submit", "running", input_directory / "running", "--workers", NODE_COUNT, "--jumps", "off")
     cluster.run("submit", "queued", input_directory / "queued")
+    cluster.run("submit", "cancelled", input_directory / "queued")
+    cluster.run("cancel", "cancelled")
     wait_until(lambda: cluster.run_json("status", "running")["committed_round"] > 0)
+    cluster.run("delete", "deleted")  # Its fragments are still on the disks when the nodes are killed.
     states = {job["name"]: job["state"] for job in cluster.run_json("jobs")}
-    assert states == {name: name for name in INPUTS}, states
+    assert states == {name: name for name in INPUTS} | FURTHER_STATES, states
 
 
 def record_cluster(directory: Path) -> None:
     cluster = LocalCluster(directory / "cluster", NODE_COUNT)
     digests = {}
-    for name, arguments in INPUTS.items():
+    for name, arguments in (INPUTS | {"running": RUNNING_INPUT}).items():
         parts = directory / name
         parts.mkdir()
         for index in range(2):
@@ -66,9 +112,10 @@ def record_cluster(directory: Path) -> None:
     excluded = ("authority", "credentials", "client.toml", "run", "*.log", "*.tmp")
     run_program("tar", "-cJf", archive, "-C", directory, "--sparse", "--hole-detection=raw",
                 "--owner=0", "--group=0", *(f"--exclude={pattern}" for pattern in excluded),
-                "cluster", "uploading/1.dfa.zst", "hosts.txt", "digests.json", "download.sha256")
+                "cluster", "uploading/1.dfa.zst", "hosts.txt", "digests.json", "download.sha256", "further")
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary_directory:
+        os.chdir(temporary_directory)  # A client writes JOB.syms there.
         record_cluster(Path(temporary_directory))

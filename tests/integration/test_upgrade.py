@@ -7,12 +7,19 @@ import socket
 import subprocess
 import tomllib
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, RELEASE_DIRECTORY, RELEASES, find_release_binary
 from local_cluster import BINARY, LocalCluster, run_program, wait_until
-from make_release_fixture import INPUTS, NODE_COUNT, hash_download
+from make_release_fixture import FURTHER_STATES, INPUTS, NODE_COUNT, hash_download
 from reference_digest import compute_digest
+from small_automata import write_text
+
+
+@pytest.fixture(autouse=True)
+def enter_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # A client writes JOB.syms there.
 
 
 def read_version(binary):
@@ -29,6 +36,17 @@ def try_lock_addresses(lock, release):
         return False
 
 
+def seal_etcd_directory(node_directory):
+    """Makes the extracted directory count as the one that the killed node left, as in an upgrade. A node of
+    release 0.4.0 would otherwise wait for the operator, because it was restored from a backup."""
+    for log_file in node_directory.glob("data/etcd/member/wal/*.wal"):
+        log_file.touch()
+    status = (node_directory / "data/etcd/seal").stat()
+    seal = {"version": 2, "identity": [status.st_ino, *divmod(status.st_ctime_ns, 10**9)],
+            "boot_id": Path("/proc/sys/kernel/random/boot_id").read_text().strip()}
+    write_text(node_directory / "run/seal.json", json.dumps(seal))
+
+
 @contextmanager
 def restore_cluster(directory, release):
     """Yields the stopped cluster of `release`, with its own node.toml and data, and new certificates."""
@@ -39,6 +57,8 @@ def restore_cluster(directory, release):
     cluster.run("cluster", "init", "--hosts", recorded / "hosts.txt", "--directory", cluster.directory)
     for path in recorded.glob("cluster/node-*/*"):
         path.replace(directory / path.relative_to(recorded))
+    for formation_record in cluster.directory.glob("node-*/formed-*.json"):
+        seal_etcd_directory(formation_record.parent)
     token = tomllib.loads((cluster.directory / "node-0/node.toml").read_text())["client_token"]
     client_config = cluster.config_file.read_text()
     cluster.config_file.write_text(client_config.replace(cluster.load_config()["token"], token))
@@ -65,6 +85,31 @@ def check_recorded_jobs(cluster):
         output = recorded / f"{name}.dfa"
         cluster.run("download", name, "-o", output)
         assert compute_digest(output, status["digest_formula"]) == digest, name
+    if (recorded / "further").exists():
+        check_further_jobs(cluster)
+
+
+def check_result(cluster, name, input_path):
+    """`verify` also compares the symbol names of the two files."""
+    output = cluster.directory.with_name(name + (".att" if input_path.suffix == ".att" else ".dfa"))
+    cluster.run("download", name, "-o", output)
+    assert cluster.run_json("verify", "--input", input_path, "--output", output)["verified"], name
+
+
+def check_further_jobs(cluster):
+    inputs = cluster.directory.with_name("recorded") / "further"
+    states = {job["name"]: job["state"] for job in cluster.run_json("jobs") if job["name"] not in INPUTS}
+    assert states == FURTHER_STATES
+    cluster.run("status", "deleted", exit_code=2)
+    assert cluster.run_json("upload", "uploading-members", inputs / "members/1.dfa")["sent_bytes"] == 0
+    assert cluster.run_json("upload", "interrupted", inputs / "interrupted.dfa.zst")["skipped_bytes"] > 0
+    for name, file_name in (("named", "named.att"), ("members", "members"), ("reused", "members")):
+        check_result(cluster, name, inputs / file_name)
+    for name, file_name in (("uploading-members", "members"), ("interrupted", "interrupted.dfa.zst"),
+                            ("members", "members"), ("named", "named.att"), ("deleted", "named.att")):
+        path = inputs / file_name
+        cluster.run("submit", name, path, *cluster.make_digest_option(path), "--wait")
+        check_result(cluster, name, path)
 
 
 def list_node_states(cluster, node_id):
