@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/memory_budget.h"
+#include "job/records/job_lifecycle.h"
 #include "node/name_list.h"
 
 namespace dfamin {
@@ -210,6 +211,25 @@ void add_token_problem(json& problems, const json& nodes, const std::map<NodeId,
                      return status != statuses.end() &&
                             status->second.token_digest != statuses.at(local_id).token_digest;
                    });
+}
+
+void add_unrecorded_job_problem(json& problems, EtcdClient& etcd,
+                                const std::map<NodeId, NodeStatus>& statuses) {
+  std::set<JobId> candidates;
+  for (const auto& [node_id, status] : statuses)
+    candidates.insert(status.unknown_job_ids.begin(), status.unknown_job_ids.end());
+  std::vector<std::string> names;
+  try {
+    for (const JobId job_id : find_unrecorded_ids(etcd, std::move(candidates)))
+      names.push_back(std::to_string(job_id));
+  } catch (const UnavailableError&) {
+    return;  // The status of the cluster must not depend on a quorum.
+  }
+  if (names.empty()) return;
+  problems.push_back(
+      fmt::format("Fragments without a job record, by job ID: {}. They are kept in case a node returns with "
+                  "the record. To free their space for good, run `dfamin delete-fragments ID...`.",
+                  join_names(std::move(names))));
 }
 
 json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit, json& problems) {

@@ -23,6 +23,10 @@ void add_token_problem(nlohmann::json& problems, const nlohmann::json& nodes,
 nlohmann::json list_unreadable_jobs(const JobSnapshot& snapshot, const AuditRecord& audit,
                                     nlohmann::json& problems);
 
+/// Names the jobs that have fragments on the nodes of `statuses`, but neither a record nor a tombstone.
+void add_unrecorded_job_problem(nlohmann::json& problems, EtcdClient& etcd,
+                                const std::map<NodeId, NodeStatus>& statuses);
+
 /// Names the `unknown_voters` whose `reports` show lost writes.
 void add_unknown_voter_problem(nlohmann::json& problems, const std::vector<NodeAddress>& unknown_voters,
                                const std::vector<VoterReport>& reports);

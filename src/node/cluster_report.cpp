@@ -138,6 +138,7 @@ json describe_cluster(const NodeContext& context, StatusPoller& poller) {
     std::copy(redundancy_problems.begin(), redundancy_problems.end(), std::back_inserter(problems));
   if (const auto problem = find_voter_concentration(view); problem && is_connected)
     problems.push_back(*problem);
+  if (is_connected) add_unrecorded_job_problem(problems, context.etcd, statuses);
   if (is_connected) add_token_problem(problems, nodes, statuses, context.config.address.id);
   return {{"connected", is_connected},
           {"version", view.version},

@@ -42,14 +42,23 @@ void DiskMonitor::check_data_directory() const {
 }
 
 void DiskMonitor::report_restart() {
-  if (is_restart_reported_ || !node_.membership.is_connected()) return;
-  const std::optional<KeyValue> registration =
-      node_.etcd.get_key(make_node_key(kNodePrefix, node_.config.address.id));
-  if (!registration) return;
-  // A job's ID is the revision of its creation.
-  const bool is_first_start = registration->create_revision == registration->mod_revision;
-  node_.storage.set_restart_job_id_limit(is_first_start ? 0 : registration->mod_revision);
-  is_restart_reported_ = true;
+  if (!node_.membership.is_connected()) return;
+  if (!restart_revision_) {
+    const std::optional<KeyValue> entry =
+        node_.etcd.get_key(make_node_key(kNodePrefix, node_.config.address.id));
+    if (!entry) return;
+    restart_revision_ = entry->create_revision == entry->mod_revision ? 0 : entry->mod_revision;
+  }
+  // The report is repeated, because an older job may be adopted later.
+  const auto snapshot = node_.mirror.get_snapshot();
+  if (snapshot->revision < *restart_revision_ ||
+      std::exchange(reported_revision_, snapshot->revision) == snapshot->revision)
+    return;
+  std::set<JobId> job_ids;
+  for (const auto& [name, job] : snapshot->jobs) {
+    if (job->record.creation_position <= *restart_revision_) job_ids.insert(job->id);
+  }
+  node_.storage.set_jobs_before_restart(std::move(job_ids));
 }
 
 void DiskMonitor::update_withdrawal() {

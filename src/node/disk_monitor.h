@@ -28,7 +28,9 @@ class DiskMonitor {
   Clock::time_point next_withdrawal_time_{};
   bool is_withdrawn_ = false;
 
-  bool is_restart_reported_ = false;  ///< Only `restart_task_` uses it.
+  // Only `restart_task_` uses this group.
+  std::optional<Revision> restart_revision_;  ///< Of the registration of this process; 0 at the first start.
+  Revision reported_revision_ = 0;            ///< Of the mirror, at the last report.
 
   PeriodicTask directory_task_;
   PeriodicTask restart_task_;

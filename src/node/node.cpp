@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "base/file.h"
+#include "job/records/job_lifecycle.h"
 #include "node/audit_record.h"
 #include "node/node_job_service.h"
 
@@ -64,9 +65,9 @@ void Node::collect_garbage() {
   const std::size_t turn_count = membership_.get_view()->nodes.size() / kNodesPerTurn + 1;
   if ((++collection_turn_ + config_.address.id) % turn_count != 0) return;
   if (mirror_.get_snapshot()->revision <= collected_revision_) return;
-  // Not the mirror's records, because a watch event that etcd dropped would delete a job's data.
   const RangeResult records = context_.etcd.get_confirmed_prefix(kRecordPrefix);
-  storage_.retain_groups(list_live_groups(records));
+  const RangeResult tombstones = context_.etcd.get_confirmed_prefix(kTombstonePrefix, records.revision);
+  storage_.delete_ended_jobs(list_ended_jobs(records.entries, tombstones.entries));
   collected_revision_ = records.revision;
 }
 

@@ -3,8 +3,8 @@
 #include "automaton/digest.h"
 #include "base/clock.h"
 #include "job/records/input_marks.h"
+#include "job/records/job_lifecycle.h"
 #include "job/records/job_status.h"
-#include "job/records/job_table.h"
 #include "job/records/part_table.h"
 #include "job/records/symbol_store.h"
 #include "job/scheduler/decisions.h"
@@ -117,9 +117,9 @@ class NodeJobService : public JobService {
     require_quorum();
     auto statuses = nlohmann::json::array();
     const JobSnapshot queue = read_queue();
-    std::map<JobId, const Job*> jobs;
-    for (const auto& [name, job] : queue.jobs) jobs[job->id] = job.get();
-    for (const auto& [job_id, job] : jobs) {
+    std::map<std::pair<Revision, JobId>, const Job*> jobs;
+    for (const auto& [name, job] : queue.jobs) jobs[job->get_creation_key()] = job.get();
+    for (const auto& [creation_key, job] : jobs) {
       nlohmann::json& status = statuses.emplace_back(report_job(*job, queue));
       status.erase("blocks_by_round");
       status.erase("workers");
@@ -144,8 +144,7 @@ class NodeJobService : public JobService {
     require_quorum();
     // Conditional even without a `job_id`, because a transaction that timed out may be applied much later.
     const std::optional<Job> job = find_job(node_.etcd, name);
-    if (job && (job_id == 0 || job_id == job->id) &&
-        erase_job(node_.etcd, name, {JobKeys(name).compare_exists(job->id)})) {
+    if (job && (job_id == 0 || job_id == job->id) && erase_job(node_.etcd, *job)) {
       spdlog::info("event=job_deleted job={} job_id={}", name, job->id);
     }
   }

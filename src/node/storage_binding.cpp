@@ -1,6 +1,6 @@
 #include "node/storage_binding.h"
 
-#include "job/records/job_table.h"
+#include "job/records/job_lifecycle.h"
 
 namespace dfamin {
 namespace {
@@ -41,19 +41,15 @@ std::vector<StorageMember> list_storage_members(const ClusterView& view) {
   return members;
 }
 
-LiveGroups list_live_groups(const RangeResult& job_records) {
-  LiveGroups live{.job_id_limit = static_cast<JobId>(job_records.revision) + 1};
-  for (const KeyValue& entry : job_records.entries) {
+EndedJobs list_ended_jobs(std::span<const KeyValue> records, std::span<const KeyValue> tombstones) {
+  EndedJobs ended;
+  for (const KeyValue& entry : records) {
     const Job job = decode_job(entry);
-    if (!job.record.has_ended()) {
-      using enum Retention;
-      for (const Retention retention : {kInput, kScratch, kResult, kSave, kCheckpoint})
-        live.groups.insert({job.id, retention});
-    } else if (job.record.state == JobState::kComplete) {
-      live.groups.insert({job.id, Retention::kResult});
-    }
+    if (job.record.has_ended())
+      (job.record.state == JobState::kComplete ? ended.complete_ids : ended.discarded_ids).insert(job.id);
   }
-  return live;
+  for (const KeyValue& entry : tombstones) ended.discarded_ids.insert(decode_tombstone_id(entry.key));
+  return ended;
 }
 
 }  // namespace dfamin

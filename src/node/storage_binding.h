@@ -21,7 +21,7 @@ StorageOptions make_storage_options(const NodeConfig& config);
 
 std::vector<StorageMember> list_storage_members(const ClusterView& view);
 
-/// An unfinished job keeps all its groups, a complete one its result, and any other none.
-LiveGroups list_live_groups(const RangeResult& job_records);
+/// `records` are entries under kRecordPrefix, and `tombstones` under kTombstonePrefix.
+EndedJobs list_ended_jobs(std::span<const KeyValue> records, std::span<const KeyValue> tombstones);
 
 }  // namespace dfamin

@@ -13,12 +13,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool contains_group(const LiveGroups& live_groups, std::uint64_t job_id, Retention retention) {
-  return job_id >= live_groups.job_id_limit || live_groups.groups.contains({job_id, retention});
+bool keeps_group(const EndedJobs& ended_jobs, std::uint64_t job_id, Retention retention) {
+  return !ended_jobs.discarded_ids.contains(job_id) &&
+         (retention == Retention::kResult || !ended_jobs.complete_ids.contains(job_id));
 }
 
-bool has_ended(const LiveGroups& live_groups, std::uint64_t job_id) {
-  return !contains_group(live_groups, job_id, Retention::kInput);
+bool has_ended(const EndedJobs& ended_jobs, std::uint64_t job_id) {
+  return !keeps_group(ended_jobs, job_id, Retention::kInput);
 }
 
 }  // namespace
@@ -70,6 +71,15 @@ std::vector<FragmentId> FragmentDisk::list_fragments() {
   return fragments;
 }
 
+std::set<std::uint64_t> FragmentDisk::list_jobs() const {
+  std::set<std::uint64_t> job_ids;
+  const std::scoped_lock lock(groups_mutex_);
+  for (const auto& [key, group] : groups_) {
+    if (keeps_group(ended_jobs_, key.job_id, key.retention)) job_ids.insert(key.job_id);
+  }
+  return job_ids;
+}
+
 std::optional<FragmentId> FragmentDisk::find_unverified_fragment() {
   for (const auto& [key, group] : copy_groups()) {
     if (const std::optional<FragmentId> fragment = group->find_unverified_fragment()) return fragment;
@@ -93,13 +103,13 @@ std::string FragmentDisk::get_directory_error() const {
   return directory_error_;
 }
 
-void FragmentDisk::retain_groups(const LiveGroups& live_groups) {
+void FragmentDisk::delete_ended_jobs(const EndedJobs& ended_jobs) {
   {
     const std::scoped_lock write_lock(write_mutex_);
     const std::scoped_lock groups_lock(groups_mutex_);
-    live_groups_ = live_groups;
+    ended_jobs_ = ended_jobs;
     std::erase_if(live_segments_,
-                  [&](const auto& entry) { return has_ended(live_groups, entry.first.job_id); });
+                  [&](const auto& entry) { return has_ended(ended_jobs, entry.first.job_id); });
   }
   const std::scoped_lock lock(maintenance_mutex_);
   delete_dead_groups();
@@ -108,7 +118,7 @@ void FragmentDisk::retain_groups(const LiveGroups& live_groups) {
 void FragmentDisk::set_live_segments(LiveSegments live_segments) {
   const SegmentGroup key = live_segments.get_group();
   const std::scoped_lock lock(groups_mutex_);
-  if (has_ended(live_groups_, key.job_id)) return;
+  if (has_ended(ended_jobs_, key.job_id)) return;
   unswept_live_segments_[key] = live_segments_[key] =
       std::make_shared<LiveSegments>(std::move(live_segments));
 }
@@ -175,7 +185,7 @@ void FragmentDisk::delete_dead_groups() {
 
 bool FragmentDisk::is_live(const SegmentGroup& key) const {
   const std::scoped_lock lock(groups_mutex_);
-  return contains_group(live_groups_, key.job_id, key.retention);
+  return keeps_group(ended_jobs_, key.job_id, key.retention);
 }
 
 bool FragmentDisk::is_garbage(const FragmentId& fragment) const {

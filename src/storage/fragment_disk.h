@@ -30,6 +30,8 @@ class FragmentDisk {
   bool lacks_fragment(const FragmentId& fragment);
   /// The fragments of one segment are adjacent.
   std::vector<FragmentId> list_fragments();
+  /// Returns the jobs that have a live group.
+  std::set<std::uint64_t> list_jobs() const;
 
   /// A record that this process has not written, or whose pack has changed, is unverified until it has been
   /// read as a whole.
@@ -43,7 +45,7 @@ class FragmentDisk {
   /// Why the directory could not be listed at the last attempt, or an empty string.
   std::string get_directory_error() const;
 
-  void retain_groups(const LiveGroups& live_groups);
+  void delete_ended_jobs(const EndedJobs& ended_jobs);
   /// Replaces the earlier value of the same group. Ignores a job that is known to have ended. Does no I/O.
   void set_live_segments(LiveSegments live_segments);
   /// Deletes the garbage of each set_live_segments since the previous call.
@@ -76,12 +78,12 @@ class FragmentDisk {
   DiskCounters counters_;
   ReadMonitor read_monitor_;
 
-  std::mutex write_mutex_;        ///< Serializes appends, and is held to change `live_groups_`.
+  std::mutex write_mutex_;        ///< Serializes appends, and is held to change `ended_jobs_`.
   std::mutex maintenance_mutex_;  ///< Serializes listings and deletions, and guards the next member.
   FileStamp directory_stamp_;     ///< As of the last listing.
 
   mutable std::mutex groups_mutex_;  ///< Guards the members below. Locked last, and never held during I/O.
-  LiveGroups live_groups_;
+  EndedJobs ended_jobs_;
   LiveSegmentsByGroup live_segments_;
   LiveSegmentsByGroup unswept_live_segments_;  ///< Those that delete_garbage has yet to apply.
   Groups groups_;

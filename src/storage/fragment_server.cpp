@@ -48,8 +48,18 @@ FragmentServer::~FragmentServer() {
   }
 }
 
-void FragmentServer::retain_groups(LiveGroups live_groups) {
-  post_deletion([this, live_groups = std::move(live_groups)] { disk_.retain_groups(live_groups); });
+void FragmentServer::delete_ended_jobs(EndedJobs ended_jobs) {
+  post_deletion([this, ended_jobs = std::move(ended_jobs)] { disk_.delete_ended_jobs(ended_jobs); });
+}
+
+void FragmentServer::set_jobs_before_restart(std::set<std::uint64_t> job_ids) {
+  const std::scoped_lock lock(mutex_);
+  jobs_before_restart_ = std::move(job_ids);
+}
+
+bool FragmentServer::has_restarted_since(std::uint64_t job_id) {
+  const std::scoped_lock lock(mutex_);
+  return !jobs_before_restart_ || jobs_before_restart_->contains(job_id);
 }
 
 void FragmentServer::post_deletion(std::function<void()> deletion) {
@@ -100,7 +110,7 @@ Bytes FragmentServer::probe_fragments(ByteSpan request) {
   for (const FragmentId& fragment : Bytes(request).reinterpret_as<FragmentId>()) {
     FragmentPresence answer = disk_.probe_fragment(fragment);
     answer.presence = std::min(answer.presence, best_presence);
-    answer.has_restarted = fragment.job_id < restart_job_id_limit_;
+    answer.has_restarted = has_restarted_since(fragment.job_id);
     reply.write_value(answer);
   }
   return reply.take_bytes();

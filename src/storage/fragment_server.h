@@ -19,11 +19,11 @@ class FragmentServer {
                  DiskProbe& disk_probe, const PlacementTracker& tracker);
   ~FragmentServer();
 
-  /// Runs FragmentDisk::retain_groups in the background.
-  void retain_groups(LiveGroups live_groups);
+  /// Runs FragmentDisk::delete_ended_jobs in the background.
+  void delete_ended_jobs(EndedJobs ended_jobs);
 
-  /// See StorageService::set_restart_job_id_limit.
-  void set_restart_job_id_limit(std::uint64_t limit) { restart_job_id_limit_ = limit; }
+  /// See StorageService::set_jobs_before_restart.
+  void set_jobs_before_restart(std::set<std::uint64_t> job_ids);
 
   /// The arrival time of the last write, which indicates a running job.
   Clock::time_point get_last_write_time() const { return last_write_time_; }
@@ -40,6 +40,7 @@ class FragmentServer {
   void post_deletion(std::function<void()> deletion);
   Bytes read_fragments(ByteSpan request);
   Bytes probe_fragments(ByteSpan request);
+  bool has_restarted_since(std::uint64_t job_id);
   void enqueue_write(Bytes record, Responder responder);
   /// Group commit: stores the oldest queued write together with others of its group.
   void commit_batch();
@@ -49,8 +50,8 @@ class FragmentServer {
   FragmentDisk& disk_;
   DiskProbe& disk_probe_;
   std::atomic<Clock::time_point> last_write_time_{};
-  std::atomic<std::uint64_t> restart_job_id_limit_ = UINT64_MAX;
-  std::mutex mutex_;  ///< Guards the next three members.
+  std::mutex mutex_;  ///< Guards the next four members.
+  std::optional<std::set<std::uint64_t>> jobs_before_restart_;
   std::list<QueuedWrite> queued_writes_;
   std::uint64_t queued_bytes_ = 0;   ///< Includes the batch that is being written.
   Clock::time_point progress_time_;  ///< When the queue last became non-empty, or a batch ended.

@@ -142,14 +142,16 @@ std::uint64_t StorageService::retain_segments(NamedSegments named, std::span<con
   return cost_bytes;
 }
 
-void StorageService::retain_groups(LiveGroups live_groups) {
-  state_->server.retain_groups(std::move(live_groups));
+void StorageService::delete_ended_jobs(EndedJobs ended_jobs) {
+  state_->server.delete_ended_jobs(std::move(ended_jobs));
 }
+
+std::set<std::uint64_t> StorageService::list_stored_jobs() const { return state_->disk.list_jobs(); }
 
 void StorageService::set_job_reserve(std::uint64_t bytes) { state_->job_reserve_bytes = bytes; }
 
-void StorageService::set_restart_job_id_limit(std::uint64_t limit) {
-  state_->server.set_restart_job_id_limit(limit);
+void StorageService::set_jobs_before_restart(std::set<std::uint64_t> job_ids) {
+  state_->server.set_jobs_before_restart(std::move(job_ids));
 }
 
 void StorageService::set_unreadable_jobs(std::set<std::uint64_t> job_ids) {

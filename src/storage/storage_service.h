@@ -54,12 +54,12 @@ struct SegmentGroup {
 /// Returns SegmentGroup::save_number.
 std::uint32_t get_save_number(const SegmentRef& segment);
 
-/// One consistent snapshot of the job records. A stale snapshot is safe: it deletes less.
-struct LiveGroups {
-  /// Every job created after the snapshot has at least this ID; the groups of such jobs are kept.
-  std::uint64_t job_id_limit = 0;
-  /// Every group that a job of the snapshot needs now *or will write later*, with a `save_number` of 0.
-  std::set<SegmentGroup> groups;
+/// The jobs whose records say that they have ended. Any other job keeps all its groups, so a stale or
+/// incomplete list is safe: it deletes less.
+struct EndedJobs {
+  std::set<std::uint64_t> complete_ids;  ///< These keep their Retention::kResult.
+  std::set<std::uint64_t>
+      discarded_ids;  ///< These keep nothing: they have failed, or were cancelled or deleted.
 };
 
 /// One consistent snapshot of an unfinished job. A stale snapshot is safe: it deletes less.
@@ -176,12 +176,15 @@ class StorageService {
   /// A node that is no longer listed counts as removed. Does not block.
   void set_members(std::vector<StorageMember> members);
 
-  /// `job_id` is never reused, and later jobs have larger IDs. A SegmentRef is valid on every node, in any
+  /// `job_id` is never reused. A SegmentRef is valid on every node, in any
   /// store with the same `job_id`. retain_segments can delete only what a store with an `epoch_number` wrote.
   std::shared_ptr<JobStore> open_store(std::uint64_t job_id, std::uint32_t epoch_number = 0);
 
-  /// Deletes this node's fragments of all other groups in the background. Call it on every node.
-  void retain_groups(LiveGroups live_groups);
+  /// Deletes this node's fragments of `ended_jobs` in the background, and refuses new ones. Replaces the
+  /// previous list. Call it on every node.
+  void delete_ended_jobs(EndedJobs ended_jobs);
+  /// Returns the jobs of which this node has fragments that are not about to be deleted. Does no I/O.
+  std::set<std::uint64_t> list_stored_jobs() const;
   /// Has all healthy nodes delete, in the background, the job's segments of `retentions` that no later
   /// checkpoint can name. Returns the cost of the messages in bytes.
   std::uint64_t retain_segments(NamedSegments named, std::span<const Retention> retentions);
@@ -189,9 +192,9 @@ class StorageService {
   /// Repair leaves this much free for the accepted jobs, instead of taking over fragments or adding parity.
   void set_job_reserve(std::uint64_t bytes);
 
-  /// Only jobs with a lower ID existed before this node's restart; 0 at its first start. Until this call, all
+  /// Names the jobs that existed before this node's restart; none at its first start. Until this call, all
   /// jobs count as older. See SegmentSurvey::has_segment_lost_elsewhere.
-  void set_restart_job_id_limit(std::uint64_t limit);
+  void set_jobs_before_restart(std::set<std::uint64_t> job_ids);
 
   /// Names the jobs that need a segment which is not readable. Storage cannot find them itself: the remains
   /// of an interrupted write look like a lost segment, and a segment may have no fragment left.

@@ -87,8 +87,9 @@ def test_recovery_outranks_an_unused_majority_whose_jobs_the_operator_can_keep(t
     with MachineCluster(tmp_path, 3) as cluster:
         cluster.start_all()
         cluster.stop_processes([0])
-        job_id, digest = complete_job(cluster, "job", small_input)
-        wait_until(lambda: min(cluster.read_saved_revision(node_id) for node_id in (1, 2)) > job_id)
+        _, digest = complete_job(cluster, "job", small_input)
+        revision = cluster.run_json("status", "job")["revision"]
+        wait_until(lambda: min(cluster.read_saved_revision(node_id) for node_id in (1, 2)) >= revision)
         recover_from(cluster, 0)
         cluster.start_processes([1, 2])
         wait_until(lambda: all("lost writes" in cluster.read_log(node_id) for node_id in (1, 2)))
@@ -114,8 +115,9 @@ def test_job_of_a_node_from_before_the_growth_is_not_lost_silently(tmp_path, sma
         replace_directory(tmp_path / "backup", cluster.get_machine(0))
         cluster.config_file.write_text(old_client_config)
         cluster.start_processes([0])
-        job_id, _ = complete_job(cluster, "job", small_input)
-        wait_until(lambda: cluster.read_saved_revision(0) > job_id and len(list_packs(cluster, 0)) == 1)
+        complete_job(cluster, "job", small_input)
+        revision = cluster.run_json("status", "job")["revision"]
+        wait_until(lambda: cluster.read_saved_revision(0) >= revision and len(list_packs(cluster, 0)) == 1)
         result_packs = list_packs(cluster, 0)
         node_process = cluster.processes[0]
         if state == "paused":  # Its member meets the later leader before the node can stop it.
@@ -214,8 +216,9 @@ def roll_back_first_nodes(cluster, input_file):
     cluster.start_all()
     cluster.grow_to(2 * len(first_ids) + 1)
     later_ids = range(len(first_ids), cluster.node_count)
-    job_id, _ = complete_job(cluster, "job", input_file)
-    wait_until(lambda: min(cluster.read_saved_revision(node_id) for node_id in later_ids) > job_id)
+    complete_job(cluster, "job", input_file)
+    revision = cluster.run_json("status", "job")["revision"]
+    wait_until(lambda: min(cluster.read_saved_revision(node_id) for node_id in later_ids) >= revision)
     cluster.stop_processes(range(cluster.node_count))
     for node_id in first_ids:
         replace_directory(cluster.root / f"image-{node_id}", cluster.get_machine(node_id))

@@ -5,6 +5,7 @@ dfamin_add_test(job
     committer_test.cpp
     decisions_test.cpp
     fault_detector_test.cpp
+    job_lifecycle_test.cpp
     job_status_test.cpp
     link_survey_test.cpp
     oom_kill_marker_test.cpp

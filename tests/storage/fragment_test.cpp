@@ -139,18 +139,20 @@ TEST_F(FragmentDiskTest, PackOfANewerVersionIsNeitherCorruptNorDeleted) {
   EXPECT_EQ(disk->get_corrupt_count(), 0);
   append_fragment(other_fragment);
   reopen_disk();
-  disk->retain_groups({.job_id_limit = kTestJobId + 1});
+  disk->delete_ended_jobs({.discarded_ids = {kTestJobId}});
   EXPECT_FALSE(is_readable(other_fragment));
   EXPECT_EQ(read_file(pack_path), content);
 }
 
-TEST_F(FragmentDiskTest, DeletesOnlyGroupsThatTheSnapshotProvesDead) {
+TEST_F(FragmentDiskTest, DeletesOnlyGroupsOfJobsThatHaveEnded) {
   append_fragment(fragment);
-  disk->retain_groups({.job_id_limit = kTestJobId});
-  disk->retain_groups({kTestJobId + 1, {fragment.get_group()}});
+  disk->delete_ended_jobs({});
+  disk->delete_ended_jobs({.complete_ids = {kTestJobId - 1}, .discarded_ids = {kTestJobId + 1}});
   EXPECT_TRUE(is_readable(fragment));
+  EXPECT_EQ(disk->list_jobs(), std::set{kTestJobId});
 
-  disk->retain_groups({kTestJobId + 1, {{kTestJobId, Retention::kResult}}});
+  disk->delete_ended_jobs({.complete_ids = {kTestJobId}});
+  EXPECT_TRUE(disk->list_jobs().empty());
   EXPECT_FALSE(is_readable(fragment));
   EXPECT_THROW(append_fragment(other_fragment), UnavailableError);
   EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));

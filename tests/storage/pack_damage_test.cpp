@@ -183,7 +183,7 @@ TEST_F(PackDamageTest, UnreadablePackStopsNeitherRepairNorDeletion) {
   append_fragment(make_fragment(2));
   EXPECT_TRUE(read_fragment(2));
   EXPECT_TRUE(fs::is_symlink(pack_path));
-  disk->retain_groups({.job_id_limit = kTestJobId + 2});
+  disk->delete_ended_jobs({.discarded_ids = {kTestJobId, kTestJobId + 1}});
   EXPECT_TRUE(fs::is_empty(directory));
 }
 
@@ -239,7 +239,7 @@ TEST_F(PackDamageTest, FlippedVersionOfTheOnlyRecordKeepsItsPack) {
   fs::resize_file(pack_path, record_size);
   File(pack_path, O_WRONLY).write_at(0, view_as_bytes("DFAFRAG3"));
   reopen_disk();
-  disk->retain_groups({.job_id_limit = kTestJobId + 1});
+  disk->delete_ended_jobs({.discarded_ids = {kTestJobId}});
   // A known issue, so the expectation must fail.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fs::is_empty(directory)), "is_empty");
 }
@@ -272,14 +272,14 @@ TEST_F(PackDamageTest, PackIsNewerOnlyIfNoRecordHasAKnownVersion) {
   reopen_disk();
   EXPECT_EQ(list_stored_ids(), Ids{2});
   EXPECT_EQ(probe_fragment(0), Presence::kAbsent);
-  disk->retain_groups({.job_id_limit = kTestJobId + 1});
+  disk->delete_ended_jobs({.discarded_ids = {kTestJobId}});
   EXPECT_TRUE(fs::is_empty(directory));
 
   File(saved_path, O_WRONLY).write_at(2 * record_size, view_as_bytes("DFAFRAG3"));
   fs::rename(saved_path, pack_path);
   reopen_disk();
   EXPECT_EQ(disk->probe_fragment(make_fragment(0)).newer_version, 3);
-  disk->retain_groups({.job_id_limit = kTestJobId + 1});
+  disk->delete_ended_jobs({.discarded_ids = {kTestJobId}});
   EXPECT_EQ(disk->get_used_bytes(), fs::file_size(pack_path));
 }
 

@@ -188,7 +188,7 @@ TEST(ReadWriteTest, DeletedJobFreesSpaceAndBecomesUnreadable) {
   for (const NodeId node : {0, 1, 2}) {
     // A write can return before the slowest node has stored anything, and then 0 would not imply a deletion.
     ASSERT_TRUE(wait_until([&] { return cluster.get_service(node).get_status().used_bytes > 0; }));
-    cluster.get_service(node).retain_groups({.job_id_limit = kTestJobId + 1});
+    cluster.get_service(node).delete_ended_jobs({.discarded_ids = {kTestJobId}});
     EXPECT_TRUE(wait_until([&] { return cluster.get_service(node).get_status().used_bytes == 0; }));
   }
   cluster.options.operation_timeout = 200ms;

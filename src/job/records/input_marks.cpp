@@ -62,7 +62,7 @@ void combine_confirmations(EtcdClient& etcd, const Job& job) {
       confirmations.emplace_back(first_state, end_state, entry.mod_revision);
   }
   std::ranges::sort(confirmations);
-  Transaction removal{{keys.compare_exists(job.id)}};
+  Transaction removal{{keys.compare_exists(job)}};
   for (const KeyValue& entry : stored.entries[0]) {
     UploadScope rest = decode_record(entry.value);
     for (const auto& [first_state, end_state, revision] : confirmations) {
@@ -85,10 +85,11 @@ StateNumber read_state_count(EtcdClient& etcd, const Job& job) {
 void write_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal,
                    bool is_digest_ambiguous) {
   const JobKeys keys(name);
-  if (job_id == 0) return;  // No job has this ID, and compare_exists would hold for a free name.
+  const std::optional<Job> job = find_job(etcd, name);
+  if (!job || job->id != job_id) return;
   const std::string value = encode_record({{"reason", truncate_message(refusal.reason)}});
   Transaction transaction{
-      {keys.compare_exists(job_id)},
+      {keys.compare_exists(*job)},
       {make_put(refusal.is_different_input ? keys.refused_input : keys.upload_error, value)}};
   if (is_digest_ambiguous) transaction.on_success.push_back(make_put(keys.ambiguous_digest, value));
   etcd.commit_transaction(transaction);
@@ -100,12 +101,12 @@ void write_refused_submission(EtcdClient& etcd, Job& job, const std::string& rea
   job.refused_submission = truncate_message(reason);
   const Operation put =
       make_put(keys.refused_submission, encode_record({{"reason", job.refused_submission}}));
-  job.upload_revision = etcd.commit_transaction({{keys.compare_exists(job.id)}, {put}}).revision;
+  job.upload_revision = etcd.commit_transaction({{keys.compare_exists(job)}, {put}}).revision;
 }
 
 bool write_unconfirmed_upload(EtcdClient& etcd, const Job& job, UploadScope scope, Revision revision) {
   const JobKeys keys(job.name);
-  std::vector conditions{keys.compare_exists(job.id),
+  std::vector conditions{keys.compare_exists(job),
                          compare_create_revision(get_ended_key(keys, scope.upload_id), 0)};
   for (const std::uint64_t path_hash : {scope.path_hash, kWholeInputFence}) {
     const std::string key = get_fence_key(keys, path_hash);
@@ -134,7 +135,7 @@ void confirm_uploads(EtcdClient& etcd, const Job& job, std::uint64_t upload_id, 
   std::vector<Operation> operations;
   const auto commit_operations = [&] {
     etcd.commit_transaction(
-        {{keys.compare_exists(job.id), compare_create_revision(get_ended_key(keys, upload_id), 0)},
+        {{keys.compare_exists(job), compare_create_revision(get_ended_key(keys, upload_id), 0)},
          std::exchange(operations, {})});
   };
   const auto own = std::ranges::find(job.unconfirmed_uploads, upload_id, &UploadScope::upload_id);

@@ -37,17 +37,15 @@ void JobMirror::interrupt_waits() {
 }
 
 void JobMirror::decode_jobs(const MirrorSnapshot& mirror) {
-  std::map<Revision, std::shared_ptr<const Job>> decoded_jobs;
   const auto previous = get_snapshot();
-  for (const auto& [name, job] : previous->jobs) decoded_jobs[job->revision] = job;
-
   JobSnapshot snapshot{.revision = mirror.get_revision()};
   for (const auto& [key, entry] : mirror.get_entries()) {
     if (key.starts_with(kHistoryPrefix)) snapshot.history.push_back(decode_record(entry.value));
     if (!key.starts_with(kRecordPrefix)) continue;
-    auto& job = decoded_jobs[entry.mod_revision];
-    if (!job) job = std::make_shared<Job>(decode_job(entry));
-    snapshot.jobs[job->name] = job;
+    const std::string name = key.substr(std::string_view(kRecordPrefix).size());
+    const auto known = previous->jobs.find(name);
+    const bool is_unchanged = known != previous->jobs.end() && known->second->revision == entry.mod_revision;
+    snapshot.jobs[name] = is_unchanged ? known->second : std::make_shared<Job>(decode_job(entry));
   }
   snapshots_.publish_value(std::make_shared<const JobSnapshot>(std::move(snapshot)));
   const std::lock_guard lock(mutex_);

@@ -11,7 +11,7 @@ namespace dfamin {
 namespace {
 
 /// Later versions add fields that have defaults, and ignore some that only guided the scheduler.
-constexpr FormatVersion kRecordFormat{"job record", 3, 1};
+constexpr FormatVersion kRecordFormat{"job record", 4, 1};
 constexpr std::size_t kMaxRecoveryEntries = 64;
 constexpr std::size_t kMaxMessageLength = 400;
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "api/job_id.h"
 #include "api/jump_mode.h"
 #include "api/upload_types.h"
 #include "base/memory_budget.h"
@@ -107,6 +108,10 @@ struct MemoryHistory {
 
 /// Changes only with the state or the epoch, so that all nodes can mirror it.
 struct JobRecord {
+  // decode_job derives the next two from the create_revision of a record that a release before 0.5.0 wrote.
+  JobId job_id = 0;
+  Revision creation_position = 0;  ///< Higher than that of the jobs that existed before this one's creation.
+  RowHashKey hash_key{};           ///< Zero before release 0.5.0: see load_hash_key.
   JobState state = JobState::kUploading;
   std::string reason;
   // Both defaults are those of a job that a release before 0.4.0 created.
@@ -225,8 +230,13 @@ struct Job {
 
   Revision get_status_revision() const { return std::max({revision, progress_revision, upload_revision}); }
 
+  /// Jobs are listed in ascending order of this.
+  std::pair<Revision, JobId> get_creation_key() const { return {record.creation_position, id}; }
+
   std::string name;
-  JobId id = 0;  ///< The create_revision of `record`.
+  JobId id = 0;  ///< Equals `record.job_id`.
+  Revision create_revision =
+      0;  ///< Of `record`. It identifies the job only in the etcd that it was read from.
   /// The mod_revision of `record`. It is also the ID of the record's epoch, so any change ends the epoch.
   Revision revision = 0;
   JobRecord record;
@@ -267,13 +277,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial
                                                 in_memory_bytes, storage_bytes, extra_storage_bytes,
                                                 scratch_bytes, requested_worker_count, jump_mode, priority,
                                                 queue_position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, state, reason, digest_formula,
-                                                records_symbol_names, specification, attempt, rejection_count,
-                                                plan, memory, retry_at, is_requeued, interruption, recoveries,
-                                                recovery_count, result, result_version, minimal_shape,
-                                                reachable_state_count, digest, created_at, submitted_at,
-                                                started_at, finished_at, excluded_nodes, requeued_seconds,
-                                                epoch_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, job_id, creation_position, hash_key, state, reason,
+                                                digest_formula, records_symbol_names, specification, attempt,
+                                                rejection_count, plan, memory, retry_at, is_requeued,
+                                                interruption, recoveries, recovery_count, result,
+                                                result_version, minimal_shape, reachable_state_count, digest,
+                                                created_at, submitted_at, started_at, finished_at,
+                                                excluded_nodes, requeued_seconds, epoch_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
                                                 phase_bytes_sent, slow_nodes)

@@ -12,7 +12,6 @@
 namespace dfamin {
 namespace {
 
-constexpr const char* kLatestDeletionKey = "job/latest-deletion";
 constexpr const char* kActivityPrefix = "job/activity/";
 constexpr const char* kRefusalPrefix = "scrubbed/job/refusal/";
 static_assert(std::string_view(kRefusalPrefix).starts_with(kScrubbedPrefix));
@@ -38,9 +37,8 @@ void attach_progress(Job& job, std::span<const KeyValue> entries) {
 /// `entries` are in order of their keys, and may include those of other jobs.
 void attach_refusals(Job& job, std::span<const KeyValue> entries) {
   const JobKeys keys(job.name);
-  const std::string prefix = kRefusalPrefix + job.name + "/";
-  for (auto entry = std::ranges::lower_bound(entries, prefix, {}, &KeyValue::key);
-       entry != entries.end() && entry->key.starts_with(prefix); ++entry) {
+  for (auto entry = std::ranges::lower_bound(entries, keys.refusal_prefix, {}, &KeyValue::key);
+       entry != entries.end() && entry->key.starts_with(keys.refusal_prefix); ++entry) {
     const nlohmann::json fields = decode_record(entry->value);
     if (entry->key.starts_with(keys.unconfirmed_prefix)) {
       if (job.unconfirmed_uploads.empty() || entry->mod_revision < job.unconfirmed_revision)
@@ -75,12 +73,13 @@ JobKeys::JobKeys(const std::string& name)
       activity(kActivityPrefix + name),
       idle_time("job/idle/" + name),
       hash_key("job/key/" + name),
-      refused_input(kRefusalPrefix + name + "/input"),
-      ambiguous_digest(kRefusalPrefix + name + "/digest"),
-      data_status(kRefusalPrefix + name + "/data"),
-      refused_submission(kRefusalPrefix + name + "/submission"),
-      upload_error(kRefusalPrefix + name + "/upload"),
-      unconfirmed_prefix(kRefusalPrefix + name + "/unconfirmed/"),
+      refusal_prefix(kRefusalPrefix + name + "/"),
+      refused_input(refusal_prefix + "input"),
+      ambiguous_digest(refusal_prefix + "digest"),
+      data_status(refusal_prefix + "data"),
+      refused_submission(refusal_prefix + "submission"),
+      upload_error(refusal_prefix + "upload"),
+      unconfirmed_prefix(refusal_prefix + "unconfirmed/"),
       ended_upload_prefix("job/ended-upload/" + name + "/"),
       latest_part(ended_upload_prefix + "latest-part"),
       symbol_hash("scrubbed/job/symbols/" + name),
@@ -98,20 +97,36 @@ std::string JobKeys::get_receipt_prefix(StateNumber part_first_state) const {
   return fmt::format("{}{:x}/", receipt_prefix, part_first_state);
 }
 
-Job decode_job(const KeyValue& record_entry) {
-  return {.name = record_entry.key.substr(std::string_view(kRecordPrefix).size()),
-          .id = static_cast<JobId>(record_entry.create_revision),
-          .revision = record_entry.mod_revision,
-          .record = update_estimate(decode_record(record_entry.value).get<JobRecord>())};
+std::vector<Operation> JobKeys::make_deletions() const {
+  std::vector<Operation> operations;
+  for (const std::string* key : {&record, &progress, &activity, &idle_time, &hash_key, &symbol_hash})
+    operations.push_back(make_delete(*key));
+  for (const std::string* prefix :
+       {&refusal_prefix, &ended_upload_prefix, &symbol_content_prefix, &part_prefix, &receipt_prefix})
+    operations.push_back(make_delete_prefix(*prefix));
+  return operations;
 }
 
-std::optional<Job> find_job(EtcdClient& etcd, const std::string& name) {
+Job decode_job(const KeyValue& record_entry) {
+  JobRecord record = update_estimate(decode_record(record_entry.value).get<JobRecord>());
+  if (record.job_id == 0) {
+    record.job_id = static_cast<JobId>(record_entry.create_revision);
+    record.creation_position = record_entry.create_revision;
+  }
+  return {.name = record_entry.key.substr(std::string_view(kRecordPrefix).size()),
+          .id = record.job_id,
+          .create_revision = record_entry.create_revision,
+          .revision = record_entry.mod_revision,
+          .record = std::move(record)};
+}
+
+std::optional<Job> find_job(EtcdClient& etcd, const std::string& name, Revision* read_revision) {
   const JobKeys keys(name);
   const auto result = etcd.commit_transaction(
-      {.on_success = {
-           make_get(keys.record), make_get(keys.progress),
-           make_get_range(kRefusalPrefix + name + "/", keys.upload_error, kMaxAttachedRefusalCount),
-           make_get(keys.activity), make_get(keys.symbol_hash), make_get(keys.upload_error)}});
+      {.on_success = {make_get(keys.record), make_get(keys.progress),
+                      make_get_range(keys.refusal_prefix, keys.upload_error, kMaxAttachedRefusalCount),
+                      make_get(keys.activity), make_get(keys.symbol_hash), make_get(keys.upload_error)}});
+  if (read_revision != nullptr) *read_revision = result.revision;
   if (result.entries[0].empty()) return std::nullopt;
   Job job = decode_job(result.entries[0][0]);
   attach_progress(job, result.entries[1]);
@@ -155,7 +170,7 @@ std::vector<Job> read_all_jobs(EtcdClient& etcd, Revision* queue_revision) {
     *queue_revision = result.entries[4].empty() ? 0 : result.entries[4][0].mod_revision;
     for (const Job& job : jobs) *queue_revision = std::max(*queue_revision, job.revision);
   }
-  std::ranges::sort(jobs, {}, &Job::id);
+  std::ranges::sort(jobs, {}, &Job::get_creation_key);
   return jobs;
 }
 
@@ -163,7 +178,7 @@ void record_data_status(EtcdClient& etcd, Job& job, int data_status) {
   if (std::exchange(job.data_status, data_status) == data_status) return;
   const JobKeys keys(job.name);
   job.upload_revision =
-      etcd.commit_transaction({{keys.compare_exists(job.id)},
+      etcd.commit_transaction({{keys.compare_exists(job)},
                                {make_put(keys.data_status, encode_record({{"data_status", data_status}}))}})
           .revision;
 }
@@ -173,10 +188,11 @@ UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
   Transaction transaction{
       std::move(update.conditions), std::move(update.operations), {make_get(keys.progress)}};
   // The fence: only the current epoch writes.
-  transaction.conditions.push_back(compare_mod_revision(keys.record, job.revision));
+  transaction.conditions.push_back(keys.compare_unchanged(job));
   // Orders the writes within an epoch, where one with an unknown outcome may arrive late.
   transaction.conditions.push_back(compare_mod_revision(keys.progress, job.progress_revision));
   if (update.record) {
+    update.record->job_id = job.id;
     update.record->epoch_number = job.record.epoch_number + 1;
     transaction.on_success.push_back(make_put(keys.record, encode_record(*update.record)));
   }
@@ -205,20 +221,6 @@ UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
     job.progress_revision = result.revision;
   }
   return UpdateOutcome::kApplied;
-}
-
-bool erase_job(EtcdClient& etcd, const std::string& name, std::vector<Compare> conditions) {
-  const JobKeys keys(name);
-  return etcd
-      .commit_transaction(
-          {std::move(conditions),
-           {make_put(kLatestDeletionKey, encode_record({})), make_delete(keys.record),
-            make_delete(keys.progress), make_delete(keys.activity), make_delete(keys.hash_key),
-            make_delete(keys.idle_time), make_delete_prefix(kRefusalPrefix + name + "/"),
-            make_delete_prefix(keys.ended_upload_prefix), make_delete(keys.symbol_hash),
-            make_delete_prefix(keys.symbol_content_prefix), make_delete_prefix(keys.part_prefix),
-            make_delete_prefix(keys.receipt_prefix)}})
-      .succeeded;
 }
 
 }  // namespace dfamin

@@ -13,6 +13,8 @@ namespace dfamin {
 
 inline constexpr const char* kRecordPrefix = "mirrored/job/";
 inline constexpr const char* kProgressPrefix = "scrubbed/job/progress/";
+/// Is rewritten with each tombstone, so that the mirror shows the revision of the latest one.
+inline constexpr const char* kLatestDeletionKey = "mirrored/job-deletion";
 static_assert(std::string_view(kRecordPrefix).starts_with(kMirroredPrefix));
 static_assert(std::string_view(kProgressPrefix).starts_with(kScrubbedPrefix));
 
@@ -25,13 +27,14 @@ struct JobKeys {
   /// Keys are ordered by `end_state`, so the first key after a state is that of the part that may contain it.
   std::string get_part_key(std::uint64_t end_state) const;
   std::string get_receipt_prefix(StateNumber part_first_state) const;
-  Compare compare_exists(JobId job_id) const {
-    return compare_create_revision(record, static_cast<Revision>(job_id));
+  /// Holds until `job` is deleted.
+  Compare compare_exists(const Job& job) const {
+    return compare_create_revision(record, job.create_revision);
   }
-  /// Holds until the job `job_id` is sealed, cancelled or deleted: nothing else changes a new record.
-  Compare compare_is_uploading(JobId job_id) const {
-    return compare_mod_revision(record, static_cast<Revision>(job_id));
-  }
+  /// Holds until the record of `job` changes: for an uploading job, until it is sealed, cancelled or deleted.
+  Compare compare_unchanged(const Job& job) const { return compare_mod_revision(record, job.revision); }
+  /// Returns the operations that delete all of these keys.
+  std::vector<Operation> make_deletions() const;
   Operation make_activity_update() const {
     return make_put(activity, encode_record({{"time", get_unix_time()}}));
   }
@@ -40,8 +43,9 @@ struct JobKeys {
   std::string progress;
   std::string activity;   ///< The Unix time of the latest upload request.
   std::string idle_time;  ///< See UploadExpiry.
-  std::string hash_key;   ///< The RowHashKey of its parts.
-  // Not in the record, where a change would end the epoch.
+  std::string hash_key;   ///< The RowHashKey of a job that a release before 0.5.0 created.
+  std::string
+      refusal_prefix;  ///< Of the next six. They are not in the record, where a change would end the epoch.
   std::string refused_input;
   std::string ambiguous_digest;  ///< Exists if Job::is_digest_ambiguous.
   std::string data_status;
@@ -59,7 +63,8 @@ struct JobKeys {
 /// Returns a job without progress.
 Job decode_job(const KeyValue& record_entry);
 
-std::optional<Job> find_job(EtcdClient& etcd, const std::string& name);
+/// `read_revision` receives that of the whole store, also if there is no such job.
+std::optional<Job> find_job(EtcdClient& etcd, const std::string& name, Revision* read_revision = nullptr);
 
 /// Throws JobNotFoundError unless the job exists and `job_id` is 0 or its ID.
 Job read_job(EtcdClient& etcd, const std::string& name, JobId job_id = 0);
@@ -91,8 +96,5 @@ enum class UpdateOutcome : std::uint8_t {
 /// The only way to change an existing job. Applies `update` to etcd and to `job` if both stored records are
 /// still those of `job`. A delayed transaction can therefore never overwrite a later one.
 UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update);
-
-/// Deletes all keys of the job `name` if `conditions` hold, and returns whether they did.
-bool erase_job(EtcdClient& etcd, const std::string& name, std::vector<Compare> conditions);
 
 }  // namespace dfamin

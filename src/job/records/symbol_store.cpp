@@ -16,7 +16,7 @@ void write_job_symbols(EtcdClient& etcd, const std::string& name, JobId job_id, 
   const JobKeys keys(name);
   const std::string key = keys.symbol_content_prefix + symbols.hash;
   etcd.commit_transaction(
-      {{keys.compare_exists(read_job(etcd, name, job_id).id), compare_create_revision(key, 0)},
+      {{keys.compare_exists(read_job(etcd, name, job_id)), compare_create_revision(key, 0)},
        {make_put(key, encode_record(symbols))}});
 }
 

@@ -42,8 +42,12 @@ StatusPoller::~StatusPoller() { node_.transport.unregister_handler(kNodeStatusMe
 
 NodeStatus StatusPoller::get_local_status() const {
   const StorageStatus storage = node_.storage.get_status();
-  return {storage, storage.free_bytes / node_.config.nodes_per_host, resident_bytes_, cpu_load_,
-          token_digest_};
+  std::set<JobId> unknown_job_ids = node_.storage.list_stored_jobs();
+  const auto snapshot = node_.mirror.get_snapshot();
+  for (const auto& [name, job] : snapshot->jobs) unknown_job_ids.erase(job->id);
+  return {storage,         storage.free_bytes / node_.config.nodes_per_host,
+          resident_bytes_, cpu_load_,
+          token_digest_,   std::move(unknown_job_ids)};
 }
 
 void StatusPoller::set_tokens(const AccessTokens& tokens) { token_digest_ = compute_token_digest(tokens); }

@@ -15,8 +15,9 @@ struct NodeStatus {
   StorageStatus storage;
   std::uint64_t free_disk_share_bytes = 0;  ///< `storage.free_bytes` divided by the nodes of its host.
   std::uint64_t resident_bytes = 0;
-  double cpu_load = 0;             ///< Cores that the process used in the last seconds.
-  std::uint64_t token_digest = 0;  ///< Equal on nodes that accept the same tokens. Not for clients.
+  double cpu_load = 0;              ///< Cores that the process used in the last seconds.
+  std::uint64_t token_digest = 0;   ///< Equal on nodes that accept the same tokens. Not for clients.
+  std::set<JobId> unknown_job_ids;  ///< Of the stored fragments whose job the node's mirror lacks.
 };
 
 /// Serves the status of this node to its peers, and asks for theirs. Thread-safe.

@@ -42,21 +42,24 @@ void save_part_hash(EtcdClient& etcd, const Job& job, const RowSums& sums, PartR
   part.digest = sums.digest;
   part.hash = sums.hash;
   const JobKeys keys(job.name);
-  etcd.commit_transaction({{keys.compare_exists(job.id)},
+  etcd.commit_transaction({{keys.compare_exists(job)},
                            {make_put(keys.get_part_key(part.range.get_end_state()), encode_record(part))}});
 }
 
-RowHashKey load_hash_key(EtcdClient& etcd, const std::string& name, JobId job_id) {
-  const JobKeys keys(name);
+RowHashKey load_hash_key(EtcdClient& etcd, const Job& job) {
+  if (job.record.hash_key != RowHashKey{}) return job.record.hash_key;
+  const JobKeys keys(job.name);
   const RowHashKey new_key = generate_row_hash_key();
   const TransactionResult result =
-      etcd.commit_transaction({{keys.compare_exists(job_id), compare_create_revision(keys.hash_key, 0)},
+      etcd.commit_transaction({{keys.compare_exists(job), compare_create_revision(keys.hash_key, 0)},
                                {make_put(keys.hash_key, encode_record({{"key", new_key}}))},
                                {make_get(keys.record), make_get(keys.hash_key)}});
   if (result.succeeded) return new_key;
-  if (result.entries[0].empty() || decode_job(result.entries[0][0]).id != job_id)
-    throw JobNotFoundError(fmt::format("job {} with ID {} was deleted", name, job_id));
-  return decode_record(result.entries[1].at(0).value).at("key");
+  if (result.entries[0].empty() || decode_job(result.entries[0][0]).id != job.id)
+    throw JobNotFoundError(fmt::format("job {} with ID {} was deleted", job.name, job.id));
+  if (result.entries[1].empty())
+    throw UnavailableError(fmt::format("job {} was restored meanwhile", job.name));
+  return decode_record(result.entries[1][0].value).at("key");
 }
 
 void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRecord> parts) {
@@ -68,7 +71,7 @@ void hash_stored_parts(const NodeContext& node, const Job& job, std::span<PartRe
                     "compared with it; download its result, use another name or delete the job",
                     job.name));
   }
-  const RowHashKey key = load_hash_key(node.etcd, job.name, job.id);
+  const RowHashKey key = load_hash_key(node.etcd, job);
   const auto store = node.storage.open_store(job.id);
   using HashedPart = std::pair<PartRecord*, RowSums>;
   OrderedPipeline<std::monostate, HashedPart> pipeline(kHashThreadCount, [&](const HashedPart& result) {

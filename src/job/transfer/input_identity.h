@@ -6,8 +6,9 @@
 
 namespace dfamin {
 
-/// Returns the key of the job, which the first call creates. Throws JobNotFoundError.
-RowHashKey load_hash_key(EtcdClient& etcd, const std::string& name, JobId job_id);
+/// Returns the key of `job`. If a release before 0.5.0 created the job, the key is outside its record, and
+/// the first call may create it. Throws JobNotFoundError.
+RowHashKey load_hash_key(EtcdClient& etcd, const Job& job);
 
 struct RowSums {
   std::uint64_t checksum = 0;

@@ -18,14 +18,13 @@ constexpr std::size_t kMaxBatchSize = 48;
 ReceiptLog::ReceiptLog(const NodeContext& node)
     : node_(node), task_("saving upload receipts", 250ms, [this] { save_due_batches(); }) {}
 
-void ReceiptLog::add_receipt(const std::string& name, JobId job_id, const PartRange& part,
-                             SegmentReceipt receipt) {
+void ReceiptLog::add_receipt(const Job& job, const PartRange& part, SegmentReceipt receipt) {
   const auto due_time = Clock::now() + kBatchDelayPerNode * std::ssize(node_.membership.get_view()->nodes);
   const std::lock_guard lock(mutex_);
   auto batch = std::ranges::find_if(batches_, [&](const Batch& other) {
-    return other.job_id == job_id && other.part == part && other.receipts.size() < kMaxBatchSize;
+    return other.job.id == job.id && other.part == part && other.receipts.size() < kMaxBatchSize;
   });
-  if (batch == batches_.end()) batch = batches_.insert(batch, {name, job_id, part, due_time});
+  if (batch == batches_.end()) batch = batches_.insert(batch, {job, part, due_time});
   batch->receipts.push_back(std::move(receipt));
 }
 
@@ -33,7 +32,7 @@ std::vector<SegmentReceipt> ReceiptLog::collect_receipts(JobId job_id, const Par
   std::vector<SegmentReceipt> receipts;
   const std::lock_guard lock(mutex_);
   for (const Batch& batch : batches_) {
-    if (batch.job_id == job_id && batch.part == part)
+    if (batch.job.id == job_id && batch.part == part)
       std::ranges::copy(batch.receipts, std::back_inserter(receipts));
   }
   return receipts;
@@ -49,12 +48,12 @@ std::optional<ReceiptLog::Batch> ReceiptLog::take_due_batch() {
 
 void ReceiptLog::save_due_batches() {
   while (const std::optional<Batch> batch = take_due_batch()) {
-    const JobKeys keys(batch->name);
+    const JobKeys keys(batch->job.name);
 
     const std::string key =
         keys.get_receipt_prefix(batch->part.first_state) + std::to_string(batch->receipts[0].first_state);
     node_.etcd.commit_transaction(
-        {{keys.compare_is_uploading(batch->job_id),
+        {{keys.compare_unchanged(batch->job),
           compare_create_revision(keys.get_part_key(batch->part.get_end_state()), 0)},
          {make_put(key, encode_record({{"part", batch->part}, {"receipts", batch->receipts}})),
           keys.make_activity_update()}});

@@ -15,15 +15,14 @@ class ReceiptLog {
  public:
   explicit ReceiptLog(const NodeContext& node);
 
-  void add_receipt(const std::string& name, JobId job_id, const PartRange& part, SegmentReceipt receipt);
+  void add_receipt(const Job& job, const PartRange& part, SegmentReceipt receipt);
 
   /// Returns the receipts of `part` that are not saved yet.
   std::vector<SegmentReceipt> collect_receipts(JobId job_id, const PartRange& part);
 
  private:
   struct Batch {
-    std::string name;
-    JobId job_id = 0;
+    Job job;  ///< Uploading.
     PartRange part;
     Clock::time_point due_time;
     std::vector<SegmentReceipt> receipts;

@@ -12,7 +12,7 @@ RequestStores::RequestStores(const NodeContext& node)
 std::shared_ptr<JobStore> RequestStores::open_store(const Job& job, Retention data) {
   std::shared_ptr<JobStore> store = node_.storage.open_store(job.id);
   const std::lock_guard lock(mutex_);
-  entries_.push_back({job.name, job.id, data, store, request_stop_token});
+  entries_.push_back({job.name, job.id, job.revision, data, store, request_stop_token});
   return store;
 }
 
@@ -23,8 +23,7 @@ void RequestStores::abort_obsolete_stores() {
   const auto is_obsolete = [&](const Entry& entry) {
     if (entry.stop_token.stop_requested()) return true;
     const Job* job = snapshot->find_job(entry.job_name);
-    if (job == nullptr || job->id != entry.job_id)
-      return snapshot->revision >= static_cast<Revision>(entry.job_id);
+    if (job == nullptr || job->id != entry.job_id) return snapshot->revision >= entry.job_revision;
     return entry.data == Retention::kInput && job->record.has_ended();
   };
   for (const Entry& entry : entries_) {

@@ -18,6 +18,7 @@ class RequestStores {
   struct Entry {
     std::string job_name;
     JobId job_id = 0;
+    Revision job_revision = 0;
     Retention data = Retention::kInput;
     std::weak_ptr<JobStore> store;
     std::stop_token stop_token;

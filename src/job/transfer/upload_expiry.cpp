@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "job/records/job_table.h"
+#include "job/records/job_lifecycle.h"
 
 namespace dfamin {
 namespace {
@@ -37,19 +37,23 @@ void UploadExpiry::check_upload(const Job& job) {
   };
   if (period.activity_revision != 0 && !is_due()) return;
   const std::optional<KeyValue> activity = node_.etcd.get_key(keys.activity);
-  if (!activity) return;
+  if (!activity) {
+    // A job that was restored from the stored records has none.
+    node_.etcd.commit_transaction({{keys.compare_unchanged(job)}, {keys.make_activity_update()}});
+    return;
+  }
   if (activity->mod_revision != period.activity_revision) {
     const seconds saved_duration = read_idle_duration(node_.etcd, keys, activity->mod_revision);
     period = {activity->mod_revision, Clock::now() - saved_duration, saved_duration};
     return;
   }
-  const std::vector is_idle{keys.compare_is_uploading(job.id),
+  const std::vector is_idle{keys.compare_unchanged(job),
                             compare_mod_revision(keys.activity, period.activity_revision)};
   period.saved_duration = get_duration();
   if (period.saved_duration < expiry) {
     node_.etcd.commit_transaction(
         {is_idle, {make_put(keys.idle_time, encode_record({{"seconds", period.saved_duration.count()}}))}});
-  } else if (erase_job(node_.etcd, job.name, is_idle)) {
+  } else if (erase_job(node_.etcd, job, is_idle)) {
     spdlog::warn("event=upload_expired job={} job_id={}", job.name, job.id);
   }
 }

@@ -7,7 +7,7 @@
 #include "automaton/input_segment.h"
 #include "engine/run_count.h"
 #include "job/records/input_marks.h"
-#include "job/records/job_table.h"
+#include "job/records/job_lifecycle.h"
 #include "job/records/symbol_store.h"
 #include "job/scheduler/planning.h"
 #include "job/transfer/input_identity.h"
@@ -126,33 +126,22 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
                                           const BeginOptions& options) {
   const JobKeys keys(name);
   validate_next_part(nullptr, part);
+  if (options.job_id == 0 && node_.mirror.get_snapshot()->find_job(name) == nullptr)
+    require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
+  JobRecord initial = make_new_record();
+  initial.records_symbol_names = options.is_checked;
+  const Job job = options.job_id == 0 ? find_or_create_job(node_.etcd, name, initial)
+                                      : read_job(node_.etcd, name, options.job_id);
   const std::string receipt_prefix = keys.get_receipt_prefix(part.first_state);
-  Transaction transaction{{keys.compare_exists(options.job_id)},
-                          {make_get(keys.record), make_get_range(receipt_prefix, receipt_prefix + '\xff', 1),
-                           keys.make_activity_update(), make_delete(keys.upload_error)}};
-  if (options.job_id == 0) {
-    if (node_.mirror.get_snapshot()->find_job(name) == nullptr)
-      require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
-    const JobRecord record{.digest_formula = DigestFormula::kCurrent,
-                           .records_symbol_names = options.is_checked,
-                           .created_at = get_unix_time()};
-    // The condition now holds if the name is free.
-    transaction.on_failure = std::exchange(
-        transaction.on_success, {make_put(keys.record, encode_record(record)), keys.make_activity_update()});
-  }
-  const TransactionResult result = node_.etcd.commit_transaction(transaction);
-  if (options.job_id == 0 && result.succeeded) {
-    spdlog::info("event=job_created job={} job_id={}", name, result.revision);
-    return {.job_id = static_cast<JobId>(result.revision), .hash_key = get_hash_key(name, result.revision)};
-  }
-  if (result.entries.empty())
-    throw JobNotFoundError(fmt::format("job {} was deleted during the upload", name));
-
-  const Job job = decode_job(result.entries[0].at(0));
+  const TransactionResult result =
+      node_.etcd.commit_transaction({{keys.compare_exists(job)},
+                                     {make_get_range(receipt_prefix, receipt_prefix + '\xff', 1),
+                                      keys.make_activity_update(), make_delete(keys.upload_error)}});
+  if (!result.succeeded) throw JobNotFoundError(fmt::format("job {} was deleted during the upload", name));
   require_not_abandoned(job);
   UploadSession session{.job_id = job.id,
                         .is_stored = job.record.state != JobState::kUploading,
-                        .hash_key = get_hash_key(name, job.id),
+                        .hash_key = get_hash_key(job),
                         .digest_formula = job.record.digest_formula};
   if (!options.is_checked) {
     const Job current_job = read_active_job(node_.etcd, name, job.id);
@@ -162,7 +151,7 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
       write_unconfirmed_upload(node_.etcd, current_job, make_upload_scope(0, {&part, 1}), kAnyRevision);
     session.is_stored = checked.is_stored[0];
   }
-  if (!session.is_stored) session.receipts = collect_receipts(job, part, !result.entries[1].empty());
+  if (!session.is_stored) session.receipts = collect_receipts(job, part, !result.entries[0].empty());
   return session;
 }
 
@@ -194,7 +183,7 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
                       ? read_active_job(node_.etcd, name, job_id)
                       : *mirrored;
   const ValidSegment valid =
-      validate_segment(segment, part, checksum, get_hash_key(name, job.id), job.record.digest_formula);
+      validate_segment(segment, part, checksum, get_hash_key(job), job.record.digest_formula);
   const SegmentSummary& summary = valid.summary;
   // A sealed job has all its rows, so only their hash is needed.
   SegmentReceipt receipt{summary.range.first_state, summary.range.get_end_state(), valid.digest, valid.hash};
@@ -222,7 +211,7 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
        run_count,
        extra_patch_count},
       job.id, part.shape);
-  receipt_log_.add_receipt(name, job.id, part, receipt);
+  receipt_log_.add_receipt(job, part, receipt);
   return receipt;
 }
 
@@ -246,14 +235,14 @@ void UploadService::finish_parts(const std::string& name, const FinishOptions& o
   confirm_uploads(node_.etcd, job, options.upload_id, options.path_hash, list_runs(sorted));
 }
 
-RowHashKey UploadService::get_hash_key(const std::string& name, JobId job_id) {
+RowHashKey UploadService::get_hash_key(const Job& job) {
   std::unique_lock lock(mutex_);
-  if (const auto cached = hash_keys_.find(job_id); cached != hash_keys_.end()) return cached->second;
+  if (const auto cached = hash_keys_.find(job.id); cached != hash_keys_.end()) return cached->second;
   lock.unlock();
-  const RowHashKey key = load_hash_key(node_.etcd, name, job_id);
+  const RowHashKey key = load_hash_key(node_.etcd, job);
   lock.lock();
   if (hash_keys_.size() >= kMaxCachedKeyCount) hash_keys_.erase(hash_keys_.begin());
-  return hash_keys_[job_id] = key;
+  return hash_keys_[job.id] = key;
 }
 
 void UploadService::assemble_records(const Job& job, const PartList& parts, RecordMap& records) const {
@@ -291,7 +280,7 @@ void UploadService::record_parts(Job job, const PartList& parts, const std::stri
     NewParts selected = select_new_parts(node_, job, parts, std::nullopt);
     job = read_active_job(node_.etcd, job.name, job.id);
     Transaction transaction{std::move(selected.is_current), {keys.make_activity_update()}};
-    transaction.conditions.push_back(compare_mod_revision(keys.record, job.revision));
+    transaction.conditions.push_back(keys.compare_unchanged(job));
     // If it was sealed after the parts were read, the next iteration finds parts that leave no gap.
     if (job.record.state != JobState::kUploading && !selected.parts.empty()) continue;
     if (check_symbol_names(node_, job, symbol_hash, selected.parts.empty() && is_whole_input(parts))) {

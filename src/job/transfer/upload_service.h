@@ -27,7 +27,7 @@ class UploadService {
   /// Returns the receipts of earlier uploads of `part`, if their segments are readable.
   std::vector<SegmentReceipt> collect_receipts(const Job& job, const PartRange& part,
                                                bool has_saved_receipts);
-  RowHashKey get_hash_key(const std::string& name, JobId job_id);
+  RowHashKey get_hash_key(const Job& job);
   /// Adds those of `parts` that `records` lacks, with durable manifests.
   void assemble_records(const Job& job, const PartList& parts, RecordMap& records) const;
   /// Adds `parts`, which fit one transaction, and the symbol names, unless other requests add equal ones

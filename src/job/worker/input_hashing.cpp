@@ -21,7 +21,7 @@ void hash_input_parts(const NodeContext& node, const Job& job, SegmentStore& sto
   std::vector<PartRecord> parts;
   if (communicator.get_rank() == 0) parts = read_part_records(node.etcd, job.name);
   std::erase_if(parts, std::mem_fn(&PartRecord::is_hashed));
-  const RowHashKey key = parts.empty() ? RowHashKey{} : load_hash_key(node.etcd, job.name, job.id);
+  const RowHashKey key = parts.empty() ? RowHashKey{} : load_hash_key(node.etcd, job);
   Outbox<SegmentTask> outbox(communicator.get_rank_count());
   std::size_t task_count = 0;
   for (std::size_t index = 0; index < parts.size(); ++index) {
