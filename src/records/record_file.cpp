@@ -1,0 +1,177 @@
+#include "records/record_file.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include "base/format_version.h"
+#include "records/record_encoding.h"
+
+namespace dfamin {
+namespace {
+
+constexpr FormatVersion kFormat{"record file", 1};
+constexpr std::uint32_t kMagic = 0x43455244;  // "DREC"
+constexpr std::uint64_t kMinGrowthBytes = std::uint64_t{1} << 20;
+constexpr std::uint64_t kReservedBytes = std::uint64_t{2} << 20;
+
+/// Every version starts with this. It is overwritten in place, within one sector.
+struct FileHeader {
+  std::uint32_t magic = kMagic;
+  std::uint32_t version = kFormat.current;
+  /// An invalid frame before this offset is damage, and a later one an interrupted write. It is written after
+  /// each sync, and is durable by the next one.
+  std::uint64_t synced_size = 0;
+  std::uint64_t checksum = 0;
+
+  std::uint64_t compute_checksum() const { return XXH3_64bits(this, offsetof(FileHeader, checksum)); }
+};
+
+/// The payload is a StoreState followed by changes. The checksum continues that of the previous frame, so
+/// that the remains of an interrupted write are never valid.
+struct FrameHeader {
+  std::uint64_t payload_size = 0;
+  std::uint64_t checksum = 0;
+};
+
+std::uint64_t compute_frame_checksum(ByteSpan payload, std::uint64_t previous_checksum) {
+  return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
+}
+
+Bytes encode_header(std::uint64_t synced_size) {
+  FileHeader header{.synced_size = synced_size};
+  header.checksum = header.compute_checksum();
+  return Bytes(std::as_bytes(std::span(&header, 1)));
+}
+
+/// Advances `checksum`.
+Bytes encode_frame(const StoreState& state, std::span<const RecordChange> changes, std::uint64_t& checksum) {
+  ByteWriter writer;
+  writer.write_value(FrameHeader{});
+  write_store_state(writer, state);
+  for (const RecordChange& change : changes) write_record_change(writer, change);
+  Bytes frame = writer.take_bytes();
+  const ByteSpan payload = ByteSpan(frame).subspan(sizeof(FrameHeader));
+  checksum = compute_frame_checksum(payload, checksum);
+  const FrameHeader header{payload.size(), checksum};
+  std::memcpy(frame.data(), &header, sizeof header);
+  return frame;
+}
+
+/// Throws CorruptDataError if the file ends first.
+Bytes read_exactly(const File& file, std::uint64_t offset, std::uint64_t size) {
+  if (size > file.get_size()) throw CorruptDataError("the file is truncated");
+  Bytes bytes(size);
+  if (file.read_at(offset, bytes) < size) throw CorruptDataError("the file is truncated");
+  return bytes;
+}
+
+template <typename Header>
+Header read_header(const File& file, std::uint64_t offset) {
+  return ByteReader(read_exactly(file, offset, sizeof(Header))).read_value<Header>();
+}
+
+/// Leaves `content` unchanged if it throws CorruptDataError.
+void apply_frame(ByteSpan payload, StoreContent& content) {
+  ByteReader reader(payload);
+  const StoreState state = read_store_state(reader);
+  RecordChanges changes;
+  while (!reader.get_remaining().empty()) changes.push_back(read_record_change(reader));
+  content.state = state;
+  for (const RecordChange& change : changes) content.records.apply_change(change);
+}
+
+}  // namespace
+
+StoreContent RecordFile::load_content() {
+  StoreContent content;
+  if (!std::filesystem::exists(path_)) return content;
+  File file(path_, O_RDWR);
+  std::uint64_t synced_size = UINT64_MAX;
+  try {
+    const auto header = read_header<FileHeader>(file, 0);
+    if (header.magic != kMagic || header.checksum != header.compute_checksum())
+      throw CorruptDataError("the header has a wrong checksum");
+    kFormat.require_readable(header.version);
+    synced_size = header.synced_size;
+    for (size_ = sizeof header; size_ < std::max(synced_size, file.get_size());) {
+      const auto frame = read_header<FrameHeader>(file, size_);
+      const Bytes payload = read_exactly(file, size_ + sizeof frame, frame.payload_size);
+      if (compute_frame_checksum(payload, checksum_) != frame.checksum)
+        throw CorruptDataError("a frame has a wrong checksum");
+      apply_frame(payload, content);
+      checksum_ = frame.checksum;
+      size_ += sizeof frame + payload.size();
+    }
+    // The previous process may have ended between a write and its sync.
+    file.sync_to_disk();
+  } catch (const UnsupportedVersionError&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    if (size_ < synced_size) {
+      spdlog::error("event=records_damaged path={} offset={}: {}; the other members restore the records",
+                    path_.string(), size_, error.what());
+      content.state.is_complete = false;
+      return content;
+    }
+    file.sync_to_disk();
+  }
+  file_.emplace(std::move(file));
+  // The size after the last rewrite is unknown, and restarts must not postpone the next one for ever.
+  rewrite_size_ = kMinGrowthBytes;
+  return content;
+}
+
+void RecordFile::save_content(const StoreContent& content, const RecordChanges& changes) {
+  if (!file_ || size_ >= rewrite_size_) {
+    try {
+      return rewrite_file(content);
+    } catch (const std::system_error& error) {
+      if (!file_) throw;
+      spdlog::warn("cannot compact the records: {}", error.what());
+      rewrite_size_ = size_ + kMinGrowthBytes;
+    }
+  }
+  std::uint64_t checksum = checksum_;
+  const Bytes frame = encode_frame(content.state, changes, checksum);
+  file_->write_at(size_, frame);
+  file_->sync_to_disk();
+  file_->write_at(0, encode_header(size_ + frame.size()));
+  size_ += frame.size();
+  checksum_ = checksum;
+  reserve_space();
+}
+
+void RecordFile::rewrite_file(const StoreContent& content) {
+  if (std::filesystem::create_directories(path_.parent_path())) sync_directory(path_.parent_path() / "..");
+  AtomicFile output(path_, kPrivateFileMode);
+  std::uint64_t size = sizeof(FileHeader);
+  std::uint64_t checksum = 0;
+  const auto append_frame = [&](const RecordChange& change) {
+    const Bytes frame = encode_frame(content.state, {&change, 1}, checksum);
+    output.write_at(std::exchange(size, size + frame.size()), frame);
+  };
+  append_frame(content.records.get_members());
+  append_frame(content.records.get_placement());
+  append_frame(ClusterChange{content.records.get_cluster_record()});
+  for (const auto& [job_id, job] : content.records.get_jobs()) append_frame(JobChange{job});
+  output.write_at(0, encode_header(size));
+  output.sync_to_disk();
+  file_.reset();  // After a failure below, it is unknown which file has the name.
+  output.commit_file();
+  file_.emplace(path_, O_RDWR);
+  size_ = size;
+  checksum_ = checksum;
+  rewrite_size_ = 2 * size + kMinGrowthBytes;
+  reserved_size_ = 0;
+  reserve_space();
+}
+
+/// A full disk is freed by deleting jobs, which needs room for their tombstones.
+void RecordFile::reserve_space() {
+  if (size_ + kReservedBytes / 2 < reserved_size_) return;
+  if (fallocate(file_->get_descriptor(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size_), kReservedBytes) == 0)
+    reserved_size_ = size_ + kReservedBytes;
+}
+
+}  // namespace dfamin

@@ -1,0 +1,122 @@
+#include "records/record_store.h"
+
+#include "records/record_offer.h"
+
+namespace dfamin {
+namespace {
+
+bool has_ended(const JobHeader& header) { return header.stage >= JobStage::kEnded; }
+
+}  // namespace
+
+RecordStore::RecordStore(RecordLog& log)
+    : log_(log), content_(log.load_content()), saved_state_(content_.state) {
+  for (const auto& [job_id, job] : content_.records.get_jobs()) {
+    if (has_ended(job.header)) unpublished_end_ids_.insert(job_id);
+  }
+}
+
+PublishReply RecordStore::handle_publication(const PublishRequest& request) {
+  const std::lock_guard lock(mutex_);
+  RecordSet& records = content_.records;
+  PublishReply reply{.status = PublishStatus::kHigherGeneration};
+  if (!is_superseded(request.generation)) {
+    reply.status = PublishStatus::kSynced;
+    content_.state.promise = std::max(content_.state.promise, request.generation);
+    confirm_publication(request.published_digest);
+    for (const ChangeStep& step : request.steps) {
+      if (step.base_digest != records.get_digest()) continue;
+      for (const RecordChange& change : step.changes) records.apply_change(unsaved_changes_.emplace_back(change));
+      confirm_publication(request.published_digest);
+    }
+    if (request.comparison) reply.status = merge_comparison(*request.comparison, reply.offer);
+    confirm_publication(request.published_digest);
+  }
+  save_changes();
+  reply.promise = content_.state.promise;
+  reply.digest = records.get_digest();
+  if (reply.digest != request.digest) {
+    reply.inventory = {records.get_members(), records.get_latest_revision(), records.get_placement_digest(),
+                       records.get_cluster_digest(), records.get_job_digests()};
+  }
+  return reply;
+}
+
+Generation RecordStore::save_promise(const Generation& generation) {
+  const std::lock_guard lock(mutex_);
+  content_.state.promise = std::max(content_.state.promise, generation);
+  save_changes();
+  return content_.state.promise;
+}
+
+bool RecordStore::has_seen_publication() const {
+  const std::lock_guard lock(mutex_);
+  return has_seen_publication_;
+}
+
+std::vector<JobHeader> RecordStore::list_published_ends() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<JobHeader> headers;
+  for (const auto& [job_id, job] : content_.records.get_jobs()) {
+    if (has_ended(job.header) && !unpublished_end_ids_.contains(job_id)) headers.push_back(job.header);
+  }
+  return headers;
+}
+
+std::uint64_t RecordStore::get_published_end_count() const {
+  const std::lock_guard lock(mutex_);
+  return published_end_count_;
+}
+
+bool RecordStore::is_superseded(const Generation& generation) const {
+  const Generation& stored = content_.records.get_members().generation;
+  return generation.counter < content_.state.promise.counter ||
+         (generation.counter == stored.counter && generation != stored);
+}
+
+/// First notes the ends among the unsaved changes, so that none of them counts as published by default.
+void RecordStore::confirm_publication(std::uint64_t published_digest) {
+  for (const RecordChange& change : unsaved_changes_) {
+    const auto* job_change = std::get_if<JobChange>(&change);
+    if (job_change != nullptr && has_ended(job_change->job.header))
+      unpublished_end_ids_.insert(job_change->job.header.id);
+  }
+  if (content_.records.get_digest() != published_digest) return;
+  content_.state.is_complete = has_seen_publication_ = true;
+  published_end_count_ += unpublished_end_ids_.size();
+  unpublished_end_ids_.clear();
+}
+
+PublishStatus RecordStore::merge_comparison(const RecordComparison& comparison, RecordOffer& reply_offer) {
+  RecordSet& records = content_.records;
+  const ListRelation relation = compare_member_lists(records.get_members(), comparison.members);
+  if (relation >= ListRelation::kOlder) return PublishStatus::kOtherMembers;
+  if (relation != ListRelation::kNewerByChange && records.get_latest_revision() > comparison.etcd_revision)
+    return PublishStatus::kHigherRevision;
+  records.merge_members(comparison.members, unsaved_changes_);
+  const RecordOffer& offer = comparison.offer;
+  merge_offer(offer, records, unsaved_changes_);
+  if (offer.placement && *offer.placement != records.get_placement())
+    reply_offer.placement = records.get_placement();
+  if (offer.cluster_record && *offer.cluster_record != records.get_cluster_record())
+    reply_offer.cluster_record = records.get_cluster_record();
+  std::map<JobId, const StoredJob*> offered_jobs;
+  for (const StoredJob& job : offer.jobs) offered_jobs[job.header.id] = &job;
+  std::size_t size = 0;
+  for (const JobId job_id : comparison.requested_job_ids) {
+    const StoredJob* job = records.find_job(job_id);
+    if (job == nullptr || (offered_jobs.contains(job_id) && *offered_jobs[job_id] == *job)) continue;
+    size += estimate_size(reply_offer.jobs.emplace_back(*job));
+    if (size >= kMaxOfferBytes) break;
+  }
+  return PublishStatus::kSynced;
+}
+
+void RecordStore::save_changes() {
+  if (unsaved_changes_.empty() && saved_state_ == content_.state) return;
+  log_.save_content(content_, unsaved_changes_);
+  unsaved_changes_.clear();
+  saved_state_ = content_.state;
+}
+
+}  // namespace dfamin
