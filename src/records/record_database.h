@@ -28,6 +28,7 @@ struct DatabaseSnapshot {
   PlacementRecord placement;
   Revision placement_revision = 0;
   std::optional<ClusterRecord> cluster_record;
+  Revision restoration_revision = 0;  ///< Of the latest restoration of a job, or the start of the generation.
   std::vector<JobReading> jobs;
 };
 
@@ -44,7 +45,7 @@ struct JobRestoration {
 
 /// Reads are linearizable and confirmed by two etcd members. Every call is fenced by the term of the
 /// coordinator, and throws UnavailableError if it fails. A write whose expected revisions do not hold is
-/// skipped. Every write raises `members_revision`.
+/// skipped.
 class RecordDatabase {
  public:
   virtual ~RecordDatabase() = default;

@@ -25,8 +25,8 @@ class RecordFile : public RecordLog {
   void reserve_space();
 
   const std::filesystem::path path_;
-  std::optional<File> file_;  ///< Empty if the next write must create it.
-  std::uint64_t size_ = 0;    ///< Up to the end of the last valid frame.
+  std::optional<File> file_;    ///< Empty if the next write must create it.
+  std::uint64_t size_ = 0;      ///< Up to the end of the last valid frame.
   std::uint64_t checksum_ = 0;  ///< Of that frame.
   std::uint64_t rewrite_size_ = 0;
   std::uint64_t reserved_size_ = 0;

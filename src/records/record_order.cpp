@@ -27,8 +27,9 @@ std::optional<JobChange> compute_job_change(const StoredJob* own, const StoredJo
   for (const auto& [key, value] : other.entries) {
     const auto known = own->entries.find(key);
     // The values differ at one revision only between forks.
-    const bool is_newer = known == own->entries.end() || std::tie(value.revision, value.value) >
-                                                             std::tie(known->second.revision, known->second.value);
+    const bool is_newer =
+        known == own->entries.end() ||
+        std::tie(value.revision, value.value) > std::tie(known->second.revision, known->second.value);
     const bool is_other_head = key == kHeadKey && (is_higher || is_higher_header(own->header, other.header));
     if (is_other_head ? !is_higher : !is_newer) continue;
     change.job.entries.emplace(key, value);
@@ -44,10 +45,10 @@ PlacementRecord merge_placements(const PlacementRecord& own, const PlacementReco
   if (own.generation != other.generation) return own.generation > other.generation ? own : other;
   const auto [own_version, other_version] = std::ranges::mismatch(
       own.versions, other.versions, {}, &PlacementVersion::digest, &PlacementVersion::digest);
-  const bool keeps_own = other_version == other.versions.end() ||
-                         (own_version != own.versions.end() &&
-                          std::tie(own_version->revision, own_version->digest) <
-                              std::tie(other_version->revision, other_version->digest));
+  const bool keeps_own =
+      other_version == other.versions.end() ||
+      (own_version != own.versions.end() && std::tie(own_version->revision, own_version->digest) <
+                                                std::tie(other_version->revision, other_version->digest));
   PlacementRecord merged = keeps_own ? own : other;
   for (std::ptrdiff_t index = 0; index < own_version - own.versions.begin(); ++index)
     merged.versions[index].revision = std::min(own.versions[index].revision, other.versions[index].revision);
@@ -77,8 +78,8 @@ ListRelation compare_member_lists(const MemberList& own, const MemberList& other
   if (other.generation > own.generation) return has_own_seen_other ? kNewer : kNewerByChange;
   if (!other.has_seen_changes(own.changes)) return has_own_seen_other ? kOlderByChange : kDiverged;
   if (!has_own_seen_other) return kNewerByChange;
-  const auto order = std::pair(other.changes.count, other.is_changing()) <=>
-                     std::pair(own.changes.count, own.is_changing());
+  const auto order =
+      std::pair(other.changes.count, other.is_changing()) <=> std::pair(own.changes.count, own.is_changing());
   if (std::is_eq(order)) return kDiverged;
   return std::is_gt(order) ? kNewer : kOlder;
 }

@@ -64,6 +64,11 @@ std::uint64_t RecordSet::get_digest() const {
   return Hasher().add_values(members_digest_, placement_digest_, cluster_digest_, job_digest_sum_).get_hash();
 }
 
+bool RecordSet::has_later_revision(const MemberList& members, Revision revision) const {
+  return latest_revision_ > revision && members.generation == members_.generation &&
+         compare_member_lists(members_, members) != ListRelation::kNewerByChange;
+}
+
 ListRelation RecordSet::merge_members(const MemberList& members, RecordChanges& changes) {
   const ListRelation relation = compare_member_lists(members_, members);
   if (relation == ListRelation::kNewerByChange) commit_change(Demotion{}, changes);
@@ -79,9 +84,8 @@ void RecordSet::merge_placement(const PlacementRecord& placement, RecordChanges&
 
 void RecordSet::merge_cluster_record(const ClusterRecord& record, RecordChanges& changes) {
   if (record.revision == 0) return;
-  std::optional<ClusterChange> change = cluster_record_.revision == 0
-                                            ? ClusterChange{record}
-                                            : compute_cluster_change(cluster_record_, record);
+  std::optional<ClusterChange> change =
+      cluster_record_.revision == 0 ? ClusterChange{record} : compute_cluster_change(cluster_record_, record);
   if (change) commit_change(std::move(*change), changes);
 }
 
@@ -112,6 +116,7 @@ void RecordSet::apply_alternative(const Demotion& /*demotion*/) {
 }
 
 void RecordSet::apply_alternative(const MemberList& members) {
+  if (members.generation != members_.generation) latest_revision_ = 0;
   members_ = members;
   members_digest_ = members == MemberList{}
                         ? 0
@@ -172,7 +177,7 @@ void RecordSet::apply_alternative(const JobChange& change) {
 }
 
 void RecordSet::observe_revision(const Generation& generation, Revision revision) {
-  if (generation != kDemotedGeneration) latest_revision_ = std::max(latest_revision_, revision);
+  if (generation == members_.generation) latest_revision_ = std::max(latest_revision_, revision);
 }
 
 }  // namespace dfamin

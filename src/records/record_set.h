@@ -23,8 +23,11 @@ class RecordSet {
   const std::map<JobId, std::uint64_t>& get_job_digests() const { return job_digests_; }
   std::uint64_t get_placement_digest() const { return placement_digest_; }
   std::uint64_t get_cluster_digest() const { return cluster_digest_; }
-  /// The highest of all records that are not demoted. An etcd with a lower one has lost writes.
+  /// The highest of all records in the generation of the members. An etcd with a lower one has lost writes.
   Revision get_latest_revision() const { return latest_revision_; }
+
+  /// Whether an etcd with `members` and `revision` has lost revisions that this set has seen.
+  bool has_later_revision(const MemberList& members, Revision revision) const;
 
   // These keep the higher record, and append what they have changed to `changes`.
   /// Takes `members` if they are newer. After kNewerByChange, all other records are demoted.

@@ -26,7 +26,8 @@ PublishReply RecordStore::handle_publication(const PublishRequest& request) {
     confirm_publication(request.published_digest);
     for (const ChangeStep& step : request.steps) {
       if (step.base_digest != records.get_digest()) continue;
-      for (const RecordChange& change : step.changes) records.apply_change(unsaved_changes_.emplace_back(change));
+      for (const RecordChange& change : step.changes)
+        records.apply_change(unsaved_changes_.emplace_back(change));
       confirm_publication(request.published_digest);
     }
     if (request.comparison) reply.status = merge_comparison(*request.comparison, reply.offer);
@@ -91,7 +92,7 @@ PublishStatus RecordStore::merge_comparison(const RecordComparison& comparison, 
   RecordSet& records = content_.records;
   const ListRelation relation = compare_member_lists(records.get_members(), comparison.members);
   if (relation >= ListRelation::kOlder) return PublishStatus::kOtherMembers;
-  if (relation != ListRelation::kNewerByChange && records.get_latest_revision() > comparison.etcd_revision)
+  if (records.has_later_revision(comparison.members, comparison.etcd_revision))
     return PublishStatus::kHigherRevision;
   records.merge_members(comparison.members, unsaved_changes_);
   const RecordOffer& offer = comparison.offer;

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "records/publication_messages.h"
+#include "records/record_database.h"
+
+namespace dfamin {
+
+/// What a publication reads from etcd, besides the members and the placement.
+struct PublicationScope {
+  DatabaseQuery query;
+  bool compares_all_jobs = false;    ///< Reads each job whose head or tombstone differs from the records.
+  std::set<NodeId> initial_members;  ///< Used if neither etcd nor a majority of them has a member list.
+};
+
+/// The coordinator's side of the publications of one term. The caller repeats these steps:
+///
+/// 1. begin_round reads etcd.
+/// 2. make_request and handle_reply exchange messages with all nodes, until has_majority.
+/// 3. finish_round completes the publication, or adopts records and asks for another round.
+///
+/// It may abandon a round at any time. Not thread-safe. Methods that use the database throw its errors.
+class Publisher {
+ public:
+  /// `records` only save reads and messages: any that a RecordStore had are valid, and so are none.
+  /// `draw_id` returns random numbers.
+  Publisher(RecordDatabase& database, RecordSet records, std::function<std::uint64_t()> draw_id)
+      : database_(database), records_(std::move(records)), draw_id_(std::move(draw_id)) {}
+
+  void begin_round(const PublicationScope& scope);
+
+  struct Call {
+    std::uint64_t round_number = 0;
+    PublishRequest request;
+  };
+  /// Returns nothing if `node` has acknowledged the present records in this round, or has refused them.
+  std::optional<Call> make_request(NodeId node);
+  /// `round_number` is that of the Call. Replies may be late, and in any order.
+  void handle_reply(NodeId node, std::uint64_t round_number, const PublishReply& reply);
+
+  /// Whether a reply has made this round futile, so that the caller should begin another.
+  bool needs_new_round() const { return needs_new_round_; }
+  /// Whether a majority has synced exactly the present records, for requests of this round.
+  bool has_majority() const;
+  /// Requires has_majority. Returns whether the publication is complete.
+  bool finish_round();
+
+  /// Requires that the last round has completed a publication. Makes the next write towards the member list
+  /// `members`, and returns false if none is needed.
+  bool change_members(const std::set<NodeId>& members);
+
+  const RecordSet& get_records() const { return records_; }
+  /// The nodes whose acknowledgments count.
+  std::set<NodeId> list_members() const;
+  /// The nodes that has_majority counts.
+  std::set<NodeId> list_acknowledged_nodes() const;
+  /// The nodes whose latest reply was a refusal.
+  std::map<NodeId, PublishStatus> list_refusals() const;
+  /// Of etcd at the read of this round.
+  Revision get_read_revision() const { return read_revision_; }
+  /// Answers that were read from etcd before this revision may lack adopted records.
+  Revision get_restoration_revision() const { return restoration_revision_; }
+  /// Jobs that etcd lacks, and whose segments the placement log cannot locate.
+  const std::set<JobId>& get_unadopted_ids() const { return unadopted_ids_; }
+
+ private:
+  struct Peer {
+    std::uint64_t round_number = 0;  ///< Of the latest reply.
+    PublishStatus status = PublishStatus::kSynced;
+    std::optional<std::uint64_t> digest;
+    std::optional<RecordInventory> inventory;
+  };
+
+  void compare_all_jobs(DatabaseQuery& query);
+  /// Returns the jobs that etcd has neither under their names nor as tombstones.
+  std::set<JobId> read_database(DatabaseQuery query, std::set<JobId> job_ids, bool adopts_jobs);
+  void merge_cluster_state(const DatabaseSnapshot& snapshot, RecordChanges& changes);
+  void merge_members(const MemberList& members, RecordChanges& changes);
+  void plan_restoration(const StoredJob& job, const JobReading& reading);
+  void plan_adoption(const StoredJob& job, const std::set<std::string>& used_names);
+  void learn_members(MemberList members, RecordChanges& changes);
+  void add_step(std::uint64_t base_digest, RecordChanges changes);
+  RecordComparison make_comparison(const std::optional<RecordInventory>& inventory) const;
+
+  RecordDatabase& database_;
+  RecordSet records_;
+  const std::function<std::uint64_t()> draw_id_;
+  std::deque<std::pair<ChangeStep, std::size_t>> steps_;  ///< The latest ones, with their sizes.
+  std::map<NodeId, Peer> peers_;
+  std::uint64_t published_digest_ = 0;
+  bool has_compared_all_jobs_ = false;
+  std::set<JobId> unread_ids_;            ///< Jobs that etcd may lack, so that the next round must read them.
+  bool has_unread_cluster_state_ = true;  ///< Likewise for the placement and the cluster record.
+  std::set<JobId> unadopted_ids_;
+
+  // The state of the present round.
+  std::uint64_t round_number_ = 0;
+  bool needs_new_round_ = true;
+  std::set<NodeId> initial_members_;
+  Generation generation_;
+  Revision read_revision_ = 0;
+  Revision restoration_revision_ = 0;
+  Revision members_revision_ = 0;
+  bool lacks_members_ = false;
+  std::optional<Revision> outdated_placement_revision_;
+  std::map<JobId, JobRestoration> restorations_;
+};
+
+}  // namespace dfamin
