@@ -98,6 +98,13 @@ TEST(PartitionTest, LargeSilentMinorityIsOneFaultBeforeItsLeasesExpire) {
   EXPECT_FALSE(simulate_silence([](NodeId node_id) { return node_id < 200; }));
 }
 
+TEST_F(FaultDetectorTest, WorkerAtAPausePointIsNoFault) {
+  delay_target_by_one_operation();
+  EXPECT_FALSE(simulate_epoch(
+      300, [](WorkerReport& report) { report.is_paused = true; }, wait_for_target));
+  EXPECT_THAT(get_slow_nodes(), ElementsAre());
+}
+
 TEST_F(FaultDetectorTest, WorkerWhoseRanksAreBlockedIsExcluded) {
   // Its repair keeps the process and the network busy.
   const auto repair_fragments = [](WorkerReport& report) {

@@ -110,7 +110,7 @@ void FaultDetector::record_report(NodeId node_id, WorkerReport report) {
     member.receive_time = now_;
   }
   if (report.has_joined &&
-      (member.operation_time == now_ || !report.awaited_nodes.empty() ||
+      (member.operation_time == now_ || report.is_paused || !report.awaited_nodes.empty() ||
        after.storage_bytes != before.storage_bytes ||
        after.collective_bytes_received != before.collective_bytes_received ||
        std::abs(after.rank_cpu_seconds - member.activity_cpu_seconds) >= kMinActiveCpuSeconds)) {
@@ -382,7 +382,7 @@ std::vector<NodeId> FaultDetector::find_stragglers() const {
   const std::size_t max_count = std::max<std::size_t>(1, members_.size() / 10);
   for (const auto& [node_id, member] : members_) {
     const WorkerReport& report = member.report;
-    if (!report.has_joined) return {};
+    if (!report.has_joined || report.is_paused) return {};
     if (report.awaited_nodes.empty()) stragglers.push_back(node_id);
     if (report.wait_seconds < kMinStragglerWaitSeconds) continue;
     ++waiting_count;

@@ -71,7 +71,9 @@ class EpochRun::RankSink : public ProgressSink {
 
   void report_step(const Step& step) {
     position_.step_name = step.name;
-    if (committer_ != nullptr) committer_->report_step(step);
+    if (committer_ == nullptr) return;
+    committer_->report_step(step);
+    run_.pause_point_.pause_if_reached(position_.progress, step.name, false);
   }
 
   void report_progress(const Progress& progress) override {
@@ -80,17 +82,21 @@ class EpochRun::RankSink : public ProgressSink {
     if (previous.phase != progress.phase && local_index_ == 0) {
       run_.attempt_.usage_meter.begin_phase(progress.phase, run_.get_bytes_sent());
     }
-    if (committer_ != nullptr) committer_->report_progress(progress);
+    if (committer_ == nullptr) return;
+    committer_->report_progress(progress);
+    run_.pause_point_.pause_if_reached(progress, position_.step_name, false);
   }
   bool poll_checkpoint_timer() override {
-    return committer_ != nullptr && committer_->poll_checkpoint_timer();
+    return committer_ != nullptr && (committer_->poll_checkpoint_timer() || run_.pause_point_.awaits_save());
   }
   // The ranks of a node agree, because each write ends with an exchange.
   void begin_save() override {
     run_.store_->set_save_number(run_.job_.record.plan.latest_save_number + ++save_count_);
   }
   void commit_checkpoint(const Checkpoint& checkpoint) override {
-    if (committer_ != nullptr) committer_->commit_checkpoint(checkpoint);
+    if (committer_ == nullptr) return;
+    committer_->commit_checkpoint(checkpoint);
+    run_.pause_point_.pause_if_reached(checkpoint.get_reported_progress(), position_.step_name, true);
   }
 
  private:
@@ -112,7 +118,8 @@ EpochRun::EpochRun(const NodeContext& node, GroupRegistry& groups, Job job, Atte
                  job_.record.plan.shard_shares),
       store_(node.storage.open_store(job_.id, job_.record.epoch_number)),
       health_probe_(node.transport, job_.record.plan.get_node_ids(),
-                    node.membership.get_view()->get_healthy_node_ids()) {
+                    node.membership.get_view()->get_healthy_node_ids()),
+      pause_point_(job_.name, [this] { return is_aborted(); }) {
   attempt_.usage_meter.begin_epoch();
   get_process_budget().clear_shortage();
   scratch_space_.begin_epoch(node_.config.disk_reserve_bytes +
@@ -129,6 +136,7 @@ EpochRun::~EpochRun() {
 void EpochRun::complete_report(const ReportRequest& request, WorkerReport& report) {
   GroupProgress progress = group_ ? group_->get_progress() : GroupProgress{};
   report.has_joined = true;
+  report.is_paused = pause_point_.is_paused();
   report.usage = attempt_.usage_meter.get_usage(get_bytes_sent());
   report.counters = health_probe_.get_counters();
   for (std::jthread& thread : rank_threads_) report.counters.rank_cpu_seconds += get_cpu_seconds(thread);
@@ -260,6 +268,11 @@ void EpochRun::catch_errors(const std::function<void()>& function) {
     spdlog::error("event=rank_failed job={} epoch={} error=\"{}\"", job_.name, job_.revision, error.what());
     abort_ranks({error.what(), classify_error(error)});
   }
+}
+
+bool EpochRun::is_aborted() {
+  const std::lock_guard lock(mutex_);
+  return !error_.message.empty();
 }
 
 void EpochRun::abort_ranks(EpochError error) {

@@ -9,6 +9,7 @@
 #include "job/worker/committer.h"
 #include "job/worker/health_probe.h"
 #include "job/worker/oom_kill_marker.h"
+#include "job/worker/pause_point.h"
 
 namespace dfamin {
 
@@ -48,6 +49,7 @@ class EpochRun {
   /// Turns an exception of `function` into the error of the epoch.
   void catch_errors(const std::function<void()>& function);
   void abort_ranks(EpochError error);
+  bool is_aborted();
 
   NodeContext node_;
   const Job job_;
@@ -59,6 +61,7 @@ class EpochRun {
   std::unique_ptr<NetworkGroup> group_;  ///< Null if the start failed.
   std::optional<CollectiveTrace> trace_;
   HealthProbe health_probe_;
+  PausePoint pause_point_;
 
   std::mutex
       mutex_;  ///< Guards `error_`, `rank_thread_ids_` and the pointer `committer_`, which only rank 0 sets.

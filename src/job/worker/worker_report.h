@@ -69,6 +69,7 @@ struct WorkerReport {
   bool has_joined = false;  ///< The node runs the requested epoch. Otherwise the fields below are unset.
 
   EpochError error;
+  bool is_paused = false;  ///< See PausePoint.
   WorkerUsage usage;
   ActivityCounters counters;
   double round_trip_seconds = 0;  ///< The lowest recent mean among a few other nodes.

@@ -1,0 +1,49 @@
+#include "job/worker/pause_point.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/file.h"
+
+namespace dfamin {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PauseCondition, phase, round, step, is_save)
+
+PausePoint::PausePoint(const std::string& job_name, std::function<bool()> is_aborted)
+    : is_aborted_(std::move(is_aborted)) {
+  const char* directory = secure_getenv("DFAMIN_TEST_PAUSE_DIRECTORY");
+  if (directory == nullptr) return;
+  condition_file_ = std::filesystem::path(directory) / (job_name + ".pause");
+  condition_ = read_condition();
+}
+
+void PausePoint::pause_if_reached(const Progress& progress, std::string_view step_name, bool is_save) {
+  constexpr std::chrono::milliseconds kPollInterval{20};
+  const std::string_view phase_name = get_phase_name(progress.phase);
+  const auto is_reached = [&](const PauseCondition& condition) {
+    return (condition.phase.empty() || condition.phase == phase_name) && progress.round >= condition.round &&
+           (condition.step.empty() || condition.step == step_name) && (is_save || !condition.is_save);
+  };
+  while (condition_ && is_reached(*condition_) && !is_aborted_()) {
+    const nlohmann::json position =
+        PauseCondition{std::string(phase_name), progress.round, std::string(step_name), is_save};
+    const nlohmann::json marker = {{"condition", *condition_}, {"position", position}};
+    spdlog::info("event=job_paused file={} position={}", condition_file_.string(), position.dump());
+    is_paused_ = true;
+    write_file_atomically(condition_file_.string() + "d", marker.dump());
+    while (read_condition() == condition_ && !is_aborted_()) std::this_thread::sleep_for(kPollInterval);
+    is_paused_ = false;
+    condition_ = read_condition();
+  }
+}
+
+std::optional<PauseCondition> PausePoint::read_condition() const {
+  std::ifstream stream(condition_file_);
+  if (!stream) return std::nullopt;
+  return nlohmann::json::parse(stream).get<PauseCondition>();
+}
+
+}  // namespace dfamin
