@@ -1,20 +1,18 @@
 """A short set of fault schedules. docs/testing.md shows how to run longer campaigns."""
 
-import itertools
-
 import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, PREVIOUS_BINARY
 
 from .campaign import Campaign
+from .clients.workloads import DEFAULT_WORKLOADS
 from .injector.sandbox import find_missing_requirement
-from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, split_schedule_name
+from .injector.schedule_names import GENERATORS_BY_PREFIX, NAMED_SCHEDULES, get_schedule, split_schedule_name
 
 # The longest come first.
 SEEDS = ("unequal1", "checkpoint3", "frequent2", "zone1", "tenth1", "adjacent1", "spill6", "renumber4",
          "relay5", "steal2", "batch2", "phase1", "hash1", "burst1", "long6", "disk1", "memory1", "1", "11")
 UPGRADE_SEED = "upgrade1"
-# Most named schedules mainly wait. They alternate with the seeds, so that fewer large jobs run at once.
-SCHEDULE_NAMES = [name for pair in itertools.zip_longest(SEEDS, NAMED_SCHEDULES) for name in pair if name]
+MAX_LIGHT_NODE_COUNT = 7
 EXPECTED_POSTPONEMENT_COUNTS = {"reboot_overlap": 1, "tolerated_reboot_overlap": 1}
 # Without these, the schedule has missed its purpose.
 REQUIRED_COVERAGE = {
@@ -29,33 +27,32 @@ REQUIRED_COVERAGE = {
     "memory1": ["recoveries for lack of memory"],
     "checkpoint3": ["jobs recomputed"],
 }
-# Open bugs that show in some runs of a schedule: the rules that each violates, and its description.
-KNOWN_VIOLATIONS = {
-    "frequent2": ({"stall", "minority_progress"}, "on busy cores, recoveries fill the time between kills"),
-    "unequal1": ({"stall", "minority_progress"},
-                 "on busy cores, the thousands of exchanges of a deep job take minutes"),
-}
+
+
+def mark_schedule(name):
+    """A small cluster of single threads with small jobs mostly waits."""
+    schedule = get_schedule(name)
+    is_light = (schedule.workloads == DEFAULT_WORKLOADS and schedule.node_count <= MAX_LIGHT_NODE_COUNT
+                and schedule.cluster_options.thread_count == 1)
+    return pytest.param(name, marks=[] if is_light else [pytest.mark.compute_bound])
 
 
 @pytest.fixture(scope="module")
-def campaign(tmp_path_factory):
+def campaign(tmp_path_factory, run_directory):
     if requirement := find_missing_requirement():
         pytest.skip(requirement)
-    return Campaign(tmp_path_factory.mktemp("campaign"))
+    return Campaign(tmp_path_factory.mktemp("campaign"), input_directory=run_directory / "schedule-inputs")
 
 
-@pytest.mark.parametrize("name", SCHEDULE_NAMES)
+@pytest.mark.parametrize("name", map(mark_schedule, (*SEEDS, *NAMED_SCHEDULES)))
 def test_schedule_violates_no_guarantee(campaign, name):
     outcome = campaign.run_schedule(name)
-    known_rules, known_bug = KNOWN_VIOLATIONS.get(name, (set(), ""))
-    assert [violation for violation in outcome.violations if violation.rule not in known_rules] == []
+    assert outcome.violations == []
     assert outcome.coverage["downloads"] > 0
     for counter_name in REQUIRED_COVERAGE.get(name, []):
         assert outcome.coverage[counter_name] > 0, outcome.coverage
     if name in NAMED_SCHEDULES:
         assert outcome.coverage["progress checks postponed"] == EXPECTED_POSTPONEMENT_COUNTS.get(name, 0)
-    if outcome.violations:
-        pytest.xfail(f"{known_bug}: {outcome.violations[0]}")
 
 
 def test_every_kind_of_schedule_has_a_seed():
@@ -63,7 +60,8 @@ def test_every_kind_of_schedule_has_a_seed():
 
 
 @pytest.mark.skipif(not PREVIOUS_BINARY, reason=MISSING_BINARY_MESSAGE)
-def test_upgrade_under_load_violates_no_guarantee(campaign):
-    outcome = campaign.run_schedule(UPGRADE_SEED)
+@pytest.mark.parametrize("name", [mark_schedule(UPGRADE_SEED)])
+def test_upgrade_under_load_violates_no_guarantee(campaign, name):
+    outcome = campaign.run_schedule(name)
     assert outcome.violations == []
     assert outcome.coverage["downloads"] > 0

@@ -1,5 +1,4 @@
 import itertools
-import shutil
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -17,8 +16,7 @@ def run_cluster(tmp_path_factory, node_count):
         yield cluster
     finally:
         cluster.stop_nodes()
-        for data_directory in cluster.directory.glob("node-*/data"):
-            shutil.rmtree(data_directory)
+        cluster.delete_data()
 
 
 @pytest.fixture(scope="session")
@@ -51,7 +49,7 @@ def start_small_cluster(tmp_path):
 
     yield start
     clusters[0].stop_nodes()
-    shutil.rmtree(clusters[0].directory)
+    clusters[0].delete_data()
 
 
 @pytest.fixture

@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import signal
 import ssl
 import subprocess
@@ -17,6 +18,7 @@ from urllib.parse import urlsplit
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("DFAMIN_BINARY", PROJECT_DIRECTORY / "build/release/dfamin")).resolve()
 TIMEOUT_SECONDS = 300
+NODE_THREAD_COUNT = 2  # On any machine, so that every node has several ranks.
 
 
 def wait_until(get_value):
@@ -76,10 +78,17 @@ class LocalCluster(CommandRunner):
         self.environment["DFAMIN_CONFIG"] = str(self.config_file)
 
     def start_nodes(self, *options):
+        if "--threads" not in options and not (self.directory / "node-0").exists():
+            options = (*options, "--threads", NODE_THREAD_COUNT)
         self.run("cluster", "up", "--nodes", self.node_count, "--directory", self.directory, *options)
 
     def stop_nodes(self):
         self.run("cluster", "down", "--directory", self.directory)
+
+    def delete_data(self):
+        """Frees the disk, and keeps the logs. Requires that the nodes are stopped."""
+        for data_directory in self.directory.glob("node-*/data"):
+            shutil.rmtree(data_directory)
 
     def get_process_id(self, node_id):
         return int((self.directory / f"node-{node_id}/node.pid").read_text())

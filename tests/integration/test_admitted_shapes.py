@@ -7,7 +7,6 @@ import math
 import os
 import random
 import re
-import shutil
 import subprocess
 from dataclasses import dataclass
 
@@ -106,13 +105,16 @@ def check_completion(dfamin, directory, scenario):
         status = cluster.run_json("status", "job", exit_code=None)
     finally:
         cluster.stop_nodes()
-        shutil.rmtree(directory)
+        cluster.delete_data()
+        for automaton_file in directory.glob("*.dfa*"):
+            automaton_file.unlink()
     print(status["recoveries"])
     assert (status["state"], status["attempt"]) == ("complete", 1), status["reason"]
     for field in ("digest", "numbering_digest"):
         assert status[field] == expected[field]
 
 
+@pytest.mark.compute_bound
 @pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
 def test_random_shape_completes_on_the_least_memory(dfamin, tmp_path, seed):
     check_completion(dfamin, tmp_path, draw_scenario(seed))
@@ -127,6 +129,7 @@ SKEWED_SCENARIOS = {
 }
 
 
+@pytest.mark.compute_bound
 @pytest.mark.parametrize("name", SKEWED_SCENARIOS)
 def test_skewed_shape_completes_on_the_least_memory(dfamin, tmp_path, name):
     check_completion(dfamin, tmp_path, SKEWED_SCENARIOS[name])

@@ -40,6 +40,7 @@ def mutant_binary(tmp_path_factory):
     return build_mutant_binary(mutants, tmp_path_factory.mktemp("mutants"))
 
 
+@pytest.mark.compute_bound
 def test_mutants_yield_no_result(mutant_binary, small_input, start_cluster, monkeypatch, tmp_path):
     """One test, because each test process would build the binary again."""
     monkeypatch.setattr(local_cluster, "BINARY", mutant_binary)

@@ -3,6 +3,7 @@
 import fcntl
 import hashlib
 import json
+import random
 import re
 import subprocess
 from array import array
@@ -98,11 +99,11 @@ def prepare_workload(arguments: str, directory: Path) -> Workload:
 
 def prepare_workloads(cache_directory: Path, arguments: Sequence[str]) -> list[Workload]:
     """Concurrent callers may share `cache_directory`."""
-    workloads = []
-    for entry in arguments:
+    workloads = {}
+    for entry in random.sample(arguments, len(arguments)):  # Concurrent callers prepare different ones.
         directory = cache_directory / re.sub(r"\W+", "-", entry)
         directory.mkdir(parents=True, exist_ok=True)
         with (directory / "lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            workloads.append(prepare_workload(entry, directory))
-    return workloads
+            workloads[entry] = prepare_workload(entry, directory)
+    return [workloads[entry] for entry in arguments]
