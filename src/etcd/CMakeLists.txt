@@ -1,1 +1,1 @@
-dfamin_add_module(dfamin_config PkgConfig::isal)
+dfamin_add_module(dfamin_records PkgConfig::isal)

@@ -1,9 +1,9 @@
 #include "node/node.h"
 
 #include "base/file.h"
-#include "job/records/job_lifecycle.h"
 #include "node/audit_record.h"
 #include "node/node_job_service.h"
+#include "node/published_job_service.h"
 
 namespace dfamin {
 
@@ -36,9 +36,10 @@ Node::Node(NodeConfig config)
                    return get_audit_record(membership_).get_readability(job) == Readability::kLost;
                  }),
       status_poller_(context_),
-      garbage_collection_("garbage collection", 1s, [this] { collect_garbage(); }),
+      garbage_collection_("garbage collection", 200ms, [this] { collect_garbage(); }),
       maintenance_("maintenance", 2s, [this] { run_coordinator_maintenance(); }),
-      job_service_(create_job_service(context_, status_poller_)),
+      job_service_(create_published_job_service(create_job_service(context_, status_poller_), context_,
+                                                publications_)),
       token_reload_("reloading the tokens", 1s,
                     [this] {
                       const AccessTokens tokens = load_access_tokens(config_.file);
@@ -59,16 +60,12 @@ Node::~Node() {
 }
 
 void Node::collect_garbage() {
-  if (membership_.get_view()->version != config_.program_version) return;
-  // The nodes take turns, so that etcd serves about this many of their reads a second.
-  constexpr std::size_t kNodesPerTurn = 10;
-  const std::size_t turn_count = membership_.get_view()->nodes.size() / kNodesPerTurn + 1;
-  if ((++collection_turn_ + config_.address.id) % turn_count != 0) return;
-  if (mirror_.get_snapshot()->revision <= collected_revision_) return;
-  const RangeResult records = context_.etcd.get_confirmed_prefix(kRecordPrefix);
-  const RangeResult tombstones = context_.etcd.get_confirmed_prefix(kTombstonePrefix, records.revision);
-  storage_.delete_ended_jobs(list_ended_jobs(records.entries, tombstones.entries));
-  collected_revision_ = records.revision;
+  const std::uint64_t end_count = record_store_.get_published_end_count();
+  if (std::exchange(collected_end_count_, end_count) == end_count) return;
+  EndedJobs ended_jobs;
+  for (const JobHeader& job : record_store_.list_published_ends())
+    (job.has_result ? ended_jobs.complete_ids : ended_jobs.discarded_ids).insert(job.id);
+  storage_.delete_ended_jobs(std::move(ended_jobs));
 }
 
 void Node::run_coordinator_maintenance() {

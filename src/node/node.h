@@ -1,5 +1,7 @@
 #pragma once
 
+#include "job/publication/member_service.h"
+#include "job/publication/publication_service.h"
 #include "job/scheduler/scheduler.h"
 #include "job/scheduler/status_poller.h"
 #include "job/transfer/upload_expiry.h"
@@ -10,6 +12,7 @@
 #include "node/peer_connector.h"
 #include "node/segment_collector.h"
 #include "node/storage_binding.h"
+#include "records/record_file.h"
 #include "server/api_server.h"
 
 namespace dfamin {
@@ -29,6 +32,9 @@ class Node {
   Transport transport_;
   GroupRegistry groups_;
   Membership membership_;
+  RecordFile record_file_{config_.data_directory / "records"};
+  RecordStore record_store_{record_file_};
+  MemberService member_service_{transport_, record_store_};
   PeerConnector connector_{config_, transport_, membership_};
   EtcdPlacementRegister placement_register_;
   StorageService storage_;
@@ -36,17 +42,18 @@ class Node {
   JobMirror mirror_;
   Subscription job_subscription_;
   const NodeContext context_;
+  PublicationService publication_service_{context_, record_store_};
+  PublicationClient publications_{context_};
   Worker worker_;
   Scheduler scheduler_;
   StatusPoller status_poller_;
   DataAuditor data_auditor_{context_, status_poller_};
   NodeDrainer node_drainer_{context_, status_poller_};
-  SegmentCollector segment_collector_{context_};
+  SegmentCollector segment_collector_{context_, publications_};
   DiskMonitor disk_monitor_{context_, status_poller_};
-  Revision collected_revision_ = 0;  // Only `garbage_collection_` uses this member and the next.
-  std::size_t collection_turn_ = 0;
+  std::uint64_t collected_end_count_ = 0;  ///< Only `garbage_collection_` uses it.
   PeriodicTask garbage_collection_;
-  UploadExpiry upload_expiry_{context_};
+  UploadExpiry upload_expiry_{context_, publications_};
   PeriodicTask maintenance_;
   const std::unique_ptr<JobService> job_service_;
   AccessControl access_{config_.tokens, [this] { return membership_.is_drained(); },

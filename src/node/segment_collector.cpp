@@ -22,22 +22,26 @@ constexpr int kPauseFactor = 2;
 constexpr std::array kCollectedRetentions = {Retention::kSave, Retention::kScratch, Retention::kResult,
                                              Retention::kCheckpoint};
 
-/// Reads both records at one revision. A damaged database that lacks the progress would delete a checkpoint.
-std::optional<Job> find_confirmed_job(EtcdClient& etcd, const std::string& name) {
-  const JobKeys keys(name);
-  const RangeResult records = etcd.get_confirmed_prefix(keys.record);
-  if (records.entries.empty() || records.entries[0].key != keys.record) return std::nullopt;
-  Job job = decode_job(records.entries[0]);
-  const RangeResult progress = etcd.get_confirmed_prefix(keys.progress, records.revision);
-  if (!progress.entries.empty() && progress.entries[0].key == keys.progress)
-    job.progress = decode_record(progress.entries[0].value).get<ProgressRecord>();
+/// Returns the job as of a revision that is published. After a rebuild of etcd, the job could otherwise
+/// resume from an earlier checkpoint than the one whose segments were kept.
+std::optional<Job> find_published_job(EtcdClient& etcd, PublicationClient& publications,
+                                      const std::string& name) {
+  const Revision known_revision = publications.get_known_revision();
+  std::optional<Job> job = find_job(etcd, name);
+  if (!job || job->record.has_ended()) return std::nullopt;
+  const PublicationResult published = publications.await_publication({{name}});
+  // A damaged database that lacks the progress would delete a checkpoint.
+  const bool has_lost_write = published.job_revision <= job->read_revision &&
+                              published.job_revision != std::max(job->revision, job->progress_revision);
+  if (published.job_id != job->id || published.restoration_revision > known_revision || has_lost_write)
+    throw UnavailableError("the published record differs");
   return job;
 }
 
 }  // namespace
 
-SegmentCollector::SegmentCollector(const NodeContext& node)
-    : node_(node), task_("collecting unused segments", kCheckInterval, [this] {
+SegmentCollector::SegmentCollector(const NodeContext& node, PublicationClient& publications)
+    : node_(node), publications_(publications), task_("collecting unused segments", kCheckInterval, [this] {
         update_job_reserve();
         collect_all_jobs();
       }) {}
@@ -92,8 +96,8 @@ void SegmentCollector::collect_if_due(const Job& job, Schedule& schedule) {
 std::uint64_t SegmentCollector::collect_segments(const std::string& job_name,
                                                  std::span<const Retention> retentions,
                                                  LogListing log_listing) const {
-  const std::optional<Job> job = find_confirmed_job(node_.etcd, job_name);
-  if (!job || job->record.has_ended()) return 0;
+  const std::optional<Job> job = find_published_job(node_.etcd, publications_, job_name);
+  if (!job) return 0;
   const auto store = node_.storage.open_store(job->id);
   const std::stop_callback abort_on_stop(stop_source_.get_token(), [&] { store->abort_operations(); });
   return node_.storage.retain_segments(list_named_segments(*store, *job, log_listing), retentions);

@@ -4,7 +4,7 @@
 #include <stop_token>
 
 #include "base/periodic_task.h"
-#include "job/node_context.h"
+#include "job/publication/publication_client.h"
 #include "node/checkpoint_segments.h"
 
 namespace dfamin {
@@ -13,7 +13,7 @@ namespace dfamin {
 /// each unfinished job name, and has all nodes delete the others that the job can no longer name.
 class SegmentCollector {
  public:
-  explicit SegmentCollector(const NodeContext& node);
+  SegmentCollector(const NodeContext& node, PublicationClient& publications);
   ~SegmentCollector();
 
  private:
@@ -33,6 +33,7 @@ class SegmentCollector {
                                  LogListing log_listing) const;
 
   const NodeContext node_;
+  PublicationClient& publications_;
   std::stop_source stop_source_;
 
   // Only `task_` uses this group.

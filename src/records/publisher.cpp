@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxStepCount = 256;
 
-bool is_deleted(const StoredJob& job) { return job.header.stage == JobStage::kDeleted; }
+bool is_deleted(const StoredJob& job) { return job.header.stage == RecordStage::kDeleted; }
 
 }  // namespace
 

@@ -61,8 +61,8 @@ Value read_field(ByteReader& reader) {
   Value value{};
   if constexpr (std::is_same_v<Value, bool>) {
     value = read_tag(reader, 1) != 0;
-  } else if constexpr (std::is_same_v<Value, JobStage>) {
-    value = static_cast<JobStage>(read_tag(reader, static_cast<std::size_t>(JobStage::kDeleted)));
+  } else if constexpr (std::is_same_v<Value, RecordStage>) {
+    value = static_cast<RecordStage>(read_tag(reader, static_cast<std::size_t>(RecordStage::kDeleted)));
   } else if constexpr (std::is_scalar_v<Value>) {
     value = reader.read_value<Value>();
   } else if constexpr (std::is_same_v<Value, std::string>) {

@@ -19,7 +19,7 @@ std::optional<JobChange> compute_job_change(const StoredJob* own, const StoredJo
   const bool is_higher = is_higher_header(other.header, own->header);
   JobChange change{{is_higher ? other.header : own->header}};
   JobHeader& header = change.job.header;
-  if (header.stage == JobStage::kDeleted)
+  if (header.stage == RecordStage::kDeleted)
     return is_higher ? std::optional(JobChange{{header}, true}) : std::nullopt;
   if (own->header.end_id == other.header.end_id)
     header.end_revision = std::min(own->header.end_revision, other.header.end_revision);

@@ -162,7 +162,7 @@ void RecordSet::apply_alternative(const JobChange& change) {
     digest -= hash_header(job.header);
   }
   names_.erase({job.header.name, header.id});
-  if (header.stage != JobStage::kDeleted) names_.emplace(header.name, header.id);
+  if (header.stage != RecordStage::kDeleted) names_.emplace(header.name, header.id);
   job.header = header;
   digest += hash_header(header);
   observe_revision(header.generation, header.revision);

@@ -5,7 +5,7 @@
 namespace dfamin {
 namespace {
 
-bool has_ended(const JobHeader& header) { return header.stage >= JobStage::kEnded; }
+bool has_ended(const JobHeader& header) { return header.stage >= RecordStage::kEnded; }
 
 }  // namespace
 
@@ -22,7 +22,7 @@ PublishReply RecordStore::handle_publication(const PublishRequest& request) {
   PublishReply reply{.status = PublishStatus::kHigherGeneration};
   if (!is_superseded(request.generation)) {
     reply.status = PublishStatus::kSynced;
-    content_.state.promise = std::max(content_.state.promise, request.generation);
+    raise_promise(request.generation);
     confirm_publication(request.published_digest);
     for (const ChangeStep& step : request.steps) {
       if (step.base_digest != records.get_digest()) continue;
@@ -45,9 +45,14 @@ PublishReply RecordStore::handle_publication(const PublishRequest& request) {
 
 Generation RecordStore::save_promise(const Generation& generation) {
   const std::lock_guard lock(mutex_);
-  content_.state.promise = std::max(content_.state.promise, generation);
+  raise_promise(generation);
   save_changes();
   return content_.state.promise;
+}
+
+RecordSet RecordStore::copy_records() const {
+  const std::lock_guard lock(mutex_);
+  return content_.records;
 }
 
 bool RecordStore::has_seen_publication() const {
@@ -67,6 +72,10 @@ std::vector<JobHeader> RecordStore::list_published_ends() const {
 std::uint64_t RecordStore::get_published_end_count() const {
   const std::lock_guard lock(mutex_);
   return published_end_count_;
+}
+
+void RecordStore::raise_promise(const Generation& generation) {
+  if (generation.counter > content_.state.promise.counter) content_.state.promise = generation;
 }
 
 bool RecordStore::is_superseded(const Generation& generation) const {

@@ -42,8 +42,8 @@ class RecordStore {
 
   PublishReply handle_publication(const PublishRequest& request);
 
-  /// Raises the promise to `generation`, unless it is higher, and returns the promise. From then on, the
-  /// publications of generations with a lower counter are refused.
+  /// Raises the promise to `generation` if that has a higher counter, and returns the promise. From then on,
+  /// the publications of generations with a lower counter are refused.
   Generation save_promise(const Generation& generation);
 
   /// Returns the result of `read` for the StoreContent, which does not change meanwhile.
@@ -52,6 +52,9 @@ class RecordStore {
     save_changes();
     return read(std::as_const(content_));
   }
+
+  /// Works even if the disk fails, and so may include records that are not durable.
+  RecordSet copy_records() const;
 
   /// Whether the store has had all records of a completed publication since its construction.
   bool has_seen_publication() const;
@@ -63,6 +66,7 @@ class RecordStore {
 
  private:
   // These require that `mutex_` is held.
+  void raise_promise(const Generation& generation);
   bool is_superseded(const Generation& generation) const;
   void confirm_publication(std::uint64_t published_digest);
   PublishStatus merge_comparison(const RecordComparison& comparison, RecordOffer& reply_offer);

@@ -21,7 +21,7 @@ using Revision = std::int64_t;
 /// other record of the same subject replaces them.
 inline constexpr Generation kDemotedGeneration{.counter = -1};
 
-enum class JobStage : std::uint8_t { kUploading, kSealed, kEnded, kDeleted };
+enum class RecordStage : std::uint8_t { kUploading, kSealed, kEnded, kDeleted };
 
 struct StoredValue {
   Revision revision = 0;  ///< The mod_revision of its etcd key.
@@ -39,7 +39,7 @@ inline constexpr const char* kHeadKey = "record";
 struct JobHeader {
   JobId id = 0;
   Generation generation;
-  JobStage stage = JobStage::kUploading;
+  RecordStage stage = RecordStage::kUploading;
   std::string name;           ///< Empty for a deleted job.
   Revision revision = 0;      ///< Of the head entry or the tombstone.
   std::uint64_t end_id = 0;   ///< Differs between two ends of a job, and survives a rewrite of the head.

@@ -70,6 +70,7 @@ struct Operation {
   LeaseId lease = 0;
   std::string end_key;
   std::size_t limit = 0;
+  bool is_count_only = false;
 
   bool is_read() const { return type == Type::kGet || type == Type::kGetPrefix || type == Type::kGetRange; }
 };
@@ -77,6 +78,10 @@ struct Operation {
 inline Operation make_get(std::string key) { return {Operation::Type::kGet, std::move(key)}; }
 inline Operation make_get_prefix(std::string prefix) {
   return {Operation::Type::kGetPrefix, std::move(prefix)};
+}
+/// Returns only TransactionResult::key_counts, and reads no value.
+inline Operation make_count_prefix(std::string prefix) {
+  return {.type = Operation::Type::kGetPrefix, .key = std::move(prefix), .is_count_only = true};
 }
 /// Gets the first `limit` keys from `first_key` up to but not including `end_key`; all of them if `limit` is
 /// 0.

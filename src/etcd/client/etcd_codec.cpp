@@ -73,6 +73,7 @@ json encode_range(const Operation& operation) {
     request["range_end"] = encode_base64(operation.end_key);
     request["limit"] = std::to_string(operation.limit);
   }
+  if (operation.is_count_only) request["count_only"] = true;
   return request;
 }
 

@@ -18,10 +18,6 @@ std::vector<Compare> compare_id_is_unused(JobId job_id) {
           compare_create_revision(get_id_lock_key(job_id), 0)};
 }
 
-Operation make_tombstone(JobId job_id, const std::string& name) {
-  return make_put(get_tombstone_key(job_id), encode_record({{"name", name}}));
-}
-
 /// What etcd has about one name and one ID at `revision`.
 struct IdUsage {
   Revision revision = 0;
@@ -69,6 +65,10 @@ std::optional<Job> insert_job(EtcdClient& etcd, const std::string& name, JobId j
 }  // namespace
 
 std::string get_tombstone_key(JobId job_id) { return fmt::format("{}{:016x}", kTombstonePrefix, job_id); }
+
+Operation make_tombstone(JobId job_id, const std::string& name) {
+  return make_put(get_tombstone_key(job_id), encode_record({{"name", name}}));
+}
 
 JobId decode_tombstone_id(const std::string& key) {
   return std::stoull(key.substr(std::string_view(kTombstonePrefix).size()), nullptr, 16);

@@ -11,6 +11,7 @@ namespace dfamin {
 inline constexpr const char* kTombstonePrefix = "job/tombstone/";
 
 std::string get_tombstone_key(JobId job_id);
+Operation make_tombstone(JobId job_id, const std::string& name);
 JobId decode_tombstone_id(const std::string& key);
 
 /// Returns the record of an uploading job, without the fields that its creation assigns.

@@ -53,9 +53,12 @@ void UploadExpiry::check_upload(const Job& job) {
   if (period.saved_duration < expiry) {
     node_.etcd.commit_transaction(
         {is_idle, {make_put(keys.idle_time, encode_record({{"seconds", period.saved_duration.count()}}))}});
-  } else if (erase_job(node_.etcd, job, is_idle)) {
-    spdlog::warn("event=upload_expired job={} job_id={}", job.name, job.id);
+    return;
   }
+  // If etcd has lost the job's seal, this restores it, which changes the record.
+  publications_.await_publication({{job.name}});
+  if (erase_job(node_.etcd, job, is_idle))
+    spdlog::warn("event=upload_expired job={} job_id={}", job.name, job.id);
 }
 
 }  // namespace dfamin

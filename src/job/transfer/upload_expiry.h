@@ -1,6 +1,6 @@
 #pragma once
 
-#include "job/node_context.h"
+#include "job/publication/publication_client.h"
 
 namespace dfamin {
 
@@ -9,7 +9,8 @@ namespace dfamin {
 /// thread-safe.
 class UploadExpiry {
  public:
-  explicit UploadExpiry(const NodeContext& node) : node_(node) {}
+  UploadExpiry(const NodeContext& node, PublicationClient& publications)
+      : node_(node), publications_(publications) {}
 
   /// The coordinator calls it every few seconds.
   void expire_uploads();
@@ -24,6 +25,7 @@ class UploadExpiry {
   void check_upload(const Job& job);
 
   NodeContext node_;
+  PublicationClient& publications_;
   std::map<std::string, IdlePeriod> periods_;  ///< By job name.
 };
 

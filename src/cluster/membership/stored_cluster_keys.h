@@ -1,0 +1,24 @@
+// The etcd keys of the cluster module that every member stores. See docs/records.md.
+#pragma once
+
+#include "cluster/membership/cluster_view.h"
+#include "records/stored_records.h"
+
+namespace dfamin {
+
+inline constexpr const char* kMemberListKey = "scrubbed/cluster/members";
+
+/// Returns the puts of kMemberListKey and kMemberChangesKey.
+std::vector<Operation> make_member_operations(const MemberList& list);
+/// `value` is that of kMemberListKey. The result has no generation.
+MemberList decode_member_list(const std::string& value);
+
+/// Whether `key` belongs to the ClusterRecord: it is under kViewPrefix or kDrainedPrefix, and describes
+/// neither a process nor a member of one etcd.
+bool is_stored_cluster_key(const std::string& key);
+
+/// Returns the members that the list should have. A node is added only while it is alive, so that the change
+/// can complete.
+std::set<NodeId> choose_members(const ClusterView& view, const MemberList& list);
+
+}  // namespace dfamin

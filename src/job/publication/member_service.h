@@ -1,0 +1,26 @@
+#pragma once
+
+#include <atomic>
+#include <boost/asio/thread_pool.hpp>
+
+#include "records/record_store.h"
+
+namespace dfamin {
+
+/// Passes the coordinator's requests to the node's store, on a thread of its own.
+class MemberService {
+ public:
+  MemberService(Transport& transport, RecordStore& store);
+  ~MemberService();
+
+ private:
+  void handle_request(ByteSpan request, const Responder& responder);
+
+  Transport& transport_;
+  RecordStore& store_;
+  std::atomic<int> pending_count_ = 0;
+  bool has_failed_ = false;  ///< Only `pool_` uses it.
+  boost::asio::thread_pool pool_{1};
+};
+
+}  // namespace dfamin

@@ -1,0 +1,56 @@
+// How any node waits for a publication. See docs/records.md.
+#pragma once
+
+#include <atomic>
+
+#include "job/node_context.h"
+#include "records/stored_records.h"
+
+namespace dfamin {
+
+inline constexpr MethodId kPublishMethod = 210;             ///< PublishRequest to PublishReply.
+inline constexpr MethodId kAwaitPublicationMethod = 211;    ///< PublicationDemand to PublicationResult.
+inline constexpr MethodId kListRecordProblemsMethod = 212;  ///< Empty request to strings.
+
+/// The coordinator gives up a publication that lacks a majority for this long.
+inline constexpr std::chrono::seconds kPublicationTimeout{3};
+
+struct PublicationDemand {
+  std::vector<std::string> job_names;
+  /// If not 0, the one job is not read from etcd if its stored head has at least this revision.
+  Revision sufficient_head_revision = 0;
+  bool compares_all_jobs = false;
+  Revision fencing_token = 0;  ///< Of the coordinator that the sender knows. await_publication sets it.
+};
+
+struct PublicationResult {
+  Revision read_revision = 0;
+  Revision restoration_revision = 0;    ///< An earlier read of etcd may lack an adopted record.
+  Revision latest_change_revision = 0;  ///< Of any job's head or tombstone.
+  // These describe the published job with the first of the names.
+  JobId job_id = 0;  ///< 0 if there is none.
+  RecordStage stage = RecordStage::kDeleted;
+  Revision job_revision = 0;  ///< The higher of those of its head and its progress.
+};
+
+/// Thread-safe.
+class PublicationClient {
+ public:
+  explicit PublicationClient(const NodeContext& node) : node_(node) {}
+
+  /// Returns once a majority of the members has synced a read of etcd that began after this call. Outlasts a
+  /// brief failure or an election. Throws UnavailableError.
+  PublicationResult await_publication(PublicationDemand demand);
+
+  /// Every later linearizable read of this node includes the restorations up to the result.
+  Revision get_known_revision() const;
+
+  /// Returns what keeps the coordinator from publishing or adopting records, or nothing if it is silent.
+  std::vector<std::string> fetch_problems() const;
+
+ private:
+  const NodeContext node_;
+  std::atomic<Revision> read_revision_ = 0;  ///< Of a recent result.
+};
+
+}  // namespace dfamin

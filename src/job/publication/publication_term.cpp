@@ -1,0 +1,208 @@
+#include "job/publication/publication_term.h"
+
+#include <absl/random/random.h>
+#include <fmt/format.h>
+
+#include "cluster/membership/records.h"
+#include "cluster/membership/stored_cluster_keys.h"
+
+namespace dfamin {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Each job is compared with etcd once in this many periodic publications.
+constexpr std::uint64_t kComparisonPeriod = 60;
+constexpr auto kMaxWaitInterval = 50ms;
+/// An adoption takes four rounds. More mean that etcd keeps changing or losing what is restored.
+constexpr int kMaxRoundCount = 16;
+constexpr std::size_t kMaxNamedCount = 10;
+
+std::uint64_t draw_random_id() { return absl::Uniform<std::uint64_t>(absl::BitGen()) | 1; }
+
+std::string_view describe_refusal(PublishStatus status) {
+  if (status == PublishStatus::kHigherGeneration) return "it belongs to a later rebuild of etcd";
+  if (status == PublishStatus::kOtherMembers) return "etcd lacks a change of the members that it has stored";
+  return "etcd has lost revisions that it has stored";
+}
+
+}  // namespace
+
+PublicationTerm::PublicationTerm(const NodeContext& node, const Coordinator& coordinator, RecordSet records,
+                                 std::shared_ptr<WakeupSignal> wakeup)
+    : node_(node),
+      coordinator_(coordinator),
+      wakeup_(std::move(wakeup)),
+      database_(node.etcd, coordinator.get_fence()),
+      publisher_(database_, std::move(records), draw_random_id),
+      exchange_(node.transport, publisher_, wakeup_) {}
+
+void PublicationTerm::publish_records(std::span<const PublicationDemand> demands, bool is_periodic,
+                                      const std::stop_token& stop_token) {
+  const auto view = node_.membership.get_view();
+  PublicationScope scope;
+  // The first node to register must not take itself for the whole cluster.
+  if (view->nodes.size() >= node_.config.initial_voters.size())
+    scope.initial_members = choose_members(*view, {});
+  for (const PublicationDemand& demand : demands) add_demand(demand, scope);
+  if (is_periodic) add_periodic_reads(scope);
+  scope.query.includes_cluster_record = has_cluster_record_changed();
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    publisher_.begin_round(scope);
+    scope.compares_all_jobs = false;
+    receivers_ = publisher_.list_members();
+    for (const auto& [node_id, node] : view->nodes) {
+      if (node.alive) receivers_.insert(node_id);
+      if (node.standby) receivers_.erase(node_id);
+    }
+    const Clock::time_point deadline = Clock::now() + kPublicationTimeout;
+    for (exchange_messages(); !publisher_.has_majority() && !publisher_.needs_new_round();
+         exchange_messages()) {
+      if (Clock::now() >= deadline || stop_token.stop_requested())
+        throw UnavailableError(describe_missing_majority());
+      wakeup_->wait_until(Clock::now() + kMaxWaitInterval);
+    }
+    if (publisher_.has_majority() && publisher_.finish_round()) {
+      announced_placement_digest_ =
+          std::exchange(published_placement_digest_, publisher_.get_records().get_placement_digest());
+      return;
+    }
+  }
+  throw UnavailableError(fmt::format("etcd still lacks records after {} rounds of adoption", kMaxRoundCount));
+}
+
+bool PublicationTerm::has_new_placement() const {
+  const auto mirror = node_.membership.get_mirror();
+  const auto entry = mirror->get_entries().find(kPlacementKey);
+  return announced_placement_digest_ != published_placement_digest_ ||
+         (entry != mirror->get_entries().end() &&
+          entry->second.mod_revision > publisher_.get_read_revision());
+}
+
+void PublicationTerm::exchange_messages() { exchange_.exchange_messages(receivers_); }
+
+void PublicationTerm::add_demand(const PublicationDemand& demand, PublicationScope& scope) const {
+  scope.compares_all_jobs |= demand.compares_all_jobs;
+  for (const std::string& name : demand.job_names) {
+    const StoredJob* job = find_job(name);
+    if (demand.sufficient_head_revision == 0 || job == nullptr ||
+        job->header.revision < demand.sufficient_head_revision)
+      scope.query.job_names.insert(name);
+  }
+}
+
+/// The mirror only selects what to read, so a stale one delays a publication, and falsifies none.
+void PublicationTerm::add_periodic_reads(PublicationScope& scope) {
+  const auto mirror = node_.membership.get_mirror();
+  const auto snapshot = node_.mirror.get_snapshot();
+  const std::uint64_t turn = ++periodic_count_ % kComparisonPeriod;
+  std::set<std::string> changed_names;
+  for (const auto& [name, job] : snapshot->jobs) {
+    const StoredJob* stored = publisher_.get_records().find_job(job->id);
+    if (stored == nullptr || stored->header.revision != job->revision) changed_names.insert(name);
+    if (job->record.has_epoch() || job->id % kComparisonPeriod == turn) scope.query.job_names.insert(name);
+  }
+  Revision latest_revision = 0;
+  for (const auto& [job_id, job] : publisher_.get_records().get_jobs()) {
+    if (publisher_.get_unadopted_ids().contains(job_id)) continue;
+    latest_revision = std::max(latest_revision, job.header.revision);
+    const Job* mirrored = snapshot->find_job(job.header.name);
+    if (job.header.stage != RecordStage::kDeleted && (mirrored == nullptr || mirrored->id != job_id))
+      changed_names.insert(job.header.name);
+  }
+  // The mirror does not show the tombstone of a job that it never had.
+  const auto marker = mirror->get_entries().find(kLatestDeletionKey);
+  const Revision change_revision = marker == mirror->get_entries().end() ? 0 : marker->second.mod_revision;
+  if (turn == 0 ||
+      (changed_names.empty() && change_revision > std::max(latest_revision, compared_change_revision_))) {
+    scope.compares_all_jobs = true;
+    compared_change_revision_ = change_revision;
+  }
+  scope.query.job_names.merge(changed_names);
+}
+
+bool PublicationTerm::has_cluster_record_changed() const {
+  const auto mirror = node_.membership.get_mirror();
+  const std::map<std::string, std::string>& stored = publisher_.get_records().get_cluster_record().entries;
+  auto stored_entry = stored.lower_bound(kMirroredPrefix);
+  for (const auto& [key, entry] : mirror->get_entries()) {
+    if (!is_in_cluster_record(key)) continue;
+    if (stored_entry == stored.end() || stored_entry->first != key || stored_entry->second != entry.value)
+      return true;
+    ++stored_entry;
+  }
+  return stored_entry != stored.end();
+}
+
+const StoredJob* PublicationTerm::find_job(const std::string& name) const {
+  for (const JobId job_id : publisher_.get_records().list_job_ids(name)) {
+    if (!publisher_.get_unadopted_ids().contains(job_id)) return publisher_.get_records().find_job(job_id);
+  }
+  return nullptr;
+}
+
+PublicationResult PublicationTerm::make_result(const PublicationDemand& demand) const {
+  PublicationResult result{publisher_.get_read_revision(), publisher_.get_restoration_revision(),
+                           database_.get_latest_change_revision()};
+  const StoredJob* job = demand.job_names.empty() ? nullptr : find_job(demand.job_names[0]);
+  if (job == nullptr) return result;
+  result.job_id = job->header.id;
+  result.stage = job->header.stage;
+  const auto progress = job->entries.find(kProgressEntryKey);
+  result.job_revision =
+      std::max(job->header.revision, progress == job->entries.end() ? 0 : progress->second.revision);
+  return result;
+}
+
+bool PublicationTerm::advance_members() {
+  return publisher_.change_members(
+      choose_members(*node_.membership.get_view(), publisher_.get_records().get_members()));
+}
+
+std::string PublicationTerm::describe_missing_majority() const {
+  const std::set<NodeId> members = publisher_.list_members();
+  if (members.empty()) return "the first nodes of the cluster have not all registered yet";
+  std::vector<NodeId> missing_members;
+  std::ranges::set_difference(members, publisher_.list_acknowledged_nodes(),
+                              std::back_inserter(missing_members));
+  const std::size_t named_count = std::min(missing_members.size(), kMaxNamedCount);
+  std::string message =
+      fmt::format("only {} of {} members have synced them, which is no majority; missing: node {}{}",
+                  members.size() - missing_members.size(), members.size(),
+                  fmt::join(std::span(missing_members).first(named_count), ", "),
+                  named_count < missing_members.size() ? " and more" : "");
+  const std::map<NodeId, PublishStatus> refusals = publisher_.list_refusals();
+  const std::map<NodeId, std::string> errors = exchange_.list_errors();
+  for (const NodeId node : missing_members) {
+    if (refusals.contains(node))
+      return fmt::format("{} (node {}: {})", message, node, describe_refusal(refusals.at(node)));
+  }
+  for (const NodeId node : missing_members) {
+    if (errors.contains(node)) return fmt::format("{} (node {}: {})", message, node, errors.at(node));
+  }
+  return message;
+}
+
+std::vector<std::string> PublicationTerm::list_problems() const {
+  std::vector<std::string> problems;
+  for (const JobId job_id : publisher_.get_unadopted_ids()) {
+    if (problems.size() == kMaxNamedCount) break;
+    problems.push_back(fmt::format(
+        "Job {0} with ID {1} is from a fork of this cluster that had other nodes, and cannot be adopted. Its "
+        "data is kept. Submit it again, and free the space with `dfamin delete-fragments {1}`.",
+        publisher_.get_records().find_job(job_id)->header.name, job_id));
+  }
+  std::map<PublishStatus, std::vector<NodeId>> refusing_nodes;
+  for (const auto& [node, status] : publisher_.list_refusals()) {
+    if (receivers_.contains(node) && refusing_nodes[status].size() < kMaxNamedCount)
+      refusing_nodes[status].push_back(node);
+  }
+  for (const auto& [status, nodes] : refusing_nodes) {
+    problems.push_back(
+        fmt::format("Node {} refuses the job records, because {}. Run `dfamin cluster recover`.",
+                    fmt::join(nodes, ", "), describe_refusal(status)));
+  }
+  return problems;
+}
+
+}  // namespace dfamin
