@@ -134,8 +134,7 @@ NodeConfig load_node_config(const fs::path& file) {
       reader.read_count("failure_timeout_seconds", config.failure_timeout.count(), kMinimumLeaseSeconds));
   config.upload_expiry =
       std::chrono::seconds(reader.read_count("upload_expiry_seconds", config.upload_expiry.count(), 1));
-  config.repair_delay =
-      std::chrono::seconds(reader.read_count("repair_delay_seconds", config.repair_delay.count(), 1));
+  reader.read_value("repair_delay_seconds", 0U);  // Releases up to 0.4.0 wrote it. It has no effect.
   config.no_disk_rollback = reader.read_value("no_disk_rollback", false);
   read_resources(reader, config);
   read_paths(reader, config);
@@ -169,7 +168,6 @@ void save_node_config(const NodeConfig& config, const fs::path& file) {
   insert_tokens(table, "read_only_token", config.tokens.read_only);
   table.insert("failure_timeout_seconds", config.failure_timeout.count());
   table.insert("upload_expiry_seconds", config.upload_expiry.count());
-  table.insert("repair_delay_seconds", config.repair_delay.count());
   table.insert("disk_reserve_mib", static_cast<std::int64_t>(config.disk_reserve_bytes >> kMebibyteShift));
   if (config.no_disk_rollback) table.insert("no_disk_rollback", true);
   table.insert("initial_hosts", make_toml_array(config.initial_hosts));

@@ -78,8 +78,6 @@ struct NodeConfig {
   std::chrono::seconds failure_timeout{4};
   /// A job that stays in the state `uploading` without activity for this long is deleted.
   std::chrono::seconds upload_expiry{24 * 3600};
-  /// The fragments of a node that has been unhealthy for this long are rebuilt on other nodes.
-  std::chrono::seconds repair_delay = std::chrono::minutes(30);
   /// The free disk space that fragments leave to etcd and logs.
   std::uint64_t disk_reserve_bytes = std::uint64_t{1} << 30;
 

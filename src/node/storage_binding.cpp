@@ -1,5 +1,6 @@
 #include "node/storage_binding.h"
 
+#include "cluster/membership/outage_timers.h"
 #include "job/records/job_lifecycle.h"
 
 namespace dfamin {
@@ -29,7 +30,7 @@ StorageOptions make_storage_options(const NodeConfig& config) {
           .probed_directories = {config.data_directory, config.runtime_directory},
           .memory_limit_bytes = config.memory_limit_bytes,
           .reserved_disk_bytes = config.disk_reserve_bytes,
-          .replacement_delay = config.repair_delay};
+          .replacement_delay = std::chrono::ceil<std::chrono::milliseconds>(get_replacement_delay(config))};
 }
 
 std::vector<StorageMember> list_storage_members(const ClusterView& view) {
@@ -37,7 +38,7 @@ std::vector<StorageMember> list_storage_members(const ClusterView& view) {
   members.reserve(view.nodes.size());
   for (const auto& [node_id, node] : view.nodes)
     members.push_back({node_id, node.address.host, node.zone, node.alive, node.removed,
-                       node.registration_revision, node.drained});
+                       node.registration_revision, node.drained, node.retired});
   return members;
 }
 

@@ -5,7 +5,6 @@
 #include <sys/statvfs.h>
 
 #include "base/file.h"
-#include "storage/protocol.h"
 
 namespace dfamin::storage {
 
@@ -40,10 +39,18 @@ void FragmentDisk::append_records(const SegmentGroup& key, std::span<const Bytes
   }
   if (const std::string error = get_directory_error(); !error.empty()) throw UnavailableError(error);
   if (const std::uint64_t free_bytes = get_free_bytes(); free_bytes < size) {
-    throw UnavailableError(fmt::format("{}: {} bytes are free beyond the reserve of {}, {} needed",
-                                       kDiskFullMessage, free_bytes, reserved_bytes_, size));
+    throw UnavailableError(fmt::format("disk is full: {} bytes are free beyond the reserve of {}, {} needed",
+                                       free_bytes, reserved_bytes_, size));
   }
-  find_or_create_group(key)->append_records(records);
+  const auto is_kept = [&](const Bytes& record) {
+    return !is_discarded(parse_record_header(record).value());
+  };
+  std::vector<Bytes> kept_records;
+  if (!std::ranges::all_of(records, is_kept)) {
+    std::ranges::copy_if(records, std::back_inserter(kept_records), is_kept);
+    records = kept_records;
+  }
+  if (!records.empty()) find_or_create_group(key)->append_records(records);
 }
 
 bool FragmentDisk::read_range(const FragmentRange& range, Bytes& output) {
@@ -60,7 +67,8 @@ FragmentPresence FragmentDisk::probe_fragment(const FragmentId& fragment) {
 
 bool FragmentDisk::lacks_fragment(const FragmentId& fragment) {
   const std::shared_ptr<PackGroup> group = find_group(fragment.get_group());
-  return is_live(fragment.get_group()) && !(group && group->has_fragment(fragment)) && !is_garbage(fragment);
+  return is_live(fragment.get_group()) && !(group && group->has_fragment(fragment)) &&
+         !is_garbage(fragment) && !is_discarded(fragment);
 }
 
 std::vector<FragmentId> FragmentDisk::list_fragments() {
@@ -108,6 +116,9 @@ void FragmentDisk::delete_ended_jobs(const EndedJobs& ended_jobs) {
     const std::scoped_lock write_lock(write_mutex_);
     const std::scoped_lock groups_lock(groups_mutex_);
     ended_jobs_ = ended_jobs;
+    std::erase_if(discarded_segments_, [&](const FragmentId& segment) {
+      return !keeps_group(ended_jobs, segment.job_id, segment.get_group().retention);
+    });
     std::erase_if(live_segments_,
                   [&](const auto& entry) { return has_ended(ended_jobs, entry.first.job_id); });
   }
@@ -134,19 +145,49 @@ void FragmentDisk::delete_garbage() {
     std::vector<FragmentId> garbage = group->list_fragments();
     std::erase_if(garbage,
                   [&](const FragmentId& fragment) { return !live->second->is_garbage(fragment.segment); });
-    if (garbage.empty()) continue;
-    const std::scoped_lock write_lock(write_mutex_);
-    if (!group->delete_fragments(garbage)) continue;
-    const std::scoped_lock lock(groups_mutex_);
-    groups_.erase(key);
+    delete_from_group(key, garbage);
   }
 }
 
-std::uint64_t FragmentDisk::get_free_bytes() const {
+void FragmentDisk::delete_fragments(std::span<const FragmentId> fragments) {
+  std::map<SegmentGroup, std::vector<FragmentId>> fragments_by_group;
+  for (const FragmentId& fragment : fragments) fragments_by_group[fragment.get_group()].push_back(fragment);
+  const std::scoped_lock lock(maintenance_mutex_);
+  for (const auto& [key, group_fragments] : fragments_by_group) delete_from_group(key, group_fragments);
+}
+
+void FragmentDisk::discard_segments(std::span<const FragmentId> segments) {
+  {
+    // Each append is then either in the index, or skips these segments.
+    const std::scoped_lock write_lock(write_mutex_);
+    const std::scoped_lock groups_lock(groups_mutex_);
+    discarded_segments_.insert(segments.begin(), segments.end());
+  }
+  std::vector<FragmentId> fragments = list_fragments();
+  std::erase_if(fragments, [&](const FragmentId& fragment) { return !is_discarded(fragment); });
+  delete_fragments(fragments);
+}
+
+bool FragmentDisk::keeps_job_reserve(std::uint64_t size) const {
+  const std::uint64_t reserve_bytes = job_reserve_bytes_;
+  return reserve_bytes == 0 || get_free_bytes() >= reserve_bytes + size;
+}
+
+bool FragmentDisk::keeps_free_share(std::uint64_t size, double share) const {
+  const Space space = measure_space();
+  return space.free_bytes >
+         size + static_cast<std::uint64_t>(share * static_cast<double>(space.capacity_bytes));
+}
+
+FragmentDisk::Space FragmentDisk::measure_space() const {
   struct statvfs status {};
-  if (statvfs(directory_.c_str(), &status) != 0 || (status.f_files > 0 && status.f_favail == 0)) return 0;
-  const std::uint64_t available_bytes = status.f_bavail * status.f_frsize;
-  return available_bytes - std::min(available_bytes, reserved_bytes_);
+  if (statvfs(directory_.c_str(), &status) != 0 || (status.f_files > 0 && status.f_favail == 0)) return {};
+  const auto subtract_reserve = [&](std::uint64_t block_count) {
+    return std::max<std::uint64_t>(block_count * status.f_frsize, reserved_bytes_) - reserved_bytes_;
+  };
+  // Like df, this omits the blocks that only root may use.
+  return {subtract_reserve(status.f_bavail),
+          subtract_reserve(status.f_blocks - status.f_bfree + status.f_bavail)};
 }
 
 void FragmentDisk::list_directory() {
@@ -183,6 +224,15 @@ void FragmentDisk::delete_dead_groups() {
   }
 }
 
+void FragmentDisk::delete_from_group(const SegmentGroup& key, std::span<const FragmentId> fragments) {
+  const std::shared_ptr<PackGroup> group = find_group(key);
+  if (!group || fragments.empty()) return;
+  const std::scoped_lock write_lock(write_mutex_);
+  if (!group->delete_fragments(fragments)) return;
+  const std::scoped_lock lock(groups_mutex_);
+  groups_.erase(key);
+}
+
 bool FragmentDisk::is_live(const SegmentGroup& key) const {
   const std::scoped_lock lock(groups_mutex_);
   return keeps_group(ended_jobs_, key.job_id, key.retention);
@@ -192,6 +242,11 @@ bool FragmentDisk::is_garbage(const FragmentId& fragment) const {
   const std::scoped_lock lock(groups_mutex_);
   const auto live = live_segments_.find({fragment.job_id, get_locator(fragment.segment).retention});
   return live != live_segments_.end() && live->second->is_garbage(fragment.segment);
+}
+
+bool FragmentDisk::is_discarded(const FragmentId& fragment) const {
+  const std::scoped_lock lock(groups_mutex_);
+  return discarded_segments_.contains({fragment.job_id, fragment.segment});
 }
 
 FragmentDisk::Groups FragmentDisk::copy_groups() const {

@@ -17,7 +17,7 @@ class FragmentDisk {
   FragmentDisk(std::filesystem::path directory, std::uint64_t reserved_bytes);
 
   /// Makes well-formed `records` of the group `key` durable with one fsync. Throws if the disk is full,
-  /// the group has been deleted, or I/O fails.
+  /// the group has been deleted, or I/O fails. Skips the records of discarded segments.
   void append_records(const SegmentGroup& key, std::span<const Bytes> records);
 
   /// Appends the verified bytes of `range` to `output`. Returns false if the fragment is absent, unreadable
@@ -50,12 +50,23 @@ class FragmentDisk {
   void set_live_segments(LiveSegments live_segments);
   /// Deletes the garbage of each set_live_segments since the previous call.
   void delete_garbage();
+  /// Frees the space of `fragments`, which may be stored again.
+  void delete_fragments(std::span<const FragmentId> fragments);
+  /// Deletes all fragments of the segments that `segments` name with index 0, and stores none of them again
+  /// while this process runs.
+  void discard_segments(std::span<const FragmentId> segments);
   bool is_live(const SegmentGroup& key) const;
 
   const ReadMonitor& get_read_monitor() const { return read_monitor_; }
   std::uint64_t get_used_bytes() const { return counters_.used_bytes; }
   /// 0 if the file system has no free inode.
-  std::uint64_t get_free_bytes() const;
+  std::uint64_t get_free_bytes() const { return measure_space().free_bytes; }
+  /// See StorageService::set_job_reserve.
+  void set_job_reserve(std::uint64_t bytes) { job_reserve_bytes_ = bytes; }
+  /// Whether `size` further bytes leave the job reserve free.
+  bool keeps_job_reserve(std::uint64_t size) const;
+  /// Whether `size` further bytes leave `share` of the disk free.
+  bool keeps_free_share(std::uint64_t size, double share) const;
   /// The fragments that were found corrupt, missing or unreadable.
   std::uint64_t get_corrupt_count() const { return counters_.corrupt_count; }
 
@@ -63,11 +74,21 @@ class FragmentDisk {
   using Groups = std::map<SegmentGroup, std::shared_ptr<PackGroup>>;
   using LiveSegmentsByGroup = std::map<SegmentGroup, std::shared_ptr<const LiveSegments>>;
 
+  /// Both values are without `reserved_bytes_`.
+  struct Space {
+    std::uint64_t free_bytes = 0;
+    std::uint64_t capacity_bytes = 0;
+  };
+
+  Space measure_space() const;
+
   // These require that `maintenance_mutex_` is held.
   void list_directory();
   void delete_dead_groups();
+  void delete_from_group(const SegmentGroup& key, std::span<const FragmentId> fragments);
 
   bool is_garbage(const FragmentId& fragment) const;
+  bool is_discarded(const FragmentId& fragment) const;
   Groups copy_groups() const;
   /// Returns null if the group has no packs.
   std::shared_ptr<PackGroup> find_group(const SegmentGroup& key) const;
@@ -75,6 +96,7 @@ class FragmentDisk {
 
   const std::filesystem::path directory_;
   const std::uint64_t reserved_bytes_;
+  std::atomic<std::uint64_t> job_reserve_bytes_ = 0;
   DiskCounters counters_;
   ReadMonitor read_monitor_;
 
@@ -86,6 +108,7 @@ class FragmentDisk {
   EndedJobs ended_jobs_;
   LiveSegmentsByGroup live_segments_;
   LiveSegmentsByGroup unswept_live_segments_;  ///< Those that delete_garbage has yet to apply.
+  std::set<FragmentId> discarded_segments_;
   Groups groups_;
   std::string directory_error_;
 };

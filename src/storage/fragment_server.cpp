@@ -20,7 +20,8 @@ Bytes encode_refusal(WriteRefusal refusal) { return Bytes(1, static_cast<std::by
 }  // namespace
 
 FragmentServer::FragmentServer(const StorageOptions& options, Transport& transport, FragmentDisk& disk,
-                               DiskProbe& disk_probe, const PlacementTracker& tracker)
+                               DiskProbe& disk_probe, const PlacementTracker& tracker,
+                               FragmentHandover& handover)
     : options_(options), transport_(transport), disk_(disk), disk_probe_(disk_probe) {
   transport_.register_handler(kWriteFragment, [this](NodeId, Bytes request, Responder responder) {
     enqueue_write(std::move(request), std::move(responder));
@@ -39,11 +40,23 @@ FragmentServer::FragmentServer(const StorageOptions& options, Transport& transpo
     const Inventory inventory(*tracker.get_view()->placement, disk_.list_fragments());
     return inventory.answer_request(source, request);
   });
+  serve_method(kProbeSpace, read_pool_, [this](NodeId, ByteSpan) {
+    const bool has_space =
+        disk_.keeps_job_reserve(0) && disk_.keeps_free_share(0, options_.min_free_disk_share);
+    return has_space ? Bytes(1, std::byte{1}) : Bytes();
+  });
+  serve_method(kConfirmFragments, maintenance_pool_, [this, &handover](NodeId, ByteSpan request) {
+    return disk_probe_.get_error().empty() ? handover.answer_request(request) : Bytes();
+  });
+  serve_method(kDiscardSegments, deletion_pool_, [this](NodeId, ByteSpan request) {
+    disk_.discard_segments(Bytes(request).reinterpret_as<FragmentId>());
+    return Bytes();
+  });
 }
 
 FragmentServer::~FragmentServer() {
-  for (const MethodId method :
-       {kWriteFragment, kReadFragments, kProbeFragments, kCompareInventory, kRetainSegments}) {
+  for (const MethodId method : {kWriteFragment, kReadFragments, kProbeFragments, kCompareInventory,
+                                kRetainSegments, kProbeSpace, kConfirmFragments, kDiscardSegments}) {
     transport_.unregister_handler(method);
   }
 }

@@ -6,8 +6,7 @@
 #include <mutex>
 
 #include "storage/disk_probe.h"
-#include "storage/fragment_disk.h"
-#include "storage/placement_tracker.h"
+#include "storage/fragment_handover.h"
 #include "storage/protocol.h"
 
 namespace dfamin::storage {
@@ -16,7 +15,7 @@ namespace dfamin::storage {
 class FragmentServer {
  public:
   FragmentServer(const StorageOptions& options, Transport& transport, FragmentDisk& disk,
-                 DiskProbe& disk_probe, const PlacementTracker& tracker);
+                 DiskProbe& disk_probe, const PlacementTracker& tracker, FragmentHandover& handover);
   ~FragmentServer();
 
   /// Runs FragmentDisk::delete_ended_jobs in the background.

@@ -12,11 +12,6 @@ namespace {
 constexpr std::uint64_t kTargetFragmentSize = 8 << 10;
 /// In a small cluster, more copies cost little, and a write waits only for the fastest.
 constexpr unsigned kMinFragmentCount = 9;
-/// A job needs all stripes, so the risk from random losses grows with their number. The extra parity lowers
-/// the probability of a stall without a random 30% of 400 nodes from 8% to under 1%. See
-/// journal/adjacent-losses.md.
-constexpr std::size_t kMinStripeCountForExtraParity = 8;
-constexpr unsigned kExtraParityCount = 2;
 
 /// The slots of `stripe` by fragment index.
 std::vector<unsigned> order_slots(const Stripe& stripe, const Locator& locator) {
@@ -65,8 +60,7 @@ StripePlan plan_on_stripe(const PlacementLog& placement, const WriteRequest& req
   }
 
   const unsigned min_parity_count = compute_parity_count(stripe.width, tolerance);
-  const unsigned parity_count =
-      min_parity_count + (stripes.size() >= kMinStripeCountForExtraParity ? kExtraParityCount : 0);
+  const unsigned parity_count = min_parity_count + count_extra_parity(stripes.size());
   StripePlan plan;
   plan.full_data_count =
       std::clamp<std::uint64_t>((request.size + kTargetFragmentSize - 1) / kTargetFragmentSize, 1,
@@ -108,7 +102,9 @@ std::vector<FragmentHolders> locate_fragments(const PlacementLog& placement, con
   fragments.reserve(slots.size());
   for (std::uint32_t index = 0; index < slots.size(); ++index) {
     if (index < fragment_count || index >= stripe.width || stripe.has_shared_holders) {
+      const auto absent = stripe.absent_holders.find(slots[index]);
       fragments.push_back({index, stripe.slots[slots[index]]});
+      if (absent != stripe.absent_holders.end()) fragments.back().absent_holders = absent->second;
     }
   }
   return fragments;

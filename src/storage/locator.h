@@ -44,7 +44,8 @@ std::uint64_t get_fragment_size(const SegmentRef& segment);
 
 struct FragmentHolders {
   std::uint32_t fragment_index = 0;
-  std::span<const NodeId> holders;  ///< As in Stripe::slots. Points into the placement log.
+  std::span<const NodeId> holders;         ///< As in Stripe::slots. Points into the placement log.
+  std::span<const NodeId> absent_holders;  ///< Likewise for Stripe::absent_holders.
 };
 
 /// Lists the fragments of `segment` that full redundancy requires, by ascending index. The result is empty
@@ -56,8 +57,7 @@ struct WriteRequest {
   std::uint64_t segment_id = 0;
   std::uint64_t size = 0;
   Retention retention = Retention::kInput;
-  /// Includes the nodes that have left the placement log only because they are unhealthy.
-  std::size_t cluster_size = 0;
+  std::size_t cluster_size = 0;  ///< The members, including those that the placement log lacks so far.
   std::function<bool(NodeId)> is_usable;
   std::uint32_t epoch_number = 0;
 };

@@ -1,23 +1,54 @@
 #include "storage/placement_log.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "base/format_version.h"
 #include "base/serialization.h"
+#include "storage/slot_reassignment.h"
 
 namespace dfamin::storage {
 namespace {
 
-/// Version 1 has no kSpreadByPosition event, and version 2 neither kAdoptLossModel nor kSuspend.
-constexpr FormatVersion kFormat{"placement log", 3, 1};
+using Kind = PlacementEvent::Kind;
 
-void apply_event(const PlacementEvent& event, Topology& topology, Topology& suspended_nodes) {
-  using Kind = PlacementEvent::Kind;
-  if (event.kind != Kind::kJoin && event.kind != Kind::kLeave && event.kind != Kind::kSuspend) return;
-  topology.erase(event.node);
-  suspended_nodes.erase(event.node);
-  if (event.kind != Kind::kLeave)
-    (event.kind == Kind::kJoin ? topology : suspended_nodes)[event.node] = event.domains;
+/// Version 1 ends with the event kind kLeave, version 2 with kSpreadByPosition, and version 3 with kSuspend.
+constexpr FormatVersion kFormat{"placement log", 4, 1};
+
+void apply_event(const PlacementEvent& event, Roster& roster) {
+  if (event.kind == Kind::kEvacuate) roster.is_evacuation = true;
+  if (event.kind == Kind::kMarkFull) roster.full_nodes.insert(event.node);
+  if (event.kind == Kind::kUnmarkFull) roster.full_nodes.erase(event.node);
+  if (event.kind != Kind::kJoin && event.kind != Kind::kLeave && event.kind != Kind::kSuspend &&
+      event.kind != Kind::kRetire)
+    return;
+  roster.topology.erase(event.node);
+  roster.suspended_nodes.erase(event.node);
+  roster.retired_nodes.erase(event.node);
+  if (event.kind == Kind::kJoin) roster.topology[event.node] = event.domains;
+  if (event.kind == Kind::kSuspend) roster.suspended_nodes[event.node] = event.domains;
+  if (event.kind == Kind::kRetire) roster.retired_nodes.insert(event.node);
+}
+
+/// Applies the prefix of `events` up to `version`, and returns the remainder.
+std::span<const PlacementEvent> advance_roster(Roster& roster, std::span<const PlacementEvent> events,
+                                               std::uint32_t version) {
+  for (std::uint32_t previous = 0; !events.empty() && events[0].version <= version;
+       events = events.subspan(1)) {
+    if (std::exchange(previous, events[0].version) != events[0].version) roster.is_evacuation = false;
+    apply_event(events[0], roster);
+  }
+  return events;
+}
+
+std::optional<StripeLayout> find_adopted_layout(Kind kind) {
+  if (kind == Kind::kSpreadByPosition) return StripeLayout::kByDomainAndPosition;
+  if (kind == Kind::kAdoptLossModel) return StripeLayout::kByLossModel;
+  if (kind == Kind::kAdoptMarginRule) return StripeLayout::kByMargin;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -27,12 +58,11 @@ PlacementLog::PlacementLog(std::string_view encoded) {
   ByteReader reader(view_as_bytes(encoded));
   kFormat.require_readable(reader.read_value<std::uint32_t>());
   events_ = reader.read_array<std::vector<PlacementEvent>>();
+  digest_ = XXH3_64bits(encoded.data(), encoded.size());
+  advance_roster(roster_, events_, UINT32_MAX);
   for (const PlacementEvent& event : events_) {
-    apply_event(event, topology_, suspended_nodes_);
-    if (event.kind == PlacementEvent::Kind::kSpreadByPosition)
-      first_spread_version_ = std::min(first_spread_version_, event.version);
-    if (event.kind == PlacementEvent::Kind::kAdoptLossModel)
-      first_loss_model_version_ = std::min(first_loss_model_version_, event.version);
+    if (const auto layout = find_adopted_layout(event.kind))
+      first_versions_.try_emplace(*layout, event.version);
   }
 }
 
@@ -55,14 +85,16 @@ std::string PlacementLog::encode_extended(std::span<const PlacementEvent> events
 }
 
 StripeLayout PlacementLog::get_layout(std::uint32_t version) const {
-  if (version >= first_loss_model_version_) return StripeLayout::kByLossModel;
-  return version < first_spread_version_ ? StripeLayout::kByDomain : StripeLayout::kByDomainAndPosition;
+  StripeLayout latest = StripeLayout::kByDomain;
+  for (const auto& [layout, first_version] : first_versions_) {
+    if (first_version <= version) latest = layout;
+  }
+  return latest;
 }
 
 bool PlacementLog::has_ever_joined(NodeId node) const {
-  return std::ranges::any_of(events_, [&](const PlacementEvent& event) {
-    return event.kind == PlacementEvent::Kind::kJoin && event.node == node;
-  });
+  return std::ranges::any_of(
+      events_, [&](const PlacementEvent& event) { return event.kind == Kind::kJoin && event.node == node; });
 }
 
 const std::vector<Stripe>& PlacementLog::get_stripes(std::uint32_t version) const {
@@ -80,18 +112,19 @@ const std::vector<Stripe>& PlacementLog::get_stripes(std::uint32_t version) cons
 }
 
 PlacementLog::Replay PlacementLog::replay_events(std::uint32_t version, const Replay& earlier) const {
-  Topology topology;
-  Topology suspended_nodes;
+  Roster roster;
   std::vector<Stripe> stripes = earlier.stripes ? *earlier.stripes : std::vector<Stripe>();
-  auto event = events_.begin();
+  std::span<const PlacementEvent> events = events_;
   for (std::uint32_t current = std::max(version, earlier.replayed_version + 1); current <= get_version();
        ++current) {
-    for (; event != events_.end() && event->version <= current; ++event)
-      apply_event(*event, topology, suspended_nodes);
-    if (current == version) {
-      stripes = build_stripes(topology, get_layout(current), suspended_nodes);
+    events = advance_roster(roster, events, current);
+    const StripeLayout layout = get_layout(current);
+    if (layout == StripeLayout::kByMargin) {
+      if (current == version) stripes = build_stripes(roster.list_members(), layout);
+      if (current != version) reassign_slots(stripes, roster, version);
     } else {
-      adapt_stripes(stripes, topology, get_layout(current), suspended_nodes);
+      if (current == version) stripes = build_stripes(roster.topology, layout, roster.suspended_nodes);
+      if (current != version) adapt_stripes(stripes, roster.topology, layout, roster.suspended_nodes);
     }
   }
   return {get_version(), std::make_shared<std::vector<Stripe>>(std::move(stripes))};

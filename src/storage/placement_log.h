@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/stripe.h"
+#include "storage/roster.h"
 
 namespace dfamin::storage {
 
@@ -17,7 +17,12 @@ struct PlacementEvent {
     kLeave,
     kSpreadByPosition,  ///< Names no node. From its version on, the layout is kByDomainAndPosition.
     kAdoptLossModel,    ///< Likewise for kByLossModel.
-    kSuspend,           ///< The node gives up its slots because it is down, but remains a member.
+    kSuspend,           ///< The node has been down for long, but remains a member.
+    kAdoptMarginRule,   ///< Like kAdoptLossModel, for kByMargin.
+    kRetire,            ///< See Roster::retired_nodes.
+    kEvacuate,          ///< Names no node. See Roster::is_evacuation.
+    kMarkFull,          ///< See Roster::full_nodes.
+    kUnmarkFull,
   };
 
   std::uint32_t version = 0;  ///< From 1. The events of one membership change have the same version.
@@ -45,8 +50,11 @@ class PlacementLog {
   std::string encode_extended(std::span<const PlacementEvent> events) const;
 
   std::uint32_t get_version() const { return events_.empty() ? 0 : events_.back().version; }
-  const Topology& get_topology() const { return topology_; }
-  const Topology& get_suspended_nodes() const { return suspended_nodes_; }
+  /// Differs between logs, even if a rollback of etcd has given them the same version.
+  std::uint64_t get_digest() const { return digest_; }
+  std::span<const PlacementEvent> get_events() const { return events_; }
+  const Roster& get_roster() const { return roster_; }
+  const Topology& get_topology() const { return roster_.topology; }
   StripeLayout get_layout(std::uint32_t version) const;
   bool has_ever_joined(NodeId node) const;
 
@@ -63,10 +71,9 @@ class PlacementLog {
   Replay replay_events(std::uint32_t version, const Replay& earlier) const;
 
   std::vector<PlacementEvent> events_;
-  Topology topology_;
-  Topology suspended_nodes_;
-  std::uint32_t first_spread_version_ = UINT32_MAX;      ///< Of the kSpreadByPosition event.
-  std::uint32_t first_loss_model_version_ = UINT32_MAX;  ///< Of the kAdoptLossModel event.
+  std::uint64_t digest_ = 0;
+  Roster roster_;
+  std::map<StripeLayout, std::uint32_t> first_versions_;  ///< Of each layout that an event has adopted.
   mutable std::mutex mutex_;  ///< Guards `replays_`, and is not held during a replay.
   mutable std::map<std::uint32_t, Replay> replays_;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/loss_model.h"
+#include "storage/placement_change.h"
 
 namespace dfamin::storage {
 namespace {
@@ -10,30 +11,19 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Clock::duration kMinReloadInterval = 50ms;
+constexpr std::chrono::milliseconds kMaxReloadInterval = 1s;
 constexpr Clock::duration kMaxRetryInterval = 3s;
 /// Replaying the log is quadratic in its versions, so the nodes of a large cluster join in batches.
 constexpr Clock::duration kMinChangeInterval = 500ms;
-/// A removal waits for the fragments of nodes that are down, so those are replaced sooner while one is
-/// pending.
-constexpr std::chrono::milliseconds kReplacementDelayDuringRemoval = 10s;
+constexpr std::chrono::milliseconds kSpaceProbeTimeout = 1s;
 
 bool is_active(const StorageMember& member) { return member.is_healthy && !member.is_removed; }
-bool is_draining(const StorageMember& member) { return member.is_removed && !member.is_drained; }
-
-/// Adds an event of `kind` for each node of `desired` that `current` lacks or has with other domains.
-void add_events(PlacementEvent::Kind kind, const Topology& current, const Topology& desired,
-                std::vector<PlacementEvent>& events) {
-  for (const auto& [node, domains] : desired) {
-    if (!current.contains(node) || current.at(node) != domains)
-      events.push_back({.kind = kind, .node = node, .domains = domains});
-  }
-}
 
 }  // namespace
 
-PlacementTracker::PlacementTracker(NodeId node, const StorageOptions& options,
+PlacementTracker::PlacementTracker(Transport& transport, const StorageOptions& options,
                                    PlacementRegister& placement_register)
-    : node_(node),
+    : transport_(transport),
       options_(options),
       register_(placement_register),
       thread_([this](std::stop_token stop_token) { run_loop(std::move(stop_token)); }) {}
@@ -79,8 +69,9 @@ void PlacementTracker::run_loop(std::stop_token stop_token) {
     }
     lock.lock();
     reload_requested_.wait_for(lock, stop_token, backoff, [] { return false; });
-    backoff = needs_reload() ? std::min(2 * backoff, kMaxRetryInterval) : kMinReloadInterval;
-    reload_requested_.wait_for(lock, stop_token, options_.repair_interval / 10, needs_reload);
+    backoff = needs_reload() ? std::min<Clock::duration>(2 * backoff, kMaxRetryInterval) : kMinReloadInterval;
+    reload_requested_.wait_for(lock, stop_token, std::min(options_.repair_interval / 10, kMaxReloadInterval),
+                               needs_reload);
   }
 }
 
@@ -95,11 +86,14 @@ void PlacementTracker::synchronize_log() {
   std::unique_lock lock(mutex_);
   if (placement->get_version() < view_->placement->get_version()) return;
   // An unchanged log keeps its cached stripes.
-  publish_view(placement->get_version() == view_->placement->get_version() ? view_->placement : placement);
-  const std::vector<PlacementEvent> events = propose_events(*placement);
-  if (events.empty() || (placement->get_version() > 0 && !is_log_writer())) return;
+  publish_view(placement->get_digest() == view_->placement->get_digest() ? view_->placement : placement);
+  std::vector<PlacementEvent> events = list_due_events(*placement);
+  if (placement->get_version() > 0 && !is_log_writer()) return;
+  const std::shared_ptr<const PlacementView> view = view_;
   lock.unlock();
   if (placement->get_topology().size() > kMaxStripeWidth && Clock::now() < next_change_time_) return;
+  probe_space(*view, events);
+  if (events.empty()) return;
   next_change_time_ = Clock::now() + kMinChangeInterval;
 
   const std::string extended = placement->encode_extended(events);
@@ -111,6 +105,28 @@ void PlacementTracker::synchronize_log() {
   publish_view(placement);
 }
 
+void PlacementTracker::probe_space(const PlacementView& view, std::vector<PlacementEvent>& events) {
+  const Roster& roster = view.placement->get_roster();
+  if (roster.suspended_nodes.empty() &&
+      std::ranges::count(events, PlacementEvent::Kind::kSuspend, &PlacementEvent::kind) == 0)
+    return;
+  if (events.empty() && (roster.full_nodes.empty() || Clock::now() < next_space_probe_time_)) return;
+  next_space_probe_time_ = Clock::now() + options_.repair_interval;
+  std::map<NodeId, std::future<Bytes>> calls;
+  for (const NodeId node : view.healthy_nodes)
+    calls[node] = transport_.call_method(node, Lane::kBulk, kProbeSpace, {}, kSpaceProbeTimeout);
+  const Clock::time_point deadline = Clock::now() + kSpaceProbeTimeout;
+  std::map<NodeId, bool> has_space;
+  for (auto& [node, reply] : calls) {
+    try {
+      if (reply.wait_until(deadline) == std::future_status::ready) has_space[node] = !reply.get().empty();
+    } catch (const UnavailableError& error) {
+      spdlog::debug("probe of disk space failed: peer={} error={}", node, error.what());
+    }
+  }
+  add_space_events(roster, has_space, events);
+}
+
 void PlacementTracker::publish_view(std::shared_ptr<const PlacementLog> placement) {
   PlacementView view{.placement = std::move(placement),
                      .recovery_count = recovery_count_,
@@ -120,58 +136,26 @@ void PlacementTracker::publish_view(std::shared_ptr<const PlacementLog> placemen
     if (member.is_drained) view.drained_nodes.insert(member.node);
     if (member.is_removed) view.removed_nodes.push_back(member.node);
   }
-  view.cluster_size = members_.size() - view.removed_nodes.size();
-  view.is_settled = view.cluster_size > 0 && propose_events(*view.placement).empty();
+  view.cluster_size = std::ranges::count_if(members_, &StorageMember::is_member);
+  view.is_settled = view.cluster_size > 0 && list_due_events(*view.placement).empty();
+  const Roster& roster = view.placement->get_roster();
+  const std::size_t logged_count = roster.topology.size() + roster.suspended_nodes.size();
   view.is_writable =
-      view.cluster_size > 0 &&
-      view.placement->get_topology().size() > count_tolerated_losses(view.cluster_size) &&
-      view.placement->get_topology().size() >=
-          std::clamp<std::size_t>(std::ranges::count_if(members_, is_active), 1, kMaxStripeWidth);
+      view.cluster_size > 0 && logged_count > count_tolerated_losses(view.cluster_size) &&
+      logged_count >= std::clamp<std::size_t>(std::ranges::count_if(members_, is_active), 1, kMaxStripeWidth);
   view_ = std::make_shared<PlacementView>(std::move(view));
   reload_requested_.notify_one();
 }
 
-std::vector<PlacementEvent> PlacementTracker::propose_events(const PlacementLog& placement) const {
-  const Topology& current = placement.get_topology();
-  const auto member_count = std::ranges::count(members_, false, &StorageMember::is_removed);
-  const bool has_pending_removal = std::ranges::any_of(members_, is_draining);
-  // The disks of a few nodes cannot take the fragments of a large cluster.
-  const bool can_replace = 2 * std::ranges::count_if(members_, is_active) > member_count ||
-                           (has_pending_removal && member_count <= kMaxSmallClusterSize);
-  const std::chrono::milliseconds delay =
-      has_pending_removal ? std::min(options_.replacement_delay, kReplacementDelayDuringRemoval)
-                          : options_.replacement_delay;
-  const auto stores_fragments = [&](const StorageMember& member) {
-    if (member.is_healthy) return true;
-    if (!current.contains(member.node)) return !placement.has_ever_joined(member.node);
-    return !can_replace || Clock::now() - unhealthy_since_.at(member.node) < delay;
-  };
-  Topology desired;
-  Topology suspended;
-  for (const StorageMember& member : members_) {
-    if (!member.is_removed)
-      (stores_fragments(member) ? desired : suspended)[member.node] =
-          make_failure_domains(member.zone, member.host);
-  }
-
-  std::vector<PlacementEvent> events;
-  if (desired.empty()) return events;
-  if (placement.get_layout(placement.get_version()) != StripeLayout::kByLossModel)
-    events.push_back({.kind = PlacementEvent::Kind::kAdoptLossModel});
-  add_events(PlacementEvent::Kind::kJoin, current, desired, events);
-  add_events(PlacementEvent::Kind::kSuspend, placement.get_suspended_nodes(), suspended, events);
-  for (const Topology* nodes : {&current, &placement.get_suspended_nodes()}) {
-    for (const auto& [node, domains] : *nodes) {
-      if (!desired.contains(node) && !suspended.contains(node))
-        events.push_back({.kind = PlacementEvent::Kind::kLeave, .node = node});
-    }
-  }
-  return events;
+std::vector<PlacementEvent> PlacementTracker::list_due_events(const PlacementLog& placement) const {
+  const auto get_downtime = [&](NodeId node) { return Clock::now() - unhealthy_since_.at(node); };
+  return propose_events(placement, members_, get_downtime, options_.replacement_delay);
 }
 
 bool PlacementTracker::is_log_writer() const {
-  return std::ranges::none_of(
-      members_, [&](const StorageMember& member) { return is_active(member) && member.node < node_; });
+  return std::ranges::none_of(members_, [&](const StorageMember& member) {
+    return is_active(member) && member.node < transport_.get_node_id();
+  });
 }
 
 }  // namespace dfamin::storage

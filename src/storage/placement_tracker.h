@@ -18,13 +18,12 @@ struct PlacementView {
   absl::flat_hash_set<NodeId> healthy_nodes;
   std::vector<NodeId> removed_nodes;
   absl::flat_hash_set<NodeId> drained_nodes;          ///< They are removed, and never count as healthy.
-  std::size_t cluster_size = 0;                       ///< The members that are not removed.
+  std::size_t cluster_size = 0;                       ///< See StorageMember::is_member.
   std::uint64_t recovery_count = 0;                   ///< How often a node has become healthy again.
   std::map<NodeId, std::uint64_t> latest_recoveries;  ///< The `recovery_count` after each node's latest one.
   bool is_settled = false;                            ///< `placement` agrees with the membership.
   /// The stripes of `placement` are as wide as the healthy members allow. Right after nodes join they are
-  /// not, and a write would tolerate fewer failures than the cluster promises. Likewise if the nodes that are
-  /// not suspended are no more than a tolerated loss.
+  /// not, and a write would tolerate fewer failures than the cluster promises.
   bool is_writable = false;
 };
 
@@ -32,7 +31,8 @@ struct PlacementView {
 /// also appends the membership changes. Thread-safe; no method blocks.
 class PlacementTracker {
  public:
-  PlacementTracker(NodeId node, const StorageOptions& options, PlacementRegister& placement_register);
+  PlacementTracker(Transport& transport, const StorageOptions& options,
+                   PlacementRegister& placement_register);
 
   void set_members(std::vector<StorageMember> members);
   std::shared_ptr<const PlacementView> get_view() const;
@@ -42,15 +42,19 @@ class PlacementTracker {
  private:
   void run_loop(std::stop_token stop_token);
   void synchronize_log();
+  /// Asks the healthy nodes for their space if a change with `events`, or the lack of one, depends on it.
+  void probe_space(const PlacementView& view, std::vector<PlacementEvent>& events);
   // These require that `mutex_` is held.
   void publish_view(std::shared_ptr<const PlacementLog> placement);
-  std::vector<PlacementEvent> propose_events(const PlacementLog& placement) const;
+  std::vector<PlacementEvent> list_due_events(const PlacementLog& placement) const;
   bool is_log_writer() const;
 
-  const NodeId node_;
+  Transport& transport_;
   const StorageOptions& options_;
   PlacementRegister& register_;
-  Clock::time_point next_change_time_{};  ///< Only `thread_` uses it.
+  // Only `thread_` uses these.
+  Clock::time_point next_change_time_{};
+  Clock::time_point next_space_probe_time_{};
 
   mutable std::mutex mutex_;  ///< Guards the members below.
   std::condition_variable_any reload_requested_;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <chrono>
-#include <string_view>
 
 #include "base/clock.h"
 #include "net/transport.h"
@@ -19,9 +18,6 @@ enum class WriteRefusal : std::uint8_t {
   kGroupDeleted,  ///< Final.
 };
 
-/// Part of the error of a kWriteFragment that does not fit.
-inline constexpr std::string_view kDiskFullMessage = "disk is full";
-
 /// Request: one fragment record. Reply: empty once the record is durable, or a WriteRefusal.
 inline constexpr MethodId kWriteFragment = 100;
 /// Request: consecutive FragmentRange values. Reply: for each, the byte 1 and the range, or the byte 0.
@@ -35,5 +31,13 @@ inline constexpr MethodId kProbeFragments = 104;
 
 /// Request: see LiveSegments. The reply is empty, and precedes the deletion.
 inline constexpr MethodId kRetainSegments = 105;
+/// The request is empty. Reply: one byte if the node has space for the slot of a suspended node, or none.
+inline constexpr MethodId kProbeSpace = 106;
+/// Request: the digest of a placement log, and an array of FragmentId. Reply: those that the receiver is
+/// assigned by that log, and has synced and verified.
+inline constexpr MethodId kConfirmFragments = 107;
+/// Request: consecutive FragmentId values, whose segments are of failed writes. The reply is empty, and
+/// follows the deletion.
+inline constexpr MethodId kDiscardSegments = 108;
 
 }  // namespace dfamin::storage

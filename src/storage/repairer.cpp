@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxConcurrentCallCount = 8;
 /// Each notification costs its receiver a pass, so a node that serves a job sends them less often.
 constexpr int kTicksPerBusyNotification = 3;
+/// Replaying every version of a longer log costs more than a comparison with all nodes.
+constexpr std::uint32_t kMaxReplayedVersionCount = 64;
 
 /// Adds the present and former holders of the stripes of `version` in which `node` has a slot.
 void add_stripe_peers(const PlacementLog& placement, std::uint32_t version, NodeId node,
@@ -63,17 +65,19 @@ std::string Repairer::find_obstacle(const PlacementView& view, bool is_repaired,
   if (!tick_error_.empty()) return "the repair fails: " + tick_error_;
   if (!unreadable_jobs_.empty()) return "a job is unreadable";
   if (!view.is_settled) return "fragments are being reassigned";
-  if (!std::ranges::all_of(view.placement->get_topology(), is_healthy))
+  if (!view.placement->get_roster().suspended_nodes.empty() ||
+      !std::ranges::all_of(view.placement->get_topology(), is_healthy))
     return "fragments are assigned to nodes that are down";
   if (!outcome_.silent_peers.empty()) {
     return fmt::format(
         "node {} does not answer the comparison of fragments; if this lasts, check its firewall and its disk",
         *outcome_.silent_peers.begin());
   }
-  if (awaits_job_reserve_)
+  if (space_limit_ == SpaceLimit::kMinFreeShare)
+    return "the disk is too full to substitute for a node that is down";
+  if (space_limit_ == SpaceLimit::kJobReserve)
     return "the disk is too full for both the repair and the accepted jobs; wait for them, or add disk space";
   if (!is_repaired) return "fragments are being compared and rebuilt";
-  if (outcome_.is_endangered) return "too few nodes run to survive another tolerated loss";
   if (!has_scrubbed) return "stored fragments are being verified";
   return node_.writer.has_undelivered_fragments() ? "fragments of recent writes are in flight" : "";
 }
@@ -108,12 +112,12 @@ bool Repairer::is_busy() const {
   return Clock::now() - last_use < get_tick_interval();
 }
 
-void Repairer::throttle_transfer(std::uint64_t size) {
+void Repairer::throttle_transfer(std::uint64_t size, bool is_urgent) {
   sleep_until(next_transfer_time_, session_.abort_source.get_token());
   session_.throw_if_aborted();
   const StorageOptions& options = node_.options;
   const std::uint64_t rate =
-      is_busy() ? options.busy_repair_bytes_per_second : options.idle_repair_bytes_per_second;
+      is_busy() && !is_urgent ? options.busy_repair_bytes_per_second : options.idle_repair_bytes_per_second;
   next_transfer_time_ = Clock::now() + std::chrono::microseconds(size * std::micro::den / rate);
 }
 
@@ -181,8 +185,6 @@ void Repairer::run_pass(const PlacementView& view) {
   add_unchecked_peers(view, triggers);
   PassOutcome outcome{.silent_peers = find_missing_fragments(view, missing_fragments)};
   outcome.awaits_silent_peer = update_silence_times(outcome.silent_peers);
-  outcome.is_endangered =
-      std::ranges::any_of(view.placement->get_stripes(triggers.placement_version), &Stripe::is_endangered);
   if (outcome_.completed_triggers != triggers || outcome_.silent_peers != outcome.silent_peers)
     unrecoverable_fragments_.clear();
   // Keeps the unrecoverable fragments that are still missing, and does not try those again.
@@ -191,7 +193,8 @@ void Repairer::run_pass(const PlacementView& view) {
   if (!missing_fragments.empty()) publish_outcome(outcome);
 
   session_.silent_nodes = outcome.silent_peers;
-  rebuild_fragments(*view.placement, missing_fragments);
+  free_moved_fragments(view);
+  rebuild_fragments(view, missing_fragments);
   count_unrecoverable_fragments();
   if (missing_count_ == 0) {
     unchecked_peers_ = outcome.silent_peers;
@@ -212,17 +215,26 @@ bool Repairer::update_silence_times(const std::set<NodeId>& silent_peers) {
   });
 }
 
-void Repairer::rebuild_fragments(const PlacementLog& placement, const std::set<FragmentId>& fragments) {
-  awaits_job_reserve_ = false;
+void Repairer::rebuild_fragments(const PlacementView& view, const std::set<FragmentId>& fragments) {
+  const Roster& roster = view.placement->get_roster();
+  space_limit_ = SpaceLimit::kNone;
   missing_count_ = fragments.size();
   auto fragment = fragments.upper_bound(last_failed_fragment_);
   for (std::size_t count = 0; count < fragments.size(); ++count, ++fragment) {
     if (fragment == fragments.end()) fragment = fragments.begin();
     const Clock::time_point start_time = Clock::now();
     const bool is_lacking = node_.disk.lacks_fragment(*fragment);
-    if (is_lacking && needs_job_reserve(placement, *fragment)) {
-      awaits_job_reserve_ = true;
-    } else if (!is_lacking || rebuild_fragment(*fragment)) {
+    const std::vector<FragmentHolders> locations = locate_fragments(*view.placement, fragment->segment);
+    const FragmentHolders& location =
+        *std::ranges::find(locations, fragment->index, &FragmentHolders::fragment_index);
+    // A replacement must be complete before the next machine is destroyed.
+    const bool is_urgent = std::ranges::any_of(
+        location.absent_holders, [&](NodeId node) { return roster.retired_nodes.contains(node); });
+    const SpaceLimit limit =
+        is_lacking ? find_space_limit(view, fragment->segment, location) : SpaceLimit::kNone;
+    if (limit != SpaceLimit::kNone) {
+      space_limit_ = limit;
+    } else if (!is_lacking || rebuild_fragment(*fragment, is_urgent)) {
       --missing_count_;
     } else if (Clock::now() - start_time > node_.options.operation_timeout / 4) {
       // Each further fragment might wait as long. The next pass finds the silent peer, and reads around it.
@@ -232,16 +244,33 @@ void Repairer::rebuild_fragments(const PlacementLog& placement, const std::set<F
   }
 }
 
-bool Repairer::needs_job_reserve(const PlacementLog& placement, const FragmentId& fragment) const {
-  const std::uint64_t reserve_bytes = node_.job_reserve_bytes;
-  if (reserve_bytes == 0 || node_.disk.get_free_bytes() >= reserve_bytes + get_record_size(fragment.segment))
-    return false;
+Repairer::SpaceLimit Repairer::find_space_limit(const PlacementView& view, const SegmentRef& segment,
+                                                const FragmentHolders& location) const {
   // Admission has counted the fragments that a write gives to its holders.
-  return std::ranges::none_of(locate_fragments(placement, fragment.segment),
-                              [&](const FragmentHolders& entry) {
-                                return entry.fragment_index == fragment.index && entry.holders.size() == 1 &&
-                                       fragment.index < get_locator(fragment.segment).fragment_count;
-                              });
+  if (location.holders.size() == 1 && location.fragment_index < get_locator(segment).fragment_count)
+    return SpaceLimit::kNone;
+  const std::uint64_t size = get_record_size(segment);
+  if (!node_.disk.keeps_job_reserve(size)) return SpaceLimit::kJobReserve;
+  const Roster& roster = view.placement->get_roster();
+  const bool awaits_return =
+      !roster.is_evacuation && std::ranges::any_of(location.absent_holders, [&](NodeId node) {
+        return roster.suspended_nodes.contains(node);
+      });
+  return awaits_return && !node_.disk.keeps_free_share(size, node_.options.min_free_disk_share)
+             ? SpaceLimit::kMinFreeShare
+             : SpaceLimit::kNone;
+}
+
+void Repairer::free_moved_fragments(const PlacementView& view) {
+  const std::map<NodeId, Bytes> requests = node_.handover.make_requests(view);
+  std::set<NodeId> holders;
+  for (const auto& request : requests) {
+    if (!session_.silent_nodes.contains(request.first)) holders.insert(request.first);
+  }
+  std::size_t freed_count = 0;
+  for (auto& reply : call_peers(holders, kConfirmFragments, [&](NodeId node) { return requests.at(node); }))
+    freed_count += node_.handover.delete_confirmed_fragments(*view.placement, std::move(reply.second));
+  if (freed_count > 0) spdlog::info("freed fragments that have moved: freed_count={}", freed_count);
 }
 
 void Repairer::count_unrecoverable_fragments() {
@@ -255,8 +284,12 @@ void Repairer::add_unchecked_peers(const PlacementView& view, const Triggers& tr
   Triggers previous = std::exchange(started_triggers_, triggers);
   if (previous == triggers) return;
   std::set<NodeId> peers;
-  for (std::uint32_t version = 1; version <= view.placement->get_version(); ++version)
-    add_stripe_peers(*view.placement, version, node_.transport.get_node_id(), peers);
+  if (view.placement->get_version() > kMaxReplayedVersionCount) {
+    peers.insert(view.healthy_nodes.begin(), view.healthy_nodes.end());
+  } else {
+    for (std::uint32_t version = 1; version <= view.placement->get_version(); ++version)
+      add_stripe_peers(*view.placement, version, node_.transport.get_node_id(), peers);
+  }
   const std::uint64_t known_recovery_count = std::exchange(previous.recovery_count, triggers.recovery_count);
   if (previous != triggers) return unchecked_peers_.merge(peers);
   for (const auto& [node, recovery_count] : view.latest_recoveries) {
@@ -298,9 +331,9 @@ std::set<NodeId> Repairer::find_missing_fragments(const PlacementView& view,
   return peers;
 }
 
-bool Repairer::rebuild_fragment(const FragmentId& fragment) {
+bool Repairer::rebuild_fragment(const FragmentId& fragment, bool is_urgent) {
   // The calls and the fsync of a small segment cost more than its bytes.
-  throttle_transfer(std::max(fragment.segment.size, kMaxSmallSegmentSize));
+  throttle_transfer(std::max(fragment.segment.size, kMaxSmallSegmentSize), is_urgent);
   Bytes record;
   try {
     record = make_record(fragment, node_.reader.recover_fragment(session_, fragment).bytes);

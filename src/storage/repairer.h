@@ -8,8 +8,9 @@
 
 namespace dfamin::storage {
 
-/// Rebuilds the fragments that are assigned to this node and that it lacks, and scrubs those that it has, on
-/// one throttled thread. No node repairs for another, so repair needs no coordinator and no persistent state.
+/// Rebuilds the fragments that are assigned to this node and that it lacks, frees those that have moved
+/// away, and scrubs the others, on one throttled thread. No node repairs for another, so repair needs no
+/// coordinator and no persistent state.
 class Repairer {
  public:
   explicit Repairer(StorageNode& node);
@@ -32,11 +33,12 @@ class Repairer {
     bool operator==(const Triggers&) const = default;
   };
 
+  enum class SpaceLimit : std::uint8_t { kNone, kJobReserve, kMinFreeShare };
+
   struct PassOutcome {
     std::optional<Triggers> completed_triggers;  ///< Set if the pass has left nothing that it can rebuild.
     std::set<NodeId> silent_peers;               ///< The healthy peers that have not sent their inventory.
     bool awaits_silent_peer = false;             ///< One of them has only just become silent.
-    bool is_endangered = false;                  ///< See Stripe.
   };
 
   /// Returns StorageStatus::redundancy_obstacle for a working disk. Requires that `mutex_` is held.
@@ -47,7 +49,7 @@ class Repairer {
   std::chrono::milliseconds get_tick_interval() const { return node_.options.repair_interval / 10; }
   bool is_busy() const;
   // These throw AbortedError once the destructor has started.
-  void throttle_transfer(std::uint64_t size);
+  void throttle_transfer(std::uint64_t size, bool is_urgent = false);
   /// Returns the replies by peer; a call that fails has none.
   std::map<NodeId, Bytes> call_peers(const std::set<NodeId>& peers, MethodId method,
                                      const std::function<Bytes(NodeId)>& make_request);
@@ -58,14 +60,17 @@ class Repairer {
   /// Returns PassOutcome::awaits_silent_peer.
   bool update_silence_times(const std::set<NodeId>& silent_peers);
   /// Leaves the number of those that it has not rebuilt or found unrecoverable in `missing_count_`.
-  void rebuild_fragments(const PlacementLog& placement, const std::set<FragmentId>& fragments);
-  bool needs_job_reserve(const PlacementLog& placement, const FragmentId& fragment) const;
+  void rebuild_fragments(const PlacementView& view, const std::set<FragmentId>& fragments);
+  /// Returns the limit that a rebuild of the fragment at `location` would exceed.
+  SpaceLimit find_space_limit(const PlacementView& view, const SegmentRef& segment,
+                              const FragmentHolders& location) const;
+  void free_moved_fragments(const PlacementView& view);
   void count_unrecoverable_fragments();
   void add_unchecked_peers(const PlacementView& view, const Triggers& triggers);
   /// Returns the healthy peers that have not replied.
   std::set<NodeId> find_missing_fragments(const PlacementView& view, std::set<FragmentId>& missing_fragments);
   /// Returns false if another attempt may succeed.
-  bool rebuild_fragment(const FragmentId& fragment);
+  bool rebuild_fragment(const FragmentId& fragment, bool is_urgent);
   void start_scrub_if_due();
   void scrub_until(Clock::time_point deadline);
 
@@ -74,7 +79,8 @@ class Repairer {
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<std::uint64_t> missing_count_ = 0;
   std::atomic<std::uint64_t> repaired_count_ = 0;
-  std::atomic<bool> awaits_job_reserve_ = false;   ///< The last pass has left out a fragment for it.
+  std::atomic<SpaceLimit> space_limit_ =
+      SpaceLimit::kNone;                           ///< The last pass has left out a fragment for it.
   std::atomic<bool> has_refreshed_index_ = false;  ///< The packs that the process started with are scanned.
 
   mutable std::mutex mutex_;  ///< Guards this group of members.

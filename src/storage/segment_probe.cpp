@@ -79,7 +79,7 @@ class SegmentProbe {
       throw UnavailableError("the placement log is older than a segment");
     }
     SegmentState state{segment};
-    for (const auto& [index, holders] : locate_fragments(placement_, segment)) {
+    for (const auto& [index, holders, absent_holders] : locate_fragments(placement_, segment)) {
       for (auto holder = holders.rbegin(); holder != holders.rend(); ++holder)
         state.replicas.push_back({*holder, static_cast<std::uint8_t>(index), holder == holders.rbegin()});
     }
@@ -212,7 +212,7 @@ class SegmentProbe {
   const ProbeScope scope_;
   const std::shared_ptr<const PlacementView> view_ = node_.tracker.get_view();
   const PlacementLog& placement_ = *view_->placement;
-  const LossModel loss_model_{placement_.get_topology(), placement_.get_suspended_nodes()};
+  const LossModel loss_model_{placement_.get_topology(), placement_.get_roster().suspended_nodes};
 };
 
 }  // namespace

@@ -4,8 +4,6 @@
 
 #include <random>
 
-#include "storage/fragment_record.h"
-
 namespace dfamin::storage {
 namespace {
 
@@ -147,6 +145,11 @@ bool SegmentWriter::has_outdated_writes(std::uint32_t version) const {
          });
 }
 
+std::vector<FragmentId> SegmentWriter::take_abandoned_segments() {
+  const Lock lock(mutex_);
+  return std::exchange(abandoned_segments_, {});
+}
+
 void SegmentWriter::run_loop(std::stop_token stop_token) {
   Lock lock(mutex_);
   while (work_available_.wait(lock, stop_token, [&] { return !active_writes_.empty(); })) {
@@ -257,16 +260,6 @@ void SegmentWriter::add_later_holders(const Stripe& stripe) {
   }
 }
 
-bool SegmentWriter::needs_full_holder(const WritePlan& plan, std::span<const FragmentState> states) {
-  if (get_locator(plan.segment).retention != Retention::kInput) return false;
-  std::size_t full_count = 0;
-  for (std::size_t index = 0; index < plan.holders.size(); ++index) {
-    const bool is_durable = !states.empty() && states[index] == FragmentState::kDurable;
-    if (holders_[plan.holders[index]].is_full && !is_durable) ++full_count;
-  }
-  return full_count > 0 && plan.holders.size() - full_count < plan.quorum;
-}
-
 WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& view) {
   const Clock::time_point now = Clock::now();
   const auto is_usable = [&](NodeId node) {
@@ -274,29 +267,18 @@ WritePlan SegmentWriter::plan_attempt(const Write& write, const PlacementView& v
     return view.healthy_nodes.contains(node) && write.attempts.size() < kMaxAttemptCount &&
            !holder.is_stalled && !is_backlogged(holder) && now >= holder.backoff_deadline;
   };
-  const auto plan_on_nodes = [&](std::function<bool(NodeId)> predicate) {
-    return plan_write(*view.placement,
-                      {write.segment_id, write.content->size(), write.group.retention, view.cluster_size,
-                       std::move(predicate), write.session->epoch_number});
-  };
-  WritePlan plan = plan_on_nodes(is_usable);
-  if (!needs_full_holder(plan)) return plan;
-  // A plan that can do without the full holders would never find out that they have space again.
-  WritePlan reduced_plan =
-      plan_on_nodes([&](NodeId node) { return is_usable(node) && !holders_[node].is_full; });
-  return needs_full_holder(reduced_plan) ? reduced_plan : plan;
+  return plan_write(*view.placement, {write.segment_id, write.content->size(), write.group.retention,
+                                      view.cluster_size, is_usable, write.session->epoch_number});
 }
 
 void SegmentWriter::send_fragments(const std::shared_ptr<Write>& write, Lock& lock) {
   Attempt& attempt = write->attempts.back();
   const WritePlan& plan = attempt.plan;
   const unsigned fragment_count = plan.is_feasible() ? plan.usable_count : plan.holders.size();
-  const bool awaits_disk_space = !plan.is_feasible() && needs_full_holder(plan, attempt.states);
   std::vector<unsigned> indexes;
   for (unsigned index = 0; index < fragment_count; ++index) {
     FragmentState& state = attempt.states[index];
     if (state == FragmentState::kPending || state == FragmentState::kDurable) continue;
-    if (awaits_disk_space && !holders_[plan.holders[index]].is_full) continue;
     state = is_backlogged(holders_[plan.holders[index]]) ? FragmentState::kDeferred : FragmentState::kPending;
     if (state == FragmentState::kPending) indexes.push_back(index);
   }
@@ -339,7 +321,6 @@ void SegmentWriter::handle_reply(const std::shared_ptr<Write>& write, Attempt& a
   }
   attempt.call_times.erase(index);
   holder.is_stalled = false;
-  holder.is_full = result.error && result.error->find(kDiskFullMessage) != std::string::npos;
   if (attempt.is_acknowledged) --straggler_count_;
   if (!result.error && !result.reply.empty())
     return handle_refusal(write, attempt, index, static_cast<WriteRefusal>(result.reply[0]));
@@ -400,7 +381,13 @@ void SegmentWriter::fail_write(const std::shared_ptr<Write>& write, std::excepti
 }
 
 void SegmentWriter::release_write(const std::shared_ptr<Write>& write) {
+  const auto winner = std::ranges::find(write->attempts, true, &Attempt::is_acknowledged);
   for (const Attempt& attempt : write->attempts) {
+    // Two attempts can have the same reference.
+    const SegmentRef& segment = attempt.plan.segment;
+    if (get_locator(segment).epoch_number == 0 &&
+        (winner == write->attempts.end() || winner->plan.segment != segment))
+      abandoned_segments_.push_back({write->group.job_id, segment});
     for (std::size_t index = 0; index < attempt.states.size(); ++index) {
       if (attempt.states[index] != FragmentState::kPending) continue;
       Holder& holder = holders_[attempt.plan.holders[index]];

@@ -9,7 +9,7 @@
 #include <mutex>
 
 #include "storage/call_scope.h"
-#include "storage/locator.h"
+#include "storage/fragment_record.h"
 #include "storage/memory_shares.h"
 #include "storage/placement_tracker.h"
 #include "storage/session.h"
@@ -37,6 +37,9 @@ class SegmentWriter {
   /// Whether a write with a placement before `version` is under way, or collect_lagging_nodes has yet to see
   /// it.
   bool has_outdated_writes(std::uint32_t version) const;
+  /// Returns, with index 0, each segment without an epoch whose reference no caller has or will get: the
+  /// attempts of a write that has failed, or that another attempt has completed.
+  std::vector<FragmentId> take_abandoned_segments();
 
  private:
   enum class FragmentState;
@@ -47,7 +50,6 @@ class SegmentWriter {
     std::uint64_t backlog_bytes = 0;       ///< Pending fragments of ended writes.
     Clock::time_point backlog_time{};      ///< When `backlog_bytes` last grew.
     bool is_stalled = false;               ///< It delayed a write, and has not replied since.
-    bool is_full = false;                  ///< Its last call has failed for lack of disk space.
     Clock::time_point backoff_deadline{};  ///< After a failure, it is avoided until this time.
   };
 
@@ -65,9 +67,6 @@ class SegmentWriter {
   bool has_recent_backlog() const;
   /// Counts the holders of the slots of `stripe` that a write does not fill as lagging.
   void add_later_holders(const Stripe& stripe);
-  /// Whether `plan` is of an input, and needs a full holder for its quorum. The fragments of a failed write
-  /// of an input stay until the job is deleted, so only the full holders are then sent theirs.
-  bool needs_full_holder(const WritePlan& plan, std::span<const FragmentState> states = {});
   WritePlan plan_attempt(const Write& write, const PlacementView& view);
   void send_fragments(const std::shared_ptr<Write>& write, Lock& lock);
   void handle_reply(const std::shared_ptr<Write>& write, Attempt& attempt, unsigned index,
@@ -97,6 +96,7 @@ class SegmentWriter {
   std::map<NodeId, std::uint64_t> lagging_nodes_;
   /// The placement versions and stripe indexes of acknowledged writes.
   std::set<std::pair<std::uint32_t, std::uint32_t>> written_stripes_;
+  std::vector<FragmentId> abandoned_segments_;
   std::uint64_t straggler_count_ = 0;  ///< Pending fragments of acknowledged attempts.
   std::optional<std::string> last_error_;
   CallScope calls_;

@@ -13,7 +13,7 @@ struct StorageNode {
   StorageNode(StorageOptions node_options, Transport& node_transport, PlacementRegister& placement_register)
       : options(std::move(node_options)),
         transport(node_transport),
-        tracker(transport.get_node_id(), options, placement_register) {}
+        tracker(transport, options, placement_register) {}
 
   std::vector<std::filesystem::path> list_directories() const {
     std::vector<std::filesystem::path> directories = options.probed_directories;
@@ -26,11 +26,11 @@ struct StorageNode {
   FragmentDisk disk{options.directory, options.reserved_disk_bytes};
   DiskProbe disk_probe{list_directories(), disk.get_read_monitor(), options.operation_timeout};
   PlacementTracker tracker;
-  FragmentServer server{options, transport, disk, disk_probe, tracker};
+  FragmentHandover handover{transport.get_node_id(), disk, tracker};
+  FragmentServer server{options, transport, disk, disk_probe, tracker, handover};
   FragmentReader reader{options, transport, tracker};
   SegmentWriter writer{options, transport, tracker};
-  std::atomic<Clock::time_point> last_read_time{};   ///< Of a job's read, not of repair.
-  std::atomic<std::uint64_t> job_reserve_bytes = 0;  ///< See StorageService::set_job_reserve.
+  std::atomic<Clock::time_point> last_read_time{};  ///< Of a job's read, not of repair.
 };
 
 }  // namespace dfamin::storage

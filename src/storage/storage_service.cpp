@@ -5,6 +5,7 @@
 #include "storage/live_segments.h"
 #include "storage/repairer.h"
 #include "storage/segment_probe.h"
+#include "storage/write_discarder.h"
 
 namespace dfamin {
 namespace {
@@ -109,6 +110,7 @@ struct StorageService::State : storage::StorageNode {
   using StorageNode::StorageNode;
 
   storage::Repairer repairer{*this};
+  storage::WriteDiscarder discarder{*this};
 };
 
 StorageService::StorageService(StorageOptions options, Transport& transport,
@@ -148,7 +150,7 @@ void StorageService::delete_ended_jobs(EndedJobs ended_jobs) {
 
 std::set<std::uint64_t> StorageService::list_stored_jobs() const { return state_->disk.list_jobs(); }
 
-void StorageService::set_job_reserve(std::uint64_t bytes) { state_->job_reserve_bytes = bytes; }
+void StorageService::set_job_reserve(std::uint64_t bytes) { state_->disk.set_job_reserve(bytes); }
 
 void StorageService::set_jobs_before_restart(std::set<std::uint64_t> job_ids) {
   state_->server.set_jobs_before_restart(std::move(job_ids));

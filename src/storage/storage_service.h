@@ -24,9 +24,12 @@ struct StorageMember {
   /// Changes when the node returns, so that an outage between two calls of `set_members` is not missed.
   std::int64_t registration = 0;
   bool is_drained = false;  ///< It is removed, and its fragments count as gone.
+  bool is_retired = false;  ///< It is down, and not expected back. New stripes omit it.
+
+  bool is_member() const { return !is_removed && (is_healthy || !is_retired); }
 };
 
-/// One durable value that all nodes share. It takes 20 bytes per node that ever joined or left, and is
+/// One durable value that all nodes share. It takes 20 bytes per change of a node's state, and is
 /// written only after a membership change. A load may return an earlier value; a swap is linearizable. Both
 /// methods may block for a few seconds and may throw.
 class PlacementRegister {
@@ -80,8 +83,10 @@ struct StorageOptions {
   std::uint64_t reserved_disk_bytes = std::uint64_t{1} << 30;
   /// A write or read that makes no progress for this long throws UnavailableError. A disk counts as hung.
   std::chrono::milliseconds operation_timeout{20'000};
-  /// The fragments of a node that has been unhealthy for this long are rebuilt on other nodes.
-  std::chrono::milliseconds replacement_delay = std::chrono::minutes(30);
+  /// The slots of a node that has been unhealthy for this long may move. See slot_reassignment.h.
+  std::chrono::milliseconds replacement_delay{20'000};
+  /// A node substitutes for a member that is down only while this share of its disk stays free.
+  double min_free_disk_share = 0.25;
   /// The time between comparisons of this node's fragments with those of its stripe peers.
   std::chrono::milliseconds repair_interval{30'000};
   std::chrono::milliseconds scrub_interval = std::chrono::hours(24);

@@ -14,6 +14,12 @@
 namespace dfamin::storage {
 namespace {
 
+/// A job needs all stripes, so the risk from random losses grows with their number. The extra parity lowers
+/// the probability of a stall without a random 30% of 400 nodes from 8% to under 1%. See
+/// journal/adjacent-losses.md.
+constexpr std::size_t kMinStripeCountForExtraParity = 8;
+constexpr unsigned kExtraParityCount = 2;
+
 using Counts = absl::flat_hash_map<std::uint32_t, unsigned>;
 
 unsigned get_count(const Counts& counts, std::uint32_t key) {
@@ -108,10 +114,9 @@ class NodePositions {
   std::vector<NodeId> nodes_by_zone_;
 };
 
-std::vector<NodeId> list_holders(const Stripe& stripe) {
-  std::vector<NodeId> holders(stripe.slots.size());
-  std::ranges::transform(stripe.slots, holders.begin(), [](const auto& slot) { return slot.back(); });
-  return holders;
+void append_holder(std::vector<NodeId>& holders, NodeId node) {
+  std::erase(holders, node);
+  holders.push_back(node);
 }
 
 /// `worst_third_count` slots may fail together.
@@ -123,8 +128,7 @@ unsigned compute_tolerance(unsigned width, unsigned worst_third_count) {
 
 /// The slots that any segment of `stripe` can lose once it has all its fragments.
 unsigned count_spare_slots(const Stripe& stripe) {
-  const unsigned parity_count = compute_parity_count(stripe.width, stripe.tolerance);
-  return stripe.slots.size() - std::max(1U, stripe.width - parity_count);
+  return stripe.slots.size() - count_data_fragments(stripe, /*stripe_count=*/1);
 }
 
 class StripeAdapter {
@@ -137,7 +141,7 @@ class StripeAdapter {
     }
     if (layout != StripeLayout::kByDomain && topology.size() > kMaxSmallClusterSize)
       positions_.emplace(topology);
-    if (layout == StripeLayout::kByLossModel) loss_model_.emplace(topology, suspended_nodes);
+    if (layout >= StripeLayout::kByLossModel) loss_model_.emplace(topology, suspended_nodes);
   }
 
   /// Prefers parity that is written with a segment to slots that only repair fills.
@@ -145,7 +149,7 @@ class StripeAdapter {
     if (!loss_model_) return;
     const unsigned max_tolerance =
         loss_model_->get_member_count() <= kMaxSmallClusterSize ? stripe.width - 1 : (stripe.width - 1) / 2;
-    const unsigned lost_count = loss_model_->find_worst_loss(list_holders(stripe)).fragment_count;
+    const unsigned lost_count = loss_model_->find_worst_loss(stripe.list_holders()).fragment_count;
     stripe.tolerance = std::clamp(lost_count, stripe.tolerance, max_tolerance);
     add_parity_slots(stripe);
   }
@@ -167,9 +171,8 @@ class StripeAdapter {
   /// A slot outside the worst loss adds one to the slots that survive it, and takes none from another loss.
   void add_parity_slots(Stripe& stripe) {
     while (loss_model_) {
-      const LossModel::Loss loss = loss_model_->find_worst_loss(list_holders(stripe));
-      stripe.is_endangered = loss.fragment_count > count_spare_slots(stripe);
-      if (!stripe.is_endangered || stripe.slots.size() >= kMaxSlotCount) break;
+      const LossModel::Loss loss = loss_model_->find_worst_loss(stripe.list_holders());
+      if (loss.fragment_count <= count_spare_slots(stripe) || stripe.slots.size() >= kMaxSlotCount) break;
       Topology survivors = topology_;
       for (const NodeId node : loss.nodes) survivors.erase(node);
       if (survivors.empty()) break;
@@ -212,7 +215,7 @@ class StripeAdapter {
   }
 
   void spread_slots(Stripe& stripe) {
-    const std::vector<NodeId> holders = list_holders(stripe);
+    const std::vector<NodeId> holders = stripe.list_holders();
     const unsigned worst_third_count = positions_->count_worst_third(holders);
     if (worst_third_count <= count_spare_slots(stripe)) return;
     const std::vector<NodeId> spread_holders = spread_holders_evenly(holders);
@@ -248,8 +251,7 @@ class StripeAdapter {
 
   void assign_slot(std::vector<NodeId>& holders, NodeId node) {
     if (!holders.empty()) --total_slot_counts_[holders.back()];
-    std::erase(holders, node);
-    holders.push_back(node);
+    append_holder(holders, node);
     ++total_slot_counts_[node];
   }
 
@@ -261,8 +263,26 @@ class StripeAdapter {
 
 }  // namespace
 
+std::vector<NodeId> Stripe::list_holders() const {
+  std::vector<NodeId> holders(slots.size());
+  std::ranges::transform(slots, holders.begin(), [](const auto& slot) { return slot.back(); });
+  return holders;
+}
+
+void Stripe::set_holder(unsigned slot, NodeId node) { append_holder(slots[slot], node); }
+
 unsigned compute_parity_count(unsigned width, unsigned tolerance) {
   return std::max(tolerance + 1, width / 2);
+}
+
+unsigned count_extra_parity(std::size_t stripe_count) {
+  return stripe_count >= kMinStripeCountForExtraParity ? kExtraParityCount : 0;
+}
+
+unsigned count_data_fragments(const Stripe& stripe, std::size_t stripe_count) {
+  const unsigned parity_count =
+      compute_parity_count(stripe.width, stripe.tolerance) + count_extra_parity(stripe_count);
+  return std::max(stripe.width, parity_count + 1) - parity_count;
 }
 
 std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
@@ -299,7 +319,11 @@ std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
 void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout,
                    const Topology& suspended_nodes) {
   StripeAdapter adapter(stripes, topology, layout, suspended_nodes);
-  for (Stripe& stripe : stripes) adapter.adapt_stripe(stripe);
+  const auto has_live_holder = [&](const auto& slot) { return topology.contains(slot.back()); };
+  for (Stripe& stripe : stripes) {
+    if (layout != StripeLayout::kByMargin || std::ranges::all_of(stripe.slots, has_live_holder))
+      adapter.adapt_stripe(stripe);
+  }
 }
 
 }  // namespace dfamin::storage

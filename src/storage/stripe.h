@@ -37,6 +37,8 @@ enum class StripeLayout : std::uint8_t {
   kByDomainAndPosition,
   /// Also has as many slots as it takes to survive each loss of the LossModel.
   kByLossModel,
+  /// Likewise, but an outage adds no slots. See slot_reassignment.h.
+  kByMargin,
 };
 
 struct Stripe {
@@ -49,9 +51,12 @@ struct Stripe {
   unsigned tolerance = 0;
   /// Some node holds several slots, because the cluster has shrunk below `width`.
   bool has_shared_holders = false;
-  /// So many members are suspended that the others are within one loss of the LossModel.
-  bool is_endangered = false;
+  /// By slot, the absent nodes that it has been taken from and returns to. The first has precedence.
+  std::map<unsigned, std::vector<NodeId>> absent_holders;
 
+  /// The current holder of each slot.
+  std::vector<NodeId> list_holders() const;
+  void set_holder(unsigned slot, NodeId node);
   bool operator==(const Stripe&) const = default;
 };
 
@@ -59,13 +64,19 @@ struct Stripe {
 /// need not wait for its slowest holders.
 unsigned compute_parity_count(unsigned width, unsigned tolerance);
 
+/// The parity beyond compute_parity_count in a version with `stripe_count` stripes.
+unsigned count_extra_parity(std::size_t stripe_count);
+/// Of a large segment that is written while all holders run.
+unsigned count_data_fragments(const Stripe& stripe, std::size_t stripe_count);
+
 /// Partitions the nodes into stripes of near-equal width, each spread evenly. Any run of consecutive slots is
 /// spread over zones and hosts too. `suspended_nodes` are the members that get no slot because they are down.
 std::vector<Stripe> build_stripes(const Topology& topology, StripeLayout layout,
                                   const Topology& suspended_nodes = {});
 
 /// Adapts `stripes` to a changed, non-empty `topology`, moving few slots. From kByDomainAndPosition on, a
-/// stripe that would not survive the loss of a third of the cluster is spread again.
+/// stripe that would not survive the loss of a third of the cluster is spread again. kByMargin leaves
+/// a stripe unchanged while one of its holders is outside `topology`.
 void adapt_stripes(std::vector<Stripe>& stripes, const Topology& topology, StripeLayout layout,
                    const Topology& suspended_nodes);
 

@@ -81,13 +81,26 @@ TEST_F(ClusterDirectoryTest, RefusesConflictsAndExistingClusters) {
 TEST_F(ClusterDirectoryTest, AddedNodeInheritsTheSettingsOfTheCluster) {
   create_cluster(1);
   NodeConfig config = get_config(0);
-  config.repair_delay = std::chrono::seconds(7);
+  config.upload_expiry = std::chrono::seconds(7);
   config.disk_reserve_bytes = 5 << 20;
   save_node_config(config, get_directory().get_node_config_file(0));
   get_directory().create_node(1, {"b"}, {}, config.seeds);
   const NodeConfig added = get_directory().load_nodes().at(1);
-  EXPECT_EQ(added.repair_delay, config.repair_delay);
+  EXPECT_EQ(added.upload_expiry, config.upload_expiry);
   EXPECT_EQ(added.disk_reserve_bytes, config.disk_reserve_bytes);
+}
+
+TEST_F(ClusterDirectoryTest, ClientConfigOmitsNodesWhileTheyAreRetired) {
+  create_cluster(3);
+  const auto count_endpoints = [&] {
+    return load_client_config(get_directory().get_client_config_file()).endpoints.size();
+  };
+  get_directory().record_retired_nodes({0, 1});
+  EXPECT_EQ(count_endpoints(), 1);
+  get_directory().create_node(3, {"b"}, {}, get_config(0).seeds);
+  EXPECT_EQ(count_endpoints(), 2);
+  get_directory().record_retired_nodes({});
+  EXPECT_EQ(count_endpoints(), 4);
 }
 
 TEST_F(ClusterDirectoryTest, AddsNoNodeBeyondTheLimit) {

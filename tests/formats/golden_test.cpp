@@ -187,6 +187,16 @@ TEST_F(GoldenTest, PlacementLog) {
   std::vector<storage::PlacementEvent> outage = {{0, Kind::kAdoptLossModel}};
   for (NodeId node = 50; node < 70; ++node) outage.push_back({0, Kind::kSuspend, node, joins[node].domains});
   encoded = storage::PlacementLog(encoded).encode_extended(outage);
+  const auto append_version = [&](Kind kind, NodeId begin, NodeId end,
+                                  std::vector<storage::PlacementEvent> events = {}) {
+    for (NodeId node = begin; node < end; ++node) events.push_back({0, kind, node, {node % 3, node / 2}});
+    encoded = storage::PlacementLog(encoded).encode_extended(events);
+  };
+  append_version(Kind::kJoin, 50, 72, {{0, Kind::kAdoptMarginRule}});
+  append_version(Kind::kSuspend, 10, 30, {{0, Kind::kMarkFull, 40}});
+  append_version(Kind::kJoin, 72, 75, {{0, Kind::kRetire, 10}, {0, Kind::kUnmarkFull, 40}});
+  append_version(Kind::kLeave, 0, 1, {{0, Kind::kEvacuate}});
+  append_version(Kind::kJoin, 11, 30);
   expect_unchanged("placement-log", read_version(view_as_bytes(encoded)), copy_bytes(encoded));
   for (const Bytes& golden : read_all_versions("placement-log")) {
     const storage::PlacementLog log(view_as_text(golden));

@@ -129,7 +129,7 @@ TEST(AdjacentLossTest, SegmentsOfAnOldLogMigrate) {
       endangered_count += survives_any_third(old_placement, plan.segment) ? 0 : 1;
       ASSERT_TRUE(survives_any_third(placement, plan.segment)) << node_count;
       const std::vector<FragmentHolders> fragments = locate_fragments(placement, plan.segment);
-      for (const auto& [index, holders] : locate_fragments(old_placement, plan.segment))
+      for (const auto& [index, holders, absent_holders] : locate_fragments(old_placement, plan.segment))
         ASSERT_EQ(std::ranges::count(fragments.at(index).holders, holders.back()), 1) << node_count;
     }
   }

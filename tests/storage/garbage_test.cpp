@@ -160,8 +160,8 @@ TEST_F(GarbageTest, RepairDoesNotRestoreGarbageFromANodeThatMissedItsDeletion) {
   EXPECT_TRUE(collect_until_stored(1));
 }
 
-TEST(JobReserveTest, ParityOfAnOutageWaitsForTheSpaceOfAcceptedJobs) {
-  StorageCluster cluster(5, {.reserved_disk_bytes = 0, .replacement_delay = 100ms, .repair_interval = 1s});
+TEST(JobReserveTest, TakeoverWaitsForTheSpaceOfAcceptedJobs) {
+  StorageCluster cluster(5, {.reserved_disk_bytes = 0, .repair_interval = 1s});
   StoredSegments stored;
   stored.write_segments(*cluster.open_store(0), {200'000});
   ASSERT_TRUE(wait_until([&] { return cluster.is_fully_redundant(); }));
@@ -169,8 +169,8 @@ TEST(JobReserveTest, ParityOfAnOutageWaitsForTheSpaceOfAcceptedJobs) {
   const std::uint64_t used_bytes = service.get_status().used_bytes;
   service.set_job_reserve(std::uint64_t{1} << 60);
   for (const NodeId node : {3, 4}) {
-    cluster.stop_node(node);
-    cluster.set_healthy(node, false);
+    cluster.fail_node(node);
+    cluster.remove_node(node);
   }
   ASSERT_TRUE(wait_until(
       [&] { return service.get_status().redundancy_obstacle.starts_with("the disk is too full"); }));

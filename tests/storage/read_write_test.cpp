@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/serialization.h"
 #include "storage/fragment_record.h"
@@ -152,33 +151,6 @@ TEST(ReadWriteTest, WritesAroundFullMinorityAndNamesFullMajority) {
   stored.expect_readable(*cluster.open_store(2));
   EXPECT_THAT([&] { cluster.open_store(1)->put_segment({}, Retention::kInput).get(); },
               ThrowsMessage<UnavailableError>(HasSubstr("disk is full")));
-}
-
-TEST(ReadWriteTest, RepeatedInputWriteStoresNothingUntilFullMajorityHasSpace) {
-  StorageCluster cluster(3, {.reserved_disk_bytes = 0, .operation_timeout = 4s});
-  cluster.options.reserved_disk_bytes = std::uint64_t{1} << 60;
-  for (const NodeId node : {1, 2}) cluster.start_node(node);
-  ASSERT_TRUE(wait_until([&] { return cluster.is_fully_redundant(); }));
-  const auto store = cluster.open_store(0);
-  const auto try_write = [&](std::size_t size) {
-    try {
-      store->put_segment(make_random_bytes(size, 1), Retention::kInput).get();
-      return true;
-    } catch (const UnavailableError&) {
-      return false;
-    }
-  };
-  const auto get_used_bytes = [&] { return cluster.get_service(0).get_status().used_bytes; };
-  EXPECT_FALSE(try_write(1));
-  ASSERT_TRUE(wait_until([&] { return get_used_bytes() > 0; }));
-  EXPECT_FALSE(try_write(100'000));
-  EXPECT_LT(get_used_bytes(), 100'000);
-  // A known issue, so the expectation must fail: the first write stays.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_used_bytes(), 0), "get_used_bytes");
-
-  cluster.options.reserved_disk_bytes = 0;
-  cluster.start_node(1);
-  EXPECT_TRUE(wait_until([&] { return try_write(100'000); }));
 }
 
 TEST(ReadWriteTest, DeletedJobFreesSpaceAndBecomesUnreadable) {

@@ -25,11 +25,6 @@ class RedundancyTest : public testing::Test {
     return wait_until([&] { return cluster->is_fully_redundant(); });
   }
 
-  void fail_node(NodeId node) {
-    cluster->stop_node(node);
-    cluster->set_healthy(node, false);
-  }
-
   SegmentSurvey survey_segments(NodeId node) {
     return cluster->open_store(node)->survey_segments(stored.segments);
   }
@@ -40,10 +35,17 @@ class RedundancyTest : public testing::Test {
   StoredSegments stored;
 };
 
-TEST_F(RedundancyTest, SecondMinorityIsSurvivedWhileTheFirstStaysDown) {
+TEST_F(RedundancyTest, SecondMinorityIsSurvivedOnceTheFirstIsReplaced) {
   options.replacement_delay = 100ms;
-  start_cluster(7);
-  for (const NodeId node : {4, 5, 6}) fail_node(node);
+  start_cluster(7, 3);
+  for (const NodeId node : {4, 5, 6}) cluster->fail_node(node);
+  ASSERT_TRUE(wait_until([&] { return cluster->load_roster().suspended_nodes.size() == 3; }));
+  std::this_thread::sleep_for(options.repair_interval);
+  EXPECT_EQ(get_status(0).redundancy_obstacle, "fragments are assigned to nodes that are down");
+  for (const NodeId node : {4, 5, 6}) {
+    cluster->add_node();
+    cluster->retire_node(node);
+  }
   ASSERT_TRUE(wait_for_redundancy());
   stored.write_segments(*cluster->open_store(0));
   ASSERT_TRUE(wait_for_redundancy());
@@ -54,9 +56,9 @@ TEST_F(RedundancyTest, SecondMinorityIsSurvivedWhileTheFirstStaysDown) {
 
 TEST_F(RedundancyTest, SurveyNamesTheNodesWithoutWhichAToleratedLossIsFatal) {
   start_cluster(5);
-  fail_node(4);
+  cluster->fail_node(4);
   EXPECT_TRUE(survey_segments(0).is_redundant);
-  fail_node(3);
+  cluster->fail_node(3);
   const SegmentSurvey survey = survey_segments(0);
   EXPECT_FALSE(survey.is_redundant);
   EXPECT_EQ(survey.get_readability(), Readability::kReadable);
@@ -65,7 +67,7 @@ TEST_F(RedundancyTest, SurveyNamesTheNodesWithoutWhichAToleratedLossIsFatal) {
 
 TEST_F(RedundancyTest, DataOfARemovedNodeIsUnreachableUntilItIsDrained) {
   start_cluster(1, 1);
-  fail_node(0);
+  cluster->fail_node(0);
   cluster->add_node();
   cluster->remove_node(0);
   ASSERT_TRUE(wait_until([&] { return !get_status(1).drained_nodes.empty(); }));
@@ -104,9 +106,10 @@ TEST_F(RedundancyTest, SilentRemovedNodeIsNamedAndRebuiltWithoutIt) {
 TEST_F(RedundancyTest, WriteWaitsUntilItCanSurviveAToleratedLoss) {
   options.replacement_delay = 100ms;
   start_cluster(5);
-  for (const NodeId node : {3, 4}) fail_node(node);
+  for (const NodeId node : {3, 4}) cluster->fail_node(node);
   for (const NodeId node : {1, 2}) cluster->remove_node(node);
-  ASSERT_TRUE(wait_until([&] { return get_status(0).redundancy_obstacle.starts_with("too few nodes run"); }));
+  ASSERT_TRUE(wait_until([&] { return cluster->load_roster().topology.size() == 1; }));
+  EXPECT_FALSE(get_status(0).is_fully_redundant);
   std::future<SegmentRef> write =
       cluster->open_store(0)->put_segment(make_random_bytes(1000, 1), Retention::kInput);
   ASSERT_EQ(write.wait_for(500ms), std::future_status::timeout);

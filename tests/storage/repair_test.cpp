@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/storage/stored_segments.h"
 #include "tests/support/wait_until.h"
 
@@ -41,22 +39,19 @@ class RepairTest : public testing::Test {
     corrupt_byte(pack, fs::file_size(pack) - 1);
   }
 
-  /// Stops `nodes` until the others have taken over, and starts them again. Returns the largest factor by
-  /// which the `used_bytes` of a node have grown.
-  double measure_growth_by_outage(const std::set<NodeId>& nodes) {
-    std::vector<double> used_bytes(node_count);
+  /// Stops `nodes` beyond the replacement delay, and starts them again. Expects that no `used_bytes` change.
+  void expect_no_growth_by_outage(const std::set<NodeId>& nodes) {
+    std::vector<std::uint64_t> used_bytes(node_count);
     for (NodeId node = 0; node < node_count; ++node) used_bytes[node] = get_status(node).used_bytes;
-    for (const bool is_healthy : {false, true}) {
-      for (const NodeId node : nodes) {
-        is_healthy ? cluster->start_node(node) : cluster->stop_node(node);
-        cluster->set_healthy(node, is_healthy);
-      }
-      wait_for_redundancy();
+    for (const NodeId node : nodes) cluster->fail_node(node);
+    ASSERT_TRUE(wait_until([&] { return cluster->load_roster().suspended_nodes.size() == nodes.size(); }));
+    std::this_thread::sleep_for(options.repair_interval);
+    for (const NodeId node : nodes) {
+      cluster->start_node(node);
+      cluster->set_healthy(node, true);
     }
-    double factor = 0;
-    for (NodeId node = 0; node < node_count; ++node)
-      factor = std::max(factor, get_status(node).used_bytes / used_bytes[node]);
-    return factor;
+    wait_for_redundancy();
+    for (NodeId node = 0; node < node_count; ++node) EXPECT_EQ(get_status(node).used_bytes, used_bytes[node]);
   }
 
   StorageStatus get_status(NodeId node) { return cluster->get_service(node).get_status(); }
@@ -162,12 +157,11 @@ TEST_F(RepairTest, ScrubFindsCorruptFragmentThatNobodyReads) {
   expect_readable_from({1, 2});
 }
 
-TEST_F(RepairTest, RebuildsFragmentsOfNodesThatStayUnhealthy) {
-  options.replacement_delay = 300ms;
+TEST_F(RepairTest, RebuildsFragmentsOfDeadNodesThatAreRemoved) {
   start_cluster(7);
   for (const NodeId node : {0, 5}) {
-    cluster->stop_node(node);
-    cluster->set_healthy(node, false);
+    cluster->fail_node(node);
+    cluster->remove_node(node);
   }
   wait_for_redundancy();
   // Seven slots on five nodes: the two lowest IDs in the zones with the fewest slots hold two each.
@@ -177,16 +171,15 @@ TEST_F(RepairTest, RebuildsFragmentsOfNodesThatStayUnhealthy) {
 TEST_F(RepairTest, LongOutageAddsNoSecondCopyOfReplicatedSegments) {
   options.replacement_delay = 100ms;
   start_cluster(3);
-  EXPECT_LT(measure_growth_by_outage({2}), 1.5);
+  expect_no_growth_by_outage({2});
   expect_readable_from({2});
 }
 
-TEST_F(RepairTest, LongOutageLeavesFragmentsOfCodedSegmentsOnFormerHolders) {
+TEST_F(RepairTest, LongOutageAddsNoFragmentsOfCodedSegments) {
   options.replacement_delay = 100ms;
   start_cluster(5);
-  const double growth_factor = measure_growth_by_outage({3, 4});
-  // A known issue, so the expectation must fail.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth_factor, 1.1), "growth_factor");
+  expect_no_growth_by_outage({3, 4});
+  expect_readable_from({3, 4});
 }
 
 TEST_F(RepairTest, MovesEverySegmentWhenAllNodesAreReplaced) {

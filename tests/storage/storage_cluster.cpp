@@ -7,8 +7,8 @@
 namespace dfamin::storage {
 namespace {
 
-constexpr std::array kMethods = {kWriteFragment, kReadFragments, kCompareInventory, kRequestRepair,
-                                 kProbeFragments};
+constexpr std::array kMethods = {kWriteFragment,  kReadFragments, kCompareInventory, kRequestRepair,
+                                 kProbeFragments, kProbeSpace,    kConfirmFragments, kDiscardSegments};
 
 }  // namespace
 
@@ -45,6 +45,18 @@ std::vector<std::set<NodeId>> list_subsets(const std::set<NodeId>& nodes, unsign
   }
   std::erase_if(subsets, [&](const std::set<NodeId>& subset) { return subset.size() != size; });
   return subsets;
+}
+
+std::vector<std::set<NodeId>> list_tolerated_losses(const std::set<NodeId>& members, unsigned zone_count) {
+  if (members.size() <= 10) return list_subsets(members, (members.size() - 1) / 2);
+  const std::vector<NodeId> lines(members.begin(), members.end());
+  const auto third_size = (std::ssize(lines) + 2) / 3;
+  std::vector<std::set<NodeId>> losses(zone_count);
+  for (const NodeId node : members) losses[node % zone_count].insert(node);
+  std::erase_if(losses, [&](const std::set<NodeId>& zone) { return std::ssize(zone) > third_size; });
+  for (auto first = lines.begin(); lines.end() - first >= third_size; ++first)
+    losses.emplace_back(first, first + third_size);
+  return losses;
 }
 
 void corrupt_byte(const std::filesystem::path& path, std::uint64_t offset) {
@@ -101,6 +113,11 @@ void StorageCluster::set_healthy(NodeId node, bool is_healthy) {
   publish_members();
 }
 
+void StorageCluster::fail_node(NodeId node) {
+  stop_node(node);
+  set_healthy(node, false);
+}
+
 void StorageCluster::renew_registration(NodeId node) {
   ++members_[node].registration;
   publish_members();
@@ -108,6 +125,11 @@ void StorageCluster::renew_registration(NodeId node) {
 
 void StorageCluster::remove_node(NodeId node) {
   members_[node].is_removed = true;
+  publish_members();
+}
+
+void StorageCluster::retire_node(NodeId node) {
+  members_[node].is_retired = true;
   publish_members();
 }
 

@@ -22,6 +22,8 @@ PlacementLog change_nodes(const PlacementLog& placement, const std::set<NodeId>&
 std::set<NodeId> make_node_range(NodeId begin, NodeId end);
 /// All subsets of `nodes` with `size` elements.
 std::vector<std::set<NodeId>> list_subsets(const std::set<NodeId>& nodes, unsigned size);
+/// The documented losses, enumerated without any code of the placement. Node `i` is in zone `i % zone_count`.
+std::vector<std::set<NodeId>> list_tolerated_losses(const std::set<NodeId>& members, unsigned zone_count);
 
 /// Inverts one byte of a file.
 void corrupt_byte(const std::filesystem::path& path, std::uint64_t offset);
@@ -40,15 +42,19 @@ class StorageCluster : private PlacementRegister {
   /// Starts a new service on the node's directory, with the current `options`.
   void start_node(NodeId node);
   void set_healthy(NodeId node, bool is_healthy);
+  /// Stops the node, and tells the membership.
+  void fail_node(NodeId node);
   /// Reports that the node has returned from an outage that no service has seen.
   void renew_registration(NodeId node);
   void remove_node(NodeId node);
+  void retire_node(NodeId node);
 
   StorageService& get_service(NodeId node) { return *services_[node]; }
   std::shared_ptr<JobStore> open_store(NodeId node) { return get_service(node).open_store(kTestJobId); }
   Transport& get_transport(NodeId node) { return network_.get_transport(node); }
   const std::vector<StorageMember>& get_members() const { return members_; }
   std::filesystem::path get_directory(NodeId node) const;
+  Roster load_roster() { return PlacementLog(load_value().value).get_roster(); }
   /// Whether every running node reports full redundancy.
   bool is_fully_redundant() const;
 

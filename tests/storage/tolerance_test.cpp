@@ -1,4 +1,5 @@
-// After any sequence of joins, removals and outages, every segment survives each tolerated loss.
+// In the logs of release 0.4.0, and in evacuations, every segment survives each tolerated loss after any
+// sequence of joins, removals and outages.
 #include <gtest/gtest.h>
 
 #include <random>
@@ -10,19 +11,6 @@ namespace dfamin::storage {
 namespace {
 
 using Kind = PlacementEvent::Kind;
-
-/// The documented losses, enumerated without any code of the placement. Node `i` is in zone `i % zone_count`.
-std::vector<std::set<NodeId>> list_tolerated_losses(const std::set<NodeId>& members, unsigned zone_count) {
-  if (members.size() <= 10) return list_subsets(members, (members.size() - 1) / 2);
-  const std::vector<NodeId> lines(members.begin(), members.end());
-  const auto third_size = (std::ssize(lines) + 2) / 3;
-  std::vector<std::set<NodeId>> losses(zone_count);
-  for (const NodeId node : members) losses[node % zone_count].insert(node);
-  std::erase_if(losses, [&](const std::set<NodeId>& zone) { return std::ssize(zone) > third_size; });
-  for (auto first = lines.begin(); lines.end() - first >= third_size; ++first)
-    losses.emplace_back(first, first + third_size);
-  return losses;
-}
 
 /// A placement log under random changes, with segments of each of its versions.
 class RandomHistory {

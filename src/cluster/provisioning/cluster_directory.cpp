@@ -3,9 +3,11 @@
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+
+#include <fstream>
 
 #include "cluster/membership/voter_selection.h"
 #include "config/credentials.h"
@@ -61,6 +63,8 @@ void write_certified_key(const CertifiedKey& key, const fs::path& certificate_fi
 }
 
 fs::path get_authority_key_file(const fs::path& directory) { return directory / "authority/ca.key"; }
+
+fs::path get_retired_nodes_file(const fs::path& directory) { return directory / "retired-nodes"; }
 
 std::set<NodeId> list_node_ids(const fs::path& directory) {
   constexpr std::string_view kPrefix = "node-";
@@ -165,7 +169,7 @@ NodeAddress ClusterDirectory::create_node(
     const std::vector<NodeAddress>& seeds,
     const std::function<void(const NodeAddress&)>& claim_address) const {
   const std::map<NodeId, NodeConfig> nodes = load_nodes();
-  if (nodes.size() >= kMaxNodeCount) {
+  if (load_unretired_nodes().size() >= kMaxNodeCount) {
     throw InvalidInputError(
         fmt::format("a cluster has at most {} nodes; use 'cluster remove' first", kMaxNodeCount));
   }
@@ -177,7 +181,6 @@ NodeAddress ClusterDirectory::create_node(
   config.tokens = existing.tokens;
   config.failure_timeout = existing.failure_timeout;
   config.upload_expiry = existing.upload_expiry;
-  config.repair_delay = existing.repair_delay;
   config.disk_reserve_bytes = existing.disk_reserve_bytes;
   config.no_disk_rollback = existing.no_disk_rollback;
   config.initial_hosts = existing.initial_hosts;
@@ -202,6 +205,20 @@ NodeAddress ClusterDirectory::create_node(
 void ClusterDirectory::record_formation() const {
   for (const NodeId node_id : list_node_ids(path_))
     record_formation_beside_config(load_node_config(get_node_config_file(node_id)));
+}
+
+void ClusterDirectory::record_retired_nodes(const std::set<NodeId>& node_ids) const {
+  if (node_ids.empty() && !fs::exists(get_retired_nodes_file(path_))) return;
+  write_file_atomically(get_retired_nodes_file(path_), fmt::format("{}\n", fmt::join(node_ids, " ")));
+  write_client_config();
+}
+
+std::map<NodeId, NodeConfig> ClusterDirectory::load_unretired_nodes() const {
+  std::map<NodeId, NodeConfig> nodes = load_nodes();
+  std::ifstream file(get_retired_nodes_file(path_));
+  // A client.toml needs an endpoint.
+  for (NodeId node_id = 0; nodes.size() > 1 && file >> node_id;) nodes.erase(node_id);
+  return nodes;
 }
 
 void ClusterDirectory::retire_node(NodeId node_id) const {
@@ -240,7 +257,7 @@ NodeId ClusterDirectory::read_added_node() const try {
 
 void ClusterDirectory::write_client_config(NodeId added_node) const {
   ClientConfig client{.ca_certificate = read_file(get_operator_credentials().ca_file)};
-  for (const auto& [node_id, node] : load_nodes()) {
+  for (const auto& [node_id, node] : load_unretired_nodes()) {
     client.endpoints.push_back(node.address.get_api_url());
     client.token = node.tokens.client.front();
   }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "api/client_config.h"
 #include "base/file.h"
@@ -62,10 +63,15 @@ class ClusterDirectory {
   /// The file keeps its `added_node` if that is higher.
   void write_client_config(NodeId added_node = 0) const;
 
+  /// Leaves these nodes out of client.toml and of the limit kMaxNodeCount, until the next call. The endpoint
+  /// of a destroyed machine costs each client a timeout.
+  void record_retired_nodes(const std::set<NodeId>& node_ids) const;
+
   /// Renames node-I to removed-node-I.
   void retire_node(NodeId node_id) const;
 
  private:
+  std::map<NodeId, NodeConfig> load_unretired_nodes() const;
   void write_node(NodeConfig config, const NodeSettings& settings) const;
 
   std::filesystem::path path_;

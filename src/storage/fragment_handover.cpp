@@ -1,0 +1,67 @@
+#include "storage/fragment_handover.h"
+
+#include "base/serialization.h"
+
+namespace dfamin::storage {
+namespace {
+
+/// Of one request. Later requests cover the remainder.
+constexpr std::size_t kMaxFragmentCount = 16'384;
+
+std::optional<NodeId> find_holder(std::span<const FragmentHolders> locations, std::uint64_t index) {
+  const auto location = std::ranges::find(locations, index, &FragmentHolders::fragment_index);
+  return location == locations.end() ? std::nullopt : std::make_optional(location->holders.back());
+}
+
+}  // namespace
+
+std::map<NodeId, Bytes> FragmentHandover::make_requests(const PlacementView& view) const {
+  const PlacementLog& placement = *view.placement;
+  // A node that has just returned is about to get its slots back.
+  if (!view.is_settled || !placement.get_topology().contains(node_)) return {};
+  std::map<NodeId, std::vector<FragmentId>> fragments_by_holder;
+  for (const FragmentId& fragment : disk_.list_fragments()) {
+    const std::vector<FragmentHolders> locations = locate_fragments(placement, fragment.segment);
+    const std::optional<NodeId> holder = find_holder(locations, fragment.index);
+    if (!holder || *holder == node_ || !view.healthy_nodes.contains(*holder)) continue;
+    // This copy may stand for the fragment of another slot. See FragmentDisk.
+    if (get_locator(fragment.segment).data_count == 1 &&
+        std::ranges::any_of(locations,
+                            [&](const auto& location) { return location.holders.back() == node_; }))
+      continue;
+    if (auto& fragments = fragments_by_holder[*holder]; fragments.size() < kMaxFragmentCount)
+      fragments.push_back(fragment);
+  }
+  std::map<NodeId, Bytes> requests;
+  for (const auto& [holder, fragments] : fragments_by_holder) {
+    ByteWriter writer;
+    writer.write_value(placement.get_digest());
+    writer.write_array(fragments);
+    requests[holder] = writer.take_bytes();
+  }
+  return requests;
+}
+
+Bytes FragmentHandover::answer_request(ByteSpan request) {
+  ByteReader reader(request);
+  const std::scoped_lock lock(mutex_);
+  const std::shared_ptr<const PlacementLog> placement = tracker_.get_view()->placement;
+  if (reader.read_value<std::uint64_t>() != placement->get_digest()) return {};
+  ByteWriter reply;
+  for (const FragmentId& fragment : reader.read_array<std::vector<FragmentId>>()) {
+    if (find_holder(locate_fragments(*placement, fragment.segment), fragment.index) == node_ &&
+        disk_.probe_fragment(fragment).presence == Presence::kStored)
+      reply.write_value(fragment);
+  }
+  return reply.take_bytes();
+}
+
+std::size_t FragmentHandover::delete_confirmed_fragments(const PlacementLog& placement, Bytes reply) {
+  const Buffer<FragmentId> fragments = std::move(reply).reinterpret_as<FragmentId>();
+  const std::scoped_lock lock(mutex_);
+  if (fragments.empty() || tracker_.get_view()->placement->get_digest() != placement.get_digest()) return 0;
+  disk_.delete_fragments(fragments);
+  return fragments.size();
+}
+
+}  // namespace dfamin::storage

@@ -1,0 +1,168 @@
+#include "tests/storage/simulated_fleet.h"
+
+#include <bitset>
+
+#include "cluster/membership/retirement.h"
+#include "storage/placement_change.h"
+
+namespace dfamin::storage {
+
+SimulatedFleet::SimulatedFleet(unsigned node_count, unsigned zone_count, unsigned seed)
+    : random(seed), zone_count_(zone_count) {
+  while (view_.nodes.size() < node_count) add_node();
+  advance_time(kStep);
+}
+
+NodeId SimulatedFleet::add_node() {
+  const NodeId node = view_.nodes.size();
+  view_.nodes[node].alive = true;
+  return node;
+}
+
+void SimulatedFleet::stop_node(NodeId node) {
+  view_.nodes.at(node).alive = false;
+  stop_times_.try_emplace(node, time_);
+}
+
+void SimulatedFleet::start_node(NodeId node) {
+  view_.nodes.at(node).alive = true;
+  view_.nodes.at(node).retired = false;
+  stop_times_.erase(node);
+  needs_repair_ = true;
+}
+
+void SimulatedFleet::destroy_node(NodeId node) {
+  stop_node(node);
+  for (Segment& segment : segments_)
+    std::erase_if(segment.fragments, [&](const auto& fragment) { return fragment.first == node; });
+}
+
+void SimulatedFleet::remove_node(NodeId node) {
+  view_.nodes.at(node).removed = true;
+  advance_time(kReplacementDelay);
+  view_.nodes.at(node).drained = true;
+  destroy_node(node);
+}
+
+void SimulatedFleet::write_segments() {
+  update_placement();
+  const std::uint64_t first_id = random();
+  for (std::size_t index = 0; index < placement_->get_stripes(placement_->get_version()).size(); ++index) {
+    for (const std::uint64_t size : {std::uint64_t{4} << 20, std::uint64_t{random() % 40'000}}) {
+      const WritePlan plan =
+          plan_write(*placement_, {first_id + index, size, Retention::kResult, list_members().size(),
+                                   [&](NodeId node) { return view_.is_healthy(node); }});
+      if (!plan.is_feasible()) continue;
+      Segment& segment = segments_.emplace_back(Segment{plan.segment});
+      for (unsigned fragment = 0; fragment < plan.quorum; ++fragment)
+        segment.fragments.emplace(plan.holders[fragment], fragment);
+    }
+  }
+  needs_repair_ = true;
+}
+
+void SimulatedFleet::advance_time(std::chrono::seconds duration) {
+  for (const std::chrono::seconds end_time = time_ + duration; time_ < end_time; time_ += kStep) {
+    if (std::exchange(needs_repair_, false)) {
+      for (Segment& segment : segments_) repair_segment(segment);
+    }
+    retire_nodes();
+    update_placement();
+  }
+}
+
+std::set<NodeId> SimulatedFleet::list_members() const {
+  std::set<NodeId> members;
+  for (const auto& [node, info] : view_.nodes) {
+    if (info.is_member()) members.insert(node);
+  }
+  return members;
+}
+
+std::set<NodeId> SimulatedFleet::list_running_nodes() const {
+  const std::vector<NodeId> nodes = view_.get_healthy_node_ids();
+  return {nodes.begin(), nodes.end()};
+}
+
+unsigned SimulatedFleet::count_unreadable_segments(const std::set<NodeId>& lost_nodes) const {
+  return std::ranges::count_if(segments_,
+                               [&](const Segment& segment) { return !is_readable(segment, lost_nodes); });
+}
+
+unsigned SimulatedFleet::get_max_fragments_per_node() const {
+  unsigned max_count = 0;
+  for (const Segment& segment : segments_) {
+    if (get_locator(segment.reference).data_count == 1) continue;
+    std::map<NodeId, unsigned> counts;
+    for (const auto& fragment : segment.fragments) max_count = std::max(max_count, ++counts[fragment.first]);
+  }
+  return max_count;
+}
+
+std::map<NodeId, std::uint64_t> SimulatedFleet::get_stored_bytes() const {
+  std::map<NodeId, std::uint64_t> bytes;
+  for (const Segment& segment : segments_) {
+    for (const auto& fragment : segment.fragments)
+      bytes[fragment.first] += get_fragment_size(segment.reference);
+  }
+  return bytes;
+}
+
+void SimulatedFleet::retire_nodes() {
+  std::vector<NodeId> lost_nodes;
+  for (const auto& [node, stop_time] : stop_times_) {
+    if (view_.nodes.at(node).is_member() && time_ - stop_time >= kReplacementDelay)
+      lost_nodes.push_back(node);
+  }
+  std::ranges::stable_sort(lost_nodes, {}, [&](NodeId node) { return stop_times_.at(node); });
+  view_.retirement = plan_retirement(view_, lost_nodes);
+  for (const NodeId node : view_.retirement->retired_nodes) view_.nodes.at(node).retired = true;
+}
+
+void SimulatedFleet::update_placement() {
+  std::vector<StorageMember> members;
+  std::map<NodeId, bool> has_space;
+  for (const auto& [node, info] : view_.nodes) {
+    members.push_back({.node = node,
+                       .host = std::to_string(node),
+                       .zone = std::to_string(node % zone_count_),
+                       .is_healthy = info.alive,
+                       .is_removed = info.removed,
+                       .is_drained = info.drained,
+                       .is_retired = info.retired});
+    if (info.alive) has_space[node] = !full_nodes.contains(node);
+  }
+  const auto get_downtime = [&](NodeId node) { return time_ - stop_times_.at(node); };
+  std::vector<PlacementEvent> events = propose_events(*placement_, members, get_downtime, kReplacementDelay);
+  add_space_events(placement_->get_roster(), has_space, events);
+  if (events.empty()) return;
+  encoded_ = placement_->encode_extended(events);
+  const auto earlier = std::exchange(placement_, std::make_unique<PlacementLog>(encoded_));
+  placement_->reuse_stripes(*earlier);
+  needs_repair_ = true;
+}
+
+void SimulatedFleet::repair_segment(Segment& segment) const {
+  if (!is_readable(segment, {})) return;
+  for (const FragmentHolders& location : locate_fragments(*placement_, segment.reference)) {
+    if (!view_.is_healthy(location.holders.back())) continue;
+    for (const NodeId holder : location.holders) {
+      if (view_.is_healthy(holder)) segment.fragments.erase({holder, location.fragment_index});
+    }
+    segment.fragments.emplace(location.holders.back(), location.fragment_index);
+  }
+}
+
+bool SimulatedFleet::is_readable(const Segment& segment, const std::set<NodeId>& lost_nodes) const {
+  std::bitset<kMaxSlotCount> is_available;
+  for (const FragmentHolders& location : locate_fragments(*placement_, segment.reference)) {
+    is_available[location.fragment_index] =
+        std::any_of(location.holders.rbegin(), location.holders.rend(), [&](NodeId node) {
+          return segment.fragments.contains({node, location.fragment_index}) && view_.nodes.at(node).alive &&
+                 !lost_nodes.contains(node);
+        });
+  }
+  return is_available.count() >= get_locator(segment.reference).data_count;
+}
+
+}  // namespace dfamin::storage
