@@ -13,8 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from measurement import (DEFAULT_BINARY, FAMILIES, format_spread, measure_process, require_equal, run_cluster,
-                         run_json)
+from measurement import (DEFAULT_BINARY, FAMILIES, create_job, format_spread, measure_process, require_equal,
+                         run_cluster, run_json)
 
 
 @dataclass(frozen=True)
@@ -54,11 +54,12 @@ def time_job(binary: Path, directory: Path, workload: Workload, job: str, jump_m
     """Runs, checks and deletes one job, prints its details, and returns its time in seconds."""
     config = ("--config", directory / "cluster/client.toml")
     start_time = time.perf_counter()
+    job_options = (*config, *create_job(binary, job, *config))
     with ThreadPoolExecutor(len(workload.parts)) as uploaders:
-        list(uploaders.map(lambda part: run_json(binary, "upload", job, part, *config), workload.parts))
+        list(uploaders.map(lambda part: run_json(binary, "upload", job, part, *job_options), workload.parts))
     upload_seconds = time.perf_counter() - start_time
     status = run_json(binary, "submit", job, "--workers", len(workload.parts), "--jumps", jump_mode,
-                      "--wait", *config)
+                      "--wait", *job_options)
     seconds = time.perf_counter() - start_time
 
     result_path = directory / "result.dfa"

@@ -58,6 +58,13 @@ def run_cluster(binary: object, directory: Path, node_count: int,
         measure_process(binary, "cluster", "down", "--directory", directory)
 
 
+def create_job(binary: object, job: str, *config: object) -> tuple[object, ...]:
+    """Returns the option that identifies the job's input. Releases without `create` need none."""
+    if "  create " not in measure_process(binary, "--help").output:
+        return ()
+    return "--job-id", run_json(binary, "create", job, *config)["job_id"]
+
+
 def require_equal(description: str, actual: object, expected: object) -> None:
     if actual != expected:
         raise SystemExit(f"wrong result: {description} is {actual}, expected {expected}")

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
-from measurement import DEFAULT_BINARY, format_spread, measure_process, require_equal, run_json
+from measurement import DEFAULT_BINARY, create_job, format_spread, measure_process, require_equal, run_json
 
 SLOW_NODE = 2
 
@@ -45,11 +45,12 @@ def time_jobs(options: argparse.Namespace, directory: Path) -> dict[bool, list[f
             range(options.nodes)))
         for index, is_slow in enumerate([False, True] * options.repeats):
             job = f"job-{index}"
-            list(pool.map(lambda part: run_json(options.binary, "upload", job, part, *config), parts))
+            job_options = (*config, *create_job(options.binary, job, *config))
+            list(pool.map(lambda part: run_json(options.binary, "upload", job, part, *job_options), parts))
             with run_busy_loop(cores[SLOW_NODE * len(cores) // options.nodes]) if is_slow else nullcontext():
                 start_time = time.perf_counter()
                 status = run_json(options.binary, "submit", job, "--workers", options.nodes, "--wait",
-                                  *config)
+                                  *job_options)
                 times[is_slow].append(time.perf_counter() - start_time)
             require_equal("minimal_state_count", status["minimal_state_count"],
                           generated[0]["minimal_state_count"])

@@ -80,7 +80,24 @@ paths:
         - name: timeout_ms
           in: query
           description: Values above the default have no further effect.
-          schema: {type: integer, minimum: 0, default: 5000}
+          schema: {type: integer, minimum: 0, maximum: 18446744073709551615, default: 5000}
+      responses: *status_responses
+  /v1/jobs/{name}/create:
+    parameters: *job_path
+    post:
+      operationId: create_job
+      description: >-
+        Creates a job that accepts uploads only with its `job_id`, which the client draws at random, in place of an
+        unsealed one. Changes nothing if that job exists. Fails with 404 if it was deleted or replaced, and with 409
+        if the name belongs to a sealed job.
+      parameters:
+        - {$ref: "#/components/parameters/JobId"}
+        - name: replaced_job_id
+          in: query
+          description: >-
+            The request fails with 409 instead of replacing any other job; 0 allows none. Send the current ID, so
+            that a delayed request cannot replace a later job.
+          schema: *uint64
       responses: *status_responses
   /v1/jobs/{name}/checks:
     parameters: *job_path
@@ -88,6 +105,7 @@ paths:
       operationId: check_parts
       description: >-
         Compares headers with the job's parts, and records a contradiction as `refused_input`. Never creates a job.
+        Fails with 400 if the job `requires_job_id` and the request has none, as `begin_upload` does.
       parameters: [{$ref: "#/components/parameters/OptionalJobId"}]
       requestBody:
         required: true
@@ -106,9 +124,7 @@ paths:
         - {$ref: "#/components/parameters/OptionalJobId"}
         - name: checked
           in: query
-          description: >-
-            1 if the client calls `check_parts`. Otherwise this request refuses a contradicting part, and is an
-            `unconfirmed_upload` of a job that has this part, until `finish_parts` has compared it.
+          description: 1 if the client calls `check_parts`. Otherwise this request refuses a contradicting part.
           schema: &flag {enum: [0, 1], default: 0}
       requestBody:
         required: true
@@ -163,8 +179,6 @@ paths:
         has are compared instead, and a difference is recorded as `refused_input`.
       parameters:
         - {$ref: "#/components/parameters/JobId"}
-        - {name: upload_id, in: query, description: Ends this upload of `check_parts`., schema: *uint64}
-        - {name: path_hash, in: query, description: Repeats the unconfirmed uploads with this value and no `range_hash`., schema: *uint64}
         - name: digest
           in: query
           description: The sum of the rows' terms of the digest.
@@ -205,7 +219,14 @@ paths:
       description: >-
         Records why an upload or a submission has failed. The status shows a different input as
         `refused_input`, and any other refusal as the `reason` of an uploading job.
-      parameters: [{$ref: "#/components/parameters/JobId"}]
+      parameters:
+        - {name: job_id, in: query, required: true, schema: *uint64}
+        - name: submission
+          in: query
+          description: >-
+            1 makes a sealed job show the reason too. With a `job_id` of 0, it also creates an empty job for it if
+            the name is free.
+          schema: *flag
       requestBody:
         required: true
         content:
@@ -220,9 +241,12 @@ paths:
     parameters: *job_path
     post:
       operationId: submit_job
-      description: Seals and queues the job. Success means that the job is accepted.
+      description: >-
+        Seals and queues the job. Success means that the job is accepted. Even for a sealed job, the request fails
+        with 400 unless it has `expect_input_digest` or the `job_id` of `create_job`. A refusal becomes the `reason`.
       parameters:
         - {$ref: "#/components/parameters/OptionalJobId"}
+        - {name: observed_job_id, in: query, description: "As `job_id`, but it never identifies the input.", schema: *uint64}
         - {name: workers, in: query, description: Computing nodes; 0 is automatic., schema: *uint32}
         - {name: jumps, in: query, schema: {enum: [auto, "off", forced], default: auto}}
         - name: priority
@@ -233,12 +257,14 @@ paths:
           in: query
           description: >-
             The request fails with 400 unless the input has this digest. Without it, the request fails with
-            409 if the job has a `refused_input` or an `unconfirmed_upload`; with `is_digest_ambiguous`, it always does.
+            409 if the job has a `refused_input`; with `is_digest_ambiguous`, it always does.
           schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}
-        - name: allow_unconfirmed_upload
+        - name: expect_symbol_hash
           in: query
-          description: 1 if the client examines `unconfirmed_upload` in the response itself.
-          schema: *flag
+          description: >-
+            The request fails with 400 unless the job's symbol names have this hash, which is empty for none.
+            That is the default, unless `job_id` identifies the input.
+          schema: {type: string, pattern: "^([0-9a-f]{64})?$"}
       responses: *status_responses
   /v1/jobs/{name}/cancel:
     parameters: *job_path
@@ -281,7 +307,7 @@ components:
       in: path
       required: true
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
-    JobId: {name: job_id, in: query, required: true, schema: *uint64}
+    JobId: {name: job_id, in: query, required: true, schema: {type: integer, minimum: 1, maximum: 9007199254740991}}
     OptionalJobId:
       name: job_id
       in: query
@@ -316,18 +342,11 @@ components:
     PartCheck:
       type: object
       additionalProperties: false
-      required: [parts, scope, revision]
+      required: [parts]
       properties:
+        scope: &ignored {deprecated: true, description: Ignored. Nodes of 0.4.0 require it.}
+        revision: *ignored
         parts: {description: In ascending order., type: array, maxItems: 128, items: {$ref: "#/components/schemas/Part"}}
-        scope:
-          description: Unless `upload_id` is 0, a job with finished parts records or renews this `unconfirmed_upload`.
-          type: object
-          additionalProperties: false
-          required: [upload_id, first_state, end_state, range_hash, path_hash, has_symbol_names, may_be_att_text]
-          properties:
-            {upload_id: *uint64, first_state: *uint32, end_state: *uint32, range_hash: *uint64, path_hash: *uint64,
-             has_symbol_names: {type: boolean}, may_be_att_text: {type: boolean}}
-        revision: {type: integer, description: Of an earlier response.}
     PartCheckResult:
       type: object
       additionalProperties: false
@@ -338,8 +357,8 @@ components:
         part_count: {type: integer, description: "Of an uploading job, if the request has parts."}
         symbol_hash: {type: string}
         is_stored: {type: array, items: {type: boolean}, description: For each part before the first contradicting one.}
-        revision: {type: integer}
-        is_outdated: {type: boolean, description: "`scope` was not recorded: an upload has ended since the request's `revision`."}
+        revision: {const: 0, deprecated: true, description: Clients of 0.4.0 require it.}
+        is_outdated: {const: false, deprecated: true, description: Clients of 0.4.0 require it.}
         has_unknown_symbols: {type: boolean, description: The job has neither names nor `records_symbol_names`.}
         conflict: {type: string, description: "Why that part is refused, or empty."}
     Receipt:
@@ -392,7 +411,7 @@ components:
         job_id: {type: integer, description: Differs between jobs that had the same name.}
         revision:
           type: integer
-          description: Increases with each change of the status, except of `unconfirmed_upload`, which has its own.
+          description: Increases with each change of the status.
         state: {enum: [uploading, queued, running, stalled, complete, failed, cancelled]}
         reason:
           description: "Explains `stalled`, `failed`, `data_status`, and a refused command while `uploading`."
@@ -402,17 +421,10 @@ components:
           description: The job is stalled because it ran out of memory on all nodes together. It resumes when memory is added.
           type: boolean
         refused_submission:
-          description: Why a sealed job refused the latest `expect_input_digest`. Also the `reason`, if it has no other.
+          description: Why the latest submission of a sealed job was refused. Also the `reason`, if it has no other.
           type: [string, "null"]
         is_digest_ambiguous: {type: boolean, description: A refused input may have the job's own digest.}
-        unconfirmed_upload:
-          description: An upload of states that the job already had began, and its rows have not been compared.
-          type: [object, "null"]
-          properties:
-            first_state: *uint32
-            end_state: *uint32
-            revision: {type: integer, description: Increases every 2 s while all such uploads still run.}
-            may_have_other_names: {type: boolean, description: "If so, no digest overrides it. False in the list of jobs."}
+        requires_job_id: {type: boolean, description: "`create_job` made the job, so its ID identifies its input."}
         digest_formula: *digest_formula
         records_symbol_names: {type: boolean, description: False if a client before 0.4.0 created the job.}
         data_status:

@@ -37,10 +37,15 @@ struct SubmitOptions {
   std::uint32_t worker_count = 0;  ///< The number of computing nodes, or 0 to choose it automatically.
   JumpMode jump_mode = JumpMode::kAutomatic;
   std::int32_t priority = 0;  ///< A job interrupts one of lower priority.
-  JobId job_id = 0;           ///< If not 0, the job must have this ID: the one that the client uploaded to.
+  /// If not 0, the job must have this ID. It identifies the input of a job that create_job made.
+  JobId job_id = 0;
+  /// Likewise, but the client has only looked it up, so that a delayed request cannot affect a later job. It
+  /// identifies no input.
+  JobId observed_job_id = 0;
   std::optional<std::uint64_t> expected_input_digest;
-  bool allows_unconfirmed_upload =
-      false;  ///< The client examines the `unconfirmed_upload` of the status itself.
+  /// Of the job's JobSymbols. If the digest identifies the input, the default is that of no names.
+  std::optional<std::string> expected_symbol_hash;
+  bool is_legacy_client = false;  ///< Of release 0.4.0. See legacy_submission.h.
 };
 
 /// The pieces of kRows are encoded by encode_rows, and those of kStateMap by encode_records.
@@ -64,6 +69,13 @@ class JobService {
  public:
   virtual ~JobService() = default;
 
+  /// Creates a job that accepts uploads only with `job_id`, in place of an unsealed one, and returns its
+  /// status. Changes nothing if it exists. Throws JobNotFoundError if it was deleted or replaced, and
+  /// JobConflictError if the name belongs to a sealed job, or to another one than `replaced_job_id`, which is
+  /// 0 for none.
+  virtual nlohmann::json create_job(const std::string& name, JobId job_id,
+                                    std::optional<JobId> replaced_job_id) = 0;
+
   /// Records a conflict as the job's `refused_input`. Without parts, and with a `job_id` of 0, it only finds
   /// the job's ID, so that a delayed copy of a later request cannot mark another job.
   virtual PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) = 0;
@@ -83,8 +95,7 @@ class JobService {
   virtual JobSymbols get_symbols(const std::string& name, JobId job_id) = 0;
 
   /// Adds the new `parts`, and compares the others and the symbol names with those of the job. Records a
-  /// difference as `refused_input`. Otherwise it confirms the uploads that `parts` cover, and that of
-  /// `options.upload_id`.
+  /// difference as `refused_input`.
   virtual void finish_parts(const std::string& name, const FinishOptions& options,
                             std::span<const FinishedPart> parts) = 0;
 
@@ -94,11 +105,12 @@ class JobService {
                                             std::size_t limit) = 0;
 
   /// Makes the status show `refusal`: as `refused_input` if it is of a different input, and otherwise as the
-  /// `reason` of an uploading job, until the next begin_upload. Does nothing unless the job has `job_id`.
+  /// `reason`, until the next begin_upload of an uploading job or submit_job of a sealed one. Does nothing
+  /// unless the job has `job_id`. For a submission, 0 stands for a free name, which gets a job without parts.
   virtual void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) = 0;
 
-  /// Seals and queues the job, unless it is already sealed, and returns its status. A job that has refused a
-  /// different input, or has an unconfirmed upload, requires `options.expected_input_digest`.
+  /// Seals and queues the job, unless it is already sealed, and returns its status. In either case `options`
+  /// must identify the input, by the digest if the job has refused a different one. Records a refusal.
   virtual nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) = 0;
 
   /// Returns the object that docs/openapi.yaml calls Status.

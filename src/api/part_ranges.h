@@ -8,12 +8,6 @@ namespace dfamin {
 /// Appends `range` to `runs`, or extends the last run if `range` continues it. Ignores an empty `range`.
 void append_to_runs(std::vector<PartRange>& runs, const PartRange& range);
 
-/// Requires at least one run, as from append_to_runs.
-UploadScope make_upload_scope(std::uint64_t upload_id, std::span<const PartRange> runs);
-
-/// Whether `runs` are known to have all states of `scope`.
-bool covers_scope(std::span<const PartRange> runs, const UploadScope& scope);
-
 /// Throws InvalidInputError if `part_count` exceeds kMaxPartCount.
 void validate_part_count(std::string_view job_name, std::uint64_t part_count);
 

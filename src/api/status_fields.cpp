@@ -19,8 +19,7 @@ std::string format_job_state(const nlohmann::json& status) {
   if (text == "queued") text += ", position " + format_field(status, "queue_position");
   if (text == "uploading" && format_field(status, "reason") != "-") text += ", refused";
   if (format_field(status, "refused_input") != "-") text += ", different input refused";
-  if (format_field(status, "refused_submission") != "-") text += ", digest refused";
-  if (format_field(status, "unconfirmed_upload") != "-") text += ", upload unconfirmed";
+  if (format_field(status, "refused_submission") != "-") text += ", submit refused";
   const std::string data_status = format_field(status, "data_status");
   return text + (data_status == "-" ? "" : ", data " + data_status);
 }

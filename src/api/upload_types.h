@@ -5,7 +5,8 @@
 //  3. store_segment, any number of times, concurrently and on any nodes, returns a receipt per segment.
 //  4. finish_parts, once all of the client's parts are validated, makes them and their symbol names count.
 //
-// Every request is idempotent. Nothing before step 4 constrains what a later upload may contain.
+// Every request is idempotent. Nothing before step 4 constrains what a later upload may contain. A job that
+// create_job made refuses each of them without its ID.
 #pragma once
 
 #include <cstdint>
@@ -14,13 +15,11 @@
 #include <string>
 #include <vector>
 
+#include "api/job_id.h"
 #include "automaton/digest_formula.h"
 #include "automaton/row_hash.h"
 
 namespace dfamin {
-
-/// Distinguishes a job from earlier and later jobs of the same name. Increases with the creation time.
-using JobId = std::uint64_t;
 
 /// The header of a part.
 struct PartRange {
@@ -46,25 +45,8 @@ struct SegmentReceipt {
 inline constexpr std::size_t kMaxPartCount = 65'536;
 inline constexpr std::size_t kMaxCheckedPartCount = 128;
 
-/// Identifies one command that repeats finished parts, and its states.
-struct UploadScope {
-  std::uint64_t upload_id = 0;  ///< Random.
-  StateNumber first_state = 0;
-  StateNumber end_state = 0;
-  std::uint64_t range_hash = 0;   ///< Equal for equal sets of states. 0 while the command does not know them.
-  std::uint64_t path_hash = 0;    ///< Of the command's inputs, which then identify it.
-  bool has_symbol_names = false;  ///< Until the inputs are open, judging by the command's paths and options.
-  bool may_be_att_text = false;   ///< The command has yet to read its standard input.
-
-  bool operator==(const UploadScope&) const = default;
-};
-
 struct PartCheck {
   std::vector<PartRange> parts;  ///< In ascending order, and at most kMaxCheckedPartCount.
-  UploadScope scope;  ///< Unless its `upload_id` is 0, the job records it as an unconfirmed upload.
-  /// Of an earlier result. `scope` is not recorded if an upload was confirmed since, as this may be a delayed
-  /// request.
-  std::int64_t revision = 0;
 };
 
 struct PartCheckResult {
@@ -74,8 +56,6 @@ struct PartCheckResult {
   std::string symbol_hash;       ///< Of the job's JobSymbols.
   std::vector<bool> is_stored;   ///< As in UploadSession, for each part before the first contradicting one.
   std::string conflict;          ///< Why that part is refused, or empty.
-  std::int64_t revision = 0;
-  bool is_outdated = false;          ///< The request's `revision` was too old to record its `scope`.
   bool has_unknown_symbols = false;  ///< It has none, but a release before 0.4.0 uploaded its input.
 };
 
@@ -95,10 +75,9 @@ struct BeginOptions {
 
 struct FinishOptions {
   JobId job_id = 0;
-  std::uint64_t upload_id = 0;          ///< Of the client's UploadScope, or 0.
   std::optional<std::uint64_t> digest;  ///< digest_rows of all the parts.
   std::string symbol_hash;              ///< Of the JobSymbols of the parts.
-  std::uint64_t path_hash = 0;          ///< As in UploadScope.
+  bool is_legacy_client = false;        ///< Of release 0.4.0. See legacy_submission.h.
 };
 
 struct UploadSession {
@@ -133,6 +112,7 @@ struct FinishedPart {
 struct Refusal {
   bool is_different_input = false;  ///< If so, the refusal stays until the job is deleted.
   std::string reason;
+  bool is_submission = false;  ///< If so, a sealed job shows it too. A query parameter, not part of the body.
 };
 
 inline void to_json(nlohmann::json& json, const RowHash& hash) { json = hash.words; }
@@ -142,11 +122,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, state_count, symbol_count, start_state
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartRange, shape, first_state, row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReceipt, first_state, end_state, digest, hash, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadSession, job_id, is_stored, receipts, hash_key, digest_formula)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadScope, upload_id, first_state, end_state, range_hash, path_hash,
-                                   has_symbol_names, may_be_att_text)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts, scope, revision)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheck, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartCheckResult, job_id, is_sealed, part_count, symbol_hash, is_stored,
-                                   conflict, revision, is_outdated, has_unknown_symbols)
+                                   conflict, has_unknown_symbols)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobSymbols, hash, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartMember, row_count, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinishedPart, range, checksum, receipts, hash, members)

@@ -36,11 +36,16 @@ void add_retry_option(CLI::App& command, ClientOptions& options, std::chrono::se
       ->capture_default_str();
 }
 
+void add_job_id_option(CLI::App& command, ClientOptions& options, const std::string& description) {
+  command.add_option("--job-id", options.expected.job_id, description)
+      ->check(CLI::Range(JobId{1}, kMaxJobId).description(""));
+}
+
 void add_input_digest_option(CLI::App& command, ClientOptions& options) {
   command
       .add_option_function<std::string>(
           "--expect-input-digest",
-          [&options](const std::string& text) { options.expected_input_digest = parse_digest(text); },
+          [&options](const std::string& text) { options.expected.digest = parse_digest(text); },
           "Fail unless the job's input has this digest")
       ->type_name("HEX");
 }
@@ -67,9 +72,9 @@ void print_status(const nlohmann::json& status, bool is_json) {
   }
   const nlohmann::json fields = omit_unknown_counts(status);
   for (const char* name :
-       {"name", "state", "reason", "refused_input", "unconfirmed_upload", "queue_position", "phase", "round",
-        "committed_round", "attempt", "recovery_count", "worker_count", "state_count", "input_digest",
-        "reachable_state_count", "block_count", "minimal_state_count", "digest", "numbering_digest"}) {
+       {"name", "state", "reason", "refused_input", "queue_position", "phase", "round", "committed_round",
+        "attempt", "recovery_count", "worker_count", "state_count", "input_digest", "reachable_state_count",
+        "block_count", "minimal_state_count", "digest", "numbering_digest"}) {
     if (!fields.value(name, nlohmann::json()).is_null())
       fmt::print("{}: {}\n", name, format_field(fields, name));
   }

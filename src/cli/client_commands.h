@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "api/input_check.h"
 #include "cli/commands.h"
 #include "cli/progress_display.h"
 #include "client/api_client.h"
@@ -17,8 +18,7 @@ struct ClientOptions {
   std::string job_name;
   double retry_timeout_seconds = kMaxTimeoutSeconds;
   bool is_json = false;
-  std::optional<std::uint64_t> expected_input_digest;
-  bool is_input_compared = false;  ///< This command has uploaded the whole input, so no other upload matters.
+  ExpectedInput expected;
 };
 
 /// Adds a subcommand with `--config` and `--json`. Subcommands must not share `options`: CLI11 applies
@@ -32,6 +32,10 @@ CLI::App& add_job_command(CLI::App& app, const std::string& name, const std::str
 
 void add_retry_option(CLI::App& command, ClientOptions& options, std::chrono::seconds default_timeout);
 
+void add_job_id_option(
+    CLI::App& command, ClientOptions& options,
+    const std::string& description = "Fail unless the job has this ID, which create prints");
+
 void add_input_digest_option(CLI::App& command, ClientOptions& options);
 
 std::chrono::milliseconds convert_seconds(double seconds);
@@ -44,7 +48,6 @@ void print_status(const nlohmann::json& status, bool is_json);
 
 /// Shows the job's progress through any outage, and prints its last status. Throws unless that is complete
 /// and passes require_expected_input.
-/// `job_id` is that of the job to wait for, or 0 for the one that has the name now.
-void wait_for_job(const ClientOptions& options, JobId job_id, double timeout_seconds);
+void wait_for_job(const ClientOptions& options, double timeout_seconds);
 
 }  // namespace dfamin

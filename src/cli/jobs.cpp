@@ -1,4 +1,4 @@
-// The commands status, jobs, cancel and delete.
+// The commands create, status, jobs, cancel and delete.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -14,6 +14,14 @@ using nlohmann::json;
 
 /// Outlasts an election.
 constexpr std::chrono::seconds kDefaultRetryTimeout{15};
+
+void run_create(const ClientOptions& options) {
+  // The client draws the ID, so that a repeated request finds its own job and replaces nothing.
+  const JobId job_id = options.expected.job_id != 0 ? options.expected.job_id : generate_job_id();
+  create_client(options).create_job(options.job_name, job_id);
+  const json report = options.is_json ? json{{"name", options.job_name}, {"job_id", job_id}} : json(job_id);
+  fmt::print("{}\n", report.dump());
+}
 
 void run_status(const ClientOptions& options) {
   print_status(create_client(options).get_status(options.job_name), options.is_json);
@@ -52,29 +60,19 @@ void run_cancel(const ClientOptions& options) {
                options.is_json);
 }
 
-struct DeleteOptions : ClientOptions {
-  JobId job_id = 0;  ///< 0 for any job of the name.
-};
-
-void run_delete(const DeleteOptions& options) {
+void run_delete(const ClientOptions& options) {
   ApiClient client = create_client(options);
-  bool existed = true;
-  try {
-    const JobId job_id = client.get_status(options.job_name).at("job_id");
-    existed = options.job_id == 0 || options.job_id == job_id;
-    if (existed) client.delete_job(options.job_name, job_id);
-  } catch (const JobNotFoundError&) {
-    existed = false;
-  }
+  const JobId job_id = client.find_job_id(options.job_name);
+  const bool existed = job_id != 0 && (options.expected.job_id == 0 || options.expected.job_id == job_id);
+  if (existed) client.delete_job(options.job_name, job_id);
   print_report({{"name", options.job_name}, {"existed", existed}}, options.is_json);
 }
 
-template <typename Options>
-std::pair<CLI::App&, Options&> add_control_command(CLI::App& app, const std::string& name,
-                                                   const std::string& description,
-                                                   void (*run)(const Options&),
-                                                   bool has_job_argument = true) {
-  const auto options = std::make_shared<Options>();
+std::pair<CLI::App&, ClientOptions&> add_control_command(CLI::App& app, const std::string& name,
+                                                         const std::string& description,
+                                                         void (*run)(const ClientOptions&),
+                                                         bool has_job_argument = true) {
+  const auto options = std::make_shared<ClientOptions>();
   CLI::App& command =
       (has_job_argument ? add_job_command : add_client_command)(app, name, description, *options);
   add_retry_option(command, *options, kDefaultRetryTimeout);
@@ -85,12 +83,15 @@ std::pair<CLI::App&, Options&> add_control_command(CLI::App& app, const std::str
 }  // namespace
 
 void add_job_control_commands(CLI::App& app) {
+  const auto [create_command, create_options] = add_control_command(
+      app, "create", "Start a new input, in place of an unsealed one, and print its job ID", run_create);
+  add_job_id_option(create_command, create_options, "Use this ID, which makes the command safe to repeat");
   add_control_command(app, "status", "Report the status of a job", run_status);
   add_control_command(app, "jobs", "List all jobs", run_jobs, /*has_job_argument=*/false);
   add_control_command(app, "cancel", "Stop a job that has not ended", run_cancel);
   const auto [command, options] =
       add_control_command(app, "delete", "Stop a job and free its name and storage", run_delete);
-  command.add_option("--job-id", options.job_id, "Delete the job only if it has this job_id");
+  add_job_id_option(command, options, "Delete the job only if it has this ID");
 }
 
 }  // namespace dfamin

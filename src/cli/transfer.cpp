@@ -8,18 +8,14 @@
 #include "automaton/digest.h"
 #include "base/clock.h"
 #include "base/file.h"
-#include "base/symbolic_links.h"
 #include "base/units.h"
 #include "cli/client_commands.h"
 #include "cli/local_commands.h"
+#include "cli/refusal_report.h"
 #include "cli/shared_options.h"
 #include "client/download.h"
 #include "client/job_symbols.h"
-#include "client/unconfirmed_upload_watch.h"
 #include "client/upload.h"
-#include "client/upload_check.h"
-#include "interchange/companion_search.h"
-#include "interchange/input_files.h"
 #include "interchange/job_symbol_table.h"
 #include "interchange/symbol_table.h"
 
@@ -69,107 +65,35 @@ void require_saved_names(const SymbolNames& names, const std::string& job_name, 
   const std::string table_path = get_symbol_table_path(job_name);
   if (!names.empty() && std::filesystem::exists(table_path) &&
       !has_symbol_names(table_path, names, dialect)) {
-    throw JobConflictError(describe_different_input(job_name, "it has other symbol names, in " + table_path));
+    throw InvalidInputError(
+        describe_different_input(job_name, "it has other symbol names, in " + table_path));
   }
 }
 
-/// If so, an invalid file may hide a valid one with other rows.
-bool has_several_files(std::span<const std::string> inputs) try {
-  if (inputs.size() > 1) return true;
-  return std::filesystem::is_directory(inputs[0]) && find_input_files(inputs).paths.size() > 1;
-} catch (const std::runtime_error&) {
-  return true;
-}
-
-/// Reads no file, because the upload can die during that.
-bool may_have_symbol_names(const std::filesystem::path& path) try {
-  if (std::filesystem::is_directory(path)) {
-    return std::ranges::any_of(
-        std::filesystem::recursive_directory_iterator(
-            path, std::filesystem::directory_options::follow_directory_symlink),
-        [](const auto& entry) {
-          return find_text_format(entry.path()) == TextFormat::kAtt ||
-                 get_plain_path(entry.path()).ends_with(".syms") ||
-                 (entry.is_symlink() && !entry.is_directory() && may_have_symbol_names(entry.path()));
-        });
-  }
-  return std::ranges::any_of(follow_links(path), [](const std::filesystem::path& name) {
-    return find_text_format(name) == TextFormat::kAtt ||
-           std::ranges::any_of(list_candidate_paths(name, CompanionKind::kSymbolTable), has_directory_entry);
-  });
-} catch (const std::runtime_error&) {
-  return true;
-}
-
-/// With `must_cover_all_states`, a gap between the inputs and the job's other parts is found before any row
-/// is read. Sets `job_id` as soon as it is known.
-UploadSummary upload_inputs(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
-                            bool must_cover_all_states, JobId& job_id) {
-  UploadAnnouncement announcement(
-      client, options.job_name, options.inputs,
-      !options.text.symbol_names.empty() || std::ranges::any_of(options.inputs, may_have_symbol_names));
-  Input input;
-  try {
-    input = open_input(options.inputs, options.text);
-  } catch (const InvalidInputError&) {
-    job_id = announcement.try_get_job_id();
-    if (job_id != 0 && !has_several_files(options.inputs)) announcement.withdraw_upload();
-    throw;
-  }
-  announcement.set_has_symbol_names(!input.symbol_names.empty());
-  try {
-    if (must_cover_all_states) validate_joint_coverage(client, options.job_name, input.parts);
-  } catch (const InvalidInputError&) {
-    job_id = announcement.try_get_job_id();
-    // The upload stays unconfirmed exactly if the job has some of its states.
-    if (job_id != 0) UploadCheck(client, options.job_name, announcement, input.parts).check_job(job_id);
-    throw;
-  }
+/// Sets `job_id` as soon as it is known.
+UploadSummary upload_input(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
+                           const Input& input, JobId& job_id) {
   std::uint64_t state_count = 0;
   for (const Part& part : input.parts) state_count += part.range.row_count;
   const UploadOptions upload{
-      options.thread_count, options.expected_input_digest,
-      encode_job_symbols(input.symbol_names, options.text.dialect),
+      options.thread_count, options.expected, encode_job_symbols(input.symbol_names, options.text.dialect),
       [&](JobId known_job_id) { job_id = known_job_id; },
       [&] { require_saved_names(input.symbol_names, options.job_name, options.text.dialect); }};
-  UploadSummary summary = upload_parts(client, options.job_name, announcement, input.parts, upload,
-                                       make_observer(display, "upload", state_count));
+  const UploadSummary summary = upload_parts(client, options.job_name, input.parts, upload,
+                                             make_observer(display, "upload", state_count));
   display.finish_line();
   // Other parts of the job may have come with names.
   if (!input.symbol_names.empty() || summary.is_whole_input) save_symbol_names(input, options);
   return summary;
 }
 
-/// Lets the status page know about `error`. That does not justify a delay of the error.
-void report_refusal(ClientOptions options, JobId job_id, const std::exception& error) try {
-  options.retry_timeout_seconds = 0;
-  if (job_id != 0) create_client(options).record_refusal(options.job_name, job_id, {.reason = error.what()});
-} catch (const std::exception& report_error) {
-  spdlog::debug("the job has no record of this refusal: {}", report_error.what());
-}
-
-/// Returns the result of `transfer`, which may set `job_id`, and reports its refusal before it rethrows it.
-template <typename Transfer>
-auto run_reported(const ClientOptions& options, const JobId& job_id, Transfer transfer) {
-  try {
-    return transfer();
-  } catch (const JobConflictError&) {
-    throw;  // The node has recorded it.
-  } catch (const InvalidInputError& error) {
-    report_refusal(options, job_id, error);
-    throw;
-  } catch (const JobRefusedError& error) {
-    report_refusal(options, job_id, error);
-    throw;
-  }
-}
-
 void run_upload(const TransferOptions& options) {
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
-  JobId job_id = 0;
-  const UploadSummary summary = run_reported(options, job_id, [&] {
-    return upload_inputs(client, display, options, /*must_cover_all_states=*/false, job_id);
+  JobId job_id = options.expected.job_id;
+  UploadSummary summary;
+  run_and_report_refusal(options, RefusedCommand::kUpload, job_id, [&] {
+    summary = upload_input(client, display, options, open_input(options.inputs, options.text), job_id);
   });
   print_report({{"name", options.job_name},
                 {"sent_bytes", summary.sent_bytes},
@@ -178,28 +102,62 @@ void run_upload(const TransferOptions& options) {
                options.is_json);
 }
 
+/// The node requires the same, but only after the upload.
+void require_identified_input(const TransferOptions& options, std::span<const Part> parts) {
+  if (options.expected.job_id != 0 || options.expected.digest) return;
+  if (parts.empty()) reject_unidentified_input(options.job_name, "submit has no INPUT");
+  try {
+    validate_coverage(parts);
+  } catch (const InvalidInputError& error) {
+    reject_unidentified_input(options.job_name, fmt::format("INPUT is incomplete ({})", error.what()));
+  }
+}
+
+/// Uploads the inputs of a submit command, and adds to `submission` what they say about the job's input.
+void upload_submitted_input(ApiClient& client, ProgressDisplay& display, const TransferOptions& options,
+                            SubmitOptions& submission) {
+  const Input input = open_input(options.inputs, options.text);
+  require_identified_input(options, input.parts);
+  validate_joint_coverage(client, options.job_name, input.parts);
+  const UploadSummary summary = upload_input(client, display, options, input, submission.observed_job_id);
+  if (summary.is_whole_input && !options.expected.digest)
+    submission.expected_input_digest = summary.digest_share;
+  if (summary.is_whole_input || !input.symbol_names.empty())
+    submission.expected_symbol_hash = summary.symbol_hash;
+}
+
+/// As upload_submitted_input, for a command without inputs.
+void look_up_submitted_job(ApiClient& client, const TransferOptions& options, SubmitOptions& submission) {
+  require_identified_input(options, {});
+  if (submission.observed_job_id == 0)
+    submission.observed_job_id = client.get_status(options.job_name).at("job_id");
+  const SymbolNames& names = options.text.symbol_names;
+  if (names.empty()) return;
+  const JobSymbols symbols = client.get_symbols(options.job_name, submission.observed_job_id);
+  submission.expected_symbol_hash =
+      has_table_names(symbols, names, options.text.dialect) ? symbols.hash : hash_symbol_names(names);
+}
+
 void run_submit(const TransferOptions& options) {
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
   SubmitOptions submission = options.submission;
-  submission.expected_input_digest = options.expected_input_digest;
-  submission.allows_unconfirmed_upload = true;
-  ClientOptions wait_options = options;
-  nlohmann::json status = run_reported(options, submission.job_id, [&] {
-    if (options.inputs.empty()) {
-      submission.job_id = client.find_job_id(options.job_name);
-    } else {
-      wait_options.is_input_compared =
-          upload_inputs(client, display, options, /*must_cover_all_states=*/true, submission.job_id)
-              .is_whole_input;
-    }
-    return client.submit_job(options.job_name, submission);
-  });
-  if (!wait_options.is_input_compared)
-    status = wait_for_confirmed_input(client, status, options.expected_input_digest);
+  submission.job_id = submission.observed_job_id = options.expected.job_id;
+  submission.expected_input_digest = options.expected.digest;
+  if (options.inputs.empty()) {
+    run_and_report_refusal(options, RefusedCommand::kSubmit, submission.observed_job_id,
+                           [&] { look_up_submitted_job(client, options, submission); });
+  } else {
+    run_and_report_refusal(options, RefusedCommand::kSubmitWithInputs, submission.observed_job_id,
+                           [&] { upload_submitted_input(client, display, options, submission); });
+  }
+  const nlohmann::json status = client.submit_job(options.job_name, submission);
   display.finish_line();
+  ClientOptions wait_options = options;
+  wait_options.expected = {status.at("job_id"), submission.expected_input_digest};
+  require_expected_input(status, wait_options.expected);
   if (options.should_wait) {
-    wait_for_job(wait_options, status.at("job_id"), kMaxTimeoutSeconds);
+    wait_for_job(wait_options, kMaxTimeoutSeconds);
   } else {
     print_status(status, options.is_json);
   }
@@ -222,13 +180,11 @@ TextOptions apply_job_symbols(ApiClient& client, const JobResult& result, TextOp
   } else if (symbols.hash.empty()
                  ? text.is_protected(table_path) && is_job_symbol_table(table_path)
                  : has_original_names && hash_symbol_names(text.symbol_names) != symbols.hash) {
-    // A table cannot tell the literal names of foma from escapes, but the job can.
-    SymbolNames names = decode_job_symbols(symbols, text.dialect);
-    if (hash_symbol_names(names) != hash_symbol_names(text.symbol_names)) {
+    if (!has_table_names(symbols, text.symbol_names, text.dialect)) {
       throw InvalidInputError(fmt::format("job {} has {} symbol names; download it without --symbol-table",
                                           result.name, symbols.hash.empty() ? "no" : "other"));
     }
-    text.symbol_names = std::move(names);
+    text.symbol_names = decode_job_symbols(symbols, text.dialect);
   }
   return text;
 }
@@ -237,7 +193,7 @@ void run_download(const TransferOptions& options) {
   validate_output_paths(options.paths, options.text);
   ProgressDisplay display;
   ApiClient client = create_client(options, &display);
-  const JobResult result = find_job_result(client, options.job_name, options.expected_input_digest);
+  const JobResult result = find_job_result(client, options.job_name, options.expected);
   const TextOptions text = apply_job_symbols(client, result, options.text);
   validate_state_map(options.paths, text, result.shape.start_state);
   const StateRange range = select_part_range(options.part_selector, result.shape.state_count);
@@ -260,6 +216,7 @@ std::pair<CLI::App&, TransferOptions&> add_transfer_command(CLI::App& app, const
   const auto options = std::make_shared<TransferOptions>();
   CLI::App& command = add_job_command(app, name, description, *options);
   add_retry_option(command, *options, kDefaultRetryTimeout);
+  add_job_id_option(command, *options);
   add_thread_option(command, options->thread_count);
   add_text_options(command, options->text);
   command.callback([options, run] { run(*options); });
@@ -276,7 +233,9 @@ void add_upload_command(CLI::App& app) {
 void add_submit_command(CLI::App& app) {
   const auto [command, options] =
       add_transfer_command(app, "submit", "Seal the input of a job and queue it", run_submit);
-  command.add_option("INPUT", options.inputs, "Inputs to upload first");
+  command.add_option(
+      "INPUT", options.inputs,
+      "Inputs to upload first. Unless they cover all states, --job-id or --expect-input-digest is required");
   command
       .add_option("--workers", options.submission.worker_count,
                   "Number of computing nodes (default: automatic)")

@@ -2,14 +2,12 @@
 
 #include <CLI/CLI.hpp>
 
-#include "api/input_check.h"
 #include "api/progress_text.h"
 #include "api/status_fields.h"
 #include "base/clock.h"
 #include "base/periodic_task.h"
 #include "base/units.h"
 #include "cli/client_commands.h"
-#include "client/unconfirmed_upload_watch.h"
 
 namespace dfamin {
 namespace {
@@ -60,7 +58,7 @@ bool is_wait_over(const json& status) {
 }
 
 /// Updates `status` until the job ends or `deadline` passes.
-void poll_status(const ClientOptions& options, JobId job_id, Clock::time_point deadline, json& status) {
+void poll_status(const ClientOptions& options, Clock::time_point deadline, json& status) {
   ProgressDisplay display;
   ApiClient client = create_client({.config_path = options.config_path}, &display);
   const std::jthread deadline_timer([&](const std::stop_token& stop_token) {
@@ -68,19 +66,14 @@ void poll_status(const ClientOptions& options, JobId job_id, Clock::time_point d
     client.abort_requests();
   });
   json next_status = client.get_status(options.job_name);
-  if (job_id == 0) job_id = next_status.at("job_id");
-  UnconfirmedUploadWatch watch;
+  const JobId job_id = next_status.at("job_id");
   while (next_status.at("job_id") == job_id) {
-    require_expected_input(next_status, options.expected_input_digest);
+    require_expected_input(next_status, options.expected);
     show_events(display, std::exchange(status, next_status), next_status);
     display.show_progress(format_field(status, status.at("state") == "running" ? "phase" : "state"),
                           estimate_fraction(status), describe_progress(status));
     const auto remaining = std::chrono::ceil<milliseconds>(deadline - Clock::now());
-    const bool awaits_upload = !options.is_input_compared &&
-                               watch.has_running_upload(status, options.expected_input_digest.has_value()) &&
-                               status.at("state") == "complete";
-    if (awaits_upload && remaining.count() <= 0) reject_unconfirmed_upload(status);
-    if ((is_wait_over(status) && !awaits_upload) || remaining.count() <= 0) return;
+    if (is_wait_over(status) || remaining.count() <= 0) return;
     const auto poll_time = Clock::now();
     try {
       next_status =
@@ -102,11 +95,11 @@ struct WaitOptions : ClientOptions {
 
 }  // namespace
 
-void wait_for_job(const ClientOptions& options, JobId job_id, double timeout_seconds) {
+void wait_for_job(const ClientOptions& options, double timeout_seconds) {
   json status;
   std::string outage;
   try {
-    poll_status(options, job_id, Clock::now() + convert_seconds(timeout_seconds), status);
+    poll_status(options, Clock::now() + convert_seconds(timeout_seconds), status);
   } catch (const AbortedError& error) {
     outage = error.what();
   }
@@ -129,8 +122,9 @@ void add_wait_command(CLI::App& app) {
   CLI::App& command = add_job_command(app, "wait", "Show a job's progress until it ends", *options);
   command.add_option("--timeout", options->timeout_seconds, "Seconds after which to fail (default: never)")
       ->check(CLI::Range(0.0, kMaxTimeoutSeconds).description(""));
+  add_job_id_option(command, *options);
   add_input_digest_option(command, *options);
-  command.callback([options] { wait_for_job(*options, 0, options->timeout_seconds); });
+  command.callback([options] { wait_for_job(*options, options->timeout_seconds); });
 }
 
 }  // namespace dfamin

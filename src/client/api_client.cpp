@@ -6,6 +6,7 @@
 
 #include "api/job_name.h"
 #include "api/jump_mode.h"
+#include "api/legacy_fields.h"
 #include "api/protocol.h"
 #include "automaton/digest.h"
 #include "client/failover_transport.h"
@@ -33,9 +34,28 @@ ApiClient::ApiClient(const ClientConfig& config, RetryPolicy policy)
 
 ApiClient::~ApiClient() = default;
 
+JobId ApiClient::find_job_id(const std::string& name) try {
+  return get_status(name).at("job_id");
+} catch (const JobNotFoundError&) {
+  return 0;
+}
+
+void ApiClient::create_job(const std::string& name, JobId job_id) {
+  for (JobId replaced_job_id = find_job_id(name);;) {
+    try {
+      request_json(*transport_, {"POST", make_job_target(name, "/create?job_id={}&replaced_job_id={}", job_id,
+                                                         replaced_job_id)});
+      return;
+    } catch (const JobConflictError&) {
+      const JobId current_job_id = find_job_id(name);
+      if (std::exchange(replaced_job_id, current_job_id) == current_job_id) throw;
+    }
+  }
+}
+
 PartCheckResult ApiClient::check_parts(const std::string& name, JobId job_id, const PartCheck& check) {
   return request_json(*transport_, {"POST", make_job_target(name, "/checks?job_id={}", job_id),
-                                    view_as_bytes(json(check).dump())});
+                                    view_as_bytes(add_legacy_fields(check).dump())});
 }
 
 UploadSession ApiClient::begin_upload(const std::string& name, const PartRange& part,
@@ -68,8 +88,7 @@ JobSymbols ApiClient::get_symbols(const std::string& name, JobId job_id) {
 
 void ApiClient::finish_parts(const std::string& name, const FinishOptions& options,
                              const std::vector<FinishedPart>& parts) {
-  std::string target = make_job_target(name, "/parts?job_id={}&upload_id={}&path_hash={}", options.job_id,
-                                       options.upload_id, options.path_hash);
+  std::string target = make_job_target(name, "/parts?job_id={}", options.job_id);
   if (options.digest) target += "&digest=" + format_digest(*options.digest);
   if (!options.symbol_hash.empty()) target += "&symbol_hash=" + options.symbol_hash;
   request_json(*transport_, {"POST", target, view_as_bytes(json(parts).dump())});
@@ -92,19 +111,21 @@ void ApiClient::record_refusal(const std::string& name, JobId job_id, const Refu
   // The reason may have a path that is not UTF-8.
   const std::string body =
       json(refusal).dump(-1, ' ', /*ensure_ascii=*/false, json::error_handler_t::replace);
-  request_json(*transport_,
-               {"POST", make_job_target(name, "/refusals?job_id={}", job_id), view_as_bytes(body)});
+  request_json(
+      *transport_,
+      {"POST", make_job_target(name, "/refusals?job_id={}&submission={:d}", job_id, refusal.is_submission),
+       view_as_bytes(body)});
 }
 
 json ApiClient::submit_job(const std::string& name, const SubmitOptions& options) {
   const auto jump_mode =
       std::ranges::find(get_jump_modes(), options.jump_mode, [](const auto& mode) { return mode.second; });
-  std::string target =
-      make_job_target(name, "/submit?job_id={}&workers={}&jumps={}&priority={}", options.job_id,
-                      options.worker_count, jump_mode->first, options.priority);
+  std::string target = make_job_target(
+      name, "/submit?job_id={}&observed_job_id={}&workers={}&jumps={}&priority={}", options.job_id,
+      options.observed_job_id, options.worker_count, jump_mode->first, options.priority);
   if (options.expected_input_digest)
     target += "&expect_input_digest=" + format_digest(*options.expected_input_digest);
-  if (options.allows_unconfirmed_upload) target += "&allow_unconfirmed_upload=1";
+  if (options.expected_symbol_hash) target += "&expect_symbol_hash=" + *options.expected_symbol_hash;
   return request_json(*transport_, {"POST", target});
 }
 

@@ -28,9 +28,11 @@ class ApiClient {
   explicit ApiClient(const ClientConfig& config, RetryPolicy policy = {});
   ~ApiClient();
 
-  PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check);
   /// Returns 0 if `name` is free.
-  JobId find_job_id(const std::string& name) { return check_parts(name, 0, {}).job_id; }
+  JobId find_job_id(const std::string& name);
+  /// Names the job that it replaces, so that a delayed copy of its request cannot replace a later one.
+  void create_job(const std::string& name, JobId job_id);
+  PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check);
   UploadSession begin_upload(const std::string& name, const PartRange& part, const BeginOptions& options);
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                std::uint64_t checksum, ByteSpan segment);

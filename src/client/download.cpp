@@ -5,7 +5,6 @@
 #include "automaton/digest.h"
 #include "automaton/row_codec.h"
 #include "base/program_version.h"
-#include "client/unconfirmed_upload_watch.h"
 #include "interchange/automaton_writer.h"
 
 namespace dfamin {
@@ -87,10 +86,9 @@ std::optional<OutputWindows> fetch_output_windows(ApiClient& client, const JobRe
 
 }  // namespace
 
-JobResult find_job_result(ApiClient& client, const std::string& name,
-                          std::optional<std::uint64_t> expected_input_digest) {
-  const nlohmann::json status =
-      wait_for_confirmed_input(client, client.get_status(name), expected_input_digest);
+JobResult find_job_result(ApiClient& client, const std::string& name, const ExpectedInput& expected) {
+  const nlohmann::json status = client.get_status(name);
+  require_expected_input(status, expected);
   if (status.at("state") != "complete") {
     throw JobRefusedError(fmt::format("job {} has no result: its state is {}, expected complete", name,
                                       status.at("state").get<std::string>()));

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "api/input_check.h"
 #include "automaton/part.h"
 #include "client/request_pipeline.h"
 #include "interchange/text_format.h"
@@ -19,9 +20,8 @@ struct JobResult {
   nlohmann::json status;
 };
 
-/// Throws JobRefusedError unless the job is complete. Applies wait_for_confirmed_input.
-JobResult find_job_result(ApiClient& client, const std::string& name,
-                          std::optional<std::uint64_t> expected_input_digest = std::nullopt);
+/// Throws JobRefusedError unless the job is complete. Applies require_expected_input.
+JobResult find_job_result(ApiClient& client, const std::string& name, const ExpectedInput& expected);
 
 struct DownloadOptions {
   std::string output_path;     ///< Its extension selects the format.

@@ -65,4 +65,9 @@ SymbolNames decode_job_symbols(const JobSymbols& symbols, AttDialect dialect) {
   return names;
 }
 
+bool has_table_names(const JobSymbols& symbols, const SymbolNames& table_names, AttDialect dialect) {
+  const std::string hash = hash_symbol_names(table_names);
+  return hash == symbols.hash || hash == hash_symbol_names(decode_job_symbols(symbols, dialect));
+}
+
 }  // namespace dfamin

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <future>
 
-#include "api/input_check.h"
 #include "api/part_ranges.h"
 #include "automaton/digest.h"
 #include "automaton/input_segment.h"
@@ -56,20 +55,18 @@ class Uploader {
 
   UploadSummary finish_upload(bool is_whole_input) {
     summary_.is_whole_input = is_whole_input;
+    summary_.symbol_hash = options_.symbols.hash;
     flush_group();
     requests_.drain_results();
     if (parts_.empty()) return summary_;
-    const FinishOptions finish{summary_.job_id, check_.get_upload_id(), summary_.digest_share,
-                               options_.symbols.hash, check_.get_path_hash()};
+    const FinishOptions finish{summary_.job_id, summary_.digest_share, options_.symbols.hash};
     const Shape& shape = parts_[0].range.shape;
     if (parts_[0].range.first_state == 0) summary_.digest_share += digest_shape(shape);
-    const auto check_digest = [&] {
-      if (!is_whole_input || !options_.expected_input_digest) return;
-      require_input_digest(summary_.digest_share, *options_.expected_input_digest,
-                           explain_digest_formula(digest_formula_, shape.symbol_count));
-    };
     // A sealed job takes no parts, and has to learn whether these are its own.
-    if (!check_.get_result().is_sealed) check_digest();
+    if (is_whole_input && options_.expected.digest && !check_.get_result().is_sealed) {
+      require_input_digest(summary_.digest_share, *options_.expected.digest,
+                           explain_digest_formula(digest_formula_, shape.symbol_count));
+    }
     if (!finish.symbol_hash.empty() && check_.get_result().symbol_hash.empty())
       client_.store_symbols(name_, summary_.job_id, options_.symbols);
     client_.finish_parts(name_, finish, parts_);
@@ -191,18 +188,6 @@ class Uploader {
   RequestPipeline<StoredSegment> requests_;
 };
 
-/// Runs `compare`. If the job refuses the input, its `refused_input` replaces the unconfirmed upload, unless
-/// the input may have the job's digest and other symbol names.
-void withdraw_if_refused(UploadAnnouncement& announcement, const UploadCheck& check,
-                         const JobSymbols& symbols, const std::function<void()>& compare) try {
-  compare();
-} catch (const JobConflictError& error) {
-  if (std::string_view(error.what()).find(kOtherDivisionRemark) == std::string_view::npos ||
-      symbols.hash == check.get_result().symbol_hash)
-    announcement.withdraw_upload();
-  throw;
-}
-
 }  // namespace
 
 bool covers_all_states(std::span<const Part> parts) {
@@ -235,13 +220,15 @@ void validate_joint_coverage(ApiClient& client, const std::string& name, std::sp
   validate_coverage(merged);
 }
 
-UploadSummary upload_parts(ApiClient& client, const std::string& name, UploadAnnouncement& announcement,
-                           std::span<const Part> parts, const UploadOptions& options,
-                           const TransferObserver& observe) {
-  UploadCheck check(client, name, announcement, parts);
-  if (const JobId job_id = announcement.wait_for_job_id(); job_id != 0) {
+UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
+                           const UploadOptions& options, const TransferObserver& observe) {
+  UploadCheck check(client, name, parts);
+  // A check with parts always has an ID, so that a delayed copy cannot mark a later job.
+  const JobId job_id =
+      options.expected.job_id != 0 ? options.expected.job_id : client.check_parts(name, 0, {}).job_id;
+  if (job_id != 0) {
     options.observe_job_id(job_id);
-    withdraw_if_refused(announcement, check, options.symbols, [&] { check.check_job(job_id); });
+    check.check_job(job_id);
     const PartCheckResult& job = check.get_result();
     if (job.has_unknown_symbols && (job.is_sealed || job.part_count > 0)) options.check_unknown_symbols();
   }
@@ -256,13 +243,8 @@ UploadSummary upload_parts(ApiClient& client, const std::string& name, UploadAnn
       for (const Part& part : parts) uploader.upload_part(part, options.thread_count);
       return uploader.finish_upload(covers_all_states(parts));
     } catch (const JobConflictError&) {
-      withdraw_if_refused(announcement, check, options.symbols, [&] {
-        // Another client may have finished some members of a group, with the same rows.
-        if (!uploader.has_begun() || !check.check_job(check.get_result().job_id)) throw;
-      });
-    } catch (const InvalidInputError&) {
-      if (!uploader.has_begun() && parts.size() == 1) announcement.withdraw_upload();
-      throw;
+      // Another client may have finished some members of a group, with the same rows.
+      if (!uploader.has_begun() || !check.check_job(check.get_result().job_id)) throw;
     }
   }
 }

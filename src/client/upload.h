@@ -1,8 +1,8 @@
 #pragma once
 
+#include "api/input_check.h"
 #include "automaton/part.h"
 #include "client/request_pipeline.h"
-#include "client/upload_announcement.h"
 
 namespace dfamin {
 
@@ -15,8 +15,9 @@ void validate_joint_coverage(ApiClient& client, const std::string& name, std::sp
 
 struct UploadOptions {
   unsigned thread_count = 1;  ///< For reading, while earlier segments are sent.
-  /// If the parts are the whole input, they count only if they have this digest.
-  std::optional<std::uint64_t> expected_input_digest;
+  /// With an ID, no job is created. If the parts are the whole input, they count only if they have the
+  /// digest.
+  ExpectedInput expected;
   JobSymbols symbols;
   /// Receives the ID of the job as soon as it is known.
   std::function<void(JobId)> observe_job_id = [](JobId /*job_id*/) {};
@@ -29,13 +30,13 @@ struct UploadSummary {
   std::uint64_t sent_bytes = 0;
   std::uint64_t skipped_bytes = 0;  ///< Of the segments that an earlier upload stored.
   std::uint64_t digest_share = 0;   ///< Of the parts: see digest_shape.
+  std::string symbol_hash;          ///< Of their JobSymbols.
   bool is_whole_input = false;
 };
 
 /// Validates, compresses and stores `parts`. The parts count for the job only if all are valid. Throws
 /// InvalidInputError otherwise.
-UploadSummary upload_parts(ApiClient& client, const std::string& name, UploadAnnouncement& announcement,
-                           std::span<const Part> parts, const UploadOptions& options,
-                           const TransferObserver& observe);
+UploadSummary upload_parts(ApiClient& client, const std::string& name, std::span<const Part> parts,
+                           const UploadOptions& options, const TransferObserver& observe);
 
 }  // namespace dfamin

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "api/part_ranges.h"
-
 namespace dfamin {
 
 bool UploadCheck::check_job(JobId job_id) {
@@ -21,7 +19,6 @@ bool UploadCheck::check_job(JobId job_id) {
     if (result_.is_sealed || result_.part_count == 0) break;
     rest = rest.subspan(batch_size);
   }
-  if (!was_sealed) announce_upload();
   return result_.is_sealed ? !was_sealed : stored_first_states_.size() > stored_count;
 }
 
@@ -35,14 +32,6 @@ void UploadCheck::check_batch(std::span<const Part* const> batch) {
   for (std::size_t index = 0; index < is_stored.size(); ++index) {
     if (is_stored[index]) stored_first_states_.push_back(batch[index]->range.first_state);
   }
-}
-
-void UploadCheck::announce_upload() {
-  std::vector<PartRange> runs;
-  for (const Part& part : parts_) append_to_runs(runs, get_part_range(part));
-  if (runs.empty() || (!result_.is_sealed && stored_first_states_.empty()))
-    return announcement_.withdraw_upload();
-  announcement_.announce_states(result_.job_id, runs);
 }
 
 }  // namespace dfamin

@@ -33,6 +33,21 @@ class NodeJobService : public JobService {
         uploads_(node, stores_),
         results_(node, stores_) {}
 
+  nlohmann::json create_job(const std::string& name, JobId job_id,
+                            std::optional<JobId> replaced_job_id) override {
+    require_quorum();
+    JobRecord initial = make_new_record();
+    initial.requires_job_id = true;
+    const Job job = dfamin::create_job(node_.etcd, name, job_id, initial, replaced_job_id);
+    if (!job.record.requires_job_id) {
+      throw JobConflictError(
+          fmt::format("an upload began job {} with the ID {}, so it may have parts of another input; create "
+                      "it with another ID",
+                      name, job_id));
+    }
+    return report_current_job(job);
+  }
+
   PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) override {
     require_quorum();
     reject_unreadable_job(name, job_id, Readability::kLost);
@@ -75,13 +90,15 @@ class NodeJobService : public JobService {
 
   void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) override {
     require_quorum();
-    write_refusal(node_.etcd, name, job_id, refusal);
+    record_reported_refusal(node_.etcd, name, job_id, refusal);
   }
 
   nlohmann::json submit_job(const std::string& name, const SubmitOptions& options) override {
     require_quorum();
-    reject_unreadable_job(name, read_job(node_.etcd, name, options.job_id).id, Readability::kLost);
-    return report_current_job(seal_job(node_, status_poller_, stores_, name, options));
+    const Job job =
+        read_job(node_.etcd, name, options.job_id != 0 ? options.job_id : options.observed_job_id);
+    reject_unreadable_job(name, job.id, Readability::kLost);
+    return report_current_job(seal_job(node_, status_poller_, stores_, job, options));
   }
 
   nlohmann::json get_status(const std::string& name) override {
@@ -184,14 +201,10 @@ class NodeJobService : public JobService {
   }
 
   nlohmann::json report_current_job(const Job& job) const {
-    const auto add_names = [&](Job reported) {
-      reported.has_unconfirmed_names = may_have_unconfirmed_names(node_.etcd, reported);
-      return reported;
-    };
-    if (job.get_state() != JobState::kQueued) return report_job(add_names(job), *node_.mirror.get_snapshot());
+    if (job.get_state() != JobState::kQueued) return report_job(job, *node_.mirror.get_snapshot());
     const JobSnapshot queue = read_queue();
     const Job* current = queue.find_job(job.name);
-    return report_job(add_names(current != nullptr && current->id == job.id ? *current : job), queue);
+    return report_job(current != nullptr && current->id == job.id ? *current : job, queue);
   }
 
   /// For a queued job, `snapshot` must come from read_queue.

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "api/jump_mode.h"
+#include "api/legacy_fields.h"
 #include "api/protocol.h"
 #include "automaton/digest.h"
 #include "server/limits.h"
@@ -38,6 +39,13 @@ Integer parse_parameter(const RouteRequest& request, const std::string& name,
                                         std::numeric_limits<Integer>::max()));
   }
   return value;
+}
+
+/// For the routes that must never act on whichever job has the name.
+JobId parse_job_id(const RouteRequest& request) {
+  const auto job_id = parse_parameter<JobId>(request, "job_id");
+  validate_job_id(job_id);
+  return job_id;
 }
 
 bool parse_flag(const RouteRequest& request, const std::string& name) {
@@ -79,16 +87,24 @@ HttpResponse get_status(JobService& service, RouteRequest& request) {
 }
 
 HttpResponse wait_for_status(JobService& service, RouteRequest& request) {
+  const std::uint64_t max_timeout = kMaxLongPollTimeout.count();
   const std::chrono::milliseconds timeout(
-      parse_parameter<std::uint32_t>(request, "timeout_ms", kMaxLongPollTimeout.count()));
-  return make_json_response(service.wait_for_status(request.job_name,
-                                                    parse_parameter<std::int64_t>(request, "revision"),
-                                                    std::min(timeout, kMaxLongPollTimeout)));
+      std::min(parse_parameter<std::uint64_t>(request, "timeout_ms", max_timeout), max_timeout));
+  return make_json_response(
+      service.wait_for_status(request.job_name, parse_parameter<std::int64_t>(request, "revision"), timeout));
+}
+
+HttpResponse create_job(JobService& service, RouteRequest& request) {
+  std::optional<JobId> replaced_job_id;
+  if (request.query.contains("replaced_job_id"))
+    replaced_job_id = parse_parameter<JobId>(request, "replaced_job_id");
+  return make_json_response(service.create_job(request.job_name, parse_job_id(request), replaced_job_id));
 }
 
 HttpResponse check_parts(JobService& service, RouteRequest& request) {
-  return make_json_response(service.check_parts(
-      request.job_name, parse_parameter<JobId>(request, "job_id", 0), parse_body<PartCheck>(request.body)));
+  const auto check = convert_document<PartCheck>(remove_legacy_fields(parse_document(request.body)));
+  return make_json_response(add_legacy_fields(
+      service.check_parts(request.job_name, parse_parameter<JobId>(request, "job_id", 0), check)));
 }
 
 HttpResponse begin_upload(JobService& service, RouteRequest& request) {
@@ -98,13 +114,13 @@ HttpResponse begin_upload(JobService& service, RouteRequest& request) {
 }
 
 HttpResponse store_symbols(JobService& service, RouteRequest& request) {
-  service.store_symbols(request.job_name, parse_parameter<JobId>(request, "job_id"),
+  service.store_symbols(request.job_name, parse_job_id(request),
                         {request.query["hash"], std::string(view_as_text(request.body))});
   return make_json_response(json::object());
 }
 
 HttpResponse get_symbols(JobService& service, RouteRequest& request) {
-  return make_json_response(service.get_symbols(request.job_name, parse_parameter<JobId>(request, "job_id")));
+  return make_json_response(service.get_symbols(request.job_name, parse_job_id(request)));
 }
 
 HttpResponse store_segment(JobService& service, RouteRequest& request) {
@@ -113,8 +129,8 @@ HttpResponse store_segment(JobService& service, RouteRequest& request) {
                                  .start_state = parse_parameter<StateNumber>(request, "start_state")},
                        .first_state = parse_parameter<StateNumber>(request, "first_state"),
                        .row_count = parse_parameter<StateNumber>(request, "row_count")};
-  return make_json_response(service.store_segment(request.job_name, parse_parameter<JobId>(request, "job_id"),
-                                                  part, parse_parameter<std::uint64_t>(request, "checksum"),
+  return make_json_response(service.store_segment(request.job_name, parse_job_id(request), part,
+                                                  parse_parameter<std::uint64_t>(request, "checksum"),
                                                   std::move(request.body)));
 }
 
@@ -133,17 +149,18 @@ HttpResponse list_parts(JobService& service, RouteRequest& request) {
 }
 
 HttpResponse finish_parts(JobService& service, RouteRequest& request) {
-  const FinishOptions options{parse_parameter<JobId>(request, "job_id"),
-                              parse_parameter<std::uint64_t>(request, "upload_id", 0),
-                              parse_digest_parameter(request, "digest"), request.query["symbol_hash"],
-                              parse_parameter<std::uint64_t>(request, "path_hash", 0)};
+  const FinishOptions options{.job_id = parse_job_id(request),
+                              .digest = parse_digest_parameter(request, "digest"),
+                              .symbol_hash = request.query["symbol_hash"],
+                              .is_legacy_client = request.query.contains("upload_id")};
   service.finish_parts(request.job_name, options, parse_part_list(std::move(request.body)));
   return make_json_response(json::object());
 }
 
 HttpResponse record_refusal(JobService& service, RouteRequest& request) {
-  service.record_refusal(request.job_name, parse_parameter<JobId>(request, "job_id"),
-                         parse_body<Refusal>(request.body));
+  auto refusal = parse_body<Refusal>(request.body);
+  refusal.is_submission = parse_flag(request, "submission");
+  service.record_refusal(request.job_name, parse_parameter<JobId>(request, "job_id"), refusal);
   return make_json_response(json::object());
 }
 
@@ -152,12 +169,15 @@ HttpResponse submit_job(JobService& service, RouteRequest& request) {
   if (jump_mode == get_jump_modes().end()) {
     throw InvalidInputError("query parameter jumps: expected auto, off or forced");
   }
-  const SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
-                              .jump_mode = jump_mode->second,
-                              .priority = parse_parameter<std::int32_t>(request, "priority", 0),
-                              .job_id = parse_parameter<JobId>(request, "job_id", 0),
-                              .expected_input_digest = parse_digest_parameter(request, "expect_input_digest"),
-                              .allows_unconfirmed_upload = parse_flag(request, "allow_unconfirmed_upload")};
+  SubmitOptions options{.worker_count = parse_parameter<std::uint32_t>(request, "workers", 0),
+                        .jump_mode = jump_mode->second,
+                        .priority = parse_parameter<std::int32_t>(request, "priority", 0),
+                        .job_id = parse_parameter<JobId>(request, "job_id", 0),
+                        .observed_job_id = parse_parameter<JobId>(request, "observed_job_id", 0),
+                        .expected_input_digest = parse_digest_parameter(request, "expect_input_digest"),
+                        .is_legacy_client = parse_flag(request, "allow_unconfirmed_upload")};
+  if (const auto hash = request.query.find("expect_symbol_hash"); hash != request.query.end())
+    options.expected_symbol_hash = hash->second;
   return make_json_response(service.submit_job(request.job_name, options));
 }
 
@@ -173,10 +193,9 @@ HttpResponse delete_job(JobService& service, RouteRequest& request) {
 
 template <ResultDataset kDataset>
 HttpResponse read_result(JobService& service, RouteRequest& request) {
-  const std::vector<ResultPiece> pieces =
-      service.read_result(request.job_name, parse_parameter<JobId>(request, "job_id"), kDataset,
-                          parse_parameter<StateNumber>(request, "first_state"),
-                          parse_parameter<StateNumber>(request, "end_state"));
+  const std::vector<ResultPiece> pieces = service.read_result(
+      request.job_name, parse_job_id(request), kDataset, parse_parameter<StateNumber>(request, "first_state"),
+      parse_parameter<StateNumber>(request, "end_state"));
   return {.content_type = "application/octet-stream", .body = encode_result_pieces(pieces)};
 }
 
@@ -190,6 +209,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/jobs/{name}", get_status},
     {"DELETE", "/v1/jobs/{name}", delete_job},
     {"GET", "/v1/jobs/{name}/wait", wait_for_status, RequestClass::kLongPoll},
+    {"POST", "/v1/jobs/{name}/create", create_job},
     {"POST", "/v1/jobs/{name}/checks", check_parts, RequestClass::kControl, kMaxSmallBodySize},
     {"POST", "/v1/jobs/{name}/uploads", begin_upload, RequestClass::kControl, kMaxSmallBodySize},
     {"POST", "/v1/jobs/{name}/segments", store_segment, RequestClass::kTransfer, kMaxSegmentBytes},

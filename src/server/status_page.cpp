@@ -21,9 +21,9 @@ constexpr std::size_t kMaxRecoveryRowCount = 5;
 
 Markup render_state(const std::string& state) { return format_markup("<span class='{0}'>{0}</span>", state); }
 
+/// A refused submission leaves a sealed job intact.
 bool has_refusal(const json& job) {
-  return format_field(job, "refused_input") != "-" || format_field(job, "unconfirmed_upload") != "-" ||
-         format_field(job, "refused_submission") != "-" ||
+  return format_field(job, "refused_input") != "-" ||
          (job.at("state") == "uploading" && !job.at("reason").is_null());
 }
 
@@ -92,8 +92,9 @@ Markup render_phase_times(const json& job) {
 Markup render_reasons(const json& job) {
   Markup lines;
   if (!job.at("reason").is_null()) {
-    lines += format_markup("<p class='{}'>{}</p>", job.at("state") == "stalled" ? "stalled" : "failed",
-                           format_field(job, "reason"));
+    const std::string reason = format_field(job, "reason");
+    const bool is_warning = job.at("state") == "stalled" || reason == format_field(job, "refused_submission");
+    lines += format_markup("<p class='{}'>{}</p>", is_warning ? "stalled" : "failed", reason);
   }
   if (const std::string refusal = format_field(job, "refused_input"); refusal != "-")
     lines += format_markup("<p class='failed'><span class='label'>Refused input:</span> {}</p>", refusal);

@@ -16,6 +16,7 @@ class MockJobService : public JobService {
   MockJobService();
   ~MockJobService() override;
 
+  MOCK_METHOD(nlohmann::json, create_job, (const std::string&, JobId, std::optional<JobId>), (override));
   MOCK_METHOD(PartCheckResult, check_parts, (const std::string&, JobId, const PartCheck&), (override));
   MOCK_METHOD(void, store_symbols, (const std::string&, JobId, const JobSymbols&), (override));
   MOCK_METHOD(JobSymbols, get_symbols, (const std::string&, JobId), (override));

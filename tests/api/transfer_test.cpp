@@ -110,8 +110,7 @@ TEST_F(TransferTest, ResumedUploadSkipsOnlySegmentsWithAMatchingReceipt) {
         EXPECT_TRUE(std::ranges::is_permutation(receipts, expected_receipts));
       });
 
-  UploadAnnouncement announcement(client, "job", {}, /*has_symbol_names=*/false);
-  EXPECT_EQ(upload_parts(client, "job", announcement, parts, {kThreadCount}, ignore_progress).skipped_bytes,
+  EXPECT_EQ(upload_parts(client, "job", parts, {kThreadCount}, ignore_progress).skipped_bytes,
             segments[1].content.size());
 }
 

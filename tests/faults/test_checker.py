@@ -46,6 +46,7 @@ def make_busy_events(*statuses):
 
 
 UPGRADE = {"type": "upgraded", "time": 22}
+CREATION = make_reply("create", 7, {"job_id": 1})
 CHECKPOINT_LOSS = {"type": "checkpoints_lost", "time": 22}
 POSTPONEMENT = {"type": "progress_postponed", "time": 2}
 PROGRESS_CHECK = {"type": "progress", "start_time": 5, "time": 45}
@@ -80,6 +81,9 @@ ALLOWED_EVENTS = {
     "new_attempt_after_checkpoint_loss": [CHECKPOINT_LOSS,
                                           make_reply("status", 25, make_status("running", 0, attempt=2))],
     "other_input_refused": [make_reply("submit_other_input", 25, exit_code=2)],
+    "stale_job_replaced": [make_reply("upload_stale_part", 5), CREATION,
+                           make_reply("status", 7.5, make_status("uploading", 0, job_id=2)),
+                           make_reply("upload_stale_part", 8.5, exit_code=2)],
     "unreachable_data": [make_reply("status", 50, make_status("complete", data_status="unreachable"))],
     "memory_at_the_limit": [{"type": "peak_memory", "node": 1, "peak_mib": 200, "limit_mib": 200}],
     "urgent_job_first": make_overtaking_events(priority=1),
@@ -139,6 +143,12 @@ FORBIDDEN_EVENTS = [
     ("exit_code", [make_reply("upload", 5, exit_code=2)]),
     ("exit_code", [UPGRADE, make_reply("upload", 25, exit_code=2)]),
     ("input_identity", [make_reply("submit_other_input", 25, make_status("running"))]),
+    ("input_identity", [make_reply("submit_unidentified", 8)]),
+    ("input_identity", [CREATION, make_reply("upload_stale_part", 8.5)]),
+    ("job_retained", [make_reply("create", 7, {"job_id": 2})]),
+    ("job_retained", [CREATION, make_reply("jobs", 8.5, [])]),
+    ("job_retained", [CREATION, make_reply("status", 8.5, make_status("uploading", 0, job_id=2))]),
+    ("exit_code", [make_reply("create", 5, exit_code=2)]),
     ("data_status", [make_reply("status", 50, make_status("complete", data_status="lost"))]),
     ("memory_limit", [{"type": "peak_memory", "node": 1, "peak_mib": 201, "limit_mib": 200}]),
     ("queue_order", make_overtaking_events(priority=0)),

@@ -68,11 +68,12 @@ def are_leases_kept_on_slow_links(output_directory: Path) -> bool:
     runner.environment["DFAMIN_CONFIG"] = str(testbed.config_file)
     testbed.wait_until_redundant()
     runner.run("upload", "job", input_path)
+    digest_option = runner.make_digest_option(input_path)
     input_path.unlink()
     earlier_count = count_expiries()
     for node_id in testbed.machines:
         run_tool("tc", "qdisc", "add", "dev", get_namespace(node_id), "root", *INBOUND_QDISC.split())
-    runner.run("submit", "job", "--workers", 1)
+    runner.run("submit", "job", "--workers", 1, *digest_option)
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while time.monotonic() < deadline and count_expiries() == earlier_count:
         time.sleep(1)

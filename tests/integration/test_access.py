@@ -30,7 +30,7 @@ def test_read_only_token_changes_nothing(cluster, complete_job):
     for target in ("/", "/metrics", "/v1/cluster", job_target):
         assert send_with_token(cluster, token, target=target) == 200
     assert send_with_token(cluster, token, "DELETE", job_target) == 403
-    for operation in ("uploads", "segments", "parts", "submit", "cancel"):
+    for operation in ("create", "uploads", "segments", "parts", "submit", "cancel"):
         assert send_with_token(cluster, token, "POST", f"{job_target}/{operation}") == 403
     assert cluster.run_json("status", complete_job["name"]) == complete_job
 
@@ -50,7 +50,7 @@ def test_rotation_fails_no_running_client(start_cluster, small_input):
         set_client_tokens(cluster, [new_token, old_token])
         wait_for_status(new_token, 200)
         cluster.config_file.write_text(cluster.config_file.read_text().replace(old_token, new_token))
-        cluster.run("submit", "nightly")
+        cluster.run("submit", "nightly", *cluster.make_digest_option(small_input))
         old_client.communicate()
         assert old_client.returncode == 0
 

@@ -58,6 +58,6 @@ def test_coordinator_whose_scheduler_is_stuck_resigns(start_cluster, small_input
     cluster.run("upload", "job", small_input)
     coordinator = cluster.run_json("cluster", "status")["coordinator"]
     with suspend_thread(cluster.get_process_id(coordinator), "scheduler"):
-        cluster.run("submit", "job")
+        cluster.run("submit", "job", *cluster.make_digest_option(small_input))
         assert cluster.run_json("wait", "job", "--timeout", 200)["state"] == "complete"
         assert cluster.run_json("cluster", "status")["coordinator"] != coordinator

@@ -317,7 +317,7 @@ def test_new_members_agree_with_a_survivor_that_was_killed_after_a_write(tmp_pat
             for name in ("etcd", "cluster"):
                 shutil.rmtree(cluster.get_machine(node_id) / "data" / name)
         cluster.start_all()
-        cluster.run("submit", "job", "--wait")
+        cluster.run("submit", "job", "--wait", *cluster.make_digest_option(small_input))
         assert not any(re.search("differs from|is damaged", cluster.read_log(index)) for index in range(3))
 
 

@@ -54,11 +54,12 @@ def test_damaged_member_changes_no_answer(tmp_path, small_input, damage):
         for node_id in (0, 1):
             cluster.write_client_config(tmp_path / "client.toml", cluster.get_address(node_id))
             result = cluster.run("submit", "job", "--retry-timeout", 3, "--config", tmp_path / "client.toml",
-                                 exit_code=None)
+                                 *cluster.make_digest_option(small_input), exit_code=None)
             assert result.returncode == 1, result.stderr
 
         cluster.start_processes([2])
-        cluster.run("submit", "job", "--wait", "--retry-timeout", 200)
+        cluster.run("submit", "job", "--wait", "--retry-timeout", 200,
+                    *cluster.make_digest_option(small_input))
         if damage != "missing_part":  # The members do not compare the records of parts.
             wait_until(lambda: "joining etcd as a learner" in cluster.read_log(0))
         cluster.start_all()
@@ -130,7 +131,7 @@ def test_damaged_member_votes_while_the_quorum_needs_it(tmp_path, small_input):
         store_damaged_upload(cluster, small_input, "missing_job")
         cluster.start_processes(range(3))
         cluster.wait_for_problem("damaged etcd database: node 0 (")
-        cluster.run("submit", "job", "--wait")
+        cluster.run("submit", "job", "--wait", *cluster.make_digest_option(small_input))
         cluster.stop_processes([0])
         assert "is damaged" in request_recovery(cluster, 0, exit_code=2).stderr
         cluster.start_processes([0, 3])

@@ -86,14 +86,15 @@ def submit_behind_blocker(cluster, input_file):
                 "-o", blocker_input)
     cluster.run("upload", "job", input_file)
     cluster.run("submit", "blocker", blocker_input, "--jumps", "off", "--workers", cluster.node_count)
-    cluster.run("submit", "job", "--workers", cluster.node_count)
+    cluster.run("submit", "job", "--workers", cluster.node_count, *cluster.make_digest_option(input_file))
 
 
 def test_job_completes_without_a_minority(start_on_estimated_disks, random_input, expected_digest):
     cluster, _ = start_on_estimated_disks(5, random_input)
     cluster.run("upload", "job", random_input)
     cluster.stop_processes([3, 4])
-    status = cluster.run_json("submit", "job", "--workers", 5, "--wait")
+    status = cluster.run_json("submit", "job", "--workers", 5, "--wait",
+                              *cluster.make_digest_option(random_input))
     assert (status["digest"], status["attempt"]) == (expected_digest, 1)
 
 
@@ -131,7 +132,7 @@ def test_node_whose_disk_was_full_replaces_a_slow_worker(tmp_path):
         substitute = cluster.get_status()["coordinator"]
         filler = fill_disk(disks[substitute])
         wait_until(lambda: any(node.get("disk_full") for node in cluster.get_status().get("nodes", [])))
-        cluster.run("submit", "job", "--jumps", "off")
+        cluster.run("submit", "job", "--jumps", "off", *cluster.make_digest_option(input_file))
         workers = wait_for_status(cluster, "job", lambda status: status["committed_round"] > 0)["workers"]
         assert len(workers) == 2 and substitute not in workers
         filler.unlink()

@@ -40,7 +40,7 @@ def test_jobs_survive_the_loss_of_an_adjacent_third(start_cluster, small_input, 
 
     kill_nodes(cluster, lost_node_ids)
     for name, path in inputs.items():
-        cluster.run("submit", f"uploaded-{name}", "--wait")
+        cluster.run("submit", f"uploaded-{name}", "--wait", *cluster.make_digest_option(path))
         cluster.run("submit", f"new-{name}", path, "--workers", 3, "--wait")
         for prefix in ("complete", "uploaded", "new"):
             assert download_digest(cluster, f"{prefix}-{name}", tmp_path) == digests[name]

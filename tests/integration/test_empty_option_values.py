@@ -17,7 +17,8 @@ def test_empty_value_does_not_take_the_next_argument(dfamin, tmp_path, monkeypat
 
 
 @pytest.mark.parametrize("command", ["minimize", "verify", "generate", "info", "estimate", "convert",
-                                     "upload", "submit", "download", "wait", "delete", "cluster init"])
+                                     "create", "upload", "submit", "download", "wait", "delete",
+                                     "cluster init"])
 def test_every_option_refuses_an_empty_value(dfamin, command):
     help_text = dfamin.run(*command.split(), "--help").stdout
     options = re.findall(r"^  (?:-\w,)?(--[\w-]+) \S", help_text, re.MULTILINE)

@@ -91,9 +91,7 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
     job = {"name": job_name, "job_id": call("begin_upload", name=job_name, body=part)["job_id"]}
     call("store_segment", status=400, body=b"not a segment", checksum=0, first_state=0,
          row_count=part["row_count"], **part["shape"], **job)
-    scope = dict.fromkeys(["upload_id", "first_state", "end_state", "range_hash", "path_hash"], 0)
-    scope |= {"has_symbol_names": False, "may_be_att_text": False}
-    checked = call("check_parts", body={"parts": [part], "scope": scope, "revision": 0}, **job)
+    checked = call("check_parts", body={"parts": [part]}, **job)
     assert checked["is_stored"] == [True]
     call("store_symbols", body=b"bmFtZXM=", hash="0" * 64, **job)
     assert call("get_symbols", **job) == {"hash": "", "content": ""}
@@ -118,6 +116,10 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
     call("submit_job", status=409, **job)
     call("delete_job", **job)
     call("get_status", status=404, name=job_name)
+    call("create_job", status=404, **job)
+    job["job_id"] = 2**53 - 1 - job["job_id"]
+    assert call("create_job", replaced_job_id=0, **job)["requires_job_id"]
+    call("wait_for_status", name=job_name, revision=0, timeout_ms=2**32)
     assert called_operations == set(OPERATIONS)
 
 

@@ -82,7 +82,8 @@ def test_job_of_an_earlier_client_keeps_the_names_in_its_local_table(cluster, jo
     old_binary = find_release_binary("0.3.0") or pytest.skip(MISSING_BINARY_MESSAGE)
     for name in ("abcd", "abce"):  # With 4 symbols, both releases compute one digest.
         write_text(Path(f"{name}.att"), "".join(f"0 1 {symbol}\n" for symbol in name) + "1\n")
-    run_program(old_binary, "submit", job_name, "abcd.att", "--wait", env=cluster.environment)
+    run_program(old_binary, "submit", job_name, "abcd.att", "--wait", *cluster.make_digest_option("abcd.att"),
+                env=cluster.environment)
 
     assert f"{job_name}.syms" in cluster.run("download", job_name, "-o", "output.att").stderr
     cluster.run("download", job_name, "-o", job_name, exit_code=2)

@@ -38,7 +38,7 @@ def test_repeated_submit_returns_the_same_job(cluster, complete_job, small_input
     name = complete_job["name"]
     assert cluster.run_json("upload", name, small_input)["sent_bytes"] == 0
     assert cluster.run_json("submit", name, small_input) == complete_job
-    assert cluster.run_json("submit", name) == complete_job
+    assert cluster.run_json("submit", name, *cluster.make_digest_option(small_input)) == complete_job
     assert cluster.run_json("cancel", name) == complete_job
 
 
@@ -69,7 +69,8 @@ def test_unknown_job_is_bad_usage(cluster, command):
 
 
 @pytest.mark.parametrize("command", ["jobs", "status job", "wait job", "submit job", "cancel job",
-                                     "delete job", "upload job input", "download job -o output"])
+                                     "create job", "delete job", "upload job input",
+                                     "download job -o output"])
 def test_config_option_overrides_the_environment(dfamin, cluster, tmp_path, monkeypatch, command):
     monkeypatch.chdir(tmp_path)
     assert "DFAMIN_CONFIG" in dfamin.run(*command.split(), exit_code=2).stderr
@@ -86,7 +87,7 @@ def test_wait_survives_a_restart_of_all_nodes(start_cluster, small_input):
         assert any("stalled" in line for line in process.stderr)
         assert "unavailable" in cluster.run("status", "job", "--retry-timeout", 0, exit_code=1).stderr
         cluster.start_nodes()
-        cluster.run("submit", "job")
+        cluster.run("submit", "job", *cluster.make_digest_option(small_input))
         assert any("complete: round" in line for line in process.stderr)
         assert process.wait(TIMEOUT_SECONDS) == 0
 

@@ -8,7 +8,6 @@ from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
 from local_cluster import TIMEOUT_SECONDS, wait_until
 from small_automata import write_text
 from test_recovery import SCRATCH_RETENTION, start_deep_job
-from test_transfer import encode_table, write_parts
 from test_upgrade import restore_cluster
 
 
@@ -68,15 +67,6 @@ def test_named_copy_outlasts_its_unnamed_source(dfamin, tmp_path):
     process = dfamin.run("convert", copy, "-o", "-", exit_code=None)
     require_promise(process.returncode == 0, process.stderr)
     assert "a" in process.stdout
-
-
-def test_invalid_replacement_of_a_stored_part_is_not_forgotten(cluster, job_name, tmp_path):
-    old_first, new_first, new_second = write_parts(
-        tmp_path, [encode_table([0]), encode_table([1])[:-1], encode_table([0], first_state=1)])
-    cluster.run("upload", job_name, old_first)
-    cluster.run("upload", job_name, new_first, exit_code=2)
-    process = cluster.run("submit", job_name, new_second, exit_code=None)
-    require_promise(process.returncode == 2, "the old first part was accepted with the new second one")
 
 
 @pytest.mark.skipif(not find_release_binary("0.3.0"), reason=MISSING_BINARY_MESSAGE)

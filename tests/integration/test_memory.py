@@ -140,7 +140,7 @@ def test_uploads_do_not_fail_a_job_that_barely_fits(start_small_cluster, dfamin,
     cluster = start_small_cluster(2, get_least_limit_mib(dfamin, path, 2))
     cluster.run("upload", "tight", path)
     with ThreadPoolExecutor() as executor:
-        job = executor.submit(cluster.run_json, "submit", "tight", "--wait")
+        job = executor.submit(cluster.run_json, "submit", "tight", "--wait", *dfamin.make_digest_option(path))
 
         def repeat_upload(name):
             while not job.done():
@@ -158,7 +158,7 @@ def test_node_runs_further_jobs_after_its_address_space_ran_out(start_small_clus
     process_id = cluster.get_process_id(0)
     limit_bytes = read_process_bytes(process_id, "VmSize") + 150 * MEBIBYTE
     resource.prlimit(process_id, resource.RLIMIT_AS, (limit_bytes, limit_bytes))
-    cluster.run("submit", "large")
+    cluster.run("submit", "large", *cluster.make_digest_option(tmp_path / "large.dfa"))
     assert "the kernel refused" in wait_until(lambda: cluster.run_json("status", "large")["reason"])
     cluster.run("submit", "small", small_input, "--wait")
 

@@ -68,7 +68,7 @@ def test_removal_waits_for_a_node_that_is_down_with_the_only_copy(start_cluster,
     wait_for_obstacle(cluster, 0, "job finished, job uploaded is lost, and may be on node 0")
     hidden_directory.replace(fragment_directory)
     remove_node(cluster, 0)
-    cluster.run("submit", "uploaded", "--wait")
+    cluster.run("submit", "uploaded", "--wait", *cluster.make_digest_option(small_input))
     assert download_result(cluster, "finished", tmp_path) == download_result(cluster, "uploaded", tmp_path)
 
 
@@ -109,12 +109,12 @@ def test_each_unmounted_node_waits_until_its_own_loss_is_accepted(start_cluster,
     cluster.node_count = 4
     cluster.start_nodes()
     remove_node(cluster, 3)
-    cluster.run("submit", "uploaded", "--wait")
+    cluster.run("submit", "uploaded", "--wait", *cluster.make_digest_option(small_input))
 
 
 def test_unfinished_part_holds_up_a_removal_and_is_not_finished_once_lost(start_cluster):
     cluster = start_cluster(1)
-    job_id = post_json(cluster, "partial", "uploads", PART)["job_id"]
+    job_id = cluster.run_json("create", "partial")["job_id"]
 
     def send_part():
         checksum, receipt = send_segment(cluster, "partial", job_id, 0, [3, 0, 2, 1])
@@ -134,7 +134,7 @@ def test_unfinished_part_holds_up_a_removal_and_is_not_finished_once_lost(start_
     refusal = post_json(cluster, "partial", f"parts?job_id={job_id}", [part], 422)
     assert "repeat the upload" in refusal["error"]
     post_json(cluster, "partial", f"parts?job_id={job_id}", [send_part()])
-    cluster.run("submit", "partial", "--wait")
+    cluster.run("submit", "partial", "--wait", "--job-id", job_id)
 
 
 def test_accepted_loss_ends_a_removal_and_blocks_no_other(start_cluster, small_input):
@@ -162,5 +162,5 @@ def test_removal_beside_dead_nodes_rebuilds_on_running_ones(start_cluster, small
         shutil.rmtree(cluster.directory / f"node-{node_id}/data/fragments")
     cluster.node_count = 5
     cluster.start_nodes()
-    cluster.run("submit", "uploaded", "--wait")
+    cluster.run("submit", "uploaded", "--wait", *cluster.make_digest_option(small_input))
     assert [download_result(cluster, name, tmp_path) for name in ("finished", "uploaded")] == 2 * [expected]

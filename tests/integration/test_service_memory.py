@@ -51,7 +51,7 @@ def test_long_polls_leave_sessions_for_other_clients(start_small_cluster, small_
             assert process.stderr.readline()
         for _ in range(5):
             cluster.run("status", "job")
-        cluster.run("submit", "job")
+        cluster.run("submit", "job", *cluster.make_digest_option(small_input))
         assert {process.wait() for process in waits} == {0}
 
 

@@ -43,7 +43,7 @@ def test_transfers_over_one_megabit_per_second_need_no_retry(cluster, job_name, 
     with run_slow_link(cluster.get_address()) as address:
         cluster.write_client_config(config_file, address)
         summary = cluster.run_json("upload", job_name, input_path, *options)
-        status = cluster.run_json("submit", job_name, "--wait")
+        status = cluster.run_json("submit", job_name, "--wait", *cluster.make_digest_option(input_path))
         cluster.run("download", job_name, "-o", output_path, *options)
 
     assert summary["sent_bytes"] > 5 * BYTES_PER_SECOND

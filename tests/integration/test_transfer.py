@@ -9,6 +9,7 @@ import pytest
 from local_cluster import wait_until
 
 SUFFIXES = ["dfa", "edges", "dfa.zst", "edges.zst"]
+OTHER_DIGEST_OPTION = ["--expect-input-digest", "0" * 16]
 
 
 def encode_part(magic, words, state_count=2, first_state=0, row_count=2, start_state=0):
@@ -52,7 +53,7 @@ def test_bad_input_is_rejected_and_leaves_the_name_usable(cluster, job_name, tmp
     message = cluster.run("submit", job_name, *paths, exit_code=2).stderr.splitlines()[-1]
 
     assert str(paths[-1]) in message and expected_text in message
-    cluster.run("submit", job_name, exit_code=2)
+    assert cluster.run_json("status", job_name)["finished_state_count"] == 0
     valid_paths = write_parts(tmp_path, [encode_table([0, 1, 2, 3], state_count=4)])
     assert cluster.run_json("submit", job_name, *valid_paths, "--wait")["minimal_state_count"] == 1
 
@@ -61,7 +62,7 @@ def test_bad_input_is_rejected_and_leaves_the_name_usable(cluster, job_name, tmp
 def test_part_that_does_not_match_an_earlier_upload_is_rejected(cluster, job_name, tmp_path, case):
     first, second = write_parts(tmp_path, BAD_INPUTS[case][0])
     cluster.run("upload", job_name, first)
-    assert str(second) in cluster.run("submit", job_name, second, exit_code=2).stderr
+    assert str(second) in cluster.run("submit", job_name, second, *OTHER_DIGEST_OPTION, exit_code=2).stderr
     assert cluster.run_json("status", job_name)["state"] == "uploading"
 
 
@@ -121,7 +122,8 @@ def test_concurrent_uploads_of_mixed_formats(cluster, job_name, tmp_path):
         list(pool.map(lambda path: cluster.run("upload", job_name, path), 2 * paths))
 
     expected = cluster.run_json("minimize", *paths, "-o", tmp_path / "expected")
-    assert cluster.run_json("submit", job_name, "--wait")["digest"] == expected["digest"]
+    status = cluster.run_json("submit", job_name, "--wait", *cluster.make_digest_option(*paths))
+    assert status["digest"] == expected["digest"]
 
 
 def test_upload_resumes_after_an_interruption(cluster, job_name, tmp_path):
@@ -143,7 +145,7 @@ def test_upload_resumes_after_an_interruption(cluster, job_name, tmp_path):
     summary = cluster.run_json("upload", job_name, path)
 
     assert summary["skipped_bytes"] > 0 and summary["sent_bytes"] > 0
-    status = cluster.run_json("submit", job_name, "--wait")
+    status = cluster.run_json("submit", job_name, "--wait", *cluster.make_digest_option(path))
     assert status["minimal_state_count"] == generated["minimal_state_count"]
 
 
@@ -189,8 +191,9 @@ def test_job_that_refused_an_input_requires_its_digest(cluster, job_name, tmp_pa
     assert "refused_input: " in cluster.run("status", job_name).stdout
     output_path = tmp_path / "output.dfa"
     for command in (["submit"], ["wait"], ["download", "-o", output_path]):
-        assert "refused a different input" in cluster.run(*command, job_name, exit_code=2).stderr
-        cluster.run(*command, job_name, "--expect-input-digest", "0" * 16, exit_code=2)
+        expected_text = "parts of another input" if command == ["submit"] else "refused a different input"
+        assert expected_text in cluster.run(*command, job_name, exit_code=2).stderr
+        cluster.run(*command, job_name, *OTHER_DIGEST_OPTION, exit_code=2)
         assert not output_path.exists()
         cluster.run(*command, job_name, *own_digest)
 
@@ -202,15 +205,15 @@ def test_invalid_input_and_wrong_digest_leave_a_job_unambiguous(cluster, job_nam
     valid, invalid = write_parts(tmp_path, [encode_table([1, 0]), encode_table([1, 2])])
     cluster.run("submit", job_name, valid, "--wait")
     cluster.run("upload", job_name, invalid, exit_code=2)
-    for command in (["submit"], ["wait"], ["download", "-o", tmp_path / "output.dfa"]):
-        cluster.run(*command, job_name, "--expect-input-digest", "0" * 16, exit_code=2)
-        cluster.run(*command, job_name)
+    for command in (["submit", valid], ["wait"], ["download", "-o", tmp_path / "output.dfa"]):
+        cluster.run(command[0], job_name, *command[1:], *OTHER_DIGEST_OPTION, exit_code=2)
+        cluster.run(command[0], job_name, *command[1:])
 
 
 def test_refused_submit_is_the_reason_until_the_next_upload(cluster, job_name, tmp_path):
     first, second = write_parts(tmp_path, [encode_table([0]), encode_table([0], first_state=1)])
     cluster.run("upload", job_name, first)
-    cluster.run("submit", job_name, exit_code=2)
+    cluster.run("submit", job_name, *cluster.make_digest_option(first, second), exit_code=2)
     assert "states 1 to 1 are missing" in cluster.run_json("status", job_name)["reason"]
     cluster.run("upload", job_name, second)
     assert cluster.run_json("status", job_name)["reason"] is None

@@ -76,7 +76,9 @@ def check_recorded_jobs(cluster):
     recorded = cluster.directory.with_name("recorded")
     assert hash_download(cluster, "complete") == (recorded / "download.sha256").read_text()
     cluster.run("upload", "uploading", recorded / "uploading/1.dfa.zst")
-    cluster.run("submit", "uploading")
+    cluster.run("submit", "uploading", exit_code=2)
+    cluster.run("generate", *INPUTS["uploading"], "-o", recorded / "input.dfa")
+    cluster.run("submit", "uploading", *cluster.make_digest_option(recorded / "input.dfa"))
     for name, digest in json.loads((recorded / "digests.json").read_text()).items():
         status = cluster.run_json("wait", name)
         assert (status["state"], status["digest"]) == ("complete", digest), name
@@ -149,7 +151,7 @@ def test_input_without_a_recorded_hash_is_not_taken_for_another(tmp_path):
         cluster.start_nodes()
         cluster.run("submit", "queued", change_last_target(generate_input("queued")), exit_code=2)
         assert "0.1.0" in cluster.run("submit", "complete", generate_input("complete"), exit_code=2).stderr
-        assert cluster.run_json("submit", "complete")["input_digest"] is None
+        assert cluster.run_json("status", "complete")["input_digest"] is None
         small_input = tmp_path / "small.dfa"
         cluster.run("generate", "random", "--states", 7, "-o", small_input)
         cluster.run("upload", "complete", small_input, exit_code=2)

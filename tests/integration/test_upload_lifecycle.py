@@ -69,13 +69,13 @@ def erase_fragments(cluster):
 @pytest.mark.parametrize(("states", "status"), [([3, 0, 2, 1], 200), ([3, 3, 2, 1], 400), ([3, 0, 3, 1], 400),
                                                 ([3, 0, 0, 3], 400)])
 def test_part_must_have_each_state_once(cluster, job_name, states, status):
-    job_id = post_json(cluster, job_name, "uploads", PART)["job_id"]
+    job_id = cluster.run_json("create", job_name)["job_id"]
     checksums, receipts = zip(*(send_segment(cluster, job_name, job_id, first, states[first:first + 2])
                                 for first in (0, 2)))
     part = {"range": PART, "checksum": sum(checksums) % 2**64, "receipts": receipts, "members": [],
             "hash": [sum(words) % 2**64 for words in zip(*(receipt["hash"] for receipt in receipts))]}
     post_json(cluster, job_name, f"parts?job_id={job_id}", [part], status)
-    cluster.run("submit", job_name, exit_code=0 if status == 200 else 2)
+    cluster.run("submit", job_name, "--job-id", job_id, exit_code=0 if status == 200 else 2)
 
 
 def test_complete_job_hashes_a_late_segment_without_storing_it(cluster, job_name, tmp_path):
@@ -90,18 +90,20 @@ def test_lost_input_is_neither_accepted_nor_awaited_nor_resumed(start_cluster, s
     cluster = start_cluster(1)
     deep_input = tmp_path / "deep.dfa"
     cluster.run("generate", "counter", "--states", 1_000_000, "--symbols", 2, "-o", deep_input)
+    deep_digest, small_digest = map(cluster.make_digest_option, (deep_input, small_input))
     cluster.run("upload", "uploaded", small_input)
     send_segment(cluster, "partial", post_json(cluster, "partial", "uploads", PART)["job_id"], 0, [1, 0])
     wait_until(lambda: cluster.run_json("status", "partial")["uploaded_state_count"])
     assert post_json(cluster, "partial", "uploads", PART)["receipts"]
     names = [f"accepted-{index}" for index in range(4)]  # The last one still waits when the node stops.
-    for command in (["upload", deep_input], ["submit", "--jumps", "off"]):
+    for command in (["upload", deep_input], ["submit", "--jumps", "off", *deep_digest]):
         for name in names:
             cluster.run(command[0], name, *command[1:])
     erase_fragments(cluster)
 
-    for command in (["submit", "uploaded"], ["submit", "uploaded", small_input], ["wait", names[-1]],
-                    ["submit", names[-1]], ["upload", names[-1], deep_input]):
+    for command in (["submit", "uploaded", *small_digest], ["submit", "uploaded", small_input],
+                    ["wait", names[-1]], ["submit", names[-1], *deep_digest],
+                    ["upload", names[-1], deep_input]):
         assert "input is lost" in cluster.run(*command, exit_code=1).stderr
     assert cluster.run_json("status", "uploaded")["state"] == "uploading"
     assert not post_json(cluster, "partial", "uploads", PART)["receipts"]
@@ -147,7 +149,7 @@ def test_clock_step_expires_no_upload(start_cluster, small_input, tmp_path):
                                ASAN_OPTIONS="verify_asan_link_order=0")
     cluster.start_nodes()
     time.sleep(6)  # The coordinator looks for idle uploads every 2 s.
-    cluster.run("submit", "job", "--wait")
+    cluster.run("submit", "job", "--wait", *cluster.make_digest_option(small_input))
 
     # Nor does a time in the future keep an idle upload.
     cluster.run("upload", "idle", small_input)
@@ -175,8 +177,9 @@ def test_concurrent_submissions_have_distinct_queue_positions(start_cluster, sma
         cluster.run("upload", name, small_input)
     cluster.run("submit", "running", tmp_path / "deep.dfa", "--jumps", "off", "--workers", 3)
     wait_until(lambda: cluster.run_json("status", "running")["state"] == "running")
+    digest_option = cluster.make_digest_option(small_input)
     with ThreadPoolExecutor(len(names)) as pool:
-        list(pool.map(lambda name: cluster.run("submit", name), names))
+        list(pool.map(lambda name: cluster.run("submit", name, *digest_option), names))
 
     queue = sorted((cluster.run_json("status", name) for name in names),
                    key=lambda job: job["queue_position"])

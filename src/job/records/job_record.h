@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -117,6 +118,7 @@ struct JobRecord {
   // Both defaults are those of a job that a release before 0.4.0 created.
   DigestFormula digest_formula = DigestFormula::kSeeded;
   bool records_symbol_names = false;  ///< If so, an input that stored no JobSymbols had no names.
+  bool requires_job_id = false;       ///< JobService::create_job made it, so its ID identifies its input.
   JobSpecification specification;
   std::uint32_t attempt = 1;
   std::uint32_t rejection_count = 0;  ///< Of attempts that failed verification. Selects the seed.
@@ -245,14 +247,13 @@ struct Job {
   Revision read_revision = 0;  ///< Of the whole store, when find_job read the job.
   std::string refused_input;   ///< The reason of the latest Refusal of a different input, or empty.
   std::string upload_error;    ///< The reason of any other Refusal since the latest upload began, or empty.
-  std::string refused_submission;    ///< Why a sealed job refused the latest expected digest, or empty.
-  bool is_digest_ambiguous = false;  ///< A refused input may have the digest of the job's own.
-  std::vector<UploadScope> unconfirmed_uploads;  ///< find_job reads only a few.
-  Revision unconfirmed_revision = 0;             ///< Of the one that was renewed least recently.
+  std::string refused_submission;       ///< Why the latest submission of a sealed job failed, or empty.
+  bool is_digest_ambiguous = false;     ///< A refused input may have the digest of the job's own.
+  bool has_unconfirmed_upload = false;  ///< Under release 0.4.0, an upload died before it was compared.
   Revision upload_revision = 0;  ///< Of the latest refusal, `data_status`, or activity of an uploading job.
   int data_status = 0;           ///< See record_data_status.
   std::string symbol_hash;       ///< Of its JobSymbols. Only find_job reads it.
-  bool has_unconfirmed_names = false;  ///< For a status. See may_have_unconfirmed_names.
+  std::optional<std::string> legacy_symbol_hash;  ///< See legacy_submission.h.
 };
 
 /// Shortens text that goes into a record.
@@ -277,13 +278,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial
                                                 in_memory_bytes, storage_bytes, extra_storage_bytes,
                                                 scratch_bytes, requested_worker_count, jump_mode, priority,
                                                 queue_position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, job_id, creation_position, hash_key, state, reason,
-                                                digest_formula, records_symbol_names, specification, attempt,
-                                                rejection_count, plan, memory, retry_at, is_requeued,
-                                                interruption, recoveries, recovery_count, result,
-                                                result_version, minimal_shape, reachable_state_count, digest,
-                                                created_at, submitted_at, started_at, finished_at,
-                                                excluded_nodes, requeued_seconds, epoch_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    JobRecord, job_id, creation_position, hash_key, state, reason, digest_formula, records_symbol_names,
+    specification, attempt, rejection_count, plan, memory, retry_at, is_requeued, interruption, recoveries,
+    recovery_count, result, result_version, minimal_shape, reachable_state_count, digest, created_at,
+    submitted_at, started_at, finished_at, excluded_nodes, requeued_seconds, epoch_number, requires_job_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
                                                 phase_bytes_sent, slow_nodes)

@@ -83,12 +83,12 @@ const std::string& select_reason(const Job& job) {
                                                                            : job.refused_submission;
 }
 
-nlohmann::json describe_unconfirmed_uploads(const Job& job) {
-  if (job.unconfirmed_uploads.empty()) return nullptr;
-  return {{"first_state", job.unconfirmed_uploads[0].first_state},
-          {"end_state", job.unconfirmed_uploads[0].end_state},
-          {"revision", job.unconfirmed_revision},
-          {"may_have_other_names", job.has_unconfirmed_names}};
+/// Release 0.4.0 sealed a job despite an unconfirmed upload, and only withheld its result.
+std::string describe_refused_input(const Job& job) {
+  if (!job.refused_input.empty() || !job.has_unconfirmed_upload || job.record.submitted_at == 0)
+    return job.refused_input;
+  return "under release 0.4.0, an upload died before it was compared with the job's input; a submit that "
+         "identifies the input clears this";
 }
 
 }  // namespace
@@ -97,6 +97,7 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
   const JobRecord& record = job.record;
   const ProgressRecord& progress = job.progress;
   const std::string& reason = select_reason(job);
+  const std::string refused_input = describe_refused_input(job);
   const bool is_complete = record.state == JobState::kComplete;
   const bool has_started = record.started_at > 0;
   const std::vector<NodeId> workers =
@@ -112,10 +113,10 @@ nlohmann::json describe_job(const Job& job, const JobSnapshot& snapshot, double 
       {"revision", job.get_status_revision()},
       {"state", get_state_name(job.get_state())},
       {"reason", include_if(!reason.empty(), reason)},
-      {"refused_input", include_if(!job.refused_input.empty(), job.refused_input)},
+      {"refused_input", include_if(!refused_input.empty(), refused_input)},
       {"refused_submission", include_if(!job.refused_submission.empty(), job.refused_submission)},
       {"is_digest_ambiguous", job.is_digest_ambiguous},
-      {"unconfirmed_upload", describe_unconfirmed_uploads(job)},
+      {"requires_job_id", record.requires_job_id},
       {"records_symbol_names", record.records_symbol_names},
       {"digest_formula", record.digest_formula},
       {"priority", record.specification.priority},

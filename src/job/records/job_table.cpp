@@ -41,9 +41,11 @@ void attach_refusals(Job& job, std::span<const KeyValue> entries) {
        entry != entries.end() && entry->key.starts_with(keys.refusal_prefix); ++entry) {
     const nlohmann::json fields = decode_record(entry->value);
     if (entry->key.starts_with(keys.unconfirmed_prefix)) {
-      if (job.unconfirmed_uploads.empty() || entry->mod_revision < job.unconfirmed_revision)
-        job.unconfirmed_revision = entry->mod_revision;
-      job.unconfirmed_uploads.push_back(fields);
+      job.has_unconfirmed_upload = true;
+      continue;
+    }
+    if (entry->key == keys.legacy_upload) {
+      job.legacy_symbol_hash = fields.at("symbol_hash");
       continue;
     }
     if (entry->key == keys.data_status) job.data_status = fields.at("data_status");
@@ -79,9 +81,9 @@ JobKeys::JobKeys(const std::string& name)
       data_status(refusal_prefix + "data"),
       refused_submission(refusal_prefix + "submission"),
       upload_error(refusal_prefix + "upload"),
+      legacy_upload(refusal_prefix + "legacy"),
       unconfirmed_prefix(refusal_prefix + "unconfirmed/"),
       ended_upload_prefix("job/ended-upload/" + name + "/"),
-      latest_part(ended_upload_prefix + "latest-part"),
       symbol_hash("scrubbed/job/symbols/" + name),
       symbol_content_prefix("job/symbols/" + name + "/"),
       part_prefix("job/part/" + name + "/"),

@@ -45,15 +45,15 @@ struct JobKeys {
   std::string idle_time;  ///< See UploadExpiry.
   std::string hash_key;   ///< The RowHashKey of a job that a release before 0.5.0 created.
   std::string
-      refusal_prefix;  ///< Of the next six. They are not in the record, where a change would end the epoch.
+      refusal_prefix;  ///< Of the next seven. They are not in the record, where a change would end the epoch.
   std::string refused_input;
   std::string ambiguous_digest;  ///< Exists if Job::is_digest_ambiguous.
   std::string data_status;
   std::string refused_submission;
   std::string upload_error;
-  std::string unconfirmed_prefix;
-  std::string ended_upload_prefix;  ///< The uploads that a delayed request must not make unconfirmed again.
-  std::string latest_part;          ///< Is rewritten with each new part.
+  std::string legacy_upload;        ///< See legacy_submission.h.
+  std::string unconfirmed_prefix;   ///< Only release 0.4.0 wrote it.
+  std::string ended_upload_prefix;  ///< Likewise.
   std::string symbol_hash;
   std::string symbol_content_prefix;  ///< By hash.
   std::string part_prefix;

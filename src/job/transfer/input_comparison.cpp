@@ -13,7 +13,7 @@ namespace {
 [[noreturn]] void refuse_input(const NodeContext& node, const Job& job, std::string_view difference,
                                bool is_digest_ambiguous = false) {
   const std::string reason = describe_different_input(job.name, difference);
-  write_refusal(node.etcd, job.name, job.id, {/*is_different_input=*/true, reason}, is_digest_ambiguous);
+  write_refusal(node.etcd, job, {/*is_different_input=*/true, reason}, is_digest_ambiguous);
   throw JobConflictError(reason);
 }
 
@@ -26,7 +26,7 @@ std::string find_contradiction(const PartRange& stored, const PartRange& part) t
 }
 
 std::string describe_overlap(const PartRange& stored, const PartRange& part) {
-  return fmt::format("{}: {}", kOtherDivisionRemark, find_contradiction(stored, part));
+  return fmt::format("the parts are divided differently: {}", find_contradiction(stored, part));
 }
 
 void require_equal_header(const NodeContext& node, const Job& job, const std::optional<PartRange>& stored,
@@ -114,7 +114,6 @@ PartCheckResult check_part_headers(const NodeContext& node, const Job& job, cons
   PartCheckResult result{.job_id = job.id,
                          .is_sealed = job.record.state != JobState::kUploading,
                          .symbol_hash = job.symbol_hash,
-                         .revision = job.read_revision,
                          .has_unknown_symbols = !job.record.records_symbol_names && job.symbol_hash.empty()};
   try {
     if (result.is_sealed) {
@@ -122,10 +121,7 @@ PartCheckResult check_part_headers(const NodeContext& node, const Job& job, cons
       if (!check.parts.empty())
         require_equal_header(node, job, PartRange{shape, 0, shape.state_count}, check.parts[0]);
       result.is_stored.resize(check.parts.size(), true);
-    } else if (check.parts.empty()) {
-      if (check.scope.upload_id == 0)
-        result.part_count = read_neighboring_parts(node.etcd, job.name, {}).total_count;
-    } else {
+    } else if (!check.parts.empty()) {
       const NeighboringParts stored = read_neighboring_parts(node.etcd, job.name, check.parts);
       result.part_count = stored.total_count;
       require_equal_header(node, job, stored.first_part, check.parts[0]);

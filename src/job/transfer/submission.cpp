@@ -20,9 +20,14 @@ std::uint64_t compute_input_digest(const NodeContext& node, const Job& job, std:
   hash_stored_parts(node, job, parts);
   const std::uint64_t digest = sum_input_digest(parts);
   if (options.expected_input_digest) {
+    const std::string remedy =
+        job.record.state == JobState::kUploading
+            ? fmt::format("; if the expected digest is right, delete the job {} and upload the right parts",
+                          job.name)
+            : fmt::format(", or job {} is that of another input", job.name);
     require_input_digest(
         digest, *options.expected_input_digest,
-        fmt::format("; delete the job {} and upload the right parts{}", job.name,
+        fmt::format("{}{}", remedy,
                     explain_digest_formula(job.record.digest_formula, parts[0].range.shape.symbol_count)));
   }
   return digest;
@@ -74,14 +79,33 @@ Dataset read_readable_segments(JobStore& store, std::span<const PartRecord> part
   return segments;
 }
 
-void require_unambiguous_input(EtcdClient& etcd, const Job& job, const SubmitOptions& options) {
+/// Returns the hash of the symbol names that the job must have, or nothing for any. Throws InvalidInputError
+/// unless `options` identify an input. Its digest is compared later.
+std::optional<std::string> identify_input(const Job& job, const SubmitOptions& options) {
   if (!job.refused_input.empty() && (!options.expected_input_digest || job.is_digest_ambiguous))
     reject_ambiguous_job(job.name, job.refused_input, job.is_digest_ambiguous);
-  if (job.unconfirmed_uploads.empty() || options.allows_unconfirmed_upload) return;
-  const bool may_have_other_names = may_have_unconfirmed_names(etcd, job);
-  if (!options.expected_input_digest || may_have_other_names)
-    reject_unconfirmed_upload(job.name, job.unconfirmed_uploads[0].first_state,
-                              job.unconfirmed_uploads[0].end_state, may_have_other_names);
+  if (options.job_id != 0 && job.record.requires_job_id) return options.expected_symbol_hash;
+  if (options.job_id != 0 && options.is_legacy_client && job.legacy_symbol_hash)
+    return job.legacy_symbol_hash;
+  if (options.expected_input_digest) return options.expected_symbol_hash.value_or("");
+  reject_unidentified_input(job.name, options.job_id == 0 || options.is_legacy_client
+                                          ? "the submission does not identify its own"
+                                          : "its ID identifies none, because `create` did not make it");
+}
+
+/// The digest does not cover the names. A release before 0.4.0 stored none, whatever the input had.
+void require_symbol_hash(const Job& job, const std::optional<std::string>& expected_hash) {
+  if (!expected_hash || expected_hash == job.symbol_hash) return;
+  if (job.symbol_hash.empty() && !job.record.records_symbol_names) return;
+  if (expected_hash->empty()) {
+    throw InvalidInputError(fmt::format(
+        "job {0} has symbol names, which no digest covers; if they are those of this input, pass them with "
+        "--symbol-table (an upload of AT&T text saves them as {0}.syms), or pass the --job-id of `dfamin "
+        "create`",
+        job.name));
+  }
+  throw InvalidInputError(describe_different_input(
+      job.name, job.symbol_hash.empty() ? "it has no symbol names" : "it has other symbol names"));
 }
 
 JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
@@ -116,16 +140,17 @@ JobSpecification admit_job(const NodeContext& node, StatusPoller& poller,
   return specification;
 }
 
-}  // namespace
-
-Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, const std::string& name,
-             const SubmitOptions& options) {
-  const JobKeys keys(name);
-  Job job = read_job(node.etcd, name, options.job_id);
-  require_unambiguous_input(node.etcd, job, options);
+/// Updates `job`, also if it throws.
+void seal_identified_input(const NodeContext& node, StatusPoller& poller, RequestStores& stores, Job& job,
+                           const SubmitOptions& options) {
+  const JobKeys keys(job.name);
+  const std::optional<std::string> symbol_hash = identify_input(job, options);
   while (job.record.state == JobState::kUploading) {
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
     const std::uint64_t input_digest = compute_input_digest(node, job, parts, options);
+    // The last part may have brought names since `job` was read.
+    const Job latest = read_job(node.etcd, job.name, job.id);
+    require_symbol_hash(latest, symbol_hash);
     JobRecord record = job.record;
     record.state = JobState::kQueued;
     record.specification = admit_job(node, poller, stores.open_store(job, Retention::kInput), parts);
@@ -136,26 +161,44 @@ Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& store
     record.specification.priority = options.priority;
     record.specification.queue_position = job.read_revision;
     record.submitted_at = get_unix_time();
-    if (update_job(node.etcd, job,
-                   {.record = record, .operations = {make_delete_prefix(keys.receipt_prefix)}}) ==
-        UpdateOutcome::kApplied) {
+    JobUpdate update{
+        .record = record,
+        .operations = {make_delete_prefix(keys.receipt_prefix), make_delete_prefix(keys.unconfirmed_prefix)}};
+    // Unlike its parts, a job's names can still change: from none to some.
+    if (latest.symbol_hash.empty()) update.conditions.push_back(compare_create_revision(keys.symbol_hash, 0));
+    if (update_job(node.etcd, job, std::move(update)) == UpdateOutcome::kApplied) {
+      job.has_unconfirmed_upload = false;
       spdlog::info("event=job_accepted job={} state_count={} part_count={} input_bytes={} memory_bytes={}",
-                   name, record.specification.shape.state_count, parts.size(),
+                   job.name, record.specification.shape.state_count, parts.size(),
                    record.specification.input_bytes, record.specification.memory_bytes);
-      return job;
+      return;
     }
-    job = read_job(node.etcd, name, job.id);
+    job = read_job(node.etcd, job.name, job.id);
   }
   require_not_abandoned(job);
   if (options.expected_input_digest) {
     std::vector<PartRecord> parts = read_covering_parts(node.etcd, job);
-    try {
-      compute_input_digest(node, job, parts, options);
-    } catch (const InvalidInputError& error) {
-      write_refused_submission(node.etcd, job, error.what());
-      throw;
-    }
-    write_refused_submission(node.etcd, job, {});
+    compute_input_digest(node, job, parts, options);
+  }
+  require_symbol_hash(job, symbol_hash);
+  confirm_input(node.etcd, job);
+}
+
+}  // namespace
+
+Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, Job job,
+             const SubmitOptions& options) {
+  const auto record_refusal = [&](const std::exception& error) {
+    write_refusal(node.etcd, job, {.reason = error.what(), .is_submission = true});
+  };
+  try {
+    seal_identified_input(node, poller, stores, job, options);
+  } catch (const InvalidInputError& error) {
+    record_refusal(error);
+    throw;
+  } catch (const JobRefusedError& error) {
+    record_refusal(error);
+    throw;
   }
   return job;
 }

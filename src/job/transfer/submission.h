@@ -6,9 +6,10 @@
 
 namespace dfamin {
 
-/// Queues the job if its parts cover all states and are readable, and it fits the cluster. Returns an already
-/// sealed job as is.
-Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, const std::string& name,
+/// Queues `job` if its parts cover all states, are the input that `options` identify and are readable, and it
+/// fits the cluster. Returns an already sealed job of that input as is. Records a refusal in the job's
+/// status.
+Job seal_job(const NodeContext& node, StatusPoller& poller, RequestStores& stores, Job job,
              const SubmitOptions& options);
 
 }  // namespace dfamin

@@ -6,8 +6,8 @@
 #include "api/protocol.h"
 #include "automaton/input_segment.h"
 #include "engine/run_count.h"
-#include "job/records/input_marks.h"
 #include "job/records/job_lifecycle.h"
+#include "job/records/legacy_submission.h"
 #include "job/records/symbol_store.h"
 #include "job/scheduler/planning.h"
 #include "job/transfer/input_identity.h"
@@ -20,7 +20,6 @@ constexpr std::size_t kMaxCachedKeyCount = 256;
 /// A record with all its members takes about 20 KB.
 constexpr std::size_t kPartsPerTransaction = kMaxTransactionBytes / (100 * kMaxMemberCount);
 
-constexpr Revision kAnyRevision = std::numeric_limits<Revision>::max() - 1;
 constexpr std::chrono::seconds kContentionTimeout{30};
 constexpr int kMaxContentionPauseMilliseconds = 200;
 
@@ -37,10 +36,12 @@ void validate_next_part(const PartRange* previous, const PartRange& part) {
   validate_parts(descriptions);
 }
 
-/// A job that ended under release 0.1.0 may be unable to compare any input, so no upload could confirm it.
-bool tracks_unconfirmed_uploads(EtcdClient& etcd, const Job& job) {
-  return !job.record.has_ended() || job.record.specification.has_input_digest ||
-         std::ranges::all_of(read_part_records(etcd, job.name), &PartRecord::is_hashed);
+/// For the requests that tell a client the job's ID. All others must have that.
+void require_job_id(const Job& job, JobId job_id) {
+  if (job_id != 0 || !job.record.requires_job_id) return;
+  throw InvalidInputError(fmt::format(
+      "job {} accepts uploads only with --job-id and the ID that `dfamin create` printed for this input",
+      job.name));
 }
 
 void validate_members(const FinishedPart& part) {
@@ -72,12 +73,6 @@ PartList sort_parts(std::span<const FinishedPart> parts) {
   for (std::size_t index = 1; index < sorted.size(); ++index)
     validate_next_part(&sorted[index - 1]->range, sorted[index]->range);
   return sorted;
-}
-
-std::vector<PartRange> list_runs(const PartList& parts) {
-  std::vector<PartRange> runs;
-  for (const FinishedPart* part : parts) append_to_runs(runs, part->range);
-  return runs;
 }
 
 ValidSegment validate_segment(ByteSpan segment, const PartRange& part, std::uint64_t checksum,
@@ -114,24 +109,25 @@ PartCheckResult UploadService::check_parts(const std::string& name, JobId job_id
   const std::optional<Job> job =
       job_id == 0 ? find_job(node_.etcd, name) : read_job(node_.etcd, name, job_id);
   if (!job) return {};
+  require_job_id(*job, job_id);
   require_not_abandoned(*job);
-  PartCheckResult result = check_part_headers(node_, *job, check);
-  if (result.conflict.empty() && check.scope.upload_id != 0 && tracks_unconfirmed_uploads(node_.etcd, *job))
-    result.is_outdated =
-        !write_unconfirmed_upload(node_.etcd, *job, check.scope, std::min(check.revision, kAnyRevision));
-  return result;
+  if (job_id == 0) forget_legacy_upload(node_.etcd, *job);
+  return check_part_headers(node_, *job, check);
 }
 
 UploadSession UploadService::begin_upload(const std::string& name, const PartRange& part,
                                           const BeginOptions& options) {
   const JobKeys keys(name);
   validate_next_part(nullptr, part);
-  if (options.job_id == 0 && node_.mirror.get_snapshot()->find_job(name) == nullptr)
+  const auto snapshot = node_.mirror.get_snapshot();
+  if (const Job* known = snapshot->find_job(name);
+      known == nullptr || known->record.state == JobState::kUploading)
     require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
   JobRecord initial = make_new_record();
   initial.records_symbol_names = options.is_checked;
   const Job job = options.job_id == 0 ? find_or_create_job(node_.etcd, name, initial)
                                       : read_job(node_.etcd, name, options.job_id);
+  require_job_id(job, options.job_id);
   const std::string receipt_prefix = keys.get_receipt_prefix(part.first_state);
   const TransactionResult result =
       node_.etcd.commit_transaction({{keys.compare_exists(job)},
@@ -147,8 +143,6 @@ UploadSession UploadService::begin_upload(const std::string& name, const PartRan
     const Job current_job = read_active_job(node_.etcd, name, job.id);
     const PartCheckResult checked = check_part_headers(node_, current_job, {{part}});
     if (!checked.conflict.empty()) throw JobConflictError(checked.conflict);
-    if (part.row_count > 0 && checked.is_stored[0] && tracks_unconfirmed_uploads(node_.etcd, current_job))
-      write_unconfirmed_upload(node_.etcd, current_job, make_upload_scope(0, {&part, 1}), kAnyRevision);
     session.is_stored = checked.is_stored[0];
   }
   if (!session.is_stored) session.receipts = collect_receipts(job, part, !result.entries[0].empty());
@@ -227,12 +221,12 @@ void UploadService::finish_parts(const std::string& name, const FinishOptions& o
   if (check_symbol_names(node_, job, options.symbol_hash, pending.empty() && is_whole_input(sorted)) &&
       pending.empty())
     record_parts(job, {}, options.symbol_hash);
-  read_unconfirmed_uploads(node_.etcd, job, sorted.empty() ? std::optional(options.upload_id) : std::nullopt);
   for (auto first = pending.begin(); first != pending.end();) {
     const auto end = std::ranges::next(first, kPartsPerTransaction, pending.end());
     record_parts(job, PartList(std::exchange(first, end), end), options.symbol_hash);
   }
-  confirm_uploads(node_.etcd, job, options.upload_id, options.path_hash, list_runs(sorted));
+  if (options.is_legacy_client && is_whole_input(sorted))
+    record_legacy_upload(node_.etcd, job, options.symbol_hash);
 }
 
 RowHashKey UploadService::get_hash_key(const Job& job) {
@@ -283,15 +277,10 @@ void UploadService::record_parts(Job job, const PartList& parts, const std::stri
     transaction.conditions.push_back(keys.compare_unchanged(job));
     // If it was sealed after the parts were read, the next iteration finds parts that leave no gap.
     if (job.record.state != JobState::kUploading && !selected.parts.empty()) continue;
-    if (check_symbol_names(node_, job, symbol_hash, selected.parts.empty() && is_whole_input(parts))) {
+    if (check_symbol_names(node_, job, symbol_hash, selected.parts.empty() && is_whole_input(parts)))
       add_symbol_assignment(node_.etcd, job, symbol_hash, transaction);
-    } else if (!job.unconfirmed_uploads.empty() && !symbol_hash.empty()) {
-      transaction.on_success.push_back(make_put(keys.symbol_hash, encode_record({{"hash", symbol_hash}})));
-    }
     if (!selected.parts.empty()) validate_part_count(job.name, selected.stored_count + selected.parts.size());
     assemble_records(job, selected.parts, records);
-    if (!selected.parts.empty())
-      transaction.on_success.push_back(make_put(keys.latest_part, encode_record({})));
     for (const FinishedPart* part : selected.parts) {
       transaction.on_success.push_back(make_put(keys.get_part_key(part->range.get_end_state()),
                                                 encode_record(records.at(part->range.first_state))));

@@ -20,6 +20,8 @@ def count_coverage(history: History) -> Counter[str]:
         counts["other inputs refused"] += sum(reply.command == "submit_other_input"
                                               and reply.exit_code == BAD_INPUT_EXIT_CODE
                                               for reply in job.replies)
+        counts["jobs created with an ID"] += bool(job.select_successes("create"))
+        counts["stale parts dropped"] += len(job.select_successes("upload_stale_part"))
         counts["tokens refused"] += sum("token" in reply.error for reply in job.select_unauthorized_replies())
         for recovery in max((status["recoveries"] for status in statuses), key=len, default=[]):
             counts["recoveries above round 0"] += recovery["resumed_from_round"] > 0

@@ -78,7 +78,7 @@ def check_exit_codes(history: History, _: list[JobHistory]) -> Iterator[str]:
     upgrade_time = history.get_upgrade_time()  # A node may refuse the upload of another release's client.
     failures = {(reply.command, reply.exit_code): reply for reply in history.replies
                 if reply.exit_code is None or reply.exit_code < 0
-                or (reply.exit_code == BAD_INPUT_EXIT_CODE and reply.command in ("upload", "submit")
+                or (reply.exit_code == BAD_INPUT_EXIT_CODE and reply.command in ("create", "upload", "submit")
                     and reply.start_time > upgrade_time)}
     for reply in failures.values():
         yield f"{describe_reply(reply)} has exit code {reply.exit_code}: {reply.error}"

@@ -1,5 +1,6 @@
 """Rules that hold for each job under any fault. A rule yields one message per violation."""
 
+import math
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -38,6 +39,11 @@ def check_downloads(job: JobHistory) -> Iterator[str]:
 def check_other_input_is_refused(job: JobHistory) -> Iterator[str]:
     for reply in job.select_successes("submit_other_input"):
         yield f"{describe_reply(reply)} was taken for the job's input"
+    for reply in job.select_successes("submit_unidentified"):
+        yield f"{describe_reply(reply)} was accepted without the identity of an input"
+    for reply in job.select_successes("upload_stale_part"):
+        if reply.start_time > job.get_confirmation_time("create"):
+            yield f"{describe_reply(reply)} was accepted without the ID of `create`"
 
 
 def check_token_is_required(job: JobHistory) -> Iterator[str]:
@@ -55,7 +61,7 @@ def check_data_is_not_lost(job: JobHistory) -> Iterator[str]:
 
 
 def check_job_is_retained(job: JobHistory) -> Iterator[str]:
-    acceptance_time = job.get_confirmation_time("submit")
+    acceptance_time = min(job.get_confirmation_time("submit"), job.get_confirmation_time("create"))
     deletion_time = job.get_request_time("delete")
     for reply in job.absences:
         if acceptance_time < reply.start_time and reply.end_time < deletion_time:
@@ -63,7 +69,12 @@ def check_job_is_retained(job: JobHistory) -> Iterator[str]:
     for _, later in job.find_decreases(lambda status: status["state"] != "uploading"):
         if later.reply.end_time < deletion_time:
             yield f"accepted, but uploading again in {describe_reply(later.reply)}"
-    job_ids = {entry.status["job_id"] for entry in job.observations if entry.reply.end_time < deletion_time}
+    creations = job.select_successes("create")
+    replacement_time = job.get_confirmation_time("create") if creations else -math.inf
+    job_ids = {reply.output["job_id"] for reply in creations}
+    job_ids.update(entry.status["job_id"] for entry in job.observations
+                   if entry.reply.end_time < deletion_time
+                   and (entry.reply.start_time > replacement_time or entry.status["state"] != "uploading"))
     if len(job_ids) > 1:
         yield f"was created more than once, with job_id {sorted(job_ids)}"
 

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from ..history import HistoryWriter
+from ..history import HistoryWriter, Status
 from .client_config import copy_config, list_endpoints
 from .recording_client import RecordingClient
 from .workloads import make_download_options
@@ -27,7 +27,7 @@ def connect_to_node(config_file: Path, endpoint: str, history: HistoryWriter,
         yield RecordingClient(endpoint, path, history)
 
 
-def run_unauthorized_command(config_file: Path, history: HistoryWriter, job: str,
+def run_unauthorized_command(config_file: Path, history: HistoryWriter, status: Status,
                              generator: random.Random) -> None:
     """Uses a wrong token, or the read-only token if that is in the directory of `config_file`."""
     attempts = [(command, WRONG_TOKEN) for command in ("status", "cancel", "delete")]
@@ -37,7 +37,10 @@ def run_unauthorized_command(config_file: Path, history: HistoryWriter, job: str
     endpoint = generator.choice(list_endpoints(config_file))
     with connect_to_node(config_file, endpoint, history, token=token) as client:
         prefix = "wrong_token" if token == WRONG_TOKEN else "read_only_token"
-        client.run_command(command, job, "--retry-timeout", 0, recorded_command=f"{prefix}_{command}")
+        # A `submit` that identifies no input would not reach the node.
+        options = ["--expect-input-digest", status["input_digest"] or "0" * 16] if command == "submit" else []
+        client.run_command(command, status["name"], *options, "--retry-timeout", 0,
+                           recorded_command=f"{prefix}_{command}")
 
 
 def observe_cluster(config_file: Path, history: HistoryWriter, seed: str, stop: threading.Event) -> None:
@@ -53,4 +56,4 @@ def observe_cluster(config_file: Path, history: HistoryWriter, seed: str, stop: 
                     client.run_command("download", status["name"], *make_download_options(), *options,
                                        "--retry-timeout", 0, "--threads", 1)
         if statuses and generator.random() < UNAUTHORIZED_COMMAND_PROBABILITY:
-            run_unauthorized_command(config_file, history, generator.choice(statuses)["name"], generator)
+            run_unauthorized_command(config_file, history, generator.choice(statuses), generator)
