@@ -28,7 +28,7 @@ groups:
         annotations:
           summary: Job {{ $labels.name }} has made no progress for 15 minutes.
       - alert: DfaminJobLate
-        expr: max by (name) (dfamin_job_age_seconds{name!~"nightly-hold-.*"}) > 4 * 3600
+        expr: max by (name) (dfamin_job_age_seconds) > 4 * 3600
         labels: {severity: critical}
         annotations:
           summary: Job {{ $labels.name }} is unfinished four hours after its upload began.

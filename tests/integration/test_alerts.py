@@ -13,7 +13,6 @@ HEALTHY_SERIES = {
     "dfamin_unreadable_jobs": "0x1800",
     'dfamin_job_last_progress_timestamp_seconds{name="nightly"}': "0+60x1800",
     'dfamin_job_age_seconds{name="nightly"}': "600x1800",
-    'dfamin_job_age_seconds{name="nightly-hold-1-2"}': "0+60x1800",
     "dfamin_last_success_timestamp_seconds": "0x1000 60000x400 0x400",
     "dfamin_last_failure_timestamp_seconds": "0x10 600x1790",
     "dfamin_down_nodes": "0x1795 1x5",

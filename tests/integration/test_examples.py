@@ -69,7 +69,8 @@ def test_nightly_run_keeps_the_last_dated_jobs(start_cluster, parts, digest, tmp
     for name in ("nightly-2020-01-02", "nightly-2020-01-01", "nightly-test"):
         cluster.run("submit", name, parts, "--wait")
 
-    assert run_nightly(cluster, parts, digest, tmp_path / "minimal.dfa", NIGHTLY_KEPT_JOB_COUNT="2") == 0
+    assert run_nightly(cluster, parts, digest, tmp_path / "minimal.dfa", NIGHTLY_KEPT_JOB_COUNT="2",
+                       NIGHTLY_KEPT_SECONDS="0") == 0
 
     older, latest, undated = sorted(job["name"] for job in cluster.run_json("jobs"))
     assert (older, undated) == ("nightly-2020-01-02", "nightly-test") and latest.endswith(digest)

@@ -1,5 +1,6 @@
 """Runs of nightly.sh that overlap or are interrupted, and the recipe that calls it."""
 
+import json
 import os
 import re
 import signal
@@ -38,8 +39,14 @@ def run_nightly(cluster, *arguments, **variables):
 
 
 def wait_for_first_run(output):
-    path = Path(f"{output}.runs")
-    wait_until(lambda: path.exists() and "begin" in path.read_text())
+    wait_until(lambda: any(path.read_text() for path in Path(f"{output}.state").glob("run-*")))
+
+
+def install_proxy(command):
+    """Returns a PATH whose `dfamin` first runs the shell `command`."""
+    path = write_text(Path("bin/dfamin").resolve(), f'#!/bin/sh\n{command}\nexec "{BINARY}" "$@"\n')
+    path.chmod(0o755)
+    return f"{path.parent}:{os.environ['PATH']}"
 
 
 def list_job_names(cluster):
@@ -63,10 +70,9 @@ def test_earlier_run_does_not_replace_a_later_result(cluster, job_name, digests)
         assert read_table(Path("out.dfa"))[0] == [(label, 0)]
 
 
-def test_run_that_failed_at_its_first_request_keeps_its_order(cluster, job_name, digests, tmp_path):
-    write_text(tmp_path / "bin/dfamin", "#!/bin/sh\nexit 124\n").chmod(0o755)
+def test_run_that_failed_at_its_first_request_keeps_its_order(cluster, job_name, digests):
     arguments = ["0.dfa", digests[0], "out.dfa"]
-    assert run_nightly(cluster, *arguments, PATH=f"{tmp_path}/bin:{os.environ['PATH']}") == 124
+    assert run_nightly(cluster, *arguments, PATH=install_proxy("exit 124")) == 124
     assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
     assert run_nightly(cluster, *arguments) == 1
     assert read_table(Path("out.dfa"))[0] == [(1, 0)]
@@ -82,10 +88,8 @@ def test_run_whose_job_was_deleted_keeps_its_order_on_another_day(cluster, job_n
     assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa") == 0
 
 
-def test_order_of_runs_does_not_depend_on_their_first_request(cluster, job_name, digests, tmp_path):
-    proxy = f'#!/bin/sh\ntouch requested\nuntil [ -e out.dfa ]; do sleep 0.1; done\nexec "{BINARY}" "$@"\n'
-    write_text(tmp_path / "bin/dfamin", proxy).chmod(0o755)
-    search_path = f"{tmp_path}/bin:{os.environ['PATH']}"
+def test_order_of_runs_does_not_depend_on_their_first_request(cluster, job_name, digests):
+    search_path = install_proxy("touch requested; until [ -e out.dfa ]; do sleep 0.1; done")
     with start_nightly(cluster, "0.dfa", digests[0], "out.dfa", PATH=search_path) as earlier_run:
         wait_until(Path("requested").exists)
         assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", job_name) == 0
@@ -94,13 +98,11 @@ def test_order_of_runs_does_not_depend_on_their_first_request(cluster, job_name,
 
 
 @pytest.mark.parametrize("name, failing_command", [("nightly-2020-01-01", "jobs"), ("undated", "delete")])
-def test_run_that_failed_in_its_clean_up_keeps_its_order(start_cluster, digests, tmp_path, name,
-                                                         failing_command):
+def test_run_that_failed_in_its_clean_up_keeps_its_order(start_cluster, digests, name, failing_command):
     cluster = start_cluster(1)
-    proxy = f'#!/bin/sh\n[ "$1" != {failing_command} ] || exit 124\nexec "{BINARY}" "$@"\n'
-    write_text(tmp_path / "bin/dfamin", proxy).chmod(0o755)
+    search_path = install_proxy(f'[ "$1" != {failing_command} ] || [ ! -e out.dfa ] || exit 124')
     arguments = ["0.dfa", digests[0], "out.dfa", name]
-    assert run_nightly(cluster, *arguments, PATH=f"{tmp_path}/bin:{os.environ['PATH']}") == 124
+    assert run_nightly(cluster, *arguments, PATH=search_path) == 124
     assert read_table(Path("out.dfa"))[0] == [(0, 0)]
     assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa", "corrected") == 0
     assert run_nightly(cluster, *arguments) == 1
@@ -122,16 +124,71 @@ def test_run_resumes_after_midnight(start_cluster, digests):
     for job_count in [1, 2]:  # The second run is that of a new night.
         assert run_nightly(cluster, *arguments, TZ="BBB-12") == 0
         assert len(list_job_names(cluster)) == job_count
-    cluster.run("upload", f"nightly-2020-01-01-{digests[1]}", "1.dfa")
-    assert run_nightly(cluster, "1.dfa", digests[1], "out.dfa") == 0
-    assert [job["state"] for job in cluster.run_json("jobs")] == ["complete"] * 3
+    assert [job["state"] for job in cluster.run_json("jobs")] == ["complete"] * 2
+
+
+@pytest.mark.parametrize("interrupted_command", ["create", "submit"])
+def test_run_replaces_a_stale_upload_but_not_its_own(cluster, job_name, digests, interrupted_command):
+    cluster.run("upload", job_name, "1.dfa")
+    arguments = ["0.dfa", digests[0], "out.dfa", job_name]
+    step = 'create "$2" "$3" "$4"' if interrupted_command == "create" else 'upload "$2" "$3" "$4" "$5"'
+    search_path = install_proxy(f'if [ "$1" = {interrupted_command} ]; then "{BINARY}" {step}; exit 124; fi')
+    assert run_nightly(cluster, *arguments, PATH=search_path) == 124
+    job_id = cluster.run_json("status", job_name)["job_id"]
+    assert run_nightly(cluster, *arguments) == 0
+    assert json.loads(Path("out.dfa.json").read_text())["job_id"] == job_id
+    assert read_table(Path("out.dfa"))[0] == [(0, 0)]
+
+
+@pytest.mark.parametrize("command", ["cancel", "delete"])
+def test_resumed_run_does_not_depend_on_its_job(start_cluster, digests, command):
+    cluster = start_cluster(1)
+    arguments = ["0.dfa", digests[0], "out.dfa"]
+    search_path = install_proxy('[ "$1" != submit ] || exit 124')
+    assert run_nightly(cluster, *arguments, PATH=search_path, TZ="AAA+12") == 124
+    cluster.run(command, *list_job_names(cluster))
+    assert run_nightly(cluster, *arguments, TZ="BBB-12") == 0
+
+
+def test_run_can_be_repeated_on_the_same_day(start_cluster, digests):
+    cluster = start_cluster(1)
+    for label in [0, 1, 0]:
+        assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa") == 0
+        assert read_table(Path("out.dfa"))[0] == [(label, 0)]
+
+
+def test_duplicate_of_a_live_run_fails(cluster, job_name, digests):
+    arguments = ["--uploaded", digests[0], "out.dfa", job_name]
+    with start_nightly(cluster, *arguments) as first_run:
+        wait_for_first_run("out.dfa")
+        assert run_nightly(cluster, *arguments) == 1
+        cluster.run("upload", job_name, "0.dfa")
+        assert first_run.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_uploaded_parts_with_symbol_names_need_the_job_id(cluster, job_name, digests):
+    path = write_text(Path("input.att"), "0\t1\ta\ta\n1\n")
+    job_id = cluster.run("create", job_name).stdout.strip()
+    cluster.run("upload", job_name, path, "--job-id", job_id)
+    arguments = ["--uploaded", cluster.run_json("info", path)["digest"], "out.att", job_name]
+    assert run_nightly(cluster, *arguments) == 2
+    assert run_nightly(cluster, *arguments, NIGHTLY_JOB_ID=job_id) == 0
+    assert Path("out.att").read_text() == path.read_text()
+
+
+def test_missing_part_is_the_reason_of_the_only_job(start_cluster, digests):
+    cluster = start_cluster(1)
+    cluster.run("generate", "random", "--states", 10, "--part", "0/2", "-o", "part.dfa")
+    assert run_nightly(cluster, "part.dfa", digests[0], "out.dfa") == 2
+    [job] = cluster.run_json("jobs")
+    assert job["name"].endswith(digests[0]) and "are missing" in job["reason"]
 
 
 def test_run_that_resumes_after_midnight_stays_the_earlier_one(start_cluster, digests):
     cluster = start_cluster(1)
-    write_text(Path("out.dfa.lock"), "1000\n")  # Ends the first run before its download.
+    published = write_text(Path("out.dfa.state/published"), "1000\n")  # Prevents the first download.
     assert run_nightly(cluster, "0.dfa", digests[0], "out.dfa", TZ="AAA+12") == 1
-    Path("out.dfa.lock").unlink()
+    published.unlink()
     for label, exit_code in [(1, 0), (0, 1)]:
         assert run_nightly(cluster, f"{label}.dfa", digests[label], "out.dfa", TZ="BBB-12") == exit_code
 
@@ -155,12 +212,14 @@ def test_clean_up_keeps_unfinished_jobs_and_those_of_live_runs(start_cluster, di
         paused_run.send_signal(signal.SIGSTOP)
         cluster.run("submit", alive, "0.dfa", "--wait")
         assert run_nightly(cluster, *arguments, NIGHTLY_KEPT_JOB_COUNT="1") == 0
-        *names, hold = list_job_names(cluster)
-        assert names == [uploading, alive, own] and hold.startswith("nightly-hold-")
+        assert list_job_names(cluster) == [uploading, alive, own, ended]
         paused_run.send_signal(signal.SIGCONT)
         assert paused_run.wait(TIMEOUT_SECONDS) == 0
-    cluster.run("submit", uploading, "--wait")
-    assert run_nightly(cluster, *arguments, NIGHTLY_KEPT_JOB_COUNT="1") == 0
+    limits = {"NIGHTLY_KEPT_JOB_COUNT": "1", "NIGHTLY_KEPT_SECONDS": "0"}
+    assert run_nightly(cluster, *arguments, **limits) == 0
+    assert list_job_names(cluster) == [uploading, own]
+    cluster.run("submit", uploading, "0.dfa", "--wait")  # It ends after the job of the run.
+    assert run_nightly(cluster, *arguments, **limits) == 0
     assert list_job_names(cluster) == [uploading, own]
 
 
@@ -187,7 +246,7 @@ def test_clean_up_keeps_the_job_of_a_run_on_another_machine(start_cluster, tmp_p
     assert is_job_of_paused_run_kept(start_cluster(1), tmp_path, other_machine)
 
 
-def test_failed_run_leaves_the_hold_that_an_equal_command_may_share(start_cluster, digests):
+def test_clean_up_keeps_the_job_of_a_run_that_has_just_failed(start_cluster, digests):
     cluster = start_cluster(1)
     name = "nightly-2020-01-01"
     Path("out.dfa.json").mkdir()  # Fails the download.
@@ -196,20 +255,9 @@ def test_failed_run_leaves_the_hold_that_an_equal_command_may_share(start_cluste
     assert name in list_job_names(cluster)
 
 
-def test_live_run_renews_its_hold(start_cluster, digests, tmp_path):
-    cluster = start_cluster(1)
-    write_text(tmp_path / "bin/sleep", "#!/bin/sh\nexec /bin/sleep 0.2\n").chmod(0o755)
-    with start_nightly(cluster, "--uploaded", digests[0], "out.dfa", "nightly-2020-01-01",
-                       PATH=f"{tmp_path}/bin:{BINARY.parent}:{os.environ['PATH']}"):
-        wait_for_first_run("out.dfa")
-        [hold] = list_job_names(cluster)
-        cluster.run("delete", hold)
-        wait_until(lambda: list_job_names(cluster) == [hold])
-
-
 def test_delete_spares_a_job_with_another_id(cluster, job_name, digests):
     job_id = cluster.run_json("submit", job_name, "0.dfa")["job_id"]
-    assert not cluster.run_json("delete", job_name, "--job-id", job_id + 1)["existed"]
+    assert not cluster.run_json("delete", job_name, "--job-id", job_id // 2)["existed"]
     assert cluster.run_json("delete", job_name, "--job-id", job_id)["existed"]
 
 
@@ -219,7 +267,7 @@ def test_standard_output_is_refused_before_the_upload(cluster, job_name, digests
 
 
 @pytest.mark.parametrize("failing_word",
-                         ["init", "bootstrap", "min-nodes", "dfamin upload", "uploaded", None])
+                         ["init", "bootstrap", "min-nodes", "create", "dfamin upload", "uploaded", None])
 def test_one_night_recipe_stops_at_its_first_failure(tmp_path, failing_word):
     section = (PROJECT_DIRECTORY / "docs/operations.md").read_text().split("### A cluster for one night")[1]
     mock = ('#!/bin/sh\necho "$*" >> calls\n[ "$2" != init ] || echo host /cluster/node-0\n'
