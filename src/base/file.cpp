@@ -201,7 +201,13 @@ File create_scratch_file(const fs::path& directory) {
 
 bool has_written_standard_output() { return is_standard_output_written; }
 
-void sync_directory(const fs::path& directory) { File(directory, O_RDONLY | O_DIRECTORY).sync_to_disk(); }
+void sync_directory(const fs::path& directory) try {
+  File(directory, O_RDONLY | O_DIRECTORY).sync_to_disk();
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::permission_denied) throw;
+  // A write-only directory cannot be opened, but its file system can be synced through any file.
+  if (syncfs(create_scratch_file(directory).get_descriptor()) != 0) throw_file_error("sync", directory);
+}
 
 std::string read_file(const fs::path& path) {
   const File file(path, O_RDONLY);

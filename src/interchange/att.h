@@ -25,7 +25,8 @@ class UnknownSymbolError : public InvalidInputError {
 };
 
 /// Reads the file twice, and keeps only the table in memory. Throws InvalidInputError. If `options` has no
-/// table, `companion_table` numbers the symbols, provided that it has exactly those of the file.
+/// table, `companion_table` says which symbols are epsilon. It also numbers them, provided that it has
+/// exactly those of the file.
 AttAcceptor read_att(const std::string& path, const TextOptions& options,
                      const TextOptions& companion_table = {});
 

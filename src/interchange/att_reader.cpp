@@ -4,11 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 
 #include "automaton/table_memory.h"
 #include "base/numbers.h"
 #include "interchange/att.h"
 #include "interchange/att_parser.h"
+#include "interchange/start_state.h"
 #include "interchange/symbol_table.h"
 
 namespace dfamin {
@@ -41,8 +43,14 @@ class AttReader {
 
   AttAcceptor read_acceptor(const TextOptions& companion_table) {
     scan_file();
-    if (!has_table()) adopt_names(companion_table.symbol_names, companion_table.has_unnamed_gaps);
-    if (line_count_ == 0) spdlog::warn("{}: file is empty, which is the empty language", path_);
+    const TextOptions& table = has_table() ? options_ : companion_table;
+    for (const std::string& name : table.symbol_names) numbered_names_.insert(decode_name(name));
+    for (const Token& token : tokens_) reject_epsilon(token, table);
+    if (!has_table()) {
+      reject_aliases(companion_table);
+      adopt_names(companion_table.symbol_names, companion_table.has_unnamed_gaps);
+    }
+    if (!starts_on_first_line(options_.dialect)) replace_reserved_names();
     start_state_ = select_start_state();
     has_numerals_ = std::ranges::all_of(tokens_, is_numeral, &Token::text);
     const bool has_names = !has_numerals_ || has_table() || starts_at_state_zero(options_.dialect);
@@ -54,21 +62,24 @@ class AttReader {
     if (!starts_on_first_line(options_.dialect)) expand_wildcard();
     complete_rows();
     const Shape shape{static_cast<StateId>(rows_.get_row_count()), rows_.symbol_count, start_state_};
-    return {{shape, std::move(rows_)}, std::move(symbol_names_), state_count_};
+    AttAcceptor acceptor{{shape, std::move(rows_)}, std::move(symbol_names_), state_count_};
+    validate_start_state(acceptor.automaton);
+    return acceptor;
   }
 
  private:
   bool has_table() const { return !symbol_names_.empty() || !options_.symbol_aliases.empty(); }
 
+  std::string decode_name(std::string_view name) const { return decode_symbol_name(name, options_.dialect); }
+
   /// Takes `names` as the table, in the spelling of the file, if they are its tokens apart from gaps.
   void adopt_names(SymbolNames names, bool has_unnamed_gaps) {
     if (names == make_numeral_names(names.size())) return;
     std::multimap<std::string, std::string> spellings;
-    for (const Token& token : tokens_)
-      spellings.emplace(decode_symbol_name(token.text, options_.dialect), token.text);
+    for (const Token& token : tokens_) spellings.emplace(decode_name(token.text), token.text);
     std::vector<std::pair<std::size_t, std::string>> sort_keys;
     for (std::string& name : names) {
-      const auto spelling = spellings.extract(decode_symbol_name(name, options_.dialect));
+      const auto spelling = spellings.extract(decode_name(name));
       if (spelling.empty() && !name.starts_with(kUnusedNamePrefix)) return;
       if (spelling.empty()) continue;
       name = spelling.mapped();
@@ -104,32 +115,67 @@ class AttReader {
   void add_token(std::string_view text, std::uint64_t line_number) {
     if (!token_indexes_.try_emplace(absl::string_view(text.data(), text.size()), tokens_.size()).second)
       return;
-    reject_epsilon(text, line_number);
     if (tokens_.size() == kMaxSymbolCount) {
       reject_line(path_, line_number, fmt::format("file has more than {} symbols", kMaxSymbolCount));
     }
     tokens_.push_back({std::string(text), line_number});
   }
 
-  void reject_epsilon(std::string_view text, std::uint64_t line_number) const {
-    const auto alias = options_.symbol_aliases.find(text);
-    const bool is_alias = alias != options_.symbol_aliases.end();
-    if (is_epsilon_name(text) || (is_alias && alias->second.empty())) {
-      reject_line(path_, line_number,
-                  fmt::format("symbol {} is epsilon, expected a deterministic automaton",
-                              is_epsilon_name(text) ? std::string(text) : quote_text(text)));
-    }
-    if (!may_be_epsilon_name(text) || has_table()) return;  // The table decides.
-    if (!starts_at_state_zero(options_.dialect)) {
+  void reject_epsilon(const Token& token, const TextOptions& table) const {
+    const auto reject_token = [&](std::string_view spelling, std::string_view remedy) {
       reject_line(
-          path_, line_number,
-          fmt::format("symbol {} is epsilon, expected a deterministic automaton; an ordinary symbol of "
-                      "this name needs a number above 0 in a symbol table",
-                      text));
+          path_, token.line_number,
+          fmt::format("symbol {} is epsilon, expected a deterministic automaton{}", spelling, remedy));
+    };
+    if (is_reserved_epsilon_name(token.text) && !starts_on_first_line(options_.dialect))
+      reject_token(token.text, "");
+    const std::optional<std::string> primary_name = find_primary_name(token, table);
+    if (primary_name == "" && !is_epsilon_name(token.text)) {
+      reject_token(quote_text(token.text),
+                   has_table() ? "" : fmt::format("; {} gives it the number 0", table.lossy_table_path));
     }
+    if (numbered_names_.contains(primary_name.value_or(decode_name(token.text)))) return;
+    const bool is_ambiguous = may_be_epsilon_name(token.text) && !has_table();
+    if (is_epsilon_name(token.text) || (is_ambiguous && !starts_at_state_zero(options_.dialect))) {
+      reject_token(token.text,
+                   "; an ordinary symbol of this name needs a symbol table that gives 0 to another name");
+    }
+    if (!is_ambiguous) return;
     spdlog::warn(
         "{}: line {}: symbol {} is an ordinary symbol, as in foma and HFST; other tools write it for epsilon",
-        path_, line_number, text);
+        path_, token.line_number, token.text);
+  }
+
+  /// Returns the decoded name that `token` is an alias of in `table`, or "" for epsilon.
+  std::optional<std::string> find_primary_name(const Token& token, const TextOptions& table) const {
+    for (const std::string& spelling : {token.text, decode_name(token.text)}) {
+      if (const auto alias = table.symbol_aliases.find(spelling); alias != table.symbol_aliases.end())
+        return decode_name(alias->second);
+    }
+    return std::nullopt;
+  }
+
+  /// Two names with one number are one symbol for OpenFst, and two for a reader without the table.
+  void reject_aliases(const TextOptions& companion_table) const {
+    std::map<std::string, std::string> spellings;
+    for (const Token& token : tokens_) {
+      const std::string name = find_primary_name(token, companion_table).value_or(decode_name(token.text));
+      const std::string& spelling = spellings.try_emplace(name, token.text).first->second;
+      if (decode_name(spelling) == decode_name(token.text)) continue;
+      reject_line(
+          path_, token.line_number,
+          fmt::format("symbols {0} and {1} have the same number in {2}; if they are one symbol, add "
+                      "--symbol-table {2}, and otherwise correct that table",
+                      quote_text(spelling), quote_text(token.text), companion_table.lossy_table_path));
+    }
+  }
+
+  /// No arc has such a name, but an output would give it one.
+  void replace_reserved_names() {
+    for (std::size_t symbol = 0; symbol < symbol_names_.size(); ++symbol) {
+      if (is_reserved_epsilon_name(symbol_names_[symbol]))
+        symbol_names_[symbol] = make_unused_name(symbol + 1, numbered_names_);
+    }
   }
 
   /// Number 0 stays epsilon beside symbols such as -1, #0 or <unk>. It is a digit only in an alphabet of
@@ -141,11 +187,12 @@ class AttReader {
       if (absl::ascii_isdigit(token.text.back())) {
         has_number |= token.text.size() > 1;
       } else {
-        has_character |= is_one_character(decode_symbol_name(token.text, options_.dialect));
+        has_character |= is_one_character(decode_name(token.text));
       }
     }
     for (const Token& token : tokens_) {
       if (parse_number<double>(token.text.substr(token.text.starts_with('+') ? 1 : 0)) != 0.0) continue;
+      if (numbered_names_.contains(token.text)) continue;
       if (has_number || !has_character) {
         reject_line(
             path_, token.line_number,
@@ -176,6 +223,19 @@ class AttReader {
     return starts_at_state_zero(options_.dialect) ? 0 : first_state_;
   }
 
+  /// If the tools disagree on the start state, it must be plausible or be that of an OpenFst dialect.
+  void validate_start_state(const Automaton& automaton) const {
+    if (starts_on_first_line(options_.dialect) || first_state_ == 0 ||
+        find_better_start_state(automaton) == kNoState)
+      return;
+    reject_line(
+        path_, first_line_number_,
+        fmt::format(
+            "state {} is unlikely to be the start state, because it reaches no match that other "
+            "states do; begin the file with the start state, and number it 0 or use --att-dialect openfst",
+            starts_at_state_zero(options_.dialect) ? 0 : first_state_));
+  }
+
   /// Sets the symbol of each token, and returns the symbol count. Numbers that exceed the alphabet size limit
   /// make all numbers names.
   std::uint32_t resolve_numbers() {
@@ -202,7 +262,7 @@ class AttReader {
   std::uint32_t resolve_names() {
     std::map<std::pair<std::size_t, std::string>, std::string> spellings;
     for (const Token& token : tokens_) {
-      const std::string name = decode_symbol_name(token.text, options_.dialect);
+      const std::string name = decode_name(token.text);
       const auto [entry, is_new] = spellings.try_emplace({name.size(), name}, token.text);
       if (!is_new && options_.dialect == AttDialect::kFoma) {
         reject_line(path_, token.line_number,
@@ -215,7 +275,7 @@ class AttReader {
     }
     std::map<std::string, std::uint32_t> symbols;
     for (std::uint32_t symbol = 0; symbol < symbol_names_.size(); ++symbol) {
-      symbols.emplace(decode_symbol_name(symbol_names_[symbol], options_.dialect), symbol);
+      symbols.emplace(decode_name(symbol_names_[symbol]), symbol);
     }
     for (Token& token : tokens_) {
       const auto alias = options_.symbol_aliases.find(token.text);
@@ -377,6 +437,7 @@ class AttReader {
   std::vector<Token> tokens_;
   absl::flat_hash_map<std::string, std::size_t> token_indexes_;
 
+  std::set<std::string> numbered_names_;  ///< The decoded names that a table numbers above 0.
   SymbolNames symbol_names_;
   StateId start_state_ = 0;
   DenseRows rows_;

@@ -58,10 +58,12 @@ class CompanionUpdate {
   /// Removes the own tables, except for an input that already has `names`, and the unused orphans.
   void release_tables(const SymbolNames& names) {
     const Paths own_paths = list_companion_paths(path_, kSymbolTable);
+    const bool is_att = find_text_format(path_) == TextFormat::kAtt;
     for (const std::string& table : own_paths) {
       if (is_replaceable(table)) {
         replacements_.try_emplace(table);
-      } else if (!has_symbol_names(table, names, options_.dialect)) {
+      } else if (!has_symbol_names(table, names, options_.dialect) &&
+                 !(is_att && covers_symbol_names(table, names, options_.dialect))) {
         reject_replacement(table);
       }
     }

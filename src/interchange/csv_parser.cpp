@@ -6,15 +6,15 @@
 
 #include <array>
 
-#include "base/numbers.h"
 #include "base/symbolic_links.h"
+#include "interchange/start_state.h"
 
 namespace dfamin {
 
 struct CsvColumn {
   std::uint32_t CsvRow::*field;  ///< Null for free text, which is ignored.
   std::uint32_t maximum;
-  std::array<std::string_view, 4> names;
+  std::array<std::string_view, 7> names;
 };
 
 namespace {
@@ -25,7 +25,7 @@ constexpr std::array<CsvColumn, 6> kColumns = {{
     {&CsvRow::target, kMaxStateCount - 1, {"target", "destination", "dst", "to"}},
     {&CsvRow::label, std::numeric_limits<Label>::max(), {"label"}},
     {&CsvRow::start, 1, {"start"}},
-    {nullptr, 0, {"comment", "remarks", "notes", "description"}},
+    {nullptr, 0, {"comment", "comments", "remark", "remarks", "note", "notes", "description"}},
 }};
 
 constexpr std::string_view kPunctuation = ",\t;| \"#";
@@ -33,13 +33,8 @@ constexpr std::string_view kExpectedHeader =
     "expected the header source,symbol,target or state,label[,start]";
 constexpr std::uint64_t kMaxTitleLineCount = 1000;
 
-std::string_view unquote_field(std::string_view field) {
-  field = trim_spaces(field);
-  const bool is_quoted = field.size() >= 2 && field.starts_with('"') && field.ends_with('"');
-  return is_quoted ? trim_spaces(field.substr(1, field.size() - 2)) : field;
-}
-
 const CsvColumn* find_column(std::string_view name) {
+  if (name.empty()) return nullptr;
   const std::string lower_case_name = absl::AsciiStrToLower(std::string(name));
   const auto column = std::ranges::find_if(kColumns, [&](const CsvColumn& candidate) {
     return std::ranges::count(candidate.names, lower_case_name) > 0;
@@ -86,36 +81,27 @@ std::uint64_t find_header_line(const InputFile& file) {
   return line_number;
 }
 
-/// Returns the digits of a number such as "1e+05", which is how R writes 100000. Returns `field` if it has
-/// more than the six digits that the format %g keeps.
-std::string expand_exponent(std::string_view field) {
-  const bool is_exact = field.size() == 5 && (field.substr(1, 3) == "e+0" || field.substr(1, 3) == "E+0") &&
-                        field[4] >= '0' && field[4] <= '5';
-  return is_exact ? field[0] + std::string(field[4] - '0', '0') : std::string(field);
-}
-
-/// Returns the digits of an integer that is written as a float, such as "7.0", "7,00" or "7.000000e+00".
-/// Returns `field` if digits may have been rounded away ("1.23E+09") or the mark may group them ("7.000").
-std::string remove_zero_fraction(std::string_view field) {
-  const std::size_t mark_index = field.find_first_of(".,");
-  if (mark_index == std::string_view::npos) return expand_exponent(field);
-  const std::size_t exponent_index = std::min(field.find_first_of("eE", mark_index), field.size());
-  const std::string_view fraction = field.substr(mark_index + 1, exponent_index - mark_index - 1);
-  std::optional<std::size_t> exponent = 0;
-  if (exponent_index < field.size()) {
-    exponent = parse_number<std::size_t>(
-        field.substr(exponent_index + (field.substr(exponent_index + 1, 1) == "+" ? 2 : 1)));
-  } else if (fraction.size() == 3 && mark_index <= 3 && !field.starts_with('0')) {
-    exponent.reset();
-  }
-  if (!exponent || *exponent > fraction.size() ||
-      fraction.find_first_not_of('0', *exponent) != std::string_view::npos) {
-    return std::string(field);
-  }
-  return fmt::format("{}{}", field.substr(0, mark_index), fraction.substr(0, *exponent));
-}
-
 }  // namespace
+
+std::string_view unquote_field(std::string_view field) {
+  field = trim_spaces(field);
+  const bool is_quoted = field.size() >= 2 && field.starts_with('"') && field.ends_with('"');
+  return is_quoted ? trim_spaces(field.substr(1, field.size() - 2)) : field;
+}
+
+bool is_free_text_column(std::string_view name) {
+  const CsvColumn* column = find_column(name);
+  return column != nullptr && column->field == nullptr;
+}
+
+void CsvParser::reject_start_in_title(const InputFile& file) {
+  const std::uint64_t header_line_number = find_header_line(file);
+  for (LineReader reader(file); reader.read_line() && reader.get_line_number() < header_line_number;) {
+    if (!declares_start_state(reader.get_line())) continue;
+    reader.reject_line(fmt::format("title {} names a start state, expected a start column in the label file",
+                                   quote_text(reader.get_line())));
+  }
+}
 
 bool CsvParser::has_header(const std::string& path) { return find_header_line(InputFile(path)) > 0; }
 
@@ -176,25 +162,25 @@ void CsvParser::parse_header(const std::string& path) {
   const bool has_label_columns = !has_column(&CsvRow::symbol) && !has_column(&CsvRow::target);
   const bool is_valid =
       has_column(&CsvRow::state) && (is_label_file() ? has_label_columns : has_edge_columns);
-  for (const std::filesystem::path& name : follow_links(path)) reject_partition_columns(name, is_valid);
-  if (!is_valid) reject_header(fmt::format("header is {}", quote_text(header_)));
+  if (is_valid) return;
+  for (const std::filesystem::path& name : follow_links(path)) reject_partition_columns(name);
+  reject_header(fmt::format("header is {}", quote_text(header_)));
 }
 
-/// Spark and Hive move a column into directories named COLUMN=VALUE. A valid header can lack only `start`.
-void CsvParser::reject_partition_columns(const std::filesystem::path& path, bool is_header_valid) const {
+/// Explains a missing column. Spark and Hive move it into directories named COLUMN=VALUE.
+void CsvParser::reject_partition_columns(const std::filesystem::path& path) const {
   for (const std::filesystem::path& directory : path.parent_path()) {
-    const std::pair<std::string, std::string> partition = absl::StrSplit(directory.string(), '=');
-    const auto& [name, value] = partition;
-    const CsvColumn* column = name.empty() || value.empty() ? nullptr : find_column(name);
-    if (column == nullptr || column->field == nullptr || has_column(column->field)) continue;
-    // A directory such as start=2027-01-09 is about something else than the start state.
-    const bool is_date = value.size() >= 4 && value[0] != '0' && is_numeral(value.substr(0, 4));
-    if (!is_header_valid || (is_label_file() && column->field == &CsvRow::start && !is_date)) {
-      reader_.reject_line(fmt::format(
-          "column {} is in the directory name {}, expected it in the file; export without partitionBy",
-          quote_text(name), quote_text(directory.string())));
-    }
+    const std::string name = directory.string().substr(0, directory.string().find('='));
+    if (name == directory.string() || find_column(name) == nullptr || has_column_name(name)) continue;
+    reader_.reject_line(fmt::format(
+        "column {} is in the directory name {}, expected it in the file; export without partitionBy",
+        quote_text(name), quote_text(directory.string())));
   }
+}
+
+bool CsvParser::has_column_name(std::string_view name) const {
+  const CsvColumn* column = find_column(name);
+  return column != nullptr && (column->field == nullptr || has_column(column->field));
 }
 
 bool CsvParser::has_column(std::uint32_t CsvRow::*field) const {
@@ -240,20 +226,10 @@ std::optional<CsvRow> CsvParser::parse_row() {
   return row;
 }
 
-std::uint32_t CsvParser::parse_value(std::string_view field, const CsvColumn& column) const {
-  if (const std::optional value = parse_number<std::uint32_t>(field); value && *value <= column.maximum)
-    return *value;
-  if (column.field == &CsvRow::start || column.field == &CsvRow::label) {
-    const std::string text = absl::AsciiStrToLower(std::string(field));
-    if (text == "true") return 1;
-    if (text == "false" || (text.empty() && column.field == &CsvRow::start)) return 0;
-  }
-  const std::string digits = remove_zero_fraction(field);
-  if (!is_numeral(digits) && !field.empty() && absl::ascii_isdigit(field[0])) {
-    reader_.reject_line(fmt::format("{} is {}, expected an integer without rounding or thousands separators",
-                                    column.names[0], quote_text(field)));
-  }
-  return reader_.parse_number(digits, column.names[0], column.maximum);
+std::uint32_t CsvParser::parse_value(std::string_view field, const CsvColumn& column) {
+  if (column.field == &CsvRow::label) return cells_.parse_label(reader_, field);
+  if (column.field == &CsvRow::start) return cells_.parse_start(reader_, field);
+  return cells_.parse_integer(reader_, field, column.names[0], column.maximum);
 }
 
 void CsvParser::add_column(std::string_view name) {

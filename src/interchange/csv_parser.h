@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "interchange/cell_parser.h"
 #include "interchange/line_reader.h"
 #include "interchange/space_columns.h"
 
@@ -19,6 +20,12 @@ struct CsvRow {
 
 struct CsvColumn;
 
+/// Removes the surrounding spaces and quotes.
+std::string_view unquote_field(std::string_view field);
+
+/// Whether a column of this name holds remarks, which are ignored.
+bool is_free_text_column(std::string_view name);
+
 /// Throws InvalidInputError.
 class CsvParser {
  public:
@@ -26,6 +33,8 @@ class CsvParser {
   explicit CsvParser(const InputFile& file);
 
   bool has_column(std::uint32_t CsvRow::*field) const;
+  /// Whether the header has the column `name` in any spelling, or that column is free text.
+  bool has_column_name(std::string_view name) const;
   bool is_label_file() const { return has_column(&CsvRow::label); }
 
   std::optional<CsvRow> parse_row();
@@ -38,6 +47,9 @@ class CsvParser {
   /// Whether the file `path` is text with a header, or begins with a row of numbers as AT&T text does too.
   static bool has_rows(const std::string& path);
 
+  /// Throws if a line before the header of `file` names a start state other than 0.
+  static void reject_start_in_title(const InputFile& file);
+
  private:
   /// Reads `file` from its first line, with the columns of `other`.
   CsvParser(const InputFile& file, const CsvParser& other);
@@ -46,12 +58,13 @@ class CsvParser {
   /// Advances to the next row that is neither empty nor a header, and returns its fields.
   std::optional<LineReader::Fields> read_fields();
   void parse_header(const std::string& path);
-  void reject_partition_columns(const std::filesystem::path& path, bool is_header_valid) const;
+  void reject_partition_columns(const std::filesystem::path& path) const;
   void add_column(std::string_view name);
-  std::uint32_t parse_value(std::string_view field, const CsvColumn& column) const;
+  std::uint32_t parse_value(std::string_view field, const CsvColumn& column);
   [[noreturn]] void reject_header(std::string_view reason) const;
 
   LineReader reader_;
+  CellParser cells_;
   std::string header_;
   char separator_ = ' ';
   std::vector<const CsvColumn*> columns_;      ///< Null for an unnamed column: padding, or a row index.

@@ -6,6 +6,8 @@
 #include "interchange/content_hash.h"
 #include "interchange/csv.h"
 #include "interchange/csv_parser.h"
+#include "interchange/partition_directories.h"
+#include "interchange/start_state.h"
 
 namespace dfamin {
 namespace {
@@ -24,6 +26,8 @@ void visit_rows(const Files& files, Visit visit) {
   throw InvalidInputError(
       fmt::format("{}{}: {}", files[0].path, files.size() > 1 ? " and the other parts" : "", reason));
 }
+
+bool has_start_column(const InputFile& file) { return CsvParser(file).has_column(&CsvRow::start); }
 
 /// Sets the labels, the state count and the start state of `automaton`.
 void read_labels(const Files& files, Automaton& automaton) {
@@ -55,9 +59,6 @@ void read_labels(const Files& files, Automaton& automaton) {
     reject_files(files, fmt::format("state {} has no label, expected a row for every state",
                                     missing - has_label.begin()));
   }
-  const auto has_start_column = [](const InputFile& file) {
-    return CsvParser(file).has_column(&CsvRow::start);
-  };
   if (!start_state && std::ranges::any_of(files, has_start_column))
     reject_files(files, "no state has start 1");
   automaton.shape = {.state_count = state_count, .start_state = start_state.value_or(0)};
@@ -106,6 +107,18 @@ void read_edges(const Files& files, const Shape& shape, DenseRows& rows) {
   }
 }
 
+/// Without a start column, the start state is 0 only if nothing in the input contradicts that.
+void validate_default_start(const Files& edge_files, const Files& label_files, const Automaton& automaton) {
+  for (const Files* files : {&edge_files, &label_files})
+    std::ranges::for_each(*files, CsvParser::reject_start_in_title);
+  const StateId state = find_better_start_state(automaton);
+  if (state == kNoState) return;
+  reject_files(label_files,
+               fmt::format("start column is missing, and state 0 is unlikely to be the start state: it leads "
+                           "only to label {}, unlike the unreachable state {}; add the column start",
+                           automaton.rows.labels[automaton.rows.get_row(0)[0]], state));
+}
+
 }  // namespace
 
 std::vector<std::string> find_label_files(std::span<const std::string> paths) {
@@ -149,8 +162,11 @@ Automaton read_csv(std::span<const std::string> paths) {
   }
   Automaton automaton;
   read_labels(label_files, automaton);
+  validate_partitions(edge_files, label_files, automaton.shape.state_count);
   automaton.shape.symbol_count = scan_edges(edge_files, automaton.shape.state_count);
   read_edges(edge_files, automaton.shape, automaton.rows);
+  if (std::ranges::none_of(label_files, has_start_column))
+    validate_default_start(edge_files, label_files, automaton);
   return automaton;
 }
 

@@ -3,12 +3,13 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "base/file.h"
 #include "base/symbolic_links.h"
-#include "interchange/att.h"
+#include "interchange/att_companion.h"
 #include "interchange/companion_search.h"
-#include "interchange/companion_tables.h"
 #include "interchange/csv.h"
 #include "interchange/input_files.h"
+#include "interchange/start_state.h"
 #include "interchange/symbol_table.h"
 
 namespace dfamin {
@@ -46,40 +47,11 @@ void read_companion_names(Input& input, AttDialect dialect) {
   }
 }
 
-/// AT&T text is valid without a table, so only an interrupted writer makes an unusable one an error.
-TextOptions read_att_table(const std::string& path, AttDialect dialect) try {
-  std::vector<TextOptions> tables;
-  for (const std::string& table_path : find_companions(path, CompanionKind::kSymbolTable)) {
-    tables.push_back(read_symbol_table(table_path, dialect));
-    if (tables.back().symbol_names != tables[0].symbol_names)
-      throw InvalidInputError("its symbol tables differ");
-  }
-  return tables.empty() ? TextOptions{} : tables[0];
-} catch (const InvalidInputError& error) {
-  if (has_placeholder(path)) throw;
-  spdlog::warn("{} is read without a symbol table: {}", path, error.what());
-  return {};
-}
-
-/// Only its table has the names of AT&T text with numbers.
-void protect_unread_tables(Input& input, AttDialect dialect) {
-  std::vector<std::string> table_paths{get_symbol_table_path(follow_links(input.files[0]).back())};
-  try {
-    table_paths = find_companions(input.files[0], CompanionKind::kSymbolTable);
-  } catch (const InvalidInputError& error) {
-    spdlog::debug("only the own table is protected: {}", error.what());
-  }
-  for (const std::string& table_path : table_paths) {
-    try {
-      const SymbolNames names = read_symbol_table(table_path, dialect).symbol_names;
-      if (names != make_numeral_names(names.size())) input.protected_files.emplace_back(table_path);
-    } catch (const InvalidInputError& error) {
-      spdlog::debug("an invalid table may be replaced: {}", error.what());
-    }
-  }
-}
-
 Part make_memory_part(const std::string& path, Automaton automaton) {
+  if (!has_reachable_match(automaton)) {
+    spdlog::warn("{}: start state {} reaches no match, which is the empty language", path,
+                 automaton.shape.start_state);
+  }
   return {.path = path,
           .shape = automaton.shape,
           .range = {0, automaton.shape.state_count},
@@ -103,13 +75,12 @@ Input open_input(std::span<const std::string> paths, const TextOptions& options)
   Input input{
       .symbol_names = options.symbol_names, .files = files, .protected_files = options.protected_files};
   if (format == InputFormat::kAtt) {
-    AttAcceptor acceptor =
-        read_att(files[0], options,
-                 options.symbol_names.empty() ? read_att_table(files[0], options.dialect) : TextOptions{});
+    AttAcceptor acceptor = read_att_with_companion(files[0], options);
+    std::ranges::move(list_protected_tables(files[0], acceptor.symbol_names, options.dialect),
+                      std::back_inserter(input.protected_files));
     input.parts = {make_memory_part(files[0], std::move(acceptor.automaton))};
     input.symbol_names = std::move(acceptor.symbol_names);
     input.file_state_count = acceptor.file_state_count;
-    if (input.symbol_names.empty()) protect_unread_tables(input, options.dialect);
   } else if (format == InputFormat::kPart) {
     input.parts = open_parts(files);
   } else {

@@ -4,8 +4,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
-#include <set>
-
 #include "base/numbers.h"
 #include "interchange/line_reader.h"
 
@@ -28,19 +26,48 @@ TableEntry parse_table_entry(LineReader& reader) {
   return {std::string(fields[0]), *number};
 }
 
+std::vector<TableEntry> read_table_entries(const InputFile& file) {
+  std::vector<TableEntry> entries;
+  for (LineReader reader(file); reader.read_line();) entries.push_back(parse_table_entry(reader));
+  return entries;
+}
+
+/// The epsilon of SFST and of Carmel is an ordinary token elsewhere.
+bool is_short_epsilon_name(std::string_view name) { return name == "<>" || name == "*e*" || name == "*E*"; }
+
+/// Returns the names before those of labels, or nothing if the table `path` lacks one of the labels.
+std::optional<SymbolNames> remove_known_labels(const std::string& path, const SymbolNames& names) {
+  const auto first_label =
+      std::ranges::find_if(names, [](const std::string& name) { return name.starts_with(kLabelNamePrefix); });
+  std::set<std::string> missing_labels(first_label, names.end());
+  for (const TableEntry& entry : read_table_entries(InputFile(path))) missing_labels.erase(entry.name);
+  return missing_labels.empty() ? std::optional(SymbolNames(names.begin(), first_label)) : std::nullopt;
+}
+
+SymbolNames decode_symbol_names(SymbolNames names, AttDialect dialect) {
+  for (std::string& name : names) name = decode_symbol_name(name, dialect);
+  return names;
+}
+
 }  // namespace
 
+bool is_reserved_epsilon_name(std::string_view name) {
+  return name == "@0@" || absl::AsciiStrToLower(std::string(name)) == "@_epsilon_symbol_@";
+}
+
 bool is_epsilon_name(std::string_view name) {
-  // Of foma, HFST, OpenFst, Pynini, SFST and Carmel.
-  static const std::set<std::string> kNames = {"@0@", "@_epsilon_symbol_@", "<eps>", "<epsilon>", "<>",
-                                               "*e*"};
-  return kNames.contains(absl::AsciiStrToLower(std::string(name)));
+  const std::string lower_case_name = absl::AsciiStrToLower(std::string(name));
+  return lower_case_name == "<eps>" || lower_case_name == "<epsilon>" || is_short_epsilon_name(name) ||
+         is_reserved_epsilon_name(name);
 }
 
 bool may_be_epsilon_name(std::string_view name) {
-  static const std::set<std::string> kNames = {"ε",     "ϵ",         "eps", "epsilon",
-                                               "[eps]", "[epsilon]", "<ε>", "@eps@"};
-  return kNames.contains(absl::AsciiStrToLower(std::string(name)));
+  static const std::set<std::string> kWords = {"ε", "ϵ", "𝜀", "𝜖", "eps", "epsilon", "varepsilon"};
+  std::string word = absl::AsciiStrToLower(std::string(name));
+  std::erase_if(word, [](char byte) {
+    return std::string_view("<>[](){}@*_$\\\"'").find(byte) != std::string_view::npos;
+  });
+  return kWords.contains(word);
 }
 
 bool is_matched_by_wildcard(std::string_view name) {
@@ -65,6 +92,10 @@ std::string encode_symbol_name(std::string_view name, AttDialect dialect) {
 
 void validate_spellings(const std::string& path, const SymbolNames& names, AttDialect dialect) {
   for (const std::string& name : names) {
+    if (is_reserved_epsilon_name(name) && !starts_on_first_line(dialect)) {
+      throw InvalidInputError(fmt::format(
+          "{}: symbol {} would be epsilon in foma and HFST; use --att-dialect openfst", path, name));
+    }
     if (dialect == AttDialect::kFoma && name.find('\t') != std::string::npos) {
       throw InvalidInputError(
           fmt::format("{}: symbol {} has a tab, which foma cannot read", path, quote_text(name)));
@@ -89,6 +120,12 @@ std::optional<Label> parse_label_name(std::string_view name) {
   return parse_number<Label>({name.begin() + kLabelNamePrefix.size(), name.end() - 1});
 }
 
+std::string make_unused_name(std::uint64_t number, const std::set<std::string>& used_names) {
+  std::string name = fmt::format("{}{}>", kUnusedNamePrefix, number);
+  while (used_names.contains(name)) name += '_';
+  return name;
+}
+
 SymbolNames make_numeral_names(std::uint32_t symbol_count) {
   SymbolNames names;
   while (names.size() < symbol_count) names.push_back(std::to_string(names.size() + 1));
@@ -100,15 +137,18 @@ TextOptions read_symbol_table(const std::string& path, AttDialect dialect) {
   std::map<std::uint64_t, std::string> names;
   std::set<std::string> seen_names;
   bool is_lossy = false;
-  for (LineReader reader(options.protected_files[0]); reader.read_line();) {
-    auto [name, number] = parse_table_entry(reader);
+  std::vector<TableEntry> entries = read_table_entries(options.protected_files[0]);
+  const bool has_zero = std::ranges::count(entries, 0U, &TableEntry::number) > 0;
+  for (auto& [name, number] : entries) {
     if (name.starts_with(kLabelNamePrefix)) continue;
     // A table has the escapes that OpenFst needs, also for a dialect that has none.
     if (dialect == AttDialect::kFoma) name = decode_symbol_name(name, dialect);
     // As in OpenFst, a name keeps its first number, and a number prints as its first name.
     if (!seen_names.insert(decode_symbol_name(name, dialect)).second) continue;
-    if (number == 0 || is_epsilon_name(name)) {
+    // A table without 0 may be a list that a script has numbered from 1, epsilon included.
+    if (number == 0 || (!has_zero && is_epsilon_name(name) && !is_short_epsilon_name(name))) {
       options.symbol_aliases[name] = "";
+      options.symbol_aliases[decode_symbol_name(name, dialect)] = "";
       is_lossy |= number != 0 || name != "<eps>";
     } else if (!names.try_emplace(number, name).second) {
       options.symbol_aliases[name] = names[number];
@@ -119,9 +159,7 @@ TextOptions read_symbol_table(const std::string& path, AttDialect dialect) {
   const bool is_sparse = !names.empty() && names.rbegin()->first > kMaxSymbolCount;
   for (auto& [number, name] : names) {
     while (!is_sparse && options.symbol_names.size() + 1 < number) {
-      std::string unused_name = fmt::format("{}{}>", kUnusedNamePrefix, options.symbol_names.size() + 1);
-      while (seen_names.contains(unused_name)) unused_name += '_';
-      options.symbol_names.push_back(unused_name);
+      options.symbol_names.push_back(make_unused_name(options.symbol_names.size() + 1, seen_names));
       options.has_unnamed_gaps = true;
     }
     options.symbol_names.push_back(std::move(name));
@@ -138,7 +176,9 @@ void validate_name_count(const SymbolNames& names, const Shape& shape, std::stri
 }
 
 std::string format_symbol_table(const SymbolNames& names, AttDialect dialect) {
-  std::string table = "<eps>\t0\n";
+  std::string table = "<eps>";
+  while (std::ranges::count(names, table) > 0) table += '_';
+  table += "\t0\n";
   std::size_t number = 0;
   for (const std::string& name : names) {
     table += fmt::format(
@@ -149,15 +189,26 @@ std::string format_symbol_table(const SymbolNames& names, AttDialect dialect) {
 }
 
 bool has_symbol_names(const std::string& path, const SymbolNames& names, AttDialect dialect) {
-  const auto first_label =
-      std::ranges::find_if(names, [](const std::string& name) { return name.starts_with(kLabelNamePrefix); });
-  std::set<std::string> missing_labels(first_label, names.end());
-  for (LineReader reader{InputFile(path)}; reader.read_line();)
-    missing_labels.erase(parse_table_entry(reader).name);
-  const auto decode_name = [&](const std::string& name) { return decode_symbol_name(name, dialect); };
-  return missing_labels.empty() &&
-         std::ranges::equal(read_symbol_table(path, dialect).symbol_names,
-                            std::span(names.begin(), first_label), {}, decode_name, decode_name);
+  const std::optional symbol_names = remove_known_labels(path, names);
+  return symbol_names && decode_symbol_names(*symbol_names, dialect) ==
+                             decode_symbol_names(read_symbol_table(path, dialect).symbol_names, dialect);
+}
+
+bool covers_symbol_names(const std::string& path, const SymbolNames& names, AttDialect dialect) {
+  const std::optional symbol_names = remove_known_labels(path, names);
+  if (!symbol_names) return false;
+  const SymbolNames required = decode_symbol_names(*symbol_names, dialect);
+  SymbolNames available = decode_symbol_names(read_symbol_table(path, dialect).symbol_names, dialect);
+  const auto get_sort_key = [](const std::string& name) {
+    return std::pair(name.size(), std::string_view(name));
+  };
+  // A reader takes another order from a table that has no other names.
+  const auto is_gap = [](const std::string& name) { return name.starts_with(kUnusedNamePrefix); };
+  std::erase_if(available, is_gap);
+  if (available.size() > required.size()) std::ranges::sort(available, {}, get_sort_key);
+  return std::ranges::is_sorted(required, {}, get_sort_key) &&
+         std::ranges::is_sorted(available, {}, get_sort_key) &&
+         std::ranges::includes(available, required, {}, get_sort_key, get_sort_key);
 }
 
 void write_symbol_table(const std::string& automaton_path, const SymbolNames& names, AttDialect dialect) {

@@ -3,12 +3,18 @@
 // A name keeps the spelling of the file that it came from, until a dialect needs another.
 #pragma once
 
+#include <set>
+
 #include "automaton/types.h"
 #include "interchange/text_format.h"
 
 namespace dfamin {
 
+/// Whether `name` is epsilon unless a table gives it a number above 0.
 bool is_epsilon_name(std::string_view name);
+
+/// Whether `name` is epsilon in foma and HFST, which have no tables.
+bool is_reserved_epsilon_name(std::string_view name);
 
 /// Whether `name` is epsilon for some tools, and a letter or a word for others.
 bool may_be_epsilon_name(std::string_view name);
@@ -42,6 +48,7 @@ std::optional<Label> parse_label_name(std::string_view name);
 
 /// The symbol of a number that a table skips.
 inline constexpr std::string_view kUnusedNamePrefix = "<unused:";
+std::string make_unused_name(std::uint64_t number, const std::set<std::string>& used_names);
 
 /// Returns the names "1", "2", ... that AT&T text gives to symbols without names.
 SymbolNames make_numeral_names(std::uint32_t symbol_count);
@@ -62,6 +69,10 @@ std::string format_symbol_table(const SymbolNames& names, AttDialect dialect);
 
 /// Whether the table `path` can serve for `names`, which may end with those of labels.
 bool has_symbol_names(const std::string& path, const SymbolNames& names, AttDialect dialect);
+
+/// Whether AT&T text with `names` is read alike beside the table `path` and without it. That table may have
+/// more names.
+bool covers_symbol_names(const std::string& path, const SymbolNames& names, AttDialect dialect);
 
 /// Writes the file get_symbol_table_path(automaton_path).
 void write_symbol_table(const std::string& automaton_path, const SymbolNames& names,
