@@ -98,3 +98,8 @@ def test_unambiguous_file_is_accepted(initialize, tmp_path, text, expected):
 def test_doubtful_file_is_refused(initialize, tmp_path, text, message):
     assert message in initialize(text, exit_code=2).stderr
     assert not (tmp_path / "cluster").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="an unknown word in lower case cannot be told from a host name")
+def test_unknown_header_in_the_form_of_a_node_is_refused(initialize):
+    initialize("rechner\ndb-1\n", exit_code=2)
