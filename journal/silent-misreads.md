@@ -48,6 +48,15 @@ decide it, but `cluster init` must work before the machines exist. A header or a
 
 Title lines above the header stay an error, because `Cluster inventory` is also a valid host and zone.
 
+## Cost
+
+`info` on `generate ids --states 100000`, in processor seconds of three alternating runs on a loaded machine. The noise exceeds any difference.
+
+| format | 0.4.0 | now |
+| --- | --- | --- |
+| CSV | 1.21, 1.11, 0.94 | 0.95, 1.18, 1.22 |
+| AT&T | 1.63, 1.82, 1.12 | 1.79, 1.17, 1.71 |
+
 ## Variants
 
 A generator of format variants wrote 194 files from three hosts files, an edge file, a label file and an AT&T file. None was misread. 137 gave the

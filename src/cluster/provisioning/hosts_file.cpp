@@ -245,6 +245,11 @@ class HostsReader {
     const HostEntry& first = entries_[0];
     const std::span others = std::span(entries_).subspan(1);
     if (others.empty() || first.api_port || is_loopback_host(first.host)) return;
+    // Above HOST:PORT ZONE, a header would have two words.
+    const auto has_port_and_zone = [](const HostEntry& entry) {
+      return entry.api_port && !entry.zone.empty();
+    };
+    if (first.zone.empty() && has_port_and_zone(others[0])) return;
     const auto& [line, line_number] = first_line_;
     const bool is_word = !has_digit(first.host) && first.host.find('.') == std::string::npos;
     const bool has_capital = std::ranges::any_of(split_words(line)[0], absl::ascii_isupper);
