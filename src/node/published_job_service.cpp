@@ -80,6 +80,13 @@ class PublishedJobService : public JobService {
                       PublicationClient& publications)
       : service_(std::move(service)), node_(node), publications_(publications) {}
 
+  json create_job(const std::string& name, JobId job_id, std::optional<JobId> replaced_job_id) override {
+    validate_job_name(name);
+    // If etcd has lost the job's seal, that must be adopted first.
+    if (node_.membership.is_connected()) publications_.await_publication({{name}});
+    return get_published_answer(name, [&] { return service_->create_job(name, job_id, replaced_job_id); });
+  }
+
   PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) override {
     return get_published_answer(name, [&] { return service_->check_parts(name, job_id, check); });
   }
