@@ -23,7 +23,8 @@ the members are fewer only after a `cluster remove`, and `clamp(previous, live, 
   Dead nodes that an earlier release has accumulated therefore still need `cluster remove`.
 - Every node times the outages. With timers only on the coordinator, a fleet that replaces its oldest machine first often takes the coordinator, and restarts them.
 - A retired node that holds a lease is a member in every view at once; the record follows.
-- Admission still counts the memory of retired nodes. Twelve nodes retire the first one that is down, and an accepted job must not fail for that.
+- An accepted job still counts on the memory of retired nodes. Twelve nodes retire the first one that is down, and the job must not fail for that. Admission and
+  the job reserve do not count them: after a replacement of all nodes they assumed that half the cluster was down.
 - A retired node stays `down` in the status and the metrics, for the same reason: nobody may have replaced it.
 
 Replacements faster than the lease plus five failure timeouts (24 s by default) can outrun the rule.

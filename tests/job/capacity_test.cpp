@@ -40,6 +40,19 @@ TEST(AdmissionTest, UsesTheRateOfTheCodeThatTheSurvivorsOfAnOutageWrite) {
   EXPECT_NO_THROW(admit_job(estimate, view, 6 * kGibibyte));
 }
 
+TEST(AdmissionTest, ReplacedNodesDoNotCountAsAnOutage) {
+  ClusterView view = make_view(62);
+  for (NodeId node_id = 31; node_id < 62; ++node_id) {
+    view.nodes[node_id].alive = false;
+    view.nodes[node_id].retired = true;
+  }
+  EXPECT_NO_THROW(admit_job({kGibibyte, kGibibyte}, view, 10 * kGibibyte));
+  EXPECT_THROW(admit_job({300 * kGibibyte, kGibibyte}, view, 10 * kGibibyte), JobRefusedError);
+  const JobRecord job{.specification = {.storage_bytes = kGibibyte}};
+  EXPECT_EQ(estimate_job_reserve(std::array{&job}, view),
+            estimate_job_reserve(std::array{&job}, make_view(31)));
+}
+
 TEST(AdmissionTest, OneLargeDiskDoesNotMakeUpForSmallOnes) {
   const ResourceEstimate estimate{kGibibyte, kGibibyte};
   EXPECT_THROW(

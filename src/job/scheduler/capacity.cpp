@@ -110,7 +110,7 @@ DiskDemand get_required_disk(const ResourceEstimate& estimate, const ClusterView
 std::vector<NodeId> list_member_ids(const ClusterView& view) {
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, node] : view.nodes) {
-    if (!node.removed) node_ids.push_back(node_id);
+    if (node.is_member()) node_ids.push_back(node_id);
   }
   return node_ids;
 }

@@ -45,7 +45,7 @@ std::uint64_t get_admissible_memory(const ClusterView& view, std::span<const Nod
 /// the survivors of a tolerated outage have the memory to do without.
 DiskDemand get_required_disk(const ResourceEstimate& estimate, const ClusterView& view);
 
-/// Returns the nodes that are not removed, healthy or not.
+/// Returns the nodes that are neither removed nor retired, healthy or not.
 std::vector<NodeId> list_member_ids(const ClusterView& view);
 
 /// Throws JobRefusedError, with the needed and available figures, unless the job fits the admissible memory

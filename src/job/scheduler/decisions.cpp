@@ -44,9 +44,18 @@ void ask_for_more_memory(MemoryHistory& memory, std::uint64_t exhausted_bytes) {
   memory.transfer_mode = std::max(memory.transfer_mode, TransferMode::kSerial);
 }
 
+/// Includes the retired nodes: one may return without having been replaced, so no job fails for its absence.
+std::vector<NodeId> list_unremoved_ids(const ClusterView& view) {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, node] : view.nodes) {
+    if (!node.removed) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
 /// Returns the usable memory of the cluster's nodes, healthy or not, whose threads have over `thread_bytes`.
 std::uint64_t get_memory_of_larger_nodes(const ClusterView& view, std::uint64_t thread_bytes) {
-  std::vector<NodeId> node_ids = list_member_ids(view);
+  std::vector<NodeId> node_ids = list_unremoved_ids(view);
   std::erase_if(node_ids,
                 [&](NodeId node_id) { return get_thread_memory(view.nodes.at(node_id)) <= thread_bytes; });
   return get_usable_memory(view, node_ids);
@@ -354,7 +363,7 @@ void expire_shortages(JobRecord& job, const RetryState& retry, const ClusterView
 
 bool exceeds_cluster_memory(const JobRecord& job, const ClusterView& view) {
   return job.state == JobState::kStalled && !job.has_epoch() && job.memory.required_bytes > 0 &&
-         view.get_healthy_node_ids() == list_member_ids(view) && !fits_healthy_nodes(job, view);
+         view.get_healthy_node_ids() == list_unremoved_ids(view) && !fits_healthy_nodes(job, view);
 }
 
 std::optional<JobRecord> stall_for_memory(const Job& job, const std::string& interruption,
