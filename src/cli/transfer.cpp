@@ -155,7 +155,6 @@ void run_submit(const TransferOptions& options) {
   display.finish_line();
   ClientOptions wait_options = options;
   wait_options.expected = {status.at("job_id"), submission.expected_input_digest};
-  require_expected_input(status, wait_options.expected);
   if (options.should_wait) {
     wait_for_job(wait_options, kMaxTimeoutSeconds);
   } else {

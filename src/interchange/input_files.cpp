@@ -161,14 +161,6 @@ std::vector<std::string> list_data_files(const std::string& directory) {
 
 }  // namespace
 
-std::vector<std::string> list_apparent_inputs(const std::string& directory) {
-  std::vector<std::string> paths = list_directory_inputs(directory);
-  std::erase_if(paths, [](const std::string& path) {
-    return is_hidden(path) || !(has_input_extension(path) || parse_file_extension(path).format.empty());
-  });
-  return paths;
-}
-
 InputFiles find_input_files(std::span<const std::string> paths) {
   InputFiles files;
   for (const std::string& path : paths) {

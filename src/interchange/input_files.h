@@ -14,9 +14,6 @@ struct InputFiles {
   std::vector<std::string> paths;  ///< Not empty.
 };
 
-/// Returns the visible files below `directory` that have the extension of an input, or none. Reads no file.
-std::vector<std::string> list_apparent_inputs(const std::string& directory);
-
 /// Replaces each directory of `paths` by all files below it, except for markers such as _SUCCESS. Throws
 /// unless they are data files of one format.
 InputFiles find_input_files(std::span<const std::string> paths);

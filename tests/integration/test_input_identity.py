@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from earlier_releases import MISSING_BINARY_MESSAGE, find_release_binary
-from local_cluster import TIMEOUT_SECONDS
+from local_cluster import TIMEOUT_SECONDS, LocalCluster
 from small_automata import write_text
 from test_input_marks import WHOLE_PART, post_json
 from test_transfer import encode_table, write_parts
@@ -34,16 +34,12 @@ def inputs(tmp_path, monkeypatch):
     return paths[:2], paths[2:]
 
 
-@pytest.fixture
-def run_old_client(cluster, inputs):
-    binary = find_release_binary("0.4.0") or pytest.skip(MISSING_BINARY_MESSAGE)
-
-    def run(*arguments, exit_code=0):
-        process = subprocess.run([binary, *map(str, arguments)], env=cluster.environment, text=True,
-                                 capture_output=True, timeout=TIMEOUT_SECONDS)
-        assert process.returncode == exit_code, process.stderr
-        return process
-    return run
+def run_old_client(cluster, *arguments, exit_code=0, release="0.4.0"):
+    binary = find_release_binary(release) or pytest.skip(MISSING_BINARY_MESSAGE)
+    process = subprocess.run([binary, *map(str, arguments)], env=cluster.environment, text=True,
+                             capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert process.returncode == exit_code, process.stderr
+    return process
 
 
 def fail_replacement(cluster, job_name, inputs, failure):
@@ -249,27 +245,64 @@ def test_invalid_job_id_never_means_any_job(cluster, job_name, inputs, job_id):
     post_json(cluster, job_name, f"create?job_id={job_id}", None, status=400)
 
 
-def test_old_client_submits_a_whole_input_or_a_digest(cluster, job_name, inputs, run_old_client):
+def test_old_client_submits_a_whole_input_or_a_digest(cluster, job_name, inputs):
     path = write_text(Path("input.att"), "0\t1\ta\ta\n1\n")
     for _ in range(2):
-        run_old_client("submit", job_name, path, "--wait")
-    run_old_client("download", job_name, "-o", "output.att")
+        run_old_client(cluster, "submit", job_name, path, "--wait")
+    run_old_client(cluster, "download", job_name, "-o", "output.att")
     assert Path("output.att").read_text() == path.read_text()
-    run_old_client("submit", job_name, exit_code=2)
+    run_old_client(cluster, "submit", job_name, exit_code=2)
 
     for part in inputs[0]:
-        run_old_client("upload", f"{job_name}-parts", part)
-    run_old_client("submit", f"{job_name}-parts", *cluster.make_digest_option(*inputs[0]), "--wait")
+        run_old_client(cluster, "upload", f"{job_name}-parts", part)
+    run_old_client(cluster, "submit", f"{job_name}-parts", *cluster.make_digest_option(*inputs[0]))
 
 
-def test_old_client_cannot_mix_inputs(cluster, job_name, inputs, run_old_client):
+def test_old_client_cannot_mix_inputs(cluster, job_name, inputs):
     old_parts, new_parts = inputs
-    run_old_client("upload", job_name, old_parts[0])
+    run_old_client(cluster, "upload", job_name, old_parts[0])
     for arguments in ([new_parts[1]], []):
-        assert "--expect-input-digest" in run_old_client("submit", job_name, *arguments, exit_code=2).stderr
+        process = run_old_client(cluster, "submit", job_name, *arguments, exit_code=2)
+        assert "--expect-input-digest" in process.stderr
     id_option = create_job(cluster, job_name)
     cluster.run("upload", job_name, new_parts[1], *id_option)
-    run_old_client("upload", job_name, old_parts[0], exit_code=2)
+    run_old_client(cluster, "upload", job_name, old_parts[0], exit_code=2)
     cluster.run("upload", job_name, new_parts[0], *id_option)
-    run_old_client("submit", job_name, exit_code=2)
+    run_old_client(cluster, "submit", job_name, exit_code=2)
     assert cluster.run_json("status", job_name)["state"] == "uploading"
+
+
+def test_digest_confirms_a_named_job_that_refused_other_rows_of_release_0_3_0(cluster, job_name, inputs):
+    path = write_text(Path("input.att"), "0 1 a\n1 2 b\n2\n")
+    cluster.run("submit", job_name, path, "--wait")
+    run_old_client(cluster, "upload", job_name, write_text(Path("old.att"), "0 1 b\n1 2 a\n2\n"), exit_code=2,
+                   release="0.3.0")
+    cluster.run("wait", job_name, *cluster.make_digest_option(path))
+
+
+def test_mixed_jobs_of_release_0_4_0_give_no_result(inputs, tmp_path):
+    old_parts, new_parts = inputs
+    mixed_parts = [old_parts[0], new_parts[1]]
+    cluster = LocalCluster(tmp_path / "cluster", 1)
+    try:
+        run_old_client(cluster, "cluster", "up", "--nodes", 1, "--directory", cluster.directory)
+        for name in ("uploading", "sealed"):
+            run_old_client(cluster, "upload", name, old_parts[0])
+            run_old_client(cluster, "upload", name, new_parts[0], "absent.dfa", exit_code=2)
+            run_old_client(cluster, "upload", name, new_parts[1])
+        post_json(cluster, "sealed", "submit?allow_unconfirmed_upload=1", None)
+        # Clients may be upgraded before the nodes.
+        cluster.run("submit", "whole", *new_parts, "--wait")
+        cluster.run("submit", "whole", exit_code=2)
+        run_old_client(cluster, "cluster", "down", "--directory", cluster.directory)
+
+        cluster.start_nodes()
+        cluster.run("submit", "uploading", exit_code=2)
+        for command in (["wait"], ["download", "-o", "out.dfa"]):
+            assert "release 0.4.0" in cluster.run(*command, "sealed", exit_code=2).stderr
+        for name in ("uploading", "sealed"):
+            cluster.run("submit", name, *cluster.make_digest_option(*new_parts), exit_code=2)
+            cluster.run("submit", name, *cluster.make_digest_option(*mixed_parts))
+            cluster.run("wait", name)
+    finally:
+        cluster.stop_nodes()

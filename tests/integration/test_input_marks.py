@@ -46,6 +46,14 @@ def test_refused_submit_leaves_its_reason(cluster, job_name, tmp_path, is_sealed
     assert cluster.run_json("submit", job_name, valid, "--wait")["reason"] is None
 
 
+def test_input_with_too_many_states_leaves_its_reason(start_small_cluster, tmp_path):
+    cluster, path = start_small_cluster(1, 128), tmp_path / "large.dfa"
+    cluster.run("generate", "cycle", "--states", 5_000_000, "--symbols", 1, "-o", path)
+    for _ in ("free name", "empty job"):
+        assert "states alone" in cluster.run("submit", "job", path, exit_code=1).stderr
+        assert "states alone" in cluster.run_json("status", "job")["reason"]
+
+
 def test_sealed_job_shows_a_wrong_digest_until_the_right_one_is_submitted(cluster, job_name, parts):
     cluster.run("submit", job_name, *parts[:2], "--wait")
     cluster.run("submit", job_name, "--expect-input-digest", "0" * 16, exit_code=2)
