@@ -69,6 +69,12 @@ paths:
       responses: &empty_responses
         "200": {description: Done., content: {application/json: {schema: {type: object, maxProperties: 0}}}}
         default: *error
+  /v1/fragments:
+    delete:
+      operationId: delete_fragments
+      description: Frees the storage of a job that has no record, for good. Fails with 409 if a job has this ID.
+      parameters: [{$ref: "#/components/parameters/JobId"}]
+      responses: *empty_responses
   /v1/jobs/{name}/wait:
     parameters: *job_path
     get:

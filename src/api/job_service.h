@@ -130,6 +130,10 @@ class JobService {
   /// neither 0 nor its ID: with the ID, a repeated request cannot delete a new job of the same name.
   virtual void delete_job(const std::string& name, JobId job_id) = 0;
 
+  /// Frees the fragments of a job that has no record, and keeps it from being adopted. Throws
+  /// JobConflictError if a job has `job_id`.
+  virtual void delete_fragments(JobId job_id) = 0;
+
   /// Returns adjacent pieces of a complete job's result, from the one that contains `first_state`, until
   /// `end_state` is covered or they have a few MiB. Requires `first_state` < `end_state` <= the item count.
   virtual std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,

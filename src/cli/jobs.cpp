@@ -68,6 +68,25 @@ void run_delete(const ClientOptions& options) {
   print_report({{"name", options.job_name}, {"existed", existed}}, options.is_json);
 }
 
+struct FragmentOptions : ClientOptions {
+  std::vector<JobId> job_ids;
+};
+
+void add_delete_fragments_command(CLI::App& app) {
+  const auto options = std::make_shared<FragmentOptions>();
+  CLI::App& command =
+      add_client_command(app, "delete-fragments", "Free the storage of jobs that have no record", *options);
+  command.add_option("ID", options->job_ids, "The job IDs that `cluster status` names")
+      ->required()
+      ->check(CLI::Range(JobId{1}, kMaxJobId));
+  add_retry_option(command, *options, kDefaultRetryTimeout);
+  command.callback([options] {
+    ApiClient client = create_client(*options);
+    for (const JobId job_id : options->job_ids) client.delete_fragments(job_id);
+    print_report({{"job_ids", options->job_ids}}, options->is_json);
+  });
+}
+
 std::pair<CLI::App&, ClientOptions&> add_control_command(CLI::App& app, const std::string& name,
                                                          const std::string& description,
                                                          void (*run)(const ClientOptions&),
@@ -92,6 +111,7 @@ void add_job_control_commands(CLI::App& app) {
   const auto [command, options] =
       add_control_command(app, "delete", "Stop a job and free its name and storage", run_delete);
   add_job_id_option(command, options, "Delete the job only if it has this ID");
+  add_delete_fragments_command(app);
 }
 
 }  // namespace dfamin

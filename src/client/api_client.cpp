@@ -149,6 +149,10 @@ void ApiClient::delete_job(const std::string& name, JobId job_id) {
   request_json(*transport_, {"DELETE", make_job_target(name, "?job_id={}", job_id)});
 }
 
+void ApiClient::delete_fragments(JobId job_id) {
+  request_json(*transport_, {"DELETE", fmt::format("/v1/fragments?job_id={}", job_id)});
+}
+
 std::vector<ResultPiece> ApiClient::read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                                 StateNumber first_state, StateNumber end_state) {
   const std::string target =

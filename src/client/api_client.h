@@ -50,6 +50,7 @@ class ApiClient {
   nlohmann::json list_jobs();
   nlohmann::json cancel_job(const std::string& name, JobId job_id);
   void delete_job(const std::string& name, JobId job_id);
+  void delete_fragments(JobId job_id);
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                        StateNumber first_state, StateNumber end_state);
   nlohmann::json get_cluster_status();

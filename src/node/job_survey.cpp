@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/format_version.h"
 #include "engine/result_index.h"
 #include "job/records/job_table.h"
 #include "job/records/manifests.h"
 #include "job/records/paged_read.h"
 #include "job/records/part_table.h"
+#include "job/records/symbol_store.h"
 #include "job/transfer/receipt.h"
 #include "node/checkpoint_segments.h"
 
@@ -144,9 +147,19 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
   const auto job_store = node.storage.open_store(job.id);
   const std::stop_callback abort_on_stop(stop_token, [&] { job_store->abort_operations(); });
   SurveyingStore store(*job_store);
+  // A job of a release before 0.4.0 can get names after its seal.
+  const bool has_metadata_segments =
+      stage == JobStage::kUploading ||
+      (stage != JobStage::kAbandoned &&
+       (job.record.specification.has_metadata_segments || !job.record.records_symbol_names));
+  std::vector<PartRecord> parts;
   SegmentSurvey survey = store.run_survey([&] {
+    if (has_metadata_segments) {
+      parts = read_part_records(node.etcd, job.name);
+      store.add_segments(read_symbol_segment(node.etcd, job.name));
+    }
     if (stage == JobStage::kUploading) {
-      store.add_segments(read_part_segments(store, read_part_records(node.etcd, job.name)));
+      store.add_segments(read_part_segments(store, parts));
     } else if (stage == JobStage::kSealed) {
       store.add_segments(
           read_input_manifest(store, job.record.specification.initial_checkpoint).automaton.rows);
@@ -155,6 +168,9 @@ JobSurvey survey_job(const NodeContext& node, const Job& job, SurveyedData data,
     }
   });
   const SegmentSurvey irreplaceable = survey;
+  if (data == SurveyedData::kAll)
+    survey += store.run_survey(
+        [&] { store.add_segments(parts | std::views::transform(&PartRecord::member_list)); });
   if (data == SurveyedData::kAll && stage == JobStage::kUploading)
     survey += store.run_survey([&] { store.add_segments(read_unfinished_segments(node.etcd, job)); });
   if (data == SurveyedData::kAll && stage == JobStage::kSealed)

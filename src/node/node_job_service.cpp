@@ -68,12 +68,14 @@ class NodeJobService : public JobService {
 
   void store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols) override {
     require_quorum();
-    write_job_symbols(node_.etcd, name, job_id, symbols);
+    uploads_.store_symbols(name, job_id, symbols);
   }
 
   JobSymbols get_symbols(const std::string& name, JobId job_id) override {
     require_quorum();
-    return read_job_symbols(node_.etcd, name, job_id);
+    const Job job = read_job(node_.etcd, name, job_id);
+    if (!job.symbol_hash.empty()) reject_unreadable_job(name, job.id, Readability::kUnreachable);
+    return read_job_symbols(node_.etcd, *stores_.open_store(job, Retention::kResult), job);
   }
 
   void finish_parts(const std::string& name, const FinishOptions& options,
@@ -85,7 +87,10 @@ class NodeJobService : public JobService {
   std::vector<PartRange> list_parts(const std::string& name, StateNumber first_state,
                                     std::size_t limit) override {
     require_quorum();
-    return read_part_ranges(node_.etcd, name, first_state, limit);
+    const std::optional<Job> job = find_job(node_.etcd, name);
+    if (!job) return {};
+    return read_part_ranges(node_.etcd, *stores_.open_store(*job, Retention::kResult), *job, first_state,
+                            limit);
   }
 
   void record_refusal(const std::string& name, JobId job_id, const Refusal& refusal) override {
@@ -103,7 +108,7 @@ class NodeJobService : public JobService {
 
   nlohmann::json get_status(const std::string& name) override {
     require_quorum();
-    return report_job_in_detail(read_job(node_.etcd, name));
+    return report_job_in_detail(read_status_job(name));
   }
 
   nlohmann::json wait_for_status(const std::string& name, std::int64_t revision,
@@ -122,7 +127,7 @@ class NodeJobService : public JobService {
         known != nullptr && known->record.has_epoch() && known->revision <= revision)
       wait_for_change(*known);
     for (;;) {
-      const Job job = read_job(node_.etcd, name);
+      const Job job = read_status_job(name);
       // The progress of an upload is costly to read.
       const bool is_due = job.get_status_revision() > revision || Clock::now() >= deadline;
       if (is_due || report_current_job(job).at("revision") > revision) return report_job_in_detail(job);
@@ -166,6 +171,12 @@ class NodeJobService : public JobService {
     }
   }
 
+  void delete_fragments(JobId job_id) override {
+    require_quorum();
+    erase_unrecorded_id(node_.etcd, job_id);
+    spdlog::info("event=fragments_deleted job_id={}", job_id);
+  }
+
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                        StateNumber first_state, StateNumber end_state) override {
     require_quorum();
@@ -192,29 +203,42 @@ class NodeJobService : public JobService {
     throw UnavailableError(message);
   }
 
-  /// Returns all jobs as of now, with the revision of the last change of the queue.
+  /// Returns the job from the mirror if that has its whole status. The publication shows whether it was
+  /// stale.
+  Job read_status_job(const std::string& name) const {
+    const auto snapshot = node_.mirror.get_snapshot();
+    const Job* mirrored = snapshot->find_job(name);
+    if (mirrored == nullptr || !mirrored->record.is_self_contained()) return read_job(node_.etcd, name);
+    Job job = *mirrored;
+    job.change_revision = snapshot->change_revision;
+    return job;
+  }
+
+  /// Returns all jobs as of now.
   JobSnapshot read_queue() const {
     JobSnapshot queue{.history = node_.mirror.get_snapshot()->history};
-    for (const Job& job : read_all_jobs(node_.etcd, &queue.revision))
-      queue.jobs[job.name] = std::make_shared<Job>(job);
+    for (const Job& job : read_all_jobs(node_.etcd)) queue.jobs[job.name] = std::make_shared<Job>(job);
     return queue;
   }
 
-  nlohmann::json report_current_job(const Job& job) const {
+  nlohmann::json report_current_job(Job job) const {
     if (job.get_state() != JobState::kQueued) return report_job(job, *node_.mirror.get_snapshot());
-    const JobSnapshot queue = read_queue();
-    const Job* current = queue.find_job(job.name);
-    return report_job(current != nullptr && current->id == job.id ? *current : job, queue);
+    const auto queue = node_.mirror.wait_for_revision(job.change_revision);
+    // Otherwise the status would have the revision of a change of `job` that it does not show.
+    if (const Job* mirrored = queue->find_job(job.name);
+        mirrored != nullptr && mirrored->revision == job.revision)
+      job.change_revision = queue->change_revision;
+    return report_job(job, *queue);
   }
 
-  /// For a queued job, `snapshot` must come from read_queue.
+  /// For a queued job, `snapshot` must have the changes up to `job.change_revision`.
   nlohmann::json report_job(Job job, const JobSnapshot& snapshot) const {
     const AuditRecord audit = get_audit_record(node_.membership);
     const Readability readability = audit.get_readability(job);
     record_data_status(node_.etcd, job, static_cast<int>(readability));
     nlohmann::json status = describe_job(job, snapshot);
     if (job.get_state() == JobState::kQueued)
-      status["revision"] = std::max(job.get_status_revision(), snapshot.revision);
+      status["revision"] = std::max(job.get_status_revision(), job.change_revision);
     status["exceeds_cluster_memory"] = exceeds_cluster_memory(job.record, *node_.membership.get_view());
     status["data_status"] = describe_readability(readability);
     if (readability != Readability::kReadable) status["reason"] = audit.explain_readability(job);

@@ -124,6 +124,8 @@ std::vector<MetricSample> collect_node_metrics(const NodeContext& node) {
        make_sample("resident_bytes", "Resident memory of this node.", get_resident_bytes()),
        make_sample("sent_bytes_total", "Bytes sent to nodes.", traffic.bytes_sent),
        make_sample("received_bytes_total", "Bytes received from nodes.", traffic.bytes_received),
+       make_sample("etcd_transactions_total", "Writes and linearizable reads that this node sent to etcd.",
+                   node.etcd.get_transaction_count()),
        make_sample("stored_bytes", "Bytes of the fragments on this node.", storage.used_bytes),
        make_sample("free_disk_bytes", "Disk space available for fragments.", storage.free_bytes),
        make_sample("fully_redundant",

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <thread>
-
 #include "api/job_name.h"
 #include "api/protocol.h"
 
@@ -15,7 +13,6 @@ using nlohmann::json;
 /// Each further attempt needs another concurrent change of the job's stage, or another adoption.
 constexpr int kMaxAttemptCount = 5;
 constexpr const char* kRestorationMessage = "the records of the jobs are being restored in etcd";
-constexpr auto kMirrorTimeout = std::chrono::seconds(2);
 
 /// What an answer says about the job of its request.
 struct Claim {
@@ -165,6 +162,13 @@ class PublishedJobService : public JobService {
     run_published_operation(name, [&] { service_->delete_job(name, job_id); });
   }
 
+  void delete_fragments(JobId job_id) override {
+    // If the job can be adopted, it gets its record first, and so keeps its fragments.
+    publications_.await_publication({.compares_all_jobs = true});
+    service_->delete_fragments(job_id);
+    publications_.await_publication({.compares_all_jobs = true});
+  }
+
   std::vector<ResultPiece> read_result(const std::string& name, JobId job_id, ResultDataset dataset,
                                        StateNumber first_state, StateNumber end_state) override {
     return transfer_segment(
@@ -226,7 +230,8 @@ class PublishedJobService : public JobService {
         if (refusal) std::rethrow_exception(refusal);
         return;
       }
-      wait_for_mirror(result);
+      // Some answers come from the mirror, and would otherwise be repeated unchanged.
+      node_.mirror.wait_for_revision(result.latest_change_revision);
     }
     throw UnavailableError(fmt::format("etcd and the members disagree about job {}", name));
   }
@@ -262,13 +267,6 @@ class PublishedJobService : public JobService {
                                  ? job->record.state == JobState::kQueued
                                  : claim.min_stage == RecordStage::kEnded && job->record.has_ended();
     return is_constant ? job->revision : 0;
-  }
-
-  /// Some answers come from the mirror, and would otherwise be repeated unchanged.
-  void wait_for_mirror(const PublicationResult& result) const {
-    const auto deadline = Clock::now() + kMirrorTimeout;
-    while (node_.mirror.get_snapshot()->revision < result.latest_change_revision && Clock::now() < deadline)
-      std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
 
   /// If etcd has lost a job, its adoption must come first: a new job would take its name and its other keys.

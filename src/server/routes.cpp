@@ -191,6 +191,11 @@ HttpResponse delete_job(JobService& service, RouteRequest& request) {
   return make_json_response(json::object());
 }
 
+HttpResponse delete_fragments(JobService& service, RouteRequest& request) {
+  service.delete_fragments(parse_job_id(request));
+  return make_json_response(json::object());
+}
+
 template <ResultDataset kDataset>
 HttpResponse read_result(JobService& service, RouteRequest& request) {
   const std::vector<ResultPiece> pieces = service.read_result(
@@ -205,6 +210,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/status.js", get_script},
     {"GET", "/metrics", get_metrics},
     {"GET", "/v1/cluster", get_cluster_status},
+    {"DELETE", "/v1/fragments", delete_fragments},
     {"GET", "/v1/jobs", list_jobs},
     {"GET", "/v1/jobs/{name}", get_status},
     {"DELETE", "/v1/jobs/{name}", delete_job},

@@ -34,6 +34,7 @@ class MockJobService : public JobService {
               (override));
   MOCK_METHOD(nlohmann::json, list_jobs, (), (override));
   MOCK_METHOD(nlohmann::json, cancel_job, (const std::string&, JobId), (override));
+  MOCK_METHOD(void, delete_fragments, (JobId), (override));
   MOCK_METHOD(void, delete_job, (const std::string&, JobId), (override));
   MOCK_METHOD(std::vector<ResultPiece>, read_result,
               (const std::string&, JobId, ResultDataset, StateNumber, StateNumber), (override));

@@ -114,7 +114,9 @@ def test_every_operation_matches_the_description(cluster, job_name, small_input)
     assert call("cancel_job", **job)["state"] == "complete"
     call("record_refusal", body={"is_different_input": True, "reason": "other rows"}, **job)
     call("submit_job", status=409, **job)
+    call("delete_fragments", status=409, job_id=job["job_id"])
     call("delete_job", **job)
+    call("delete_fragments", job_id=job["job_id"])
     call("get_status", status=404, name=job_name)
     call("create_job", status=404, **job)
     job["job_id"] = 2**53 - 1 - job["job_id"]

@@ -12,5 +12,6 @@ dfamin_add_test(job
     planning_test.cpp
     receipt_test.cpp
     redundancy_problems_test.cpp
+    upload_committer_test.cpp
   LIBRARIES dfamin_node storage_test_cluster
 )

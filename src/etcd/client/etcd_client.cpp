@@ -153,6 +153,7 @@ Revision EtcdClient::put_key(const std::string& key, const std::string& value, L
 }
 
 TransactionResult EtcdClient::commit_transaction(const Transaction& transaction) {
+  if (!transaction.on_success.empty()) ++transaction_count_;
   if (!std::ranges::all_of(transaction.on_success, &Operation::is_read) ||
       !std::ranges::all_of(transaction.on_failure, &Operation::is_read))
     return run_write_transaction(*gateway_, transaction);

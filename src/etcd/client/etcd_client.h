@@ -1,6 +1,7 @@
 // A client of etcd's JSON gateway that fails over between members.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <functional>
@@ -179,6 +180,9 @@ class EtcdClient {
   /// exact, and after UnavailableError the outcome is unknown and the write may still happen later.
   TransactionResult commit_transaction(const Transaction& transaction);
 
+  /// The calls of commit_transaction so far, including linearizable reads, but not confirm_quorum.
+  std::uint64_t get_transaction_count() const { return transaction_count_; }
+
   LeaseId grant_lease(std::chrono::seconds time_to_live);
   /// Returns false if the lease has expired. Waits at most `attempt_timeout` for each member.
   bool renew_lease(LeaseId lease, std::chrono::milliseconds attempt_timeout);
@@ -200,6 +204,7 @@ class EtcdClient {
 
  private:
   std::unique_ptr<EtcdGateway> gateway_;
+  std::atomic<std::uint64_t> transaction_count_ = 0;
 };
 
 }  // namespace dfamin

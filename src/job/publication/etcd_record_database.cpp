@@ -31,7 +31,7 @@ Revision get_mod_revision(std::span<const KeyValue> entries) {
 
 std::vector<Operation> make_cluster_reads(bool includes_cluster_record) {
   std::vector reads{make_get(kMemberListKey), make_get(kPlacementKey), make_get(kLatestRestorationKey),
-                    make_get(kLatestDeletionKey)};
+                    make_get(kLatestChangeKey)};
   if (includes_cluster_record) {
     reads.insert(reads.end(), {make_get_prefix(kViewPrefix), make_get_prefix(kDrainedPrefix),
                                make_get_prefix(kHistoryPrefix)});
@@ -39,7 +39,7 @@ std::vector<Operation> make_cluster_reads(bool includes_cluster_record) {
   return reads;
 }
 
-/// `entries` are the results of make_cluster_reads. Returns the revision of kLatestDeletionKey.
+/// `entries` are the results of make_cluster_reads. Returns the revision of kLatestChangeKey.
 Revision decode_cluster_reads(std::span<const std::vector<KeyValue>> entries, Revision revision,
                               DatabaseSnapshot& snapshot) {
   for (const KeyValue& entry : entries[0]) snapshot.members = decode_member_list(entry.value);
@@ -58,8 +58,7 @@ Revision decode_cluster_reads(std::span<const std::vector<KeyValue>> entries, Re
 }
 
 std::vector<Operation> make_restoration_markers() {
-  return {make_put(kLatestRestorationKey, encode_record({})),
-          make_put(kLatestDeletionKey, encode_record({}))};
+  return {make_put(kLatestRestorationKey, encode_record({})), make_change_marker()};
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ class EtcdRecordDatabase : public RecordDatabase {
   void restore_placement(const PlacementRecord& placement, Revision expected_revision) override;
   void restore_job(const JobRestoration& restoration) override;
 
-  /// That of kLatestDeletionKey at the latest read_records.
+  /// That of kLatestChangeKey at the latest read_records.
   Revision get_latest_change_revision() const { return latest_change_revision_; }
 
  private:

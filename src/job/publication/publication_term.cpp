@@ -111,7 +111,7 @@ void PublicationTerm::add_periodic_reads(PublicationScope& scope) {
       changed_names.insert(job.header.name);
   }
   // The mirror does not show the tombstone of a job that it never had.
-  const auto marker = mirror->get_entries().find(kLatestDeletionKey);
+  const auto marker = mirror->get_entries().find(kLatestChangeKey);
   const Revision change_revision = marker == mirror->get_entries().end() ? 0 : marker->second.mod_revision;
   if (turn == 0 ||
       (changed_names.empty() && change_revision > std::max(latest_revision, compared_change_revision_))) {

@@ -4,15 +4,14 @@
 
 namespace dfamin {
 
-void write_refusal(EtcdClient& etcd, const Job& job, const Refusal& refusal, bool is_digest_ambiguous) {
+void write_refusal(EtcdClient& etcd, Job job, const Refusal& refusal, bool is_digest_ambiguous) {
   const JobKeys keys(job.name);
   const bool is_sealed_submission = refusal.is_submission && job.record.state != JobState::kUploading;
   const std::string& reason_key = is_sealed_submission ? keys.refused_submission : keys.upload_error;
   const std::string value = encode_record({{"reason", truncate_message(refusal.reason)}});
-  Transaction transaction{{keys.compare_exists(job)},
-                          {make_put(refusal.is_different_input ? keys.refused_input : reason_key, value)}};
-  if (is_digest_ambiguous) transaction.on_success.push_back(make_put(keys.ambiguous_digest, value));
-  etcd.commit_transaction(transaction);
+  std::vector operations{make_put(refusal.is_different_input ? keys.refused_input : reason_key, value)};
+  if (is_digest_ambiguous) operations.push_back(make_put(keys.ambiguous_digest, value));
+  write_refusal_keys(etcd, job, std::move(operations));
 }
 
 void record_reported_refusal(EtcdClient& etcd, const std::string& name, JobId job_id,
@@ -32,9 +31,7 @@ void confirm_input(EtcdClient& etcd, Job& job) {
   const JobKeys keys(job.name);
   // Unlike a deletion, an empty reason raises the revision of the status.
   const Operation put = make_put(keys.refused_submission, encode_record({{"reason", ""}}));
-  job.upload_revision = etcd.commit_transaction({{keys.compare_exists(job)},
-                                                 {put, make_delete_prefix(keys.unconfirmed_prefix)}})
-                            .revision;
+  write_refusal_keys(etcd, job, {put, make_delete_prefix(keys.unconfirmed_prefix)});
 }
 
 }  // namespace dfamin

@@ -7,8 +7,7 @@
 namespace dfamin {
 
 /// `is_digest_ambiguous` is as in Job, and is never reset.
-void write_refusal(EtcdClient& etcd, const Job& job, const Refusal& refusal,
-                   bool is_digest_ambiguous = false);
+void write_refusal(EtcdClient& etcd, Job job, const Refusal& refusal, bool is_digest_ambiguous = false);
 
 /// Implements JobService::record_refusal.
 void record_reported_refusal(EtcdClient& etcd, const std::string& name, JobId job_id, const Refusal& refusal);

@@ -52,13 +52,13 @@ std::optional<Job> insert_job(EtcdClient& etcd, const std::string& name, JobId j
   const std::string value = encode_record(record);
   Transaction transaction{compare_id_is_unused(job_id),
                           {make_put(keys.record, value), make_put(get_id_lock_key(job_id), encode_record({})),
-                           keys.make_activity_update()}};
+                           keys.make_activity_update(), make_change_marker()}};
   transaction.conditions.push_back(compare_create_revision(keys.record, 0));
   const TransactionResult result = etcd.commit_transaction(transaction);
   if (!result.succeeded) return std::nullopt;
   spdlog::info("event=job_created job={} job_id={}", name, job_id);
   Job job = decode_job({keys.record, value, result.revision, result.revision});
-  job.read_revision = job.upload_revision = result.revision;
+  job.read_revision = job.change_revision = job.upload_revision = result.revision;
   return job;
 }
 
@@ -78,6 +78,7 @@ JobRecord make_new_record() {
   return {.hash_key = generate_row_hash_key(),
           .digest_formula = DigestFormula::kCurrent,
           .records_symbol_names = true,
+          .may_have_refusals = false,
           .created_at = get_unix_time()};
 }
 
@@ -124,9 +125,9 @@ bool erase_job(EtcdClient& etcd, const Job& job, std::vector<Compare> conditions
   const JobKeys keys(job.name);
   Transaction transaction{std::move(conditions), keys.make_deletions()};
   transaction.conditions.push_back(keys.compare_exists(job));
-  transaction.on_success.insert(transaction.on_success.end(),
-                                {make_tombstone(job.id, job.name), make_delete(get_id_lock_key(job.id)),
-                                 make_put(kLatestDeletionKey, encode_record({}))});
+  transaction.on_success.insert(
+      transaction.on_success.end(),
+      {make_tombstone(job.id, job.name), make_delete(get_id_lock_key(job.id)), make_change_marker()});
   return etcd.commit_transaction(transaction).succeeded;
 }
 
@@ -155,10 +156,9 @@ void erase_unrecorded_id(EtcdClient& etcd, JobId job_id) {
     // Any new record may be that of an adopted job with this ID.
     const Compare has_no_new_record =
         compare_no_write_after(kRecordPrefix, kRecordPrefix + std::string("\xff"), usage.revision);
-    if (usage.has_tombstone || etcd.commit_transaction({{has_no_new_record},
-                                                        {make_tombstone(job_id, {}),
-                                                         make_put(kLatestDeletionKey, encode_record({}))}})
-                                   .succeeded)
+    if (usage.has_tombstone ||
+        etcd.commit_transaction({{has_no_new_record}, {make_tombstone(job_id, {}), make_change_marker()}})
+            .succeeded)
       return;
   }
 }

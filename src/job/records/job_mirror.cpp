@@ -1,5 +1,7 @@
 #include "job/records/job_mirror.h"
 
+#include <fmt/core.h>
+
 #include "base/clock.h"
 #include "job/records/job_table.h"
 
@@ -30,6 +32,16 @@ void JobMirror::wait_for_change(const Job& job, Clock::time_point deadline) cons
   if (is_interrupted_) throw UnavailableError("the node is stopping");
 }
 
+std::shared_ptr<const JobSnapshot> JobMirror::wait_for_revision(Revision revision) const {
+  constexpr std::chrono::seconds kTimeout{3};
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, kTimeout, [&] { return is_interrupted_ || get_snapshot()->revision >= revision; });
+  auto snapshot = get_snapshot();
+  if (snapshot->revision >= revision) return snapshot;
+  throw UnavailableError(fmt::format("this node's copy of the job records has the revision {}, expected {}",
+                                     snapshot->revision, revision));
+}
+
 void JobMirror::interrupt_waits() {
   const std::lock_guard lock(mutex_);
   is_interrupted_ = true;
@@ -41,6 +53,7 @@ void JobMirror::decode_jobs(const MirrorSnapshot& mirror) {
   JobSnapshot snapshot{.revision = mirror.get_revision()};
   for (const auto& [key, entry] : mirror.get_entries()) {
     if (key.starts_with(kHistoryPrefix)) snapshot.history.push_back(decode_record(entry.value));
+    if (key == kLatestChangeKey) snapshot.change_revision = entry.mod_revision;
     if (!key.starts_with(kRecordPrefix)) continue;
     const std::string name = key.substr(std::string_view(kRecordPrefix).size());
     const auto known = previous->jobs.find(name);

@@ -15,6 +15,7 @@ namespace dfamin {
 /// All job records, without progress, at one revision.
 struct JobSnapshot {
   Revision revision = 0;
+  Revision change_revision = 0;  ///< Of kLatestChangeKey.
   std::map<std::string, std::shared_ptr<const Job>> jobs;
   std::vector<JobSummary> history;
 
@@ -34,7 +35,11 @@ class JobMirror {
   /// Returns once the mirror shows that the record of `job` was changed or deleted, or at `deadline`.
   void wait_for_change(const Job& job, Clock::time_point deadline) const;
 
-  /// Makes all current and later calls of wait_for_change throw UnavailableError.
+  /// Returns a snapshot of at least `revision`, at which a mirrored key was written. Throws UnavailableError
+  /// after a few seconds.
+  std::shared_ptr<const JobSnapshot> wait_for_revision(Revision revision) const;
+
+  /// Makes all current and later waits throw UnavailableError.
   void interrupt_waits();
 
   /// See Observable::subscribe.

@@ -86,6 +86,7 @@ struct JobSpecification {
   JumpMode jump_mode = JumpMode::kAutomatic;
   std::int32_t priority = 0;
   Revision queue_position = 0;
+  bool has_metadata_segments = false;  ///< The job had symbol names or member lists at its seal.
 
   std::uint64_t get_transition_count() const { return std::uint64_t{shape.state_count} * shape.symbol_count; }
 
@@ -119,6 +120,8 @@ struct JobRecord {
   DigestFormula digest_formula = DigestFormula::kSeeded;
   bool records_symbol_names = false;  ///< If so, an input that stored no JobSymbols had no names.
   bool requires_job_id = false;       ///< JobService::create_job made it, so its ID identifies its input.
+  /// False until a key under JobKeys::refusal_prefix is written, if that precedes the job's start.
+  bool may_have_refusals = true;
   JobSpecification specification;
   std::uint32_t attempt = 1;
   std::uint32_t rejection_count = 0;  ///< Of attempts that failed verification. Selects the seed.
@@ -145,6 +148,10 @@ struct JobRecord {
   bool has_ended() const { return state >= JobState::kComplete; }
   bool is_waiting() const {
     return (state == JobState::kQueued || state == JobState::kStalled) && !has_epoch();
+  }
+  /// Whether the job has neither progress nor refusals, so that the mirror has its whole status.
+  bool is_self_contained() const {
+    return state == JobState::kQueued && started_at == 0 && !may_have_refusals;
   }
   bool has_epoch() const { return !plan.participants.empty(); }
   std::uint64_t get_required_memory() const {
@@ -244,9 +251,10 @@ struct Job {
   JobRecord record;
   Revision progress_revision = 0;
   ProgressRecord progress;
-  Revision read_revision = 0;  ///< Of the whole store, when find_job read the job.
-  std::string refused_input;   ///< The reason of the latest Refusal of a different input, or empty.
-  std::string upload_error;    ///< The reason of any other Refusal since the latest upload began, or empty.
+  Revision read_revision = 0;    ///< Of the whole store, when find_job read the job.
+  Revision change_revision = 0;  ///< Of kLatestChangeKey, likewise.
+  std::string refused_input;     ///< The reason of the latest Refusal of a different input, or empty.
+  std::string upload_error;      ///< The reason of any other Refusal since the latest upload began, or empty.
   std::string refused_submission;       ///< Why the latest submission of a sealed job failed, or empty.
   bool is_digest_ambiguous = false;     ///< A refused input may have the digest of the job's own.
   bool has_unconfirmed_upload = false;  ///< Under release 0.4.0, an upload died before it was compared.
@@ -277,12 +285,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpecification, shape, initial
                                                 input_digest, has_input_digest, input_bytes, memory_bytes,
                                                 in_memory_bytes, storage_bytes, extra_storage_bytes,
                                                 scratch_bytes, requested_worker_count, jump_mode, priority,
-                                                queue_position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    JobRecord, job_id, creation_position, hash_key, state, reason, digest_formula, records_symbol_names,
-    specification, attempt, rejection_count, plan, memory, retry_at, is_requeued, interruption, recoveries,
-    recovery_count, result, result_version, minimal_shape, reachable_state_count, digest, created_at,
-    submitted_at, started_at, finished_at, excluded_nodes, requeued_seconds, epoch_number, requires_job_id)
+                                                queue_position, has_metadata_segments)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, job_id, creation_position, hash_key, state, reason,
+                                                digest_formula, records_symbol_names, specification, attempt,
+                                                rejection_count, plan, memory, retry_at, is_requeued,
+                                                interruption, recoveries, recovery_count, result,
+                                                result_version, minimal_shape, reachable_state_count, digest,
+                                                created_at, submitted_at, started_at, finished_at,
+                                                excluded_nodes, requeued_seconds, epoch_number,
+                                                requires_job_id, may_have_refusals)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spread, mean, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageSummary, workers, bytes_sent, peak_memory_bytes,
                                                 phase_bytes_sent, slow_nodes)

@@ -8,6 +8,7 @@
 #include "api/job_service.h"
 #include "engine/resources.h"
 #include "job/records/job_history.h"
+#include "job/records/symbol_store.h"
 
 namespace dfamin {
 namespace {
@@ -127,7 +128,8 @@ std::optional<Job> find_job(EtcdClient& etcd, const std::string& name, Revision*
   const auto result = etcd.commit_transaction(
       {.on_success = {make_get(keys.record), make_get(keys.progress),
                       make_get_range(keys.refusal_prefix, keys.upload_error, kMaxAttachedRefusalCount),
-                      make_get(keys.activity), make_get(keys.symbol_hash), make_get(keys.upload_error)}});
+                      make_get(keys.activity), make_get(keys.symbol_hash), make_get(keys.upload_error),
+                      make_get(kLatestChangeKey)}});
   if (read_revision != nullptr) *read_revision = result.revision;
   if (result.entries[0].empty()) return std::nullopt;
   Job job = decode_job(result.entries[0][0]);
@@ -135,7 +137,8 @@ std::optional<Job> find_job(EtcdClient& etcd, const std::string& name, Revision*
   attach_refusals(job, result.entries[2]);
   attach_refusals(job, result.entries[5]);
   attach_activity(job, result.entries[3]);
-  for (const KeyValue& entry : result.entries[4]) job.symbol_hash = decode_record(entry.value).at("hash");
+  for (const KeyValue& entry : result.entries[4]) job.symbol_hash = decode_symbol_hash(entry);
+  for (const KeyValue& entry : result.entries[6]) job.change_revision = entry.mod_revision;
   job.read_revision = result.revision;
   return job;
 }
@@ -154,11 +157,11 @@ void require_not_abandoned(const Job& job) {
   }
 }
 
-std::vector<Job> read_all_jobs(EtcdClient& etcd, Revision* queue_revision) {
+std::vector<Job> read_all_jobs(EtcdClient& etcd) {
   const auto result = etcd.commit_transaction(
       {.on_success = {make_get_prefix(kRecordPrefix), make_get_prefix(kProgressPrefix),
                       make_get_prefix(kRefusalPrefix), make_get_prefix(kActivityPrefix),
-                      make_get(kLatestDeletionKey)}});
+                      make_get(kLatestChangeKey)}});
   std::vector<Job> jobs;
   for (const KeyValue& entry : result.entries[0]) {
     Job& job = jobs.emplace_back(decode_job(entry));
@@ -167,22 +170,35 @@ std::vector<Job> read_all_jobs(EtcdClient& etcd, Revision* queue_revision) {
     if (progress != result.entries[1].end() && progress->key == key) attach_progress(job, {progress, 1});
     attach_refusals(job, result.entries[2]);
     attach_activity(job, result.entries[3]);
-  }
-  if (queue_revision != nullptr) {
-    *queue_revision = result.entries[4].empty() ? 0 : result.entries[4][0].mod_revision;
-    for (const Job& job : jobs) *queue_revision = std::max(*queue_revision, job.revision);
+    for (const KeyValue& marker : result.entries[4]) job.change_revision = marker.mod_revision;
   }
   std::ranges::sort(jobs, {}, &Job::get_creation_key);
   return jobs;
 }
 
+void write_refusal_keys(EtcdClient& etcd, Job& job, std::vector<Operation> operations) {
+  // A job that has not started has no epoch that a change of its record would end.
+  for (Job latest = job;
+       !latest.record.may_have_refusals && latest.record.started_at == 0 && !latest.record.has_ended();) {
+    JobUpdate update{.record = latest.record, .operations = operations};
+    update.record->may_have_refusals = true;
+    if (update_job(etcd, latest, std::move(update)) == UpdateOutcome::kApplied) {
+      job.record = latest.record;
+      job.revision = job.change_revision = job.upload_revision = latest.revision;
+      return;
+    }
+    std::optional<Job> current = find_job(etcd, job.name);
+    if (!current || current->id != job.id) return;
+    latest = std::move(*current);
+  }
+  job.upload_revision =
+      etcd.commit_transaction({{JobKeys(job.name).compare_exists(job)}, std::move(operations)}).revision;
+}
+
 void record_data_status(EtcdClient& etcd, Job& job, int data_status) {
   if (std::exchange(job.data_status, data_status) == data_status) return;
-  const JobKeys keys(job.name);
-  job.upload_revision =
-      etcd.commit_transaction({{keys.compare_exists(job)},
-                               {make_put(keys.data_status, encode_record({{"data_status", data_status}}))}})
-          .revision;
+  write_refusal_keys(
+      etcd, job, {make_put(JobKeys(job.name).data_status, encode_record({{"data_status", data_status}}))});
 }
 
 UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
@@ -197,6 +213,7 @@ UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
     update.record->job_id = job.id;
     update.record->epoch_number = job.record.epoch_number + 1;
     transaction.on_success.push_back(make_put(keys.record, encode_record(*update.record)));
+    transaction.on_success.push_back(make_change_marker());
   }
   if (update.progress) {
     transaction.on_success.push_back(make_put(keys.progress, encode_record(*update.progress)));
@@ -216,7 +233,7 @@ UpdateOutcome update_job(EtcdClient& etcd, Job& job, JobUpdate update) {
   }
   if (update.record) {
     job.record = std::move(*update.record);
-    job.revision = result.revision;
+    job.revision = job.change_revision = result.revision;
   }
   if (update.progress) {
     job.progress = std::move(*update.progress);

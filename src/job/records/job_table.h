@@ -13,10 +13,12 @@ namespace dfamin {
 
 inline constexpr const char* kRecordPrefix = "mirrored/job/";
 inline constexpr const char* kProgressPrefix = "scrubbed/job/progress/";
-/// Is rewritten with each tombstone, so that the mirror shows the revision of the latest one.
-inline constexpr const char* kLatestDeletionKey = "mirrored/job-deletion";
+/// Is rewritten with each write or deletion of a record, and with each tombstone.
+inline constexpr const char* kLatestChangeKey = "mirrored/job-change";
 static_assert(std::string_view(kRecordPrefix).starts_with(kMirroredPrefix));
 static_assert(std::string_view(kProgressPrefix).starts_with(kScrubbedPrefix));
+
+inline Operation make_change_marker() { return make_put(kLatestChangeKey, encode_record({})); }
 
 /// All keys of a job. Each write to them is conditional on the record, and they are deleted together, so a
 /// later job of the same name inherits none.
@@ -72,8 +74,12 @@ Job read_job(EtcdClient& etcd, const std::string& name, JobId job_id = 0);
 /// Throws JobRefusedError if `job` has failed or was cancelled.
 void require_not_abandoned(const Job& job);
 
-/// In order of creation. `queue_revision` receives that of the latest change or deletion of any record.
-std::vector<Job> read_all_jobs(EtcdClient& etcd, Revision* queue_revision = nullptr);
+/// In order of creation.
+std::vector<Job> read_all_jobs(EtcdClient& etcd);
+
+/// Applies `operations`, which write keys under JobKeys::refusal_prefix, unless `job` was deleted. Updates
+/// its record and `upload_revision`.
+void write_refusal_keys(EtcdClient& etcd, Job& job, std::vector<Operation> operations);
 
 /// Stores the Readability that a status shows if it is not the last one shown, so that its revision rises.
 void record_data_status(EtcdClient& etcd, Job& job, int data_status);

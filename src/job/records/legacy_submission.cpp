@@ -4,10 +4,9 @@
 
 namespace dfamin {
 
-void record_legacy_upload(EtcdClient& etcd, const Job& job, const std::string& symbol_hash) {
-  const JobKeys keys(job.name);
-  etcd.commit_transaction({{keys.compare_exists(job)},
-                           {make_put(keys.legacy_upload, encode_record({{"symbol_hash", symbol_hash}}))}});
+void record_legacy_upload(EtcdClient& etcd, Job job, const std::string& symbol_hash) {
+  write_refusal_keys(
+      etcd, job, {make_put(JobKeys(job.name).legacy_upload, encode_record({{"symbol_hash", symbol_hash}}))});
 }
 
 void forget_legacy_upload(EtcdClient& etcd, const Job& job) {

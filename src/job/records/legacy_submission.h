@@ -8,7 +8,7 @@
 namespace dfamin {
 
 /// Sets Job::legacy_symbol_hash in etcd, after one request of such a client has finished all parts.
-void record_legacy_upload(EtcdClient& etcd, const Job& job, const std::string& symbol_hash);
+void record_legacy_upload(EtcdClient& etcd, Job job, const std::string& symbol_hash);
 
 /// Undoes that, for a lookup.
 void forget_legacy_upload(EtcdClient& etcd, const Job& job);

@@ -3,10 +3,22 @@
 #include <fmt/core.h>
 
 #include "api/part_ranges.h"
+#include "base/serialization.h"
 #include "job/records/job_table.h"
 #include "job/records/paged_read.h"
 
 namespace dfamin {
+namespace {
+
+/// An element of a PartRecord::member_list.
+struct StoredMember {
+  std::uint64_t row_count;
+  std::array<std::uint64_t, 2> hash;
+};
+
+constexpr std::size_t kMaxMemberSegmentBytes = 1 << 20;
+
+}  // namespace
 
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name) {
   std::vector<PartRecord> records;
@@ -18,16 +30,26 @@ std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& n
   return records;
 }
 
-std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& name, StateNumber first_state,
-                                        std::size_t limit) {
+std::vector<PartRange> read_part_ranges(EtcdClient& etcd, SegmentStore& store, const Job& job,
+                                        StateNumber first_state, std::size_t limit) {
+  // The segments of such a job are deleted, so its groups are listed whole.
+  const bool has_member_lists = !job.record.has_ended() || job.record.state == JobState::kComplete;
+  std::vector<PartRecord> records;
+  std::size_t range_count = 0;
+  visit_part_records(etcd, job.name, first_state, [&](const nlohmann::json& fields) {
+    const PartRecord& record = records.emplace_back(fields);
+    const std::size_t listed_count = has_member_lists ? record.member_list.size / sizeof(StoredMember) : 0;
+    if (record.range.first_state >= first_state)
+      range_count += std::max({std::size_t{1}, record.members.size(), listed_count});
+    return range_count < limit;
+  });
+  if (has_member_lists) read_members(store, records);
   std::vector<PartRange> ranges;
-  visit_part_records(etcd, name, first_state, [&](const nlohmann::json& fields) {
-    const auto record = fields.get<PartRecord>();
+  for (const PartRecord& record : records) {
     for (const PartRecord& member : split_into_members({&record, 1})) {
       if (member.range.first_state >= first_state && ranges.size() < limit) ranges.push_back(member.range);
     }
-    return ranges.size() < limit;
-  });
+  }
   return ranges;
 }
 
@@ -63,6 +85,47 @@ std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job) {
   for (const PartRange& run : runs) descriptions.push_back(describe_part(run, "uploaded"));
   validate_coverage(descriptions);
   return parts;
+}
+
+void write_members(SegmentStore& store, std::span<PartRecord* const> parts) {
+  std::vector<std::pair<PartRecord*, std::shared_future<SegmentRef>>> writes;
+  ByteWriter content;
+  std::uint64_t size = 0;
+  const auto write_content = [&] {
+    if (std::exchange(size, 0) == 0) return;
+    const auto segment =
+        store.put_segment(std::exchange(content, {}).take_bytes(), Retention::kResult).share();
+    for (auto write = writes.rbegin(); write != writes.rend() && !write->second.valid(); ++write)
+      write->second = segment;
+  };
+  for (PartRecord* part : parts) {
+    const std::vector<PartMember> members = std::exchange(part->members, {});
+    if (members.size() < 2) continue;  // The record stands for its only member.
+    for (const PartMember& member : members)
+      content.write_value(StoredMember{member.row_count, member.hash.words});
+    part->member_list = {.offset = size, .size = members.size() * sizeof(StoredMember)};
+    size += part->member_list.size;
+    writes.emplace_back(part, std::shared_future<SegmentRef>());
+    if (size >= kMaxMemberSegmentBytes) write_content();
+  }
+  write_content();
+  for (const auto& [part, segment] : writes) part->member_list.segment = segment.get();
+}
+
+void read_members(SegmentStore& store, std::span<PartRecord> parts) {
+  std::vector<SegmentRange> ranges;
+  for (const PartRecord& part : parts) {
+    if (part.member_list.size > 0) ranges.push_back(part.member_list);
+  }
+  if (ranges.empty()) return;
+  const std::vector<SharedBytes> lists = store.read_ranges(ranges);
+  auto list = lists.begin();
+  for (PartRecord& part : parts) {
+    if (part.member_list.size == 0) continue;
+    part.members.clear();
+    for (const auto& [row_count, hash] : Bytes((list++)->bytes).reinterpret_as<StoredMember>())
+      part.members.push_back({static_cast<StateNumber>(row_count), {hash}});
+  }
 }
 
 std::vector<PartRecord> split_into_members(std::span<const PartRecord> records) {
@@ -132,33 +195,28 @@ NeighboringParts read_neighboring_parts(EtcdClient& etcd, const std::string& nam
   Transaction transaction;
   for (std::size_t index = 0; index < ranges.size(); ++index)
     transaction.on_success.push_back(make_get_range(get_first_key(index), get_first_key(index + 1), 1));
-  std::string following_key = get_first_key(ranges.size());
-  transaction.on_success.push_back(make_get_range(keys.part_prefix, following_key, 1));
+  transaction.on_success.push_back(make_get_range(keys.part_prefix, get_first_key(ranges.size()), 1));
   const PagePermit permit;
   const TransactionResult result = etcd.commit_transaction(transaction);
 
   NeighboringParts parts{.total_count = result.key_counts.back()};
-  parts.records.resize(ranges.size());
-  if (parts.total_count == 0) {
-    parts.is_current = {compare_no_write_after(keys.part_prefix, following_key, result.revision)};
-    return parts;
-  }
+  if (parts.total_count == 0) return parts;
   parts.first_part = decode_record(result.entries.back().at(0).value).at("range").get<PartRange>();
-  std::shared_ptr<PartRecord> following;
-  for (std::size_t index = ranges.size(); index-- > 0;) {
-    for (const KeyValue& entry : result.entries[index]) {
-      following_key = entry.key;
-      following = std::make_shared<PartRecord>(decode_record(entry.value).get<PartRecord>());
-    }
-    if (following && following->range.first_state < ranges[index].get_end_state()) {
-      parts.records[index] = following;
-    } else {
-      // A new part that overlaps the range ends before the following part.
-      parts.is_current.push_back(
-          compare_no_write_after(get_first_key(index), following_key, result.revision));
-    }
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    for (const KeyValue& entry : result.entries[index]) parts.records.push_back(decode_record(entry.value));
   }
+  std::erase_if(parts.records, [&](const PartRecord& record) {
+    const auto range =
+        std::ranges::upper_bound(ranges, record.range.first_state, {}, &PartRange::get_end_state);
+    return range == ranges.end() || range->first_state >= record.range.get_end_state();
+  });
   return parts;
+}
+
+PartRecord* NeighboringParts::find_overlap(const PartRange& range) {
+  const auto next = std::ranges::upper_bound(
+      records, range.first_state, {}, [](const PartRecord& record) { return record.range.get_end_state(); });
+  return next != records.end() && next->range.first_state < range.get_end_state() ? &*next : nullptr;
 }
 
 Part describe_part(const PartRange& range, std::string_view adjective) {

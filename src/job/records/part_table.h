@@ -19,23 +19,26 @@ struct PartRecord {
   bool is_hashed = false;    ///< Release 0.1.0 recorded neither `digest` nor `hash`: see hash_stored_parts.
   std::uint64_t digest = 0;  ///< digest_rows of the stored rows.
   RowHash hash;
+  /// In etcd only before release 0.5.0. Otherwise read_members fills it from `member_list`.
   std::vector<PartMember> members;
+  SegmentRange member_list;             ///< Of size 0 unless the part has several members.
   std::uint64_t run_count = 0;          ///< See estimate_run_count. 0 before release 0.4.0.
   std::uint64_t extra_patch_count = 0;  ///< See estimate_extra_patch_count. Likewise.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetSegment, segment, first_state, end_state, piece_count,
                                                 permuted_piece_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentRange, segment, offset, size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartRecord, range, checksum, patch_count, segments, manifest,
-                                                is_hashed, digest, hash, members, run_count,
+                                                is_hashed, digest, hash, members, member_list, run_count,
                                                 extra_patch_count)
 
 /// In ascending order, and without their `members`.
 std::vector<PartRecord> read_part_records(EtcdClient& etcd, const std::string& name);
 
-/// Implements JobService::list_parts.
-std::vector<PartRange> read_part_ranges(EtcdClient& etcd, const std::string& name, StateNumber first_state,
-                                        std::size_t limit);
+/// Implements JobService::list_parts. `store` is that of `job`.
+std::vector<PartRange> read_part_ranges(EtcdClient& etcd, SegmentStore& store, const Job& job,
+                                        StateNumber first_state, std::size_t limit);
 
 /// `batch` is a record under JobKeys::receipt_prefix.
 std::vector<SegmentReceipt> parse_saved_receipts(const nlohmann::json& batch);
@@ -46,6 +49,11 @@ std::vector<SegmentReceipt> read_saved_receipts(EtcdClient& etcd, const std::str
 
 /// As read_part_records. Throws InvalidInputError if they leave a gap, or JobNotFoundError.
 std::vector<PartRecord> read_covering_parts(EtcdClient& etcd, const Job& job);
+
+/// Moves the `members` of `parts` into segments that last as long as the job's result, and returns when those
+/// are durable.
+void write_members(SegmentStore& store, std::span<PartRecord* const> parts);
+void read_members(SegmentStore& store, std::span<PartRecord> parts);
 
 /// Returns the parts as the user wrote them: a record with members is replaced by their ranges and hashes.
 std::vector<PartRecord> split_into_members(std::span<const PartRecord> records);
@@ -63,11 +71,12 @@ struct UploadProgress {
 UploadProgress read_upload_progress(EtcdClient& etcd, const std::string& name);
 
 struct NeighboringParts {
-  std::vector<std::shared_ptr<PartRecord>>
-      records;                          ///< For each range, the first part that overlaps it, or null.
+  /// Returns the first of `records` that overlaps `range`, or null.
+  PartRecord* find_overlap(const PartRange& range);
+
+  std::vector<PartRecord> records;      ///< The first part that overlaps each range, in order, each once.
   std::optional<PartRange> first_part;  ///< Of the job. A new part must match its header.
   std::size_t total_count = 0;          ///< Of all finished parts.
-  std::vector<Compare> is_current;  ///< Hold until a part is added that may overlap a range, or is the first.
 };
 
 /// Requires 1 to kMaxCheckedPartCount disjoint `ranges` in ascending order. Reads at most one part for each,

@@ -3,42 +3,62 @@
 #include <fmt/core.h>
 
 #include "base/base64.h"
-#include "job/records/job_table.h"
+#include "base/serialization.h"
 
 namespace dfamin {
 
-void write_job_symbols(EtcdClient& etcd, const std::string& name, JobId job_id, const JobSymbols& symbols) {
+void validate_job_symbols(const JobSymbols& symbols) {
   constexpr std::size_t kHashLength = 64;
   if (symbols.hash.size() != kHashLength ||
       symbols.hash.find_first_not_of("0123456789abcdef") != std::string::npos)
     throw InvalidInputError(fmt::format("hash: expected {} lower-case hexadecimal digits", kHashLength));
   if (decode_base64(symbols.content).empty()) throw InvalidInputError("the symbol names are not Base64");
-  const JobKeys keys(name);
-  const std::string key = keys.symbol_content_prefix + symbols.hash;
-  etcd.commit_transaction(
-      {{keys.compare_exists(read_job(etcd, name, job_id)), compare_create_revision(key, 0)},
-       {make_put(key, encode_record(symbols))}});
 }
 
-JobSymbols read_job_symbols(EtcdClient& etcd, const std::string& name, JobId job_id) {
-  const Job job = read_job(etcd, name, job_id);
+SegmentRef write_symbol_segment(SegmentStore& store, const JobSymbols& symbols) {
+  return store.put_segment(Bytes(view_as_bytes(symbols.content)), Retention::kResult).get();
+}
+
+Operation make_symbol_content_update(const JobKeys& keys, const std::string& hash,
+                                     const SegmentRef& segment) {
+  return make_put(keys.symbol_content_prefix + hash, encode_record({{"segment", segment}}));
+}
+
+Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash) {
+  return make_put(keys.symbol_hash, encode_record({{"hash", hash}}));
+}
+
+std::string decode_symbol_hash(const KeyValue& entry) { return decode_record(entry.value).at("hash"); }
+
+void require_stored_symbols(EtcdClient& etcd, const Job& job, const std::string& hash) {
+  if (etcd.get_key(JobKeys(job.name).symbol_content_prefix + hash)) return;
+  read_job(etcd, job.name, job.id);
+  throw InvalidInputError(
+      fmt::format("job {} has no symbol names with the symbol_hash {:.64}", job.name, hash));
+}
+
+JobSymbols read_job_symbols(EtcdClient& etcd, SegmentStore& store, const Job& job) {
   if (job.symbol_hash.empty()) return {};
-  if (const auto entry = etcd.get_key(JobKeys(name).symbol_content_prefix + job.symbol_hash))
-    return decode_record(entry->value);
-  read_job(etcd, name, job.id);
-  throw UnavailableError(fmt::format("an etcd member lacks the symbol names of job {}", name));
+  const std::optional<KeyValue> entry =
+      etcd.get_key(JobKeys(job.name).symbol_content_prefix + job.symbol_hash);
+  if (!entry) {
+    read_job(etcd, job.name, job.id);
+    throw UnavailableError(fmt::format("an etcd member lacks the symbol names of job {}", job.name));
+  }
+  const nlohmann::json fields = decode_record(entry->value);
+  if (!fields.contains("segment")) return fields;
+  require_not_abandoned(job);
+  const auto segment = fields.at("segment").get<SegmentRef>();
+  const SegmentRange range{segment, 0, segment.size};
+  return {job.symbol_hash, std::string(view_as_text(store.read_ranges({&range, 1}).at(0).bytes))};
 }
 
-void add_symbol_assignment(EtcdClient& etcd, const Job& job, const std::string& hash,
-                           Transaction& transaction) {
-  const JobKeys keys(job.name);
-  if (!etcd.get_key(keys.symbol_content_prefix + hash)) {
-    read_job(etcd, job.name, job.id);
-    throw InvalidInputError(
-        fmt::format("job {} has no symbol names with the symbol_hash {:.64}", job.name, hash));
-  }
-  transaction.conditions.push_back(compare_create_revision(keys.symbol_hash, 0));
-  transaction.on_success.push_back(make_put(keys.symbol_hash, encode_record({{"hash", hash}})));
+SegmentRef read_symbol_segment(EtcdClient& etcd, const std::string& name) {
+  const JobKeys keys(name);
+  const std::optional<KeyValue> hash = etcd.get_key(keys.symbol_hash);
+  const auto content =
+      hash ? etcd.get_key(keys.symbol_content_prefix + decode_symbol_hash(*hash)) : std::nullopt;
+  return content ? decode_record(content->value).value("segment", SegmentRef()) : SegmentRef();
 }
 
 }  // namespace dfamin

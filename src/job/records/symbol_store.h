@@ -1,16 +1,31 @@
-// The symbol names of jobs in etcd. JobService has the contracts.
+// The symbol names of jobs. They are in a segment that lasts as long as the job's result, and etcd has its
+// location under their hash. Releases before 0.5.0 stored the names themselves there.
 #pragma once
 
-#include "job/records/job_record.h"
+#include "job/records/job_table.h"
 
 namespace dfamin {
 
-void write_job_symbols(EtcdClient& etcd, const std::string& name, JobId job_id, const JobSymbols& symbols);
-JobSymbols read_job_symbols(EtcdClient& etcd, const std::string& name, JobId job_id);
+/// Throws InvalidInputError for malformed `symbols`.
+void validate_job_symbols(const JobSymbols& symbols);
 
-/// Makes `transaction` give `job`, which has no names, those with `hash`. It fails if `job` has got names
-/// since. Throws InvalidInputError unless they were written.
-void add_symbol_assignment(EtcdClient& etcd, const Job& job, const std::string& hash,
-                           Transaction& transaction);
+/// Returns when the segment is durable.
+SegmentRef write_symbol_segment(SegmentStore& store, const JobSymbols& symbols);
+
+/// Records `segment` as that of the names with `hash`.
+Operation make_symbol_content_update(const JobKeys& keys, const std::string& hash, const SegmentRef& segment);
+
+/// Gives the job the names with `hash`.
+Operation make_symbol_hash_update(const JobKeys& keys, const std::string& hash);
+std::string decode_symbol_hash(const KeyValue& entry);
+
+/// Throws InvalidInputError unless names with `hash` were stored for `job`.
+void require_stored_symbols(EtcdClient& etcd, const Job& job, const std::string& hash);
+
+/// Returns the names of `job`, which comes from find_job. `store` is that of the job.
+JobSymbols read_job_symbols(EtcdClient& etcd, SegmentStore& store, const Job& job);
+
+/// Returns the segment of the job's names, which has the size 0 if there is none.
+SegmentRef read_symbol_segment(EtcdClient& etcd, const std::string& name);
 
 }  // namespace dfamin

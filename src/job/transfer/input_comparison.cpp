@@ -5,6 +5,7 @@
 #include "api/input_check.h"
 #include "api/job_service.h"
 #include "job/records/input_marks.h"
+#include "job/records/job_table.h"
 #include "job/transfer/input_identity.h"
 
 namespace dfamin {
@@ -12,9 +13,30 @@ namespace {
 
 [[noreturn]] void refuse_input(const NodeContext& node, const Job& job, std::string_view difference,
                                bool is_digest_ambiguous = false) {
+  // A sealed job takes a whole input however it is divided.
+  if (job.record.state == JobState::kUploading &&
+      read_job(node.etcd, job.name, job.id).revision != job.revision)
+    throw JobChangedError();
   const std::string reason = describe_different_input(job.name, difference);
   write_refusal(node.etcd, job, {/*is_different_input=*/true, reason}, is_digest_ambiguous);
   throw JobConflictError(reason);
+}
+
+/// As read_neighboring_parts, but with the `members` of the parts. Updates the `symbol_hash` of an uploading
+/// `job`.
+NeighboringParts find_neighboring_parts(const UploadContext& context, Job& job,
+                                        const std::vector<PartRange>& ranges) {
+  NeighboringParts parts;
+  if (job.record.state == JobState::kUploading) {
+    UploadReply reply = context.coordinator.run_action(job, FindParts{ranges});
+    job.symbol_hash = reply.symbol_hash;
+    parts = std::move(reply.parts);
+  } else if (!ranges.empty()) {
+    parts = read_neighboring_parts(context.node.etcd, job.name, ranges);
+  }
+  if (!parts.records.empty())
+    read_members(*context.stores.open_store(job, Retention::kResult), parts.records);
+  return parts;
 }
 
 /// Returns why `part` cannot be in one input with `stored`, or an empty string.
@@ -110,9 +132,14 @@ class PartComparison {
 
 }  // namespace
 
-PartCheckResult check_part_headers(const NodeContext& node, const Job& job, const PartCheck& check) {
+PartCheckResult check_part_headers(const UploadContext& context, Job job, const PartCheck& check) {
+  const NodeContext& node = context.node;
+  const bool is_sealed = job.record.state != JobState::kUploading;
+  NeighboringParts stored =
+      is_sealed ? NeighboringParts() : find_neighboring_parts(context, job, check.parts);
   PartCheckResult result{.job_id = job.id,
-                         .is_sealed = job.record.state != JobState::kUploading,
+                         .is_sealed = is_sealed,
+                         .part_count = stored.total_count,
                          .symbol_hash = job.symbol_hash,
                          .has_unknown_symbols = !job.record.records_symbol_names && job.symbol_hash.empty()};
   try {
@@ -122,12 +149,9 @@ PartCheckResult check_part_headers(const NodeContext& node, const Job& job, cons
         require_equal_header(node, job, PartRange{shape, 0, shape.state_count}, check.parts[0]);
       result.is_stored.resize(check.parts.size(), true);
     } else if (!check.parts.empty()) {
-      const NeighboringParts stored = read_neighboring_parts(node.etcd, job.name, check.parts);
-      result.part_count = stored.total_count;
       require_equal_header(node, job, stored.first_part, check.parts[0]);
       for (const PartRange& part : check.parts) {
-        const PartRecord* record =
-            part.row_count > 0 ? stored.records[result.is_stored.size()].get() : nullptr;
+        const PartRecord* record = part.row_count > 0 ? stored.find_overlap(part) : nullptr;
         if (record != nullptr && !has_member(*record, part))
           refuse_input(node, job, describe_overlap(record->range, part));
         result.is_stored.push_back(record != nullptr);
@@ -139,9 +163,11 @@ PartCheckResult check_part_headers(const NodeContext& node, const Job& job, cons
   return result;
 }
 
-NewParts select_new_parts(const NodeContext& node, const Job& job, const PartList& parts,
+NewParts select_new_parts(const UploadContext& context, Job& job, const PartList& parts,
                           std::optional<std::uint64_t> digest) {
+  const NodeContext& node = context.node;
   NewParts selected;
+  if (parts.empty()) find_neighboring_parts(context, job, {});
   if (job.record.state != JobState::kUploading && is_whole_input(parts)) {
     compare_whole_input(node, job, parts, digest);
     return selected;
@@ -151,17 +177,16 @@ NewParts select_new_parts(const NodeContext& node, const Job& job, const PartLis
     const auto batch = std::span(parts).subspan(first, std::min(kMaxCheckedPartCount, parts.size() - first));
     std::vector<PartRange> ranges(batch.size());
     std::ranges::transform(batch, ranges.begin(), &FinishedPart::range);
-    NeighboringParts stored = read_neighboring_parts(node.etcd, job.name, ranges);
+    NeighboringParts stored = find_neighboring_parts(context, job, ranges);
     require_equal_header(node, job, stored.first_part, ranges[0]);
     for (std::size_t index = 0; index < batch.size(); ++index) {
-      if (stored.records[index]) {
-        comparison.add_stored_part(*batch[index], *stored.records[index]);
+      if (PartRecord* record = stored.find_overlap(ranges[index])) {
+        comparison.add_stored_part(*batch[index], *record);
       } else {
         comparison.add_new_part(*selected.parts.emplace_back(batch[index]));
       }
     }
     selected.stored_count = stored.total_count;
-    selected.is_current = std::move(stored.is_current);
   }
   comparison.require_equal_rows(digest);
   return selected;

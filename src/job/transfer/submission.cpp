@@ -156,6 +156,9 @@ void seal_identified_input(const NodeContext& node, StatusPoller& poller, Reques
     record.specification = admit_job(node, poller, stores.open_store(job, Retention::kInput), parts);
     record.specification.input_digest = input_digest;
     record.specification.has_input_digest = true;
+    record.specification.has_metadata_segments =
+        !latest.symbol_hash.empty() ||
+        std::ranges::any_of(parts, [](const PartRecord& part) { return part.member_list.size > 0; });
     record.specification.requested_worker_count = options.worker_count;
     record.specification.jump_mode = options.jump_mode;
     record.specification.priority = options.priority;

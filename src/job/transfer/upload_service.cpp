@@ -1,7 +1,6 @@
 #include "job/transfer/upload_service.h"
 
-#include <absl/random/random.h>
-
+#include "api/job_name.h"
 #include "api/part_ranges.h"
 #include "api/protocol.h"
 #include "automaton/input_segment.h"
@@ -17,11 +16,7 @@ namespace dfamin {
 namespace {
 
 constexpr std::size_t kMaxCachedKeyCount = 256;
-/// A record with all its members takes about 20 KB.
-constexpr std::size_t kPartsPerTransaction = kMaxTransactionBytes / (100 * kMaxMemberCount);
-
 constexpr std::chrono::seconds kContentionTimeout{30};
-constexpr int kMaxContentionPauseMilliseconds = 200;
 
 Job read_active_job(EtcdClient& etcd, const std::string& name, JobId job_id) {
   Job job = read_job(etcd, name, job_id);
@@ -97,6 +92,29 @@ ValidSegment validate_segment(ByteSpan segment, const PartRange& part, std::uint
 
 }  // namespace
 
+std::optional<Job> UploadService::find_mirrored_upload(const std::string& name, JobId job_id) const {
+  const auto snapshot = node_.mirror.get_snapshot();
+  const Job* job = snapshot->find_job(name);
+  if (job == nullptr || job->record.state != JobState::kUploading) return std::nullopt;
+  // A request without an ID must be refused, or must see Job::legacy_symbol_hash.
+  const bool accepts_id =
+      job_id == 0 ? !job->record.requires_job_id && !job->record.may_have_refusals : job_id == job->id;
+  return accepts_id ? std::optional(*job) : std::nullopt;
+}
+
+auto UploadService::serve_upload(const std::string& name, JobId job_id, auto serve) const {
+  const auto deadline = Clock::now() + kContentionTimeout;
+  for (std::optional<Job> job = find_mirrored_upload(name, job_id);; job.reset()) {
+    try {
+      return serve(job);
+    } catch (const JobChangedError&) {
+      if (Clock::now() > deadline)
+        throw HttpError(http_status::kTooManyRequests,
+                        "other requests keep changing the job or adding these parts");
+    }
+  }
+}
+
 PartCheckResult UploadService::check_parts(const std::string& name, JobId job_id,
                                            const PartCheck& check) const {
   if (check.parts.size() > kMaxCheckedPartCount ||
@@ -106,53 +124,54 @@ PartCheckResult UploadService::check_parts(const std::string& name, JobId job_id
         fmt::format("parts: expected at most {}, in ascending order", kMaxCheckedPartCount));
   const PartRange* previous = nullptr;
   for (const PartRange& part : check.parts) validate_next_part(std::exchange(previous, &part), part);
-  const std::optional<Job> job =
-      job_id == 0 ? find_job(node_.etcd, name) : read_job(node_.etcd, name, job_id);
-  if (!job) return {};
-  require_job_id(*job, job_id);
-  require_not_abandoned(*job);
-  if (job_id == 0) forget_legacy_upload(node_.etcd, *job);
-  return check_part_headers(node_, *job, check);
+  return serve_upload(name, job_id, [&](std::optional<Job> job) {
+    if (!job) job = job_id == 0 ? find_job(node_.etcd, name) : read_job(node_.etcd, name, job_id);
+    if (!job) return PartCheckResult();
+    require_job_id(*job, job_id);
+    require_not_abandoned(*job);
+    if (job_id == 0) forget_legacy_upload(node_.etcd, *job);
+    return check_part_headers(context_, *job, check);
+  });
 }
 
 UploadSession UploadService::begin_upload(const std::string& name, const PartRange& part,
                                           const BeginOptions& options) {
-  const JobKeys keys(name);
+  validate_job_name(name);
   validate_next_part(nullptr, part);
   const auto snapshot = node_.mirror.get_snapshot();
   if (const Job* known = snapshot->find_job(name);
       known == nullptr || known->record.state == JobState::kUploading)
     require_capacity_for_shape(part.shape, *node_.membership.get_view(), node_.config.initial_hosts.size());
-  JobRecord initial = make_new_record();
-  initial.records_symbol_names = options.is_checked;
-  const Job job = options.job_id == 0 ? find_or_create_job(node_.etcd, name, initial)
-                                      : read_job(node_.etcd, name, options.job_id);
-  require_job_id(job, options.job_id);
-  const std::string receipt_prefix = keys.get_receipt_prefix(part.first_state);
-  const TransactionResult result =
-      node_.etcd.commit_transaction({{keys.compare_exists(job)},
-                                     {make_get_range(receipt_prefix, receipt_prefix + '\xff', 1),
-                                      keys.make_activity_update(), make_delete(keys.upload_error)}});
-  if (!result.succeeded) throw JobNotFoundError(fmt::format("job {} was deleted during the upload", name));
-  require_not_abandoned(job);
-  UploadSession session{.job_id = job.id,
-                        .is_stored = job.record.state != JobState::kUploading,
-                        .hash_key = get_hash_key(job),
-                        .digest_formula = job.record.digest_formula};
-  if (!options.is_checked) {
-    const Job current_job = read_active_job(node_.etcd, name, job.id);
-    const PartCheckResult checked = check_part_headers(node_, current_job, {{part}});
-    if (!checked.conflict.empty()) throw JobConflictError(checked.conflict);
-    session.is_stored = checked.is_stored[0];
-  }
-  if (!session.is_stored) session.receipts = collect_receipts(job, part, !result.entries[0].empty());
-  return session;
+  return serve_upload(name, options.job_id, [&](std::optional<Job> job) {
+    if (!job && options.job_id != 0) job = read_job(node_.etcd, name, options.job_id);
+    if (!job) {
+      JobRecord initial = make_new_record();
+      initial.records_symbol_names = options.is_checked;
+      job = find_or_create_job(node_.etcd, name, initial);
+    }
+    require_job_id(*job, options.job_id);
+    require_not_abandoned(*job);
+    UploadSession session{.job_id = job->id,
+                          .is_stored = job->record.state != JobState::kUploading,
+                          .hash_key = get_hash_key(*job),
+                          .digest_formula = job->record.digest_formula};
+    // The creation was the latest write of all, so the job has nothing yet.
+    if (job->read_revision == job->create_revision) return session;
+    UploadReply reply = session.is_stored ? UploadReply() : coordinator_.run_action(*job, BeginPart{part});
+    if (!options.is_checked) {
+      const PartCheckResult checked = check_part_headers(context_, *job, {{part}});
+      if (!checked.conflict.empty()) throw JobConflictError(checked.conflict);
+      session.is_stored = checked.is_stored[0];
+    }
+    if (!session.is_stored) session.receipts = collect_receipts(*job, part, std::move(reply));
+    return session;
+  });
 }
 
 std::vector<SegmentReceipt> UploadService::collect_receipts(const Job& job, const PartRange& part,
-                                                            bool has_saved_receipts) {
-  std::vector<SegmentReceipt> candidates = receipt_log_.collect_receipts(job.id, part);
-  if (has_saved_receipts)
+                                                            UploadReply reply) const {
+  std::vector<SegmentReceipt> candidates = std::move(reply.unsaved_receipts);
+  if (reply.has_saved_receipts)
     std::ranges::move(read_saved_receipts(node_.etcd, job.name, part), std::back_inserter(candidates));
   std::vector<SegmentReceipt> receipts;
   std::vector<SegmentRef> segments;
@@ -205,28 +224,32 @@ SegmentReceipt UploadService::store_segment(const std::string& name, JobId job_i
        run_count,
        extra_patch_count},
       job.id, part.shape);
-  receipt_log_.add_receipt(job, part, receipt);
+  coordinator_.post_receipt(job, {part, receipt});
   return receipt;
+}
+
+void UploadService::store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols) const {
+  validate_job_symbols(symbols);
+  serve_upload(name, job_id, [&](const std::optional<Job>& mirrored) {
+    const Job job = mirrored ? *mirrored : read_active_job(node_.etcd, name, job_id);
+    if (coordinator_.run_action(job, FindParts{.symbol_hash = symbols.hash}).has_symbols) return;
+    const SegmentRef segment = write_symbol_segment(*stores_.open_store(job, Retention::kResult), symbols);
+    coordinator_.run_action(job, AddSymbols{symbols.hash, segment});
+  });
 }
 
 void UploadService::finish_parts(const std::string& name, const FinishOptions& options,
                                  std::span<const FinishedPart> parts) const {
   const PartList sorted = sort_parts(parts);
-  Job job = read_active_job(node_.etcd, name, options.job_id);
-  const NewParts selected = select_new_parts(node_, job, sorted, options.digest);
-  // Proves that the stored parts are those of this job, and gives the names that came with them.
-  job = read_active_job(node_.etcd, name, job.id);
-  const PartList& pending = selected.parts;
-  if (!pending.empty()) validate_part_count(name, selected.stored_count + pending.size());
-  if (check_symbol_names(node_, job, options.symbol_hash, pending.empty() && is_whole_input(sorted)) &&
-      pending.empty())
-    record_parts(job, {}, options.symbol_hash);
-  for (auto first = pending.begin(); first != pending.end();) {
-    const auto end = std::ranges::next(first, kPartsPerTransaction, pending.end());
-    record_parts(job, PartList(std::exchange(first, end), end), options.symbol_hash);
-  }
-  if (options.is_legacy_client && is_whole_input(sorted))
-    record_legacy_upload(node_.etcd, job, options.symbol_hash);
+  JobId job_id = options.job_id;
+  RecordMap records;
+  serve_upload(name, job_id, [&](const std::optional<Job>& mirrored) {
+    Job job = mirrored ? *mirrored : read_active_job(node_.etcd, name, job_id);
+    job_id = job.id;
+    record_parts(job, sorted, options, records);
+    if (options.is_legacy_client && is_whole_input(sorted))
+      record_legacy_upload(node_.etcd, job, options.symbol_hash);
+  });
 }
 
 RowHashKey UploadService::get_hash_key(const Job& job) {
@@ -243,15 +266,18 @@ void UploadService::assemble_records(const Job& job, const PartList& parts, Reco
   const auto store = stores_.open_store(job, Retention::kInput);
   std::vector<std::pair<PartRecord*, std::future<SegmentRef>>> writes;
   std::vector<SegmentRef> references;
+  std::vector<PartRecord*> new_records;
   for (const FinishedPart* part : parts) {
     if (records.contains(part->range.first_state)) continue;
     PartRecord& record = records[part->range.first_state] = assemble_part(*part, job.id);
+    new_records.push_back(&record);
     std::ranges::transform(record.segments, std::back_inserter(references), &DatasetSegment::segment);
     if (record.segments.size() == 1) continue;
     const Dataset segments = std::exchange(record.segments, {});
     writes.emplace_back(&record,
                         store->put_segment(Bytes(std::as_bytes(std::span(segments))), Retention::kInput));
   }
+  write_members(*store, new_records);
   for (auto& [record, write] : writes) record->manifest = write.get();
   // A removal cannot wait for a segment whose receipt only the client has.
   if (std::ranges::none_of(node_.membership.get_view()->nodes,
@@ -265,31 +291,26 @@ void UploadService::assemble_records(const Job& job, const PartList& parts, Reco
     throw UnavailableError("segments of this upload are unreadable without nodes that are down; start them");
 }
 
-void UploadService::record_parts(Job job, const PartList& parts, const std::string& symbol_hash) const {
-  const JobKeys keys(job.name);
-  const auto deadline = Clock::now() + kContentionTimeout;
-  RecordMap records;
-  for (int max_pause = 2; Clock::now() < deadline;
-       max_pause = std::min(2 * max_pause, kMaxContentionPauseMilliseconds)) {
-    NewParts selected = select_new_parts(node_, job, parts, std::nullopt);
-    job = read_active_job(node_.etcd, job.name, job.id);
-    Transaction transaction{std::move(selected.is_current), {keys.make_activity_update()}};
-    transaction.conditions.push_back(keys.compare_unchanged(job));
-    // If it was sealed after the parts were read, the next iteration finds parts that leave no gap.
-    if (job.record.state != JobState::kUploading && !selected.parts.empty()) continue;
-    if (check_symbol_names(node_, job, symbol_hash, selected.parts.empty() && is_whole_input(parts)))
-      add_symbol_assignment(node_.etcd, job, symbol_hash, transaction);
-    if (!selected.parts.empty()) validate_part_count(job.name, selected.stored_count + selected.parts.size());
-    assemble_records(job, selected.parts, records);
-    for (const FinishedPart* part : selected.parts) {
-      transaction.on_success.push_back(make_put(keys.get_part_key(part->range.get_end_state()),
-                                                encode_record(records.at(part->range.first_state))));
-      transaction.on_success.push_back(make_delete_prefix(keys.get_receipt_prefix(part->range.first_state)));
-    }
-    if (node_.etcd.commit_transaction(transaction).succeeded) return;
-    std::this_thread::sleep_for(std::chrono::milliseconds(absl::Uniform(absl::BitGen(), 0, max_pause)));
-  }
-  throw HttpError(http_status::kTooManyRequests, "other uploads keep adding parts next to these");
+void UploadService::record_parts(Job& job, const PartList& parts, const FinishOptions& options,
+                                 RecordMap& records) const {
+  const NewParts selected = select_new_parts(context_, job, parts, options.digest);
+  const bool is_sealed = job.record.state != JobState::kUploading;
+  // Proves that the stored parts are those of this job. For an uploading job, AddParts does.
+  if (is_sealed) job = read_active_job(node_.etcd, job.name, job.id);
+  if (!selected.parts.empty()) validate_part_count(job.name, selected.stored_count + selected.parts.size());
+  const bool adds_names =
+      check_symbol_names(node_, job, options.symbol_hash, selected.parts.empty() && is_whole_input(parts));
+  if (is_sealed && !adds_names && selected.parts.empty()) return;
+  if (adds_names && !coordinator_.run_action(job, FindParts{.symbol_hash = options.symbol_hash}).has_symbols)
+    require_stored_symbols(node_.etcd, job, options.symbol_hash);
+  assemble_records(job, selected.parts, records);
+  auto part = selected.parts.begin();
+  do {
+    AddParts addition{.symbol_hash = options.symbol_hash};
+    for (; part != selected.parts.end() && addition.parts.size() < kMaxCheckedPartCount; ++part)
+      addition.parts.push_back(records.at((*part)->range.first_state));
+    coordinator_.run_action(job, std::move(addition));
+  } while (part != selected.parts.end());
 }
 
 }  // namespace dfamin

@@ -2,8 +2,6 @@
 
 #include "api/job_service.h"
 #include "job/transfer/input_comparison.h"
-#include "job/transfer/receipt_log.h"
-#include "job/transfer/request_stores.h"
 
 namespace dfamin {
 
@@ -11,12 +9,13 @@ namespace dfamin {
 class UploadService {
  public:
   UploadService(const NodeContext& node, RequestStores& stores)
-      : node_(node), stores_(stores), receipt_log_(node) {}
+      : node_(node), stores_(stores), coordinator_(node) {}
 
   PartCheckResult check_parts(const std::string& name, JobId job_id, const PartCheck& check) const;
   UploadSession begin_upload(const std::string& name, const PartRange& part, const BeginOptions& options);
   SegmentReceipt store_segment(const std::string& name, JobId job_id, const PartRange& part,
                                std::uint64_t checksum, Bytes segment);
+  void store_symbols(const std::string& name, JobId job_id, const JobSymbols& symbols) const;
   void finish_parts(const std::string& name, const FinishOptions& options,
                     std::span<const FinishedPart> parts) const;
 
@@ -24,19 +23,24 @@ class UploadService {
   /// By first state.
   using RecordMap = std::map<StateNumber, PartRecord>;
 
+  /// Returns the job from the mirror, which may be stale, if that is uploading and accepts `job_id`.
+  std::optional<Job> find_mirrored_upload(const std::string& name, JobId job_id) const;
+  /// Returns the result of `serve` for the result of find_mirrored_upload. While that throws JobChangedError,
+  /// repeats it for no job, so that it reads one from etcd.
+  auto serve_upload(const std::string& name, JobId job_id, auto serve) const;
   /// Returns the receipts of earlier uploads of `part`, if their segments are readable.
   std::vector<SegmentReceipt> collect_receipts(const Job& job, const PartRange& part,
-                                               bool has_saved_receipts);
+                                               UploadReply reply) const;
   RowHashKey get_hash_key(const Job& job);
-  /// Adds those of `parts` that `records` lacks, with durable manifests.
+  /// Adds those of `parts` that `records` lacks, with durable manifests and member lists.
   void assemble_records(const Job& job, const PartList& parts, RecordMap& records) const;
-  /// Adds `parts`, which fit one transaction, and the symbol names, unless other requests add equal ones
-  /// first.
-  void record_parts(Job job, const PartList& parts, const std::string& symbol_hash) const;
+  /// Adds the new ones of `parts`, and the symbol names. `records` are those of earlier attempts.
+  void record_parts(Job& job, const PartList& parts, const FinishOptions& options, RecordMap& records) const;
 
   NodeContext node_;
   RequestStores& stores_;
-  ReceiptLog receipt_log_;
+  UploadCoordinator coordinator_;
+  const UploadContext context_{node_, stores_, coordinator_};
   std::mutex mutex_;                       ///< Guards `hash_keys_`.
   std::map<JobId, RowHashKey> hash_keys_;  ///< A cache.
 };

@@ -14,6 +14,7 @@ inline constexpr MethodId kPingMethod = 300;          ///< Empty request and rep
 inline constexpr MethodId kWorkerReportMethod = 301;  ///< ReportRequest to WorkerReport.
 inline constexpr MethodId kNodeStatusMethod = 302;    ///< Empty request to NodeStatus.
 inline constexpr MethodId kSurveyMethod = 303;        ///< Node IDs to the unreachable ones among them.
+inline constexpr MethodId kUploadMethod = 304;        ///< UploadRequest to UploadReply.
 
 /// Of the monotonic clock.
 inline double get_clock_seconds() {
