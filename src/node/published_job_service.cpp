@@ -14,23 +14,6 @@ using nlohmann::json;
 constexpr int kMaxAttemptCount = 5;
 constexpr const char* kRestorationMessage = "the records of the jobs are being restored in etcd";
 
-/// What an answer says about the job of its request.
-struct Claim {
-  JobId job_id = 0;  ///< 0 if there is no such job.
-  RecordStage min_stage = RecordStage::kUploading;
-  RecordStage max_stage = RecordStage::kDeleted;
-  std::optional<Revision> status_revision;
-  bool is_queued = false;
-
-  bool has_same_job(const PublicationResult& published) const {
-    return job_id == published.job_id && min_stage <= published.stage && published.stage <= max_stage;
-  }
-  /// Returns the lowest `status_revision` that includes `published`.
-  Revision get_required_revision(const PublicationResult& published) const {
-    return std::max(published.job_revision, is_queued ? published.latest_change_revision : 0);
-  }
-};
-
 /// Such an answer comes from a linearizable read that two etcd members have confirmed.
 template <typename Answer>
 std::optional<Claim> make_claim(const Answer& /*answer*/) {
@@ -59,12 +42,15 @@ std::optional<Claim> make_claim(const UploadSession& session) {
 struct Outcome {
   std::optional<Claim> claim;
   std::exception_ptr refusal;  ///< An error that depends on the job's records.
+  bool is_not_found = false;
 };
 
 using ClaimingOperation = std::function<std::optional<Claim>()>;
 
 Outcome run_operation(const ClaimingOperation& operation) try {
   return {operation()};
+} catch (const JobNotFoundError&) {
+  return {.refusal = std::current_exception(), .is_not_found = true};
 } catch (const InvalidInputError&) {
   return {.refusal = std::current_exception()};
 } catch (const JobRefusedError&) {
@@ -129,14 +115,14 @@ class PublishedJobService : public JobService {
 
   json get_status(const std::string& name) override {
     return get_published_answer(
-        name, [&] { return service_->get_status(name); }, Access::kRead);
+        name, [&] { return service_->get_status(name); }, Access::kStatus);
   }
 
   json wait_for_status(const std::string& name, std::int64_t revision,
                        std::chrono::milliseconds timeout) override {
     return get_published_answer(
         name, [&] { return service_->wait_for_status(name, revision, std::exchange(timeout, {})); },
-        Access::kRead);
+        Access::kStatus);
   }
 
   json list_jobs() override {
@@ -187,11 +173,11 @@ class PublishedJobService : public JobService {
   bool is_coordinator() const override { return service_->is_coordinator(); }
 
  private:
-  enum class Access : std::uint8_t { kRead, kWrite };
+  enum class Access : std::uint8_t { kStatus, kOther };
 
   template <typename Operation>
   std::invoke_result_t<Operation> get_published_answer(const std::string& name, const Operation& operation,
-                                                       Access access = Access::kWrite) {
+                                                       Access access = Access::kOther) {
     std::invoke_result_t<Operation> answer{};
     run_until_published(
         name, [&] { return make_claim(answer = operation()); }, access);
@@ -203,7 +189,7 @@ class PublishedJobService : public JobService {
       operation();
       return std::nullopt;
     };
-    run_until_published(name, run_without_claim, Access::kWrite);
+    run_until_published(name, run_without_claim, Access::kOther);
   }
 
   /// Calls `operation`, which must be idempotent, and then publishes the job. Repeats both if the answer is
@@ -213,9 +199,10 @@ class PublishedJobService : public JobService {
     PublicationResult first_result;
     for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
       const Revision known_revision = publications_.get_known_revision();
-      const auto [claim, refusal] = run_operation(operation);
+      auto [claim, refusal, is_not_found] = run_operation(operation);
+      if (access == Access::kStatus && is_not_found) claim = Claim{};
       PublicationDemand demand{{name}};
-      if (access == Access::kRead && claim) {
+      if (access == Access::kStatus && !refusal) {
         if (attempt == 0) {
           demand.sufficient_head_revision = find_sufficient_head_revision(name, *claim);
         } else if (claim->has_same_job(first_result) &&
@@ -225,8 +212,7 @@ class PublishedJobService : public JobService {
       }
       const PublicationResult result = publications_.await_publication(std::move(demand));
       if (attempt == 0) first_result = result;
-      if (result.restoration_revision <= known_revision &&
-          (!claim || is_valid(*claim, first_result, result))) {
+      if (is_answer_published(claim, known_revision, first_result, result)) {
         if (refusal) std::rethrow_exception(refusal);
         return;
       }
@@ -250,12 +236,6 @@ class PublishedJobService : public JobService {
     if (publications_.await_publication({{name}}).restoration_revision > known_revision)
       throw UnavailableError(kRestorationMessage);
     std::rethrow_exception(outcome.refusal);
-  }
-
-  static bool is_valid(const Claim& claim, const PublicationResult& first_result,
-                       const PublicationResult& latest_result) {
-    return claim.has_same_job(latest_result) &&
-           (!claim.status_revision || *claim.status_revision >= claim.get_required_revision(first_result));
   }
 
   /// The progress of a queued or ended job is constant, so its head tells whether it is published.

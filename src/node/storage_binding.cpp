@@ -1,28 +1,42 @@
 #include "node/storage_binding.h"
 
+#include <thread>
+
 #include "cluster/membership/outage_timers.h"
-#include "job/records/job_lifecycle.h"
+#include "job/publication/publication_client.h"
+#include "job/publication/stored_job_keys.h"
 
 namespace dfamin {
 namespace {
 
-constexpr const char* kPlacementKey = "mirrored/storage/placement";
-static_assert(std::string_view(kPlacementKey).starts_with(kMirroredPrefix));
+/// The version while etcd has another log than the published one. No swap succeeds from it.
+constexpr std::int64_t kUnpublishedVersion = -1;
+constexpr std::chrono::milliseconds kPollInterval{10};
 
 }  // namespace
 
 PlacementRegister::Snapshot EtcdPlacementRegister::load_value() {
   const auto mirror = membership_.get_mirror();
-  const auto entry = mirror->get_entries().find(kPlacementKey);
-  if (entry == mirror->get_entries().end()) return {};
-  return {entry->second.value, entry->second.mod_revision};
+  const auto get_entry = [&](const char* key) {
+    return mirror->get_entries().contains(key) ? mirror->get_entries().at(key) : KeyValue();
+  };
+  const KeyValue latest = get_entry(kPlacementKey);
+  const KeyValue published = get_entry(kPublishedPlacementKey);
+  return {published.value, latest.value == published.value ? latest.mod_revision : kUnpublishedVersion};
 }
 
 bool EtcdPlacementRegister::compare_and_swap(std::int64_t expected_version, const std::string& value) {
-  return membership_.get_etcd()
-      .commit_transaction(
-          {{compare_mod_revision(kPlacementKey, expected_version)}, {make_put(kPlacementKey, value)}})
-      .succeeded;
+  if (expected_version == kUnpublishedVersion ||
+      !membership_.get_etcd()
+           .commit_transaction(
+               {{compare_mod_revision(kPlacementKey, expected_version)}, {make_put(kPlacementKey, value)}})
+           .succeeded)
+    return false;
+  for (const auto deadline = Clock::now() + kPublicationTimeout; load_value().value != value;) {
+    if (Clock::now() >= deadline) throw UnavailableError("its new version is not published yet");
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
 }
 
 StorageOptions make_storage_options(const NodeConfig& config) {
@@ -40,17 +54,6 @@ std::vector<StorageMember> list_storage_members(const ClusterView& view) {
     members.push_back({node_id, node.address.host, node.zone, node.alive, node.removed,
                        node.registration_revision, node.drained, node.retired});
   return members;
-}
-
-EndedJobs list_ended_jobs(std::span<const KeyValue> records, std::span<const KeyValue> tombstones) {
-  EndedJobs ended;
-  for (const KeyValue& entry : records) {
-    const Job job = decode_job(entry);
-    if (job.record.has_ended())
-      (job.record.state == JobState::kComplete ? ended.complete_ids : ended.discarded_ids).insert(job.id);
-  }
-  for (const KeyValue& entry : tombstones) ended.discarded_ids.insert(decode_tombstone_id(entry.key));
-  return ended;
 }
 
 }  // namespace dfamin

@@ -5,7 +5,7 @@
 
 namespace dfamin {
 
-/// Reads the mirror, and writes to etcd.
+/// Reads the mirror, and writes to etcd. Only a published value is loaded, and a swap waits for that.
 class EtcdPlacementRegister : public PlacementRegister {
  public:
   explicit EtcdPlacementRegister(Membership& membership) : membership_(membership) {}
@@ -20,8 +20,5 @@ class EtcdPlacementRegister : public PlacementRegister {
 StorageOptions make_storage_options(const NodeConfig& config);
 
 std::vector<StorageMember> list_storage_members(const ClusterView& view);
-
-/// `records` are entries under kRecordPrefix, and `tombstones` under kTombstonePrefix.
-EndedJobs list_ended_jobs(std::span<const KeyValue> records, std::span<const KeyValue> tombstones);
 
 }  // namespace dfamin

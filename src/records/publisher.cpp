@@ -100,7 +100,8 @@ std::set<JobId> Publisher::read_database(DatabaseQuery query, std::set<JobId> jo
     if (!reading.omitted_prefixes.empty() && known->header.generation != generation_) continue;
     records_.merge_job(reading.job, changes);
     const JobReading*& chosen = readings[header.id];
-    if (chosen == nullptr || header.stage > chosen->job.header.stage) chosen = &reading;
+    // A job that etcd has beside its tombstone must be erased.
+    if (chosen == nullptr || is_deleted(chosen->job)) chosen = &reading;
   }
   add_step(base_digest, std::move(changes));
   for (const auto& [job_id, reading] : readings) {
@@ -313,6 +314,25 @@ bool Publisher::finish_round() {
     database_.restore_placement(records_.get_placement(), *outdated_placement_revision_);
   for (const auto& [job_id, restoration] : restorations_) database_.restore_job(restoration);
   return false;
+}
+
+const StoredJob* Publisher::find_job(const std::string& name) const {
+  for (const JobId job_id : records_.list_job_ids(name)) {
+    if (!unadopted_ids_.contains(job_id)) return records_.find_job(job_id);
+  }
+  return nullptr;
+}
+
+PublicationResult Publisher::make_result(const std::string& job_name) const {
+  PublicationResult result{read_revision_, restoration_revision_};
+  const StoredJob* job = find_job(job_name);
+  if (job == nullptr) return result;
+  result.job_id = job->header.id;
+  result.stage = job->header.stage;
+  const auto progress = job->entries.find(kProgressKey);
+  result.job_revision =
+      std::max(job->header.revision, progress == job->entries.end() ? 0 : progress->second.revision);
+  return result;
 }
 
 bool Publisher::change_members(const std::set<NodeId>& members) {

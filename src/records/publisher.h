@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "records/answer_check.h"
 #include "records/publication_messages.h"
 #include "records/record_database.h"
 
@@ -60,8 +61,10 @@ class Publisher {
   std::map<NodeId, PublishStatus> list_refusals() const;
   /// Of etcd at the read of this round.
   Revision get_read_revision() const { return read_revision_; }
-  /// Answers that were read from etcd before this revision may lack adopted records.
-  Revision get_restoration_revision() const { return restoration_revision_; }
+  /// Returns null if no job has `name`, apart from unadopted ones.
+  const StoredJob* find_job(const std::string& name) const;
+  /// Requires that the last round has completed a publication. The result has no `latest_change_revision`.
+  PublicationResult make_result(const std::string& job_name) const;
   /// Jobs that etcd lacks, and whose segments the placement log cannot locate.
   const std::set<JobId>& get_unadopted_ids() const { return unadopted_ids_; }
 

@@ -35,6 +35,7 @@ using StoredEntries = std::map<std::string, StoredValue>;
 
 /// The entry that the JobHeader describes. Every job has it, unless it is deleted.
 inline constexpr const char* kHeadKey = "record";
+inline constexpr const char* kProgressKey = "progress";
 
 struct JobHeader {
   JobId id = 0;

@@ -13,7 +13,9 @@
 #include "job/records/checkpoint_store.h"
 #include "job/records/manifests.h"
 #include "job/records/part_table.h"
+#include "records/record_file.h"
 #include "storage/fragment_record.h"
+#include "tests/records/sample_records.h"
 #include "tests/support/temporary_directory.h"
 
 namespace dfamin {
@@ -236,6 +238,21 @@ TEST_F(GoldenTest, JobRecords) {
   check_json_record("progress-record",
                     ProgressRecord{.checkpoint = kSegment, .current = {Phase::kOutput, 2}});
   check_json_record("part-record", PartRecord{.range = {kShape, 1, 2}, .checksum = 42, .manifest = kSegment});
+}
+
+TEST_F(GoldenTest, RecordFile) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "log";
+  RecordFile file(directory.get_path());
+  const std::uint64_t digest = save_sample_changes(file).back();
+  const Bytes encoded = copy_bytes(read_file(path));
+  expect_unchanged("record-file", read_version(ByteSpan(encoded).subspan(sizeof(std::uint32_t))), encoded);
+  for (const Bytes& golden : read_all_versions("record-file")) {
+    write_file_atomically(path, view_as_text(golden));
+    const StoreContent content = RecordFile(directory.get_path()).load_content();
+    EXPECT_EQ(content.state, (StoreState{{20, 22}, true}));
+    EXPECT_EQ(content.records.get_digest(), digest);
+  }
 }
 
 TEST_F(GoldenTest, StateFile) {

@@ -3,7 +3,6 @@
 #include <future>
 
 #include "api/job_service.h"
-#include "node/storage_binding.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace dfamin {
@@ -28,9 +27,11 @@ class JobLifecycleTest : public ClusterTest {
     return job;
   }
 
-  EndedJobs read_ended_jobs() {
-    return list_ended_jobs(get_client().get_prefix(kRecordPrefix).entries,
-                           get_client().get_prefix(kTombstonePrefix).entries);
+  std::vector<JobId> list_tombstone_ids() {
+    std::vector<JobId> job_ids;
+    for (const KeyValue& entry : get_client().get_prefix(kTombstonePrefix).entries)
+      job_ids.push_back(decode_tombstone_id(entry.key));
+    return job_ids;
   }
 };
 
@@ -50,7 +51,7 @@ TEST_F(JobLifecycleTest, CreationReplacesOnlyAJobThatWasNeverSealed) {
   set_state(create_job(get_client(), kName, 9), JobState::kQueued);
   EXPECT_THROW(create_job(get_client(), kName, 10), JobConflictError);
   EXPECT_EQ(read_job(get_client(), kName).id, 9);
-  EXPECT_THAT(read_ended_jobs().discarded_ids, ElementsAre(7, 8));
+  EXPECT_THAT(list_tombstone_ids(), ElementsAre(7, 8));
 }
 
 TEST_F(JobLifecycleTest, DelayedCreationReplacesNothing) {
@@ -93,7 +94,7 @@ TEST_F(JobLifecycleTest, RecordOfAnEarlierReleaseKeepsItsIdWhenItIsWrittenAgain)
   const Job restored = read_job(get_client(), kName, job_id);
   EXPECT_EQ(restored.get_creation_key(), job.get_creation_key());
   EXPECT_TRUE(erase_job(get_client(), restored));
-  EXPECT_THAT(read_ended_jobs().discarded_ids, ElementsAre(job_id));
+  EXPECT_THAT(list_tombstone_ids(), ElementsAre(job_id));
 }
 
 TEST_F(JobLifecycleTest, JobsAreListedInOrderOfCreation) {
@@ -109,23 +110,22 @@ TEST_F(JobLifecycleTest, DelayedDeletionSparesALaterJob) {
   const Job first = create_job(get_client(), kName, 7);
   create_job(get_client(), kName, 8);
   EXPECT_FALSE(erase_job(get_client(), first));
-  EXPECT_THAT(read_ended_jobs().discarded_ids, ElementsAre(7));
+  EXPECT_THAT(list_tombstone_ids(), ElementsAre(7));
 }
 
-TEST_F(JobLifecycleTest, OnlyARecordEndsAJob) {
+TEST_F(JobLifecycleTest, OnlyAnIdWithoutARecordGetsATombstoneOnRequest) {
   create_job(get_client(), "uploading", 1);
   set_state(create_job(get_client(), "complete", 2), JobState::kComplete);
   set_state(create_job(get_client(), "failed", 3), JobState::kFailed);
   erase_job(get_client(), create_job(get_client(), "deleted", 4));
   create_job(get_client(), "forgotten", 5);
   get_client().commit_transaction({.on_success = JobKeys("forgotten").make_deletions()});
-  EXPECT_THAT(read_ended_jobs().complete_ids, ElementsAre(2));
-  EXPECT_THAT(read_ended_jobs().discarded_ids, ElementsAre(3, 4));
+  EXPECT_THAT(list_tombstone_ids(), ElementsAre(4));
   EXPECT_THAT(find_unrecorded_ids(get_client(), {1, 2, 3, 4, 5}), ElementsAre(5));
 
   EXPECT_THROW(erase_unrecorded_id(get_client(), 2), JobConflictError);
   for (int repetition = 0; repetition < 2; ++repetition) erase_unrecorded_id(get_client(), 5);
-  EXPECT_THAT(read_ended_jobs().discarded_ids, ElementsAre(3, 4, 5));
+  EXPECT_THAT(list_tombstone_ids(), ElementsAre(4, 5));
   EXPECT_THAT(find_unrecorded_ids(get_client(), {5}), IsEmpty());
 }
 

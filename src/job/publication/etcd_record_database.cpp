@@ -177,7 +177,9 @@ void EtcdRecordDatabase::read_prefix(const KeyMapping& prefix, std::size_t key_c
     new_count += known == nullptr || !known->entries.contains(key) ? 1 : 0;
     reading.job.entries[key] = {std::min(entry.mod_revision, latest_revision_), std::move(entry.value)};
   };
-  if (known_count > 0 && known_count < key_count && key_count - known_count <= kMaxChangeCount) {
+  // During an upload, equal counts could also mean that etcd has lost one key and gained another.
+  if (known_count > 0 && known_count <= key_count && key_count - known_count <= kMaxChangeCount &&
+      (known_count < key_count || known->header.stage == RecordStage::kUploading)) {
     RangeResult changes = etcd_.get_changes(prefix.etcd_key, known_revision, {});
     latest_revision_ = std::max(latest_revision_, changes.revision);
     for (KeyValue& entry : changes.entries) add_entry(std::move(entry));

@@ -4,7 +4,7 @@
 #include <atomic>
 
 #include "job/node_context.h"
-#include "records/stored_records.h"
+#include "records/answer_check.h"
 
 namespace dfamin {
 
@@ -16,21 +16,11 @@ inline constexpr MethodId kListRecordProblemsMethod = 212;  ///< Empty request t
 inline constexpr std::chrono::seconds kPublicationTimeout{3};
 
 struct PublicationDemand {
-  std::vector<std::string> job_names;
+  std::vector<std::string> job_names;  ///< The PublicationResult describes the first.
   /// If not 0, the one job is not read from etcd if its stored head has at least this revision.
   Revision sufficient_head_revision = 0;
   bool compares_all_jobs = false;
   Revision fencing_token = 0;  ///< Of the coordinator that the sender knows. await_publication sets it.
-};
-
-struct PublicationResult {
-  Revision read_revision = 0;
-  Revision restoration_revision = 0;    ///< An earlier read of etcd may lack an adopted record.
-  Revision latest_change_revision = 0;  ///< Of any job's head or tombstone.
-  // These describe the published job with the first of the names.
-  JobId job_id = 0;  ///< 0 if there is none.
-  RecordStage stage = RecordStage::kDeleted;
-  Revision job_revision = 0;  ///< The higher of those of its head and its progress.
 };
 
 /// Thread-safe.

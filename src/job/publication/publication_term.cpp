@@ -62,11 +62,7 @@ void PublicationTerm::publish_records(std::span<const PublicationDemand> demands
         throw UnavailableError(describe_missing_majority());
       wakeup_->wait_until(Clock::now() + kMaxWaitInterval);
     }
-    if (publisher_.has_majority() && publisher_.finish_round()) {
-      announced_placement_digest_ =
-          std::exchange(published_placement_digest_, publisher_.get_records().get_placement_digest());
-      return;
-    }
+    if (publisher_.has_majority() && publisher_.finish_round()) return;
   }
   throw UnavailableError(fmt::format("etcd still lacks records after {} rounds of adoption", kMaxRoundCount));
 }
@@ -74,9 +70,7 @@ void PublicationTerm::publish_records(std::span<const PublicationDemand> demands
 bool PublicationTerm::has_new_placement() const {
   const auto mirror = node_.membership.get_mirror();
   const auto entry = mirror->get_entries().find(kPlacementKey);
-  return announced_placement_digest_ != published_placement_digest_ ||
-         (entry != mirror->get_entries().end() &&
-          entry->second.mod_revision > publisher_.get_read_revision());
+  return entry != mirror->get_entries().end() && entry->second.mod_revision > publisher_.get_read_revision();
 }
 
 void PublicationTerm::exchange_messages() { exchange_.exchange_messages(receivers_); }
@@ -84,7 +78,7 @@ void PublicationTerm::exchange_messages() { exchange_.exchange_messages(receiver
 void PublicationTerm::add_demand(const PublicationDemand& demand, PublicationScope& scope) const {
   scope.compares_all_jobs |= demand.compares_all_jobs;
   for (const std::string& name : demand.job_names) {
-    const StoredJob* job = find_job(name);
+    const StoredJob* job = publisher_.find_job(name);
     if (demand.sufficient_head_revision == 0 || job == nullptr ||
         job->header.revision < demand.sufficient_head_revision)
       scope.query.job_names.insert(name);
@@ -134,24 +128,18 @@ bool PublicationTerm::has_cluster_record_changed() const {
   return stored_entry != stored.end();
 }
 
-const StoredJob* PublicationTerm::find_job(const std::string& name) const {
-  for (const JobId job_id : publisher_.get_records().list_job_ids(name)) {
-    if (!publisher_.get_unadopted_ids().contains(job_id)) return publisher_.get_records().find_job(job_id);
-  }
-  return nullptr;
+PublicationResult PublicationTerm::make_result(const PublicationDemand& demand) const {
+  PublicationResult result = publisher_.make_result(demand.job_names.empty() ? "" : demand.job_names[0]);
+  result.latest_change_revision = database_.get_latest_change_revision();
+  return result;
 }
 
-PublicationResult PublicationTerm::make_result(const PublicationDemand& demand) const {
-  PublicationResult result{publisher_.get_read_revision(), publisher_.get_restoration_revision(),
-                           database_.get_latest_change_revision()};
-  const StoredJob* job = demand.job_names.empty() ? nullptr : find_job(demand.job_names[0]);
-  if (job == nullptr) return result;
-  result.job_id = job->header.id;
-  result.stage = job->header.stage;
-  const auto progress = job->entries.find(kProgressEntryKey);
-  result.job_revision =
-      std::max(job->header.revision, progress == job->entries.end() ? 0 : progress->second.revision);
-  return result;
+void PublicationTerm::announce_placement() {
+  const auto mirror = node_.membership.get_mirror();
+  const auto announced = mirror->get_entries().find(kPublishedPlacementKey);
+  const std::string& log = publisher_.get_records().get_placement().encoded_log;
+  if (log.empty() || (announced != mirror->get_entries().end() && announced->second.value == log)) return;
+  node_.etcd.commit_transaction({{coordinator_.get_fence()}, {make_put(kPublishedPlacementKey, log)}});
 }
 
 bool PublicationTerm::advance_members() {

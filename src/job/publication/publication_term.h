@@ -23,12 +23,14 @@ class PublicationTerm {
   void publish_records(std::span<const PublicationDemand> demands, bool is_periodic,
                        const std::stop_token& stop_token);
 
-  // These two require that publish_records has just returned.
+  // These three require that publish_records has just returned.
   PublicationResult make_result(const PublicationDemand& demand) const;
+  /// Updates kPublishedPlacementKey.
+  void announce_placement();
   /// Advances the member list. Returns whether the next publication should follow at once.
   bool advance_members();
 
-  /// Whether the nodes have yet to learn that the latest placement log is published.
+  /// Whether the placement log has changed since the last read. The nodes wait for its publication.
   bool has_new_placement() const;
 
   /// Lets the nodes outside the majority catch up. Does not block.
@@ -42,7 +44,6 @@ class PublicationTerm {
   void add_demand(const PublicationDemand& demand, PublicationScope& scope) const;
   void add_periodic_reads(PublicationScope& scope);
   bool has_cluster_record_changed() const;
-  const StoredJob* find_job(const std::string& name) const;
   std::string describe_missing_majority() const;
 
   const NodeContext node_;
@@ -54,8 +55,6 @@ class PublicationTerm {
   std::set<NodeId> receivers_;
   std::uint64_t periodic_count_ = 0;
   Revision compared_change_revision_ = 0;
-  std::uint64_t published_placement_digest_ = 0;
-  std::uint64_t announced_placement_digest_ = 0;  ///< That of the publication before.
 };
 
 }  // namespace dfamin

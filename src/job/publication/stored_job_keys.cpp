@@ -5,7 +5,6 @@
 #include <bit>
 
 #include "base/hash.h"
-#include "base/serialization.h"
 #include "job/records/job_lifecycle.h"
 #include "storage/placement_log.h"
 
@@ -41,7 +40,7 @@ std::string make_restored_head(const std::string& value) {
 
 std::vector<KeyMapping> list_stored_keys(const JobKeys& keys) {
   return {{kHeadKey, keys.record},
-          {kProgressEntryKey, keys.progress},
+          {kProgressKey, keys.progress},
           {"hash-key", keys.hash_key},
           {"symbol-hash", keys.symbol_hash},
           {"refused-input", keys.refused_input},
@@ -115,9 +114,9 @@ std::vector<std::vector<Operation>> make_import_operations(const StoredJob& job)
 
 PlacementRecord decode_placement(const KeyValue& entry) {
   PlacementRecord placement{.encoded_log = entry.value};
-  ByteReader reader(view_as_bytes(entry.value).subspan(4));
+  const storage::PlacementLog log(entry.value);
   std::uint64_t digest = 0;
-  for (const storage::PlacementEvent& event : reader.read_array<std::vector<storage::PlacementEvent>>()) {
+  for (const storage::PlacementEvent& event : log.get_events()) {
     for (const std::uint32_t word : std::bit_cast<std::array<std::uint32_t, sizeof event / 4>>(event))
       digest = mix_bits(digest ^ word);
     placement.versions.resize(event.version);

@@ -9,9 +9,10 @@
 namespace dfamin {
 
 inline constexpr const char* kPlacementKey = "mirrored/storage/placement";
+/// A copy of the latest published value of kPlacementKey. The nodes store and move fragments only by this
+/// log.
+inline constexpr const char* kPublishedPlacementKey = "mirrored/storage/published-placement";
 static_assert(std::string_view(kPlacementKey).starts_with(kMirroredPrefix));
-
-inline constexpr const char* kProgressEntryKey = "progress";
 
 /// An etcd key of a job, or a prefix of such keys, and what replaces it in StoredEntries.
 struct KeyMapping {

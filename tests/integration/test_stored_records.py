@@ -1,0 +1,188 @@
+"""Every member stores the job records, so what all etcd databases lose is adopted. See docs/records.md."""
+
+import base64
+import json
+import shutil
+import signal
+import time
+
+import pytest
+from local_cluster import wait_until
+from machine_cluster import MachineCluster
+from pause_points import JobPause
+from test_cluster_history import assert_downloads, complete_job
+
+HEAD = "mirrored/job/job"
+PROGRESS = "scrubbed/job/progress/job"
+PARTS = "job/part/job/"
+TOMBSTONES = "job/tombstone/"
+PLACEMENT = "mirrored/storage/placement"
+MEMBERS = "scrubbed/cluster/members"
+CHECKSUM_LENGTH = 16
+RESULT_RETENTION = "2"  # The second field of the name of a pack.
+
+
+def make_range(prefix):
+    return {"key": base64.b64encode(prefix.encode()).decode(),
+            "range_end": base64.b64encode(prefix.encode() + b"~").decode()}
+
+
+def read_entries(cluster, prefix):
+    reply = wait_until(lambda: cluster.call_etcd(min(cluster.processes), "kv/range", make_range(prefix)))
+    return [{"key": entry["key"], "value": entry["value"]} for entry in reply.get("kvs", [])]
+
+
+def read_members(cluster):
+    entries = read_entries(cluster, MEMBERS)
+    return entries and json.loads(base64.b64decode(entries[0]["value"])[:-CHECKSUM_LENGTH])
+
+
+def damage_all_databases(cluster, lost_prefixes=(), old_entries=()):
+    operations = [*({"request_delete_range": make_range(prefix)} for prefix in lost_prefixes),
+                  *({"request_put": entry} for entry in old_entries)]
+    assert cluster.call_etcd(min(cluster.processes), "kv/txn", {"success": operations})
+
+
+def list_packs(cluster):
+    return set(cluster.root.glob("machine-*/data/fragments/*.pack"))
+
+
+@pytest.fixture(name="cluster")
+def start_three_nodes(tmp_path):
+    with MachineCluster(tmp_path, 3) as cluster:
+        cluster.start_all()
+        yield cluster
+
+
+@pytest.mark.parametrize("lost_prefixes", [[HEAD], [HEAD, PROGRESS, PARTS, PLACEMENT, MEMBERS]],
+                         ids=["head", "everything"])
+def test_no_answer_denies_a_job_that_etcd_has_lost(cluster, small_input, lost_prefixes):
+    job_id, digest = complete_job(cluster, "job", small_input)
+    for check_answer in (lambda: cluster.get_job_code("job", 1) == 200,
+                         lambda: [job["job_id"] for job in cluster.run_json("jobs")] == [job_id],
+                         lambda: complete_job(cluster, "job", small_input) == (job_id, digest),
+                         lambda: cluster.run("create", "job", exit_code=2)):
+        damage_all_databases(cluster, lost_prefixes)
+        assert check_answer()
+    assert_downloads(cluster, "job", digest)
+
+
+def test_job_is_adopted_without_a_request_by_a_coordinator_that_never_stored_it(cluster, small_input):
+    _, digest = complete_job(cluster, "job", small_input)
+    coordinator = cluster.get_status()["coordinator"]
+    successor = min({0, 1, 2} - {coordinator})
+    cluster.stop_processes([successor], signal.SIGTERM)
+    shutil.rmtree(cluster.get_machine(successor) / "data/records")
+    cluster.processes[coordinator].send_signal(signal.SIGSTOP)  # Its etcd member continues.
+    damage_all_databases(cluster, [HEAD, PROGRESS, PARTS])
+    cluster.stop_processes([coordinator])
+    cluster.start_processes([successor])
+    wait_until(lambda: read_entries(cluster, HEAD))
+    assert_downloads(cluster, "job", digest)
+
+
+def test_lost_parts_of_an_upload_return(cluster, small_input):
+    cluster.run("upload", "job", small_input)
+    damage_all_databases(cluster, [PARTS])
+    status = cluster.run_json("submit", "job", *cluster.make_digest_option(small_input), "--wait")
+    assert_downloads(cluster, "job", status["digest"])
+
+
+def test_lost_job_resumes_from_the_round_that_a_client_has_seen(cluster, small_input):
+    with JobPause("job", min_round=1, is_save=True) as pause:
+        cluster.run("submit", "job", small_input, "--workers", 3)
+        paused = pause.wait_until_reached(cluster)
+        damage_all_databases(cluster, [HEAD, PROGRESS, PARTS])
+        assert cluster.run_json("status", "job")["committed_round"] >= paused["committed_round"] > 0
+    status = cluster.run_json("wait", "job")
+    assert status["job_id"] == paused["job_id"]
+    assert status["recoveries"][0]["resumed_from_round"] >= paused["committed_round"]
+    assert_downloads(cluster, "job", status["digest"])
+
+
+def test_lost_end_returns_and_keeps_the_result(cluster, small_input):
+    cluster.run("upload", "job", small_input)
+    uploading_head = read_entries(cluster, HEAD)
+    with JobPause("job") as pause:
+        cluster.run("submit", "job", small_input)
+        pause.wait_until_reached(cluster)
+        running_head = read_entries(cluster, HEAD)
+    complete = cluster.run_json("wait", "job")
+    for old_head in (uploading_head, running_head):
+        for command in ("status", "cancel"):
+            damage_all_databases(cluster, old_entries=old_head)
+            cluster.run(command, "job", exit_code=None)
+            status = cluster.run_json("status", "job")
+            assert (status["state"], status["finished_at"]) == ("complete", complete["finished_at"])
+    assert_downloads(cluster, "job", complete["digest"])
+
+
+def test_deleted_job_stays_deleted(cluster, small_input):
+    complete_job(cluster, "job", small_input)
+    old_entries = read_entries(cluster, HEAD) + read_entries(cluster, PARTS)
+    cluster.run("delete", "job")
+    for lost_prefixes in ([], [TOMBSTONES]):
+        damage_all_databases(cluster, lost_prefixes, old_entries)
+        assert cluster.get_job_code("job", 2) == 404
+        assert read_entries(cluster, TOMBSTONES) and not read_entries(cluster, PARTS)
+    wait_until(lambda: not list_packs(cluster))
+
+
+def test_damaged_record_file_is_reported_and_refilled(cluster, small_input):
+    _, digest = complete_job(cluster, "job", small_input)
+    cluster.stop_processes([0], signal.SIGTERM)
+    record_file = cluster.get_machine(0) / "data/records/log"
+    content = bytearray(record_file.read_bytes())
+    content[100] ^= 1
+    record_file.write_bytes(content)
+    cluster.start_all()
+    assert "event=records_damaged" in cluster.read_log(0)
+    cluster.stop_processes([1], signal.SIGTERM)
+    wait_until(lambda: cluster.get_job_code("job", 0) == 200)  # Node 0 is part of this majority.
+    cluster.stop_processes([0, 2], signal.SIGTERM)
+    shutil.rmtree(cluster.get_machine(2) / "data/records")
+    cluster.start_processes([0, 2])
+    wait_until(lambda: cluster.get_job_code("job", 0) == 200)
+    damage_all_databases(cluster, [HEAD, PROGRESS, PARTS])
+    assert_downloads(cluster, "job", digest)
+
+
+def test_member_list_follows_additions_and_removals(tmp_path):
+    with MachineCluster(tmp_path, 1) as cluster:
+        cluster.start_all()
+        cluster.grow_to(4)
+
+        def has_members(node_ids):
+            members = read_members(cluster)
+            return members and (members["members"], members["previous_members"]) == (node_ids, [])
+
+        wait_until(lambda: has_members([0, 1, 2, 3]))
+        cluster.run_operator("remove", 3)
+        wait_until(lambda: has_members([0, 1, 2]))
+
+
+@pytest.mark.compute_bound
+def test_five_voters_without_a_majority_of_the_members_give_no_answer(tmp_path, small_input):
+    with MachineCluster(tmp_path, 11) as cluster:
+        cluster.start_all()
+        _, digest = complete_job(cluster, "job", small_input)
+        wait_until(lambda: len(read_members(cluster)["members"]) == 11
+                   and not read_members(cluster)["previous_members"])
+        voters = [node["id"] for node in cluster.get_status()["nodes"] if node["voter"]][:5]
+        stopped_nodes = sorted(set(range(11)) - set(voters))
+        cluster.stop_processes(stopped_nodes)
+        result_packs = {pack for pack in list_packs(cluster) if pack.name.split("-")[1] == RESULT_RETENTION}
+        for is_restarted in (False, True):
+            if is_restarted:
+                cluster.stop_processes(voters, signal.SIGTERM)
+                cluster.start_processes(voters)
+            assert cluster.get_job_code("job", voters[0]) in (0, 503)
+            assert "only 5 of 11 members" in cluster.wait_for_problem("records cannot be stored")
+            assert {cluster.get_job_code(name, voters[1]) for name in ("job", "other")} == {503}
+        assert cluster.send_request("DELETE", "/v1/jobs/job", node_id=voters[0]).status == 503
+        time.sleep(3)  # Three periodic publications.
+        assert result_packs and result_packs <= list_packs(cluster)
+        cluster.start_processes(stopped_nodes[:1])
+        wait_until(lambda: cluster.get_job_code("job", voters[0]) == 404)
+        wait_until(lambda: not any(pack.is_relative_to(cluster.get_machine(voters[0]))
+                                   for pack in list_packs(cluster)))
