@@ -121,6 +121,7 @@ TEST_F(AdoptionTest, PromiseOutlivesARestartAndEndsThePublicationsOfTheOldGenera
     cluster.nodes[node].restart_process();
     EXPECT_EQ(cluster.nodes[node].store->save_promise({1, 9}), (Generation{1, 5}));
   }
+  EXPECT_FALSE(publish_job({2}));  // Although the earlier acknowledgments are of the same records.
   EXPECT_FALSE(cluster.publish_all(*coordinator));
 }
 

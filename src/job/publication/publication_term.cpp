@@ -51,6 +51,8 @@ void PublicationTerm::publish_records(std::span<const PublicationDemand> demands
     publisher_.begin_round(scope);
     scope.compares_all_jobs = false;
     receivers_ = publisher_.list_members();
+    if (receivers_.empty())
+      throw UnavailableError("the first nodes of the cluster have not all registered yet");
     for (const auto& [node_id, node] : view->nodes) {
       if (node.alive) receivers_.insert(node_id);
       if (node.standby) receivers_.erase(node_id);
@@ -149,7 +151,6 @@ bool PublicationTerm::advance_members() {
 
 std::string PublicationTerm::describe_missing_majority() const {
   const std::set<NodeId> members = publisher_.list_members();
-  if (members.empty()) return "the first nodes of the cluster have not all registered yet";
   std::vector<NodeId> missing_members;
   std::ranges::set_difference(members, publisher_.list_acknowledged_nodes(),
                               std::back_inserter(missing_members));
